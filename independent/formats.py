@@ -12,6 +12,8 @@ import nacl.signing
 GOV = 65535
 ZERO = bytes(32)
 PAID, DECLINED, EXPIRED = "paid", "declined", "expired"
+DONE, DENIED = "done", "denied"
+DENIALS = "not-authorized not-permitted lapsed wrong-payees unexpected-total over-limit too-many not-overdue".split()
 
 
 class Refused(Exception):
@@ -51,11 +53,20 @@ FinalHeader = namedtuple("FinalHeader", "header certificate")
 Committee = namedtuple("Committee", "network shard epoch keys seated_by raw")
 Proof = namedtuple("Proof", "len start outside")
 Route = namedtuple("Route", "shard position generation")
-Settlement = namedtuple("Settlement", "id expiry shard height index outcome route balance bucket generation raw seal")
+Settlement = namedtuple(
+    "Settlement", "id expiry shard height index outcome route balance bucket generation raw seal denial", defaults=[None]
+)
+Operation = namedtuple("Operation", "network account signer nonce expiry action id")
+Authorize = namedtuple("Authorize", "card key payees limit period_s until reserve reference")
+Debit = namedtuple("Debit", "authorization expected close legs")
+Leg = namedtuple("Leg", "payee amount reference")
+Close = namedtuple("Close", "authorization")
+OperationReceipt = namedtuple("OperationReceipt", "operation settlements certified ancestor")
+Authorization = namedtuple("Authorization", "id key payees limit period_s until reserve card total period used raw")
 Receipt = namedtuple("Receipt", "transfer settlement proof certified ancestor")
 Roots = namedtuple("Roots", "machine counts directory raw")
-AccountProof = namedtuple("AccountProof", "account page within_bucket generation owners above_bucket")
-AttestedBalance = namedtuple("AttestedBalance", "height hash account balance generation owners claim signatures")
+AccountProof = namedtuple("AccountProof", "account page within_bucket generation owners above_bucket digests own")
+AttestedBalance = namedtuple("AttestedBalance", "height hash account balance generation owners claim signatures own")
 Reading = namedtuple("Reading", "at roots counts account")
 Succession = namedtuple("Succession", "end next")
 Charter = namedtuple("Charter", "number committee start author raw")
@@ -101,12 +112,58 @@ class Decoder:
         except UnicodeDecodeError:
             raise Refused("Malformed") from None
 
+    def flag(self):
+        return bool(self.number(1, 2))
+
+    def short_list(self, item, most):
+        values = self.list(item)
+        require(len(values) <= most, "Malformed")
+        return values
+
+    def marked(self, *items):
+        """One list of each item."""
+        if not self.data.startswith(b"\xff" * 4, self.at):
+            return [() for _ in items]
+        self.take(4)
+        lists = [self.short_list(item, 16) for item in items]
+        require(any(lists), "Malformed")
+        return lists
+
+    def reference(self):
+        reference = self.string()
+        require(len(reference.encode()) <= 64 and not FORBIDDEN.search(reference), "Malformed")
+        return reference
+
     def transfer(self):
         start = self.at
         fixed = self.fields("16s32s32sQ16s")
-        reference = self.string()
-        require(len(reference.encode()) <= 64 and not FORBIDDEN.search(reference), "Malformed")
-        return Transfer(*fixed, reference, self.number(8), digest(32, self.since(start)))
+        return Transfer(*fixed, self.reference(), self.number(8), digest(32, self.since(start)))
+
+    def action(self):
+        kind = self.number(1, 3)
+        if kind == 0:
+            parties = self.option(self.hash), self.hash(), self.short_list(self.hash, 8)
+            return Authorize(*parties, *self.fields("QIQ"), self.flag(), self.reference())
+        if kind == 1:
+            terms = self.option(self.hash), self.option(lambda: self.number(8)), self.flag()
+            return Debit(*terms, self.short_list(lambda: Leg(*self.fields("32sQ"), self.reference()), 8))
+        return Close(self.hash())
+
+    def operation(self):
+        start = self.at
+        return Operation(*self.fields("16s32s32s16sQ"), self.action(), digest(43, self.since(start)))
+
+    def signed_operation(self):
+        return self.operation(), self.take(64)
+
+    def operation_receipt(self):
+        first = self.operation(), self.short_list(lambda: (self.settlement(), self.proof()), 8), self.final_header()
+        return OperationReceipt(*first, self.option(lambda: (self.header(), self.proof())))
+
+    def authorization(self):
+        start = self.at
+        terms = self.hash(), self.hash(), self.option(self.hash), *self.fields("QIQ"), self.flag()
+        return Authorization(*terms, self.option(self.hash), *self.fields("QQQ"), self.since(start))
 
     def signed_transfer(self):
         return self.transfer(), self.take(64)
@@ -141,13 +198,14 @@ class Decoder:
     def settlement(self):
         start = self.at
         fixed = self.fields("32sQHQI")
-        is_sealed, kind = divmod(self.number(1, 6), 3)
-        outcome, route = (PAID, DECLINED, EXPIRED)[kind], None
+        kind = self.number(1, 11)
+        is_sealed, outcome, route = 3 <= kind < 6, ((PAID, DECLINED, EXPIRED) * 3 + (DONE, DENIED))[kind], None
+        denial = DENIALS[self.number(1, 8)] if outcome == DENIED else None
         if outcome == PAID:
             route = Route(self.number(2), self.option(lambda: self.number(8)), self.number(4))
         seal = (self.take(16), self.number(8)) if is_sealed else None
-        rest = None if seal else self.number(8), self.number(2, 16384), self.number(4)
-        return Settlement(*fixed, outcome, route, *rest, self.since(start), seal)
+        rest = None if kind >= 3 else self.number(8), self.number(2, 16384), self.number(4)
+        return Settlement(*fixed, outcome, route, *rest, self.since(start), seal, denial)
 
     def receipt(self):
         first = self.transfer(), self.settlement(), self.proof(), self.final_header()
@@ -162,17 +220,19 @@ class Decoder:
 
     def account_proof(self):
         account, page = self.hash(), self.list(lambda: self.fields("32sQ"))
-        within, generation, owners = self.list(self.hash), self.number(4), self.list(lambda: self.number(2))
-        return AccountProof(account, page, within, generation, owners, self.fields("32s" * 14))
+        within, records = self.list(self.hash), self.marked(lambda: self.fields("32s32s"), self.authorization)
+        generation, owners = self.number(4), self.list(lambda: self.number(2))
+        return AccountProof(account, page, within, generation, owners, self.fields("32s" * 14), *records)
 
     def reading(self):
         at, roots, counts = self.final_header(), self.roots(), self.list(lambda: self.fields("QQ"))
         return Reading(at, roots, counts, self.option(self.account_proof))
 
     def attested_balance(self):
-        start, fixed = self.at, self.fields("Q32s32sQI")
+        start, fixed = self.at, self.fields("Q32s32sQ")
+        (own,), fixed = self.marked(self.authorization), (*fixed, self.number(4))
         owners, claim = self.list(lambda: self.number(2)), self.since(start)
-        return AttestedBalance(*fixed, owners, claim, self.list(lambda: (self.number(1, 7), self.take(64))))
+        return AttestedBalance(*fixed, owners, claim, self.list(lambda: (self.number(1, 7), self.take(64))), own)
 
     def succession(self):
         return Succession(self.final_header(), self.committee())

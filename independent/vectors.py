@@ -4,6 +4,7 @@ import json
 import pathlib
 
 from formats import Decoder, Refused, address, bucket_of, decode, is_weak, signature_is_good
+from vectors_of_operations import SECTIONS
 from verifier import Token, Verifier, balance_in, opened
 
 CRATES = pathlib.Path(__file__).parent.parent / "crates"
@@ -60,6 +61,14 @@ def cases():
                     verifier.reading(reading := decode("reading", data))
                     if reading.account and balance_in(reading) != int(case["balance"]):
                         verdict = "another balance"
+            except Refused as refusal:
+                verdict = str(refusal)
+            yield f"{section}: {case['name']}: {verdict}", verdict == case["verdict"]
+    for section, shown_by in SECTIONS.items():
+        for case in verdicts[section]:
+            try:
+                shown = shown_by(verifier_for(bytes.fromhex(verdicts["genesis"])), bytes.fromhex(case["bytes"]), case)
+                verdict = "ok" if shown == case.get("shows", case.get("id")) else f"it shows {shown}"
             except Refused as refusal:
                 verdict = str(refusal)
             yield f"{section}: {case['name']}: {verdict}", verdict == case["verdict"]

@@ -5,10 +5,14 @@ import functools
 import struct
 
 from formats import (
+    DENIED,
+    DONE,
     GOV,
     PAID,
     ZERO,
+    Authorize,
     Committee,
+    Debit,
     Receipt,
     Succession,
     digest,
@@ -72,6 +76,19 @@ def balance_in(reading):
     return dict(reading.account.page).get(reading.account.account, 0)
 
 
+def available(balance, own):
+    return balance - sum(5 + it.reserve * (it.limit - it.total) for it in own)
+
+
+def by_leg(receipt):
+    """An operation's receipt, as those of transfers: each has its leg, if any, in the transfer's place."""
+    action = receipt.operation.action
+    is_paid = receipt.settlements and receipt.settlements[0][0].outcome == PAID
+    legs = [leg for leg in getattr(action, "legs", ()) if leg.amount] if is_paid else [None]
+    require(len(legs) == len(receipt.settlements), "WrongSubject")
+    return [Receipt(leg, *it, receipt.certified, receipt.ancestor) for leg, it in zip(legs, receipt.settlements)]
+
+
 def row_of(table, shard, missing):
     slot = (shard + 1) % 65536
     return table[slot] if slot < len(table) else missing
@@ -101,6 +118,22 @@ class Verifier:
         require(transfer.amount > 0, "ZeroAmount")
         require(not is_weak(transfer.payer) and is_usable(transfer.payee), "WeakKey")
         require(signature_is_good(transfer.payer, transfer.id, signature), "BadSignature")
+
+    def operation(self, operation, signature):
+        action, keys = operation.action, ()
+        require(operation.network == self.network, "WrongNetwork")
+        if isinstance(action, Debit):
+            total, keys = sum(leg.amount for leg in action.legs), [leg.payee for leg in action.legs]
+            require(total < 2**64, "Overflow")
+            require(total > 0, "ZeroAmount")
+            require(action.authorization or (action.expected is None and not action.close), "BadTerms")
+        elif isinstance(action, Authorize):
+            keys = action.key, *action.payees
+            require(action.limit > 0, "ZeroAmount")
+            require(not (action.reserve and action.period_s), "BadTerms")
+        require(not is_weak(operation.account) and not is_weak(operation.signer), "WeakKey")
+        require(all(map(is_usable, keys)), "WeakKey")
+        require(signature_is_good(operation.signer, operation.id, signature), "BadSignature")
 
     def certified_by(self, final, committee):
         header, certificate = final
@@ -172,12 +205,27 @@ class Verifier:
             require(start is None, "UnknownCommittee")
         self.lineages.setdefault(new.shard, []).append(new)
 
-    def receipt(self, receipt):
-        require(receipt.transfer.network == self.network, "WrongNetwork")
+    def _anchor(self, receipt, network):
+        require(network == self.network, "WrongNetwork")
         if receipt.ancestor:
             leads_to(receipt.ancestor[1], receipt.ancestor[0].hash, receipt.certified.header.history)
         self.final(receipt.certified)
+
+    def operation_receipt(self, receipt):
+        self._anchor(receipt, receipt.operation.network)
+        id, legs = receipt.operation.id, by_leg(receipt)
+        for n, leg in enumerate(legs):
+            require(leg.settlement.id == (digest(24, id + bytes([n])) if n else id), "WrongSubject")
+        for leg in legs:
+            self._recorded(leg)
+
+    def receipt(self, receipt):
+        self._anchor(receipt, receipt.transfer.network)
         require(receipt.settlement.id == receipt.transfer.id, "WrongSubject")
+        require(receipt.settlement.outcome not in (DONE, DENIED), "WrongSubject")
+        self._recorded(receipt)
+
+    def _recorded(self, receipt):
         leads_to(receipt.proof, digest(4, b"\0" + receipt.settlement.raw), anchored(receipt).records)
 
     def reading(self, reading):
@@ -193,7 +241,12 @@ class Verifier:
                     below = node(siblings[i], below) if place >> 255 - top - i & 1 else node(below, siblings[i])
                 return below
 
-            accounts = climb(digest(9, encode_list("32sQ", proof.page)), proof.within_bucket, 14)
+            own = struct.pack("<I", len(proof.own)) + b"".join(it.raw for it in proof.own)
+            listed = next((hash for key, hash in proof.digests if key == proof.account), None)
+            require(listed == (digest(22, own) if proof.own else None), "BadProof")
+            page = encode_list("32sQ", proof.page)
+            leaf = digest(21, page + encode_list("32s32s", proof.digests)) if proof.digests else digest(9, page)
+            accounts = climb(leaf, proof.within_bucket, 14)
             owners = struct.pack("<I", proof.generation) + encode_list("H", [(owner,) for owner in proof.owners])
             head = digest(10, owners + accounts)
             require(climb(head, proof.above_bucket, 0) == reading.roots.machine, "BadProof")

@@ -8,6 +8,7 @@ import random
 import re
 import time
 
+from replay import legs_of, replay
 from riders import Client
 from telling import Unfit, wait_for
 from wire import ACCOUNTS, FINAL, OPENING
@@ -55,6 +56,8 @@ def violations(rows):
             moved[id].append((kind, account, amount))
             if kind == "debit" and id in settled and settled[id][2] != place[1]:
                 found["P2 a transfer has changed its place"].append([account, items[at], settled[id]])
+            if "action" in sent.get(id, ()):
+                continue  # `replay` checks the balance in an operation's receipt
             is_to_itself = id in sent and sent[id]["payee"] == account
             if kind == "debit" and id in settled and settled[id][4] != after + amount * is_to_itself:
                 found["P17, P93 a receipt's balance is not the feed's"].append([account, items[at], settled[id]])
@@ -63,7 +66,9 @@ def violations(rows):
     else:
         for id in {*moved, *(id for id, it in settled.items() if it[0] == "paid")}:
             fare = sent.get(id)
-            due = fare and [("credit", fare["payee"], fare["amount"]), ("debit", fare["payer"], fare["amount"])]
+            due = fare and sorted(
+                half for to, units in legs_of(fare) for half in (("credit", to, units), ("debit", fare["payer"], units))
+            )
             if sorted(moved[id]) != due or settled.get(id, ["paid"])[0] != "paid":
                 found["P2, P5 not debited and credited exactly once"].append([id, settled.get(id), moved[id]])
     for row in of["live-feed"]:
@@ -90,7 +95,7 @@ def violations(rows):
     for row in rows:
         client, account = row.get("client"), row.get("account")
         if client and row.get("settled", [None])[0] == "paid":
-            for party in sent[row["id"]]["payer"], sent[row["id"]]["payee"]:
+            for party in sent[row["id"]]["payer"], *dict(legs_of(sent[row["id"]])):
                 least[client, party] = max(least[client, party], places[party].get(row["id"], 0))
         elif row["what"] == "read" and row["status"] == 200 and account in feeds:
             depth = bisect.bisect_right(positions[account], [row["generation"], row["block"][1]])
@@ -99,13 +104,17 @@ def violations(rows):
             if client and depth < least[client, account]:
                 found["P6 a read leaves out what its client has seen"].append(row)
             for item in feeds[account][least[client, account] : depth] if client else ():
-                for party in (sent[item[4]]["payer"], sent[item[4]]["payee"]) if item[4] in sent else ():
+                fare = sent.get(item[4])
+                payees = dict(legs_of(fare)) if fare and item[1] == "debit" else [account]
+                for party in (fare["payer"], *payees) if fare else ():
                     least[client, party] = max(least[client, party], places[party].get(item[4], 0))
         elif row["what"] == "history" and row["status"] == 200 and account in feeds:
             newest = [item[0] for item in feeds[account][: least[client, account]][-1:]]
             if [item[0] for item in row["items"][:1]] < newest:
                 found["P59 history leaves out what its client has seen"].append(row)
 
+    found.update(replay(rows))
+    found["P99 a receipt or a reading does not verify"] = of["unverified"]
     for row in of["closing"]:
         if None in row["balances"].values():
             found["P8 an account cannot be read once all faults have ended"].append(row["at"])
@@ -123,7 +132,7 @@ def violations(rows):
     return {promise: cases for promise, cases in found.items() if cases}
 
 
-def close(network, patience=150):
+def close(network, patience=150, holders=None):
     """Once the faults have ended: everything must come back, and every account is read."""
     network.end_load()
 
@@ -140,6 +149,8 @@ def close(network, patience=150):
     for fare in [fare for fare in fares if fare["id"] not in answered][-300:] + fares[-300:]:
         if fare["expiry"] / 1e6 + 50 > time.time():
             clerk.send(fare, 1000)
+    if holders:
+        holders.resend()
     wait_for(lambda: (audit := network.run("audit"))[0] == 0 and audit[1]["in_flight"] == 0, 60)
     time.sleep(2)
     deadline = time.time() + 60
@@ -158,6 +169,8 @@ def close(network, patience=150):
 
         with concurrent.futures.ThreadPoolExecutor(100) as pool:
             list(pool.map(look_up, random.sample(fares, min(len(fares), 600))))
+        if holders:
+            holders.close()
     for process in network.processes():
         if process.child and process.child.poll() not in (None, 0):
             process.kill()

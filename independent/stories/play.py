@@ -24,12 +24,17 @@ import tempfile
 import time
 
 import of_changes  # noqa: F401
+import of_devices  # noqa: F401
 import of_disks  # noqa: F401
 import of_gateways  # noqa: F401
+import of_history  # noqa: F401
+import of_maintenance  # noqa: F401
+import of_office  # noqa: F401
 import of_operating  # noqa: F401
 import of_privacy  # noqa: F401
 import of_reads  # noqa: F401
 import of_records  # noqa: F401
+import of_recovery  # noqa: F401
 import of_restores  # noqa: F401
 import of_riders  # noqa: F401
 import of_seats  # noqa: F401

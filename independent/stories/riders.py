@@ -43,9 +43,10 @@ class Client:
         if self.name:
             self.token = answer.get("read_token") or self.token
         if answer.get("receipt"):
-            row.update(Bytes(answer["receipt"]["bytes"]).receipt(self.network.sent))
+            row.update(self.take_apart(answer["receipt"]))
         elif answer.get("reading"):
             row.update(Bytes(answer["reading"]["bytes"]).reading(), balance=int(answer["balance"]))
+            row.update(available=int(answer.get("available", answer["balance"])))
         elif "items" in answer:
             row.update(items=[brief(item) for item in answer["items"]], next=answer["next"], behind=answer["behind"])
             row.update(unchecked=answer.get("unchecked"))
@@ -55,6 +56,9 @@ class Client:
         row["at"] = time.time()
         self.network.rows.append(row)
         return row
+
+    def take_apart(self, receipt):
+        return Bytes(receipt["bytes"]).receipt(self.network.sent)
 
     def sign(self, payer, payee, amount, lasts=30, reference=""):
         expiry, text = int((time.time() + lasts) * 1e6), reference.encode()

@@ -9,7 +9,9 @@ import threading
 import time
 
 from harness import Validator, kill_at_once
+from holders import Holders
 from judge import close, verdict
+from plants import require_that_plants_are_noticed
 from riders import Client
 from telling import Unfit, story, wait_for
 from wire import ACCOUNTS, KEYS, WALLETS
@@ -198,12 +200,15 @@ def play_storm(network, steered, pace=1, reboots=False, liars=False, kind=Storm)
     network.spawn(Client(network, None).keep_books, "w1")
     for _ in range(3):
         network.spawn(Client(network, None).inquire)
+    holders = Holders(network)
     network.spawn(storm.watch)
     network.spawn(storm.operate, seed)
     for n in range(3):
         network.spawn(storm.blow, f"{seed} {n}")
     time.sleep(network.options.seconds)
-    return verdict(network, close(network))
+    holds, seen = verdict(network, close(network, holders=holders))
+    seen += f", operations {holders.outcomes()}"
+    return holds, seen + (f", {require_that_plants_are_noticed(network.rows)} plants noticed" if holds else "")
 
 
 @story

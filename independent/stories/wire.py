@@ -109,13 +109,22 @@ class Bytes:
         is_sealed, outcome = divmod(outcome, 3)
         if outcome == 0 and self.take("2xB")[0]:
             self.take("8x")
-        check, balance = self.take(("4x" if outcome == 0 else "") + f"{16 * is_sealed}sQ6x16x")
+        check, balance, generation = self.take(("4x" if outcome == 0 else "") + f"{16 * is_sealed}sQ2xI16x")
         if is_sealed:
             pad = digest(20, base64.b64decode(sent.get(id.hex(), {}).get("bytes", ""))[-64:])
             balance = balance ^ int.from_bytes(pad[:8], "little") if check == pad[8:24] else None
         self.skip_list(32)
         settled = [("paid", "declined", "expired")[outcome], *position, balance]
-        return {"of": id.hex(), "settled": settled, "sealed": bool(is_sealed), **self.final_header()}
+        shown = {"of": id.hex(), "settled": settled, "sealed": bool(is_sealed), "generation": generation}
+        return shown | self.final_header()
+
+    def optional_hash(self):
+        return self.take("32s")[0].hex() if self.take("B")[0] else None
+
+    def authorization(self):
+        values = [it.hex() for it in self.take("32s32s")] + [self.optional_hash(), *self.take("QIQ?")]
+        values += [self.optional_hash(), *self.take("QQQ")]
+        return dict(zip("id key payees limit period_s until reserve card total period used".split(), values))
 
     def reading(self):
         header = self.final_header()
@@ -124,4 +133,9 @@ class Bytes:
         self.take("33x")
         self.skip_list(40)
         self.skip_list(32)
-        return {**header, "generation": self.take("I")[0]}
+        records = []
+        if self.data.startswith(b"\xff" * 4, self.at):
+            self.take("4x")
+            self.skip_list(64)
+            records = [self.authorization() for _ in range(self.take("I")[0])]
+        return {**header, "generation": self.take("I")[0], "records": records}

@@ -1,0 +1,115 @@
+"""Stories of a new network that opens with an old one's money, as docs/recovery.md says."""
+
+import csv
+import pathlib
+import time
+
+from harness import RIDGELINE, Network, Process, kill_at_once
+from holders import Holders
+from judge import close, verdict
+from of_operating import judge
+from of_riders import disturb
+from riders import BASE_PORT, Client
+from telling import story, until, wait_for
+from wire import ACCOUNTS, FINAL, KEYS, OPENING
+
+
+def accounts(network: Network) -> dict[str, tuple[int, list]]:
+    clerk = Client(network, None)
+    rows = (until("a read", lambda it=it: (row := clerk.read(it))["status"] == 200 and row) for it in ACCOUNTS)
+    return {row["account"]: (row["balance"], row["records"]) for row in rows}
+
+
+def open_anew(network: Network, export: str) -> dict[str, tuple[int, list]]:
+    """Stops the old network for good. Its gateway's address then serves the new one, whose accounts are returned."""
+    kill_at_once(network.processes())
+    network.must(f"init --dir new --balances {export} --shards 1 --ignore-size --host {network.host} --base-port 23000")
+    listen = ["--listen", f"{network.host}:{BASE_PORT + 900}", "--anonymous", "pay,balance:all"]
+    network.others.append(Process(network, "up", [RIDGELINE, "up", "--dir", "new"]).start())
+    network.gateways = [Process(network, "new-gateway", [RIDGELINE, "gateway", "--dir", "new", *listen]).start()]
+    network.must("status --dir new --wait 100")
+    network.must("audit --dir new")
+    return accounts(network)
+
+
+def busy_day(network: Network) -> Holders:
+    """Fares, cards and faults, with a move on each side of an export."""
+    network.start(2, archive=True)
+    network.load(8, 0.05)
+    holders = Holders(network)
+    network.spawn(disturb, network, ["0", "1"])
+    time.sleep(8)
+    network.must("admin move --from 0 --to 1 --percent 30 --no-wait --timeout 60")
+    time.sleep(2)
+    network.must("export monday --archive network/archive.sqlite")
+    time.sleep(4)
+    network.run("admin move --from 1 --to 0 --percent 50 --timeout 60")
+    time.sleep(4)
+    return holders
+
+
+@story
+def suspended(network: Network) -> tuple[bool, str]:
+    """A suspended network pays nothing new, through a restart too. Its export has the balances that reads prove."""
+    network.start(2, archive=True)
+    payers, rider = (network.wallet_in(0), network.wallet_in(1)), Client(network, "rider")
+    network.load(8, 0.05)
+    time.sleep(5)
+    earlier = rider.pay(*payers, 5, lasts=110)
+    network.must("admin suspend --timeout 60")
+    fares = [rider.sign(payer, "m0", 1, lasts=110) for payer in payers]
+    answers = [rider.send(fare) for fare in fares]
+    kill_at_once(network.validators.values())
+    for validator in network.validators.values():
+        validator.start()
+    until("all are back", network.is_whole)
+    answers += [rider.send(fare) for fare in fares]
+    network.must("export today")
+    rows = csv.DictReader(pathlib.Path(network.folder, "today/balances.csv").read_text().splitlines())
+    exported, read = {row["address"]: int(row["balance"]) for row in rows}, accounts(network)
+    broken = {
+        "P119 a new fare has an outcome": [row for row in answers if row["status"] != 504],
+        "P119 a resend has none": [earlier] * (not rider.settle(network.sent[earlier["id"]], 10)),
+        "P120 a balance is wrong": [it for it in ACCOUNTS if exported.get(KEYS[it].address, 0) != read[it][0]],
+    }
+    network.must("admin reopen --timeout 60")
+    broken["P119 it does not reopen"] = [it for it in fares if (rider.settle(it) or {}).get("status") != 200]
+    return judge(network, broken, f"{len(exported)} accounts were exported")
+
+
+@story
+def exported_whole(network: Network) -> tuple[bool, str]:
+    """Every disk is lost once the archive has it all. The new network has each balance and authorization as it was."""
+    found = close(network, holders=busy_day(network))
+    before, stale = accounts(network), Client(network, None).sign("m2", "w100", 1, lasts=110)
+    kill_at_once(network.processes())
+    network.must("export last --from monday --archive network/archive.sqlite")
+    after = open_anew(network, "last")
+    broken = {
+        "P120 an account differs": [[it, before[it], after[it]] for it in ACCOUNTS if before[it] != after[it]],
+        "P121 an old transfer runs": [stale] * (Client(network, None).send(stale)["status"] in FINAL),
+    }
+    holds, seen = verdict(network, found | {promise: cases for promise, cases in broken.items() if cases})
+    return holds, f"{sum(len(records) for _, records in after.values())} authorizations were carried over; {seen}"
+
+
+@story
+def exported_in_part(network: Network) -> tuple[bool, str]:
+    """The archive dies under load, and then every disk. `verify` says of each fare whether its money has moved."""
+    busy_day(network)
+    for n in range(8):
+        if n == 3:
+            wait_for(lambda: network.run("history w112")[1], 30)
+        if n == 6:
+            network.archive.kill()
+        network.must(f"pay --from w{100 + n} --to w{110 + n} --amount 7 --receipt fare-{n}.json --timeout 60")
+    network.end_load()
+    kill_at_once(network.processes())
+    network.must(f"export last --from monday --archive network/archive.sqlite --shortfalls-from {KEYS['m5'].address}")
+    after = {name: balance - OPENING[name[0]] for name, (balance, _) in open_anew(network, "last").items()}
+    codes = [network.run(f"verify fare-{n}.json --dir new --database network/archive.sqlite")[0] for n in range(8)]
+    fares = [(codes[n], after[f"w{100 + n}"], after[f"w{110 + n}"]) for n in range(8)]
+    carried, lost, shortfall = (0, -7, 7), (10, 0, 0), (10, 0, 7)
+    holds = fares[:3] == [carried] * 3 and fares[6:] == [lost] * 2 and set(fares) <= {carried, lost, shortfall}
+    made = sum(after.values())
+    return holds and not made, f"the supply changed by {made}; exit codes, and the gains of payer and payee: {fares}"

@@ -1,0 +1,73 @@
+"""Wrong records, each planted in a copy of a storm's good one. The judge must notice each, under the right promise."""
+
+from collections.abc import Callable, Iterator
+
+from judge import violations
+from replay import legs_of
+from telling import Unfit
+
+RULES = "P100 to P103 an outcome"
+
+
+def plants(rows: list[dict]) -> Iterator[tuple[str, str, list[dict]]]:
+    """Each one's name, the start of the finding that is due, and the record."""
+    signed = {row["id"]: row for row in rows if row["what"] == "signed" and "action" in row}
+    settled = {row["id"]: row["settled"] for row in rows if "settled" in row and row["id"] in signed}
+
+    def first(fits: Callable[[dict], object]) -> dict:
+        if not (row := next(filter(fits, rows), None)):
+            raise Unfit(f"the record has nothing for the plant of line {fits.__code__.co_firstlineno}")
+        return row
+
+    def ended(row: dict, outcome: str) -> bool:
+        return row["what"] == "signed" and settled.get(row["id"], [None])[0] == outcome
+
+    def changed(row: dict, **fields: object) -> list[dict]:
+        return [it | fields if it is row else it for it in rows]
+
+    def answered(row: dict, outcome: str, balance: int | None) -> list[dict]:
+        told = {"settled": [outcome, *settled[row["id"]][1:4], balance], "status": 200}
+        return [it | told if "settled" in it and it["id"] == row["id"] else it for it in rows]
+
+    def terms(row: dict) -> dict:
+        return signed[row["under"]]["terms"] if row["under"] else {}
+
+    fare = first(lambda it: ended(it, "paid") and terms(it).get("reserve") is False and not terms(it)["payees"])
+    card = signed[fare["under"]]
+    yield "a stranger debits", RULES, changed(fare, signer="00" * 32)
+    yield "a debit beyond the limit", RULES, changed(card, terms=terms(fare) | {"limit": 0})
+    yield "a debit to other payees", RULES, changed(card, terms=terms(fare) | {"payees": "00" * 32})
+    made_at = first(lambda it: "time" in it and it["id"] == card["id"])["time"]
+    yield "a lapsed card pays", RULES, changed(card, terms=terms(fare) | {"until": made_at})
+    yield "another total was expected", RULES, changed(fare, expected=2**40)
+    yield "a debit after its expiry", RULES, changed(fare, expiry=0)
+    yield "a card's wrong balance", "P105", answered(fare, "paid", 2**40)
+    closing = first(lambda it: ended(it, "done") and it["action"] == "close" and not terms(it)["reserve"])
+    yield "a card closes itself", RULES, changed(closing, signer=terms(closing)["key"])
+    yield "an owner's close is denied", RULES, answered(closing, "not-authorized", None)
+    capture = first(lambda it: ended(it, "paid") and terms(it).get("reserve"))
+    yield "a capture is declined", RULES, answered(capture, "declined", None)
+    yield "a capture shows the balance", "P105", answered(capture, "paid", 1)
+    yield "a hold beyond the balance", RULES, changed(signed[capture["under"]], terms=terms(capture) | {"limit": 2**40})
+    split = first(lambda it: ended(it, "paid") and len(legs_of(it)) > 1)
+    feed = first(lambda it: it["what"] == "whole-feed" and it["account"] == legs_of(split)[-1][0])
+    yield "a leg is lost", "P2, P5", changed(feed, items=[it for it in feed["items"] if it[4] != split["id"]])
+    read = first(lambda it: it.get("records"))
+    oldest, *others = read["records"]
+    yield "a record is lost", "P104 a reading", changed(read, records=others)
+    yield "a wrong total", "P104 a reading", changed(read, records=[oldest | {"total": 2**40}, *others])
+    yield "what is locked is available", "P104 a reading", changed(read, available=read["balance"])
+    made = first(lambda it: it.get("client") and it.get("settled", [0])[0] == "done" and "terms" in signed[it["id"]])
+    stale = {"client": made["client"], "account": signed[made["id"]]["payer"], "generation": 0, "records": []}
+    yield "a stale read", "P104 a read leaves out", [*rows, read | stale]
+    yield "a second outcome", "P7", [*rows, made | {"settled": ["too-many", *made["settled"][1:]]}]
+    yield "done, with 402", "P99 the status", changed(made, status=402)
+    archived = first(lambda it: it["what"] == "archived-authorization")
+    yield "an archived total is wrong", "P106", changed(archived, total=archived["total"] + 1)
+
+
+def require_that_plants_are_noticed(rows: list[dict]) -> int:
+    noticed = {name: any(it.startswith(due) for it in violations(wrong)) for name, due, wrong in plants(rows)}
+    if not all(noticed.values()):
+        raise Unfit(f"planted, and not noticed: {[name for name in noticed if not noticed[name]]}")
+    return len(noticed)
