@@ -67,8 +67,8 @@ def collected_once(network: Network) -> tuple[bool, str]:
     network.must(f"close {mandate} --signer {payer} --timeout 60")
     code, late = network.run(f"{line} 2500 --timeout 60")
     totals += [late] * ((code, late.get("outstanding")) != (3, 500))
-    wrong = gains_other_than(network, {payer: -2000, payee: 2000})
-    return not wrong and not totals, f"{len(rounds)} uploads, {kills(network)} kills; wrong: {wrong or totals or 'none'}"
+    wrong = gains_other_than(network, {payer: -2000, payee: 2000}) or totals
+    return not wrong, f"{len(rounds)} uploads, {kills(network)} kills; wrong: {wrong or 'none'}"
 
 
 @story

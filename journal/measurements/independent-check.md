@@ -2,6 +2,30 @@
 
 What [the check](../../independent/README.md) found before [its current results](../../independent/results.md), and every change to it. The newest come first.
 
+## Adding operations, devices and recovery
+
+P99 to P121 and 15 stories were added, and every storm but the upgrade's now carries operations. They were tried on builds of `6405cfa8` and just before it, with seeds 13000 and 13001.
+Fourteen older stories and storms passed there too.
+
+- **Operations went into the storms, and not into `run.py`.** A storm's judge has every account's feed, so it knows the balance that each operation met. Its faults also overlap, and it moves buckets all the time.
+- **The documents were enough.** The verifier agreed with the 63 new vectors at its first run. So did the replay with the first storm's 2,491 outcomes, which had all eight denials.
+- **The replay leaves two things open.** An operation that moves no money has no place in the feed, so any balance of its block may explain it. And no receipt shows the steady clock,
+  so the close of a hold past its end may be done or denied. One before its end must be denied.
+- **Plain transfers are now replayed too:** each that a story sees paid or declined must fit what was available.
+- **A token passes 4 KB only with many shards.** So `short-tokens` pads it with the heights of shards that do not exist. That makes gateways shorten it, and shows what it then demands, but not its size.
+- **Scripts were wrong twice.** `collected-once` waited for an error under a closed mandate, where cli.md promises exit code 3. `suspended` lacked an import.
+  `collected-once` and `paid-out-once` were at first over before many faults had struck, and now do five and seven times the work.
+- **The new stories were not tried on a faulty build.** Only the replay is shown to fail, by its 20 plants.
+
+Authors of features had changed the check since `b9257491`. The review wrote none of those changes, and judged them:
+
+| Change | Is it as strict? |
+|---|---|
+| P75 lets a gate open once for a fare that is unsettled past its grace | No, on purpose. `rides-in-doubt` holds gates to the new bounds, and to the old promise where they honour none |
+| The networks are made with `dead_after_ms=10000` | Yes: that was the default. `hosts-in-turn` plays the new one |
+| The verifier takes references of 64 bytes | Yes, by formats.md. That a shard under rules 4 refuses them is not played |
+| `going-back` drops the archive's new tables and columns | Yes: it requires the same of the old program |
+
 ## Adding format 5, before the check of b9257491
 
 P89 to P98 and eight stories were added. They were tried on an unoptimized build of `9475f4cc`, with seeds 12000 to 12002. `narrow-tokens`, `damaged-lists`, `two-archives` and `flood` passed there too.
