@@ -21,4 +21,11 @@ and its shards end at different moments, so a lost shard cannot be continued. [T
 - Opening a log writes to it, and a validator believes its own certificates. So a backup is copied first, and its certificates are verified.
 
 **Time.** 2.5M wallets in 4 shards, on four cores of a busy Xeon, in the test build, once each: 2.9 s from the validators, 1.6 s from the openings and an archive,
-and 5.5 s from an earlier export, most of it in checking addresses. The archive had one fare, so rolling forward was not timed.
+and 5.5 s from an earlier export, most of it in checking addresses.
+
+Rolling forward from the openings through 299,575 plain fares, in 10,124 blocks of 4 shards, took 0.78 s on the same four cores, and 2.2 s of processor time: at most 7.2 µs a fare.
+That was once, in the test build, from a SQLite file of 229 MB in the page cache. At that rate an hour of rush hour (216M fares) takes 26 core-minutes, and 24 such hours take
+20 minutes on 32 cores, if the disk keeps up with 165 GB for each hour. So nothing was changed. PostgreSQL and a cold disk were not timed.
+
+**Found by an independent review.** An export took any snapshot of the last 20 s. So just after `admin suspend`, one slow or lying validator could cost it
+final fares, with only a warning that the network was not suspended. Now, if governance has it suspended, each state must be suspended too, and no older than governance's.

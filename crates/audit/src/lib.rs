@@ -18,7 +18,7 @@ mod source;
 
 pub use books::{Discrepancy, Report, ShardReport};
 pub use patience::Patience;
-pub use pull::{Unavailable, pull};
+pub use pull::{Unavailable, pull, pull_suspended};
 pub use source::Source;
 
 use books::Books;

@@ -6,7 +6,7 @@ use chain::{BadSnapshot, Chain, Restore};
 use client::Unknown;
 use futures_util::{StreamExt, stream};
 use protocol::wire::{PartId, Refusal};
-use protocol::{Genesis, Height, SEATS, Seat, ShardId, WEAK_QUORUM, Zip215};
+use protocol::{Genesis, Height, SEATS, Seat, ShardId, Time, WEAK_QUORUM, Zip215};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::spawn_blocking;
@@ -40,6 +40,8 @@ enum Failure {
     Uninformed,
     #[error("it has no final block yet")]
     NoFinalBlock,
+    #[error("its state is from before the suspension")]
+    Unsuspended,
 }
 
 #[derive(Clone, Copy)]
@@ -47,6 +49,8 @@ enum Extent {
     Streams,
     /// Of a state that holds at least this version of the directory.
     Whole(u64),
+    /// All of a state that is no older than this.
+    Since(Time),
 }
 
 /// A shard's recent final state, verified from the genesis.
@@ -56,7 +60,19 @@ pub async fn pull(
     shard: ShardId,
     patience: impl Into<Patience>,
 ) -> Result<Chain, Unavailable> {
-    from_any(source, genesis, shard, 0, Extent::Whole(0), patience.into(), Restore::finish).await
+    from_any(source, genesis, shard, 0, Extent::Whole(0), patience.into(), |it| Ok(it.finish()?)).await
+}
+
+/// D1: a state with all the shard's payments, if governance had the network suspended at the time `since`.
+pub async fn pull_suspended(
+    source: &impl Source,
+    genesis: &Arc<Genesis>,
+    shard: ShardId,
+    since: Time,
+    patience: Patience,
+) -> Result<Chain, Unavailable> {
+    let suspended = |it: Restore| Some(it.finish()?).filter(|it| it.tip().is_suspended()).ok_or(Failure::Unsuspended);
+    from_any(source, genesis, shard, 0, Extent::Since(since), patience, suspended).await
 }
 
 /// Q3: in a shard that holds the version `settled_in`, all that retired shards sent has landed.
@@ -79,7 +95,7 @@ pub(crate) async fn pull_ends(
     round: usize,
     patience: Patience,
 ) -> Result<Ends, Unavailable> {
-    let ends = |restore| Ends::of(&restore);
+    let ends = |restore| Ok(Ends::of(&restore)?);
     from_any(source, genesis, shard, round % SEATS, Extent::Streams, patience, ends).await
 }
 
@@ -90,7 +106,7 @@ async fn from_any<T: Send + 'static>(
     skip: usize,
     extent: Extent,
     patience: Patience,
-    digest: fn(Restore) -> Result<T, BadSnapshot>,
+    digest: fn(Restore) -> Result<T, Failure>,
 ) -> Result<T, Unavailable> {
     let seats = patience.before_the_end(source.seats(shard)).await.unwrap_or(std::array::from_fn(Seat::new));
     let (started, mut asked) = (Instant::now(), 0);
@@ -106,8 +122,13 @@ async fn from_any<T: Send + 'static>(
         let pulled = pulled.unwrap_or(Err(Failure::Silent(Unknown::TimedOut)));
         // One that refuses is there, and may be busy. A new shard may have no final block yet.
         // Governance's news may take seconds to reach a shard, if either changes its leader just then.
-        let is_early =
-            matches!(pulled, Err(Failure::Silent(Unknown::Refused(_)) | Failure::NoFinalBlock | Failure::Uninformed));
+        let is_early = matches!(
+            pulled,
+            Err(Failure::Silent(Unknown::Refused(_))
+                | Failure::NoFinalBlock
+                | Failure::Uninformed
+                | Failure::Unsuspended)
+        );
         let may_pass = is_early && started.elapsed() < patience.each;
         // V4: one of three is honest.
         forbidden[seat.index()] = matches!(pulled, Err(Failure::Silent(Unknown::Refused(Refusal::Lacks(_)))));
@@ -141,6 +162,9 @@ async fn from_one(
     }
     if matches!(extent, Extent::Whole(least) if header.directory_version < least) {
         return Err(Failure::Uninformed);
+    }
+    if matches!(extent, Extent::Since(least) if header.time < least) {
+        return Err(Failure::Unsuspended);
     }
     let (height, wants_all) = (restore.height(), !matches!(extent, Extent::Streams));
     let questions = stream::iter(1..restore.parts()).map(|index| source.part(shard, seat, PartId { height, index }));

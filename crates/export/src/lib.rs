@@ -53,7 +53,11 @@ pub async fn from_validators(
     let governance = audit::pull(client, genesis, ShardId::GOVERNANCE, patience).await?;
     let shards = Vec::from_iter(governance.directory().shards().filter(|&shard| shard != ShardId::GOVERNANCE));
     let (books, meter) = (Books::default(), Meter::start(Step::VerifyingShards, shards.len() as u64, progress));
-    let pulls = stream::iter(shards).map(|shard| audit::pull(client, genesis, shard, patience));
+    let is_suspended = governance.governance().is_some_and(|it| it.is_suspended());
+    let pulls = stream::iter(shards).map(async |shard| match is_suspended {
+        true => audit::pull_suspended(client, genesis, shard, governance.tip().time(), patience).await,
+        false => audit::pull(client, genesis, shard, patience).await,
+    });
     let count = |chain: chain::Chain| {
         chain.ledger().iter().for_each(|ledger| books.add_ledger(ledger));
         meter.add(1);
@@ -62,7 +66,7 @@ pub async fn from_validators(
     let states: Vec<_> = pulls.buffer_unordered(SNAPSHOTS_AT_ONCE).map_ok(count).try_collect().await?;
     let help = "money is moving. Run `ridgeline admin suspend` and wait a few seconds, or export from an archive";
     let (books, ends) = snapshots::fit(books, states.iter().map(|(state, _)| state)).context(help)?;
-    let is_suspended = states.iter().all(|&(_, is_suspended)| is_suspended);
+    ensure!(states.iter().all(|it| it.1 == is_suspended), "the network has just been suspended or reopened; try again");
     Ok((closing::close(genesis, books, ends, &[], None)?, is_suspended))
 }
 

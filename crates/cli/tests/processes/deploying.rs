@@ -312,3 +312,23 @@ fn validators_on_separate_machines_space_their_blocks_less_readily_than_those_th
 
     assert_eq!([&together, &apart, &hosts[0].shell].map(factor), [6, 2, 2]);
 }
+
+/// D6.
+#[test]
+fn an_export_opens_a_deployment_but_not_with_the_old_validators_keys() {
+    let ((old, old_hosts), (desk, hosts)) = (prepare(""), prepare(""));
+    gather_keys(&old, &old_hosts);
+    old.json("deploy genesis --balances balances.csv all.keys", 0);
+    fs::copy(old.path("access.key"), old.path("network/access.key")).unwrap();
+    let _archive = Service::spawn(&mut old.command("archive"));
+    let export = || old.command("export last --archive network/archive.sqlite").output().unwrap().status.success();
+    eventually("it is exported", export);
+    old.says("deploy genesis --dir new --balances last all.keys", 1, "make new keys on every host");
+
+    gather_keys(&desk, &hosts);
+    desk.json(&format!("deploy genesis --balances {} all.keys", old.path("last").display()), 0);
+    let [old, new] = [&old, &desk].map(|it| fleet::Network::open(it.path("network")).unwrap());
+    assert_eq!((new.genesis().supply().0, &new.cut().unwrap().unwrap().genesis), (1000, &**old.genesis()));
+    hand_out(&desk, "network", &hosts[0].shell);
+    hosts[0].shell.json(&format!("deploy check --host {}", hosts[0].name), 0);
+}

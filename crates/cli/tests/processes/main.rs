@@ -23,6 +23,7 @@ mod databases;
 mod deploying;
 mod disks;
 mod example_gate;
+mod exports;
 mod full_disks;
 mod gateway;
 mod gateway_operations;

@@ -17,9 +17,9 @@ use std::time::Duration;
 use std::{fs, thread};
 
 const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
-const ARCHIVE: &str = "--archive network/archive.sqlite";
+pub const ARCHIVE: &str = "--archive network/archive.sqlite";
 /// No fare of these tests goes to it.
-const TREASURY: Derived = Wallet(WALLETS - 1);
+pub const TREASURY: Derived = Wallet(WALLETS - 1);
 const CARD: Derived = Wallet(WALLETS);
 
 fn wallet_in(rig: &Rig, shard: usize) -> Derived {
@@ -39,11 +39,11 @@ fn operate(rig: &Rig, account: Derived, signer: Derived, action: impl Into<Accou
     settlement.id
 }
 
-fn pay(rig: &Rig, count: u64) {
+pub fn pay(rig: &Rig, count: u64) {
     assert!(rig.pay(&rig.fares(count)).iter().all(|it| it.word() == "paid"));
 }
 
-fn await_archive(rig: &Rig, location: &str, shards: &[ShardId]) {
+pub fn await_archive(rig: &Rig, location: &str, shards: &[ShardId]) {
     let location =
         if location.contains(':') { location.into() } else { rig.shell.path(location).display().to_string() };
     let (archive, since) = (archive::Archive::new(location.parse().unwrap(), rig.network.genesis().clone()), now());
@@ -56,7 +56,7 @@ fn back_up(rig: &Rig, shard: usize, to: &str) {
     rig.shell.run(&format!("backup network/validators/{} {to}", rig.leader_first(SHARDS[shard])[0]), 0);
 }
 
-fn exported(rig: &Rig, folder: &str) -> Export {
+pub fn exported(rig: &Rig, folder: &str) -> Export {
     Export::read(&rig.shell.path(folder), &|_| ()).unwrap()
 }
 

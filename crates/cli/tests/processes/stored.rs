@@ -272,3 +272,28 @@ fn its_client_remembers_which_keys_have_left_and_what_it_has_ordered() {
     shell.says(&format!("pay --from {} --to m1 --amount 5", stored.text("stranded")), 1, &stored.unsettled());
     shell.says("admin show drain.json", 0, "shard 1");
 }
+
+/// D4, D7. No process of this build has opened any of it.
+#[test]
+fn its_archive_and_its_backups_give_the_same_export_which_carries_its_receipts_over() {
+    let stored = Stored::unpack();
+    let shell = &stored.shell;
+    for shard in 0..3 {
+        shell.run(&format!("backup network/validators/shard-{shard}-seat-1 {shard}"), 0);
+    }
+    shell.run("export states --backups 0 1 2", 0);
+    shell.run("export last --archive network/archive.sqlite --backups backups/shard-1-seat-0", 0);
+    assert_eq!(shell.read("last/balances.csv"), shell.read("states/balances.csv"));
+    // The script's count includes the unsettled fare of 5, which never ran.
+    let excess = |row: &str| {
+        let (account, balance) = row.split_once(',').unwrap();
+        balance.parse::<i64>().unwrap() - stored.each("balances")[account].as_i64().unwrap()
+    };
+    let excesses = Vec::from_iter(shell.read("last/balances.csv").lines().skip(1).map(excess).filter(|&it| it != 0));
+    assert_eq!(excesses, [5, -5]);
+    shell.run("init --dir new --balances last", 0);
+    for (name, said) in stored.each("receipts") {
+        let line = format!("verify receipts/{name}.json --dir new --database network/archive.sqlite");
+        shell.says(&line, exit_code(said), "\ncarried over");
+    }
+}

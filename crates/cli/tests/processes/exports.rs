@@ -1,0 +1,127 @@
+//! D1 to D4 in networks that have a past: load, gaps, and changes of shards and of validators.
+
+use crate::admin::{self, admin};
+use crate::archives::short_log;
+use crate::recipes::run;
+use crate::recovery::{ARCHIVE, TREASURY, await_archive, exported, pay};
+use crate::rig::{Rig, SHARD, eventually, seat, seats_of};
+use crate::service::Service;
+use client::{Payment, Question, Unknown};
+use protocol::ShardId;
+use protocol::wire::Refusal;
+use std::time::Duration;
+
+const DATABASE: &str = "network/archive.sqlite";
+
+fn export_live(rig: &Rig) -> String {
+    eventually("no money moves", || rig.shell.command("export live").output().unwrap().status.success());
+    rig.shell.read("live/balances.csv")
+}
+
+#[test]
+fn all_sources_agree_after_a_replacement_a_rescue_a_retirement_and_a_shard_added_while_suspended() {
+    let rig = admin::start(2, 12);
+    let (shell, _archive) = (&rig.shell, Service::start(&rig, "archive"));
+    let payer = (0..).map(fleet::Derived::Wallet).find(|&it| rig.shard_of(it) == ShardId(1)).unwrap();
+    run(&rig, &format!("pay --from {payer} --to m0 --amount 9 --receipt first.json"), 0);
+    pay(&rig, 300);
+    await_archive(&rig, DATABASE, &[0, 1].map(ShardId));
+    shell.run(&format!("export earlier {ARCHIVE}"), 0);
+    admin(&rig, "replace 1/2");
+    rig.kill([0, 2, 4, 6].map(seat));
+    admin(&rig, "rescue 0 --survivors 1,3,5 --vouch");
+    pay(&rig, 300);
+    ["suspend", "add-shard"].iter().for_each(|line| drop(admin(&rig, line)));
+    let during = rig.fares(100);
+    assert!(rig.send(&during, Duration::from_secs(3)).finish().iter().all(|it| it.word() == "unknown"));
+    admin(&rig, "reopen");
+    assert!(rig.pay(&during).iter().any(|it| it.receipt().unwrap().settlement.position.shard == ShardId(2)));
+    admin(&rig, "retire 1");
+    pay(&rig, 300);
+    admin(&rig, "suspend");
+    await_archive(&rig, DATABASE, &[0, 2].map(ShardId));
+
+    let live = export_live(&rig);
+    for shard in [1, 2] {
+        let status = run(&rig, "status --wait 100", 0);
+        let name = status["shards"][shard]["members"][0]["folder"].as_str().unwrap().rsplit('/').next().unwrap();
+        shell.run(&format!("backup network/validators/{name} backup-{shard}"), 0);
+    }
+    let backups = "--backups backup-1 backup-2";
+    let sources = [
+        ARCHIVE,
+        &format!("--from earlier {ARCHIVE}"),
+        backups,
+        &format!("--from 1 {ARCHIVE} {backups}"),
+        &format!("--from live {ARCHIVE}"),
+    ];
+    for (number, source) in sources.iter().enumerate() {
+        assert_eq!(shell.json(&format!("export {number} {source}"), 0)["completeness"], "whole", "{source}");
+        assert!(shell.read(&format!("{number}/balances.csv")) == live, "{source}");
+        shell.run(&format!("init --dir new-{number} --balances {number}"), 0);
+        shell.says(&format!("verify first.json --dir new-{number} --database {DATABASE}"), 0, "\ncarried over");
+    }
+}
+
+#[test]
+fn a_suspension_under_load_deposes_no_leader_and_an_export_at_once_has_every_fare_that_was_paid() {
+    let rig = Rig::start(2);
+    let leaders = || [0, 1].map(|shard| seats_of(ShardId(shard)).map(|id| rig.status(id).leadership).max());
+    pay(&rig, 1);
+    let (before, mut waves) = (leaders(), Vec::new());
+    let mut suspending = rig.shell.command("admin suspend --timeout 100").spawn().unwrap();
+    eventually("it is suspended", || {
+        waves.push(rig.send(&rig.further_fares(40), Duration::from_secs(10)));
+        suspending.try_wait().unwrap().is_some()
+    });
+    assert!(suspending.wait().unwrap().success());
+    export_live(&rig);
+
+    let payments = Vec::from_iter(waves.into_iter().flat_map(|wave| wave.finish()));
+    let paid: u64 = payments.iter().filter_map(Payment::receipt).map(|it| it.transfer.amount.0).sum();
+    let opening = fleet::Derived::Merchant(0).opening_balance().0;
+    let earned: u64 = exported(&rig, "live").balances.iter().map(|(_, it)| it.0.saturating_sub(opening)).sum();
+    assert!(paid > 0);
+    assert_eq!((earned, leaders()), (1 + paid, before));
+}
+
+#[test]
+fn a_state_from_before_the_suspension_is_not_exported() {
+    let rig = Rig::start(1);
+    pay(&rig, 1);
+    seats_of(SHARD).skip(4).for_each(|id| rig.validators.pause(id).unwrap());
+    rig.shell.run("admin suspend --no-wait --timeout 100", 0);
+    // A validator serves one snapshot for half a second.
+    std::thread::sleep(Duration::from_secs(1));
+    rig.wait_until_all_are_current(ShardId::GOVERNANCE);
+    rig.shell.says("export live --timeout 5", 1, "no validator of shard 0 gave a snapshot");
+    seats_of(SHARD).skip(4).for_each(|id| rig.validators.resume(id).unwrap());
+    rig.shell.run("export live", 0);
+}
+
+#[test]
+fn a_gap_that_is_accepted_ends_its_shard_before_it() {
+    let rig = Rig::tuned(1, short_log);
+    let (shell, archive) = (&rig.shell, Service::start(&rig, "archive"));
+    run(&rig, "pay --from w0 --to m0 --amount 9 --receipt before.json", 0);
+    await_archive(&rig, DATABASE, &[SHARD]);
+    archive.stop();
+    shell.run(&format!("export before {ARCHIVE}"), 0);
+    let missed = rig.pay(&rig.fares(1))[0].receipt().unwrap().settlement.position.height;
+    eventually("that block is gone", || {
+        pay(&rig, 200);
+        seats_of(SHARD).all(|id| matches!(rig.ask(id, Question::Blocks(missed)), Err(Unknown::Refused(Refusal::Gone))))
+    });
+    let _archive = Service::start(&rig, "archive --accept-gaps");
+    run(&rig, "pay --from w500 --to m0 --amount 9 --receipt after.json", 0);
+    await_archive(&rig, DATABASE, &[SHARD]);
+
+    let line = format!("export last {ARCHIVE} --shortfalls-from {}", TREASURY.address());
+    shell.says(&line, 1, "--accept-gaps gives up");
+    shell.run(&format!("{line} --accept-gaps"), 0);
+    assert!(shell.read("last/balances.csv") == shell.read("before/balances.csv"));
+    shell.run("init --dir new --balances last", 0);
+    for (file, code) in [("before", 0), ("after", 10)] {
+        shell.says(&format!("verify {file}.json --dir new --database {DATABASE}"), code, "carried over");
+    }
+}
