@@ -16,6 +16,11 @@ exports once. An operation's order leaves out `until` as well as the nonce and t
 | The plan | only ids and the hash; with a checksum | a checksum. Two holds of equal sums that changed places would pay some lines twice |
 | An archive with a gap | always refuse; ignore it; take the caller's word for a time | `--not-before`. One old gap would otherwise end all payouts |
 
+An independent review found three ways to pay a file twice.
+- Saved with decomposed accents, it had another hash. Lines and names are now sorted and hashed in NFC, and paid as written.
+- In a recovered network, `prepare` made new holds and wrote over the old plan. It now needs `--not-before`, as after a gap. Records keep no reference, so the old holds cannot be found.
+- By reading: "oldest" goes by block time, which need not rise across a move. So a spare hold that has paid anything now refuses the lines too.
+
 One debit at a time from each of 8 holds paid 100,000 lines in 40 s, at 26 ms a debit. At the scorecard's median of 38 ms that would be 60 s. So sending
 several ahead, with consecutive `expected`, was not tried.
 

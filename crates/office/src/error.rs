@@ -40,6 +40,11 @@ pub enum Error {
     NeverPrepared,
     #[error("these are not the lines that were prepared: the file has been edited, or the plan is another's")]
     Edited,
+    #[error(
+        "{paid} lines are paid. This network has never had the holds of {unknown} others. If it opened from an export, they \
+         were paid or released before that: see the account's history in the old archive, and do not prepare them again"
+    )]
+    NotCarriedOver { paid: usize, unknown: usize },
     #[error("the hold {0} does not fit its lines: something other than this payout has made or debited it")]
     Tampered(OperationId),
 }

@@ -144,6 +144,16 @@ test("a payout that is too large locks nothing, and one whose hold was closed na
   assert.equal((await client.balance(from.address, PATIENT)).available, 10_000n);
 });
 
+test("lines are not prepared again if a hold that seems younger has paid them", async () => {
+  const [from, line, until] = [merchant(3), { to, amount: 7n }, inAnHour()];
+  const reference = `payout ${(await office.preparePayout([line], { from, until })).hash.slice(0, 48)}/0`;
+  const terms = { kind: "hold" as const, key: from.address, payees: [], amount: 7n, until, reference };
+  const younger = await client.signOperation(from, terms);
+  await client.submit(younger, PATIENT);
+  await submit(sdk.authorityOf(younger, from), { kind: "capture", legs: [line] });
+  await assert.rejects(office.preparePayout([line], { from, until }), { reason: "seen-before" });
+});
+
 test("the SDK runs the plan of the command line, and neither pays those lines again", async () => {
   const lines = Array.from({ length: 300 }, (_, at) => ({
     to: rider(200 + at).address,
@@ -159,6 +169,8 @@ test("the SDK runs the plan of the command line, and neither pays those lines ag
   assert.deepEqual(await office.runPayout(lines, plan, from), []);
   await network.run("payout run wages.csv --signer m4 --plan wages.plan --timeout 100");
   await assert.rejects(office.preparePayout(lines, { from, until: inAnHour() }), { reason: "seen-before" });
+  const decomposed = lines.map((it) => ({ ...it, reference: it.reference.normalize("NFD") }));
+  await assert.rejects(office.preparePayout(decomposed, { from, until: inAnHour() }), { reason: "seen-before" });
   assert.equal(await balance(from), 100_000_000n - 45_150n);
 });
 

@@ -68,6 +68,7 @@ impl<'a> Desk<'a> {
             Error::Declined => ("declined", Code::Declined, ""),
             // A payout's other holds may have paid, so these must not exit as if nothing was sent.
             Error::Denied(_) | Error::Tampered(_) | Error::NoSuchAuthorization(_) => ("denied", Code::Declined, ""),
+            Error::NotCarriedOver { .. } => ("incomplete", Code::Declined, ""),
             Error::Expired => ("expired", Code::Expired, ""),
             Error::Invalid(_) => ("invalid", Code::Invalid, ""),
             Error::NoSuchFare(_) => ("not-found", Code::NotFound, ""),

@@ -62,7 +62,7 @@ struct Prepare {
     /// After this, anyone may release the money of the lines that are still unpaid
     #[arg(long, value_name = "TIME", value_parser = span, default_value = "24h")]
     valid_for: Duration,
-    /// Your word that these lines were not prepared before this time, for an archive that lacks older blocks
+    /// Your word that these lines were not prepared before this time, for an archive with a gap or a recovered network
     #[arg(long, value_name = "TIME", value_parser = calendar::parse)]
     not_before: Option<Time>,
     /// Only write the plan again, of a payout that was prepared and may have begun
@@ -111,6 +111,13 @@ fn prepare(args: Prepare, terminal: &Terminal) -> Result<Code> {
         path.display()
     );
     let (until, not_before) = (calendar::now() + args.valid_for, args.not_before.unwrap_or_default());
+    let opened = desk.gate.genesis().time;
+    ensure!(
+        args.recover || not_before >= opened || desk.gate.network.cut()?.is_none(),
+        "this network opened from an export at {0}, and cannot tell what the old one has paid. If these lines were \
+         prepared there, run that plan. If not, give --not-before {0}",
+        calendar::show(opened)
+    );
     let from = Funding { account, card: args.under, key: &key, until, not_before };
     desk.run(
         async |office| match args.recover {

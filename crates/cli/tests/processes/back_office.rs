@@ -2,8 +2,10 @@
 
 use crate::archives::{has_first_block, short_log};
 use crate::recipes::{id_of, keygen, run};
+use crate::recovery::await_archive;
 use crate::rig::{Rig, SHARD, eventually, now, seats_of};
 use crate::service::Service;
+use crate::shell::private_host;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::process::Stdio;
@@ -15,7 +17,9 @@ const RUN: &str = "payout run pay.csv --signer m0 --plan plan";
 
 fn with_archive(shards: usize) -> (Service, Rig) {
     let rig = Rig::start(shards);
-    (Service::start(&rig, "archive"), rig)
+    let archive = Service::start(&rig, "archive");
+    await_archive(&rig, "network/archive.sqlite", &[SHARD]);
+    (archive, rig)
 }
 
 /// Their exit codes, lowest first. The usual folder then sees all that they did.
@@ -77,6 +81,52 @@ fn a_payout_pays_each_line_once_though_it_is_killed_raced_and_run_again() {
     assert_eq!(at_once(&rig, "m0", [3, 4].map(|plan| format!("{RUN}{plan}"))), [0, 0]);
     assert_eq!(books(&rig, "m0"), json!([100_000_000 - 2 * 8400, 0]));
     rig.shell.json("audit", 0);
+}
+
+#[test]
+fn a_file_whose_accents_are_encoded_anew_is_the_same_payout_and_its_text_is_paid_as_written() {
+    let (_archive, rig) = with_archive(1);
+    rig.shell.write("pay.csv", "w1,5,Rene\u{301}e\n");
+    run(&rig, &format!("{PREPARE} --name aou\u{302}t"), 0);
+    run(&rig, RUN, 0);
+    rig.shell.write("pay.csv", "w1,5,Ren\u{e9}e\n");
+    rig.shell.says(&format!("{PREPARE}2 --name ao\u{fb}t --timeout 100"), 1, "were prepared before");
+    assert_eq!(run(&rig, "history m0", 0)["items"][0]["transfer"]["reference"], "Rene\u{301}e");
+}
+
+#[test]
+fn lines_are_not_prepared_again_if_a_hold_that_seems_younger_has_paid_them() {
+    let (_archive, rig) = with_archive(1);
+    rig.shell.write("pay.csv", "w1,5,wage\n");
+    let reference = format!("payout {:.48}/0", run(&rig, PREPARE, 0)["hash"].as_str().unwrap());
+    let key = fleet::Derived::Merchant(0).address();
+    let line = format!("hold -q --signer m0 --key {key} --amount 5 --valid-for 1h --timeout 100 --reference");
+    let younger = String::from_utf8(rig.shell.command(&line).arg(reference).output().unwrap().stdout).unwrap();
+    run(&rig, &format!("capture {} --account m0 --signer m0 --to w1=5", younger.trim()), 0);
+    rig.shell.says(&format!("{PREPARE}2 --timeout 100"), 1, "were prepared before");
+}
+
+#[test]
+fn a_recovered_network_goes_on_with_an_old_plan_and_does_not_prepare_its_lines_again() {
+    let (_archive, rig) = with_archive(1);
+    rig.shell.write("pay.csv", &"w1,1,wage\n".repeat(300));
+    run(&rig, PREPARE, 0);
+    // As a run leaves them that is killed: the first hold has paid 8 lines, and the second all its 44.
+    let plan: office::payout::Plan = serde_json::from_str(&rig.shell.read("plan")).unwrap();
+    run(&rig, &format!("debit --account m0 --under {} --signer m0 --to w1=8", plan.holds[0]), 0);
+    run(&rig, &format!("capture {} --account m0 --signer m0 --to w1=44", plan.holds[1]), 0);
+    rig.shell.events("admin suspend", 0);
+    rig.wait_until_all_are_current(SHARD);
+    rig.shell.run("export last", 0);
+    rig.shell.run(&format!("init --dir new --balances last --shards 1 --host {}", private_host()), 0);
+    let _new = ["up", "archive"].map(|it| Service::start(&rig, &format!("{it} --dir new")));
+    eventually("its archive answers", || rig.shell.command("history m0 --dir new").output().unwrap().status.success());
+
+    rig.shell.says(&format!("{PREPARE} --dir new --timeout 100"), 1, "run that plan");
+    rig.shell.says(&format!("{RUN} --dir new --timeout 100"), 3, "256 lines are paid. This network has never had");
+    assert_eq!(run(&rig, "balance w1 --dir new", 0)["balance"], 10_300);
+    let opened = archive::calendar::show(fleet::Network::open(rig.shell.path("new")).unwrap().genesis().time);
+    run(&rig, &format!("{PREPARE}2 --name next --dir new --not-before {opened}"), 0);
 }
 
 #[test]

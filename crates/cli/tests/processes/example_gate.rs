@@ -233,6 +233,29 @@ fn a_gate_that_is_refused_gives_no_ride_away_and_has_one_card_sign_at_a_time() {
 }
 
 #[test]
+fn a_gate_whose_clock_is_an_hour_ahead_gives_no_ride_away() {
+    let rig = Rig::start(1);
+    let token = add_token(&rig, "gate", "pay");
+    let (_gateway, api) = gateway(&rig, "");
+    let early = Transfer { expiry: now() + Duration::from_secs(3600), ..rig.transfer(Wallet(1), Merchant(0), 250) };
+    leave(&rig, 1, &early.sign(&Wallet(1).key()));
+    assert_eq!(Gate::start(&rig, &api.url, &token).ride(1, 250), REFUSED);
+    fs::remove_file(rig.shell.path("gate/refused/250")).unwrap();
+
+    // So that the client has heard governance, and only the clock is wrong.
+    rig.pay(&rig.fares(1));
+    leave(&rig, 0, &never_sent(&rig, 0));
+    let options = GateOptions::new(rig.network.genesis().network, Merchant(0).address());
+    let gate = client::gate::Gate::open(&rig.shell.path("gate"), rig.client.clone(), options).unwrap();
+    let tap = |wallet| {
+        let tap = gate.tap(Wallet(wallet).address(), Amount(250), |_| panic!("it signed anew"), || panic!("it opened"));
+        rig.block_on(tap).unwrap()
+    };
+    eventually("it is refused", || tap(1) == Charge::Refused);
+    assert_eq!(tap(0), Charge::Refused);
+}
+
+#[test]
 fn a_gate_whose_access_key_is_not_listed_gives_no_ride_away() {
     let rig = Rig::start(1);
     let stranger = async { client::Client::new(rig.network.genesis(), Wallet(9).key(), Default::default()) };

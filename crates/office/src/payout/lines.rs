@@ -4,6 +4,7 @@ use input::{Layout, Table};
 use protocol::{Address, Amount, Hash, Leg, MAX_HOLDS_OF_A_CARD, codec, gist};
 use sha2::{Digest, Sha256};
 use std::io::Read;
+use unicode_normalization::UnicodeNormalization;
 
 /// A smaller part would lock a deposit and a record for a second's gain.
 const LEAST_LINES_OF_A_PART: usize = 256;
@@ -13,6 +14,14 @@ pub struct Line {
     /// In its file, for people.
     pub number: u64,
     pub leg: Leg,
+}
+
+impl Line {
+    /// What is sorted and hashed: the same however its accents are encoded. The reference is paid as it was written.
+    fn canonical(&self) -> Vec<u8> {
+        let Leg { payee, amount, reference } = &self.leg;
+        codec::encode(&(payee, amount, String::from_iter(reference.as_str().nfc())))
+    }
 }
 
 /// Its lines are sorted, so a file that was sorted or saved anew is the same payout.
@@ -28,7 +37,7 @@ impl Payout {
             Some(Amount::ZERO) => return Err("it has no line to pay".into()),
             Some(_) => {}
         }
-        lines.sort_by_cached_key(|it| codec::encode(&it.leg));
+        lines.sort_by_cached_key(Line::canonical);
         Ok(Self(lines))
     }
 
@@ -69,7 +78,7 @@ impl Payout {
     }
 
     pub fn hash(&self, name: &str) -> Hash {
-        hash_of([codec::encode(&name)].into_iter().chain(self.0.iter().map(|it| codec::encode(&it.leg))))
+        hash_of([codec::encode(&String::from_iter(name.nfc()))].into_iter().chain(self.0.iter().map(Line::canonical)))
     }
 
     /// The lines of each hold. Saved plans depend on this division.

@@ -85,6 +85,12 @@ impl Office {
         let oldest = holds.pop();
         for id in holds {
             self.close(Authority { account, id, key }).await?;
+            // Age goes by block time, so across a move a later hold may pass for older than one that has paid.
+            match self.standing(Authority { account, id, key }).await {
+                Ok(spare) if spare.record.total > Amount::ZERO => return Err(Error::SeenBefore(id)),
+                Ok(_) | Err(Error::WrongKey(_)) => {}
+                Err(why) => return Err(why),
+            }
         }
         Ok(oldest)
     }

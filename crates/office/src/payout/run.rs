@@ -24,7 +24,17 @@ impl Office {
         let parts = offices.iter_mut().zip(holds).zip(payout.parts());
         let ended = join_all(parts.map(|((office, hold), lines)| office.run_part(hold, lines, &progress))).await;
         offices.iter().for_each(|office| self.token.merge(&office.token));
-        let mut unpaid = Vec::from_iter(ended.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().flatten());
+        let (mut unpaid, mut unknown) = (Vec::new(), 0);
+        for (ended, lines) in ended.into_iter().zip(payout.parts()) {
+            match ended {
+                // D6: only open holds are carried over.
+                Err(Error::NoSuchAuthorization(_)) => unknown += lines.len(),
+                left => unpaid.extend(left?),
+            }
+        }
+        if unknown > 0 {
+            return Err(Error::NotCarriedOver { paid: payout.lines().len() - unpaid.len() - unknown, unknown });
+        }
         unpaid.sort_by_key(|line| line.number);
         Ok(unpaid)
     }

@@ -76,14 +76,24 @@ async function holdOf(desk: Desk, reference: string, source: Source): Promise<Au
     .filter((it) => it.action.kind === "authorize")
     .map((it) => ({ ...holder, authorization: operationId(it) }));
   const oldest = holds.pop();
-  for (const spare of holds) await desk.close(spare);
+  for (const spare of holds) {
+    await desk.close(spare);
+    // Age goes by block time, so across a move a later hold may pass for older than one that has paid.
+    const standing = await desk.standing(spare).catch((error) => {
+      if (!(error instanceof Stopped && error.reason === "wrong-key")) throw error;
+    });
+    if (standing && standing.total > 0n) throw seenBefore(spare);
+  }
   return oldest;
 }
 
 async function requireUnused(desk: Desk, hold: Authority): Promise<void> {
   const { isOpen, total } = await desk.standing(hold);
-  if (isOpen && total === 0n) return;
-  throw new Stopped(
+  if (!isOpen || total > 0n) throw seenBefore(hold);
+}
+
+function seenBefore(hold: Authority): Stopped {
+  return new Stopped(
     "seen-before",
     `these lines were prepared before, and their hold ${hold.authorization} has been used or closed`,
   );

@@ -4,11 +4,12 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { Address } from "../account.js";
-import { encode, type Hex, list, string, struct } from "../borsh.js";
+import { encode, type Hex, list, string, struct, u64 } from "../borsh.js";
 import { ensure, Invalid } from "../errors.js";
 import { Hash } from "../hash.js";
-import { Leg, sumOf } from "../operation.js";
+import { sumOf } from "../operation.js";
 import type { Share } from "../signing.js";
+import { Reference } from "../transfer.js";
 
 const MOST_PARTS = 8;
 const LEAST_LINES_OF_A_PART = 256;
@@ -25,6 +26,8 @@ export interface Plan {
 }
 
 const Checked = struct({ account: Address, hash: Hash, holds: list(Hash) });
+/** What is sorted and hashed, with its text in NFC. The reference is paid as it was written. */
+const Canonical = struct({ payee: Address, amount: u64, reference: string });
 
 export interface Line extends Share {
   /** Among those that the caller gave. */
@@ -46,7 +49,7 @@ export class Payout {
     ensure(lines.length > 0, "ZeroAmount", "the payout has no line to pay");
     ensure(sumOf(lines) < 1n << 64n, "Overflow");
     lines.sort((a, b) => Number(a.encoded > b.encoded) - Number(a.encoded < b.encoded));
-    const hasher = sha256.create().update(encode(string, name));
+    const hasher = sha256.create().update(encode(string, name.normalize()));
     for (const { encoded } of lines) hasher.update(hexToBytes(encoded));
     this.hash = bytesToHex(hasher.digest());
     const size = Math.max(Math.ceil(lines.length / MOST_PARTS), LEAST_LINES_OF_A_PART);
@@ -67,7 +70,10 @@ function lineOf(share: Share, index: number, check: (share: Share) => void): Lin
     check(share);
     const { to, amount, reference = "" } = share;
     ensure(amount > 0n, "ZeroAmount", "an amount must be above zero");
-    return { to, amount, reference, index, encoded: bytesToHex(encode(Leg, { payee: to, amount, reference })) };
+    // It throws for a reference that no debit could bear.
+    encode(Reference, reference);
+    const encoded = bytesToHex(encode(Canonical, { payee: to, amount, reference: reference.normalize() }));
+    return { to, amount, reference, index, encoded };
   } catch (error) {
     throw error instanceof Invalid ? new Invalid(error.verdict, `lines[${index}]: ${error.message}`) : error;
   }
