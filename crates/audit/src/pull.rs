@@ -115,7 +115,7 @@ async fn from_any<T: Send + 'static>(
         let seat = seats[(skip + asked) % SEATS];
         let attempt = async {
             let restore = from_one(source, genesis, shard, seat, extent).await?;
-            Ok(compute(move || digest(restore)).await?)
+            compute(move || digest(restore)).await
         };
         asked += 1;
         let pulled = patience.before_the_end(timeout(patience.each, attempt)).await.and_then(Result::ok);
