@@ -26,7 +26,7 @@ In one run, half of the shards had `block_spacing_factor = 1`, so both kinds met
 | factor 6 | 18 to 21 | 88, 93, 89, 94 |
 | factor 1 | 6 to 7 | 78, 75, 77, 80 |
 
-The virtual clock shows the same with `--jitter-ms`, here with `--shards 1 --gateways 2 --rtt-ms 19 --sync-ms 0.6` and one seed, before rounds were chained. Cells give p99 healthy; with two seats cut off.
+The virtual clock shows the same with `--jitter-ms`, here with `--shards 1 --gateways 2 --rtt-ms 19 --sync-ms 0.6` and one seed. Chained rounds have since changed no cell by over 2 ms. Cells give p99 healthy; with two seats cut off.
 
 | Jitter | Factor 6 | Factor 2 |
 |---|---|---|
