@@ -14,6 +14,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [overload.md](overload.md) | when a leader says `busy`, and what busy payers get |
 | [pacing.md](pacing.md) | when a leader makes its next block |
 | [roomy.md](roomy.md) | where a fare's time goes on a machine with room, and what a brisk shard is forgiven |
+| [packed.md](packed.md) | rush hour on one machine: what fed its collapse, and why its targets are missed |
 | [catching-up.md](catching-up.md) | coming back to a busy machine without slowing its fares |
 | [lone-shard.md](lone-shard.md) | what binds a shard that has a machine to itself |
 | [national-rates.md](national-rates.md) | a shard's rate, a fleet's pacing and the lab's memory, for 300 million wallets |
