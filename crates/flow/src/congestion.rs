@@ -46,7 +46,7 @@ impl Congestion {
 
     /// A new leader has timed no rounds, and must not take a full machine for an idle one.
     pub fn judged_by(ballots: &Self) -> Self {
-        Self { excess: { let mut it = Ewma::default(); it.record(ballots.excess() * 16 * crate::trial::or('J', 1)); it }, ..Self::default() }
+        Self { excess: ballots.excess, ..Self::default() }
     }
 
     pub fn excess(&self) -> Duration {

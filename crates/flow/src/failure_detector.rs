@@ -40,7 +40,6 @@ pub struct FailureDetector {
     round_trip: RoundTrip,
     /// How late we have woken, and how long our ballots have taken to leave.
     delays: Peak,
-    fresh: Peak,
     signed_at: Option<Moment>,
     /// How long the last few ballots took to leave.
     ballot_times: [Duration; 3],
@@ -67,7 +66,6 @@ impl FailureDetector {
             least_timeout,
             round_trip: RoundTrip::default(),
             delays: Peak::new(DELAYS_REMEMBERED, DELAY_AT_START, now),
-            fresh: Peak::new(Duration::from_millis(500), Duration::ZERO, now),
             signed_at: None,
             ballot_times: Default::default(),
             followers_delay: Duration::ZERO,
@@ -91,12 +89,12 @@ impl FailureDetector {
     }
 
     fn undisturbed(&self) -> Duration {
-        crate::trial::ms('t', self.least_timeout).max(self.round_trip.least * ROUND_TRIPS_PER_TIMEOUT)
+        self.least_timeout.max(self.round_trip.least * ROUND_TRIPS_PER_TIMEOUT)
     }
 
     /// For the delays that a leader may meet on machines like ours.
     fn allowance(&self) -> Duration {
-        self.delays.get().min(crate::trial::ms('r', MAX_DELAY)).max(self.fresh.get()).max(self.round_trip.usual.saturating_sub(self.round_trip.least)) * DELAYS_PER_TIMEOUT
+        self.delays.get().max(self.round_trip.usual.saturating_sub(self.round_trip.least)) * DELAYS_PER_TIMEOUT
     }
 
     /// For how long the leader may be silent. That of a brisk shard sends its heartbeat sooner, and has no less of a margin.
@@ -115,7 +113,7 @@ impl FailureDetector {
 
     /// A quiet shard has little to gain by haste, and too few delays to measure.
     pub fn timeout(&self) -> Duration {
-        if self.is_busy() || crate::trial::on('B') { self.short_timeout() } else { self.long_timeout() }
+        if self.is_busy() { self.short_timeout() } else { self.long_timeout() }
     }
 
     fn is_busy(&self) -> bool {
@@ -133,7 +131,7 @@ impl FailureDetector {
 
     /// As leader: for how long we may keep a final certificate to ourselves.
     pub fn max_unannounced(&self) -> Duration {
-        crate::trial::ms('l', heartbeat_interval(if self.busy.is_near() { self.least_timeout } else { self.grace() / 2 }))
+        heartbeat_interval(if self.busy.is_near() { self.least_timeout } else { self.grace() / 2 })
     }
 
     /// What each of our last few ballots has taken to reach the disk.
@@ -161,7 +159,6 @@ impl FailureDetector {
             self.excused_until = now + timeout / 2;
         }
         self.delays.record(late.min(MAX_DELAY), now);
-        self.fresh.record(late.min(MAX_DELAY), now);
     }
 
     pub fn heard_leader(&mut self, now: Moment) {
@@ -186,8 +183,6 @@ impl FailureDetector {
     pub fn released(&mut self, now: Moment) -> Option<Duration> {
         let took = now.since(self.signed_at.take()?).min(MAX_DELAY);
         self.delays.record(took, now);
-        self.fresh.record(took, now);
-        crate::trial::time("to", self.silence_timeout());
         self.ballot_times = [took, self.ballot_times[0], self.ballot_times[1]];
         Some(took)
     }
@@ -195,9 +190,6 @@ impl FailureDetector {
     /// Later blocks stay owed from when we signed them, or a liar could let them through one at a time.
     pub fn finalized(&mut self, height: Height, now: Moment) {
         self.unfinished.retain(|&(signed, _)| signed > height);
-        if self.is_opening {
-            crate::trial::time("open", now.since(self.view_began));
-        }
         (self.progress_at, self.is_opening) = (now, false);
         self.views.relax(SETTLING_TIME, now);
         self.inclusion.relax(SETTLING_TIME, now);
@@ -226,7 +218,6 @@ impl FailureDetector {
 
     /// `failed` is none if no timeout would have saved the last leader. The next one was last heard at `heard_at`.
     pub fn view_changed(&mut self, failed: Option<Duty>, heard_at: Moment, now: Moment) {
-        crate::trial::time("left", now.since(self.heard_at));
         // Nor would a longer one have saved a view that ended sooner. But a slow leader is found at once.
         let has_lasted = failed == Some(Duty::RoundTrip) || now.since(self.view_began) >= self.timeout();
         match failed.filter(|_| has_lasted && self.progress_at.since(self.view_began) < SETTLING_TIME) {
@@ -269,7 +260,7 @@ impl FailureDetector {
     pub fn verdict(&self, leading: bool, now: Moment) -> Option<Duty> {
         let overdue = self.deadlines(leading).into_iter().find(|&(_, due)| due <= now).map(|(duty, _)| duty);
         let is_bypassed =
-            self.detours.are_too_many(now) || (self.is_busy() || crate::trial::on('Y')) && self.detours.are_the_rule(self.timeout(), now);
+            self.detours.are_too_many(now) || self.is_busy() && self.detours.are_the_rule(self.timeout(), now);
         overdue.or((!leading && is_bypassed).then_some(Duty::Service))
     }
 

@@ -56,7 +56,7 @@ pub struct Rounds {
 impl Rounds {
     /// As much of their excess as queues like our own explain. Only that shrinks with fewer blocks.
     fn queueing(&self) -> Duration {
-        self.congestion.excess().min(self.own_excess * crate::trial::or('K', 2))
+        self.congestion.excess().min(self.own_excess * 2)
     }
 }
 
@@ -102,13 +102,13 @@ impl Pacer {
             // A further block would only queue behind one whose votes are overdue, and make the machines slower still.
             let turn = self.tried_at + self.interval(rounds);
             let is_overdue = rounds.unanswered_since.is_some_and(|since| since + rounds.round_trip <= turn);
-            if rounds.queueing() >= crate::trial::ms('c', SELF_CLOCKED_FROM * 10) / 10 && is_overdue { Moment::NEVER } else { turn }
+            if rounds.queueing() >= SELF_CLOCKED_FROM && is_overdue { Moment::NEVER } else { turn }
         }
     }
 
     /// Until when the newest block's lock waits for the next proposal, so that commits share the votes' syncs and packets.
     pub fn lock_waits_until(&self, rounds: Rounds) -> Option<Moment> {
-        (rounds.queueing() >= crate::trial::ms('T', CHAINED_FROM * 10) / 10).then(|| self.tried_at + self.interval(rounds))
+        (rounds.queueing() >= CHAINED_FROM).then(|| self.tried_at + self.interval(rounds))
     }
 
     /// So many transfers wait for no interval.
@@ -118,12 +118,9 @@ impl Pacer {
 
     pub fn interval(&self, rounds: Rounds) -> Duration {
         let (Spacing { factor, longest, .. }, excess) = (self.spacing, rounds.congestion.excess());
-        if crate::trial::on('a') {
-            return crate::trial::ms('a', longest);
-        }
         let closest = UNNOTICED.min(rounds.congestion.quickest_round() * factor);
         let for_slack = (excess * 3 * factor).max(closest).min(longest);
-        let for_overload = (excess * OVERLOADED_FACTOR).max(rounds.queueing() * crate::trial::or('o', 2 * factor));
+        let for_overload = (excess * OVERLOADED_FACTOR).max(rounds.queueing() * 2 * factor);
         let for_machines = for_slack.max(for_overload.min(longest * 2));
         // A window of blocks must last for a round trip.
         let for_network = rounds.round_trip * 2 / WINDOW as u32;
@@ -138,7 +135,6 @@ impl Pacer {
     /// To how many clients of a block the ballots may go. Their packets must not add to what congests a machine.
     pub fn max_subscribers(&self, rounds: Rounds) -> usize {
         match self.interval(rounds) {
-            _ if crate::trial::on('i') => 0,
             _ if rounds.round_trip < FAR_ROUND_TRIP => 0,
             interval if interval > rounds.round_trip => MAX_SUBSCRIBERS_WHEN_CONGESTED,
             _ => usize::MAX,
@@ -159,7 +155,6 @@ impl Pacer {
     }
 
     pub fn tried(&mut self, now: Moment) {
-        crate::trial::time("gap", now.since(self.tried_at));
         self.tried_at = now;
     }
 
@@ -171,14 +166,13 @@ impl Pacer {
     pub fn finalized(&mut self, height: Height, rounds: Rounds, now: Moment) {
         let mut newest = None;
         while let Some(flight) = self.flights.pop_front_if(|flight| flight.height <= height) {
-            crate::trial::time("final", now.since(flight.proposed_at));
             newest = Some(flight);
         }
         let Some(Flight { proposed_at, load, .. }) = newest else { return };
         let took = now.since(proposed_at).saturating_sub(rounds.round_trip * 2);
         let bearable = (load as f64 * ROUND_AIMED_AT.div_duration_f64(took.max(Duration::from_millis(1)))) as usize;
         let bounds = if took > ROUND_AIMED_AT { (self.limit / 2, self.limit) } else { (self.limit, self.limit * 2) };
-        let assured = ((now.since(proposed_at) * crate::trial::or('f', ASSURED_RATE)).as_secs() as usize).clamp(MIN_IN_FLIGHT, FULL_BLOCK);
+        let assured = ((now.since(proposed_at) * ASSURED_RATE).as_secs() as usize).clamp(MIN_IN_FLIGHT, FULL_BLOCK);
         self.limit = bearable.clamp(bounds.0, bounds.1).clamp(assured, MAX_IN_FLIGHT);
     }
 

@@ -42,7 +42,6 @@ mod vouching;
 mod watch;
 mod writer;
 
-pub use flow::trial;
 pub use allocator::Allocator;
 pub use backup::{Backup, back_up, restore};
 pub use backup_replay::replay_backup;

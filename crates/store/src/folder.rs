@@ -161,11 +161,9 @@ impl DiskFile for FolderFile {
         if !first.file.syncs_for(second.file) {
             return write_in_turn(writes);
         }
-        let mut began = std::time::Instant::now();
-        let mut lap = |kind| flow::trial::time(kind, std::mem::replace(&mut began, std::time::Instant::now()).elapsed());
-        writes.iter().zip(["w1", "w2"]).try_for_each(|(write, kind)| write.file.write(write.at, write.pages).inspect(|()| lap(kind)))?;
+        writes.iter().try_for_each(|write| write.file.write(write.at, write.pages))?;
         // Not `write_synced`, which may take its own pages through the cache and flush no others.
-        first.file.sync().inspect(|()| lap("fl"))
+        first.file.sync()
     }
 }
 

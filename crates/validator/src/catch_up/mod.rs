@@ -139,7 +139,7 @@ impl Errand {
         let leader = replica.leadership().leader;
         let spares_leader = self.tries < FAULTS && Seat::all().any(|seat| seat != leader && is_ahead(seat));
         let suits = |seat| is_ahead(seat) && !(spares_leader && seat == leader);
-        self.next((replica, contacts), suits, flow::trial::ms('U', BULK_PATIENCE) + peers.round_trip() * 4, now)
+        self.next((replica, contacts), suits, BULK_PATIENCE + peers.round_trip() * 4, now)
     }
 
     /// The same peer is asked the next question, at once.
@@ -182,7 +182,6 @@ impl CatchUp {
         }
         if let Some(wanted) = self.wanted {
             if let Some(peer) = self.branch.next((replica, contacts), |_| true, replica.resend_interval(), now) {
-                flow::trial::note("?bra", 0);
                 ask(peer, wire::CatchUp::WantBranch { tip: wanted, above: tip }, out);
             }
             self.deadline = self.branch.due;
@@ -249,7 +248,6 @@ impl CatchUp {
         let is_unconfirmed = is_stranded && self.inquiry.is_open();
         if !blocks_are_gone && !is_unconfirmed && blocks.chain().has_state() {
             if let Some(peer) = self.runs.next_ahead(peers, tip, now) {
-                flow::trial::note(if self.runs.tries > 1 { "?ru2" } else { "?run" }, 0);
                 ask(peer, wire::CatchUp::WantFinal { from: tip.next() }, out);
                 self.unanswered.truncate(MAX_UNANSWERED - 1);
                 self.unanswered.push_front(peer);

@@ -77,7 +77,7 @@ impl Straggling {
             self.shard_moves_until = now.moment + MOVING_FOR;
         }
         let (was_straggler, lag) = (self.is_straggler, now.time.since(tip.time()));
-        self.is_straggler = !self.restraint.is_none() && self.is_long_past(tip.id().height) && lag > flow::trial::ms('G', TIME_BEHIND);
+        self.is_straggler = !self.restraint.is_none() && self.is_long_past(tip.id().height) && lag > TIME_BEHIND;
         self.is_far_behind = shard_at.0 > tip.id().height.0 + 2 * BLOCKS_BEHIND && lag > TIME_BEHIND * 2;
         self.is_recovering = replica.voting().is_recovering() || replica.is_mustering();
         self.round_trip = replica.peers().least_round_trip();
@@ -167,7 +167,7 @@ impl Straggling {
         now: Moment,
     ) {
         self.unrested_bytes = self.unrested_bytes.saturating_sub(bytes as u64);
-        let least = if self.is_recovering { MIN_SPEED_RECOVERING } else { flow::trial::or('M', MIN_SPEED as u32) as f64 };
+        let least = if self.is_recovering { MIN_SPEED_RECOVERING } else { MIN_SPEED };
         let speed = least + lag.div_duration_f64(LAG_PER_SPEED);
         let rest = self.restraint.rest(REST_PER_BYTE_OF_BLOCKS.mul_f64(bytes as f64));
         let (unhindered, delay) = (span.div_f64(speed), now.since(asked_at + self.round_trip));

@@ -15,7 +15,7 @@ const ASK_AFTER: Duration = Duration::from_millis(250);
 impl Relay {
     /// Asks the seats that would lead next, one at each review. Each may cost a handshake, so a slow machine does not.
     pub(super) fn ask_for_views(&mut self, replica: &Replica, chain: &Chain, now: Moment, out: &mut Outbox) {
-        if !replica.is_leader() || replica.rounds().congestion.excess() > OVERLOADED_EXCESS || flow::trial::on('v') {
+        if !replica.is_leader() || replica.rounds().congestion.excess() > OVERLOADED_EXCESS {
             return;
         }
         for (&peer, outflow) in &mut self.outflows {
