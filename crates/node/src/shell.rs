@@ -74,11 +74,12 @@ impl Waker {
 }
 
 pub(crate) struct Shell<'a, C, N> {
+    /// L3: it is dropped first. Closed links tell peers that we have gone, and a large state takes long to free.
+    network: N,
     core: C,
     acquaintances: Keeper<'a>,
     /// X5: the last sync, until the core is told. It lets votes go, so it waits for the acquaintances.
     synced: Option<WriteId>,
-    network: N,
     syncer: &'a mut Syncer,
     news: mpsc::Receiver<News>,
     clock: Clock,
@@ -96,7 +97,7 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
         clock: Clock,
     ) -> io::Result<Self> {
         let (alarm, acquaintances) = (Alarm::new()?, Keeper::new(folder));
-        Ok(Self { core, acquaintances, synced: None, network, syncer, news, clock, alarm, retired: false })
+        Ok(Self { network, core, acquaintances, synced: None, syncer, news, clock, alarm, retired: false })
     }
 
     pub async fn run(mut self) -> Result<Ending, store::Error> {

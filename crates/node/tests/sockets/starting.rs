@@ -4,7 +4,7 @@ use crate::shard::{PATIENCE, Shard};
 use protocol::{Moment, Now};
 use ridgeline_node::{CONFIG_FILE, DATA_FOLDER, Error, KEY_FILE, NodeConfig, Options, key_file};
 use std::fs::{self, Permissions};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::sync::mpsc;
 use std::thread;
@@ -198,4 +198,36 @@ fn a_core_is_told_the_room_on_its_disk_with_its_first_write() {
     waker.stop();
     node.join().unwrap().unwrap();
     assert!(room.is_ok_and(|bytes| bytes > 0), "{room:?}");
+}
+
+/// When it is freed, it says whether its validator's port is still open.
+struct Leaver(String, mpsc::Sender<bool>);
+
+impl Core for Leaver {
+    fn handle(&mut self, _: Input, _: Now) {}
+
+    fn poll(&mut self, _: Now) -> Vec<Output> {
+        Vec::new()
+    }
+
+    fn deadline(&self) -> Moment {
+        Moment::NEVER
+    }
+}
+
+impl Drop for Leaver {
+    fn drop(&mut self) {
+        let _ = self.1.send(TcpStream::connect(&self.0).is_ok());
+    }
+}
+
+#[test]
+fn a_validator_that_is_stopped_closes_its_sockets_before_it_frees_its_state() {
+    let (shard, (told, was_open)) = (Shard::create(), mpsc::channel());
+    let stopped = ridgeline_node::run_with(&shard.folder(0), Options::default(), |_, waker| {
+        waker.stop();
+        Leaver(shard.member(0).endpoint.clone(), told)
+    });
+    stopped.unwrap();
+    assert_eq!(was_open.recv(), Ok(false));
 }
