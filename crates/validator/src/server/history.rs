@@ -7,8 +7,12 @@ use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
 use protocol::{Block, BlockId, Certificate, Height, codec};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 const MIN_RECENT_BLOCKS: usize = 16;
+/// L4: a validator fetches one run in a round trip. To gain on the shard, it must get blocks of a much longer span.
+const SPAN_OF_A_RUN: Duration = Duration::from_millis(500);
+const LONGEST_CUT_BYTES: usize = 8 * RUN_BYTES;
 
 #[derive(Default)]
 pub struct Recent {
@@ -58,20 +62,31 @@ impl Recent {
         self.blocks.range(..found.map_or(0, |index| index + 1)).rev().map(|kept| &kept.block)
     }
 
-    pub fn run(&self, from: Height) -> Option<FinalRun> {
+    /// How long a run must be for a validator to catch up, at the rate of these blocks.
+    pub fn run_bytes_to_catch_up(&self) -> usize {
+        let Some((oldest, newest)) = self.blocks.front().zip(self.blocks.back()) else { return RUN_BYTES };
+        let span = newest.block.header.time.since(oldest.block.header.time);
+        let bytes = (self.bytes - oldest.bytes) as f64 * SPAN_OF_A_RUN.div_duration_f64(span);
+        (bytes as usize).clamp(RUN_BYTES, LONGEST_CUT_BYTES)
+    }
+
+    pub fn run(&self, from: Height, run_bytes: usize) -> Option<FinalRun> {
         let kept = self.blocks.range(self.index_of(from)?..);
-        cut_run(kept.map(|kept| (&kept.block, kept.bytes, kept.certificate.as_ref())))
+        cut_run(kept.map(|kept| (&kept.block, kept.bytes, kept.certificate.as_ref())), run_bytes)
     }
 }
 
 /// The first run of these consecutive final blocks, each with its size and any certificate of its own. The receiver
 /// logs only the run's last certificate, so a run passes over one only while it is short. Otherwise the gaps between
 /// certificates would widen from each log to the next, until a run no longer fitted a frame.
-fn cut_run<'a>(blocks: impl Iterator<Item = (&'a Arc<Block>, usize, Option<&'a Certificate>)>) -> Option<FinalRun> {
+fn cut_run<'a>(
+    blocks: impl Iterator<Item = (&'a Arc<Block>, usize, Option<&'a Certificate>)>,
+    run_bytes: usize,
+) -> Option<FinalRun> {
     let (mut run, mut bytes, mut end) = (Vec::new(), 0, None);
     for (block, size, certificate) in blocks {
         bytes += size;
-        if end.is_some() && (bytes > RUN_BYTES || run.len() >= MAX_RUN_BLOCKS) {
+        if end.is_some() && (bytes > run_bytes || run.len() >= MAX_RUN_BLOCKS) {
             break;
         }
         run.push(block.clone());
@@ -144,7 +159,7 @@ pub enum NoRun {
 }
 
 /// The first run from `from` on, in the log's records of that height and above.
-pub fn run_in_records(records: &[Vec<u8>], from: Height) -> Result<FinalRun, NoRun> {
+pub fn run_in_records(records: &[Vec<u8>], from: Height, run_bytes: usize) -> Result<FinalRun, NoRun> {
     let (mut blocks, mut certificates) = (BTreeMap::new(), Vec::new());
     for stored in records.iter().filter_map(|bytes| codec::decode(bytes).ok()) {
         match stored {
@@ -165,7 +180,11 @@ pub fn run_in_records(records: &[Vec<u8>], from: Height) -> Result<FinalRun, NoR
             final_blocks.extend(newest_first.into_iter().enumerate().rev().map(sized));
         }
     }
-    cut_run(final_blocks.into_iter()).ok_or(if certificates.is_empty() { NoRun::EndsTooSoon } else { NoRun::Gone })
+    cut_run(final_blocks.into_iter(), run_bytes).ok_or(if certificates.is_empty() {
+        NoRun::EndsTooSoon
+    } else {
+        NoRun::Gone
+    })
 }
 
 #[cfg(test)]

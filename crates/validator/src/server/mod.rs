@@ -177,15 +177,20 @@ impl Server {
             early.retain(|(other, _)| !other.is(asker));
             early.drain(..(early.len() + 1).saturating_sub(MAX_JOBS));
             early.push((asker, from));
-        } else if let Some(run) = self.recent.run(from) {
+        } else if let Some(run) = self.recent.run(from, self.run_bytes(asker)) {
             return asker.give_run(run, out);
         } else if readers.clone().count() >= MAX_LOG_READS || readers.any(|other| other.is(asker)) {
             asker.refuse(Refusal::Busy, out);
         } else {
-            self.read_log(Reading { asker, splice: Splice::new(from), max_bytes: RUN_BYTES }, out);
-            return RUN_BYTES;
+            let max_bytes = self.run_bytes(asker);
+            self.read_log(Reading { asker, splice: Splice::new(from), max_bytes }, out);
+            return max_bytes;
         }
         0
+    }
+
+    fn run_bytes(&self, asker: Asker) -> usize {
+        if matches!(asker, Asker::Peer { .. }) { self.recent.run_bytes_to_catch_up() } else { RUN_BYTES }
     }
 
     fn read_log(&mut self, reading: Reading, out: &mut Outbox) {
@@ -206,7 +211,7 @@ impl Server {
         if self.holdings.filed_under(from).is_apart() {
             splice.add_pieces(records);
         } else {
-            match history::run_in_records(records, from) {
+            match history::run_in_records(records, from, self.run_bytes(asker)) {
                 Ok(run) => splice.add_run(run),
                 Err(NoRun::EndsTooSoon) if was_cut_short && max_bytes < MAX_READ_BYTES => {
                     return self.read_on(Reading { asker, splice, max_bytes: 4 * max_bytes }, out);
@@ -216,7 +221,7 @@ impl Server {
         }
         // The newest blocks may not be in the log yet.
         while !splice.is_whole()
-            && let Some(run) = self.recent.run(splice.next)
+            && let Some(run) = self.recent.run(splice.next, RUN_BYTES)
         {
             splice.add_run(run);
         }

@@ -45,6 +45,14 @@ fn a_shard_whose_syncs_queue_sends_its_locks_with_its_proposals() {
     assert!(figures.wait_ms.max.ms().unwrap() < 1_000.0, "{figures}");
 }
 
+/// Its log grows by more than 256 KiB in a round trip. Only all seven make a fast receipt.
+#[test]
+fn a_follower_catches_up_with_a_fast_shard_far_away() {
+    let options = "--shards 1 --gateways 2 --wallets 20000 --rate 14000 --seconds 6 --from-ms 5000 --rtt-ms 100";
+    let figures = figures(options, "1500,pause,0,4, 2700,resume,0,faulted,");
+    assert!(figures.fast_share > 0.99, "{figures}");
+}
+
 #[test]
 fn followers_that_return_to_a_full_machine_together_depose_nobody_and_it_soon_recovers() {
     let options = "--shards 4 --cores 2 --gateways 1 --wallets 10000 --seconds 6 --from-ms 500 --rtt-ms 20";
