@@ -1,5 +1,7 @@
 //! `ridgeline roll`.
 
+mod hosts;
+
 use crate::connection::runtime;
 use crate::terminal::{Code, Terminal};
 use crate::{NetworkDir, fresh, seconds};
@@ -7,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use client::{Client, Options};
 use fleet::Network;
 use governance::Governance;
+use hosts::{Hosts, Turn, host_and_port};
 use protocol::wire::Status;
 use protocol::{BuildId, Directory, Height, Member, Process, Seat, ShardId, Time};
 use serde_json::json;
@@ -51,7 +54,7 @@ pub struct Args {
     /// Only this shard, and no standby: a number, or `gov`. May be repeated
     #[arg(long)]
     shard: Vec<ShardId>,
-    /// How many shards to work on side by side
+    /// How many shards to work on side by side. A host still restarts only one validator at a time, or one in 32
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     at_once: u16,
     /// How long to wait for the command to end, for a validator to come back, and for a shard to be whole
@@ -91,6 +94,7 @@ struct Roll<'a> {
     runtime: Handle,
     tally: Mutex<Tally>,
     has_failed: AtomicBool,
+    hosts: Hosts,
 }
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
@@ -100,9 +104,17 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
     let connector = network.connector()?;
     let client = runtime.block_on(async { connector.connect(Options::default()) });
-    let (tally, has_failed) = Default::default();
-    let roll =
-        Roll { args: &args, network: &network, terminal, client, runtime: runtime.handle().clone(), tally, has_failed };
+    let (tally, has_failed, hosts) = Default::default();
+    let roll = Roll {
+        args: &args,
+        network: &network,
+        terminal,
+        client,
+        runtime: runtime.handle().clone(),
+        tally,
+        has_failed,
+        hosts,
+    };
     thread::spawn(move || runtime.block_on(stopped));
 
     let began = Instant::now();
@@ -172,15 +184,25 @@ impl Roll<'_> {
 
     /// Seats and leaders are looked up anew at each step, since either may change meanwhile.
     fn shard(&self, shard: ShardId) -> Result<()> {
-        let mut done = Vec::new();
+        let (mut done, mut turn) = (Vec::new(), None::<Turn>);
         while !self.has_failed.load(Relaxed) {
             let (members, leader) = self.wait_until_whole(shard)?;
             // The next leader first, so that it has long been back when its turn comes.
             let mut seats = leader.after(1).round();
             let Some(seat) = seats.find(|seat| !done.contains(&members[seat.index()].0.key)) else { break };
+            let (member, process) = &members[seat.index()];
+            turn.take_if(|turn| !turn.covers(member));
+            if turn.is_none() {
+                let directory = self.runtime.block_on(self.client.directory())?;
+                let (taken, has_waited) = self.hosts.take_turn(member, directory.validators());
+                turn = Some(taken);
+                // The shard may no longer be whole.
+                if has_waited {
+                    continue;
+                }
+            }
             if !self.has_failed.load(Relaxed) {
                 let role = if seat == leader { "the leader" } else { "a follower" };
-                let (member, process) = &members[seat.index()];
                 self.restart(
                     member,
                     Place::Seat(shard),
@@ -188,6 +210,7 @@ impl Roll<'_> {
                     &format!("seat {seat} of shard {shard}, {role}"),
                 )?;
                 done.push(member.key);
+                turn = None;
             }
         }
         Ok(())
@@ -309,8 +332,8 @@ impl Roll<'_> {
     }
 }
 
-fn run_command(line: &str, Member { key, endpoint }: &Member, name: Option<&str>, patience: Duration) -> Result<()> {
-    let (host, port) = endpoint.rsplit_once(':').unwrap_or((endpoint, ""));
+fn run_command(line: &str, member: &Member, name: Option<&str>, patience: Duration) -> Result<()> {
+    let (Member { key, endpoint }, (host, port)) = (member, host_and_port(member));
     let mut command = Command::new("/bin/sh");
     command.args(["-c", line]).stdin(Stdio::null()).stdout(io::stderr());
     command.envs([("HOST", host), ("PORT", port), ("KEY", &key.to_string()), ("NAME", name.unwrap_or_default())]);
