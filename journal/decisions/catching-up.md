@@ -135,3 +135,20 @@ The stories of stragglers and the simulator's seeds now set `catch_up_gently` wh
 - A running straggler always gains on its shard, and a `Suspect` still hurries it. A lying leader can bring on the restraint, and no more.
 - With `catch_up_gently`, no story reached the default rule. `by_default_a_straggler_takes_its_time_if_the_leader_spaces_its_blocks` does. Its first form failed:
   a validator that has seen no proposals yet fetches at full speed until the third. The seeds stay weaker: only in a quarter can restraint come and go.
+
+## A shard that outruns its straggler
+
+"A running straggler always gains on its shard" stopped being true when `shard_rate` rose to 30,000. It asks for one run at a time, and a run was cut at 256 KiB.
+That is 4.4 MB a second over 60 ms, less than such a shard writes. An independent review found it on the virtual clock, where only all seven make a fast receipt:
+
+| One follower is paused | Runs of 256 KiB | Runs of half a second's blocks |
+|---|---|---|
+| for 0.6 s, at 24,000 fares a second and round trips of 60 ms | not back when the load ends, 5.4 s later; p99 164 ms | back within 1.5 s; p99 128 ms |
+| for 1.2 s, at 14,000 and 100 ms | no fast receipt in the last second; p99 251 ms | all are fast; p99 196 ms |
+
+The server now cuts a validator's run by the rate of its own latest blocks, between 256 KiB and 2 MiB. Below 512 KiB a second nothing changes.
+Several questions at once would serve too, but the asker does not know where a run will end, so that needs a new message.
+
+The same review compared the pacer before and after [chained rounds](packed.md), on one shard with room. Each second's p99 differed by 1 ms at most with two followers silent,
+a leader killed or paused, or two random liars on uneven sites, and by 4 ms with a new leader on a slow disk. With one follower silent and syncs of 10 ms everywhere, it was 101 to 130 ms, against 110 to 117.
+With syncs of 25 ms it was 175 to 197, against 169 to 193.

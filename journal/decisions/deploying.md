@@ -93,4 +93,33 @@ other cores and its disk busy. It was the `measure` profile, and the second buil
 | 2 | 131 s | 58 and 124 ms | run to find the cause of the first, which did not recur. The load ended 8 s before the roll |
 | all | 50 s | 122 and 308 ms | missed |
 
-So the limit is not shown to hold. We guess that validators which load their state crowd the four cores, but did not confirm it. One shard at a time, which is the default, was not run.
+### Where the slow fares came from
+
+An independent review ran it again, with the same load on the same four cores. Beside it, a script sampled each validator's time in the run queue and what it slept on,
+the cores' idle and stolen time, and a synced write of its own. Loads of 128 s and more were set up and checked on other cores. The load outlasted every roll in this table, and every promise held.
+
+| Build | Side by side | Load | 70 restarts took | p50, p99 and longest during them | Longest before; after | |
+|---|---|---|---|---|---|---|
+| as above | all | 62 s | 35 s | 112, 236, 377 ms | 139; 565 ms | missed |
+| sockets close first | 1, the default | 145 s | 102 s | 37, 87, 153 ms | 89; 275 ms | |
+| and turns by host | all | 128 s | 115 s | 48, 131, 270 ms | 100; 110 ms | |
+| the same | 2 | 128 s | 105 s | 39, 93, 179 ms | 106; 211 ms | |
+| the same | 2 | 128 s | 110 s | 43, 113, 220 ms | 248; 79 ms | |
+
+Two more runs do not count. One shard among builds, to try the sampler, gave 143 ms, and its load ended with the roll. One with all shards side by side and only the first change was stopped by a time limit before it had a report.
+
+- **Loading states side by side fills the host.** In the first run the cores were 20 to 30% idle around the roll, and 6 to 14% during it. The median doubled for the whole roll, in every shard.
+  The fare of 377 ms met no view change and no slow sync: validators ran for 1 to 3 ms and queued for 20 to 80.
+- **The shared disk stalls.** The waits of 270, 211 and 248 ms came with stalls of 155, twice 53, and 114 ms in the sampler's own write. Only the first was during a roll.
+  It followed a validator's start by 16 ms, so we suspected the start. But of 39 stalls during rolls, 7 were near a start, where chance gives 5.
+- **The host takes processors away.** The wait of 565 ms came 13 s after the last restart, while 24% of the cores' time was stolen.
+  That of 275 ms came 20 s after it, with the cores full for 300 ms and nothing stolen. We did not find what filled them.
+- **The leader's restart was a wrong guess.** Of 32 in the last four runs, the median cost its shard a longest wait of 94 ms. Six cost over 120 ms, and the worst 163, on a machine whose p99 before each roll was 62 ms or more.
+
+| Option | |
+|---|---|
+| A host restarts one validator in 32 at a time, and at least one | Taken. It is the difference between the first and third rows, and makes that roll three times as long. Hosts still roll side by side, and 48 shards on one machine may go ten at a time, which has not been run. Pods have names of their own, so `roll` cannot tell which share a node |
+| A stopping validator closes its sockets before it frees its state | Taken. Closed links are how followers learn that a leader has gone. Before it, a shard of 625,000 accounts entered the next view 15 ms after the signal, and governance after 4. The gain is lost in these runs' noise, and grows with the state |
+| Load at a lower priority | Not tried again: [it did not help](catching-up.md) |
+| Rest for longer while loading | Not tried. It would slow every restart after a failure too |
+| A leader hands over before it stops | Not built. The next view began 3 to 48 ms after the signal |
