@@ -45,6 +45,7 @@ pub struct FailureDetector {
     ballot_times: [Duration; 3],
     /// The delay of the second slowest other follower. If the leader lies, at most one of those does.
     followers_delay: Duration,
+    loaded: Tempo,
     busy: Tempo,
     brisk: Tempo,
     /// What clients cause must never lengthen the timeout for silence, so there are two of these.
@@ -69,6 +70,7 @@ impl FailureDetector {
             signed_at: None,
             ballot_times: Default::default(),
             followers_delay: Duration::ZERO,
+            loaded: Tempo::new(LOADED_BLOCK_INTERVAL),
             busy: Tempo::new(BUSY_BLOCK_INTERVAL),
             brisk: Tempo::new(BRISK_BLOCK_INTERVAL),
             views: Backoff::new(FREE_FAILURES, MAX_DOUBLINGS),
@@ -170,6 +172,7 @@ impl FailureDetector {
         self.signed_at.get_or_insert(now);
         if self.unfinished.back().is_none_or(|&(last, _)| last < height) {
             self.unfinished.push_back((height, now));
+            self.loaded.count_block(now);
             self.busy.count_block(now);
             self.brisk.count_block(now);
             // By now we have timed dozens of ballots under load.
@@ -259,8 +262,8 @@ impl FailureDetector {
     /// The duty that the leader is failing, of those that are timed here.
     pub fn verdict(&self, leading: bool, now: Moment) -> Option<Duty> {
         let overdue = self.deadlines(leading).into_iter().find(|&(_, due)| due <= now).map(|(duty, _)| duty);
-        let is_bypassed =
-            self.detours.are_too_many(now) || self.is_busy() && self.detours.are_the_rule(self.timeout(), now);
+        let is_bypassed = self.detours.are_too_many(now)
+            || self.loaded.is_reached() && self.detours.are_the_rule(self.timeout(), now);
         overdue.or((!leading && is_bypassed).then_some(Duty::Service))
     }
 

@@ -73,6 +73,9 @@ pub const LONG_TIMEOUT: Duration = Duration::from_millis(200);
 pub const BUSY_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
 pub const BUSY_AFTER: Duration = Duration::from_millis(400);
 
+/// L3: gaining on this one, it has riders enough to judge its leader's service by. A full machine's blocks are too far apart to be busy.
+pub const LOADED_BLOCK_INTERVAL: Duration = Duration::from_millis(100);
+
 /// L1, L3: and brisk once they have gained as much on this one. Blocks are that close only on machines with room to spare,
 /// so only a brisk shard spends packets on a shorter wait.
 pub const BRISK_BLOCK_INTERVAL: Duration = Duration::from_millis(10);

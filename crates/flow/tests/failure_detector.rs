@@ -221,3 +221,19 @@ fn a_leader_sends_quick_heartbeats_only_while_its_followers_may_expect_them() {
         [5, 10, 45, 70, 1_000].map(|interval| Follower::new(20, interval).detector.max_silence().as_millis());
     assert_eq!(silences, [15, 40, 40, 66, 66]);
 }
+
+#[test]
+fn a_leader_that_serves_only_its_followers_soon_goes_on_a_full_machine_too() {
+    let verdict = |interval_ms: u64| {
+        let mut detector = FailureDetector::new(Duration::from_millis(60), Moment(0));
+        let at = |block: u64| Moment(1_000 * interval_ms * block);
+        for block in 1..=40 {
+            detector.heard_leader(at(block));
+            detector.signed(Height(block), at(block));
+            detector.finalized(Height(block), at(block));
+            detector.count_paid(if block > 30 { 4 } else { 0 }, 0, at(block));
+        }
+        detector.verdict(false, at(40))
+    };
+    assert_eq!([60, 200].map(verdict), [Some(Duty::Service), None]);
+}
