@@ -27,9 +27,7 @@ const REST_PER_BYTE_OF_SNAPSHOT: Duration = Duration::from_nanos(400);
 const ALL_RESTS_OF_A_SNAPSHOT: Duration = Duration::from_secs(3);
 const MAX_REST_AFTER_PARTS: Duration = Duration::from_millis(500);
 /// We fetch blocks at least this many times as fast as they were made...
-const MIN_SPEED: f64 = 3.0;
-/// ...or this many if our disk was lost, since a shard that came to need us could then no longer let us in (R4)...
-const MIN_SPEED_RECOVERING: f64 = 4.0;
+const MIN_SPEED: f64 = 5.0;
 /// ...and once more for each such span that we are behind.
 const LAG_PER_SPEED: Duration = Duration::from_secs(60);
 /// An answer that has queued for processors adds this many times that to the rest, until the speed is halved.
@@ -41,7 +39,6 @@ pub struct Straggling {
     restraint: Restraint,
     is_straggler: bool,
     is_far_behind: bool,
-    is_recovering: bool,
     round_trip: Duration,
     /// If we are not polled by then, we have been paused.
     missed_at: Moment,
@@ -79,7 +76,6 @@ impl Straggling {
         let (was_straggler, lag) = (self.is_straggler, now.time.since(tip.time()));
         self.is_straggler = !self.restraint.is_none() && self.is_long_past(tip.id().height) && lag > TIME_BEHIND;
         self.is_far_behind = shard_at.0 > tip.id().height.0 + 2 * BLOCKS_BEHIND && lag > TIME_BEHIND * 2;
-        self.is_recovering = replica.voting().is_recovering() || replica.is_mustering();
         self.round_trip = replica.peers().least_round_trip();
         self.missed_at = (now.moment + TIME_BEHIND).max(replica.deadline().max(now.moment) + OVERSLEPT);
         self.has_jumped &= self.is_long_past(tip.id().height);
@@ -167,8 +163,7 @@ impl Straggling {
         now: Moment,
     ) {
         self.unrested_bytes = self.unrested_bytes.saturating_sub(bytes as u64);
-        let least = if self.is_recovering { MIN_SPEED_RECOVERING } else { MIN_SPEED };
-        let speed = least + lag.div_duration_f64(LAG_PER_SPEED);
+        let speed = MIN_SPEED + lag.div_duration_f64(LAG_PER_SPEED);
         let rest = self.restraint.rest(REST_PER_BYTE_OF_BLOCKS.mul_f64(bytes as f64));
         let (unhindered, delay) = (span.div_f64(speed), now.since(asked_at + self.round_trip));
         self.rests_until = (now + rest).min(asked_at + unhindered + unhindered.min(delay * REST_PER_DELAY));
