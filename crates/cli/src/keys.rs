@@ -28,22 +28,28 @@ pub fn generate(args: KeygenArgs, terminal: &Terminal) -> Result<Code> {
 }
 
 /// Print the address of a key file or of a demo account
+///
+/// With --json, `key` is the address in hexadecimal, for queries of the history files.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  ridgeline address alice.key\n  ridgeline address m0")]
 pub struct AddressArgs {
-    /// A key file, or a demo account such as w0
+    /// A key file, a demo account such as w0, or an address
     account: Signer,
 }
 
 pub fn show(args: AddressArgs, terminal: &Terminal) -> Result<Code> {
     let address = match &args.account {
-        Signer::KeyFile(path) => Address(node::key_file::read(path)?.public()),
+        Signer::KeyFile(path) => match path.to_string_lossy().parse() {
+            Ok(address) => address,
+            Err(_) => Address(node::key_file::read(path)?.public()),
+        },
         Signer::Derived(account) => {
             terminal.warn(DEMO_KEYS);
             account.address()
         }
     };
-    terminal.answer(json!({ "address": address, "derived_key": matches!(args.account, Signer::Derived(_)) }), address)
+    let is_derived = matches!(args.account, Signer::Derived(_)) || fleet::Derived::of(address).is_some();
+    terminal.answer(json!({ "address": address, "key": address.0, "derived_key": is_derived }), address)
 }
 
 /// A public key on the command line.

@@ -40,6 +40,8 @@ fn a_new_account_is_paid_pays_and_is_declined() {
     let shell = &rig.shell;
     let alice = shell.json("keygen alice.key", 0)["address"].as_str().unwrap().to_owned();
     assert_eq!(shell.json("address alice.key", 0)["address"], alice);
+    let key = alice.parse::<protocol::Address>().unwrap().0;
+    assert_eq!(shell.json(&format!("address {alice}"), 0)["key"], hex::encode(key.0));
     assert_eq!(balance(&rig, &alice), 0);
 
     // The payer is in the other shard, so only the read token makes the next command wait for the credit.
