@@ -2,6 +2,7 @@
 //! no fare waits for it.
 
 mod audits;
+mod names;
 mod overview;
 mod shards;
 mod waits;
@@ -13,8 +14,9 @@ pub(crate) use waits::Waits;
 use axum::body::Bytes;
 use client::{Client, Connector, Options};
 use futures_util::future::{OptionFuture, join_all};
+use names::Names;
 use overview::{Governance, Sample};
-use protocol::{Committee, Directory, Seat, ShardId};
+use protocol::{Committee, Directory, Epoch, Seat, ShardId};
 use shards::Track;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -80,6 +82,8 @@ impl Survey {
     async fn run(self, latest: watch::Sender<Bytes>) {
         let client = self.connector.connect(Options::default());
         let (mut tracks, mut samples, mut governed) = (BTreeMap::<ShardId, Track>::new(), VecDeque::new(), None);
+        let mut names = Names::default();
+        names.learn_directory(&self.connector.genesis.directory);
         let mut ticks = tokio::time::interval(INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         self.waits.take();
@@ -94,6 +98,11 @@ impl Survey {
             let governance = OptionFuture::from((round % GOVERNANCE_EVERY == 0).then(|| client.governance(patience)));
             let (answers, governance) = tokio::join!(join_all(directory.shards().map(ask)), governance);
             if let Some(Ok(answer)) = governance {
+                for shard in directory.shards() {
+                    let past = client.introductions(shard, Epoch(0)).await.unwrap_or_default();
+                    past.iter().for_each(|introduction| names.learn_committee(introduction.committee()));
+                }
+                names.learn_directory(answer.state.directory());
                 governed = Some((answer.state, Instant::now()));
             }
 
@@ -109,7 +118,7 @@ impl Survey {
                 samples.push_back(Sample::new(&shards, &waited, span));
                 samples.drain(..samples.len().saturating_sub(MAX_SAMPLES));
             }
-            let governance = governed.as_ref().map(|(state, _)| Governance::new(state, current.is_some()));
+            let governance = governed.as_ref().map(|(state, _)| Governance::new(state, current.is_some(), &names));
             let overview = Overview::new(shards, governance, samples.iter().cloned().collect());
             latest.send_replace(serde_json::to_vec(&overview).expect("an overview is JSON").into());
         }

@@ -1,5 +1,6 @@
 //! The whole network on one page, as JSON.
 
+use super::names::Names;
 use super::shards::Shard;
 use super::waits::Waited;
 use crate::json::{Number, Time};
@@ -85,14 +86,14 @@ struct Decision {
 }
 
 impl Governance {
-    pub fn new(state: &governance::Governance, answering: bool) -> Self {
+    pub fn new(state: &governance::Governance, answering: bool, names: &Names) -> Self {
         let show = |decision: &governance::Decision| Decision {
             number: decision.number.into(),
             time: decision.time.into(),
             kind: decision.cause.word(),
-            reason: decision.cause.to_string(),
-            acts: decision.outcome.iter().flatten().map(ToString::to_string).collect(),
-            refused: decision.outcome.as_ref().err().map(ToString::to_string),
+            reason: names.reword(&decision.cause),
+            acts: decision.outcome.iter().flatten().map(|act| names.reword(act)).collect(),
+            refused: decision.outcome.as_ref().err().map(|why| names.reword(why)),
         };
         let decisions = state.decisions().rev().take(MAX_DECISIONS).map(show).collect();
         Self { answering, paused: state.policy().paused, spares: state.spares().len(), decisions }
