@@ -33,7 +33,10 @@ shards=$((shards < 3 ? 3 : shards > 16 ? 16 : shards))
 host=127.$((RANDOM % 254 + 1)).$((RANDOM % 254 + 1)).$((RANDOM % 254 + 1))
 
 say "A network for this machine: each shard has seven validators, and each validator is a process."
-run init --shards "$shards" --wallets $((shards * 50000)) --merchants 100 --standbys 3 --policy dead_after_ms=10000 --host "$host" --fit
+run init --shards "$shards" --wallets $((shards * 50000)) --merchants 100 --standbys 3 --policy dead_after_ms=10000 --host "$host" --fit --archive
+# With its key there, `up` and `demo` run the archive.
+mkdir network/archives
+mv network/archive.key network/archives/
 echo '$ ridgeline up &'
 "$binary" up &
 up=$!

@@ -71,9 +71,13 @@ export class Refused extends Error {
 
 export const needsToken = (error?: Error) => error instanceof Refused && [401, 403].includes(error.status);
 
-export async function call<T>(method: "GET" | "POST", path: string, bearer: string): Promise<T> {
-  const headers = bearer ? { authorization: `Bearer ${bearer}` } : undefined;
-  const response = await fetch(GATEWAY + path, { method, headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+export async function call<T>(method: "GET" | "POST", path: string, bearer: string, sent?: object): Promise<T> {
+  const headers = {
+    ...(bearer && { authorization: `Bearer ${bearer}` }),
+    ...(sent && { "content-type": "application/json" }),
+  };
+  const signal = AbortSignal.timeout(PATIENCE_MS);
+  const response = await fetch(GATEWAY + path, { method, headers, body: JSON.stringify(sent), signal });
   const body = await response.json();
   if (!response.ok) throw new Refused(response.status, body.detail);
   return body;
@@ -91,7 +95,8 @@ export function usePolled<T>(path: string, bearer: string): { value?: T; error?:
       );
       if (!isWanted) return;
       setState((state) => ({ ...state, ...news }));
-      if (!needsToken(news.error)) setTimeout(() => isWanted && poll(), INTERVAL_MS);
+      const isAbsent = news.error instanceof Refused && news.error.status === 404;
+      if (!needsToken(news.error) && !isAbsent) setTimeout(() => isWanted && poll(), INTERVAL_MS);
     };
     poll();
     return () => {

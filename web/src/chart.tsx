@@ -8,6 +8,8 @@ interface Props {
   title: string;
   samples: Sample[];
   series: { name: string; of(sample: Sample): number | null }[];
+  /** Moments to draw a line at. */
+  marks?: { time: string; text: string }[];
   show(value: number): string;
   /** For the lines of the grid. */
   label?(value: number): string;
@@ -27,9 +29,9 @@ function ticksFor(values: number[], logarithmic: boolean): number[] {
   return [0, step, 2 * step];
 }
 
-export function Chart({ title, samples, series, show, label = show, logarithmic = false }: Props) {
+export function Chart({ title, samples, series, marks = [], show, label = show, logarithmic = false }: Props) {
   const [pointer, setPointer] = useState<number | null>(null);
-  const ageOf = (sample: Sample) => (Date.parse(samples.at(-1)?.time ?? "") - Date.parse(sample.time)) / 1000;
+  const ageOf = (sample: { time: string }) => (Date.parse(samples.at(-1)?.time ?? "") - Date.parse(sample.time)) / 1000;
   const span = SPANS_S.find((span) => !samples[0] || ageOf(samples[0]) <= span) ?? Math.max(...SPANS_S);
   const visible = samples.filter((sample) => ageOf(sample) <= span);
   const values = series.flatMap(({ of }) => visible.map((sample) => of(sample) ?? 0));
@@ -37,7 +39,7 @@ export function Chart({ title, samples, series, show, label = show, logarithmic 
 
   // Both in percent.
   const scale = logarithmic ? (value: number) => Math.log10(Math.max(value, 1)) : (value: number) => value;
-  const x = (sample: Sample) => 100 - (100 * ageOf(sample)) / span;
+  const x = (sample: { time: string }) => 100 - (100 * ageOf(sample)) / span;
   const y = (value: number) => 100 - (100 * scale(value)) / scale(Math.max(...ticks));
   const line = (of: Props["series"][number]["of"]) =>
     visible.map((sample, index) => {
@@ -76,6 +78,13 @@ export function Chart({ title, samples, series, show, label = show, logarithmic 
           {series
             .map(({ name, of }, index) => <path key={name} class={`series-${index}`} d={line(of).join("")} />)
             .reverse()}
+          {marks
+            .filter((mark) => x(mark) >= 0)
+            .map((mark) => (
+              <path key={mark.time + mark.text} class="mark" d={`M${Math.min(x(mark), 100)} 0v100`}>
+                <title>{mark.text}</title>
+              </path>
+            ))}
           {pointed && <path class="pointer" d={`M${x(pointed)} 0v100`} />}
         </svg>
       </div>

@@ -1,6 +1,7 @@
 import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { GatePage } from "./gate/page.js";
+import { LookUpPage } from "./lookup/page.js";
 import { NetworkPage } from "./network.js";
 
 function Console() {
@@ -11,14 +12,19 @@ function Console() {
   useEffect(() => sessionStorage.setItem("bearer", bearer), [bearer]);
 
   const isGate = page.startsWith("#gate");
+  const isLookUp = page === "#look-up";
+  const isNetwork = !isGate && !isLookUp;
   return (
     <>
       <header>
         <img src="icon.svg" alt="" width="24" height="24" />
         <b>Ridgeline</b>
         <nav>
-          <a href="#network" aria-current={!isGate && "page"}>
+          <a href="#network" aria-current={isNetwork && "page"}>
             Network
+          </a>
+          <a href="#look-up" aria-current={isLookUp && "page"}>
+            Look up
           </a>
           <a href="#gate" aria-current={isGate && "page"}>
             Gate
@@ -35,7 +41,8 @@ function Console() {
         <div hidden={!isGate}>
           <GatePage isJourney={page === "#gate/card"} bearer={bearer} onToken={setBearer} />
         </div>
-        {!isGate && <NetworkPage bearer={bearer} onToken={setBearer} />}
+        {isLookUp && <LookUpPage bearer={bearer} onToken={setBearer} />}
+        {isNetwork && <NetworkPage bearer={bearer} onToken={setBearer} />}
       </main>
     </>
   );

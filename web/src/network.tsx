@@ -4,12 +4,14 @@ import { needsToken, type Overview, type Shard, usePolled } from "./api.js";
 import { AuditPanel } from "./audit.js";
 import { Chart } from "./chart.js";
 import { Decisions } from "./decisions.js";
+import { FAULTS, type Faults } from "./faults.js";
 import { isServing, Shards } from "./shards.js";
 import { type Access, TokenForm } from "./token.js";
 import { clock, counted, grouped, millis, titleOf } from "./words.js";
 
 export function NetworkPage(access: Access) {
   const { value: overview, error } = usePolled<Overview>("v1/overview", access.bearer);
+  const faults = usePolled<Faults>(FAULTS, "").value;
   if (needsToken(error)) return <TokenForm scopes="operate" {...access} />;
   if (!overview) return <p class="note">{error ? "The gateway does not answer." : "Asking every validator…"}</p>;
 
@@ -36,6 +38,7 @@ export function NetworkPage(access: Access) {
           <Chart
             title="Transfers a second"
             samples={samples}
+            marks={faults?.events}
             show={grouped}
             series={[
               { name: "network", of: (sample) => sample.transfers_per_s },
@@ -45,6 +48,7 @@ export function NetworkPage(access: Access) {
           <Chart
             title="Wait at this gateway"
             samples={samples}
+            marks={faults?.events}
             show={millis}
             label={(ms) => (ms < 1000 ? `${ms} ms` : `${ms / 1000} s`)}
             logarithmic
@@ -55,7 +59,7 @@ export function NetworkPage(access: Access) {
             ]}
           />
         </div>
-        <Shards shards={shards} />
+        <Shards shards={shards} faults={faults} />
       </div>
       <div class="column">
         <AuditPanel bearer={access.bearer} />

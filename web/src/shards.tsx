@@ -2,6 +2,7 @@
 
 import { useState } from "preact/hooks";
 import type { Fault, Pace, SeatState, Shard } from "./api.js";
+import { FaultButtons, type Faults } from "./faults.js";
 import { counted, grouped, shortened, titleOf } from "./words.js";
 
 const STATES: Record<SeatState, string> = {
@@ -28,7 +29,7 @@ const FEW_SHARDS = 21;
 
 export const isServing = ({ state }: { state: SeatState }) => state === "leader" || state === "following";
 
-export function Shards({ shards }: { shards: Shard[] }) {
+export function Shards({ shards, faults }: { shards: Shard[]; faults?: Faults }) {
   const [chosen, choose] = useState<string | null>(null);
   const obvious = shards.find((it) => it.fault || !it.seats.every(isServing)) ?? shards[1];
   const shown = shards.find((it) => it.shard === chosen) ?? (shards.length <= FEW_SHARDS ? obvious : undefined);
@@ -54,7 +55,7 @@ export function Shards({ shards }: { shards: Shard[] }) {
           />
         ))}
       </div>
-      {shown && <Detail key={shown.shard} shard={shown} isChosen={shown.shard === chosen} />}
+      {shown && <Detail key={shown.shard} shard={shown} isChosen={shown.shard === chosen} faults={faults} />}
     </section>
   );
 }
@@ -83,7 +84,7 @@ function Tile({ shard, isChosen, toggle }: { shard: Shard; isChosen: boolean; to
 
 const reveal = (element: Element | null) => element?.scrollIntoView({ block: "nearest", behavior: "smooth" });
 
-function Detail({ shard, isChosen }: { shard: Shard; isChosen: boolean }) {
+function Detail({ shard, isChosen, faults }: { shard: Shard; isChosen: boolean; faults?: Faults }) {
   const facts = [
     `epoch ${shard.epoch}, view ${shard.view}`,
     shard.shard !== "gov" && counted(shard.buckets, "bucket"),
@@ -102,6 +103,7 @@ function Detail({ shard, isChosen }: { shard: Shard; isChosen: boolean }) {
             <th>Endpoint</th>
             <th>Key</th>
             <th class="number">Final height</th>
+            {faults && <th class="faults">Try a fault</th>}
           </tr>
         </thead>
         <tbody>
@@ -116,6 +118,7 @@ function Detail({ shard, isChosen }: { shard: Shard; isChosen: boolean }) {
                 <code title={key}>{shortened(key, 8)}</code>
               </td>
               <td class="number">{height === null ? "–" : grouped(height)}</td>
+              {faults && <FaultButtons faults={faults} validator={key} />}
             </tr>
           ))}
         </tbody>

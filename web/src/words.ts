@@ -12,6 +12,9 @@ export const millis = (ms: number) => `${ms < 10 ? ms.toFixed(1) : grouped(Math.
 
 export const clock = (time: string | number) => new Date(time).toLocaleTimeString("en-GB");
 
+export const dated = (micros: bigint) =>
+  new Date(Number(micros / 1000n)).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
+
 export const shortened = (text: string, keep = 12) => `${text.slice(0, keep)}…`;
 
 export const titleOf = (shard: string) => (shard === "gov" ? "Governance" : `Shard ${shard}`);

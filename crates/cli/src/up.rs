@@ -93,7 +93,7 @@ pub fn supervise(network: Network) -> Result<Supervisor> {
     Supervisor::new(network, move |_, folder| fleet::node_command(&binary, folder))
 }
 
-fn this_program() -> Result<PathBuf> {
+pub fn this_program() -> Result<PathBuf> {
     std::env::current_exe().context("cannot find the file of this program, to run validators with")
 }
 
@@ -101,8 +101,8 @@ fn lock(archives: &Mutex<RunningArchives>) -> MutexGuard<'_, RunningArchives> {
     archives.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn tend(archives: &Mutex<RunningArchives>, terminal: &Terminal) {
-    for exit in lock(archives).tend().inspect_err(|why| terminal.warn(format!("{why:#}"))).into_iter().flatten() {
+pub fn tend(archives: &mut RunningArchives, terminal: &Terminal) {
+    for exit in archives.tend().inspect_err(|why| terminal.warn(format!("{why:#}"))).into_iter().flatten() {
         let json = json!({ "event": "archive-exited", "archive": exit.name, "status": exit.status.to_string() });
         terminal.result(json, exit);
     }
@@ -131,7 +131,7 @@ fn watch(
     // By key, since the name of a folder that was deleted is used again.
     let mut started: Vec<_> = started.into_iter().map(|id| network.member(id).key).collect();
     while !supervisor.running().is_empty() && !is_stopping.load(SeqCst) {
-        tend(archives, terminal);
+        tend(&mut lock(archives), terminal);
         network.refresh();
         for id in network.validators().into_iter().skip(network.size().validators()) {
             if started.contains(&network.member(id).key) || !chosen(&network, host).contains(&id) {

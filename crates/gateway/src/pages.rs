@@ -49,6 +49,11 @@ impl Pages {
         FILES.into_iter().try_fold(Router::new(), add).map(Self)
     }
 
+    /// Also serves `routes`, for which the gateway asks no token.
+    pub fn with_routes(self, routes: Router) -> Self {
+        Self(self.0.merge(routes))
+    }
+
     pub(crate) fn router(&self) -> Router {
         self.0.clone()
     }

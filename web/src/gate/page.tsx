@@ -1,10 +1,8 @@
 // Fare gates in the browser. The SDK signs here and verifies here: the gateway only carries bytes.
 
-import { Client } from "@ridgeline/sdk";
 import { useEffect, useRef, useState } from "preact/hooks";
-import { call, GATEWAY } from "../api.js";
+import { connect } from "../connection.js";
 import type { Access } from "../token.js";
-import { shortened } from "../words.js";
 import { PATIENCE, PageGate } from "./barrier.js";
 import { FlatFare, flatCardOf } from "./flat.js";
 import { Journey } from "./journey.js";
@@ -14,18 +12,13 @@ import { Kept } from "./kept.js";
 const PAUSE_MS = 2_000;
 
 async function start(bearer: string) {
-  const linked = new URLSearchParams(location.search).get("genesis");
-  const pinned = linked ?? (await call<{ hash: string }>("GET", "v1/genesis", "")).hash;
-  const client = await Client.connect(pinned, { gateways: GATEWAY, bearer }, PATIENCE);
+  const { client, genesis } = await connect(bearer, PATIENCE);
   if (!client.genesis.derivedKeys) throw new Error("it taps demo cards, and this is not a demo network");
   const kept = await Kept.open(client.genesis.network);
   await kept.share(client.readToken);
   const gate = new PageGate({ client, kept });
-  const source = linked
-    ? "pinned by the link that you opened"
-    : "taken on the gateway's word, since your link pins none";
   const left = await gate.pendingPrice(flatCardOf(client).address);
-  return { client, kept, gate, left, bearer, genesis: `${shortened(pinned)}, ${source}` };
+  return { client, kept, gate, left, bearer, genesis };
 }
 
 /** What it learns is kept for the next tap. */

@@ -1,44 +1,55 @@
 //! `ridgeline demo`.
 
+mod buttons;
 mod mishaps;
 mod riders;
+mod temporary;
 
-use crate::NetworkDir;
 use crate::service::serve;
 use crate::terminal::{Code, Terminal, grouped};
-use crate::up::supervise;
+use crate::up::{self, supervise, this_program};
 use anyhow::{Context, Result, ensure};
+use archive::{Archive, Location};
+use buttons::Call;
 use client::Options;
-use fleet::Network;
-use gateway::{Access, Gateway, Listener, Pages, Scope};
+use fleet::{Derived, Network, RunningArchives};
+use gateway::{Access, Gateway, Listener, Pages, Scope, Tokens};
 use mishaps::Mishaps;
 use riders::Riders;
 use serde_json::json;
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 const READY_PATIENCE: Duration = Duration::from_secs(300);
 const TICK: Duration = Duration::from_millis(200);
 const LEFT_ALONE_AFTER: Duration = Duration::from_secs(30 * 60);
 const PHASE: Duration = Duration::from_secs(4);
+const USUAL_DIR: &str = "network";
+const TOKEN_NAME: &str = "ridgeline-demo";
+/// Neither the riders nor the console's gates spend from these wallets.
+const ACCOUNTS: [Derived; 3] = [Derived::Wallet(5), Derived::Wallet(6), Derived::Merchant(0)];
 
-/// Run a demo network with a gateway, riders and the web console, and kill its leaders on request
+const EXAMPLES: &str = "\
+Examples:
+  ridgeline demo --console web/dist
+  ridgeline init --shards 4 --standbys 2 --policy dead_after_ms=10000 && ridgeline demo --console web/dist";
+
+/// Run a demo network with a gateway, archives, riders and the web console, and kill its validators on request
 ///
-/// It starts the validators of a network that `ridgeline init` made, as `ridgeline up` would. Enter kills a leader, a
-/// shard's number kills that shard's, and q or Ctrl-C stops everything. It kills only what it has started itself.
+/// It prints the URL, a token and some funded accounts. Enter kills a leader, a shard's number kills that shard's, and q
+/// or Ctrl-C stops everything. The console has buttons to kill, pause and restart. It hits only what it has started itself.
 #[derive(clap::Args)]
-#[command(
-    after_help = "Examples:\n  ridgeline init --shards 4 --standbys 2 --policy dead_after_ms=10000 && ridgeline demo --console web/dist"
-)]
+#[command(after_help = EXAMPLES)]
 pub struct Args {
-    #[command(flatten)]
-    network: NetworkDir,
+    /// The folder of a demo network [default: network, if it is there, or else a temporary one of two shards]
+    #[arg(short, long, env = "RIDGELINE_DIR", display_order = 99)]
+    dir: Option<PathBuf>,
     /// The folder into which `make console` has built the web console
     #[arg(long, value_name = "FOLDER")]
     console: Option<PathBuf>,
@@ -57,24 +68,36 @@ pub struct Args {
 }
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
-    let network = Network::open_as_operator(&args.network.dir)?;
+    let pages = args.console.as_deref().map(Pages::load).transpose()?.unwrap_or_default();
+    match args.dir.as_deref().or(Some(Path::new(USUAL_DIR)).filter(|dir| dir.exists())) {
+        Some(dir) => run_in(dir, pages, &args, terminal),
+        None => run_in(temporary::create(terminal)?.path(), pages, &args, terminal),
+    }
+}
+
+fn run_in(dir: &Path, pages: Pages, args: &Args, terminal: &Terminal) -> Result<Code> {
+    let network = Network::open_as_operator(dir)?;
     let (genesis, connector) = (network.genesis().clone(), network.connector()?);
     ensure!(genesis.derived_keys, "{} is not a demo network: riders need its keys", network.dir().display());
-    let pages = args.console.as_deref().map(Pages::load).transpose()?.unwrap_or_default();
-    let access =
-        Access::new(network.dir().join("tokens.json"), vec![Scope::Pay, Scope::Balance(None), Scope::Operate])?;
+    let (route, calls) = buttons::route();
+    let pages = if args.unattended { pages } else { pages.with_routes(route) };
 
-    let supervisor = supervise(network)?;
+    let supervisor = supervise(network.clone())?;
     supervisor.start_all(&terminal.fleet_progress())?;
+    let mut archives = RunningArchives::start(&network, &this_program()?)?;
+    let archive = network.archives()?.into_iter().next().map(|first| {
+        Archive::new(Location::Sqlite(first.database), genesis.clone()).with_openings(|shard| network.opening(shard))
+    });
+    let (access, token) = admit(&network)?;
     supervisor.wait_ready(READY_PATIENCE, &terminal.fleet_progress())?;
 
     serve(async |stop| {
         let listener = listen(args.port).context("cannot listen on 127.0.0.1")?;
         let url = listener.url()?;
         let client = connector.connect(Options::default());
-        let gateway = Gateway::new(connector, access, None, NonZeroUsize::MIN)?.with_pages(pages);
+        let gateway = Gateway::new(connector, access, archive, NonZeroUsize::MIN)?.with_pages(pages);
         let riders = Riders::start(&genesis, &url, args.rate)?;
-        announce(&args, &url, &format!("{url}/?genesis={}", gateway::genesis_hash(&genesis)), terminal);
+        announce(args, &network, &url, &token, terminal);
 
         let mut mishaps = Mishaps::new(&supervisor, client, terminal);
         let mut ended = Ok(());
@@ -83,7 +106,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
                 if args.unattended {
                     unattended(&mut mishaps, &riders, terminal).await
                 } else {
-                    attend(&mut mishaps, terminal).await
+                    attend(&mut mishaps, &mut archives, calls, terminal).await
                 }
             };
             tokio::select! { () = stop => {}, result = story => ended = result }
@@ -92,9 +115,21 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         listener.serve(gateway, show).await?;
         ended
     })?;
+    archives.stop();
     supervisor.stop_all();
     terminal.result(json!({ "event": "stopped" }), "All stopped.");
     Ok(Code::Done)
+}
+
+/// Anyone may pay, read balances and operate. History takes the token, which replaces that of the last demo.
+fn admit(network: &Network) -> Result<(Access, String)> {
+    let file = network.dir().join("tokens.json");
+    let anonymous = vec![Scope::Pay, Scope::Balance(None), Scope::Operate];
+    let token = Tokens::edit(&file, |tokens| {
+        tokens.remove(TOKEN_NAME);
+        tokens.add(TOKEN_NAME, [&anonymous[..], &[Scope::History(None)]].concat()).expect("the name is free")
+    })?;
+    Ok((Access::new(file, anonymous)?, token))
 }
 
 fn listen(port: u16) -> std::io::Result<Listener> {
@@ -102,13 +137,36 @@ fn listen(port: u16) -> std::io::Result<Listener> {
     bind(port).or_else(|error| if error.kind() == ErrorKind::AddrInUse { bind(0) } else { Err(error) })
 }
 
-fn announce(args: &Args, url: &str, link: &str, terminal: &Terminal) {
+fn announce(args: &Args, network: &Network, url: &str, token: &str, terminal: &Terminal) {
+    let genesis = gateway::genesis_hash(network.genesis());
+    let link = format!("{url}/?genesis={genesis}");
     let place = match args.console {
         Some(_) => format!("The console is at {link}"),
-        None => "There is no console: install Node.js 20.19 or later, and run `make demo` again.".into(),
+        None => {
+            "There is no console: with Node.js 20.19 or later, run `make console`, and add --console web/dist.".into()
+        }
     };
-    let text = format!("Riders are tapping about {} times a second, through the gateway at {url}.\n{place}", args.rate);
-    terminal.result(json!({ "event": "ready", "url": url, "console": link }), text);
+    let mut lines = vec![
+        format!("Riders are tapping about {} times a second, through the gateway at {url}.", args.rate),
+        format!("  folder   {} (give other commands this --dir)", input::shell_word(network.dir())),
+        format!("  genesis  {genesis}"),
+        format!("  token    {token}"),
+    ];
+    lines.extend(ACCOUNTS.map(|it| {
+        format!("  {:8} {}, which opened with {}", it.to_string(), it.address(), grouped(it.opening_balance().0))
+    }));
+    lines.push(place);
+    let accounts = ACCOUNTS.map(|it| json!({ "name": it.to_string(), "address": it.address() }));
+    let json = json!({
+        "event": "ready",
+        "url": url,
+        "console": link,
+        "dir": network.dir().display().to_string(),
+        "genesis": genesis,
+        "token": token,
+        "accounts": accounts,
+    });
+    terminal.result(json, lines.join("\n"));
     if args.open {
         // Without a desktop there is still the link.
         let _ =
@@ -116,7 +174,12 @@ fn announce(args: &Args, url: &str, link: &str, terminal: &Terminal) {
     }
 }
 
-async fn attend(mishaps: &mut Mishaps<'_>, terminal: &Terminal) -> Result<()> {
+async fn attend(
+    mishaps: &mut Mishaps<'_>,
+    archives: &mut RunningArchives,
+    mut calls: mpsc::Receiver<Call>,
+    terminal: &Terminal,
+) -> Result<()> {
     let invitation = "\nPress Enter to kill a leader, and watch. Type a shard's number to choose which; thrice, and that \
                       shard stalls.\nType q to stop. Left alone, the demo stops in half an hour.";
     terminal.result(json!({ "event": "invited" }), invitation);
@@ -125,11 +188,23 @@ async fn attend(mishaps: &mut Mishaps<'_>, terminal: &Terminal) -> Result<()> {
         std::io::stdin().lines().map_while(Result::ok).try_for_each(|it| keyboard.blocking_send(it))
     });
 
-    let mut typed_at = Instant::now();
-    while typed_at.elapsed() < LEFT_ALONE_AFTER {
+    let mut touched_at = Instant::now();
+    while touched_at.elapsed() < LEFT_ALONE_AFTER {
         mishaps.tend();
-        let Ok(line) = timeout(TICK, lines.recv()).await else { continue };
-        typed_at = Instant::now();
+        up::tend(archives, terminal);
+        let line = tokio::select! {
+            line = lines.recv() => line,
+            Some(Call { press, answer }) = calls.recv() => {
+                if press.is_some() {
+                    touched_at = Instant::now();
+                }
+                // The page may have been closed.
+                let _ = answer.send(mishaps.answer(press));
+                continue;
+            }
+            () = sleep(TICK) => continue,
+        };
+        touched_at = Instant::now();
         let shard = match line.as_deref().map(str::trim) {
             None | Some("q") => break,
             Some("") => Ok(None),
