@@ -6,6 +6,7 @@ import csv
 import datetime
 import pathlib
 import random
+import signal
 import struct
 import time
 
@@ -47,6 +48,34 @@ def two_of_three_archives(network: Network) -> tuple[bool, str]:
     network.must("restore-archive third.sqlite --database network/archive.sqlite")
     network.archive.start()
     return judge(network, broken, f"{len(early)} early segments were watched")
+
+
+@story
+def archive_behind_in_one_shard(network: Network) -> tuple[bool, str]:
+    """A wallet pays in shard 0, 1 and 0, and the archive lacks shard 1. It is then behind, and not damaged."""
+    network.start(2, archive=True)
+    payer, seats, clerk, fares = network.wallet_in(0), network.seats("1"), Client(network, None), []
+    network.archive.kill()
+    for shard in None, 1, 0:
+        if shard is not None:
+            network.must(f"admin place {KEYS[payer].address} --to {shard}")
+        fares.append(clerk.pay(payer, "w90", 7))
+
+    def look_up(fare: dict, wait_ms: int) -> tuple[int, str | None]:
+        status = clerk.look_up(fare["id"], wait_ms=wait_ms)["status"]
+        return status, clerk.last_answer["receipt"].get("balance") if status == 200 else clerk.last_answer.get("type")
+
+    for validator in seats:
+        validator.signal(signal.SIGSTOP)
+    network.archive.start()
+    early = [look_up(fare, 5000) for fare in fares]
+    for validator in seats:
+        validator.signal(signal.SIGCONT)
+    until("the archive has caught up", lambda: clerk.look_up("0" * 64, wait_ms=15_000)["status"] == 404)
+    late, due = [look_up(fare, 5000) for fare in fares], [(200, str(fare["settled"][4])) for fare in fares]
+    alarms, behind = network.gateways[0].said().count("is damaged"), (503, "urn:ridgeline:problem:behind")
+    holds = late == due and not alarms and all(it in (true, behind) for it, true in zip(early, due, strict=True))
+    return holds, f"look-ups give {early}, and then {late}; the gateway's log says `damaged` {alarms} times"
 
 
 def totals_against_statement(clerk: Client, account: str) -> list:
