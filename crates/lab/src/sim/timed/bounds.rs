@@ -21,7 +21,12 @@ fn assert_p99(bound: f64, options: &str, faults: &str) -> Figures {
 /// Of any fare. In the second after the next, p99 is that of a shard with two seats down.
 #[track_caller]
 fn assert_longest(bound: f64, round_trip: f64, faults: &str) {
-    let figures = play(&format!("--seconds 5 --from-ms 2500 --rtt-ms {round_trip}"), faults);
+    assert_longest_with("", bound, round_trip, faults);
+}
+
+#[track_caller]
+fn assert_longest_with(options: &str, bound: f64, round_trip: f64, faults: &str) {
+    let figures = play(format!("--seconds 5 --from-ms 2500 --rtt-ms {round_trip} {options}").trim_end(), faults);
     let last_second = figures.wait_ms_by_second.last().unwrap().p99.ms().unwrap();
     let is_within = figures.wait_ms.max.ms().unwrap() <= bound && last_second <= steady(4.0, round_trip);
     assert!(is_within, "{round_trip}: {faults}\n{figures}");
@@ -106,6 +111,8 @@ fn a_leader_that_keeps_fares_waiting_is_deposed_whatever_else_it_does() {
     for lie in ["equivocate", "withhold", "censor", "bad-state", "mute", "starve", "busy", "junk"] {
         assert_longest(550.0, 20.0, &format!("3000,lie,0,0+4,{lie}"));
     }
+    // Only at an upgraded network's rate does the junk leave no room (M8).
+    assert_longest_with("--set shard_rate=10000", 550.0, 20.0, "3000,lie,0,0+4,junk");
 }
 
 #[test]

@@ -4,6 +4,9 @@ use super::Figures;
 use super::tests::{figures, try_to_play};
 use std::fmt::Write;
 
+/// Of an upgraded network, which the busy payers below fill, and of a new one.
+const SHARD_RATES: [u32; 2] = [10_000, 30_000];
+
 /// Gates pass `busy` on at once.
 #[track_caller]
 fn overloaded(options: &str) -> Figures {
@@ -66,7 +69,7 @@ fn followers_that_return_to_a_full_machine_together_depose_nobody_and_it_soon_re
 
 /// For 3 s, 1,250 riders a second pay, and each of `payers` does every so many µs. Returns the riders' p99, and how many
 /// of the others' transfers got no receipt.
-fn beside_riders(payers: &[&str], every_us: usize) -> (u64, usize) {
+fn beside_riders(payers: &[&str], every_us: usize, shard_rate: u32) -> (u64, usize) {
     let (folder, mut trace, mut is_rider) =
         (tempfile::tempdir().unwrap(), "at_us,op,from,to,amount\n".to_owned(), vec![]);
     for at in 0..3_000_000 {
@@ -79,7 +82,7 @@ fn beside_riders(payers: &[&str], every_us: usize) -> (u64, usize) {
     std::fs::write(folder.path().join("trace.csv"), trace).unwrap();
     std::fs::write(folder.path().join("genesis.json"), r#"{"shards":1,"wallets":4000,"merchants":2}"#).unwrap();
     let options = format!("--rtt-ms 20 --workload {0} --requests {0}/requests.csv", folder.path().display());
-    let figures = try_to_play(&options, "").unwrap();
+    let figures = try_to_play(&format!("{options} --set shard_rate={shard_rate}"), "").unwrap();
     assert!(figures.violations.is_empty() && figures.view_changes == 0, "{figures}");
 
     let (mut waits, mut unpaid) = (Vec::new(), 0);
@@ -96,12 +99,16 @@ fn beside_riders(payers: &[&str], every_us: usize) -> (u64, usize) {
 
 #[test]
 fn one_account_pays_8000_a_second_and_riders_do_not_notice() {
-    let (p99, unpaid) = beside_riders(&["m0"], 125);
-    assert!(p99 <= 58 && unpaid == 0, "{p99}, {unpaid}");
+    for shard_rate in SHARD_RATES {
+        let (p99, unpaid) = beside_riders(&["m0"], 125, shard_rate);
+        assert!(p99 <= 58 && unpaid == 0, "{shard_rate}: {p99}, {unpaid}");
+    }
 }
 
 #[test]
 fn five_wallets_flood_and_riders_do_not_notice() {
-    let (p99, _) = beside_riders(&["w0", "w1", "w2", "w3", "w4"], 200);
-    assert!(p99 <= 58, "{p99}");
+    for shard_rate in SHARD_RATES {
+        let (p99, _) = beside_riders(&["w0", "w1", "w2", "w3", "w4"], 200, shard_rate);
+        assert!(p99 <= 58, "{shard_rate}: {p99}");
+    }
 }
