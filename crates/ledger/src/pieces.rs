@@ -64,6 +64,7 @@ impl Piece {
 }
 
 /// A piece that is yet to be copied out of the tree.
+#[derive(Clone)]
 pub struct Cutting {
     splits: Vec<[Hash; 2]>,
     subtree: Accounts,

@@ -67,8 +67,10 @@ struct Worker<D: Disk> {
 }
 
 struct Saving<D: Disk> {
-    snapshot: Snapshot,
+    height: Height,
+    parts: Box<dyn Iterator<Item = Vec<u8>>>,
     file: SnapshotWriter<D>,
+    max_rest: Duration,
     rests_until: Instant,
 }
 
@@ -114,30 +116,32 @@ impl<D: Disk> Worker<D> {
     }
 
     fn begin(&self, snapshot: Snapshot) -> Option<Saving<D>> {
-        let file = SnapshotWriter::begin(&self.disk, snapshot.height(), snapshot.parts());
+        let height = snapshot.height();
+        let file = SnapshotWriter::begin(&self.disk, height, snapshot.parts());
         let file = file.map(|file| file.of_rules(snapshot.rules()));
-        let file = file.inspect_err(|error| self.give_up(&snapshot, error)).ok()?;
-        Some(Saving { snapshot, file, rests_until: Instant::now() })
+        let file = file.inspect_err(|error| self.give_up(height, error)).ok()?;
+        let share = if snapshot.is_awaited { ALL_RESTS_IF_AWAITED / snapshot.parts() } else { MAX_REST };
+        let parts = Box::new(snapshot.into_parts());
+        Some(Saving { height, parts, file, max_rest: share.min(MAX_REST), rests_until: Instant::now() })
     }
 
     /// Returns what is left to do.
-    fn go_on(&self, Saving { snapshot, mut file, .. }: Saving<D>) -> Option<Saving<D>> {
-        let Some(index) = file.next_part() else {
-            file.finish().inspect_err(|error| self.give_up(&snapshot, error)).ok()?;
-            tracing::info!("saved the snapshot of height {}", snapshot.height());
-            self.waker.input(Input::SnapshotSaved(snapshot.height()));
+    fn go_on(&self, mut saving: Saving<D>) -> Option<Saving<D>> {
+        let height = saving.height;
+        let Some(part) = saving.parts.next() else {
+            saving.file.finish().inspect_err(|error| self.give_up(height, error)).ok()?;
+            tracing::info!("saved the snapshot of height {height}");
+            self.waker.input(Input::SnapshotSaved(height));
             return None;
         };
-        let part = snapshot.part(index).expect("a snapshot has all its parts");
         let began = Instant::now();
-        file.add(&part).inspect_err(|error| self.give_up(&snapshot, error)).ok()?;
-        let share = if snapshot.is_awaited { ALL_RESTS_IF_AWAITED / snapshot.parts() } else { MAX_REST };
-        let rest = (REST_FACTOR * began.elapsed()).min(MAX_REST).min(share);
-        Some(Saving { snapshot, file, rests_until: Instant::now() + rest })
+        saving.file.add(&part).inspect_err(|error| self.give_up(height, error)).ok()?;
+        saving.rests_until = Instant::now() + (REST_FACTOR * began.elapsed()).min(saving.max_rest);
+        Some(saving)
     }
 
-    fn give_up(&self, snapshot: &Snapshot, error: &store::Error) {
-        tracing::warn!("the snapshot of height {} is not saved, so the log is kept: {error}", snapshot.height());
-        self.waker.input(Input::SnapshotFailed(snapshot.height()));
+    fn give_up(&self, height: Height, error: &store::Error) {
+        tracing::warn!("the snapshot of height {height} is not saved, so the log is kept: {error}");
+        self.waker.input(Input::SnapshotFailed(height));
     }
 }

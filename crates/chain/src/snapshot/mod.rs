@@ -111,6 +111,7 @@ enum Item {
 }
 
 /// An item that is yet to be copied out of the state.
+#[derive(Clone)]
 enum Source {
     Ready(Item),
     Entries(Proof, Arc<Entries>, Range<u64>),
@@ -144,6 +145,10 @@ impl Source {
             Self::Block(minutes) => Item::Block(Box::new(minutes.header.clone()), minutes.records.to_vec()),
         }
     }
+}
+
+fn encode_part(index: u32, sources: &[Source]) -> Vec<u8> {
+    encode(&Part { index, items: sources.iter().map(Source::item).collect() })
 }
 
 /// It shares the state instead of copying it, so that it is cheap to take, and another thread can write it out.
@@ -224,12 +229,20 @@ impl Snapshot {
     }
 
     pub fn part(&self, index: u32) -> Option<Vec<u8>> {
-        let items = match (index as usize).checked_sub(self.taken.pages.len()) {
-            None if index == 0 => return Some(encode(&self.head())),
-            None => vec![Item::Introductions(self.taken.pages[index as usize].clone())],
-            Some(after_pages) => self.plan().get(after_pages)?.iter().map(Source::item).collect(),
-        };
-        Some(encode(&Part { index, items }))
+        Some(match (index as usize).checked_sub(self.taken.pages.len()) {
+            None if index == 0 => encode(&self.head()),
+            None => encode(&Part { index, items: vec![Item::Introductions(self.taken.pages[index as usize].clone())] }),
+            Some(after_pages) => encode_part(index, self.plan().get(after_pages)?),
+        })
+    }
+
+    /// All the parts in order, letting go of the state as it passes. A page of accounts that changes while a snapshot
+    /// shares it is in memory twice.
+    pub fn into_parts(self) -> impl Iterator<Item = Vec<u8>> {
+        let pages = self.taken.pages.len() as u32;
+        let first = Vec::from_iter((0..pages).filter_map(|index| self.part(index)));
+        let rest = (pages..).zip(self.plan().to_vec());
+        first.into_iter().chain(rest.map(|(index, sources)| encode_part(index, &sources)))
     }
 
     fn head(&self) -> Head {

@@ -9,6 +9,7 @@ mod clocks;
 mod epochs;
 mod forgeries;
 mod handovers;
+mod heap;
 mod marks;
 mod memory;
 mod model;

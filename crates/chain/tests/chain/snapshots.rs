@@ -1,5 +1,6 @@
 //! R3: a snapshot gives the whole final state or nothing.
 
+use crate::heap::held_bytes;
 use crate::network::*;
 use protocol::fixtures::{self, START};
 use protocol::*;
@@ -44,6 +45,25 @@ fn a_snapshot_keeps_its_state_while_the_chain_moves_on() {
 
     let later = std::thread::spawn(move || Vec::from_iter((0..).map_while(|index| snapshot.part(index))));
     assert_eq!(later.join().unwrap(), then);
+}
+
+/// Whatever it still holds is in memory twice once the chain has moved on, and a slow disk takes a minute over it.
+#[test]
+fn a_snapshot_that_is_being_saved_lets_go_of_each_part_that_it_has_given() {
+    let mut a = open(A);
+    (0..4).for_each(|round| drop(a.commit_unsigned((0..2000).map(|n| transfer((A, 0), (A, 0), 1, round * 2000 + n)))));
+    let (expected, mut saving) = (parts(&a), a.snapshot().unwrap().into_parts());
+    drop(a);
+
+    assert!(expected.len() > 4);
+    assert_eq!(saving.next().as_ref(), Some(&expected[0]));
+    for part in &expected[1..] {
+        let before = held_bytes();
+        assert_eq!(saving.next().as_ref(), Some(part));
+        let freed = before - held_bytes();
+        assert!(freed > part.len() as isize / 2, "a part of {} bytes freed {freed}", part.len());
+    }
+    assert_eq!(saving.next(), None);
 }
 
 #[test]
