@@ -66,7 +66,8 @@ impl Snapshots {
 }
 
 impl Durability {
-    /// `stagger` spreads the first snapshots of validators that start together, and so all their later ones.
+    /// `stagger` spreads the first snapshots of validators that start together, and so all their later ones. It spreads
+    /// them in time as well as in bytes, since a busy shard logs all of those bytes within seconds.
     pub fn new(snapshot_every_bytes: u64, logged_bytes: u64, stagger: u8) -> Self {
         let first = snapshot_every_bytes / 2 + snapshot_every_bytes / 256 * u64::from(stagger);
         let first_early = QUICKLY_REPLAYED_BYTES / 512 * (256 + u64::from(stagger));
@@ -85,7 +86,7 @@ impl Durability {
                 every_bytes: snapshot_every_bytes,
                 bytes_left: first.saturating_sub(logged_bytes),
                 early_bytes_left: first_early.saturating_sub(logged_bytes),
-                early_not_before: Moment(0),
+                early_not_before: Moment(0) + EARLY_SNAPSHOT_INTERVAL * u32::from(stagger) / 256,
                 under_way: false,
                 not_before: Moment(0),
                 jumped_to: None,
@@ -243,7 +244,7 @@ mod tests {
         let is_due = |kept: u64, mebibytes: u64| {
             let (mut durability, mut out) = (Durability::new(256 << 20, mebibytes << 20, 128), Outbox::default());
             let retention = Retention::new(&[], (1..=kept).map(Height).collect());
-            durability.snapshot_if_due(&chain, &retention, Moment(0), &mut out);
+            durability.snapshot_if_due(&chain, &retention, Moment(0) + EARLY_SNAPSHOT_INTERVAL, &mut out);
             !out.take().is_empty()
         };
         assert_eq!([is_due(3, 64), is_due(4, 255), is_due(4, 256)], [true, false, true]);
@@ -253,8 +254,8 @@ mod tests {
     fn a_snapshot_comes_before_the_log_is_slow_to_replay_but_once_a_minute_at_most() {
         let genesis = fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }]);
         let chain = Chain::from_genesis(genesis.into(), ShardId::GOVERNANCE, &[]).unwrap();
-        let seconds_of_snapshots = |mebibytes_a_second: u64| {
-            let mut durability = Durability::new(crate::Config::default().snapshot_every_bytes, 0, 0);
+        let seconds_of_snapshots = |mebibytes_a_second: u64, stagger: u8| {
+            let mut durability = Durability::new(crate::Config::default().snapshot_every_bytes, 0, stagger);
             Vec::from_iter((1..=200).filter(|&second| {
                 let mut out = Outbox::default();
                 durability.snapshots.count(mebibytes_a_second << 20);
@@ -264,8 +265,10 @@ mod tests {
                 !out.take().is_empty()
             }))
         };
-        assert_eq!(seconds_of_snapshots(1), [32, 96, 160]);
-        assert_eq!(seconds_of_snapshots(2), [16, 76, 136, 196]);
-        assert_eq!(seconds_of_snapshots(8)[..3], [4, 36, 68]);
+        assert_eq!(seconds_of_snapshots(1, 0), [32, 96, 160]);
+        assert_eq!(seconds_of_snapshots(2, 0), [16, 76, 136, 196]);
+        assert_eq!(seconds_of_snapshots(8, 0)[..3], [4, 36, 68]);
+        let firsts = [0, 64, 128, 192].map(|stagger| seconds_of_snapshots(4, stagger)[0]);
+        assert_eq!(firsts, [8, 15, 30, 45], "the validators of a busy shard do not save together");
     }
 }
