@@ -1,15 +1,17 @@
 //! The parts put together. `handle` routes each input to its part; `poll` lets each do what has become possible.
 
+mod agreement;
 mod floors;
 mod membership;
 mod messages;
 mod requests;
 mod rescue;
+mod sending;
 mod short_muster;
 mod standby;
 mod succession;
 
-use crate::catch_up::{CatchUp, Contacts, Doubted};
+use crate::catch_up::{CatchUp, Contacts};
 use crate::clients::ClientService;
 use crate::config::millis;
 use crate::forwarder::Forwarder;
@@ -30,11 +32,11 @@ use crate::storage::durability::Durability;
 use crate::storage::holdings::Holdings;
 use crate::storage::pieces::Unwritten;
 use crate::{ClientId, Core, Event, Input, Output, Setup};
-use chain::{Chain, Executed, MAX_OPTIONAL_REJOINS};
-use consensus::{Blocks, Note, Outgoing, Replica};
+use chain::{Chain, MAX_OPTIONAL_REJOINS};
+use consensus::{Blocks, Replica};
 use floors::FloorCalls;
-use protocol::wire::{ConsensusMessage, Leadership, PeerMessage, Request, Status, ValidatorState};
-use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, Strength, Transaction, Verifier};
+use protocol::wire::{Leadership, PeerMessage, Request, Status, ValidatorState};
+use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, Transaction, Verifier};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -283,108 +285,6 @@ impl Validator {
         self.retention.lacks_base_below(self.blocks.tip().height, &self.server.holdings)
     }
 
-    /// Lets agreement move, and tells the other parts what came of it.
-    fn agree(&mut self, now: Now) {
-        self.blocks.begin_turn(self.durability.is_backed_up());
-        self.blocks.intake.begin_turn(self.setup.config.shard_rate, now.moment);
-        while let Some((leader, message)) = self.catch_up.straggling.waking.release(now.moment) {
-            self.replica.handle(leader, message, &mut self.blocks, now);
-        }
-        self.obtain_start();
-        self.offer_stranded_certificate(now.moment);
-        self.replica.advance(&mut self.blocks, now);
-        self.obtain_head();
-        self.digest_final_blocks(now.moment);
-        self.clients.send_receipts(self.blocks.chain(), now.moment, &mut self.out);
-
-        let leadership = self.replica.leadership();
-        let before = self.leadership.replace(leadership);
-        if before != Some(leadership) {
-            self.clients.announce(leadership, &mut self.out);
-            let leads_on = before.is_some_and(|it| it.leader == leadership.leader && it.epoch < leadership.epoch);
-            if leads_on && !self.replica.is_leader() {
-                self.forwarder.begin_epoch(&self.replica, self.blocks.chain(), now.moment);
-            } else {
-                self.clients.pool.begin_view(self.replica.is_leader());
-                self.forwarder.begin_view(now.moment);
-                self.replica.detector_mut().leader_changed(now.moment);
-            }
-            if !leads_on {
-                self.blocks.intake.begin_view();
-                self.relay.take_over(&self.replica, now.moment);
-            }
-            self.proposer.pacer.begin_view();
-            self.relay.begin_view(now.moment);
-            self.rejoin_due = now.moment;
-        }
-    }
-
-    /// L4: agreement then fetches its block, as for any other.
-    fn offer_stranded_certificate(&mut self, now: Moment) {
-        let (tip, epoch) = (self.blocks.tip().height, self.replica.committee().epoch);
-        self.blocks.stranded.take_if(|it| it.block().height <= tip);
-        if let Some(certificate) = self.blocks.stranded.clone().filter(|it| it.statement.epoch == epoch) {
-            self.replica.on_certificate(certificate, &self.blocks, now);
-        }
-    }
-
-    fn digest_final_blocks(&mut self, now: Moment) {
-        let news = self.blocks.take_finalized();
-        if news.is_empty() {
-            return;
-        }
-        for (finalized, certificate) in news {
-            match certificate.strength() {
-                Some(Strength::Fast) => self.counters.fast_certificates += 1,
-                _ => self.counters.commit_certificates += 1,
-            }
-            for block in &finalized.blocks {
-                let (brought, others) = self.clients.finalized(block);
-                if !self.replica.is_leader() {
-                    self.replica.detector_mut().count_paid(brought, others, now);
-                }
-                self.relay.finalized(block, now);
-                self.reporter.finalized(block, now);
-            }
-            finalized.abandoned.iter().for_each(|block| self.give_back(block, now));
-            self.server.finalized(&finalized, &certificate);
-            if finalized.blocks.iter().any(|block| self.known.may_change_with(block)) {
-                self.heed_directory();
-            }
-        }
-        self.retention.heed_rules(self.blocks.chain(), &mut self.out);
-        self.proposer.pacer.finalized(self.blocks.tip().height, self.replica.rounds(), now);
-        let interval = self.proposer.pacer.interval(self.replica.rounds());
-        self.relay.block_interval = (!self.blocks.intake.is_strained()).then_some(interval);
-        self.forwarder.finalized(&self.clients, &self.replica, self.blocks.chain(), now);
-        self.clients.reads.retry(self.blocks.chain(), &mut self.out);
-        self.announce_decisions();
-        if now < self.follower_waits_until {
-            self.replica.announce_final();
-        }
-    }
-
-    fn announce_decisions(&mut self) {
-        let Some(state) = self.blocks.chain().governance() else { return };
-        let logged = std::mem::replace(&mut self.counters.decision, state.totals().decisions);
-        for decision in state.decisions().filter(|decision| decision.number > logged) {
-            self.out.event(Event::Decided(Box::new(decision.clone())));
-        }
-        self.clients.docket.answer_decided(self.blocks.chain(), &mut self.out);
-    }
-
-    /// L5: the transfers of an abandoned block return to the pool.
-    fn give_back(&mut self, abandoned: &Executed, now: Moment) {
-        for entry in abandoned.block().iter().flat_map(|block| &block.body.entries) {
-            if let Some(signed) = entry.transaction()
-                && let id = signed.id()
-                && self.blocks.chain().recall(&id).is_none()
-            {
-                self.clients.pool.give_back(id, signed, now);
-            }
-        }
-    }
-
     fn refresh_roster(&mut self) {
         let known = Known::at_tip(self.chain(), &self.bulletins, &self.setup.config);
         if known.roster != self.known.roster {
@@ -446,66 +346,6 @@ impl Validator {
             let is_needed = self.replica.awaits_clearing() && last.nonce != rejoin.nonce;
             is_needed || last.unforgiven(tip.time()) < MAX_OPTIONAL_REJOINS
         })
-    }
-
-    fn send_and_write(&mut self, now: Moment) {
-        let ready = self.replica.take_ready();
-        for Outgoing { to, message } in ready.send.into_iter().filter(|outgoing| !outgoing.to.is_empty()) {
-            self.out.push(Output::Send(to, PeerMessage::Consensus(message)));
-        }
-        ready.doubted.into_iter().for_each(|it| self.catch_up.inquiry.open(Doubted::Certificate(it), now));
-        for note in ready.notes {
-            self.counters.view_changes += u64::from(matches!(note, Note::EnteredView(_)));
-            self.out.event(Event::Consensus(note));
-        }
-        self.retention.take_unwritten().into_iter().for_each(|words| self.blocks.note_archived(words));
-        let pieces = self.pieces.take_due(now);
-        // L4: a straggler writes each run as it comes, or its first vote would wait for them all.
-        let must_sync = ready.must_sync || !pieces.is_empty() || self.catch_up.straggling.is_straggler();
-        for piece in pieces {
-            self.server.holdings.file(&piece);
-            self.blocks.backfill(piece);
-        }
-        self.durability.write(
-            &mut self.blocks,
-            self.replica.voting(),
-            ready.send_after_sync,
-            must_sync,
-            now,
-            &mut self.out,
-        );
-    }
-
-    /// S7: lets go of the messages whose state is on disk. Says whether any was for ourselves.
-    fn release_synced(&mut self, now: Now) -> bool {
-        let mut heard_ourselves = false;
-        while let Some(Outgoing { mut to, message }) = self.durability.release() {
-            if to.extract_if(.., |key| *key == self.key).count() > 0 {
-                if let ConsensusMessage::SignedStatement(ballot) = message {
-                    let subscribers = self.replica.subscribers(&ballot.statement);
-                    self.clients.subscribers.send(ballot, subscribers, self.blocks.chain(), &mut self.out);
-                }
-                self.replica.handle(self.key, message.clone(), &mut self.blocks, now);
-                heard_ourselves = true;
-            }
-            if !to.is_empty() {
-                self.out.push(Output::Send(to, PeerMessage::Consensus(message)));
-            }
-        }
-        heard_ourselves
-    }
-
-    /// X2: followers attest a block only once they know that it is final, so a leader that asks them tells them too.
-    fn attest(&mut self, now: Moment) {
-        if self.is_behind_its_keys() {
-            return;
-        }
-        let Self { replica, blocks, setup, out, relay: Relay { attesting, .. }, .. } = self;
-        attesting.answer(replica, blocks.chain(), &setup.key, self.durability.holds_any(), out);
-        if attesting.advance(replica, blocks.chain(), (&setup.key, &*self.verifier), now, out) {
-            self.replica.announce_final();
-            self.send_and_write(now);
-        }
     }
 
     /// All that no fare waits for.
