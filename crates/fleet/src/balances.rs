@@ -77,6 +77,10 @@ impl Balances {
         Ok(Self { batches, authorized: by_shard(authorized.into_iter(), shards), cut })
     }
 
+    pub fn count(&self) -> usize {
+        self.batches.iter().flatten().map(Vec::len).sum()
+    }
+
     pub fn of_shard(&self, shard: usize) -> Vec<(Address, Amount)> {
         self.batches.iter().map(|batch| batch[shard].as_slice()).collect::<Vec<_>>().concat()
     }

@@ -20,11 +20,14 @@ use protocol::{
 use rayon::prelude::*;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 /// No line of a balances file is shorter: an address, a comma, a digit and a newline.
 const MIN_ROW_BYTES: u64 = 66;
+/// Writing an opening takes about 250 bytes for each of its accounts, so this is 6.5 GB.
+const ACCOUNTS_AT_ONCE: usize = 26_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -222,7 +225,17 @@ fn write_openings(dir: &Path, shards: usize, balances: &Balances, progress: OnPr
         meter.add(1);
         Ok(opening)
     };
-    (0..shards).into_par_iter().map(write).collect()
+    let mut openings = Vec::new();
+    for wave in waves(shards, balances.count()) {
+        openings.extend(wave.into_par_iter().map(write).collect::<Result<Vec<_>>>()?);
+    }
+    Ok(openings)
+}
+
+/// The shards whose openings are written side by side.
+fn waves(shards: usize, accounts: usize) -> impl Iterator<Item = Range<usize>> {
+    let at_once = (shards * ACCOUNTS_AT_ONCE / accounts.max(1)).max(1);
+    (0..shards).step_by(at_once).map(move |first| first..shards.min(first + at_once))
 }
 
 fn make_validators(dir: &Path, plan: &Plan, places: &[Place], progress: OnProgress) -> Result<Vec<Member>> {
@@ -301,4 +314,17 @@ pub(crate) fn write_synced(path: &Path, bytes: &[u8]) -> Result<()> {
         path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_openings_are_written_a_few_at_a_time_and_in_order() {
+        let bounds = |shards, accounts| Vec::from_iter(waves(shards, accounts).map(|wave| (wave.start, wave.end)));
+        assert_eq!(bounds(48, 1), [(0, 48)]);
+        assert_eq!(bounds(10, 62_509_000), [(0, 4), (4, 8), (8, 10)]);
+        assert_eq!(bounds(2, 100_000_000), [(0, 1), (1, 2)]);
+    }
 }
