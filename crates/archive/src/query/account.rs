@@ -189,6 +189,8 @@ impl Account<'_> {
 
     /// After a transfer that this account has paid. Its movement is checked against those on both sides, as in a list.
     pub fn balance_after(&mut self, transfer: &Transfer, settlement: &Settlement) -> Result<Amount, Error> {
+        // G2: a later owner's blocks may be written before an earlier one's.
+        self.owner().require(settlement.generation <= self.generation())?;
         let Position { height, index, .. } = settlement.position;
         let [first, last] =
             [0, u32::MAX].map(|step| Cursor::at(Time(0), [settlement.generation.0.into(), height.0, step.into()]));
