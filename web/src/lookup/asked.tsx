@@ -27,13 +27,13 @@ interface Props<T> {
 /** The answer, or why there is none. */
 export function Asked<T>({ ask, scopes, access, children }: Props<T>) {
   const [state, setState] = useState<{ answer: T } | { error: Error }>();
-  const [asking] = useState(ask);
+  const [firstAsk] = useState(() => ask);
   useEffect(() => {
-    asking.then(
+    firstAsk().then(
       (answer) => setState({ answer }),
       (error) => setState({ error }),
     );
-  }, [asking]);
+  }, [firstAsk]);
   if (!state) return <p class="note">Asking…</p>;
   if ("answer" in state) return <>{children(state.answer)}</>;
   const reason = state.error instanceof Unknown && state.error.reason;
