@@ -135,8 +135,9 @@ impl Access {
         if let Some(cached) = credentials.and_then(|it| it.cached(&hash)) {
             return cached.map(Bearer::Known);
         }
-        let stranger = alleged_issuer(secret).ok().filter(|name| !credentials.is_some_and(|it| it.knows(name)));
-        match stranger.and_then(|name| name.parse::<PublicKey>().ok()) {
+        let is_listed = |name: &str| credentials.is_some_and(|it| it.knows(name));
+        let rider = |name: String| name.parse::<PublicKey>().ok().filter(|_| !is_listed(&name));
+        match alleged_issuer(secret).ok().and_then(rider) {
             Some(key) if self.riders.is_some() => Ok(Bearer::Rider(secret.into(), key.into())),
             Some(_) => Err(Refusal::because("this gateway takes no rider's JWT: it runs without --riders")),
             None => credentials.map(|_| Bearer::Unverified(secret.into())).ok_or_else(unknown),
