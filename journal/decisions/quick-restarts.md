@@ -78,6 +78,7 @@ So no snapshot comes early while four are kept. A restart during such an outage 
 ## What is left
 
 - **Memory is not shown to be flat.** In the long run the largest validator had 432 MB before any snapshot, 538 at 225 s and 568 at the end. A slow save keeps old pages alive for longer.
+  [Longer runs](../measurements/large-shards.md) led to a mend, and ended at 533.
 - A validator that is too far behind for blocks holds two states while it fetches a snapshot.
 - A start reads all the log that an archive still lacks.
 - Above about 5,000 fares a second, a minute's log takes longer than 3 s to replay.

@@ -12,6 +12,7 @@ Runs, in full and with their failures. Today's figures are in [the benchmarks](.
 | [governance-on-real-processes.md](governance-on-real-processes.md) | moves, replacements and drains under load and faults |
 | [separate-machines.md](separate-machines.md) | the network on separate machines |
 | [four-sites.md](four-sites.md) | seven servers in four sites: waits, lost sites, power cuts, and the highest rate |
+| [large-shards.md](large-shards.md) | shards of 6,250,000 wallets for eleven minutes: memory and disk |
 | [two-liars.md](two-liars.md) | an independent attempt to stop a shard or governance with two liars: what was run, and what broke |
 | [independent-check.md](independent-check.md) | earlier runs of the check from outside, and every change to it |
 | [soak.md](soak.md) | faults on all 343 processes, and a long run under load |

@@ -88,7 +88,7 @@ These cuts keep direct writes, so they would not notice a missing sync of the lo
 | C | 6,250,000; 110 | 43 / 71 / 269 | 1 | p99 was 230 and 180 from 10 to 20 s, and 50 to 83 in each later 5 s |
 
 Every fare was paid. The busiest validator used half a core. In the last run the leader went silent at 14.7 s, as it and three others began their first snapshots within 40 blocks.
-The second snapshots, a minute later, did not show. That is not mended.
+The second snapshots, a minute later, did not show. The first are [now staggered in time](large-shards.md#what-it-changed), which has not run here.
 
 ## The highest rate
 
