@@ -2,10 +2,20 @@
 
 What [the check](../../independent/README.md) found before [its current results](../../independent/results.md), and every change to it. The newest come first.
 
+## Before the check of 68d7ec1c
+
+**A trial of `run.py` found a false alarm of damage.** On `6405cfa8`, seed 13003 failed `summaries`: 76 look-ups of paid fares came without their payers' balances, all within 44 ms.
+For each, the gateway's log said that the archive's database had lost a movement, and should be restored. Nothing was lost, and one that was asked for 26 s later had its balance.
+
+The archive was catching up after a drain and a refill. It had the fares' shard, and not yet the one where their payers had been just before. `archive-behind-in-one-shard` holds it in that state,
+by pausing the other shard. That story failed on `6405cfa8` and passed on `b9257491`, so the fault was new. Since `68d7ec1c` such a look-up says `behind`. The story allowed that before the fix was written.
+
+The whole check then took 19 minutes on 10 cores, beside the test suite. No script was changed for it, and no run was repeated.
+
 ## Adding operations, devices and recovery
 
 P99 to P121 and 15 stories were added, and every storm but the upgrade's now carries operations. They were tried on builds of `6405cfa8` and just before it, with seeds 13000 and 13001.
-Fourteen older stories and storms passed there too.
+Fifteen older stories and storms passed there too.
 
 - **Operations went into the storms, and not into `run.py`.** A storm's judge has every account's feed, so it knows the balance that each operation met. Its faults also overlap, and it moves buckets all the time.
 - **The documents were enough.** The verifier agreed with the 63 new vectors at its first run. So did the replay with the first storm's 2,491 outcomes, which had all eight denials.
@@ -25,6 +35,33 @@ Authors of features had changed the check since `b9257491`. The review wrote non
 | The networks are made with `dead_after_ms=10000` | Yes: that was the default. `hosts-in-turn` plays the new one |
 | The verifier takes references of 64 bytes | Yes, by formats.md. That a shard under rules 4 refuses them is not played |
 | `going-back` drops the archive's new tables and columns | Yes: it requires the same of the old program |
+
+## On b9257491
+
+It used a release build, on 10 cores of a busy machine, on 2027-01-08. No record showed a wrong answer, or money or history that was made or lost.
+Of the 98 promises, 35 were broken, each by a known issue. They are those that are broken among P1 to P98 in the check of `68d7ec1c`.
+
+| Run | Seed | Requests | Paid | Faults | Verdict |
+|---|---|---|---|---|---|
+| `run.py` | 12102 | 59,967 to pay, 18,005 readings | 35,649 | 48 | passed; 63 plants noticed, 8 audits balanced |
+| `run.py`, with liars and wrong clocks | 12101 | 102,164 to pay, 31,203 readings | 60,664 | 67, and 14 jumps of clocks | passed; 75 plants noticed, 8 audits balanced |
+| the same, with `--one-way-ms 10` | 12103 | 135,727 to pay, 44,722 readings | 80,746 | 65, and 14 jumps of clocks | passed, with 8 audits balanced and 75 plants noticed |
+| `storm` | 12110 | 31,310 | 10,281 | 53 | passed |
+| `storm-with-cuts` | 12111 | 36,618 | 13,839 | 66 | passed |
+| `hail` | 12112 | 23,477 | 8,347 | 255 | passed |
+| `storm-with-reboots` | 12113 | 37,908 | 13,950 | 54 | passed |
+| `hail-with-reboots` | 12114 | 17,351 | 5,862 | 233 | passed |
+| `storm-with-liars` | 12115 | 17,662 | 5,809 | 117 | passed |
+| `storm-far-apart` | 12116 | 16,808 | 5,587 | 112 | passed |
+| `storm-with-restores` | 12117 | 23,323 | 8,241 | 55, of which 3 restored a whole shard | passed |
+| `upgrade-in-a-storm` | 12118 | 10,988 | 3,357 | 53 | passed |
+| `upgrade-in-a-storm` | 12119 | 12,398 | 4,241 | 38 | passed |
+| 58 other stories | 12104 | | | | 56 passed, 2 expected failures |
+
+Each was played once. The verifier agrees with all 216 test vectors.
+
+In the five stories `restored-…` the shard gave no receipt or reading, and the second spending was declined once the newest volumes were back. That took under 2 s,
+or 11 s with the archive off. Under load and faults, `admin upgrade` took 0.5 to 3 s.
 
 ## Adding format 5, before the check of b9257491
 
