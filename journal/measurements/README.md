@@ -19,4 +19,4 @@ Runs, in full and with their failures. Today's figures are in [the benchmarks](.
 | [price-of-format-2.md](price-of-format-2.md) | what the fixes of formats 2 to 4 cost at rush hour |
 | [campaigns.md](campaigns.md) | every campaign of the simulator, and how soon it finds known bugs again |
 | [both-machines.md](both-machines.md) | `b925749` in turn with `6ab2237`, with IFMA and without: every run |
-| [after-pacing.md](after-pacing.md) | `c3ab1202` in turn with `4980a43c`: rush hour on one machine, with faults and without |
+| [after-pacing.md](after-pacing.md) | `c3ab1202` in turn with `4980a43c`: rush hour on one machine, with faults and without; then busy shards, 75,000,000 wallets and gateways |

@@ -104,3 +104,48 @@ the validators' GB (the sum of their peaks; and at the end, with shared pages co
     > roomy-healthy passed 37.6/41.6/44.6 us 859 vc 0 lost 0+0/75271 cores 4.64 rss 2.24 pss 1.73 kb 13.7 cr 196 warn 0
     > roomy-leaders passed 45.6/106/200 us 1118 vc 25 lost 0+0/108006 cores 6.03 rss 2.36 pss 1.59 kb 18.5 cr 508 warn 0
     > roomy-silent passed 40.6/54.7/68.8 us 1017 vc 0 lost 0+0/90418 cores 5.57 rss 2.3 pss 1.79 kb 17.8 cr 312 warn 0
+
+## Another EPYC, `7bd72277` alone
+
+It was built in the same way. For want of time, the national run held 25,000 a second for 480 s where the scorecard has 600, and `cards-cpu`, `cards-gateways-cpu` and `gateways-wait` were not played.
+
+**The national run gave up 5,436 fares as `busy`, on a calm host.** The one span in which over 1% went unpaid is 40 s into the burst.
+[Two such shards](large-shards.md#stalls) also gave fares up in their burst, which we had laid to a shared machine. That now looks a wrong guess.
+Disks and memory peak in the burst, so we suspect the snapshots. It was not traced.
+
+    == wall_s 62.642 host_cpu_s 693.54 vcpu_wait_s 2.12
+    # --case busy-shards --seed 31 rc=0 t=22
+    busy-shards=98.5
+    > packed-busy-shards passed 52.7/98.6/151 us 174 vc 0 lost 0+0/504611 cores 17.1 rss 2.83 pss 2.34 kb 3.21 cr 221 warn 0
+    # --case busy-shards --seed 32 rc=0 t=42
+    busy-shards=107
+    > packed-busy-shards passed 52.2/107/150 us 170 vc 0 lost 0+0/503877 cores 16.6 rss 2.87 pss 2.37 kb 3.15 cr 216 warn 0
+    # --case busy-shards --seed 33 rc=0 t=63
+    busy-shards=86.7
+    > packed-busy-shards passed 49.1/86.7/157 us 172 vc 0 lost 0+0/502592 cores 17 rss 2.84 pss 2.35 kb 3.28 cr 212 warn 0
+
+    == wall_s 701.077 host_cpu_s 10288.3 vcpu_wait_s 12.09
+    # national rc=0 t=698
+    > national passed 46.5/180/never us 370 vc 7 lost 5436+0/15003765 cores 11.9 rss 43.6 pss 42.2 kb 12.8 cr 421 warn 0
+    {"validators":43582939136,"largest_validator":532086784,"lab":12204969984}
+
+    == wall_s 108.802 host_cpu_s 2224.39 vcpu_wait_s 2.05
+    # --row gateways-rate --row gateways-cpu rc=0 t=64
+    gateways-rate=56333 gateways-cpu=99.6
+    > packed-gateways passed 749/1252/1463 us 308 vc 0 lost 0+0/899785 cores 27.1 rss 24.1 pss 19.1 kb 4.7 cr 895 warn 0
+    # --case operations rc=0 t=108
+    cards-wait=1 cards-unpaid=0
+    > packed-operations passed 67.6/117/189 us 400 vc 0 lost 0+0/705402 cores 26.2 rss 43.7 pss 24.3 kb 5.94 cr 864 warn 0
+
+The national run's p99 in each 5 s, of all shards together. The last line is the burst.
+
+    60,57,56,55,55,56,56,56,59,59,57,57,58,61,62,65,60,59,57,56,56,57,88,59,54,55,55,54,63,56,53,64,
+    58,67,64,74,84,70,74,69,71,81,75,74,75,72,67,63,55,54,64,59,62,59,55,68,62,77,68,71,64,71,66,65,
+    125,70,62,63,66,64,54,66,66,62,54,55,67,62,76,65,68,84,66,65,77,98,101,73,61,70,68,60,65,59,53,80,
+    161,187,106,134,170,203,238,302,never,124,171,151
+
+| Its peaks, MB | Up to 160 s | 320 | 480 | In the burst |
+|---|---|---|---|---|
+| the largest validator | 442 | 448 | 457 | 532 |
+| all validators' memory | 36,511 | 37,487 | 37,932 | 43,563 |
+| all validators' disks | 30,801 | 33,046 | 33,356 | 42,971 |
