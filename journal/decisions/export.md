@@ -29,3 +29,6 @@ That was once, in the test build, from a SQLite file of 229 MB in the page cache
 
 **Found by an independent review.** An export took any snapshot of the last 20 s. So just after `admin suspend`, one slow or lying validator could cost it
 final fares, with only a warning that the network was not suspended. Now, if governance has it suspended, each state must be suspended too, and no older than governance's.
+
+**At full size:** 30M wallets in 48 shards, in a release build on a quiet 32-core Xeon, once each. From the suspended network's validators on the same machine, 19 s. From the openings and an archive of 150 fares, 6 s,
+with the same balances. From an earlier export, 20 s. One seat of each shard was down, and 20 s after its start that archive had not yet moved in every shard. We did not trace that.

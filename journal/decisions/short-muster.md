@@ -47,6 +47,8 @@ The price is that a validator which starts later is not named. If five others go
 ## Measured
 
 - Two shards and governance, in a development build on a busy machine, with two seats of each gone: fares were paid 5.7 s after the command began. Of that, 3 s is its own look for
-  the directory. It has not been run with 48 shards.
+  the directory.
+- 48 shards with 30M wallets, in a release build on a quiet 32-core Xeon, once. All 343 were killed, and all but one seat of each committee started without their bookmarks. After 40 s all 49 waited,
+  none said `ROLLED BACK`, and `status` named the command. 5.5 s after the command began, `status` found a quorum in every shard, and 50 fares were then paid.
 - The simulator's seeds 9400000 to 9400899 passed, and 25 of them left a peer out. With many old disks, six of 257 seeds at first failed the check for slander:
   the simulator had stopped validators without telling that check.

@@ -149,3 +149,53 @@ The national run's p99 in each 5 s, of all shards together. The last line is the
 | the largest validator | 442 | 448 | 457 | 532 |
 | all validators' memory | 36,511 | 37,487 | 37,932 | 43,563 |
 | all validators' disks | 30,801 | 33,046 | 33,356 | 42,971 |
+
+## The Xeon, in turn
+
+Release builds, on a calm host: `steal` is its running total, in hundredths of a second. The same `b925749` had [p99 of 496 and more](both-machines.md) on this kind of machine some hours before, so compare only runs in turn.
+The sum of the validators' peaks rose by 1.7 GB here, and we did not look for the cause.
+
+    ridgeline-lab run --out /tmp/rush --shards 48 --wallets 30000000 --seconds 15 --seed 41 --rtt-ms 20
+
+    == b925749 41 21:46:12 steal 646566
+    Pays      899,820 offered: 899,820 paid, 0 declined, 0 invalid, 0 expired, 0 unknown
+    Final     59,664 a second; 99.6% fast, 97.9% between shards; 0 view changes
+    Waits     p50 70.7 ms, p99 162 ms, p99.9 230 ms, max 321 ms; worst shard's p99 in 5 s 280 ms
+    Credits   p50 470 ms, p99 996 ms, p99.9 1090 ms, max 1275 ms
+    Cost      clients 39 µs a transfer; validators 388 µs, and 24.7 GB at their peaks
+    PASSED: all five promises held
+    == 68d7ec1c 41 21:47:18 steal 647151
+    Pays      899,820 offered: 899,820 paid, 0 declined, 0 invalid, 0 expired, 0 unknown
+    Final     59,714 a second; 100.0% fast, 97.9% between shards; 0 view changes
+    Waits     p50 62.8 ms, p99 108 ms, p99.9 140 ms, max 180 ms; worst shard's p99 in 5 s 153 ms
+    Credits   p50 419 ms, p99 857 ms, p99.9 910 ms, max 1063 ms
+    Cost      clients 40 µs a transfer; validators 372 µs, and 26.4 GB at their peaks
+    PASSED: all five promises held
+    == b925749 42 21:48:23 steal 647787
+    Pays      899,639 offered: 899,639 paid, 0 declined, 0 invalid, 0 expired, 0 unknown
+    Final     59,694 a second; 99.7% fast, 97.9% between shards; 2 view changes
+    Waits     p50 69.5 ms, p99 148 ms, p99.9 233 ms, max 428 ms; worst shard's p99 in 5 s 385 ms
+    Credits   p50 462 ms, p99 988 ms, p99.9 1134 ms, max 1797 ms
+    Cost      clients 39 µs a transfer; validators 391 µs, and 24.7 GB at their peaks
+    PASSED: all five promises held
+    == 68d7ec1c 42 21:49:26 steal 648315
+    Pays      899,639 offered: 899,639 paid, 0 declined, 0 invalid, 0 expired, 0 unknown
+    Final     59,721 a second; 100.0% fast, 97.9% between shards; 0 view changes
+    Waits     p50 61.5 ms, p99 94.5 ms, p99.9 110 ms, max 151 ms; worst shard's p99 in 5 s 128 ms
+    Credits   p50 426 ms, p99 888 ms, p99.9 963 ms, max 1110 ms
+    Cost      clients 39 µs a transfer; validators 365 µs, and 26.4 GB at their peaks
+    PASSED: all five promises held
+    == b925749 43 21:50:26 steal 648716
+    Pays      902,055 offered: 902,055 paid, 0 declined, 0 invalid, 0 expired, 0 unknown
+    Final     59,858 a second; 99.8% fast, 97.9% between shards; 0 view changes
+    Waits     p50 69.7 ms, p99 155 ms, p99.9 216 ms, max 290 ms; worst shard's p99 in 5 s 263 ms
+    Credits   p50 466 ms, p99 998 ms, p99.9 1124 ms, max 1479 ms
+    Cost      clients 40 µs a transfer; validators 388 µs, and 24.7 GB at their peaks
+    PASSED: all five promises held
+    == 68d7ec1c 43 21:51:29 steal 649219
+    Pays      902,055 offered: 902,055 paid, 0 declined, 0 invalid, 0 expired, 0 unknown
+    Final     59,856 a second; 100.0% fast, 97.9% between shards; 0 view changes
+    Waits     p50 69.4 ms, p99 124 ms, p99.9 156 ms, max 207 ms; worst shard's p99 in 5 s 172 ms
+    Credits   p50 423 ms, p99 865 ms, p99.9 918 ms, max 1040 ms
+    Cost      clients 40 µs a transfer; validators 361 µs, and 26.4 GB at their peaks
+    PASSED: all five promises held
