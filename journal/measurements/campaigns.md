@@ -49,6 +49,8 @@ Seeds 0..100000 were last played in full at commit `8ee68df`. There, **all passe
 Earlier commits with governance played over 30,000 more, and [found bugs](../bugs/bugs.md#the-simulator) as rare as
 one seed in 15,000. So a longer campaign may well find more. A seed takes about 0.6 CPU-seconds on a busy machine, in a release build without link-time optimization.
 
+At `68d7ec1c`, with operations and short musters, the 13,000 new seeds 9600000..9613000 passed, in eleven minutes on 32 cores.
+
 ## Known bugs, put back
 
 `model/rediscover.py` copies the sources, takes one fix out, and plays the ordinary seeds from 0:
