@@ -89,7 +89,7 @@ impl FailureDetector {
     }
 
     fn undisturbed(&self) -> Duration {
-        self.least_timeout.max(self.round_trip.least * ROUND_TRIPS_PER_TIMEOUT)
+        crate::trial::ms('t', self.least_timeout).max(self.round_trip.least * ROUND_TRIPS_PER_TIMEOUT)
     }
 
     /// For the delays that a leader may meet on machines like ours.
@@ -131,7 +131,7 @@ impl FailureDetector {
 
     /// As leader: for how long we may keep a final certificate to ourselves.
     pub fn max_unannounced(&self) -> Duration {
-        heartbeat_interval(if self.busy.is_near() { self.least_timeout } else { self.grace() / 2 })
+        crate::trial::ms('l', heartbeat_interval(if self.busy.is_near() { self.least_timeout } else { self.grace() / 2 }))
     }
 
     /// What each of our last few ballots has taken to reach the disk.

@@ -93,6 +93,9 @@ impl Pacer {
 
     pub fn interval(&self, rounds: Rounds) -> Duration {
         let (Spacing { factor, longest, .. }, excess) = (self.spacing, rounds.congestion.excess());
+        if crate::trial::on('a') {
+            return crate::trial::ms('a', longest);
+        }
         let closest = UNNOTICED.min(rounds.congestion.quickest_round() * factor);
         let for_slack = (excess * 3 * factor).max(closest).min(longest);
         let for_machines = for_slack.max((excess * OVERLOADED_FACTOR).min(longest * 2));
@@ -109,10 +112,15 @@ impl Pacer {
     /// To how many clients of a block the ballots may go. Their packets must not add to what congests a machine.
     pub fn max_subscribers(&self, rounds: Rounds) -> usize {
         match self.interval(rounds) {
+            _ if crate::trial::on('i') => 0,
             _ if rounds.round_trip < FAR_ROUND_TRIP => 0,
             interval if interval > rounds.round_trip => MAX_SUBSCRIBERS_WHEN_CONGESTED,
             _ => usize::MAX,
         }
+    }
+
+    pub fn spaced_turn(&self, rounds: Rounds) -> Option<Moment> {
+        Some(self.interval(rounds)).filter(|&it| it > rounds.round_trip).map(|it| self.tried_at + it)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -129,6 +137,7 @@ impl Pacer {
     }
 
     pub fn tried(&mut self, now: Moment) {
+        crate::trial::time("gap", now.since(self.tried_at));
         self.tried_at = now;
     }
 
@@ -140,13 +149,14 @@ impl Pacer {
     pub fn finalized(&mut self, height: Height, rounds: Rounds, now: Moment) {
         let mut newest = None;
         while let Some(flight) = self.flights.pop_front_if(|flight| flight.height <= height) {
+            crate::trial::time("final", now.since(flight.proposed_at));
             newest = Some(flight);
         }
         let Some(Flight { proposed_at, load, .. }) = newest else { return };
         let took = now.since(proposed_at).saturating_sub(rounds.round_trip * 2);
         let bearable = (load as f64 * ROUND_AIMED_AT.div_duration_f64(took.max(Duration::from_millis(1)))) as usize;
         let bounds = if took > ROUND_AIMED_AT { (self.limit / 2, self.limit) } else { (self.limit, self.limit * 2) };
-        self.limit = bearable.clamp(bounds.0, bounds.1).clamp(MIN_IN_FLIGHT, MAX_IN_FLIGHT);
+        self.limit = bearable.clamp(bounds.0, bounds.1).clamp(crate::trial::or('f', 512) as usize, MAX_IN_FLIGHT);
     }
 
     pub fn begin_view(&mut self) {

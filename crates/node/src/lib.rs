@@ -37,6 +37,7 @@ mod vouching;
 mod watch;
 mod writer;
 
+pub use flow::trial;
 pub use backup::{Backup, back_up, restore};
 pub use bookmark::{Age, Bookmark, LogEnd, MEMORY_VARIABLE, bookmark_path};
 pub use config::NodeConfig;

@@ -60,6 +60,8 @@ impl TimedWriter {
         if told.iter().any(|input| matches!(input, Input::Synced(_))) {
             self.during_sync.inspect(|hook| hook());
             self.syncs.record(began.elapsed());
+            flow::trial::time("sync", began.elapsed());
+            flow::trial::tick();
         }
         Ok(told)
     }
@@ -86,12 +88,13 @@ impl Syncer {
         let Some(timed) = self.writer.as_mut().filter(|_| has_work) else { return Ok(None) };
         self.jobs.drain(..).for_each(|job| timed.writer.give(job));
         let is_large = self.has_spare_cores && timed.writer.unwritten_bytes() >= LARGE_WRITE_BYTES;
-        if !timed.syncs.are_slow() && !is_large {
+        if flow::trial::on('h') || !timed.syncs.are_slow() && !is_large {
             return timed.work().map(Some);
         }
         let (loans, _) = self.thread.get_or_insert_with(|| spawn(self.waker.clone()));
         loans.send(self.writer.take().expect("it was just used")).expect("the sync thread has panicked");
         self.lent_at = Instant::now();
+        flow::trial::note("lent", 0);
         Ok(None)
     }
 

@@ -47,6 +47,7 @@ impl Proposer {
         let others_wait = relay.has_arrivals() || self.rejoins.iter().any(Option::is_some);
         let work_at = if others_wait { Moment(0) } else { clients.pool.ready_at().min(clients.docket.ready_at()) };
         let turn = self.pacer.next_turn(clients.pool.queued(), replica.rounds());
+        let turn = if flow::trial::on('m') && replica.spaced_turn.is_some() && replica.awaits_quorum() { Moment::NEVER } else { turn };
         let turn = if replica.voting().is_open() { turn } else { self.early_turn };
         work_at.max(turn).max(blocks.intake.next_turn()).min(replica.idle_block_due())
     }
@@ -81,6 +82,7 @@ impl Proposer {
 
         // Credits go first, so that the block's own transfers can spend them.
         let slices = relay.add_arrivals(&mut draft, blocks.intake.room(), chain, verifier, now.moment, out);
+        flow::trial::note("slices", slices as u64);
         if slices > 0 {
             clients.pool.spare_at_least(blocks.intake.spare_beside(slices).transfers.saturating_sub(taken.len()));
             let more = self.pacer.room().min(blocks.intake.room_beside(slices)) - taken.len();

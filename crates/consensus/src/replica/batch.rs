@@ -17,7 +17,7 @@ pub(super) struct Batch {
     /// Those of the proposals that wait, or come next.
     hints: BTreeMap<Height, Hints>,
     /// A final certificate from the leader. It waits for a proposal, but only until the end of this turn.
-    pub carried: Option<Certificate>,
+    pub carried: Vec<Certificate>,
     /// The last parent whose child has shared a certificate's batch. Each gets one try, or every forged certificate would
     /// cost us a whole block.
     tried_after: Option<BlockId>,
@@ -34,7 +34,7 @@ impl Replica {
 
     pub(super) fn may_carry(&self, from: Seat, certificate: &Certificate) -> bool {
         from == self.leader()
-            && certificate.is_final()
+            && (certificate.is_final() || flow::trial::on('c'))
             && self.is_current(&certificate.statement)
             && certificate.block().height > self.known_final
     }
@@ -48,22 +48,26 @@ impl Replica {
         now: Now,
     ) {
         use ConsensusMessage::{Audience, Heartbeat, Hints, Proposal};
-        if !(from == self.leader() && matches!(message, Heartbeat(_) | Audience(_) | Hints(..) | Proposal(_))) {
+        let joins = matches!(message, ConsensusMessage::Certificate(it) if flow::trial::on('c') && self.may_carry(from, it) && self.follow.batch.carried.len() < 2);
+        if !joins && !(from == self.leader() && matches!(message, Heartbeat(_) | Audience(_) | Hints(..) | Proposal(_))) {
             self.hear_carried(blocks, now);
         }
     }
 
     /// If the batch fails, the certificate and the proposal are each judged by themselves.
     pub(super) fn hear_carried(&mut self, blocks: &mut impl Blocks, now: Now) {
-        let Some(certificate) = self.follow.batch.carried.take() else { return };
+        let carried = std::mem::take(&mut self.follow.batch.carried);
+        if carried.is_empty() {
+            return;
+        }
         if let Some(parent) = self.voting.next_parent().filter(|_| self.is_active())
             && self.follow.batch.tried_after != Some(parent)
-            && let Ok(checks) = certificate.checks(&self.committee)
-            && self.check_ahead(parent, checks, blocks, now).is_some()
+            && let Ok(checks) = carried.iter().map(|it| it.checks(&self.committee)).collect::<Result<Vec<_>, _>>()
+            && self.check_ahead(parent, checks.concat(), blocks, now).is_some()
         {
             self.follow.batch.tried_after = Some(parent);
         }
-        self.on_certificate(certificate, blocks, now.moment);
+        carried.into_iter().for_each(|it| self.on_certificate(it, blocks, now.moment));
     }
 
     /// Executes a view's first blocks while its `Open`s are on their way. They hold all the fares that have waited.
@@ -96,7 +100,7 @@ impl Replica {
 
     pub(super) fn verify_certificate(&self, certificate: Certificate) -> Result<Verified<Certificate>, Invalid> {
         let checks = certificate.checks(&self.committee)?;
-        if !self.follow.batch.valid.starts_with(&checks) {
+        if !self.follow.batch.valid.windows(checks.len()).any(|it| it == checks) {
             self.verifier.require(&checks)?;
         }
         certificate.verify(&self.committee, &AlreadyChecked)

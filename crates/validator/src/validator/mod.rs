@@ -291,6 +291,7 @@ impl Validator {
         }
         self.obtain_start();
         self.offer_stranded_certificate(now.moment);
+        self.replica.spaced_turn = self.proposer.pacer.spaced_turn(self.replica.rounds());
         self.replica.advance(&mut self.blocks, now);
         self.obtain_head();
         self.digest_final_blocks(now.moment);
@@ -413,6 +414,7 @@ impl Validator {
         let Self { replica, blocks, clients, relay, out, .. } = self;
         let verifier = &*self.verifier;
         self.proposer.propose_if_due(replica, blocks, Sources { clients, relay, verifier }, now, out);
+        replica.spaced_turn = self.proposer.pacer.spaced_turn(replica.rounds());
         self.forwarder.advance(replica, blocks.chain(), clients, verifier, now, out);
     }
 
@@ -453,6 +455,9 @@ impl Validator {
         ready.doubted.into_iter().for_each(|it| self.catch_up.inquiry.open(Doubted::Certificate(it), now));
         for note in ready.notes {
             self.counters.view_changes += u64::from(matches!(note, Note::EnteredView(_)));
+            if matches!(note, Note::EnteredView(_)) && self.replica.is_leader() {
+                flow::trial::note("view", 0);
+            }
             self.out.event(Event::Consensus(note));
         }
         self.retention.take_unwritten().into_iter().for_each(|words| self.blocks.note_archived(words));
