@@ -19,6 +19,7 @@ if line[0] == "$":
 phases = [it.split() for it in line.split("|")]
 T.mkdir()
 def knobs(words):
+    words = [it[1:] for it in phases[0] if it[0] == "%"] + words
     (T / "k").write_text(" ".join(it for it in words if it[0].isalpha()))
     (T / "k").rename(T / "knobs")
 knobs(phases[0])
@@ -31,6 +32,8 @@ out = "/dev/shm/rl-trial-run" if "+shm" in phases[0] else "/tmp/rl-trial-run"
 options = [it for it in phases[0] if it[0] == "-"]
 rate = next((int(it[1:]) for it in phases[0] if it[0] == "="), 1250 * SHARDS)
 began = time.time()
+if "+keep" in phases[0]:
+    os.environ["MIMALLOC_PURGE_DELAY"] = "-1"
 lab = subprocess.Popen([ROOT / "target/measure/ridgeline-lab", *f"run --out {out} --shards {SHARDS} --wallets {625000 * SHARDS} --merchants 9000 --rate {rate} --seconds {at + 4} --rtt-ms 20 --seed {number + 1} --faults {T}/faults.csv".split(), *options], stdout=open(T / "log", "w"), stderr=subprocess.STDOUT)
 while not (T / "start").exists() or not (T / "start").read_text():
     time.sleep(0.05)
@@ -57,14 +60,24 @@ def schedule(words):
             if libc.syscall(314, tid, attr, 0) and nth == 0:
                 print("setattr failed")
             if SHARDS > 8:
-                os.sched_setaffinity(tid, range(group * size, (group + 1) * size))
+                cores = 32 - int(opts.get("own", 0))
+                seat, shard = nth % 7, nth // 7
+                place = (shard + seat * (cores // 7)) % cores
+                os.sched_setaffinity(tid, [place] if "one" in opts else [place, (place + 1) % cores] if "two" in opts else range(cores) if "own" in opts else range(group * size, (group + 1) * size))
+    for tid in gates:
+        fifo = "Lff" in opts
+        libc.syscall(314, tid, struct.pack("IIQiIQQQ", 48, int(fifo), 1, 0 if fifo else -int(opts.get("Ln", 15)), 2 * fifo, 100000 * ("Ls" in opts), 0, 0), 0)
+        if SHARDS > 8:
+            os.sched_setaffinity(tid, range(32 - int(opts.get("own", opts.get("Lon", 32))), 32))
+time.sleep(0.2)
+gates = [tid for tid in map(int, os.listdir(f"/proc/{lab.pid}/task")) if os.getpriority(os.PRIO_PROCESS, tid) < 0]
 def sample():
     stat = read("/proc/stat")
     cpu = [int(it) / 100 for it in stat.split()[1:9]]
     runs = [read(f"/proc/{p}/schedstat").split() or [0] * 3 for p in pids]
     own = sum(map(int, read(f"/proc/{lab.pid}/stat").split()[13:15])) / 100
     faults = int(read("/proc/vmstat").split("pgfault ")[1].split()[0])
-    return [time.time(), cpu[0] + cpu[1], cpu[2] + cpu[5] + cpu[6], cpu[7], own, sum(int(it[1]) for it in runs) / 1e9, int(stat.split("ctxt ")[1].split()[0]) / 1e3, faults / 1e3, cpu[3] + cpu[4]]
+    return [time.time(), cpu[0] + cpu[1], cpu[2] + cpu[5] + cpu[6], cpu[7], own, sum(int(it[1]) for it in runs) / 1e9, int(stat.split("ctxt ")[1].split()[0]) / 1e3, faults / 1e3, cpu[3] + cpu[4], *((int(r.split()[4]) + int(r.split()[5])) / 100 for r in stat.splitlines()[1:33])]
 def until(second):
     time.sleep(max(0, start + second - time.time()))
 os.nice(-15)
@@ -93,7 +106,7 @@ for file in T.glob("ev-*"):
 lab.wait()
 shutil.rmtree(out, ignore_errors=True)
 print(f"ifma={'ifma' in read('/proc/cpuinfo')} setup {start - began:.0f}s")
-for words, (first, end, (user, kernel, steal, own, queued, switches, faults, idle)), n in zip(phases, spans, notes):
+for words, (first, end, (user, kernel, steal, own, queued, switches, faults, idle, *idles)), n in zip(phases, spans, notes):
     def q(kind, *shares):
         def one(share):
             left = n[kind].total() * share
@@ -104,9 +117,9 @@ for words, (first, end, (user, kernel, steal, own, queued, switches, faults, idl
         return "/".join(map(one, shares or (0.5, 0.99)))
     blocks, seconds = n["gap"].total() or 1, end - first
     rare = " ".join(f"{k[:4]}{n[k].total()}" for k in sorted(n) if k[0] == "?" and k != "?Joined" or k in ("unpaid", "busy", "hedge", "view"))
-    name = "".join(it[:7] for it in words[1:] if it[0] != "-")[-18:]
-    print(f"{name} W{q('wait')} u{user:.1f} k{kernel:.1f} i{idle:.1f} st{steal:.0f} lab{own:.1f} rq{queued:.0f} cs{switches:.0f} pf{faults:.0f} gap{q('gap', .5)} rd{q('round')} fin{q('final')} sy{q('sync')}",
-          f"{n['sync'].total() / blocks:.0f}x lent{100 * n['lent'].total() // (n['sync'].total() or 1)} pub{100 * n['public'].total() // blocks} lk{100 * n['lock'].total() // blocks} sl{sum(k * v for k, v in n['slices'].items()) // seconds} lt{q('late', .99)}", rare)
+    name = "".join(it[:7] for it in words[1:] if it[0] not in "-%")[-18:]
+    print(f"{name} W{q('wait')} u{user:.1f} k{kernel:.1f} i{idle:.1f} st{steal:.1f} lab{own:.1f} rq{queued:.0f} cs{switches:.0f} pf{faults:.0f} gap{q('gap', .5)} rd{q('round')} sy{q('sync')}",
+          f"lk{100 * n['lock'].total() // blocks} sl{sum(k * v for k, v in n['slices'].items()) // seconds} lt{q('late', .99)}", rare, "".join(str(min(9, int(10 * it))) for it in idles if "+i" in words))
 if (T / "perf").exists():
     rows = subprocess.run(f"perf report -i {T}/perf --stdio -q --sort sym".split(), capture_output=True, text=True).stdout.splitlines()
     print(" ".join(f"{float(r.split()[0][:-1]):.1f}{r.split(None, 2)[2].strip()[-22:]}" for r in rows[:int(os.environ.get("TOP", 36))] if r.strip()))
