@@ -23,7 +23,7 @@ const GATHERED: usize = 8;
 const RESTRAINED: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(25));
 
 /// As the leader measures it: by how much a round to a quorum exceeds the quickest recent one. Distance and a steady
-/// sync are in both.
+/// sync are in both. A follower times its own ballots instead, so that it does not take over a full machine as an idle one.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Congestion {
     period_began: Moment,
@@ -42,6 +42,11 @@ impl Congestion {
         let jitter = if is_brisk { BRISK_JITTER } else { JITTER };
         let excess = round.saturating_sub(self.quickest_round() + jitter + work);
         self.excess.record(excess.min(self.excess() * 2 + MAX_SURPRISE));
+    }
+
+    /// Rounds and ballots do not compare, but their excesses do.
+    pub fn change_role(&mut self) {
+        self.quickest = [None; 2];
     }
 
     pub fn excess(&self) -> Duration {

@@ -179,13 +179,12 @@ impl FailureDetector {
         }
     }
 
-    /// A ballot of ours is on disk.
-    pub fn released(&mut self, now: Moment) {
-        if let Some(signed_at) = self.signed_at.take() {
-            let took = now.since(signed_at).min(MAX_DELAY);
-            self.delays.record(took, now);
-            self.ballot_times = [took, self.ballot_times[0], self.ballot_times[1]];
-        }
+    /// A ballot of ours is on disk. Says how long that took, if it was timed.
+    pub fn released(&mut self, now: Moment) -> Option<Duration> {
+        let took = now.since(self.signed_at.take()?).min(MAX_DELAY);
+        self.delays.record(took, now);
+        self.ballot_times = [took, self.ballot_times[0], self.ballot_times[1]];
+        Some(took)
     }
 
     /// Later blocks stay owed from when we signed them, or a liar could let them through one at a time.

@@ -12,8 +12,10 @@ use std::time::Duration;
 
 /// A larger block would keep its first transfer waiting while the last is verified.
 const FULL_BLOCK: usize = 2048;
-/// A shard's share of rush hour still gets through when rounds take 400 ms, as they may for other shards' load.
 const MIN_IN_FLIGHT: usize = 512;
+/// Rounds may be slow for other shards' load, which refusing our own riders would not mend. So this many entries a second,
+/// a little over a shard's share of rush hour, get through until they make a full block.
+const ASSURED_RATE: u32 = 1_600;
 const MAX_IN_FLIGHT: usize = 4 * FULL_BLOCK;
 /// What is in flight should become final within this, besides the network's own delay.
 const ROUND_AIMED_AT: Duration = Duration::from_millis(50);
@@ -22,6 +24,8 @@ const ROUND_AIMED_AT: Duration = Duration::from_millis(50);
 const UNNOTICED: Duration = Duration::from_millis(4);
 /// A machine that cannot keep up gets blocks this many times the excess apart, up to twice the longest interval.
 const OVERLOADED_FACTOR: u32 = 4;
+/// From this excess on, a packet or a sync costs riders more than the wait that it saves.
+const CHAINED_FROM: Duration = Duration::from_millis(3);
 /// L3: blocks are not spaced so widely that followers would depose us, whatever the settings say. The limit is half of
 /// the leader's timeout, within these bounds. Clients turn to the followers after 500 ms at most, however long that is.
 const WIDEST_SETTING: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(250));
@@ -41,6 +45,15 @@ pub struct Rounds {
     /// To a quorum, by the network alone.
     pub round_trip: Duration,
     pub congestion: Congestion,
+    /// When the oldest block was proposed that still lacks a quorum's votes.
+    pub unanswered_since: Option<Moment>,
+}
+
+impl Rounds {
+    /// Whether each block waits for the votes that are due, and takes the lock along. See `journal/decisions/packed.md`.
+    fn are_chained(&self) -> bool {
+        self.congestion.excess() >= CHAINED_FROM
+    }
 }
 
 pub struct Pacer {
@@ -82,8 +95,16 @@ impl Pacer {
         } else if waiting >= self.full_block() {
             Moment(0)
         } else {
-            self.tried_at + self.interval(rounds)
+            // A further block would only queue behind one whose votes are overdue, and make the machines slower still.
+            let turn = self.tried_at + self.interval(rounds);
+            let is_overdue = rounds.unanswered_since.is_some_and(|since| since + rounds.round_trip <= turn);
+            if rounds.are_chained() && is_overdue { Moment::NEVER } else { turn }
         }
+    }
+
+    /// Until when the newest block's lock waits for the next proposal, so that commits share the votes' syncs and packets.
+    pub fn lock_waits_until(&self, rounds: Rounds) -> Option<Moment> {
+        rounds.are_chained().then(|| self.tried_at + self.interval(rounds))
     }
 
     /// So many transfers wait for no interval.
@@ -146,7 +167,8 @@ impl Pacer {
         let took = now.since(proposed_at).saturating_sub(rounds.round_trip * 2);
         let bearable = (load as f64 * ROUND_AIMED_AT.div_duration_f64(took.max(Duration::from_millis(1)))) as usize;
         let bounds = if took > ROUND_AIMED_AT { (self.limit / 2, self.limit) } else { (self.limit, self.limit * 2) };
-        self.limit = bearable.clamp(bounds.0, bounds.1).clamp(MIN_IN_FLIGHT, MAX_IN_FLIGHT);
+        let assured = ((now.since(proposed_at) * ASSURED_RATE).as_secs() as usize).clamp(MIN_IN_FLIGHT, FULL_BLOCK);
+        self.limit = bearable.clamp(bounds.0, bounds.1).clamp(assured, MAX_IN_FLIGHT);
     }
 
     pub fn begin_view(&mut self) {
@@ -169,7 +191,7 @@ mod tests {
         for (number, &round) in (0..400).zip(rounds.iter().cycle()) {
             congestion.record(ms(round), entries, false, Moment(10_000 * number));
         }
-        let rounds = Rounds { round_trip: ms(round_trip), congestion };
+        let rounds = Rounds { round_trip: ms(round_trip), congestion, unanswered_since: None };
         (pacer.next_turn(1, rounds).0 / 1_000, pacer.max_subscribers(rounds) > MAX_SUBSCRIBERS_WHEN_CONGESTED)
     }
 

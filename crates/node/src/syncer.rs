@@ -12,24 +12,27 @@ use std::time::{Duration, Instant};
 use store::Folder;
 use validator::Input;
 
-/// The loop does not wait for syncs that usually take this long.
+/// The loop does not wait for syncs that all take this long...
 pub const SLOW_SYNC: Duration = Duration::from_millis(3);
+/// ...once three or more in a row have added up to this.
+const SLOW_SPELL: Duration = Duration::from_millis(90);
 /// With cores to spare, nor for a write this large. Its pages and checksums take longer than a wake-up.
 const LARGE_WRITE_BYTES: usize = 32 << 10;
 /// After this the loop waits all the same. So jobs cannot pile up behind a stuck disk, and `/health` tells of it.
 const STUCK_SYNC: Duration = Duration::from_secs(1);
 
-/// Whether a disk's syncs are usually slow. It takes three in a row to pass for that.
+/// Whether the disk is slow. On a full machine most syncs are, for want of a processor, and more wake-ups would make
+/// that worse. But there some are still quick.
 #[derive(Default)]
-pub struct SyncTimes(flow::Ewma<4>);
+pub struct SyncTimes(Duration);
 
 impl SyncTimes {
     pub fn record(&mut self, sync: Duration) {
-        self.0.record(sync.min(2 * SLOW_SYNC));
+        self.0 = if sync < SLOW_SYNC { Duration::ZERO } else { self.0 + sync.min(SLOW_SPELL / 3) };
     }
 
     pub fn are_slow(&self) -> bool {
-        self.0.get() >= SLOW_SYNC
+        self.0 >= SLOW_SPELL
     }
 }
 

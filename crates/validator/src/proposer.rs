@@ -107,7 +107,8 @@ impl Proposer {
             let block = blocks.hold(executed);
             blocks.intake.proposed(&block);
             self.pacer.proposed(block.header.height, block.body.weight(), now.moment);
-            replica.propose(block, collector.finish(), subscribers, now.moment);
+            let lock_waits_until = self.pacer.lock_waits_until(replica.rounds());
+            replica.propose(block, collector.finish(), subscribers, lock_waits_until, now.moment);
         }
     }
 }

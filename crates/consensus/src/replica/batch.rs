@@ -1,5 +1,5 @@
 //! M6: a follower checks all that comes with a proposal in one batch: the block's signatures, the leader's own, and the
-//! certificate that came just ahead. Only the checks are brought together. Each message is then heard by its own rules.
+//! certificates that came just ahead. Only the checks are brought together. Each message is then heard by its own rules.
 
 use super::Replica;
 use super::follow::{MAX_UNFINAL, insert_bounded, settled};
@@ -16,8 +16,8 @@ use std::sync::Mutex;
 pub(super) struct Batch {
     /// Those of the proposals that wait, or come next.
     hints: BTreeMap<Height, Hints>,
-    /// A final certificate from the leader. It waits for a proposal, but only until the end of this turn.
-    pub carried: Option<Certificate>,
+    /// A final certificate and a lock from the leader, at most. They wait for a proposal, but only until the end of this turn.
+    pub carried: Vec<Certificate>,
     /// The last parent whose child has shared a certificate's batch. Each gets one try, or every forged certificate would
     /// cost us a whole block.
     tried_after: Option<BlockId>,
@@ -34,12 +34,12 @@ impl Replica {
 
     pub(super) fn may_carry(&self, from: Seat, certificate: &Certificate) -> bool {
         from == self.leader()
-            && certificate.is_final()
+            && self.follow.batch.carried.iter().all(|other| other.is_final() != certificate.is_final())
             && self.is_current(&certificate.statement)
             && certificate.block().height > self.known_final
     }
 
-    /// Only what a leader sends with a proposal may overtake the certificate.
+    /// Only what a leader sends with a proposal may overtake the certificates.
     pub(super) fn hear_carried_before(
         &mut self,
         from: Seat,
@@ -48,22 +48,27 @@ impl Replica {
         now: Now,
     ) {
         use ConsensusMessage::{Audience, Heartbeat, Hints, Proposal};
-        if !(from == self.leader() && matches!(message, Heartbeat(_) | Audience(_) | Hints(..) | Proposal(_))) {
+        let comes_along = match message {
+            ConsensusMessage::Certificate(certificate) => self.may_carry(from, certificate),
+            Heartbeat(_) | Audience(_) | Hints(..) | Proposal(_) => from == self.leader(),
+            _ => false,
+        };
+        if !comes_along {
             self.hear_carried(blocks, now);
         }
     }
 
-    /// If the batch fails, the certificate and the proposal are each judged by themselves.
+    /// If the batch fails, the certificates and the proposal are each judged by themselves.
     pub(super) fn hear_carried(&mut self, blocks: &mut impl Blocks, now: Now) {
-        let Some(certificate) = self.follow.batch.carried.take() else { return };
-        if let Some(parent) = self.voting.next_parent().filter(|_| self.is_active())
+        let carried = std::mem::take(&mut self.follow.batch.carried);
+        if let Some(parent) = self.voting.next_parent().filter(|_| self.is_active() && !carried.is_empty())
             && self.follow.batch.tried_after != Some(parent)
-            && let Ok(checks) = certificate.checks(&self.committee)
-            && self.check_ahead(parent, checks, blocks, now).is_some()
+            && let Ok(checks) = carried.iter().map(|it| it.checks(&self.committee)).collect::<Result<Vec<_>, _>>()
+            && self.check_ahead(parent, checks.concat(), blocks, now).is_some()
         {
             self.follow.batch.tried_after = Some(parent);
         }
-        self.on_certificate(certificate, blocks, now.moment);
+        carried.into_iter().for_each(|it| self.on_certificate(it, blocks, now.moment));
     }
 
     /// Executes a view's first blocks while its `Open`s are on their way. They hold all the fares that have waited.
@@ -96,7 +101,7 @@ impl Replica {
 
     pub(super) fn verify_certificate(&self, certificate: Certificate) -> Result<Verified<Certificate>, Invalid> {
         let checks = certificate.checks(&self.committee)?;
-        if !self.follow.batch.valid.starts_with(&checks) {
+        if !checks.iter().all(|check| self.follow.batch.valid.contains(check)) {
             self.verifier.require(&checks)?;
         }
         certificate.verify(&self.committee, &AlreadyChecked)
