@@ -40,6 +40,7 @@ pub struct FailureDetector {
     round_trip: RoundTrip,
     /// How late we have woken, and how long our ballots have taken to leave.
     delays: Peak,
+    fresh: Peak,
     signed_at: Option<Moment>,
     /// How long the last few ballots took to leave.
     ballot_times: [Duration; 3],
@@ -66,6 +67,7 @@ impl FailureDetector {
             least_timeout,
             round_trip: RoundTrip::default(),
             delays: Peak::new(DELAYS_REMEMBERED, DELAY_AT_START, now),
+            fresh: Peak::new(Duration::from_millis(500), Duration::ZERO, now),
             signed_at: None,
             ballot_times: Default::default(),
             followers_delay: Duration::ZERO,
@@ -89,12 +91,12 @@ impl FailureDetector {
     }
 
     fn undisturbed(&self) -> Duration {
-        self.least_timeout.max(self.round_trip.least * ROUND_TRIPS_PER_TIMEOUT)
+        crate::trial::ms('t', self.least_timeout).max(self.round_trip.least * ROUND_TRIPS_PER_TIMEOUT)
     }
 
     /// For the delays that a leader may meet on machines like ours.
     fn allowance(&self) -> Duration {
-        self.delays.get().max(self.round_trip.usual.saturating_sub(self.round_trip.least)) * DELAYS_PER_TIMEOUT
+        self.delays.get().min(crate::trial::ms('r', MAX_DELAY)).max(self.fresh.get()).max(self.round_trip.usual.saturating_sub(self.round_trip.least)) * DELAYS_PER_TIMEOUT
     }
 
     /// For how long the leader may be silent. That of a brisk shard sends its heartbeat sooner, and has no less of a margin.
@@ -131,7 +133,7 @@ impl FailureDetector {
 
     /// As leader: for how long we may keep a final certificate to ourselves.
     pub fn max_unannounced(&self) -> Duration {
-        heartbeat_interval(if self.busy.is_near() { self.least_timeout } else { self.grace() / 2 })
+        crate::trial::ms('l', heartbeat_interval(if self.busy.is_near() { self.least_timeout } else { self.grace() / 2 }))
     }
 
     /// What each of our last few ballots has taken to reach the disk.
@@ -159,6 +161,7 @@ impl FailureDetector {
             self.excused_until = now + timeout / 2;
         }
         self.delays.record(late.min(MAX_DELAY), now);
+        self.fresh.record(late.min(MAX_DELAY), now);
     }
 
     pub fn heard_leader(&mut self, now: Moment) {
@@ -183,6 +186,8 @@ impl FailureDetector {
     pub fn released(&mut self, now: Moment) -> Option<Duration> {
         let took = now.since(self.signed_at.take()?).min(MAX_DELAY);
         self.delays.record(took, now);
+        self.fresh.record(took, now);
+        crate::trial::time("to", self.silence_timeout());
         self.ballot_times = [took, self.ballot_times[0], self.ballot_times[1]];
         Some(took)
     }

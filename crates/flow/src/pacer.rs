@@ -52,7 +52,7 @@ pub struct Rounds {
 impl Rounds {
     /// Whether each block waits for the votes that are due, and takes the lock along. See `journal/decisions/packed.md`.
     fn are_chained(&self) -> bool {
-        self.congestion.excess() >= CHAINED_FROM
+        self.congestion.excess() >= crate::trial::ms('c', CHAINED_FROM * 10) / 10
     }
 }
 
@@ -114,9 +114,12 @@ impl Pacer {
 
     pub fn interval(&self, rounds: Rounds) -> Duration {
         let (Spacing { factor, longest, .. }, excess) = (self.spacing, rounds.congestion.excess());
+        if crate::trial::on('a') {
+            return crate::trial::ms('a', longest);
+        }
         let closest = UNNOTICED.min(rounds.congestion.quickest_round() * factor);
         let for_slack = (excess * 3 * factor).max(closest).min(longest);
-        let for_machines = for_slack.max((excess * OVERLOADED_FACTOR).min(longest * 2));
+        let for_machines = for_slack.max((excess * crate::trial::or('o', OVERLOADED_FACTOR)).min(crate::trial::ms('p', longest * 2)));
         // A window of blocks must last for a round trip.
         let for_network = rounds.round_trip * 2 / WINDOW as u32;
         for_machines.max(for_network).max(self.spacing.shortest)
@@ -130,6 +133,7 @@ impl Pacer {
     /// To how many clients of a block the ballots may go. Their packets must not add to what congests a machine.
     pub fn max_subscribers(&self, rounds: Rounds) -> usize {
         match self.interval(rounds) {
+            _ if crate::trial::on('i') => 0,
             _ if rounds.round_trip < FAR_ROUND_TRIP => 0,
             interval if interval > rounds.round_trip => MAX_SUBSCRIBERS_WHEN_CONGESTED,
             _ => usize::MAX,
@@ -150,6 +154,7 @@ impl Pacer {
     }
 
     pub fn tried(&mut self, now: Moment) {
+        crate::trial::time("gap", now.since(self.tried_at));
         self.tried_at = now;
     }
 
@@ -161,13 +166,14 @@ impl Pacer {
     pub fn finalized(&mut self, height: Height, rounds: Rounds, now: Moment) {
         let mut newest = None;
         while let Some(flight) = self.flights.pop_front_if(|flight| flight.height <= height) {
+            crate::trial::time("final", now.since(flight.proposed_at));
             newest = Some(flight);
         }
         let Some(Flight { proposed_at, load, .. }) = newest else { return };
         let took = now.since(proposed_at).saturating_sub(rounds.round_trip * 2);
         let bearable = (load as f64 * ROUND_AIMED_AT.div_duration_f64(took.max(Duration::from_millis(1)))) as usize;
         let bounds = if took > ROUND_AIMED_AT { (self.limit / 2, self.limit) } else { (self.limit, self.limit * 2) };
-        let assured = ((now.since(proposed_at) * ASSURED_RATE).as_secs() as usize).clamp(MIN_IN_FLIGHT, FULL_BLOCK);
+        let assured = ((now.since(proposed_at) * crate::trial::or('f', ASSURED_RATE)).as_secs() as usize).clamp(MIN_IN_FLIGHT, FULL_BLOCK);
         self.limit = bearable.clamp(bounds.0, bounds.1).clamp(assured, MAX_IN_FLIGHT);
     }
 

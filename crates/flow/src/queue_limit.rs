@@ -47,7 +47,9 @@ impl QueueLimit {
         } else {
             ahead < limit.max(MIN_QUEUE)
         };
+        let admits = admits || crate::trial::on('q');
         if !admits {
+            crate::trial::note("busy", 0);
             self.refused_at = Some(now);
         }
         admits

@@ -105,7 +105,7 @@ impl Service {
     /// A wait beyond this is unusual.
     pub fn usual_wait(&self) -> Duration {
         let mean = self.mean.get();
-        (mean + mean.max(self.deviation.get() * 4)).min(MAX_USUAL_WAIT).max(self.least_wait)
+        (mean + mean.max(self.deviation.get() * 4)).min(MAX_USUAL_WAIT).max(crate::trial::ms('g', self.least_wait))
     }
 
     /// Until when a late fare seems only to be in a queue: receipts keep coming, and none has overtaken it.

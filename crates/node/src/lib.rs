@@ -40,6 +40,7 @@ mod watch;
 mod writer;
 
 pub use allocator::Allocator;
+pub use flow::trial;
 pub use backup::{Backup, back_up, restore};
 pub use bookmark::{Age, Bookmark, LogEnd, MEMORY_VARIABLE, bookmark_path};
 pub use config::NodeConfig;

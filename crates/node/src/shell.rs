@@ -101,6 +101,7 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
 
     pub async fn run(mut self) -> Result<Ending, store::Error> {
         loop {
+            flow::trial::tick();
             self.acquaintances.try_again()?;
             let ended = self.syncer.collect()?;
             self.hear_from_disk(ended);

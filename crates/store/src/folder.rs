@@ -161,9 +161,11 @@ impl DiskFile for FolderFile {
         if !first.file.syncs_for(second.file) {
             return write_in_turn(writes);
         }
-        writes.iter().try_for_each(|write| write.file.write(write.at, write.pages))?;
+        let mut began = std::time::Instant::now();
+        let mut lap = |kind| flow::trial::time(kind, std::mem::replace(&mut began, std::time::Instant::now()).elapsed());
+        writes.iter().zip(["w1", "w2"]).try_for_each(|(write, kind)| write.file.write(write.at, write.pages).inspect(|()| lap(kind)))?;
         // Not `write_synced`, which may take its own pages through the cache and flush no others.
-        first.file.sync()
+        first.file.sync().inspect(|()| lap("fl"))
     }
 }
 

@@ -61,6 +61,9 @@ impl Straggling {
         self.notice_waking(now.moment);
         if replica.is_leader() {
             self.waking.end();
+            // We hear no proposals, and may yet be paused and deposed.
+            let entries = tip.block().map_or(0, |block| block.body.entries.len());
+            self.restraint.saw_proposal(tip.id().height, tip.time(), entries);
         }
         let shard_at = replica.known_final().max(replica.peers().backed_height());
         if std::mem::replace(&mut self.shard_at, shard_at) < shard_at {

@@ -454,6 +454,9 @@ impl Validator {
         ready.doubted.into_iter().for_each(|it| self.catch_up.inquiry.open(Doubted::Certificate(it), now));
         for note in ready.notes {
             self.counters.view_changes += u64::from(matches!(note, Note::EnteredView(_)));
+            if matches!(note, Note::EnteredView(_)) && self.replica.is_leader() {
+                flow::trial::note("view", 0);
+            }
             self.out.event(Event::Consensus(note));
         }
         self.retention.take_unwritten().into_iter().for_each(|words| self.blocks.note_archived(words));
