@@ -77,7 +77,11 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 
 fn run_in(dir: &Path, pages: Pages, args: &Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open_as_operator(dir)?;
-    let (genesis, connector) = (network.genesis().clone(), network.connector()?);
+    let (genesis, mut connector) = (network.genesis().clone(), network.connector()?);
+    if args.dir.is_none() && dir != Path::new(USUAL_DIR) {
+        // The gateway's threads outlive this call, and a late save would make the temporary folder again.
+        connector.checkpoint_file = None;
+    }
     ensure!(genesis.derived_keys, "{} is not a demo network: riders need its keys", network.dir().display());
     let (route, calls) = buttons::route();
     let pages = if args.unattended { pages } else { pages.with_routes(route) };
