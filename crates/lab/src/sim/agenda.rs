@@ -3,7 +3,8 @@
 use super::network::{Packet, Party};
 use super::world::World;
 use protocol::Moment;
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
 pub enum Event {
@@ -16,7 +17,10 @@ pub enum Event {
 pub struct Agenda {
     now: Moment,
     planned: u64,
-    events: BTreeMap<(Moment, u64), Event>,
+    /// When each event is due, its number, and its slot.
+    queue: BinaryHeap<Reverse<(Moment, u64, usize)>>,
+    slots: Vec<Option<Event>>,
+    free_slots: Vec<usize>,
 }
 
 impl Agenda {
@@ -26,7 +30,12 @@ impl Agenda {
 
     pub fn plan(&mut self, at: Moment, event: Event) {
         self.planned += 1;
-        self.events.insert((at.max(self.now), self.planned), event);
+        let slot = self.free_slots.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
+        });
+        self.slots[slot] = Some(event);
+        self.queue.push(Reverse((at.max(self.now), self.planned, slot)));
     }
 
     pub fn after(&mut self, delay: Duration, call: impl FnOnce(&mut World) + 'static) {
@@ -34,9 +43,10 @@ impl Agenda {
     }
 
     pub fn next(&mut self) -> Option<Event> {
-        let ((at, _), event) = self.events.pop_first()?;
+        let Reverse((at, _, slot)) = self.queue.pop()?;
         self.now = at;
-        Some(event)
+        self.free_slots.push(slot);
+        self.slots[slot].take()
     }
 }
 
