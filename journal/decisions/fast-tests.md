@@ -37,6 +37,31 @@ processes mostly wait.
 
 `make check` leaves the simulator's own tests out, and plays 100 seeds. On the same crowded 12 cores its 388 tests took 73 s, beside the seeds' 124 s.
 
+## Can a seed be several times cheaper?
+
+We guessed that a seed verifies and signs the same bytes many times over, or that its invariants scan everything at each step.
+A profile of seeds 0..24 shows no such peak. They are 4.7 million steps of about 10 µs, and half of that is the validators' own code.
+
+| With all that it calls (3,759 samples; the rows overlap) | Share |
+|---|---|
+| The validators' `poll` and `handle` | 46% |
+| All invariants | 11% |
+| Signing, half of it votes | 7.5% |
+| Copying memory, no caller above 0.7% | 7% |
+| Verifying, which is already remembered for each seed | about 8% |
+| SHA-256 | 6% |
+| Saving snapshots | 4% |
+| Planning events | 2% |
+
+So free signatures and free invariants together would save about a quarter. Each pair below played those seeds side by side, once,
+on a shared machine. All had the same fingerprint.
+
+| Option | CPU-seconds | Result |
+|---|---|---|
+| The agenda as a binary heap of small keys, not a tree of events | 59.5 to 57.5 | Taken. The gain is close to the noise, but agrees with the profile |
+| Tests at `opt-level` 2, with the heap | 57.8 to 50.8 | Not taken. Less the heap it is about 9%. The lab's program alone then took 576 CPU-seconds to build, and we did not time the build of all 53 test programs |
+| The tests' profile against `measure` | 68.0 against 48.6 | The gap has grown since the table above. Play long campaigns with `make campaign` |
+
 ## The profile `measure`
 
 It is `release` without link-time optimization, with 16 code units, and incremental. With six jobs on the crowded machine, the first build
