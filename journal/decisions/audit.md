@@ -25,3 +25,10 @@ covers those. A stream that never lines up is reported as unknown, never as bala
 Measured once at full size (48 shards, 30,009,000 accounts), idle: 1.2 s, 14 s of CPU and 2.0 GB in the auditor.
 Under load, five audits each: at 2 shards and 3,000 fares a second, 0.15 to 0.23 s; at 16 shards and 8,000 a second on an
 overloaded machine, 0.3 to 2.3 s, two of them with money counted twice. All ten matched every stream.
+
+## A count that depended on chance
+
+`audit_balances_under_load…` failed once in CI, 2.7 s in, and passed 60 times of 60 afterwards. The log had lost the message, but its backtrace left only a failed start, or the count of matched streams.
+That count included any stream that had carried something. Since R9, a block whose fares all stay within their shard sends governance a mark, so three shards could show six streams or up to nine.
+The count is now of the streams between ledger shards, and governance's are still compared. The test is unchanged. A new one sends a mark on purpose, and failed before the mend.
+That this was CI's failure is inferred, and was not reproduced with real processes.

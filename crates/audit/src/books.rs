@@ -82,7 +82,7 @@ pub struct Report {
     pub counted_twice: u128,
     pub shards: Vec<ShardReport>,
     pub retired: Vec<ShardId>,
-    /// Between ledger shards, and any other that has carried something.
+    /// Between ledger shards. Governance's are compared too, but not counted, since chance decides which have begun (R9).
     pub streams_matched: usize,
     /// Sender and receiver of each stream whose ends were never seen at one position. Nothing is known against them.
     pub streams_unmatched: Vec<(ShardId, ShardId)>,
@@ -161,8 +161,7 @@ impl Books {
             let ((sent, debited), (received, credited)) = (sender.sent(to), receiver.received(from));
             report.in_flight = report.in_flight.saturating_add(debited.saturating_sub(credited));
             report.counted_twice = report.counted_twice.saturating_add(credited.saturating_sub(debited));
-            let carries_fares = from != to && from != ShardId::GOVERNANCE && to != ShardId::GOVERNANCE;
-            if carries_fares || (sent, debited, received, credited) != (0, 0, 0, 0) {
+            if carries_fares(from, to) || (sent, debited, received, credited) != (0, 0, 0, 0) {
                 open.insert((from, to), (received, receiver.sent_by.get(&from).copied().unwrap_or_default()));
             }
         }
@@ -190,7 +189,7 @@ impl Books {
             }
             // A position before the first cut would leave some of what was added up unchecked.
             match sender.debited(to, entries).filter(|_| entries >= first_cursor) {
-                Some(debited) if debited == credited => report.streams_matched += 1,
+                Some(debited) if debited == credited => report.streams_matched += usize::from(carries_fares(from, to)),
                 Some(debited) => {
                     report.discrepancies.push(Discrepancy::Stream { from, to, entries, debited, credited })
                 }
@@ -227,6 +226,10 @@ impl ShardReport {
         let expected = received.checked_add(opening.0.into()).and_then(|had| had.checked_sub(sent));
         (expected != Some(balances)).then_some(Discrepancy::Shard { shard, balances, opening, received, sent })
     }
+}
+
+fn carries_fares(from: ShardId, to: ShardId) -> bool {
+    from != to && from != ShardId::GOVERNANCE && to != ShardId::GOVERNANCE
 }
 
 fn sum(values: impl Iterator<Item = u128>) -> u128 {

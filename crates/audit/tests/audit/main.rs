@@ -137,6 +137,22 @@ async fn money_on_its_way_is_counted_in_flight() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_mark_to_governance_does_not_change_the_count_of_streams() {
+    let mut world = World::new();
+    Arc::make_mut(&mut world.genesis).version = protocol::Rules::V5.0;
+    let (mut a, b) = (world.shard(A), world.shard(B));
+    let is_in_a = |&number: &u64| Placement::even(2).route(fixtures::address(number).bucket()).shard == A;
+    let neighbour = (wallet_in(A).0 + 1..).find(is_in_a).unwrap();
+    grow(&mut a, 0, Some(Entry::Transfer(fixtures::transfer(wallet_in(A).0, neighbour, 30, 30))));
+    assert!(a.slice(ShardId::GOVERNANCE, 0, Epoch(0)).is_some(), "R9: a fare within the shard leaves a mark");
+
+    let report = world.audit(world.network(&[cut(&a)], &[cut(&b)])).await.unwrap();
+
+    assert!(report.is_balanced());
+    assert_eq!((figures(&report), report.streams_matched), ([2000, 0, 0], 2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn cuts_that_do_not_line_up_are_read_again() {
     let world = World::new();
     let (mut a, mut b) = (world.shard(A), world.shard(B));
