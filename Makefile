@@ -1,6 +1,6 @@
 # Needs Linux, the Rust toolchain, a C compiler and make; and for the SDK and the console, Node.js. See README.md.
 
-.PHONY: scorecard test-scorecard build console demo test check test-rust test-doc check-rust check-seeds test-programs debug-program test-web lint lint-rust lint-python model independent campaign long-life soak fuzz fuzz-gateway licences components test-deploy clean
+.PHONY: scorecard test-scorecard build console sdk dist test-dist demo test check test-rust test-doc check-rust check-seeds test-programs debug-program test-web lint lint-rust lint-python model independent campaign long-life soak fuzz fuzz-gateway licences components test-deploy clean
 
 DEBUG = $${CARGO_TARGET_DIR:-target}/debug
 NEXTEST_VERSION = 0.9.132
@@ -14,9 +14,21 @@ build:
 console: node_modules/.package-lock.json
 	npm run --silent build --workspaces
 
+# The SDK alone. `npm pack` calls this.
+sdk: node_modules/.package-lock.json
+	npm run --silent build --workspace sdk/typescript
+
 node_modules/.package-lock.json: package-lock.json
 	@command -v npm >/dev/null || { echo "The SDK and the console need Node.js 20.19 or later, with npm."; exit 1; }
-	npm ci --include=dev
+	npm ci --include=dev --ignore-scripts
+
+# A release archive in target/dist: one program, with the console inside it.
+dist:
+	@scripts/dist.sh
+
+# That archive, and `cargo install --git`, each pay a fare from outside the checkout. Two release builds, so not in `make test`.
+test-dist:
+	scripts/test-dist.sh
 
 demo:
 	cargo build --release --locked --package ridgeline-cli

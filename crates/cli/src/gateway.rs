@@ -69,7 +69,7 @@ pub struct Args {
     /// Let the web pages of this origin call it; `*` for all
     #[arg(long, value_name = "ORIGIN")]
     allow_origin: Option<Origin>,
-    /// Serve the web console from the folder into which `make console` has built it
+    /// Serve the web console from the folder into which `make console` has built it [default: the one built in, if any]
     #[arg(long, value_name = "FOLDER")]
     console: Option<PathBuf>,
     /// Print the OpenAPI document instead

@@ -34,10 +34,12 @@ const USUAL_DIR: &str = "network";
 const TOKEN_NAME: &str = "ridgeline-demo";
 /// Neither the riders nor the console's gates spend from these wallets.
 const ACCOUNTS: [Derived; 3] = [Derived::Wallet(5), Derived::Wallet(6), Derived::Merchant(0)];
+const NO_CONSOLE: &str =
+    "There is no console in this build: with Node.js 20.19 or later, run `make console`, and add --console web/dist.";
 
 const EXAMPLES: &str = "\
 Examples:
-  ridgeline demo --console web/dist
+  ridgeline demo
   ridgeline init --shards 4 --standbys 2 --policy dead_after_ms=10000 && ridgeline demo --console web/dist";
 
 /// Run a demo network with a gateway, archives, riders and the web console, and kill its validators on request
@@ -50,7 +52,7 @@ pub struct Args {
     /// The folder of a demo network [default: network, if it is there, or else a temporary one of two shards]
     #[arg(short, long, env = "RIDGELINE_DIR", display_order = 99)]
     dir: Option<PathBuf>,
-    /// The folder into which `make console` has built the web console
+    /// The folder into which `make console` has built the web console [default: the one built in, if any]
     #[arg(long, value_name = "FOLDER")]
     console: Option<PathBuf>,
     /// The gateway's port on 127.0.0.1. If it is taken, any that is free
@@ -60,7 +62,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     rate: u32,
     /// Open the console in this desktop's browser
-    #[arg(long, requires = "console")]
+    #[arg(long)]
     open: bool,
     /// Read no input: kill one leader, see that fares go on, and stop
     #[arg(long)]
@@ -69,6 +71,7 @@ pub struct Args {
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let pages = args.console.as_deref().map(Pages::load).transpose()?.unwrap_or_default();
+    ensure!(pages.has_console() || !args.open, NO_CONSOLE);
     match args.dir.as_deref().or(Some(Path::new(USUAL_DIR)).filter(|dir| dir.exists())) {
         Some(dir) => run_in(dir, pages, &args, terminal),
         None => run_in(temporary::create(terminal)?.path(), pages, &args, terminal),
@@ -83,7 +86,7 @@ fn run_in(dir: &Path, pages: Pages, args: &Args, terminal: &Terminal) -> Result<
         connector.checkpoint_file = None;
     }
     ensure!(genesis.derived_keys, "{} is not a demo network: riders need its keys", network.dir().display());
-    let (route, calls) = buttons::route();
+    let ((route, calls), has_console) = (buttons::route(), pages.has_console());
     let pages = if args.unattended { pages } else { pages.with_routes(route) };
 
     let supervisor = supervise(network.clone())?;
@@ -101,7 +104,7 @@ fn run_in(dir: &Path, pages: Pages, args: &Args, terminal: &Terminal) -> Result<
         let client = connector.connect(Options::default());
         let gateway = Gateway::new(connector, access, archive, NonZeroUsize::MIN)?.with_pages(pages);
         let riders = Riders::start(&genesis, &url, args.rate)?;
-        announce(args, &network, &url, &token, terminal);
+        announce(args, has_console, &network, &url, &token, terminal);
 
         let mut mishaps = Mishaps::new(&supervisor, client, terminal);
         let mut ended = Ok(());
@@ -141,15 +144,10 @@ fn listen(port: u16) -> std::io::Result<Listener> {
     bind(port).or_else(|error| if error.kind() == ErrorKind::AddrInUse { bind(0) } else { Err(error) })
 }
 
-fn announce(args: &Args, network: &Network, url: &str, token: &str, terminal: &Terminal) {
+fn announce(args: &Args, has_console: bool, network: &Network, url: &str, token: &str, terminal: &Terminal) {
     let genesis = gateway::genesis_hash(network.genesis());
     let link = format!("{url}/?genesis={genesis}");
-    let place = match args.console {
-        Some(_) => format!("The console is at {link}"),
-        None => {
-            "There is no console: with Node.js 20.19 or later, run `make console`, and add --console web/dist.".into()
-        }
-    };
+    let place = if has_console { format!("The console is at {link}") } else { NO_CONSOLE.into() };
     let mut lines = vec![
         format!("Riders are tapping about {} times a second, through the gateway at {url}.", args.rate),
         format!("  folder   {} (give other commands this --dir)", input::shell_word(network.dir())),

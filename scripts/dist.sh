@@ -1,0 +1,19 @@
+#!/usr/bin/env bash
+# Builds the release archive, and prints its path. Run it from the repository's root.
+set -euo pipefail
+
+target=${CARGO_TARGET_DIR:-target}
+features=
+if command -v npm >/dev/null; then
+  make --no-print-directory console >&2
+  features=console
+fi
+cargo build --release --locked --package ridgeline-cli --features "$features"
+
+read -r _ version _ <<<"$("$target/release/ridgeline" --version)"
+name=ridgeline-$version-$(uname -m)-linux
+mkdir -p "$target/dist"
+tar --create --gzip --file "$target/dist/$name.tar.gz" --owner 0 --group 0 --transform "s,^,$name/," \
+  LICENSE CHANGELOG.md -C "$target/release" ridgeline
+[ -n "$features" ] || echo "This build has no web console, which needs Node.js 20.19 or later, with npm." >&2
+realpath "$target/dist/$name.tar.gz"

@@ -1,0 +1,40 @@
+#!/usr/bin/env bash
+# Installs Ridgeline from the release archive, and with `cargo install --git` from the last commit. Each copy then pays and
+# verifies a fare, outside the checkout. Run it from the repository's root. sdk/typescript/test/pack.test.ts tries `npm pack`.
+set -euo pipefail
+
+root=$PWD
+work=$(mktemp -d)
+demo=
+stop() { if [ -n "$demo" ] && kill "$demo" 2>/dev/null; then wait "$demo" || true; fi; demo=; }
+trap 'stop; rm -rf "$work"' EXIT
+says() { grep -F "$1" >/dev/null || { echo "FAILED in $PWD: expected \"$1\"" >&2; return 1; }; }
+
+# Usage: try PROGRAM TEXT-OF-ITS-FIRST-PAGE. It leaves a demo running at $url.
+try() {
+  cd "$(dirname "$1")"
+  "$1" init --shards 2 --host "127.$((RANDOM % 254 + 1)).$((RANDOM % 254 + 1)).1" --ignore-size
+  mkfifo keyboard
+  "$1" demo --port 0 --rate 10 --json <>keyboard >said &
+  demo=$!
+  until url=$(grep -soP '"url":"\K[^"]+' said); do kill -0 "$demo"; sleep 0.1; done
+  "$1" pay --from w5 --to m0 --amount 250 --receipt fare.json --timeout 100
+  "$1" verify fare.json | says "paid 250"
+  curl -fsS "$url/" | says "$2"
+}
+
+archive=$(scripts/dist.sh)
+mkdir "$work/unpacked"
+tar -xf "$archive" -C "$work/unpacked" --strip-components 1
+try "$work/unpacked/ridgeline" main.js
+for file in main.js style.css icon.svg; do curl -fsS "$url/$file" | cmp - "$root/web/dist/$file"; done
+stop
+
+target=$(dirname "$(dirname "$archive")")
+AWS_LC_SYS_NO_JITTER_ENTROPY=1 cargo install --locked --git "file://$root" --rev "$(git -C "$root" rev-parse HEAD)" ridgeline-cli \
+  --root "$work/installed" --target-dir "$target"
+try "$work/installed/bin/ridgeline" "has no web console"
+
+# It names the signature verifier that this processor gets.
+diff <("$work/unpacked/ridgeline" --version) <("$work/installed/bin/ridgeline" --version)
+echo "Both have paid a fare: $("$work/unpacked/ridgeline" --version)"
