@@ -35,6 +35,6 @@ AWS_LC_SYS_NO_JITTER_ENTROPY=1 cargo install --locked --git "file://$root" --rev
   --root "$work/installed" --target-dir "$target"
 try "$work/installed/bin/ridgeline" "has no web console"
 
-# It names the signature verifier that this processor gets.
-diff <("$work/unpacked/ridgeline" --version) <("$work/installed/bin/ridgeline" --version)
-echo "Both have paid a fare: $("$work/unpacked/ridgeline" --version)"
+verifier=$("$work/unpacked/ridgeline" --version | grep -oP 'verifier \S+')
+"$work/installed/bin/ridgeline" --version | says "$verifier "
+echo "Both have paid a fare, with the $verifier."

@@ -97,6 +97,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [load.md](load.md) | offering 60,000 fares a second from the machine that serves them |
 | [hostile-input.md](hostile-input.md) | fuzzing, the model of epochs, and sieges |
 | [fast-tests.md](fast-tests.md) | where the tests' time goes, how they share a machine, and a profile for measuring |
+| [packaging.md](packaging.md) | one program with the console inside, and an SDK that packs itself |
 | [stored-network.md](stored-network.md) | a version number for each thing, and a network that every later build must open |
 | [house.md](house.md) | reading all the code in one go: what was mended, and what was left |
 
