@@ -32,3 +32,14 @@ final fares, with only a warning that the network was not suspended. Now, if gov
 
 **At full size:** 30M wallets in 48 shards, in a release build on a quiet 32-core Xeon, once each. From the suspended network's validators on the same machine, 19 s. From the openings and an archive of 150 fares, 6 s,
 with the same balances. From an earlier export, 20 s. One seat of each shard was down, and 20 s after its start that archive had not yet moved in every shard. We did not trace that.
+
+## A lost debit that is made again
+
+D5 let every payee keep a credit whose debit was lost. But that debit is missing from its hold's total too, so finishing an old payout paid those lines a second time. So did `collect`.
+
+| Option | |
+|---|---|
+| `payout run` reads `shortfalls.csv` | A credit has only a payee and an amount, so a stranger's credit could cancel a wage. Each SDK would need the file |
+| The export closes such holds | Nothing is paid twice, but the rest of the payout must be worked out by hand |
+| Nobody keeps such a credit | The simplest, but it takes back money that was shown, even where nothing will pay it again |
+| **A credit is undone if an open hold or mandate could have paid it** | Chosen. Totals and balances then agree, and no client changes |

@@ -83,7 +83,7 @@ fn work_out(args: Args, network: &Network, terminal: &Terminal) -> Result<Export
 }
 
 fn describe(
-    Exported { export, shortfalls, operations_left_out }: &Exported,
+    Exported { export, shortfalls, operations_left_out, credits_undone }: &Exported,
     to: &Path,
     terminal: &Terminal,
 ) -> Result<Code> {
@@ -104,6 +104,9 @@ fn describe(
     if *operations_left_out > 0 {
         lines.push(format!("{operations_left_out} operations follow lost ones, so only their money is counted."));
     }
+    if *credits_undone > 0 {
+        lines.push(format!("{credits_undone} credits lack their debits and are not kept, since an open hold or mandate may pay them anew."));
+    }
     lines.push(match completeness {
         Completeness::BaseOnly => "It is a base for the next export. To open a network, add --shortfalls-from.".into(),
         _ => format!("A new network opens with: ridgeline init --balances {} --dir NEW", input::shell_word(to)),
@@ -111,6 +114,7 @@ fn describe(
     let json = json!({
         "folder": to, "completeness": completeness, "accounts": accounts, "authorizations": authorizations, "as_of": as_of,
         "shortfalls": shortfalls.len(), "shortfall": shortfall, "operations_left_out": operations_left_out,
+        "credits_undone": credits_undone,
     });
     terminal.answer(json, lines.join("\n"))
 }

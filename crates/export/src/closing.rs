@@ -5,14 +5,16 @@ use crate::sums::Sum;
 use anyhow::{Context, Result, ensure};
 use archive::Landed;
 use fleet::{Completeness, Export, ExportRecords, ShardEnd, Shortfall};
-use protocol::{Address, Amount, Authorization, Genesis};
-use std::collections::BTreeMap;
+use protocol::{Address, Amount, Authorization, AuthorizationKind, Genesis};
+use std::collections::{BTreeMap, HashMap};
 
 pub struct Exported {
     pub export: Export,
     pub shortfalls: Vec<Shortfall>,
     /// Their money is counted. Their authorizations are lacking, or are as they were before.
     pub operations_left_out: usize,
+    /// Credits without a debit that their payees do not keep, since an open hold or mandate may pay them anew.
+    pub credits_undone: usize,
 }
 
 /// `credits` are those without a debit. With a `bearer`, what the sources lack is lost for good.
@@ -49,9 +51,12 @@ pub(crate) fn close(
     let (found, supply) = (sums.iter().map(|&(_, sum)| sum).sum::<i128>(), genesis.supply());
     ensure!(found == i128::from(supply.0), "the balances add up to {found}, and the supply is {supply}");
 
-    let shortfalls = shortfalls(&sums, credits, &authorized)?;
+    let kept = kept(credits, &authorized);
+    let shortfalls = shortfalls(&sums, &kept, &authorized)?;
     let completeness = match bearer {
-        _ if shortfalls.is_empty() && splits_a_move.is_none() && operations_left_out == 0 => Completeness::Whole,
+        _ if credits.is_empty() && shortfalls.is_empty() && splits_a_move.is_none() && operations_left_out == 0 => {
+            Completeness::Whole
+        }
         None => Completeness::BaseOnly,
         Some(bearer) => {
             bear(&mut sums, &shortfalls, bearer, locked(&authorized, &bearer)).map(|()| Completeness::Final)?
@@ -63,7 +68,7 @@ pub(crate) fn close(
     };
     let records = ExportRecords { authorized: authorized.into_iter().collect(), overdrawn: amounts(-1)?, generations };
     let export = Export::new(genesis.clone(), ends, completeness, amounts(1)?, records);
-    Ok(Exported { export, shortfalls, operations_left_out })
+    Ok(Exported { export, shortfalls, operations_left_out, credits_undone: credits.len() - kept.len() })
 }
 
 type Authorized = BTreeMap<Address, Vec<Authorization>>;
@@ -74,6 +79,21 @@ fn locked(authorized: &Authorized, address: &Address) -> i128 {
 
 fn amount(units: i128) -> Result<Amount> {
     units.try_into().map(Amount).context("a balance is more than 64 bits hold")
+}
+
+/// A lost debit is not in its authorization's total, so a payout or `collect` makes it again. A credit does not name its
+/// payer, so it is kept only if no open hold or mandate could have paid it.
+fn kept(credits: &[Landed], authorized: &Authorized) -> Vec<Landed> {
+    let mut most_by_payees = HashMap::new();
+    for record in authorized.values().flatten().filter(|it| it.kind() != AuthorizationKind::Card) {
+        let most = most_by_payees.entry(record.payees).or_insert(record.limit);
+        *most = record.limit.max(*most);
+    }
+    let may_be_paid_anew = |Landed { credit, .. }: &Landed| {
+        let bindings = [None, Authorization::bind(&[credit.payee])];
+        bindings.iter().filter_map(|it| most_by_payees.get(it)).any(|&most| credit.amount <= most)
+    };
+    credits.iter().filter(|it| !may_be_paid_anew(it)).cloned().collect()
 }
 
 /// A payee keeps its credit. An account that is then still below zero, or below what it has locked, is brought up to that.

@@ -250,6 +250,42 @@ fn a_payee_keeps_a_credit_whose_debit_the_archive_lacks_and_a_later_source_finds
 }
 
 #[test]
+fn a_payout_and_a_collection_whose_debits_were_lost_pay_once_when_they_are_run_again() {
+    let rig = Rig::start(2);
+    let (shell, payer) = (&rig.shell, wallet_in(&rig, 0));
+    let mut others = (0..).map(Wallet).filter(|&it| rig.shard_of(it) == SHARDS[1]);
+    let [worker, bus, shop] = [(); 3].map(|()| others.next().unwrap());
+    let run = |line: &str| shell.json(&format!("{line} --timeout 100"), 0);
+    let [lagging, _other] = ["1/2", "2/2"].map(|share| Service::start(&rig, &format!("archive --share {share}")));
+    await_archive(&rig, "network/archive.sqlite", &SHARDS);
+    shell.write("wages.csv", &format!("{worker},10,wage\n").repeat(10));
+    run(&format!("payout prepare wages.csv --signer {payer} --plan plan"));
+    let terms = Authorize { payees: vec![bus.address()], ..fixtures::card(bus.address().0, 1000) };
+    let mandate = operate(&rig, payer, payer, terms);
+    await_archive(&rig, "network/archive.sqlite", &SHARDS);
+    drop(lagging);
+
+    let run_jobs = |dir| {
+        run(&format!("payout run wages.csv --signer {payer} --plan plan --dir {dir}"));
+        run(&format!("collect {mandate} --account {payer} --signer {bus} --to {bus} --owed 500 --dir {dir}"));
+    };
+    run_jobs("network");
+    run(&format!("pay --from {payer} --to {shop} --amount 700"));
+    // A read waits for the credits.
+    run(&format!("balance {shop}"));
+    await_archive(&rig, "network/archive.sqlite", &SHARDS[1..]);
+    let said = shell.json(&format!("export last {ARCHIVE} --shortfalls-from {}", TREASURY.address()), 0);
+
+    shell.run(&format!("init --dir new --balances last --shards 1 --host {}", private_host()), 0);
+    let _new = ["up", "archive"].map(|it| Service::start(&rig, &format!("{it} --dir new")));
+    eventually("its archive answers", || shell.command("history m0 --dir new").output().unwrap().status.success());
+    run_jobs("new");
+    let balance = |account| run(&format!("balance {account} --dir new"))["balance"].clone();
+    assert_eq!([payer, worker, bus, shop, TREASURY].map(balance), [9_400, 10_100, 10_500, 10_700, 9_300]);
+    assert_eq!([&said["credits_undone"], &said["shortfalls"]], [11, 1]);
+}
+
+#[test]
 fn damaged_false_and_ill_fitting_sources_are_refused_and_leave_nothing() {
     let rig = Rig::tuned(2, |tuning| tuning.validator.snapshot_every_bytes = 20_000);
     let (shell, archive) = (&rig.shell, Service::start(&rig, "archive"));
