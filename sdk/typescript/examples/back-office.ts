@@ -1,0 +1,98 @@
+// P16: buses without a signal, and the back office that charges their taps later, under a daily cap.
+// Taps and card certificates are this example's own. No shard sees them.
+
+import { createHash } from "node:crypto";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { type Address, type Hex, type Office, type OperationSigner, Stopped } from "@ridgeline/sdk";
+
+const [FARE, DAILY_CAP, DAY_MS] = [250n, 750n, 86_400_000];
+
+export interface Signed {
+  json: string;
+  signature: Hex;
+}
+
+/** The issuer's word. It names the rider's mandate, so even a tap that comes late is charged under the right one. */
+export interface Certificate {
+  network: Hex;
+  account: Address;
+  mandate: Hex;
+  cardKey: Hex;
+  untilMs: number;
+}
+
+/** What the card signs. The bus chooses the time and the nonce. */
+export interface Tap {
+  certificate: Signed;
+  device: string;
+  timeMs: number;
+  nonce: string;
+}
+
+/** The prefix keeps it from passing for anything that the ledger executes. */
+const message = (json: string) => Buffer.from(`a statement for offline buses, and no payment: ${json}`);
+
+export function sign(value: Certificate | Tap, seed: Uint8Array): Signed {
+  const json = JSON.stringify(value);
+  return { json, signature: Buffer.from(ed25519.sign(message(json), seed)).toString("hex") };
+}
+
+function open<T>({ json, signature }: Signed, key: Hex): T {
+  if (!ed25519.verify(Buffer.from(signature, "hex"), message(json), Buffer.from(key, "hex"))) {
+    throw new Error("a signature is false");
+  }
+  return JSON.parse(json);
+}
+
+export interface Scheme {
+  network: Hex;
+  issuerKey: Hex;
+}
+
+/** All that a bus needs. It throws unless the rider may board. */
+export function check(scheme: Scheme, signed: Signed, denied: ReadonlySet<Address> = new Set()): Certificate & Tap {
+  const card = open<Certificate>(JSON.parse(signed.json).certificate, scheme.issuerKey);
+  const tap = open<Tap>(signed, card.cardKey);
+  if (card.network !== scheme.network || !(tap.timeMs <= card.untilMs))
+    throw new Error("the card is not valid here and now");
+  if (denied.has(card.account)) throw new Error("the account owes for earlier rides");
+  return { ...tap, ...card };
+}
+
+export class BackOffice {
+  /** `taps` stands for a table of yours, by hash. A mandate's taps stay in it for as long as the mandate is open. */
+  constructor(
+    readonly scheme: Scheme,
+    readonly taps = new Map<Hex, Certificate & Tap>(),
+  ) {}
+
+  upload(tap: Signed): void {
+    this.taps.set(createHash("sha256").update(tap.json).digest("hex"), check(this.scheme, tap));
+  }
+
+  /** Charges what has not been charged yet, and returns the buses' deny list. Run it as often as you like. */
+  async settle(office: Office, signer: OperationSigner, to: Address): Promise<Set<Address>> {
+    const denied = new Set<Address>();
+    for (const [authorization, { account, days }] of this.#price()) {
+      const owed = [...days.values()].reduce((sum, price) => sum + price);
+      try {
+        const { outstanding } = await office.collect({ account, authorization, signer }, { to, owed });
+        if (outstanding > 0n) denied.add(account);
+      } catch (error) {
+        if (!(error instanceof Stopped)) throw error;
+        denied.add(account);
+      }
+    }
+    return denied;
+  }
+
+  #price() {
+    const mandates = new Map<Hex, { account: Address; days: Map<number, bigint> }>();
+    for (const { account, mandate, timeMs } of this.taps.values()) {
+      const [day, days] = [Math.floor(timeMs / DAY_MS), mandates.get(mandate)?.days ?? new Map<number, bigint>()];
+      const price = (days.get(day) ?? 0n) + FARE;
+      mandates.set(mandate, { account, days: days.set(day, price < DAILY_CAP ? price : DAILY_CAP) });
+    }
+    return mandates;
+  }
+}
