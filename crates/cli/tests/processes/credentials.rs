@@ -3,6 +3,7 @@
 use crate::monitoring::Monitored;
 use crate::rig::{Rig, eventually};
 use crate::service::{Caller, add_token, gateway};
+use crate::shell::Shell;
 use fleet::Derived::{Merchant, Wallet};
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
@@ -17,9 +18,14 @@ pub const GATES: &str = "device,payees,max_amount\ngate-17,m0,500\ngate-18,m0 m1
 
 /// With a web server for its list.
 pub fn new_issuer(rig: &Rig) {
-    let (listener, file) = (TcpListener::bind("127.0.0.1:0").unwrap(), rig.shell.path(LIST));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}/revoked.jwt", listener.local_addr().unwrap());
     rig.shell.run(&format!("credential new-issuer metro --payees m0,m1 --revocations {url}"), 0);
+    serve_list(listener, &rig.shell);
+}
+
+pub fn serve_list(listener: TcpListener, shell: &Shell) {
+    let file = shell.path(LIST);
     thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
             BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);

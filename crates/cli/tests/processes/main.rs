@@ -53,6 +53,7 @@ mod service;
 mod shards;
 mod shell;
 mod stored;
+mod stored_5;
 mod tokens;
 mod top_ups;
 mod two_archives;

@@ -14,34 +14,37 @@ use std::fs;
 use std::process::{Child, Command};
 
 const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
-const WAIT_S: u64 = DEADLINE.as_secs();
+pub const WAIT_S: u64 = DEADLINE.as_secs();
 const LOAD_VARIABLE: &str = "STORED_LOAD";
 
-struct Stored {
-    shell: Shell,
+pub struct Stored {
+    pub shell: Shell,
+    /// What `localhost` means to this copy.
+    pub host: String,
     /// What the release said before it was killed, and the balances by the script's own count.
     expected: Value,
 }
 
 impl Stored {
-    fn unpack() -> Self {
-        let mut shell = Shell::new();
+    pub fn unpack(format: u16) -> Self {
+        let (mut shell, host, file) = (Shell::new(), private_host(), format!("format-{format}.tar.xz"));
         let succeed = |command: &mut Command| assert!(command.current_dir(STORED).status().unwrap().success());
-        succeed(Command::new("tar").args(["--no-same-owner", "-xf", "format-4.tar.xz", "-C"]).arg(shell.path("")));
+        succeed(Command::new("tar").args(["--no-same-owner", "-xf", &file, "-C"]).arg(shell.path("")));
         succeed(Command::new("cc").args(["-shared", "-fPIC", "elsewhere.c", "-o"]).arg(shell.path("elsewhere.so")));
         shell.env = vec![
             ("LD_PRELOAD", shell.path("elsewhere.so").into()),
-            ("STORED_HOST", private_host().into()),
+            ("STORED_HOST", host.clone().into()),
+            ("RIDGELINE_ARCHIVE_FILES", shell.path("history").into()),
             (node::MEMORY_VARIABLE, shell.path("bookmarks").into()),
         ];
-        Self { expected: serde_json::from_str(&shell.read("expected.json")).unwrap(), shell }
+        Self { expected: serde_json::from_str(&shell.read("expected.json")).unwrap(), shell, host }
     }
 
-    fn each(&self, name: &str) -> &Map<String, Value> {
+    pub fn each(&self, name: &str) -> &Map<String, Value> {
         self.expected[name].as_object().filter(|it| !it.is_empty()).unwrap()
     }
 
-    fn text(&self, name: &str) -> &str {
+    pub fn text(&self, name: &str) -> &str {
         self.expected[name].as_str().unwrap()
     }
 
@@ -51,12 +54,12 @@ impl Stored {
         file.unwrap().file_name().into_string().unwrap()
     }
 
-    fn start(&self, line: &str) -> Service {
+    pub fn start(&self, line: &str) -> Service {
         Service::spawn(self.shell.command(line).arg("--json"))
     }
 
     /// Every validator that still has its key. No operator says a word.
-    fn start_validators(&self) -> Vec<Service> {
+    pub fn start_validators(&self) -> Vec<Service> {
         let folders = fs::read_dir(self.shell.path("network/validators")).unwrap().map(|it| it.unwrap().path());
         let keyed = folders.filter(|folder| folder.join(node::KEY_FILE).exists());
         keyed.map(|folder| Service::spawn(self.shell.command("node").arg(folder))).collect()
@@ -117,7 +120,7 @@ impl Stored {
     }
 
     /// It must have what the release put in it, and go on from there without a gap.
-    fn read_the_archive(&self, database: &str, new_fare: &Value) {
+    pub fn read_the_history(&self, database: &str, new_fare: &Value) {
         let ask = |line: &str, code| self.shell.json(&format!("{line} --database {database} --timeout {WAIT_S}"), code);
         assert_eq!(ask(&format!("lookup {}", new_fare["id"].as_str().unwrap()), 0)["amount"], new_fare["amount"]);
         let (items, old) = (&ask("history m0 --limit 1000", 0)["items"], &self.expected["history"]["items"]);
@@ -133,14 +136,21 @@ impl Stored {
 
         for (name, said) in self.each("receipts") {
             assert_keeps(&ask(&format!("verify receipts/{name}.json --online"), exit_code(said)), said);
-            let again = ask(&format!("pay --resend transfers/{name}.json"), exit_code(said));
+        }
+    }
+
+    fn read_the_archive(&self, database: &str, new_fare: &Value) {
+        self.read_the_history(database, new_fare);
+        for (name, said) in self.each("receipts") {
+            let resend = format!("pay --resend transfers/{name}.json --database {database} --timeout {WAIT_S}");
+            let again = self.shell.json(&resend, exit_code(said));
             assert_eq!((&again["id"], &again["height"]), (&said["id"], &said["height"]));
         }
     }
 }
 
 fn exit_code(receipt: &Value) -> i32 {
-    if receipt["outcome"] == "declined" { 3 } else { 0 }
+    if receipt["outcome"] == "declined" || receipt["outcome"] == "denied" { 3 } else { 0 }
 }
 
 /// A later build may say more than the release did, but nothing else.
@@ -157,7 +167,7 @@ fn assert_keeps(now: &Value, then: &Value) {
 
 #[test]
 fn it_finishes_its_orders_takes_fares_and_has_all_its_money_and_history() {
-    let (stored, postgres) = (Stored::unpack(), Postgres::start());
+    let (stored, postgres) = (Stored::unpack(4), Postgres::start());
     let shell = &stored.shell;
     postgres.execute(&shell.read("postgres.sql"));
     let _validators = stored.start_validators();
@@ -186,7 +196,7 @@ fn it_is_upgraded_under_load_and_all_that_was_saved_goes_on_working() {
     if let Ok(line) = std::env::var(LOAD_VARIABLE) {
         return offer_load(&line);
     }
-    let (stored, postgres) = (Stored::unpack(), Postgres::start());
+    let (stored, postgres) = (Stored::unpack(4), Postgres::start());
     let shell = &stored.shell;
     postgres.execute(&shell.read("postgres.sql"));
     let validators = stored.start_validators();
@@ -239,10 +249,12 @@ fn offer_load(line: &str) {
 /// One at a time, since in a running shard the peers would make up for a file that is no longer read.
 #[test]
 fn each_disk_and_the_backup_yield_the_height_that_they_did() {
-    let stored = Stored::unpack();
-    for (name, height) in stored.each("heights") {
-        let copy = stored.shell.json(&format!("backup network/validators/{name} backups/new-{name}"), 0);
-        assert_eq!(&copy["height"], height, "{name}");
+    let [stored, newer] = [4, 5].map(Stored::unpack);
+    for stored in [&stored, &newer] {
+        for (name, height) in stored.each("heights") {
+            let copy = stored.shell.json(&format!("backup network/validators/{name} new-{name}"), 0);
+            assert_eq!(&copy["height"], height, "{name}");
+        }
     }
 
     let manifest: Value = serde_json::from_str(&stored.shell.read("backups/shard-1-seat-0/backup.json")).unwrap();
@@ -253,18 +265,19 @@ fn each_disk_and_the_backup_yield_the_height_that_they_did() {
 
 #[test]
 fn its_receipts_verify_from_the_genesis_alone() {
-    let stored = Stored::unpack();
-    fs::create_dir(stored.shell.path("stranger")).unwrap();
-    fs::copy(stored.shell.path("network/genesis.json"), stored.shell.path("stranger/genesis.json")).unwrap();
-    for (name, said) in stored.each("receipts") {
-        let verify = format!("verify receipts/{name}.json --dir stranger --state state-{name}");
-        assert_keeps(&stored.shell.json(&verify, exit_code(said)), said);
+    for stored in [4, 5].map(Stored::unpack) {
+        fs::create_dir(stored.shell.path("stranger")).unwrap();
+        fs::copy(stored.shell.path("network/genesis.json"), stored.shell.path("stranger/genesis.json")).unwrap();
+        for (name, said) in stored.each("receipts") {
+            let verify = format!("verify receipts/{name}.json --dir stranger --state state-{name}");
+            assert_keeps(&stored.shell.json(&verify, exit_code(said)), said);
+        }
     }
 }
 
 #[test]
 fn its_client_remembers_which_keys_have_left_and_what_it_has_ordered() {
-    let stored = Stored::unpack();
+    let stored = Stored::unpack(4);
     let shell = &stored.shell;
 
     assert_eq!(shell.json("verify receipts/old-keys.json", 6)["outcome"], "unknown");
@@ -276,7 +289,7 @@ fn its_client_remembers_which_keys_have_left_and_what_it_has_ordered() {
 /// D4, D7. No process of this build has opened any of it.
 #[test]
 fn its_archive_and_its_backups_give_the_same_export_which_carries_its_receipts_over() {
-    let stored = Stored::unpack();
+    let stored = Stored::unpack(4);
     let shell = &stored.shell;
     for shard in 0..3 {
         shell.run(&format!("backup network/validators/shard-{shard}-seat-1 {shard}"), 0);

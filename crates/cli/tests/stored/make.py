@@ -82,6 +82,11 @@ class Network:
     def validators(self) -> list[Path]:
         return sorted(key.parent for key in self.folder.glob("network/validators/*/validator.key"))
 
+    def heights(self) -> dict[str, int]:
+        """`backup` starts from a copy of a disk, and says how far that reaches."""
+        seated = [it for it in self.validators() if "seat" in it.name]
+        return {it.name: self.json(f"backup {it} {self.scratch / it.name}")["height"] for it in seated}
+
     def count(self, payer: str, payee: str, amount: int) -> None:
         self.balances[payer] -= amount
         self.balances[payee] = self.balances.get(payee, 0) + amount
@@ -109,10 +114,9 @@ def eventually(what: str, holds: Callable[[], bool]) -> None:
         time.sleep(0.1)
 
 
-def found(network: Network, postgres: str) -> str:
-    """Starts the validators, two archives and a gateway, whose URL it returns."""
+def start_validators(network: Network, seats: str) -> None:
     policy = " ".join(f"--policy {setting}" for setting in POLICY.split())
-    size = f"--shards 3 --standbys 5 --wallets {WALLETS} --merchants {MERCHANTS} --ignore-size"
+    size = f"{seats} --wallets {WALLETS} --merchants {MERCHANTS} --ignore-size"
     network.json(f"init {size} --archive --host localhost --base-port 27400 {policy}")
     for validator in network.validators():
         settings = {"verify_threads": 0} | (SMALL_LOGS if int(validator.name[-1]) % 2 == 0 else {})
@@ -123,6 +127,10 @@ def found(network: Network, postgres: str) -> str:
         network.start(validator.name, f"node {validator}")
     network.json("status --wait 100")
 
+
+def found(network: Network, postgres: str) -> str:
+    """Starts the validators, two archives and a gateway, whose URL it returns."""
+    start_validators(network, "--shards 3 --standbys 5")
     network.json("admin add-archive " + network.json("keygen postgres.key")["address"])
     network.start("sqlite", "archive --sign-after 1 --checkpoint-every 30000")
     network.start("postgres", f"archive --sign-after 1 --key postgres.key --database {postgres}")
@@ -206,10 +214,23 @@ def write(network: Network, sdk: Path, postgres: str) -> None:
     expected["orders"] = strike(network, expected["stranded"])
     expected["receipts"] = network.receipts
     expected["balances"] = {addresses[name]: balance for name, balance in network.balances.items()}
-    # `backup` starts from a copy of a disk, and says how far that reaches.
-    seated = [it for it in network.validators() if "seat" in it.name]
-    expected["heights"] = {it.name: network.json(f"backup {it} {network.scratch / it.name}")["height"] for it in seated}
+    expected["heights"] = network.heights()
     (network.folder / "expected.json").write_text(json.dumps(expected, indent=1))
+
+
+def store(binaries: Path, out: Path, story: Callable[[Network], None]) -> None:
+    if out.exists():
+        raise SystemExit(f"{out} exists, and a stored network is never made anew")
+
+    with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory() as scratch:
+        network = Network(binaries.resolve() / "ridgeline", Path(folder), Path(scratch))
+        try:
+            story(network)
+        finally:
+            network.end(list(network.running), signal.SIGKILL)
+        with tarfile.open(out, "x:xz") as packed:
+            for name in sorted(os.listdir(folder)):
+                packed.add(network.folder / name, name)
 
 
 def main() -> None:
@@ -219,18 +240,7 @@ def main() -> None:
     parser.add_argument("--postgres", required=True, metavar="URL", help="an empty database")
     parser.add_argument("--out", type=Path, required=True, help="the .tar.xz to make")
     args = parser.parse_args()
-    if args.out.exists():
-        parser.error(f"{args.out} exists, and a stored network is never made anew")
-
-    with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory() as scratch:
-        network = Network(args.binaries.resolve() / "ridgeline", Path(folder), Path(scratch))
-        try:
-            write(network, args.sdk.resolve(), args.postgres)
-        finally:
-            network.end(list(network.running), signal.SIGKILL)
-        with tarfile.open(args.out, "x:xz") as packed:
-            for name in sorted(os.listdir(folder)):
-                packed.add(network.folder / name, name)
+    store(args.binaries, args.out, lambda network: write(network, args.sdk.resolve(), args.postgres))
 
 
 if __name__ == "__main__":

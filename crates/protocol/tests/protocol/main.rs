@@ -13,3 +13,4 @@ mod samples;
 mod signatures;
 mod times;
 mod vectors;
+mod vectors_5;

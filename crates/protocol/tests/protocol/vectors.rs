@@ -245,17 +245,17 @@ fn outcomes() -> Value {
     [settlement().outcome, Outcome::Declined, Outcome::Expired].map(entry).into_iter().collect()
 }
 
-fn table<T: BorshSerialize>(values: impl IntoIterator<Item = (&'static str, T)>) -> Value {
+pub fn table<T: BorshSerialize>(values: impl IntoIterator<Item = (&'static str, T)>) -> Value {
     values.into_iter().map(|(name, value)| (name, bytes(&value))).collect()
 }
 
 /// `hash` comes from the type's own method; `domain` and `value` say what it must be a hash of.
-fn hashed(domain: Domain, value: &impl BorshSerialize, hash: Hash) -> Value {
+pub fn hashed(domain: Domain, value: &impl BorshSerialize, hash: Hash) -> Value {
     assert_eq!(Hash::of(domain, value), hash);
     json!({ "domain": domain as u8, "bytes": bytes(value), "hash": hash })
 }
 
-fn signed(domain: Domain, value: &impl BorshSerialize, key: &SecretKey, signature: Signature) -> Value {
+pub fn signed(domain: Domain, value: &impl BorshSerialize, key: &SecretKey, signature: Signature) -> Value {
     let digest = Hash::of(domain, value);
     assert!(Zip215.all_valid(&[Check { key: key.public(), digest, signature }]));
     let seed = hex::encode(key.seed());
@@ -353,6 +353,7 @@ fn vectors() -> Value {
         "requests": table(requests()),
         "replies": table(replies()),
         "peer_messages": table(peer_messages()),
+        "format_5": crate::vectors_5::vectors(),
     })
 }
 

@@ -1,0 +1,73 @@
+//! N4, for all that format 5 added. `tests/stored/make_5.py` says what happened to this network, and [`crate::stored`] has
+//! the tests that it shares with the first. Mend the build, and never the stored network.
+
+use crate::credentials::serve_list;
+use crate::rig::eventually;
+use crate::service::Caller;
+use crate::stored::{Stored, WAIT_S};
+use serde_json::json;
+use std::net::TcpListener;
+
+const DATABASE: &str = "network/archive.sqlite";
+
+#[test]
+fn its_cards_holds_and_jobs_go_on_where_they_were_and_it_has_all_its_money_and_history() {
+    let stored = Stored::unpack(5);
+    let run = |line: &str, code| stored.shell.json(&format!("{line} --timeout {WAIT_S}"), code);
+    let _validators = stored.start_validators();
+    let _archive = stored.start("archive --sign-after 1 --files history");
+    stored.shell.says(&format!("status --wait {WAIT_S} --timeout {WAIT_S}"), 0, "SUSPENDED");
+    stored.shell.events(&format!("admin reopen --timeout {WAIT_S}"), 0);
+    for (account, due) in stored.each("balances") {
+        assert_eq!(&run(&format!("balance {account}"), 0)["balance"], due, "{account}");
+    }
+    admits_whom_it_did(&stored);
+
+    let [card, lost, hold, mandate, till, split] =
+        ["card", "lost", "hold", "mandate", "till", "split"].map(|name| stored.text(name));
+    run(&format!("debit --account w0 --under {card} --signer card.key --to m1=7"), 0);
+    assert_eq!(run(&format!("debit --account w0 --under {lost} --signer lost.key --to m1=7"), 3)["outcome"], "denied");
+    run(&format!("capture {hold} --account w0 --signer office.key --to m0=0 --to m1=900"), 0);
+    run(&format!("collect {mandate} --account w1 --signer office.key --to m0 --owed 750"), 0);
+    let refund =
+        format!("refund {split} --account m0 --under {till} --signer office.key --amount 120 --timeout {WAIT_S}");
+    stored.shell.says(&format!("{refund} --idempotency-key case-1"), 0, "and not again");
+    stored.shell.says(&format!("{refund} --idempotency-key case-2"), 1, "120 was refunded already");
+    run("payout run wages.csv --signer m2 --plan wages.plan", 0);
+    let balances = ["w0", "w1", "w3", "w4"].map(|name| run(&format!("balance {name}"), 0)["balance"].clone());
+    assert_eq!(balances, [10_000 - 250 - 300 + 120 - 7 - 900, 10_000 - 750, 11_200, 13_400]);
+
+    let fare = run("pay --from w2 --to m1 --amount 7", 0);
+    assert_eq!(fare["balance"], 9_743);
+    assert_eq!(run("audit", 0)["outcome"], "balanced");
+    stored.read_the_history(DATABASE, &fare);
+    assert_eq!(run("pay --resend sealed.json", 0)["balance"], 9_750);
+}
+
+fn admits_whom_it_did(stored: &Stored) {
+    let shell = &stored.shell;
+    let roles = &shell.json(&format!("admin settings --timeout {WAIT_S}"), 0)["roles"];
+    let key = &shell.json("address paying.key", 0)["key"];
+    assert_eq!(roles[key.as_str().unwrap()], json!({ "read": false, "follow": false }));
+
+    serve_list(TcpListener::bind((stored.host.as_str(), 27399)).unwrap(), shell);
+    let gateway = stored.start("gateway --listen 127.0.0.1:0");
+    let (caller, account) = (Caller::of(&gateway), stored.each("balances").keys().next().unwrap());
+    let status = |bearer: &str| caller.bearing(bearer).get_patiently(&format!("/v1/accounts/{account}/balance")).status;
+    let rows = csv::Reader::from_path(shell.path("credentials.csv")).unwrap().into_records();
+    let [gate, stolen] = &Vec::from_iter(rows.map(|row| row.unwrap()[2].to_owned()))[..] else { panic!() };
+    eventually("the gate is known, as one that only pays", || status(gate) == 403);
+    assert_eq!([status(stolen), status(&shell.read("books.token"))], [401, 200]);
+}
+
+/// D4, D6.
+#[test]
+fn its_export_opens_a_network_and_is_what_its_archive_and_history_files_give() {
+    let stored = Stored::unpack(5);
+    let shell = &stored.shell;
+    assert_eq!(shell.json(&format!("export again --archive {DATABASE}"), 0)["authorizations"], 5);
+    let [then, now] = ["export", "again"].map(|it| fleet::Export::read(&shell.path(it), &|_| ()).unwrap());
+    assert_eq!((then.balances, then.records), (now.balances, now.records));
+    shell.run("init --dir new --balances export", 0);
+    shell.says(&format!("verify receipts/split.json --dir new --database {DATABASE}"), 0, "\ncarried over");
+}
