@@ -11,8 +11,8 @@ use std::process::Command;
 #[test]
 fn the_file_keeps_its_owner_its_mode_and_its_link() {
     let rig = Rig::stopped(1, |_| ());
-    let (link, file) = (rig.shell.path("network/tokens.json"), rig.shell.path("shared.json"));
-    symlink("../shared.json", &link).unwrap();
+    let (link, file) = (rig.shell.path("network/tokens.json"), rig.shell.path("common.json"));
+    symlink("../common.json", &link).unwrap();
     add_token(&rig, "gate", "pay");
     fs::set_permissions(&file, Permissions::from_mode(0o640)).unwrap();
     if rustix::process::geteuid().is_root() {
@@ -28,7 +28,7 @@ fn the_file_keeps_its_owner_its_mode_and_its_link() {
     assert!(String::from_utf8_lossy(&removed.stdout).contains("from network/tokens.json\nIt goes on working at"));
 
     assert!(link.is_symlink());
-    assert_eq!((access(), rig.shell.read("shared.json").trim()), (before, "{}"));
+    assert_eq!((access(), rig.shell.read("common.json").trim()), (before, "{}"));
 }
 
 #[test]
