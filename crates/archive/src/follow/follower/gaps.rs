@@ -1,0 +1,155 @@
+//! N3: what a follower does when no validator has its next block.
+
+use super::{Follower, RETRY_PAUSE};
+use crate::follow::Shared;
+use crate::follow::checkpoints::Checkpoint;
+use crate::{Error, Indexer, calendar};
+use chain::Chain;
+use client::Unknown;
+use protocol::wire::Refusal;
+use protocol::{Directory, Height, SEATS, WEAK_QUORUM};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// An archive that is well writes each shard more often than this.
+const WRITER_PATIENCE: Duration = Duration::from_secs(5);
+/// To execute past a snapshot puts blocks in the gap. So one that is dated no further ahead is always waited for.
+const MAX_WAIT_FOR_DATE: Duration = Duration::from_secs(3600);
+
+impl Follower<'_> {
+    /// N3: before it gives blocks up, it goes on from the oldest snapshot that the validators keep. Says whether it did, or
+    /// will try again.
+    pub(super) fn salvages(&mut self, scribe: &mut Indexer) -> Result<bool, Error> {
+        // G2: a state after the last block in its notice has nothing to be checked against.
+        let end = self.end();
+        match self.salvage.oldest_state(scribe.height(), || self.source.committees()) {
+            Ok(Some(chain)) if end.is_some_and(|end| chain.tip().id().height >= end.height) => return Ok(false),
+            Ok(Some(chain)) if end.is_some_and(|end| !self.is_state_in_notice(&chain, end)) => {
+                self.complain(&"no blocks lead from a snapshot to the history in its retirement notice");
+            }
+            Ok(Some(chain)) if Indexer::is_in_future(&chain, calendar::now()) => self.wait_or_pass(chain)?,
+            Ok(Some(chain)) if Indexer::is_mid_move(&chain) => self.pass(chain, Indexer::is_mid_move)?,
+            // The database's failure must cost no seat a try.
+            Ok(Some(chain)) => self.skip_to(scribe, chain.clone()).inspect_err(|_| self.salvage.keep(chain))?,
+            Ok(None) => return Ok(false),
+            Err(why) => {
+                self.complain(&why);
+                self.stop.sleep(RETRY_PAUSE);
+            }
+        }
+        Ok(true)
+    }
+
+    /// This state is dated in the future. The wrong clock may be ours, unless a later state shows that the shard's went back.
+    fn wait_or_pass(&mut self, chain: Chain) -> Result<(), Error> {
+        let is_far = |state: &Chain| Indexer::is_in_future(state, calendar::now() + MAX_WAIT_FOR_DATE);
+        if is_far(&chain) && self.state_after(&chain).is_some_and(|it| !Indexer::is_in_future(&it, calendar::now())) {
+            return self.pass(chain, is_far);
+        }
+        self.salvage.keep(chain);
+        self.complain(&"the snapshot to go on from is dated in the future. Check this machine's clock");
+        self.source.failed();
+        self.stop.sleep(RETRY_PAUSE);
+        Ok(())
+    }
+
+    /// A present state that was made after this one. A retired shard has none, so governance's stands in.
+    fn state_after(&mut self, chain: &Chain) -> Option<Chain> {
+        let genesis = &self.shared.genesis;
+        if !self.is_retired {
+            return self.source.state(genesis).ok().filter(|it| it.tip().id().height > chain.tip().id().height);
+        }
+        let state = self.governance.state(genesis).ok().filter(|it| it.directory().is_retired(self.shard));
+        // Another seat is asked next time.
+        self.governance.failed();
+        state
+    }
+
+    /// No gap can end at this state, and a saved snapshot is the same at every try. So this executes the blocks after it,
+    /// and writes none, until one can or no seat gives the next.
+    fn pass(&mut self, mut chain: Chain, is_unfit: impl Fn(&Chain) -> bool) -> Result<(), Error> {
+        let (height, mut misses, mut said_gone) = (chain.tip().id().height, 0, BTreeSet::new());
+        while is_unfit(&chain) && misses < 3 * SEATS && !self.stop.is_asked() {
+            let mut ahead = Indexer::new(self.shared.database.clone(), chain.clone());
+            match self.source.blocks(ahead.height().next()).map(|run| self.take(&mut ahead, run, Duration::MAX)) {
+                Ok(Ok(())) => (chain, misses, said_gone) = (ahead.chain().clone(), 0, BTreeSet::new()),
+                missed @ (Err(_) | Ok(Err(Error::Forged(_)))) => {
+                    if matches!(missed, Err(Unknown::Refused(Refusal::Gone))) {
+                        said_gone.insert(self.source.seat());
+                    }
+                    self.source.failed();
+                    misses += 1;
+                }
+                Ok(Err(error)) => return Err(error),
+            }
+        }
+        // Unless an honest validator says that the blocks are gone, they may be given later.
+        let is_lost =
+            is_unfit(&chain) && (said_gone.len() >= WEAK_QUORUM || (self.is_retired && !self.source.is_busy()));
+        if is_unfit(&chain) {
+            self.complain(&"no validator gives the blocks after the snapshot to go on from");
+            self.stop.sleep(RETRY_PAUSE);
+        }
+        self.salvage.pass_over(height, (!is_lost).then_some(chain));
+        Ok(())
+    }
+
+    pub(super) fn skip(&mut self, scribe: &mut Indexer) -> Result<(), Error> {
+        match self.source.state(&self.shared.genesis) {
+            // Only now, or an outage of the shard would use up the tries.
+            Ok(_) if self.salvages(scribe)? => {}
+            Ok(chain) if chain.tip().id().height > scribe.height() => self.skip_to(scribe, chain)?,
+            Ok(_) => self.miss(&"a validator's state is older than the archive's"),
+            Err(why) => self.miss(&why),
+        }
+        Ok(())
+    }
+
+    fn skip_to(&mut self, scribe: &mut Indexer, chain: Chain) -> Result<(), Error> {
+        let Some(chain) = self.renew_warrants(chain, scribe.chain()) else { return Ok(()) };
+        if !self.outlasts_other_writers(chain.tip().id().height)? {
+            return Ok(());
+        }
+        *scribe = match Indexer::skip_to(self.shared.database.clone(), chain) {
+            Err(Error::Behind { .. }) => {
+                self.miss(&"a validator's state is in the middle of a move");
+                return Ok(());
+            }
+            skipped => skipped?,
+        };
+        self.source.succeeded();
+        self.checkpoint = Checkpoint::at(scribe.height());
+        tracing::warn!("shard {} has a gap: the archive goes on from height {}", self.shard, scribe.height());
+        Ok(())
+    }
+
+    /// M5: a stranger's state, with our own warrants or new ones from governance. A state that waits for those is kept.
+    pub(super) fn renew_warrants(&mut self, offered: Chain, ours: &Chain) -> Option<Chain> {
+        let renewed = offered.clone().with_warrants(ours, |shown| self.warrants(|it| *it == shown.charter).pop());
+        if renewed.is_none() {
+            let Shared { client, runtime, .. } = self.shared;
+            let are_listed = |known: &Directory| {
+                offered.lineage().warrants().all(|shown| known.notices.charters.contains(&shown.charter))
+            };
+            if runtime.block_on(client.governances_directory()).is_ok_and(|known| are_listed(&known)) {
+                self.salvage.keep(offered);
+            }
+            self.miss(&"no validator of governance has shown a warrant of the state to go on from");
+            self.stop.sleep(RETRY_PAUSE);
+        }
+        renewed
+    }
+
+    /// Blocks that another archive is about to write are no gap. It waits until that height is written, or nobody writes.
+    fn outlasts_other_writers(&self, height: Height) -> Result<bool, Error> {
+        let mut before = None;
+        while !self.stop.is_asked() {
+            let written = Indexer::written_height(&self.shared.database, self.shard)?;
+            if written >= height || before.replace(written) == Some(written) {
+                return Ok(true);
+            }
+            self.stop.sleep(WRITER_PATIENCE);
+        }
+        Ok(false)
+    }
+}
