@@ -55,7 +55,7 @@ pub(super) fn parse(input: &[u8], access: &Access) -> Option<Status<(Plain, usiz
             let submission = submitted(serde_json::from_slice(body).ok()?);
             Some(Status::Complete((Plain::Fare(Fare { bearer, patience, token, submission }), end)))
         }
-        ("GET", 1, None) if start <= MAX_BYTES => {
+        ("GET", 1, None | Some(b"0")) if start <= MAX_BYTES => {
             let request = head.headers.iter().fold(Request::get(target), |all, it| all.header(it.name, it.value));
             let request = request.body(Body::empty()).ok().filter(|it| has_short_answer(it.uri().path()))?;
             Some(Status::Complete((Plain::Get(request.into()), start)))
@@ -132,6 +132,13 @@ mod tests {
             (0..request.len()).for_each(|cut| assert_eq!(length(&request[..cut]), Some(Status::Partial)));
             assert_eq!(length(&request.repeat(2)), Some(Status::Complete(request.len())));
         }
+    }
+
+    #[test]
+    fn a_read_is_plain_if_it_declares_an_empty_body_and_not_if_it_has_one() {
+        let read = "GET /v1/genesis HTTP/1.1\r\nContent-Length: 0\r\n\r\n";
+        assert_eq!(length(&read.repeat(2)), Some(Status::Complete(read.len())));
+        assert_eq!(length(&read.replace('0', "4").repeat(2)), None);
     }
 
     #[test]
