@@ -6,11 +6,12 @@ use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use borsh::BorshDeserialize;
 use client::{Done, Operation, Payment, Read, Subject, Submission, Unknown};
+use foldhash::HashSet;
 use protocol::{
     Check, Committees, Genesis, Invalid, NetworkId, OperationReceipt, Reading, Receipt, Verifier, Zip215, codec,
 };
-use serde_json::Value;
-use std::collections::{HashSet, VecDeque};
+use serde::Deserialize;
+use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -96,11 +97,11 @@ impl Connections {
         let (began, mut pause) = (Instant::now(), PAUSES.0);
         loop {
             let (why, limit) = match self.ask(operation, patience.saturating_sub(began.elapsed())).await? {
-                Some(answer) if answer["status"] != 504 => match self.verify(operation, &answer).await? {
+                Some(answer) if answer.status != 504 => match self.verify(operation, &answer).await? {
                     Some(done) => return Ok(done),
                     None => (Unknown::TimedOut, patience),
                 },
-                Some(answer) if answer["reason"] == "busy" => (Unknown::Overloaded, patience.min(self.busy_patience)),
+                Some(answer) if answer.reason == "busy" => (Unknown::Overloaded, patience.min(self.busy_patience)),
                 _ => (Unknown::TimedOut, patience),
             };
             if began.elapsed() + pause >= limit {
@@ -111,7 +112,7 @@ impl Connections {
         }
     }
 
-    async fn ask(&self, operation: &Operation, patience: Duration) -> Result<Option<Value>> {
+    async fn ask(&self, operation: &Operation, patience: Duration) -> Result<Option<Answer>> {
         let post =
             |path, bytes| (format!("POST {path}"), "none".into(), format!(r#"{{"bytes":"{}"}}"#, BASE64.encode(bytes)));
         let (path, seen, body) = match operation {
@@ -126,29 +127,29 @@ impl Connections {
     }
 
     /// None if the committee that signed the answer cannot be had just now.
-    async fn verify(&self, operation: &Operation, answer: &Value) -> Result<Option<Done>> {
+    async fn verify(&self, operation: &Operation, answer: &Answer) -> Result<Option<Done>> {
         if let Operation::Submit(signed) = operation {
             if let Err(invalid) = signed.operation.check_form(self.network) {
-                ensure!(answer["outcome"] == "invalid", "an invalid operation got {answer}");
+                ensure!(answer.outcome == "invalid", "an invalid operation got {answer:?}");
                 return Ok(Some(Done::Submit(Submission::Invalid(invalid))));
             }
             let receipt: OperationReceipt =
-                decode(&answer["receipt"]).with_context(|| format!("no receipt in {answer}"))?;
+                answer.receipt.decode().with_context(|| format!("no receipt in {answer:?}"))?;
             ensure!(receipt.operation == signed.operation, "it sent the receipt of another operation");
             let receipt = self.by_committees(|known| receipt.clone().verify(known, &self.verifier)).await?;
             return Ok(receipt.map(|receipt| Done::Submit(receipt.into())));
         }
         let Operation::Pay(signed) = operation else {
-            let reading: Reading = decode(&answer["reading"]).with_context(|| format!("no reading in {answer}"))?;
-            let token = answer["read_token"].as_str().unwrap_or_default().parse()?;
+            let reading: Reading = answer.reading.decode().with_context(|| format!("no reading in {answer:?}"))?;
+            let token = answer.read_token.parse()?;
             let reading = self.by_committees(|known| reading.clone().verify(known, &self.verifier)).await?;
             return Ok(reading.map(|reading| Done::Read(Ok(Box::new(Read { reading, token })))));
         };
         if let Err(invalid) = signed.transfer.check_form(self.network) {
-            ensure!(answer["outcome"] == "invalid", "an invalid transfer got {answer}");
+            ensure!(answer.outcome == "invalid", "an invalid transfer got {answer:?}");
             return Ok(Some(Done::Pay(Payment::Invalid(invalid))));
         }
-        let receipt: Receipt = decode(&answer["receipt"]).with_context(|| format!("no receipt in {answer}"))?;
+        let receipt: Receipt = answer.receipt.decode().with_context(|| format!("no receipt in {answer:?}"))?;
         ensure!(receipt.transfer == signed.transfer, "it sent the receipt of another transfer");
         let receipt = self.by_committees(|known| receipt.clone().verify(known, &self.verifier)).await?;
         Ok(receipt.map(|receipt| Done::Pay(receipt.into())))
@@ -162,17 +163,17 @@ impl Connections {
             let known = lock(&self.committees).latest_epoch(shard);
             let request = format!("GET /v1/shards/{shard}/committees?after={}", known.0);
             let page = self.exchange(&request, "none", "").await?.unwrap_or_default();
-            let Some(later) = page["introductions"].as_array().filter(|later| !later.is_empty()) else {
+            if page.introductions.is_empty() {
                 return Ok(None);
-            };
-            for introduction in later {
-                lock(&self.committees).admit(&decode(introduction)?, &Zip215)?;
+            }
+            for introduction in page.introductions {
+                lock(&self.committees).admit(&introduction.decode()?, &Zip215)?;
             }
         }
     }
 
     /// None if the connection broke. The gate has a new one then.
-    async fn exchange(&self, line: &str, seen: &str, body: &str) -> Result<Option<Value>> {
+    async fn exchange(&self, line: &str, seen: &str, body: &str) -> Result<Option<Answer>> {
         let (token, length) = (&self.token, body.len());
         let request = format!(
             "{line} HTTP/1.1\r\nHost: lab\r\nAuthorization: Bearer {token}\r\nRead-Token: {seen}\r\n\
@@ -221,9 +222,31 @@ impl Connection {
     }
 }
 
+/// The fields that a gate reads, of all kinds of answer.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+struct Answer {
+    status: u16,
+    outcome: String,
+    reason: String,
+    #[serde(rename = "detail")]
+    _shown_in_errors: String,
+    receipt: Shown,
+    reading: Shown,
+    read_token: String,
+    introductions: Vec<Shown>,
+}
+
 /// What the gateway shows has its canonical encoding beside the readable fields.
-fn decode<T: BorshDeserialize>(shown: &Value) -> Result<T> {
-    Ok(codec::decode(&BASE64.decode(shown["bytes"].as_str().context("it has no bytes")?)?)?)
+#[derive(Debug, Default, Deserialize)]
+struct Shown {
+    bytes: String,
+}
+
+impl Shown {
+    fn decode<T: BorshDeserialize>(&self) -> Result<T> {
+        Ok(codec::decode(&BASE64.decode(&self.bytes)?)?)
+    }
 }
 
 /// Verifies a certificate once for all the receipts of its block, if it has a memory.
