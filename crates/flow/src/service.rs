@@ -2,7 +2,7 @@
 //! load that makes a fare late, and they hold each against their leader. See `journal/decisions/hedging.md`.
 
 use crate::{Ewma, TokenBucket};
-use protocol::{Address, Moment};
+use protocol::{Address, Moment, SEATS, Seat, WEAK_QUORUM};
 use std::collections::HashMap;
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ const STREAK_AFTER: Duration = Duration::from_millis(80);
 /// A liar can fill its blocks itself. So a leader is excused for this long at a stretch, and one part in so many of all time.
 const MAX_EXCUSED: Duration = Duration::from_secs(10);
 const EXCUSED_ONE_IN: u32 = 4;
+/// For this long, a validator's `Busy` backs that of the others.
+const BUSY_LASTS: Duration = Duration::from_secs(1);
 
 /// What a leader has done for one client lately.
 #[derive(Default)]
@@ -31,7 +33,10 @@ pub struct Service {
     /// When the last receipt came that took no hedge, and when the youngest fare that has had one began.
     served: Option<(Moment, Moment)>,
     large_block_at: Option<Moment>,
+    /// The leader's.
     refusals: Streak,
+    overload: Option<Overload>,
+    said_busy_at: [Option<Moment>; SEATS],
     /// Each payer's receipts. Only looked up, or walked in a way that does not depend on its order.
     payers: HashMap<Address, Streak>,
     sweep_due: Moment,
@@ -48,19 +53,33 @@ pub enum Effort {
     Hedged,
 }
 
+/// A time in which one leader has seemed overloaded without a break, and our fares in it.
+#[derive(Default)]
+struct Overload {
+    began: Moment,
+    offered: u64,
+    served: u64,
+    is_proven: bool,
+}
+
+impl Overload {
+    /// A leader that serves more than is offered is catching up after a stall. One that serves most of it looks the same as a
+    /// censor, whose followers need time to depose it.
+    fn outlasts(&self, patience: Duration, now: Moment) -> bool {
+        let serves_most = 3 * self.served > 2 * self.offered;
+        self.served <= self.offered && now.since(self.began) / if serves_most { 2 } else { 1 } >= patience
+    }
+}
+
 #[derive(Default)]
 struct Streak {
     events: TokenBucket,
-    began: Moment,
     /// The last event that was part of one.
     last: Option<Moment>,
 }
 
 impl Streak {
     fn record(&mut self, now: Moment) {
-        if self.events.is_full(now) {
-            self.began = now;
-        }
         self.events.charge(STREAK_INTERVAL, now);
         self.events.cap_debt(STREAK_AFTER * 3, now);
         if self.events.debt(now) > STREAK_AFTER {
@@ -74,8 +93,18 @@ impl Service {
         Self { least_wait, ..Self::default() }
     }
 
+    /// A new fare, and no copy of an earlier one.
+    pub fn record_offer(&mut self) {
+        self.overload.iter_mut().for_each(|overload| overload.offered += 1);
+    }
+
+    pub fn record_new_leader(&mut self) {
+        self.overload = None;
+    }
+
     /// A fare that was `started` then has its receipt, in a block of so many `records`.
     pub fn record_receipt(&mut self, payer: Address, effort: Effort, records: u64, started: Moment, now: Moment) {
+        self.overload.iter_mut().for_each(|overload| overload.served += 1);
         if effort != Effort::Hedged {
             self.served = Some((now, self.served.map_or(started, |(_, youngest)| youngest.max(started))));
             self.large_block_at = (records >= LARGE_BLOCK).then_some(now).or(self.large_block_at);
@@ -98,8 +127,25 @@ impl Service {
         }
     }
 
-    pub fn record_busy(&mut self, now: Moment) {
-        self.refusals.record(now);
+    pub fn record_busy(&mut self, seat: Seat, is_leader: bool, now: Moment) {
+        self.said_busy_at[seat.index()] = Some(now);
+        let unbroken = self.overload.take().filter(|_| self.seems_overloaded(now));
+        if is_leader {
+            self.refusals.record(now);
+        }
+        self.overload =
+            unbroken.or_else(|| self.seems_overloaded(now).then(|| Overload { began: now, ..Overload::default() }));
+    }
+
+    /// M4, after a `Busy`: at what age a fare that is turned away is given up. On the leader's word alone it never is. It
+    /// takes three validators, of whom one is honest, or receipts that show an overload for all of the caller's `patience`.
+    pub fn judge_busy(&mut self, patience: Duration, now: Moment) -> Option<Duration> {
+        if let Some(overload) = self.overload.as_mut().filter(|it| it.is_proven || it.outlasts(patience, now)) {
+            overload.is_proven = true;
+            return Some(Duration::ZERO);
+        }
+        let witnesses = self.said_busy_at.iter().flatten().filter(|&&at| now.since(at) <= BUSY_LASTS).count();
+        (witnesses >= WEAK_QUORUM).then_some(patience)
     }
 
     /// A wait beyond this is unusual.
@@ -119,10 +165,9 @@ impl Service {
         self.served.is_some_and(|(at, _)| now.since(at) > self.usual_wait() / 2)
     }
 
-    /// For how long the leader has turned many of our fares away, if it serves others in large blocks.
-    pub fn overloaded_for(&self, now: Moment) -> Option<Duration> {
-        let is_overloaded = self.is_recent(self.refusals.last, now) && self.is_recent(self.large_block_at, now);
-        is_overloaded.then(|| now.since(self.refusals.began))
+    /// Whether the leader turns many of our fares away, and serves others in large blocks.
+    pub fn seems_overloaded(&self, now: Moment) -> bool {
+        self.is_recent(self.refusals.last, now) && self.is_recent(self.large_block_at, now)
     }
 
     /// M7: one that gets receipt after receipt is not censored. Its other fares wait for its rate.
@@ -148,6 +193,28 @@ impl Service {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// In each 50 ms, 100 fares are offered, 10 are refused, and a large block brings `served` receipts.
+    fn ms_until_overload_is_proven(served: usize, leader_changes_at: u64) -> Option<u64> {
+        let (mut service, payer) = (Service::new(Duration::from_millis(120)), Address(protocol::PublicKey([1; 32])));
+        (0..5_000).step_by(50).find(|&ms| {
+            let now = Moment(1_000_000) + Duration::from_millis(ms);
+            if ms == leader_changes_at {
+                service.record_new_leader();
+            }
+            (0..100).for_each(|_| service.record_offer());
+            (0..served).for_each(|_| service.record_receipt(payer, Effort::Resent, LARGE_BLOCK, now, now));
+            (0..10).for_each(|_| service.record_busy(Seat::default(), true, now));
+            service.judge_busy(Duration::from_secs(1), now).is_some()
+        })
+    }
+
+    #[test]
+    fn an_overload_is_proven_by_a_leader_that_serves_and_yet_falls_behind() {
+        let proven = [0, 50, 75, 110].map(|served| ms_until_overload_is_proven(served, 0));
+        assert_eq!(proven, [None, Some(1_000), Some(2_000), None]);
+        assert_eq!(ms_until_overload_is_proven(50, 600), Some(1_600));
+    }
 
     #[test]
     fn one_fare_that_is_put_off_again_and_again_uses_up_the_excuse() {

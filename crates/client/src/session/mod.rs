@@ -43,10 +43,9 @@ pub struct Options {
     pub direct_ballots: bool,
     /// The least time for which one validator is left alone with a request. It grows when a shard is slow.
     pub hedge_after: Duration,
-    /// A transfer that is refused as busy, and that no validator holds, ends as unknown once it is this old. Riders
-    /// who kept trying for longer would keep an overloaded shard from recovering. While few are open
-    /// at that shard, it is first shown to the followers, since the leader may be a censor. The time for which the shard
-    /// has plainly been overloaded counts too, up to a second. So by default a lasting overload is told at once.
+    /// M4: once receipts have shown a shard to be overloaded for this long, a transfer that it refuses as busy ends as
+    /// unknown at once, so that the shard can recover. One that still serves two thirds gets twice as long. When three
+    /// validators say busy, or its payer is over its rate, a refused transfer ends at this age. The leader's word alone ends none.
     pub busy_patience: Duration,
     /// G4: a transfer for a shard that the directory marks as stalled ends as unknown once it is this old.
     pub stalled_patience: Duration,

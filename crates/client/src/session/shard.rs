@@ -111,6 +111,8 @@ pub(super) struct Shard {
     pub resend_budget: RetryBudget,
     pub budget_due: Moment,
     pub busy_until: Moment,
+    /// What [`Service::judge_busy`] said last.
+    pub busy_patience: Option<Duration>,
 
     pub queries: BTreeSet<OpId>,
     /// The last few headers whose certificates held, newest first.
@@ -139,6 +141,7 @@ impl Shard {
             resend_budget: RetryBudget::new(100, 256),
             budget_due: Moment::NEVER,
             busy_until: Moment(0),
+            busy_patience: None,
             queries: BTreeSet::new(),
             verified: VecDeque::new(),
             directory_turn: Default::default(),

@@ -73,30 +73,37 @@ fn a_fare_that_all_turn_away_ends_as_busy_within_a_second() {
     assert_eq!(stage.payment(op), &Payment::Unknown(Unknown::Refused(Refusal::Busy)));
 }
 
-/// The leader says `Busy` to every copy of that many fares, and the followers keep what they get. Returns how many are
-/// still open after `ms`, and how many have reached a follower.
-fn open_and_hedged_under_a_busy_leader(count: u64, ms: u64) -> (usize, u64) {
+/// So many `seats`, the leader first, say `Busy` to every copy of that many fares, and the others keep what they get.
+/// Returns how many are still open after `ms`, and the session's counters.
+fn open_when_seats_say_busy(seats: usize, count: u64, ms: u64) -> (usize, Counters) {
     let mut stage = Stage::new();
     fares(0..count).iter().for_each(|fare| _ = stage.pay(fare));
     for _ in 0..=ms / 10 {
-        let to_leader = stage.pays().into_iter().filter(|&(seat, _)| seat == 0);
-        to_leader.for_each(|(_, fare)| stage.refuse_fare(0, &fare, Refusal::Busy));
+        let refused = stage.pays().into_iter().filter(|&(seat, _)| seat < seats);
+        refused.for_each(|(seat, fare)| stage.refuse_fare(seat, &fare, Refusal::Busy));
         stage.wait_ms(10);
     }
-    (stage.session.pending(), stage.session.counters().hedges)
+    (stage.session.pending(), stage.session.counters())
 }
 
 #[test]
 fn a_censors_few_victims_outlast_its_busy_while_they_wait_their_turn_for_the_followers() {
-    let (open, hedged) = open_and_hedged_under_a_busy_leader(40, 1500);
-    assert!(hedged < 40, "the budget held nobody back");
+    let (open, Counters { hedges, .. }) = open_when_seats_say_busy(1, 40, 1500);
+    assert!(hedges < 40, "the budget held nobody back");
     assert_eq!(open, 40);
 }
 
 #[test]
-fn a_crowd_that_the_leader_turns_away_is_down_to_a_few_within_a_second() {
-    let (open, _) = open_and_hedged_under_a_busy_leader(2000, 1000);
+fn a_crowd_that_three_validators_turn_away_is_down_to_a_few_within_a_second() {
+    let (open, _) = open_when_seats_say_busy(3, 2000, 1000);
     assert!(open <= 256, "{open}");
+}
+
+#[test]
+fn a_crowd_that_two_liars_turn_away_stays_and_its_copies_keep_within_the_budgets() {
+    let (open, Counters { hedges, resends, .. }) = open_when_seats_say_busy(2, 2000, 4990);
+    assert_eq!(open, 2000);
+    assert!(hedges <= 8 + 5 * 10 && resends <= 256 + 5 * 100, "{hedges}, {resends}");
 }
 
 #[test]

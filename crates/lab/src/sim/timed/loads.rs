@@ -48,6 +48,24 @@ fn a_shard_whose_syncs_queue_sends_its_locks_with_its_proposals() {
     assert!(figures.wait_ms.max.ms().unwrap() < 1_000.0, "{figures}");
 }
 
+/// On so slow a machine it takes over a second to depose a liar, and longer to pay the fares that have waited meanwhile.
+#[test]
+fn a_slow_shard_pays_every_fare_that_a_liar_has_turned_away() {
+    let options = "--shards 1 --sync-ms 20 --jitter-ms 10 --gateways 1 --wallets 10000 --seconds 6 --rtt-ms 20";
+    for lie in ["busy", "censor"] {
+        let figures = figures(options, &format!("3000,lie,0,0+4,{lie}"));
+        assert!(figures.view_changes > 0 && figures.wait_ms.max.ms().is_some(), "{lie}\n{figures}");
+    }
+}
+
+/// The shard takes seconds to catch up, and says `busy` all the while.
+#[test]
+fn the_fares_that_have_waited_out_a_stall_are_not_taken_for_an_overload() {
+    let options = "--shards 1 --set shard_rate=3000 --rate 2000 --gateways 1 --wallets 10000 --seconds 6 --rtt-ms 20";
+    let figures = figures(options, "1000,pause,0,4+5+6, 3000,resume,0,faulted,");
+    assert!(figures.wait_ms.max.ms().is_some_and(|longest| longest >= 2_000.0), "{figures}");
+}
+
 /// Its log grows by more than 256 KiB in a round trip. Only all seven make a fast receipt.
 #[test]
 fn a_follower_catches_up_with_a_fast_shard_far_away() {
