@@ -18,7 +18,7 @@ const STREAK_AFTER: Duration = Duration::from_millis(80);
 /// A liar can fill its blocks itself. So a leader is excused for this long at a stretch, and one part in so many of all time.
 const MAX_EXCUSED: Duration = Duration::from_secs(10);
 const EXCUSED_ONE_IN: u32 = 4;
-/// For this long, a validator's `Busy` backs that of the others.
+/// For this long, a follower's `Busy` backs that of the others.
 const BUSY_LASTS: Duration = Duration::from_secs(1);
 
 /// What a leader has done for one client lately.
@@ -36,6 +36,7 @@ pub struct Service {
     /// The leader's.
     refusals: Streak,
     overload: Option<Overload>,
+    /// As followers. A leader that is catching up says it too, and must not make up the number for two liars.
     said_busy_at: [Option<Moment>; SEATS],
     /// Each payer's receipts. Only looked up, or walked in a way that does not depend on its order.
     payers: HashMap<Address, Streak>,
@@ -128,17 +129,18 @@ impl Service {
     }
 
     pub fn record_busy(&mut self, seat: Seat, is_leader: bool, now: Moment) {
-        self.said_busy_at[seat.index()] = Some(now);
         let unbroken = self.overload.take().filter(|_| self.seems_overloaded(now));
         if is_leader {
             self.refusals.record(now);
+        } else {
+            self.said_busy_at[seat.index()] = Some(now);
         }
         self.overload =
             unbroken.or_else(|| self.seems_overloaded(now).then(|| Overload { began: now, ..Overload::default() }));
     }
 
     /// M4, after a `Busy`: at what age a fare that is turned away is given up. On the leader's word alone it never is. It
-    /// takes three validators, of whom one is honest, or receipts that show an overload for all of the caller's `patience`.
+    /// takes three followers, of whom one is honest, or receipts that show an overload for all of the caller's `patience`.
     pub fn judge_busy(&mut self, patience: Duration, now: Moment) -> Option<Duration> {
         if let Some(overload) = self.overload.as_mut().filter(|it| it.is_proven || it.outlasts(patience, now)) {
             overload.is_proven = true;

@@ -45,7 +45,7 @@ pub struct Options {
     pub hedge_after: Duration,
     /// M4: once receipts have shown a shard to be overloaded for this long, a transfer that it refuses as busy ends as
     /// unknown at once, so that the shard can recover. One that still serves two thirds gets twice as long. When three
-    /// validators say busy, or its payer is over its rate, a refused transfer ends at this age. The leader's word alone ends none.
+    /// followers say busy too, or its payer is over its rate, a refused transfer ends at this age. The leader's word alone ends none.
     pub busy_patience: Duration,
     /// G4: a transfer for a shard that the directory marks as stalled ends as unknown once it is this old.
     pub stalled_patience: Duration,

@@ -94,14 +94,14 @@ fn a_censors_few_victims_outlast_its_busy_while_they_wait_their_turn_for_the_fol
 }
 
 #[test]
-fn a_crowd_that_three_validators_turn_away_is_down_to_a_few_within_a_second() {
-    let (open, _) = open_when_seats_say_busy(3, 2000, 1000);
+fn a_crowd_that_the_leader_and_three_followers_turn_away_is_down_to_a_few_within_a_second() {
+    let (open, _) = open_when_seats_say_busy(4, 2000, 1000);
     assert!(open <= 256, "{open}");
 }
 
 #[test]
-fn a_crowd_that_two_liars_turn_away_stays_and_its_copies_keep_within_the_budgets() {
-    let (open, Counters { hedges, resends, .. }) = open_when_seats_say_busy(2, 2000, 4990);
+fn a_crowd_that_the_leader_and_two_followers_turn_away_stays_and_its_copies_keep_within_the_budgets() {
+    let (open, Counters { hedges, resends, .. }) = open_when_seats_say_busy(3, 2000, 4990);
     assert_eq!(open, 2000);
     assert!(hedges <= 8 + 5 * 10 && resends <= 256 + 5 * 100, "{hedges}, {resends}");
 }
