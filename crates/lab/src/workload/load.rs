@@ -40,7 +40,7 @@ pub struct Load {
     /// How long a client tries before it calls the outcome unknown
     #[arg(long, value_name = "MS", default_value_t = 35_000, help_heading = "Load")]
     pub patience_ms: u64,
-    /// The same, once the shard has turned the fare away as busy
+    /// The same, once followers or receipts show that the shard is busy
     #[arg(long, value_name = "MS", default_value_t = 1_000, help_heading = "Load")]
     pub busy_patience_ms: u64,
 }
