@@ -77,13 +77,13 @@ fn a_fare_that_all_turn_away_ends_as_busy_within_a_second() {
 /// Returns how many are still open after `ms`, and the session's counters.
 fn open_when_seats_say_busy(seats: usize, count: u64, ms: u64) -> (usize, Counters) {
     let mut stage = Stage::new();
-    fares(0..count).iter().for_each(|fare| _ = stage.pay(fare));
+    let ops = Vec::from_iter(fares(0..count).iter().map(|fare| stage.pay(fare)));
     for _ in 0..=ms / 10 {
         let refused = stage.pays().into_iter().filter(|&(seat, _)| seat < seats);
         refused.for_each(|(seat, fare)| stage.refuse_fare(seat, &fare, Refusal::Busy));
         stage.wait_ms(10);
     }
-    (stage.session.pending(), stage.session.counters())
+    (ops.iter().filter(|&&op| stage.done(op).is_none()).count(), stage.session.counters())
 }
 
 #[test]
