@@ -12,6 +12,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [failure-detector.md](failure-detector.md) | a short timeout that a slow machine does not trip |
 | [view-change.md](view-change.md) | what a lost leader costs, trip by trip |
 | [overload.md](overload.md) | when a leader says `busy`, and what busy payers get |
+| [believing-busy.md](believing-busy.md) | when a client gives up a fare that is told `busy` |
 | [pacing.md](pacing.md) | when a leader makes its next block |
 | [roomy.md](roomy.md) | where a fare's time goes on a machine with room, and what a brisk shard is forgiven |
 | [packed.md](packed.md) | rush hour on one machine: what fed its collapse, and why its targets are missed |

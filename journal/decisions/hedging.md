@@ -28,7 +28,7 @@ latency on a real network.
 - While the leader's link is down, fares go to the next seat in line, which will lead if the leader is really dead.
 - `Busy` is believed twice, and then the fare is hedged, since a censor can say it too. A fare that is refused as busy
   and that nobody holds ends as unknown after a second, so that retries do not outlive an overload. But while at most 256
-  fares are open at that shard, it first waits for its hedge: a censor's victims can come faster than the budget.
+  fares are open at that shard, it first waits for its hedge: a censor's victims can come faster than the budget. [Later](believing-busy.md) that came to need evidence.
 
 **Wrong guesses.** We let every resend that worked pay for two more, so that a backlog would drain quickly. In a full
 shard a resend works only by taking a new fare's place, and that fare is then resent too: the second row. We also capped

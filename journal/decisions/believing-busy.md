@@ -1,0 +1,48 @@
+# When a client believes `busy`
+
+**The problem.** With a lying leader in every shard, rush hour [left 0.2 to 2% of its fares unpaid](packed.md#whole-runs-checked). The national run [gave up 5,436](../measurements/after-pacing.md) with no fault at all.
+A client with over 256 fares open gave up any refused fare that was a second old, on the leader's word.
+
+**How we knew.** On the virtual clock, slow syncs and jitter stand for a full machine. They showed three causes, where we had expected one:
+
+1. A leader that says `busy` to all is deposed after more than a second.
+2. A censor that says `busy` to its victims, and serves the rest in large blocks, looks like a mild overload.
+3. **An honest leader says `busy` while it catches up** after a stall or a liar. Those fares are a second old already, so its first refusal ended them. This hit even `starve`, which never says `busy`.
+
+## The rule
+
+A refused fare stays, and its copies keep within [the budgets](hedging.md) that they always had. It is given up only on evidence:
+
+- **Three followers** have said `busy` within a second, so one of them is honest. Or its payer gets receipt after receipt, and so is over its rate. It then ends once it is a second old.
+- **Receipts show an overload.** For a second without a break, one leader has made large blocks, turned a crowd away, and served no more than the client offered. All refused fares then end at once.
+  If it has served over two thirds, that takes two seconds, in which its followers depose a censor.
+
+Fares without a receipt, on one shard, with round trips of 20 ms, once each. The liars are the leader and a follower, at 1,250 fares a second for 8 s.
+
+| Syncs; jitter, ms; clients | Fault | Before | Any three validators | Three followers |
+|---|---|---|---|---|
+| 20; 10; 1 | `busy`, `censor`, `starve` | 145, 5, 0 | 0, 0, 0 | 0, 0, 0 |
+| 40; 20; 1 | the same | 3,022; 87; 0 | 22, 0, 0 | 0, 0, 0 |
+| 40; 20; 12 | the same | 1,598; 2; 1,274 | 443, 0, 0 | 0, 0, 0 |
+| 1; 0; 1 | three paused for 1.5 s, at 4,200 a second | 1,445 | 0 | 0 |
+| 1; 0; 1 | every sync takes 400 ms for 1.5 s, at 4,200 | 110 | 0 | 0 |
+
+The last two rows stand for the national run, which was not played again for this. Under `busy`, packets from clients fell from 1.08, 1.58 and 2.80 a fare to 1.06, 1.14 and 2.49.
+
+**The price.** The saved fares wait, and so do those behind them. The shard with syncs of 40 ms has next to no slack: its longest wait rose from 1.5 s to 4.7, and it took five seconds to be normal.
+At five times a shard's rate, with the default patience, the first second's fares are told later: p99 1,000 ms for 835. Those served wait as before, 405 for 406, and all is normal as soon.
+The scorecard's overload, which has no patience, is unchanged: 98% of the rate, 145 ms, and `busy` after 26.
+
+## What lost
+
+| | |
+|---|---|
+| Only ever three validators' word | not built. Followers cannot see the leader's queue, and asking them about each fare is the flood that hedging must avoid |
+| A longer patience | not built. It moves the cliff, and tells a true overload later |
+| Counting the leader among the three (`client: end no fare on the leader's busy alone`) | the table's middle column. The deposed liar, its accomplice and their honest successor made three |
+| Ending only the fares that waited for the budget, once `busy` is believed | those in a pause came back for up to 2 s. At five times the rate, those served had a p99 of 982 |
+
+## What is left
+
+- A liar that fills large blocks, serves some fares and says `busy` to all the others is believed, [for 10 s](hedging.md#load-is-no-failure). So is a censor that lasts over two seconds.
+- With syncs of 40 ms, a leader that says `busy` to all costs about 3 s. Blocks are nearly 100 ms apart there, so probably only the slow rule on detours applies.
