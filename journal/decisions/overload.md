@@ -44,3 +44,14 @@ each fare's first receipt, and leaves out the first half second of each phase.
 
 `leader_killed_holding_5000_transfers…` failed with the rule above: with three followers frozen, the leader took about 800 transfers beyond those in flight, and called itself busy. Before, it had held 256 for each connection.
 Refusing shortens nobody's wait while no block is made. So a queue now stands only as of the last block that left transfers behind, and a leader that has made none for 250 ms holds 256 for each connection again. The test is unchanged.
+
+## The scorecard's rows, played again
+
+Once each, with [the client's new rule](believing-busy.md). **On the virtual clock all 27 rows of overload, uneven load, lies and moves are met.** The longest wait under a lie is 335 ms, other riders' p99 beside a flood 51, and a moving account's longest wait 165.
+
+The roomy set-up asks for 32 quiet cores, and had four of a busy Xeon. **No fare went unpaid** under uneven load, moves, `censor` or `busy`, but most waits missed:
+548 and 572 ms under those lies (550), 498 beside the flood (58), and 146 for accounts that stay (58). A moving account waited 475 (500).
+The overload does not fit four cores, since it offers 100,000 fares a second: 34% of the best rate stayed final before the new rule, and 40% after.
+
+**The drain took 30 s there, against 20.** A shard hands over one step at a time, each of about 400 KB, and waits for governance to confirm it.
+Steps of 600 KB raised the longest wait from 380 to 483 ms and p99 from 129 to 173, so the default stays. Steps side by side would change the rules of execution, and were not built.

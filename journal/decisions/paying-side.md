@@ -137,3 +137,18 @@ Answering every forgery after a fixed time would not close that, since a forgery
 - Mended: it chose by the raw target, and the router by the path. So a statement asked for as `…/statements/DAY#/balance` was gathered whole in memory.
 - Its test compared only the heads of answers. It now compares the bodies too, but for receipts, which both paths write with one function. It does not compare where `content-length` stands among the headers.
 - Left: hyper's 120 s for a head begin at the hand-over, so a connection can once stay for 240 s without a whole request. It can lose its place meanwhile like any other.
+
+## Connections that left the fast path
+
+A profile of the lab's gateway at 5,000 fares a second showed hyper, whose samples grew from 8 to 40 a second within one run. A read with `Content-Length: 0` was not plain, so it sent its connection to hyper for good.
+The lab's gates send that header, and one fare in fifty is followed by a read. Such a read is now plain. The lab's gates also built a tree of each answer's JSON, and now read only the fields that they use.
+
+Each change is in another process, so one pair of builds tells them apart. They ran side by side on four cores of a busy Xeon: one shard, 4,000 fares a second from 600 gates for 15 s, and blocks 30 ms apart.
+
+| µs a fare, three pairs | Before | After | Gain |
+|---|---|---|---|
+| the gateway | 91, 89, 93 | 84, 78, 89 | 4 to 12% |
+| the gates, over HTTP | 75, 79, 70 | 70, 76, 65 | 3 to 7% |
+
+**50 µs is still missed.** Of the 107 µs in that profile, the kernel took 29 and signatures 19. Tokio took 11, allocation and copies 13, JSON and base64 6, and the session 3.
+So with all else free, one connection's read and write for each fare and the check of its signature would use up the aim. The client library was not changed.
