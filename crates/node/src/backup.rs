@@ -116,7 +116,7 @@ fn copy_disk(from: &Path, to: &Path) -> Result<u64, Error> {
     write(note.as_bytes(), &to.join(OLD_COPY_FILE))?;
     let of_kind =
         |kind| Ok::<_, Error>(names(from)?.into_iter().filter(move |it| store::FileKind::of(it) == Some(kind)));
-    let copy = |name: &str| match store::open_to_copy(&from.join(name)) {
+    let copy = |name: &str| match File::open(from.join(name)) {
         Ok(file) => write(file, &to.join(name)).map(Some),
         Err(error) if error.kind() == io::ErrorKind::NotFound && !from.join(name).is_symlink() => Ok(None),
         Err(error) => Err(Error::file("read", &from.join(name))(error)),

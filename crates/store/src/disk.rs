@@ -32,11 +32,6 @@ pub trait Disk: Clone {
 
     fn remove(&self, name: &str) -> io::Result<()>;
 
-    /// For a large file: the name goes now, and the room may come back over the next seconds.
-    fn remove_gradually(&self, name: &str) -> io::Result<()> {
-        self.remove(name)
-    }
-
     fn sync_names(&self) -> io::Result<()>;
 
     fn free_bytes(&self) -> io::Result<u64>;

@@ -3,7 +3,7 @@
 use crate::disk::write_in_turn;
 use crate::error::Doing;
 use crate::ext4::{self, Device};
-use crate::{Disk, DiskFile, Error, PAGE_BYTES, Page, Write, reclaim};
+use crate::{Disk, DiskFile, Error, PAGE_BYTES, Page, Write};
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -89,19 +89,6 @@ impl Disk for Folder {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.path.join(name))
-    }
-
-    fn remove_gradually(&self, name: &str) -> io::Result<()> {
-        let file = File::options().write(true).open(self.path.join(name));
-        self.remove(name)?;
-        if let Ok(file) = file
-            && file.metadata()?.len() > reclaim::STEP_BYTES
-        {
-            // Or a power cut could bring the name back, with half a file.
-            self.sync_names()?;
-            reclaim::in_background(file);
-        }
-        Ok(())
     }
 
     fn sync_names(&self) -> io::Result<()> {

@@ -12,7 +12,6 @@ mod log;
 #[cfg(feature = "fixtures")]
 mod memory;
 mod page;
-mod reclaim;
 mod snapshot;
 
 pub use disk::{Disk, DiskFile, FileKind, PAGE_BYTES, Page, Write};
@@ -21,5 +20,4 @@ pub use folder::{Folder, FolderFile};
 pub use log::{Chore, ChoreDone, Config, Damage, Log, LogRead};
 #[cfg(feature = "fixtures")]
 pub use memory::{MemoryDisk, MemoryFile};
-pub use reclaim::open_to_copy;
 pub use snapshot::{SnapshotReader, SnapshotWriter, prune_snapshots, snapshot_part, snapshots};

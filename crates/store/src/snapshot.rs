@@ -25,7 +25,7 @@ pub fn snapshots(disk: &impl Disk) -> Result<Vec<Height>, Error> {
 pub fn prune_snapshots(disk: &impl Disk, kept: Height) -> Result<(), Error> {
     for older in snapshots(disk)?.into_iter().filter(|&height| height < kept) {
         let name = numbered(PREFIX, older.0);
-        disk.remove_gradually(&name).doing("remove", &name)?;
+        disk.remove(&name).doing("remove", &name)?;
     }
     Ok(())
 }
