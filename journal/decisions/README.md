@@ -62,6 +62,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [log.md](log.md) | the log's format, and the path of a write |
 | [slow-syncs.md](slow-syncs.md) | which thread waits for a sync |
 | [quick-restarts.md](quick-restarts.md) | restarting with millions of wallets in three seconds |
+| [national-stalls.md](national-stalls.md) | what the national run waits for: snapshots that share one disk |
 | [one-sync.md](one-sync.md) | one sync for each write, with a copy in the end mark |
 | [links.md](links.md) | TLS links, and the node's loop |
 | [fleet.md](fleet.md) | setting up and supervising 343 processes |
