@@ -55,3 +55,16 @@ None of these was tried:
 | stagger over the whole interval, or hold each save to 5 MB/s | an even 650 MB/s, which is still above this disk's slow spells. Slow saves also keep more pages twice, and lengthen the log that a restart replays |
 | save a third as often | 380 MB/s, for three times the replay |
 | [save only the changed accounts](quick-restarts.md#how-often-to-save) | 380 MB/s with no longer a replay. It removes the cause, and needs a new stored format |
+
+## A restart at the longest log
+
+**Under 3 s is not shown.** One shard of 6,250,000 wallets took 4,167 fares a second, on cores and a disk that it shared with builds. Its latest first snapshot began after 73 s and a save took 5 to 14,
+so the longest log is about 80 to 90 s. After each follower's first snapshot, a folder named `snapshot-unfinished` made its later ones fail. Five were then killed in turn, and started a second later.
+The build had the reverted change, which never ran for them. Both runs passed the checker.
+
+| Cores busy with other work | A save, s | Seconds of log | Seconds to a vote |
+|---|---|---|---|
+| 19 | 5 or 6 | 55, 65, 68, 70, 70 | 2.1, 1.9, 2.4, 2.2, 2.7 |
+| 23 | 11 to 14 | 79, 80, 83, 100, 122 | 7.4, 7.2, 6.9, 8.2, 8.6 |
+
+The second run's saves and fares' p99 took twice as long too, and half as much log again added only a fifth. So we lay most of the gap to the machine. Its largest validator had 550 MB.

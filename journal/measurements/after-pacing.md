@@ -111,7 +111,7 @@ It was built in the same way. For want of time, the national run held 25,000 a s
 
 **The national run gave up 5,436 fares as `busy`, on a calm host.** The one span in which over 1% went unpaid is 40 s into the burst.
 [Two such shards](large-shards.md#stalls) also gave fares up in their burst, which we had laid to a shared machine. That now looks a wrong guess.
-Disks and memory peak in the burst, so we suspect the snapshots. It was not traced.
+Disks and memory peak in the burst, so we suspect the snapshots. It was [traced later](../decisions/national-stalls.md).
 
     == wall_s 62.642 host_cpu_s 693.54 vcpu_wait_s 2.12
     # --case busy-shards --seed 31 rc=0 t=22
