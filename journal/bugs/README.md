@@ -71,6 +71,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [An unfinished restore said "never executed" of a paid fare (waits-x3)](archive/waits-x3-an-unfinished-restore.md)
 - [A restore that lost one table said "never executed" of a paid fare (waits-x5)](archive/waits-x5-a-table-that-was-not-restored.md)
 - [A merge deleted files that a backup needed, and a shop saw a card's total (files-1)](archive/files-1-a-review-of-files-and-operations.md)
+- [A dump that began as the first partition moved did not restore (files-2)](archive/files-2-a-dump-as-the-first-partition-moves.md)
 
 ## Clients
 

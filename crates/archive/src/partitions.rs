@@ -8,9 +8,12 @@ use chain::Chain;
 use protocol::{Height, ShardId, StreamCounts, codec};
 use std::collections::{BTreeMap, HashSet};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 /// SQLite's writer waits while so many are looked at.
 const ROWS_PER_DELETION: u32 = 8192;
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+const SILENT_LOOKS: u64 = 100;
 pub(crate) const TABLES: [&str; 5] = ["transfers", "ids", "blocks", "movements", "streams"];
 
 /// Where the database [has them](Connection::has_partitions).
@@ -102,6 +105,16 @@ impl Ends {
 
 /// Drops the rows of the oldest partition, which is in files. Says whether it got to the end.
 pub(crate) fn purge(database: &Database, number: u64, may_go_on: impl Fn() -> bool) -> Result<bool, Error> {
+    let mut looks = 0..;
+    while database.with(|sql| sql.is_partition_needed(number))? {
+        if !may_go_on() {
+            return Ok(false);
+        }
+        if looks.next() == Some(SILENT_LOOKS) {
+            tracing::warn!("partition {number} keeps its rows until the transactions older than its files have ended");
+        }
+        std::thread::sleep(LOOK_INTERVAL);
+    }
     let ends = database.with(|sql| (!sql.has_partitions()).then(|| Ends::of(sql, number)).transpose())?;
     // What leads to a row goes before that row.
     let keys = [
@@ -119,7 +132,7 @@ pub(crate) fn purge(database: &Database, number: u64, may_go_on: impl Fn() -> bo
             }
             from = database.transaction(Durability::Lazy, |sql| delete_some(sql, ends, (table, key), first))?;
             // The shards' writers get their turn at the one connection.
-            std::thread::sleep(std::time::Duration::from_millis(1));
+            std::thread::sleep(Duration::from_millis(1));
         }
     }
     database.transaction(Durability::Synced, |sql| {

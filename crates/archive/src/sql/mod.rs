@@ -120,6 +120,11 @@ pub(crate) trait Connection: Send {
         Ok(())
     }
 
+    /// Whether someone, such as a dump, may yet look for the rows of that partition, and not know of its files.
+    fn is_partition_needed(&mut self, _number: u64) -> Result<bool, Error> {
+        Ok(false)
+    }
+
     fn drop_partition(&mut self, _number: u64) -> Result<(), Error> {
         Ok(())
     }

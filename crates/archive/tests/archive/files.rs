@@ -11,6 +11,7 @@ use ridgeline_archive::{
 };
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tempfile::TempDir;
 
@@ -333,4 +334,33 @@ fn no_row_goes_to_a_folder_that_lacks_the_earlier_files() {
         assert!(matches!(standbys.export(&|_| true), Err(Error::File { .. })));
     }
     assert_eq!(answers(&world, &mut books, &ids).unwrap(), from_rows);
+}
+
+/// Its rows are truncated, which empties them for earlier snapshots too.
+#[test]
+fn a_dump_that_begins_just_as_the_first_partition_moves_is_whole() {
+    for is_listed in [false, true] {
+        let (server, folder) = (ridgeline_archive::fixtures::Postgres::start(), TempDir::new().unwrap());
+        let mut world = World::new();
+        let mut books = Books::at(server.location(), &world);
+        let ids = live(&mut world, &mut books);
+        world.deliver();
+        world.pass(3 * DAY);
+        books.catch_up(&world, SHARDS);
+        export(&books, folder.path(), is_listed.into()).unwrap();
+        let before = answers(&world, &mut books, &ids).unwrap();
+
+        let copy = server.copy(|| {
+            export(&books, folder.path(), (!is_listed).into()).unwrap();
+            let (folder, once) = (wait_for(&books, folder.path(), Duration::ZERO).unwrap(), AtomicBool::new(true));
+            folder.export(&|_| once.swap(false, Relaxed)).unwrap();
+        });
+
+        for mut books in [Books::at(copy.location(), &world), books] {
+            assert_eq!(answers(&world, &mut books, &ids).unwrap(), before);
+            export(&books, folder.path(), ALL_STEPS).unwrap();
+            assert_rows(&books, "transfers", 0);
+            assert_eq!(answers(&world, &mut books, &ids).unwrap(), before);
+        }
+    }
 }

@@ -223,6 +223,10 @@ impl Connection for Postgres {
         self.create_partition(number)
     }
 
+    fn is_partition_needed(&mut self, number: u64) -> Result<bool, Error> {
+        Ok(number == 0 && self.has_snapshot_without_files()?)
+    }
+
     fn drop_partition(&mut self, number: u64) -> Result<(), Error> {
         self.remove_partition(number)
     }
@@ -277,8 +281,9 @@ fn is_whole(format: Format) -> String {
     let known = (1u64 << format.tables().count()) - 1;
     format!(
         "SELECT filled FROM archive
-         WHERE (SELECT count(*) FROM archive) = 1 AND filled & {known} & (~({})) = 0 AND num_nulls({indexes}) = 0",
-        tables_with_rows(format)
+         WHERE (SELECT count(*) FROM archive) = 1 AND filled & {known} & (~({} | {})) = 0 AND num_nulls({indexes}) = 0",
+        tables_with_rows(format),
+        partitions::tables_in_files(format)
     )
 }
 

@@ -6,6 +6,16 @@ use crate::Error;
 use crate::partitions::{TABLES, table_of};
 use crate::sql::{Connection, Format};
 
+/// An expression for the bits of `archive.filled` that mean nothing. A dump that began just before partition 0 was truncated
+/// has them without their rows, which are in the files that it lists.
+pub(super) fn tables_in_files(format: Format) -> String {
+    if format < Format::FILES {
+        return "0".into();
+    }
+    let bits: u64 = format.tables().enumerate().filter(|(_, it)| TABLES.contains(it)).map(|(bit, _)| 1 << bit).sum();
+    format!("(EXISTS (SELECT FROM catalog WHERE exported > 0 AND purged = 0)::int * {bits})")
+}
+
 impl Postgres {
     pub(super) fn create_partition(&mut self, number: u64) -> Result<(), Error> {
         self.execute("SET LOCAL client_min_messages = warning")?;
@@ -14,6 +24,14 @@ impl Postgres {
             self.execute(&format!("CREATE TABLE {part} (LIKE {table} INCLUDING INDEXES) INHERITS ({table})"))?;
             self.execute(&inherit_grants(&part))
         })
+    }
+
+    /// `TRUNCATE` empties a table for earlier snapshots too, and `pg_dump` takes its snapshot before its locks. Autovacuum has no user.
+    pub(super) fn has_snapshot_without_files(&mut self) -> Result<bool, Error> {
+        let query = "SELECT 1::bigint FROM pg_stat_activity, volumes
+                     WHERE first = 0 AND datname = current_database() AND pid <> pg_backend_pid() AND usesysid IS NOT NULL
+                       AND age(backend_xmin) >= age(volumes.xmin)";
+        Ok(!self.query(query, &[])?.is_empty())
     }
 
     pub(super) fn remove_partition(&mut self, number: u64) -> Result<(), Error> {
