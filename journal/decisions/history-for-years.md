@@ -1,7 +1,27 @@
 # History for years: partitions and files
 
 **The problem.** A fare took 1,500 bytes in tables that were never pruned, which is 110 TB a year at 200 million a day. Its indexes are written all over, so
-their rate depends on their fitting the cache. [The manual](../../docs/archive.md#how-fast-it-answers) has today's figures and the method. Each is one run.
+their rate depends on their fitting the cache. [The manual](../../docs/archive.md#how-fast-it-answers) has today's figures and the method.
+
+The largest run has 6 million fares, a merchant with 2 million, and a fifth of the cache, since 18 GB of disk were to be had. Its 8 cores were shared with builds and tests.
+So no aim is shown to be met at the full size. Two figures are two runs.
+
+| Aim, at 30 million fares on 8 cores | Seen | What bounds it |
+|---|---|---|
+| 100,000 fares a second | 42,000. **Missed** | CPU: 121 µs a fare, of which 82 are PostgreSQL's. It used 5.1 cores, and all 8 would give 66,000 |
+| under 2 s behind at 60,000 a second | 50 s. **Missed** | That rate takes 7.5 cores. It used 5.6, and wrote 45,000. Waits for a core and for the disk were not told apart |
+| 200 bytes a fare | 251: debits 98, credits 97, blocks 39, keys 17. **Missed** | About 170 are random bytes, some stored twice. [Files](#files) says what dropping the copies would cost |
+| a page, an id, totals: p99 100 ms | Files: 40, 37, 43. PostgreSQL: 72, 64, **102**, and 100, 61, 57 | The medians are 21 to 40. The tails moved between runs, so probably the shared machine |
+| first byte in 200 ms, in bounded memory | 23 from files, and 85 and 55 from PostgreSQL. 400 MB with 50 at once | |
+| a million lines in 5 s | Files: 1.6. PostgreSQL: 11 and 7.1. **Missed there** | The same code renders both, so it is the database: two look-ups in an index for each line, in 10 GB of tables with 1.6 GB of cache |
+| a look-up beside 50 statements: p99 50 ms | PostgreSQL: 54 and 42. Files: 58. **Missed in two of three** | Half is the look-up itself, whose median is 21 to 26 ms with no statement beside it. That was not profiled |
+| a feed across an export | exact in `tests/archive/files.rs`, which is small. Here a statement of 2 million lines matched the totals in each store | |
+| one of three archives stops for ten minutes | [no fare refused, and disks flat](two-archives.md#any-two-of-three), on one shard | |
+
+**A wrong guess** was that rendering bound statements, since a small run on busy cores gave 10 s for a million lines from files too. So that code was left alone.
+The three partitions took 71, 366 and about 400 s to export.
+
+The first runs, one of each:
 
 | Aim, at 30 million fares on 8 cores | Seen, at 2.1 million or fewer on 4 | What bounds it |
 |---|---|---|
@@ -33,7 +53,7 @@ Asking each partition once for all of them gave 8 s. With it, a date is found by
 
 | Choice | Why |
 |---|---|
-| A credit has a copy of its transfer: 99 of the 255 bytes | With a pointer, each line of a statement would decode a page of twenty columns |
+| A credit has a copy of its transfer: 97 of the 251 bytes | With a pointer, each line of a statement would decode a page of twenty columns |
 | No id is stored; the index has 40 bits of it | 17 bytes a fare for the id and both references. A hit is confirmed by hashing |
 | CRC-32 of each 16 KiB, kept in the database | Parquet's own leave out the footer, and cannot tell one whole file from another |
 | `parquet` without Arrow, with Snappy alone | It builds in about a minute. Delta encodings do the work, and the large columns are random |
