@@ -101,7 +101,7 @@ struct Counters {
 
 impl Core for Validator {
     fn handle(&mut self, input: Input, now: Now) {
-        let is_fare = matches!(input, Input::Request(_, Request::Pay(_) | Request::Submit(_)));
+        let is_fare = input.is_fare();
         if !is_fare {
             self.admit_arrived(now);
         }
@@ -181,6 +181,10 @@ impl Core for Validator {
     /// A leader between blocks, whose next one is already due at a set time.
     fn can_rest(&self) -> bool {
         self.proposer.pacer.is_idle() && self.is_gathering_fares()
+    }
+
+    fn fares_can_wait(&self) -> bool {
+        self.is_gathering_fares()
     }
 }
 
