@@ -29,7 +29,7 @@ impl Chain {
             all.clone().filter_map(|it| if let Transaction::Transfer(it) = it { Some(&it.transfer) } else { None });
         let operations =
             all.clone().filter_map(|it| if let Transaction::Operation(it) = it { Some(&it.operation) } else { None });
-        if protocol::trial(2) { Transfer::warm(transfers.clone()); }
+        Transfer::warm(transfers.clone());
         AccountOperation::warm(operations.clone());
         let mut hashed = Ids::of(transfers, operations);
         let ids = Vec::from_iter(all.clone().map(|it| match it {

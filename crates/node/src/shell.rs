@@ -116,7 +116,7 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
                 return Ok(Ending::Retired);
             }
 
-            let mut gathering = Gathering::new(self.core.deadline(), protocol::trial(0) && self.core.fares_can_wait());
+            let mut gathering = Gathering::new(self.core.deadline(), self.core.fares_can_wait());
             loop {
                 let mut first = self.wait(gathering.deadline()).await;
                 let now = self.clock.now();

@@ -99,6 +99,3 @@ pub use transfer::{DEFAULT_LIFETIME, GRACE, MAX_LIFETIME, Reference, SignedTrans
 pub use verifier::{AlreadyChecked, Check, Hint, HintCollector, Hints, Portable, Verified, Verifier, Zip215};
 pub use version::Rules;
 pub use view_change::{Report, ReportClaim, Suspect, ViewProof, WINDOW};
-
-pub static TRIAL: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(!0);
-pub fn trial(bit: u32) -> bool { TRIAL.load(std::sync::atomic::Ordering::Relaxed) >> bit & 1 == 1 }

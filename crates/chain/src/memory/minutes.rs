@@ -55,7 +55,7 @@ impl BlockResults {
     }
 
     pub fn prove(&self, records: &[u32]) -> Vec<(Settlement, Proof)> {
-        if let Some(tree) = self.tree.upgrade().filter(|_| protocol::trial(1)) {
+        if let Some(tree) = self.tree.upgrade() {
             return records.iter().map(|&at| (*self.settlement(at as usize), tree.prove(at.into()))).collect();
         }
         let (mut runs, mut plan) = (Tree::default(), Plan::default());

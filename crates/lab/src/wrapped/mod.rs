@@ -41,11 +41,6 @@ pub fn run_steered(folder: &Path) -> Result<()> {
     let first = next_conditions()?.context("a steered node expects its conditions on standard input")?;
     // Whether a key that cannot be read is an error is for the node to say. A retired one is erased on purpose.
     let key = node::key_file::read(&folder.join(node::KEY_FILE));
-    let switches = folder.join("switches");
-    thread::spawn(move || loop {
-        thread::sleep(Duration::from_millis(500 - std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 % 500));
-        if let Ok(&[bits]) = std::fs::read(&switches).as_deref() { protocol::TRIAL.store(bits.into(), Ordering::Relaxed) }
-    });
     let slow_disk = || thread::sleep(Duration::from_micros(SLOW_DISK_US.load(Ordering::Relaxed)));
     let options = node::Options { during_sync: Some(slow_disk), ..node::Options::default() };
     node::run_with(folder, options, |validator, waker| {
