@@ -3,7 +3,7 @@
 
 use super::distances::Distances;
 use super::wires::{Uplink, Wires};
-use protocol::wire::{Reply, Request};
+use protocol::wire::Reply;
 use protocol::{Moment, Now, PublicKey, Strength};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;

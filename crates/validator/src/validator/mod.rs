@@ -35,7 +35,7 @@ use crate::{ClientId, Core, Event, Input, Output, Setup};
 use chain::{Chain, MAX_OPTIONAL_REJOINS};
 use consensus::{Blocks, Replica};
 use floors::FloorCalls;
-use protocol::wire::{Leadership, PeerMessage, Request, Status, ValidatorState};
+use protocol::wire::{Leadership, PeerMessage, Status, ValidatorState};
 use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, Transaction, Verifier};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
