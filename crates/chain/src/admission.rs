@@ -5,7 +5,7 @@ use crate::ids::Ids;
 use crate::places::Places;
 use crate::state::Occasion;
 use protocol::wire::Refusal;
-use protocol::{AccountOperation, Amount, Time, Transaction, Transfer, TransferId};
+use protocol::{Amount, Time, Transaction, Transfer, TransferId};
 
 /// What was worked out ahead for some transfers. It is good until the chain changes.
 pub struct Admission<'a> {
@@ -25,13 +25,10 @@ pub struct Candidate {
 impl Chain {
     /// Returns a candidate for each transaction, in order.
     pub fn admission<'t>(&self, all: impl Iterator<Item = &'t Transaction> + Clone) -> (Admission<'_>, Vec<Candidate>) {
-        let transfers =
-            all.clone().filter_map(|it| if let Transaction::Transfer(it) = it { Some(&it.transfer) } else { None });
-        let operations =
-            all.clone().filter_map(|it| if let Transaction::Operation(it) = it { Some(&it.operation) } else { None });
-        Transfer::warm(transfers.clone());
-        AccountOperation::warm(operations.clone());
-        let mut hashed = Ids::of(transfers, operations);
+        let mut hashed = Ids::of(
+            all.clone().filter_map(|it| if let Transaction::Transfer(it) = it { Some(&it.transfer) } else { None }),
+            all.clone().filter_map(|it| if let Transaction::Operation(it) = it { Some(&it.operation) } else { None }),
+        );
         let ids = Vec::from_iter(all.clone().map(|it| match it {
             Transaction::Transfer(signed) => hashed.of_transfer(&signed.transfer),
             Transaction::Operation(signed) => hashed.of_operation(&signed.operation),

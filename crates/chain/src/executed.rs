@@ -4,7 +4,7 @@ use crate::memory::BlockResults;
 use crate::state::State;
 use crate::streams::Sent;
 use crate::{Acknowledged, Rejoined};
-use protocol::merkle::{Proof, Tree};
+use protocol::merkle::Proof;
 use protocol::{
     Block, BlockId, Committee, Height, Rules, Seat, Settlement, ShardId, StateRoots, StreamCounts, Time, TransferId,
     codec,
@@ -23,8 +23,6 @@ pub struct Executed {
     pub(crate) log_bytes: usize,
     /// None for the genesis.
     pub(crate) minutes: Option<Arc<BlockResults>>,
-    /// Kept for the proofs of `minutes`. None if it was skimmed or restored.
-    pub(crate) _record_tree: Option<Arc<Tree>>,
     pub(crate) state: State,
     /// None if it was skimmed, and is not the tip.
     pub(crate) roots: Option<StateRoots>,

@@ -451,7 +451,7 @@ impl<'a> Execution<'a> {
             state.rejoins.record_seating(seat, epoch, nonce, self.time);
         }
         let roots = state.seal();
-        let (minutes, tree) = BlockResults::new(std::mem::take(&mut self.records), |records| Header {
+        let minutes = BlockResults::new(std::mem::take(&mut self.records), |records| Header {
             shard: self.chain.shard(),
             epoch,
             signers,
@@ -467,7 +467,7 @@ impl<'a> Execution<'a> {
             dependencies: state.duties.dependencies.iter().map(|(&shard, &height)| (shard, height)).collect(),
             successor: ends_epoch.then(|| state.committee.hash()),
         });
-        (minutes.header.clone(), Executed { _record_tree: Some(tree), ..self.into_executed(minutes, Some(roots)) })
+        (minutes.header.clone(), self.into_executed(minutes, Some(roots)))
     }
 
     /// After the last entry.
@@ -491,7 +491,6 @@ impl<'a> Execution<'a> {
             block_bytes: 0,
             log_bytes,
             minutes: Some(minutes),
-            _record_tree: None,
             state,
             roots,
             sent,

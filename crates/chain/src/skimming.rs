@@ -43,7 +43,7 @@ impl Chain {
         execution.take_all(&body.entries, places, trusted.collect())?;
         execution.close();
         execution.state.machine.ledger_mut().apply_changes();
-        let (minutes, _) =
+        let minutes =
             BlockResults::new(std::mem::take(&mut execution.records), |records| Header { records, ..header.clone() });
         if minutes.header != *header {
             return Err(BadBlock::Header("records"));

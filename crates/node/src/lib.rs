@@ -28,7 +28,6 @@ mod error;
 mod events;
 mod floor_links;
 mod folder;
-mod gathering;
 #[cfg(target_os = "linux")]
 mod huge_pages;
 pub mod key_file;

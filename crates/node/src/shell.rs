@@ -2,11 +2,9 @@
 
 use crate::acquaintances::Keeper;
 use crate::clock::{Alarm, Clock};
-use crate::gathering::Gathering;
 use crate::sockets::Network;
 use crate::syncer::Syncer;
 use crate::writer::Job;
-use protocol::Moment;
 use protocol::wire::PeerMessage;
 use std::io;
 use std::path::Path;
@@ -116,30 +114,16 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
                 return Ok(Ending::Retired);
             }
 
-            let mut gathering = Gathering::new(self.core.deadline(), self.core.fares_can_wait());
-            loop {
-                let mut first = self.wait(gathering.deadline()).await;
-                let now = self.clock.now();
-                while let Some(news) = first.take().or_else(|| self.news.try_recv().ok()) {
-                    gathering.end();
-                    match news {
-                        News::Input(input) => self.core.handle(*input, now),
-                        News::Wake => {}
-                        News::Stop => return Ok(Ending::Stopped),
-                    }
+            let mut first = self.wait().await;
+            let now = self.clock.now();
+            while let Some(news) = first.take().or_else(|| self.news.try_recv().ok()) {
+                match news {
+                    News::Input(input) => self.core.handle(*input, now),
+                    News::Wake => {}
+                    News::Stop => return Ok(Ending::Stopped),
                 }
-                let take = |input: Input| {
-                    gathering.note(input.is_fare());
-                    self.core.handle(input, now);
-                };
-                self.network.receive(now.moment, take).await;
-                // A rest has gathered its fares already.
-                let may_go_on = !self.core.can_rest() && self.network.can_rest() && !self.syncer.has_work();
-                if !(may_go_on && gathering.goes_on(now.moment)) {
-                    break;
-                }
-                self.network.flush(now.moment);
             }
+            self.network.receive(now.moment, |input| self.core.handle(input, now)).await;
         }
     }
 
@@ -164,8 +148,8 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
         Ok(())
     }
 
-    async fn wait(&mut self, deadline: Moment) -> Option<News> {
-        let now = self.clock.moment();
+    async fn wait(&mut self) -> Option<News> {
+        let (deadline, now) = (self.core.deadline(), self.clock.moment());
         let busy = deadline <= now || !self.news.is_empty() || self.syncer.has_work();
         if busy || self.rest(deadline.since(now)) {
             // Look at the sockets even so: after a long turn, the leader must be heard before it is found silent (L3).

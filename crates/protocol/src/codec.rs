@@ -26,8 +26,8 @@ pub fn encoded_len<T: BorshSerialize + ?Sized>(value: &T) -> usize {
 /// Decodes all of `bytes`. A claimed length allocates at most a mebibyte before its elements arrive, and what would
 /// swell in memory is [padded](PADDED_BYTES). So the caller's limit on `bytes` also limits memory.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Malformed> {
-    let what = || std::any::type_name::<T>().rsplit("::").next().unwrap_or_default();
-    borsh::from_slice(bytes).map_err(|source| Malformed { what: what(), source })
+    let what = std::any::type_name::<T>().rsplit("::").next().unwrap_or_default();
+    borsh::from_slice(bytes).map_err(|source| Malformed { what, source })
 }
 
 /// M7: an entry of a block or a stream takes hundreds of bytes in memory, however little it says. So the kinds that can

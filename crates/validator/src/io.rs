@@ -20,12 +20,6 @@ pub trait Core {
     fn can_rest(&self) -> bool {
         false
     }
-
-    /// Whether a few more fares would only join those that wait for the deadline. The shell may then hand them over
-    /// without a poll after each.
-    fn fares_can_wait(&self) -> bool {
-        false
-    }
 }
 
 /// One connection from a client. The shell never uses a number twice.
@@ -81,13 +75,6 @@ pub enum Input {
     DiskLow(bool),
     /// N3: how many more bytes the disk takes before it is low. About once a second, if the shell can measure it.
     DiskRoom(u64),
-}
-
-impl Input {
-    /// A client's transfer or operation.
-    pub fn is_fare(&self) -> bool {
-        matches!(self, Self::Request(_, Request::Pay(_) | Request::Submit(_)))
-    }
 }
 
 #[derive(Debug)]

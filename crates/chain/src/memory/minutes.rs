@@ -2,7 +2,6 @@
 
 use protocol::merkle::{Proof, Tree};
 use protocol::{Domain, GRACE, Hash, Header, MAX_LEGS, MAX_LIFETIME, Plan, Planned, Record, Settlement, Time};
-use std::sync::{Arc, Weak};
 
 /// The root of each run of this many records is kept, so that proving one resend does not hash a whole large block
 /// again. It is a power of two, so each run is a subtree of the block's log.
@@ -12,21 +11,19 @@ pub(crate) struct BlockResults {
     pub header: Header,
     pub records: Box<[Record]>,
     run_roots: Box<[Hash]>,
-    /// The whole tree, which lives only as long as the block's [`Executed`](crate::Executed). Most receipts have left by then.
-    tree: Weak<Tree>,
     /// The latest of its transfers' expiries and its own time.
     last_expiry: Time,
 }
 
 impl BlockResults {
-    /// `header` is given the root of the records. For as long as their tree is kept, a proof hashes nothing.
-    pub fn new(records: Vec<Record>, header: impl FnOnce(Hash) -> Header) -> (Self, Arc<Tree>) {
-        let tree = Arc::new(tree_of(&records));
+    /// `header` is given the root of the records.
+    pub fn new(records: Vec<Record>, header: impl FnOnce(Hash) -> Header) -> Self {
+        let tree = tree_of(&records);
         let run_from = |first: usize| tree.subtree(first as u64..records.len().min(first + RUN) as u64);
         let (run_roots, header) = ((0..records.len()).step_by(RUN).map(run_from).collect(), header(tree.root()));
         let last_expiry = records.iter().map(|Record::Settlement(settled)| settled.expiry).fold(header.time, Time::max);
         // Moved to an allocation of the exact size: shrinking in place would leave a gap beside it for minutes.
-        (Self { header, records: records.as_slice().into(), run_roots, tree: Arc::downgrade(&tree), last_expiry }, tree)
+        Self { header, records: records.as_slice().into(), run_roots, last_expiry }
     }
 
     /// M3: when the grace of its transfers ends, but for any whose expiry was too far ahead to execute in this block.
@@ -55,9 +52,6 @@ impl BlockResults {
     }
 
     pub fn prove(&self, records: &[u32]) -> Vec<(Settlement, Proof)> {
-        if let Some(tree) = self.tree.upgrade() {
-            return records.iter().map(|&at| (*self.settlement(at as usize), tree.prove(at.into()))).collect();
-        }
         let (mut runs, mut plan) = (Tree::default(), Plan::default());
         runs.plan(self.run_roots.iter(), &mut plan, |&root, leaf, _| {
             leaf.set(root);

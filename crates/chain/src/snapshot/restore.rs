@@ -356,7 +356,6 @@ impl Restore {
             has_state: true,
             tip: Arc::new(Executed {
                 id,
-                _record_tree: None,
                 time,
                 block: None,
                 block_bytes: 0,

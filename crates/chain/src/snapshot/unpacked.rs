@@ -35,7 +35,7 @@ fn hash(mut item: Item) -> (Item, Hashed) {
         Item::AccountsWithRecords(piece, records) => hashed.accounts = piece.build(records),
         Item::Block(header, records) => {
             let header = |records| Header { records, ..Header::clone(header) };
-            hashed.block = Some(Box::new(BlockResults::new(std::mem::take(records), header).0));
+            hashed.block = Some(Box::new(BlockResults::new(std::mem::take(records), header)));
         }
         _ => {}
     }

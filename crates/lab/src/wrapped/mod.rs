@@ -98,14 +98,11 @@ impl Core for Steered {
     }
 
     fn deadline(&self) -> Moment {
-        if self.fares_can_wait() { self.core.deadline_but_for_fares() } else { self.core.deadline() }
+        let fares_can_wait = self.core.inner().validator().is_gathering_fares();
+        if fares_can_wait { self.core.deadline_but_for_fares() } else { self.core.deadline() }
     }
 
     fn can_rest(&self) -> bool {
         self.core.can_rest()
-    }
-
-    fn fares_can_wait(&self) -> bool {
-        self.core.inner().validator().fares_can_wait()
     }
 }

@@ -124,8 +124,4 @@ impl Core for Watched {
     fn can_rest(&self) -> bool {
         self.validator.can_rest()
     }
-
-    fn fares_can_wait(&self) -> bool {
-        self.validator.fares_can_wait()
-    }
 }

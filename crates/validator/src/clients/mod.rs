@@ -252,7 +252,7 @@ impl ClientService {
                 continue;
             }
             owed.values_mut().for_each(|records| *records = chain.with_legs(height, records));
-            // Proving may hash the block's records again, so it is done once for all clients.
+            // Proving hashes the block's records again, so it is done once for all clients.
             let records = Vec::from_iter(owed.values().flatten().copied());
             let (anchor, mut proven) = (Box::new(chain.anchor(height)), chain.prove(height, &records).into_iter());
             for (client, records) in owed {

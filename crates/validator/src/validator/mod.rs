@@ -35,7 +35,7 @@ use crate::{ClientId, Core, Event, Input, Output, Setup};
 use chain::{Chain, MAX_OPTIONAL_REJOINS};
 use consensus::{Blocks, Replica};
 use floors::FloorCalls;
-use protocol::wire::{Leadership, PeerMessage, Status, ValidatorState};
+use protocol::wire::{Leadership, PeerMessage, Request, Status, ValidatorState};
 use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, Transaction, Verifier};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -101,7 +101,7 @@ struct Counters {
 
 impl Core for Validator {
     fn handle(&mut self, input: Input, now: Now) {
-        let is_fare = input.is_fare();
+        let is_fare = matches!(input, Input::Request(_, Request::Pay(_) | Request::Submit(_)));
         if !is_fare {
             self.admit_arrived(now);
         }
@@ -181,10 +181,6 @@ impl Core for Validator {
     /// A leader between blocks, whose next one is already due at a set time.
     fn can_rest(&self) -> bool {
         self.proposer.pacer.is_idle() && self.is_gathering_fares()
-    }
-
-    fn fares_can_wait(&self) -> bool {
-        self.is_gathering_fares()
     }
 }
 
