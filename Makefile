@@ -1,6 +1,6 @@
 # Needs Linux, the Rust toolchain, a C compiler and make; and for the SDK and the console, Node.js. See README.md.
 
-.PHONY: scorecard test-scorecard build console sdk dist test-dist demo test check test-rust test-doc check-rust check-seeds test-programs debug-program test-web lint lint-rust lint-python model independent campaign long-life soak fuzz fuzz-gateway licences components test-deploy clean
+.PHONY: scorecard test-scorecard build guided console sdk dist test-dist demo test check test-rust test-doc check-rust check-seeds test-programs debug-program test-web lint lint-rust lint-python model independent campaign long-life soak fuzz fuzz-gateway licences components test-deploy clean
 
 DEBUG = $${CARGO_TARGET_DIR:-target}/debug
 NEXTEST_VERSION = 0.9.132
@@ -9,6 +9,11 @@ NEXTEST = $(NEXTEST_HOME)/bin/cargo-nextest
 
 build:
 	cargo build --release --locked
+
+# Takes 5 to 11% less processor time than `build`. It is not the default, since it compiles twice and runs a network in
+# between. Use it where processors are short. See journal/measurements/profile-guided.md.
+guided:
+	scripts/guided.sh
 
 # The TypeScript SDK, and the web console that `ridgeline gateway --console web/dist` serves.
 console: node_modules/.package-lock.json

@@ -57,6 +57,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [hashing-in-lanes.md](hashing-in-lanes.md) | executing a block: sixteen hashes at once, fewer cold misses, and a lower peak of memory |
 | [cold-pages.md](cold-pages.md) | what a cold page costs: flat streams, code in huge pages, and the slabs and allocators that lost |
 | [warm-blocks.md](warm-blocks.md) | measuring to a third of a percent: the allocator that gained, and the many savings that did not |
+| [what-binds.md](what-binds.md) | a fare's cost by cause, beside its roofline, and why the aims for it are missed |
 | [cold-code.md](cold-code.md) | saving processor time where the profile is flat |
 | [turns.md](turns.md) | fewer and shorter turns of the loop, and a trial of attestations that share the packets of blocks |
 | [log.md](log.md) | the log's format, and the path of a write |

@@ -7,7 +7,7 @@ Runs, in full and with their failures. Today's figures are in [the benchmarks](.
 | [weakenings.md](weakenings.md) | whether the tests would notice a weaker safety rule |
 | [scorecard.md](scorecard.md) | one command for every target of the main job, and where `6ab2237` stands |
 | [side-by-side.md](side-by-side.md) | `9f4af7d` in turn with `6ab2237`: the rest of every run, and the host's part in them |
-| [profile-guided.md](profile-guided.md) | a profile-guided build, which was slower |
+| [profile-guided.md](profile-guided.md) | a profile-guided build, which was slower until the kernels were left out |
 | [earlier-figures.md](earlier-figures.md) | the benchmarks of code before `6ab2237`, with plots and yardsticks |
 | [governance-on-real-processes.md](governance-on-real-processes.md) | moves, replacements and drains under load and faults |
 | [separate-machines.md](separate-machines.md) | the network on separate machines |

@@ -1,7 +1,9 @@
-# A profile-guided build was slower
+# A profile-guided build
+
+**[`make guided`](#make-guided) saves 5 to 11% of the validators' CPU.** The first attempt, which also guided the verifier's kernels, was slower.
 
 **The problem.** The profile of a validator is flat, and its code is [cold at each wake-up](../decisions/cold-code.md), which is where a compiler's guidance by a profile usually helps.
-We expected a gain. **It cost 3 to 7% more CPU, so there is no such build.**
+We expected a gain. **At first it cost 3 to 7% more CPU.**
 
 `2e2547a`, plain and guided in turn, on a 32-core EPYC with AVX2. The load was 32 shards, 6,400,000 wallets and 40,000 fares a second for 12 s, with 20 ms round trips and blocks
 fixed 30 ms apart. Each run passed the checker, paid every fare, and changed no view.
@@ -39,50 +41,21 @@ So one gateway on four cores just carries 40,000 a second, and has nothing to sp
 A `RUSTC_WORKSPACE_WRAPPER` gave the script's flags to every crate of ours but `lanes`, and to no dependency. The training was 12 s of 4 healthy shards. Both builds were `--profile measure`, and half of
 the followers of 4 shards ran each, on a Xeon ([the method](../decisions/warm-blocks.md#by-other-methods)). The guided followers cost **3.8% less with IFMA, and 5.8% less with AVX2 forced,** in one run each.
 
-That profile optimizes less than a release does, so a release may gain less. It was not built, and nor were the kernels guided again to see whether they were the cause.
+That profile optimizes less than a release does, so we guessed, wrongly, that a release would gain less. The kernels were not guided again to see whether they were the cause.
 
-## The script
+## `make guided`
 
-It took seven minutes, with `llvm-profdata` 22.1.2, and was in `scripts/`.
+`scripts/guided.sh` guides every crate but `lanes`, dependencies included. It trains for 20 s: on 4 far shards that lose their leaders, and on 2 near ones behind a gateway.
+It is not the default, since it compiles twice, needs `llvm-profdata`, and runs a network. With six jobs on a busy machine it took 11.5 minutes, and 65 of processor time.
 
-```bash
-#!/usr/bin/env bash
-# A release build that is guided by a profile of the lab's own load. It leaves the programs where `make build` does.
-# It needs the llvm-profdata of rustc's LLVM: `rustup component add llvm-tools`, or name one in LLVM_PROFDATA.
-set -euo pipefail
-cd "$(dirname "$0")/.."
-target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
-work=$target/pgo
-profdata=${LLVM_PROFDATA:-$(dirname "$(rustc --print target-libdir)")/bin/llvm-profdata}
-command -v "$profdata" >/dev/null || {
-  echo "$profdata is missing. Run \`rustup component add llvm-tools\`, or set LLVM_PROFDATA ($(rustc -vV | tail -1))." >&2
-  exit 1
-}
+The guided release of `4d19ca56` (built without line tables) and the plain one of `68d7ec1c`, whose validators are the same, ran side by side on four cores of a busy Xeon.
+Each had 2 shards and 400,000 wallets, for 11 s, with 20 ms round trips and blocks set 35 ms apart. Every run passed the checker. Plain → guided, in µs a fare:
 
-# A mapped file of counts has no room for profiles of values, and llvm-profdata calls it truncated if it expects them.
-build() {
-  local flags=("$@" -Cllvm-args=-disable-vp)
-  CARGO_ENCODED_RUSTFLAGS=$(IFS=$'\x1f'; echo "${flags[*]}") \
-    cargo build --release --locked --package ridgeline-cli --package ridgeline-lab
-}
+| | Validators | Gain | The gates |
+|---|---|---|---|
+| IFMA | 380 → 348; 378 → 344; 366 → 333; 401 → 368 | 8 to 9% | 64 → 58; 62 → 56; 63 → 56; 66 → 61 |
+| AVX2, forced | 383 → 354; 409 → 390; 406 → 362 (\*); 394 → 372 | 5 to 11% | 58 → 55; 65 → 61; 60 → 54; 60 → 56 |
 
-# The lab kills its validators, so each keeps its counts in a mapped file (%c) and does not wait to exit.
-rm -rf "$work/counts"
-CARGO_TARGET_DIR=$work build "-Cprofile-generate=$work/counts" -Cllvm-args=-runtime-counter-relocation
-train() {
-  LLVM_PROFILE_FILE="$work/counts/%p%c.profraw" "$work/release/ridgeline-lab" run --out "$work/run" --seconds 10 "$@"
-}
+(\*) The guided network made 7% fewer blocks. In the other pairs the two were within 2%.
 
-# Rush hour's load on a few shards, far apart and then close, healthy and with a seat down and a leader lost.
-shards=$(($(nproc) / 4 + 2))
-printf 'at_ms,action,shard,validators,arg\n4000,kill,all,leader,\n7000,restart,all,faulted,\n' >"$work/faults.csv"
-train --shards "$shards" --rtt-ms 20 --set shortest_block_interval_ms=30 --faults "$work/faults.csv"
-train --shards 2 --gateways 1 --gates 500
-
-# Cargo does not see a profile change, so the name does.
-"$profdata" merge --output "$work/merged" "$work/counts"
-profile=$work/$(sha256sum <"$work/merged" | cut -c1-16).profdata
-mv "$work/merged" "$profile"
-rm -rf "$work/counts" "$work/run"
-build "-Cprofile-use=$profile"
-```
+The training ran with IFMA, and its load is much like the measured one. No EPYC, packed rush hour or lone shard was measured here.
