@@ -5,7 +5,7 @@
 | Question | Options | Chosen |
 |---|---|---|
 | How does the console get in? | a build script that runs npm, so every build needs Node.js; one that takes `web/dist` if it is there, stale or not; the bundle checked in; a Cargo feature | the feature `console`, which `make dist` turns on. So `cargo install` has no console, and says so |
-| Who builds the SDK's package? | a make target that one must know of; `prepack` | `prepack`. The Makefile's `npm ci` still runs no dependency's script, but an `npm install` by hand now runs esbuild's |
+| Who builds the SDK's package? | a make target that one must know of; `prepack` | `prepack`, with `--ignore-scripts=false`. We first took that setting out of `.npmrc`, but an `npm install` by hand then ran the dependencies' scripts |
 | What does `make test` try? | all three ways to install; only `npm pack`, which takes 10 s | the latter. The others need release builds, and are `make test-dist` |
 
 **A wrong guess.** The test first wanted the same `--version` from both programs. That ends in the build's id, which differs. It now compares the verifier.

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { cpSync, mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { basename, join } from "node:path";
 import { test } from "node:test";
@@ -34,11 +34,17 @@ test("npm pack in a fresh clone gives a package that pays and verifies a fare", 
   const filter = (path: string) => !["dist", "node_modules"].includes(basename(path));
   for (const source of SOURCES) cpSync(join(ROOT, source), join(clone, source), { recursive: true, filter });
 
-  const packed = await run(clone, "npm", "pack", "--silent", "--prefer-offline", "--workspace", "sdk/typescript");
+  const pack = ["pack", "--ignore-scripts=false", "--workspace", "sdk/typescript"];
+  const packed = await run(clone, "npm", ...pack, "--silent", "--prefer-offline");
+  assert.equal(await run(clone, "npm", "config", "get", "ignore-scripts"), "true");
   mkdirSync(app);
   writeFileSync(join(app, "package.json"), "{}");
   writeFileSync(join(app, "fare.mjs"), PROGRAM);
-  await run(app, "npm", "install", "--prefer-offline", "--no-audit", "--ignore-scripts", join(clone, packed));
+  // The locked versions of what it declares, since a registry's newest change from day to day.
+  const { dependencies } = JSON.parse(readFileSync(join(clone, "sdk/typescript/package.json"), "utf8"));
+  const locked = Object.keys(dependencies).map((name) => join(clone, "node_modules", name));
+  const install = ["install", "--offline", "--install-links", "--no-audit", "--ignore-scripts"];
+  await run(app, "npm", ...install, ...locked, join(clone, packed));
 
   await network.init("--shards 1");
   await network.up();
