@@ -10,3 +10,4 @@ mod placing;
 mod policy;
 mod rescue;
 mod settling;
+mod vectors;
