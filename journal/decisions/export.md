@@ -43,3 +43,7 @@ D5 let every payee keep a credit whose debit was lost. But that debit is missing
 | The export closes such holds | Nothing is paid twice, but the rest of the payout must be worked out by hand |
 | Nobody keeps such a credit | The simplest, but it takes back money that was shown, even where nothing will pay it again |
 | **A credit is undone if an open hold or mandate could have paid it** | Chosen. Totals and balances then agree, and no client changes |
+
+**Several payees.** At first only unbound holds, and those for the credit's payee alone, were matched. An independent review repeated a lost capture of 160 and 140, and both payees had it twice.
+The ledger keeps only a hash of the list, and the operation that had it may be older than the export's base. So the export hashes each account that it knows, and takes any other list to name anyone.
+The price: where such holds are always open, small credits are all undone. That is what happens to a lost fare whose credit had not landed, too.

@@ -6,7 +6,8 @@ use anyhow::{Context, Result, ensure};
 use archive::Landed;
 use fleet::{Completeness, Export, ExportRecords, ShardEnd, Shortfall};
 use protocol::{Address, Amount, Authorization, AuthorizationKind, Genesis};
-use std::collections::{BTreeMap, HashMap};
+use rayon::prelude::*;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 pub struct Exported {
     pub export: Export,
@@ -51,7 +52,7 @@ pub(crate) fn close(
     let (found, supply) = (sums.iter().map(|&(_, sum)| sum).sum::<i128>(), genesis.supply());
     ensure!(found == i128::from(supply.0), "the balances add up to {found}, and the supply is {supply}");
 
-    let kept = kept(credits, &authorized);
+    let kept = kept(credits, &authorized, &sums);
     let shortfalls = shortfalls(&sums, &kept, &authorized)?;
     let completeness = match bearer {
         _ if credits.is_empty() && shortfalls.is_empty() && splits_a_move.is_none() && operations_left_out == 0 => {
@@ -83,15 +84,22 @@ fn amount(units: i128) -> Result<Amount> {
 
 /// A lost debit is not in its authorization's total, so a payout or `collect` makes it again. A credit does not name its
 /// payer, so it is kept only if no open hold or mandate could have paid it.
-fn kept(credits: &[Landed], authorized: &Authorized) -> Vec<Landed> {
+fn kept(credits: &[Landed], authorized: &Authorized, sums: &[Sum]) -> Vec<Landed> {
+    if credits.is_empty() {
+        return Vec::new();
+    }
     let mut most_by_payees = HashMap::new();
     for record in authorized.values().flatten().filter(|it| it.kind() != AuthorizationKind::Card) {
         let most = most_by_payees.entry(record.payees).or_insert(record.limit);
         *most = record.limit.max(*most);
     }
+    // A list of payees is stored as its hash. So one that is not of a single known account may name anyone.
+    let alone = sums.par_iter().map(|&(account, _)| Authorization::bind(&[account]));
+    let alone: HashSet<_> = alone.filter(|payees| most_by_payees.contains_key(payees)).collect();
+    let to_anyone = most_by_payees.iter().filter(|(payees, _)| !alone.contains(payees)).map(|(_, most)| most).max();
     let may_be_paid_anew = |Landed { credit, .. }: &Landed| {
-        let bindings = [None, Authorization::bind(&[credit.payee])];
-        bindings.iter().filter_map(|it| most_by_payees.get(it)).any(|&most| credit.amount <= most)
+        let to_its_payee = most_by_payees.get(&Authorization::bind(&[credit.payee]));
+        to_anyone.max(to_its_payee).is_some_and(|&most| credit.amount <= most)
     };
     credits.iter().filter(|it| !may_be_paid_anew(it)).cloned().collect()
 }

@@ -250,7 +250,7 @@ fn a_payee_keeps_a_credit_whose_debit_the_archive_lacks_and_a_later_source_finds
 }
 
 #[test]
-fn a_payout_and_a_collection_whose_debits_were_lost_pay_once_when_they_are_run_again() {
+fn a_payout_a_collection_and_a_capture_whose_debits_were_lost_pay_once_when_they_are_run_again() {
     let rig = Rig::start(2);
     let (shell, payer) = (&rig.shell, wallet_in(&rig, 0));
     let mut others = (0..).map(Wallet).filter(|&it| rig.shard_of(it) == SHARDS[1]);
@@ -261,13 +261,17 @@ fn a_payout_and_a_collection_whose_debits_were_lost_pay_once_when_they_are_run_a
     shell.write("wages.csv", &format!("{worker},10,wage\n").repeat(10));
     run(&format!("payout prepare wages.csv --signer {payer} --plan plan"));
     let terms = Authorize { payees: vec![bus.address()], ..fixtures::card(bus.address().0, 1000) };
-    let mandate = operate(&rig, payer, payer, terms);
+    let payees = vec![worker.address(), shop.address()];
+    let hold = Authorize { payees, reserve: true, ..fixtures::card(bus.address().0, 300) };
+    let [mandate, hold] = [terms, hold].map(|terms| operate(&rig, payer, payer, terms));
     await_archive(&rig, "network/archive.sqlite", &SHARDS);
     drop(lagging);
 
     let run_jobs = |dir| {
         run(&format!("payout run wages.csv --signer {payer} --plan plan --dir {dir}"));
         run(&format!("collect {mandate} --account {payer} --signer {bus} --to {bus} --owed 500 --dir {dir}"));
+        // Each leg is more than the payout's hold could have paid.
+        run(&format!("capture {hold} --account {payer} --signer {bus} --to {worker}=160 --to {shop}=140 --dir {dir}"));
     };
     run_jobs("network");
     run(&format!("pay --from {payer} --to {shop} --amount 700"));
@@ -281,8 +285,8 @@ fn a_payout_and_a_collection_whose_debits_were_lost_pay_once_when_they_are_run_a
     eventually("its archive answers", || shell.command("history m0 --dir new").output().unwrap().status.success());
     run_jobs("new");
     let balance = |account| run(&format!("balance {account} --dir new"))["balance"].clone();
-    assert_eq!([payer, worker, bus, shop, TREASURY].map(balance), [9_400, 10_100, 10_500, 10_700, 9_300]);
-    assert_eq!([&said["credits_undone"], &said["shortfalls"]], [11, 1]);
+    assert_eq!([payer, worker, bus, shop, TREASURY].map(balance), [9_100, 10_260, 10_500, 10_840, 9_300]);
+    assert_eq!([&said["credits_undone"], &said["shortfalls"]], [13, 1]);
 }
 
 #[test]
