@@ -33,6 +33,15 @@ The last two rows stand for the national run, which was not played again for thi
 At five times a shard's rate, with the default patience, the first second's fares are told later: p99 1,000 ms for 835. Those served wait as before, 405 for 406, and all is normal as soon.
 The scorecard's overload, which has no patience, is unchanged: 98% of the rate, 145 ms, and `busy` after 26.
 
+## Rush hour
+
+On 32 calm EPYC cores without IFMA, `--profile measure`, with seeds 51 and 53. Both runs passed the checker. The earlier build was not run beside them.
+
+    make scorecard SCORECARD="--setup packed --case lies --seed 51 --bin target/measure"
+
+**No fare went unpaid. The waits miss by far:** the longest were 4,335 and 2,643 ms (980), and p99 from a second after the lies began was 2,634 and 1,316 (119).
+We did not trace which lie costs that. The virtual clock points to the time that it takes to depose a leader that says `busy`, and then to catch up without slack.
+
 ## What lost
 
 | | |

@@ -152,3 +152,8 @@ Each change is in another process, so one pair of builds tells them apart. They 
 
 **50 µs is still missed.** Of the 107 µs in that profile, the kernel took 29 and signatures 19. Tokio took 11, allocation and copies 13, JSON and base64 6, and the session 3.
 So with all else free, one connection's read and write for each fare and the check of its signature would use up the aim. The client library was not changed.
+
+Rush hour through twelve gateways then ran once, on 32 calm EPYC cores. It paid all 901,675 fares, at 59,407 a second, with p50 289 ms and **p99 812**. Gateways took 91 µs a fare.
+[Another host](../measurements/after-pacing.md) had given 56,333, 1,252 and 100. Processors bind it: the validators took 17.7 cores, the gateways 5.3 and the lab 4.0, and without gateways the validators alone take 23.
+
+    ridgeline-lab run --out /tmp/rush --shards 48 --wallets 30000000 --seconds 15 --seed 52 --rtt-ms 20 --gateways 12 --gates 1000
