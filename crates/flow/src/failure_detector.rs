@@ -186,6 +186,7 @@ impl FailureDetector {
     pub fn released(&mut self, now: Moment) -> Option<Duration> {
         let took = now.since(self.signed_at.take()?).min(MAX_DELAY);
         self.delays.record(took, now);
+        crate::trial::time("to", self.silence_timeout());
         self.ballot_times = [took, self.ballot_times[0], self.ballot_times[1]];
         Some(took)
     }
@@ -193,6 +194,7 @@ impl FailureDetector {
     /// Later blocks stay owed from when we signed them, or a liar could let them through one at a time.
     pub fn finalized(&mut self, height: Height, now: Moment) {
         self.unfinished.retain(|&(signed, _)| signed > height);
+        if self.is_opening { crate::trial::time("open", now.since(self.view_began)); }
         (self.progress_at, self.is_opening) = (now, false);
         self.views.relax(SETTLING_TIME, now);
         self.inclusion.relax(SETTLING_TIME, now);
@@ -221,6 +223,7 @@ impl FailureDetector {
 
     /// `failed` is none if no timeout would have saved the last leader. The next one was last heard at `heard_at`.
     pub fn view_changed(&mut self, failed: Option<Duty>, heard_at: Moment, now: Moment) {
+        crate::trial::time("left", now.since(self.heard_at));
         // Nor would a longer one have saved a view that ended sooner. But a slow leader is found at once.
         let has_lasted = failed == Some(Duty::RoundTrip) || now.since(self.view_began) >= self.timeout();
         match failed.filter(|_| has_lasted && self.progress_at.since(self.view_began) < SETTLING_TIME) {

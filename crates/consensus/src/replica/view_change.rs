@@ -85,6 +85,7 @@ impl Replica {
 
     fn voice_suspicion(&mut self, reason: Reason, now: Moment) {
         if self.change.suspecting.is_none() {
+            flow::trial::note(format!("?{reason:?}").leak(), 0);
             self.ready.notes.push(Note::Suspected(self.leadership(), reason));
             // Comparing what each of us was proposed may turn suspicion into proof.
             self.presence.greet(now);
