@@ -91,7 +91,7 @@ for words in phases:
     first, at = at + (int(words[0]) > 2), at + int(words[0])
     until(first)
     if "+perf" in words:
-        subprocess.Popen(f"perf record -q -F 299 -a -o {T}/perf -- sleep 0.8".split(), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        subprocess.Popen(f"perf record -q -F 999 -p {','.join(map(str, pids))} -o {T}/perf -- sleep 0.8".split(), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     a = sample()
     if "+n" in words:
         os.sched_setscheduler(0, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, os.sched_param(5))
@@ -124,8 +124,13 @@ for words, (first, end, (user, kernel, steal, own, queued, switches, faults, idl
     blocks, seconds = n["gap"].total() or 1, end - first
     rare = " ".join(f"{k[:4]}{n[k].total()}" for k in sorted(n) if k[0] == "?" and k != "?Joined" or k in ("unpaid", "busy", "hedge", "full"))
     name = "".join(it[:7] for it in words[1:] if it[0] not in "-%")[-18:]
+    if n["@left"].total() > SHARDS:
+        print("  ", *(f"{k}{q('@' + k, .5, .97)}" for k in "sus left nv opn fin old t100".split()))
+    if "+q" in words:
+        print(f"({q('wait', .99, 1)} {rare})", end="")
+        continue
     print(f"{name} W{q('wait', .5, .99, 1)} u{user:.1f} k{kernel:.1f} st{steal:.1f} rq{queued:.0f} gap{q('gap', .5)} rd{q('round')} sy{q('sync', .5, .99, 1)}",
-          f"P{100 * n['public'].total() // blocks} lk{100 * n['lock'].total() // blocks} to{q('to', .5)}", rare, *(f"{k}{q(k, .5, .9)}" for k in ("left", "open") if n[k].total() > 100), *(f"#{k}:{100 * c // n['slow'].total()}" for k, c in n["slow"].most_common(3) if "S" in words), *(f"{k}:{sum(v * c for v, c in n[k].items()) / (n[k].total() or 1) / 1000:.1f}/{q(k, .99)}" for k in ("syq", "hv", "wk", "mv") if n[k].total()), f"mv{n['mv'].total() // seconds}" * ("m" in words), "".join(str(min(9, int(10 * it))) for it in idles if "+i" in words))
+          f"P{100 * n['public'].total() // blocks} lk{100 * n['lock'].total() // blocks} to{q('to', .5)}", rare, *(f"{k}{q(k, .5, .9)}" for k in ("left", "open") if n[k].total() > 100), *(f"#{k}:{100 * c // n['slow'].total()}" for k, c in n["slow"].most_common(3) if "S" in words), *(f"{k}:{sum(v * c for v, c in n[k].items()) / (n[k].total() or 1) / 1000:.1f}/{q(k, .99)}" for k in () if n[k].total()), f"mv{n['mv'].total() // seconds}" * ("m" in words), "".join(str(min(9, int(10 * it))) for it in idles if "+i" in words))
 if (T / "perf").exists():
     rows = subprocess.run(f"perf report -i {T}/perf --stdio -q --sort sym".split(), capture_output=True, text=True).stdout.splitlines()
     print(" ".join(f"{float(r.split()[0][:-1]):.1f}{r.split(None, 2)[2].strip()[-22:]}" for r in rows[:int(os.environ.get("TOP", 36))] if r.strip()))

@@ -96,7 +96,8 @@ impl FailureDetector {
 
     /// For the delays that a leader may meet on machines like ours.
     fn allowance(&self) -> Duration {
-        self.delays.get().max(self.round_trip.usual.saturating_sub(self.round_trip.least)) * DELAYS_PER_TIMEOUT
+        let delay = self.delays.get().max(self.round_trip.usual.saturating_sub(self.round_trip.least));
+        (delay * DELAYS_PER_TIMEOUT).min(delay + crate::trial::ms('D', Duration::from_secs(9)))
     }
 
     /// For how long the leader may be silent. That of a brisk shard sends its heartbeat sooner, and has no less of a margin.
@@ -115,7 +116,7 @@ impl FailureDetector {
 
     /// A quiet shard has little to gain by haste, and too few delays to measure.
     pub fn timeout(&self) -> Duration {
-        if self.is_busy() { self.short_timeout() } else { self.long_timeout() }
+        if self.is_busy() { self.short_timeout() } else if crate::trial::on('B') && self.loaded.is_reached() { self.short_timeout().max(heartbeat_interval(self.grace() / 2) + self.allowance()).min(self.long_timeout()) } else { self.long_timeout() }
     }
 
     fn is_busy(&self) -> bool {
@@ -194,7 +195,7 @@ impl FailureDetector {
     /// Later blocks stay owed from when we signed them, or a liar could let them through one at a time.
     pub fn finalized(&mut self, height: Height, now: Moment) {
         self.unfinished.retain(|&(signed, _)| signed > height);
-        if self.is_opening { crate::trial::time("open", now.since(self.view_began)); }
+        if self.is_opening { crate::trial::at("@fin"); }
         (self.progress_at, self.is_opening) = (now, false);
         self.views.relax(SETTLING_TIME, now);
         self.inclusion.relax(SETTLING_TIME, now);
@@ -223,7 +224,7 @@ impl FailureDetector {
 
     /// `failed` is none if no timeout would have saved the last leader. The next one was last heard at `heard_at`.
     pub fn view_changed(&mut self, failed: Option<Duty>, heard_at: Moment, now: Moment) {
-        crate::trial::time("left", now.since(self.heard_at));
+        crate::trial::at("@left");
         // Nor would a longer one have saved a view that ended sooner. But a slow leader is found at once.
         let has_lasted = failed == Some(Duty::RoundTrip) || now.since(self.view_began) >= self.timeout();
         match failed.filter(|_| has_lasted && self.progress_at.since(self.view_began) < SETTLING_TIME) {

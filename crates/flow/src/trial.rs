@@ -30,6 +30,10 @@ pub fn ms(name: char, default: Duration) -> Duration {
 pub fn time(kind: &'static str, value: Duration) {
     note(kind, value.as_micros() as u64)
 }
+pub fn at(kind: &'static str) {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
+    note_at(now.as_secs(), kind, now.subsec_micros().into())
+}
 pub fn note(kind: &'static str, value: u64) {
     note_at(SECOND.load(Relaxed), kind, value)
 }
@@ -50,7 +54,7 @@ pub fn tick() {
         if std::mem::replace(last, second) != second {
             let mut counts = BTreeMap::<_, u32>::new();
             for (second, kind, value) in notes.drain(..) {
-                let shift = (64 - value.leading_zeros()).saturating_sub(if kind == "wait" || kind == "slow" { 7 } else { 4 });
+                let shift = (64 - value.leading_zeros()).saturating_sub(if kind == "wait" || kind.starts_with('@') { 7 } else { 4 });
                 *counts.entry((second, kind, (value >> shift << shift) + (1 << shift >> 1))).or_default() += 1;
             }
             let text: String = counts.iter().map(|((s, k, v), n)| format!("{s} {k} {v} {n}\n")).collect();

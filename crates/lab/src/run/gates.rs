@@ -305,8 +305,11 @@ impl Gate<'_> {
         }
         let kind = if op == Op::Read { "read" } else if answer.word == Word::Unknown { "unpaid" } else { "wait" };
         node::trial::note_at((self.clock.start_time.0 + at_us) / 1_000_000, kind, ended_us - at_us);
-        if kind == "wait" && ended_us - at_us > 110_000 {
-            node::trial::note("slow", shard.0.into());
+        if kind == "wait" && at_us % 1_000_000 > 980_000 {
+            node::trial::at("@old");
+        }
+        if kind == "wait" && (100_000..120_000).contains(&(at_us % 1_000_000)) {
+            node::trial::at("@t100");
         }
         if number % 16 == 0 {
             node::trial::note("late", late_us.into());
