@@ -96,8 +96,7 @@ impl FailureDetector {
 
     /// For the delays that a leader may meet on machines like ours.
     fn allowance(&self) -> Duration {
-        let delay = self.delays.get().max(self.round_trip.usual.saturating_sub(self.round_trip.least));
-        (delay * DELAYS_PER_TIMEOUT).min(delay + crate::trial::ms('D', Duration::from_secs(9)))
+        self.delays.get().max(self.round_trip.usual.saturating_sub(self.round_trip.least)) * DELAYS_PER_TIMEOUT
     }
 
     /// For how long the leader may be silent. That of a brisk shard sends its heartbeat sooner, and has no less of a margin.
@@ -116,7 +115,7 @@ impl FailureDetector {
 
     /// A quiet shard has little to gain by haste, and too few delays to measure.
     pub fn timeout(&self) -> Duration {
-        if self.is_busy() { self.short_timeout() } else if crate::trial::on('B') && self.loaded.is_reached() { self.short_timeout().max(heartbeat_interval(self.grace() / 2) + self.allowance()).min(self.long_timeout()) } else { self.long_timeout() }
+        if self.is_busy() { self.short_timeout() } else { self.long_timeout() }
     }
 
     fn is_busy(&self) -> bool {
@@ -187,7 +186,6 @@ impl FailureDetector {
     pub fn released(&mut self, now: Moment) -> Option<Duration> {
         let took = now.since(self.signed_at.take()?).min(MAX_DELAY);
         self.delays.record(took, now);
-        crate::trial::time("to", self.silence_timeout());
         self.ballot_times = [took, self.ballot_times[0], self.ballot_times[1]];
         Some(took)
     }
@@ -195,7 +193,6 @@ impl FailureDetector {
     /// Later blocks stay owed from when we signed them, or a liar could let them through one at a time.
     pub fn finalized(&mut self, height: Height, now: Moment) {
         self.unfinished.retain(|&(signed, _)| signed > height);
-        if self.is_opening { crate::trial::at("@fin"); }
         (self.progress_at, self.is_opening) = (now, false);
         self.views.relax(SETTLING_TIME, now);
         self.inclusion.relax(SETTLING_TIME, now);
@@ -224,7 +221,6 @@ impl FailureDetector {
 
     /// `failed` is none if no timeout would have saved the last leader. The next one was last heard at `heard_at`.
     pub fn view_changed(&mut self, failed: Option<Duty>, heard_at: Moment, now: Moment) {
-        crate::trial::at("@left");
         // Nor would a longer one have saved a view that ended sooner. But a slow leader is found at once.
         let has_lasted = failed == Some(Duty::RoundTrip) || now.since(self.view_began) >= self.timeout();
         match failed.filter(|_| has_lasted && self.progress_at.since(self.view_began) < SETTLING_TIME) {

@@ -12,7 +12,6 @@ mod retry_budget;
 mod service;
 mod tempo;
 mod token_bucket;
-pub mod trial;
 pub mod tuning;
 
 pub use backoff::Backoff;

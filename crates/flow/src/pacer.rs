@@ -118,7 +118,6 @@ impl Pacer {
 
     pub fn interval(&self, rounds: Rounds) -> Duration {
         let (Spacing { factor, longest, .. }, excess) = (self.spacing, rounds.congestion.excess());
-        if crate::trial::on('a') { return crate::trial::ms('a', longest); }
         let closest = UNNOTICED.min(rounds.congestion.quickest_round() * factor);
         let for_slack = (excess * 3 * factor).max(closest).min(longest);
         let for_overload = (excess * OVERLOADED_FACTOR).max(rounds.queueing() * 2 * factor);
@@ -156,7 +155,6 @@ impl Pacer {
     }
 
     pub fn tried(&mut self, now: Moment) {
-        crate::trial::time("gap", now.since(self.tried_at));
         self.tried_at = now;
     }
 

@@ -47,7 +47,7 @@ impl Breather {
 }
 
 /// For how long this thread has been ready to run without running. Only Linux says.
-pub fn time_queued() -> Duration {
+fn time_queued() -> Duration {
     let figures = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
     Duration::from_nanos(figures.split(' ').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0))
 }

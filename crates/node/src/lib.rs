@@ -34,7 +34,6 @@ pub mod key_file;
 mod loader;
 mod process;
 mod recovery;
-mod sched;
 mod shell;
 mod sockets;
 mod syncer;
@@ -43,7 +42,6 @@ mod vouching;
 mod watch;
 mod writer;
 
-pub use flow::trial;
 pub use allocator::Allocator;
 pub use backup::{Backup, back_up, restore};
 pub use backup_replay::replay_backup;

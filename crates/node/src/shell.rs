@@ -85,7 +85,6 @@ pub(crate) struct Shell<'a, C, N> {
     clock: Clock,
     alarm: Alarm,
     retired: bool,
-    sched: crate::sched::Sched,
 }
 
 impl<'a, C: Core, N: Network> Shell<'a, C, N> {
@@ -98,17 +97,15 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
         clock: Clock,
     ) -> io::Result<Self> {
         let (alarm, acquaintances) = (Alarm::new()?, Keeper::new(folder));
-        Ok(Self { network, core, acquaintances, synced: None, syncer, news, clock, alarm, retired: false, sched: crate::sched::Sched::new() })
+        Ok(Self { network, core, acquaintances, synced: None, syncer, news, clock, alarm, retired: false })
     }
 
     pub async fn run(mut self) -> Result<Ending, store::Error> {
         loop {
-            flow::trial::tick();
             self.acquaintances.try_again()?;
             let ended = self.syncer.collect()?;
             self.hear_from_disk(ended);
             self.poll_core()?;
-            if self.syncer.has_work() { self.sched.enter(crate::sched::Doing::Sync); }
             if let Some(ended) = self.syncer.work()? {
                 self.hear_from_disk(ended);
                 self.poll_core()?;
@@ -143,15 +140,11 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
     }
 
     fn poll_core(&mut self) -> Result<(), store::Error> {
-        let heavy = self.core.has_block_work(self.clock.moment());
-        self.sched.enter(if heavy { crate::sched::Doing::Heavy } else { crate::sched::Doing::Light });
         let now = self.clock.now();
         for output in self.core.poll(now) {
             self.carry_out(output)?;
         }
         self.network.flush(now.moment);
-        if heavy { flow::trial::time("hv", self.clock.moment().since(now.moment)); }
-        self.sched.enter(crate::sched::Doing::Light);
         Ok(())
     }
 
@@ -165,7 +158,7 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
         }
         tokio::select! {
             biased;
-            () = self.alarm.ring(deadline, now) => { flow::trial::time("wk", self.clock.moment().since(deadline)); None },
+            () = self.alarm.ring(deadline, now) => None,
             news = self.news.recv() => news,
             () = self.network.ready() => None,
         }

@@ -58,15 +58,11 @@ struct TimedWriter {
 
 impl TimedWriter {
     fn work(&mut self) -> Result<Vec<Input>, store::Error> {
-        let queued = flow::trial::on('Q').then(crate::breather::time_queued);
         let began = Instant::now();
         let told = Vec::from_iter(self.writer.work()?.chain(self.writer.room.take().map(Input::DiskRoom)));
         if told.iter().any(|input| matches!(input, Input::Synced(_))) {
             self.during_sync.inspect(|hook| hook());
             self.syncs.record(began.elapsed());
-            flow::trial::time("sync", began.elapsed());
-            queued.inspect(|&it| flow::trial::time("syq", crate::breather::time_queued() - it));
-            flow::trial::tick();
         }
         Ok(told)
     }
@@ -93,13 +89,12 @@ impl Syncer {
         let Some(timed) = self.writer.as_mut().filter(|_| has_work) else { return Ok(None) };
         self.jobs.drain(..).for_each(|job| timed.writer.give(job));
         let is_large = self.has_spare_cores && timed.writer.unwritten_bytes() >= LARGE_WRITE_BYTES;
-        if !flow::trial::on('H') && !timed.syncs.are_slow() && !is_large {
+        if !timed.syncs.are_slow() && !is_large {
             return timed.work().map(Some);
         }
         let (loans, _) = self.thread.get_or_insert_with(|| spawn(self.waker.clone()));
         loans.send(self.writer.take().expect("it was just used")).expect("the sync thread has panicked");
         self.lent_at = Instant::now();
-        flow::trial::note("lent", 0);
         Ok(None)
     }
 

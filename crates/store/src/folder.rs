@@ -161,27 +161,9 @@ impl DiskFile for FolderFile {
         if !first.file.syncs_for(second.file) {
             return write_in_turn(writes);
         }
-        thread_local!(static CACHED: std::cell::Cell<bool> = Default::default(); static CLEAN: File = File::open("/usr/bin/env").unwrap());
-        let cached = flow::trial::on('b');
-        if CACHED.replace(cached) != cached {
-            rustix::fs::fcntl_setfl(&second.file.file, if cached { rustix::fs::OFlags::empty() } else { rustix::fs::OFlags::DIRECT })?;
-        }
-        #[allow(unsafe_code)]
-        if cached {
-            unsafe extern "C" { safe fn sync_file_range(fd: i32, at: i64, n: i64, flags: u32) -> i32; }
-            let fd = std::os::fd::AsRawFd::as_raw_fd(&second.file.file);
-            second.file.write(second.at, second.pages)?;
-            sync_file_range(fd, 0, 0, 2);
-            first.file.write(first.at, first.pages)?;
-            sync_file_range(fd, 0, 0, 7);
-            // Unsound: only a bound on what the inode's write costs.
-            return if flow::trial::on('f') { CLEAN.with(File::sync_data) } else { first.file.sync() };
-        }
-        let mut began = std::time::Instant::now();
-        let mut lap = |kind| flow::trial::time(kind, std::mem::replace(&mut began, std::time::Instant::now()).elapsed());
-        writes.iter().zip(["w1", "w2"]).try_for_each(|(write, kind)| write.file.write(write.at, write.pages).inspect(|()| lap(kind)))?;
+        writes.iter().try_for_each(|write| write.file.write(write.at, write.pages))?;
         // Not `write_synced`, which may take its own pages through the cache and flush no others.
-        first.file.sync().inspect(|()| lap("fl"))
+        first.file.sync()
     }
 }
 

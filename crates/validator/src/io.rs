@@ -20,11 +20,6 @@ pub trait Core {
     fn can_rest(&self) -> bool {
         false
     }
-
-    /// Whether the next poll will make or check a block. That takes milliseconds, and any other turn far less.
-    fn has_block_work(&self, _now: Moment) -> bool {
-        false
-    }
 }
 
 /// One connection from a client. The shell never uses a number twice.

@@ -81,7 +81,6 @@ impl Proposer {
 
         // Credits go first, so that the block's own transfers can spend them.
         let slices = relay.add_arrivals(&mut draft, blocks.intake.room(), chain, verifier, now.moment, out);
-        flow::trial::note("slices", slices as u64);
         if slices > 0 {
             let weight: usize = taken.iter().map(|(_, it)| it.weight()).sum();
             clients.pool.spare_at_least(blocks.intake.spare_beside(slices).transfers.saturating_sub(weight));

@@ -85,8 +85,6 @@ impl Replica {
 
     fn voice_suspicion(&mut self, reason: Reason, now: Moment) {
         if self.change.suspecting.is_none() {
-            flow::trial::note(format!("?{reason:?}").leak(), 0);
-            flow::trial::at("@sus");
             self.ready.notes.push(Note::Suspected(self.leadership(), reason));
             // Comparing what each of us was proposed may turn suspicion into proof.
             self.presence.greet(now);
@@ -207,7 +205,6 @@ impl Replica {
         let Some(reports) = self.change.reports.first_chunk::<QUORUM>().cloned() else { return };
         if self.change.new_view.is_none() {
             let start = choose_start(&reports);
-            flow::trial::at("@nv");
             self.change.start = Some(start);
             let (epoch, view) = (self.voting.epoch(), self.voting.view());
             self.lead.opens = Some(Tally::new(Statement { kind: Kind::Open, epoch, view, block: start }));

@@ -166,8 +166,6 @@ impl Run<'_> {
             }
 
             let earliest = (calendar() + CALM).max(cards.planned_start - START_SLACK);
-            let earliest = protocol::Time(earliest.0.next_multiple_of(1_000_000));
-            _ = std::fs::write("/dev/shm/rl-trial/start", (earliest.0 / 1_000_000).to_string());
             let clock = Clock::starting_at(self.options.agreed_start().unwrap_or(earliest));
             findings.began = clock.start_time;
             starter.send_replace(Some(clock));

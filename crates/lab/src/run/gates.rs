@@ -144,7 +144,6 @@ impl Gates<'_> {
             let mut taps = taps;
             alarm.set(clock.instant(0))?;
             while !taps.is_empty() || !gate.waiting.is_empty() {
-                node::trial::tick();
                 tokio::select! {
                     rung = alarm.rung(), if !taps.is_empty() => {
                         rung?;
@@ -157,7 +156,7 @@ impl Gates<'_> {
                         taps = &taps[due..];
                         self.counts.started.fetch_add(due as u64, Ordering::Relaxed);
                         if let Some(next) = taps.first() {
-                            let pause_us = if due < TAPS_PER_TURN { node::trial::or('k', 1) as u64 * self.tick_us } else { 0 };
+                            let pause_us = if due < TAPS_PER_TURN { self.tick_us } else { 0 };
                             alarm.set(clock.instant(self.row(next).at_us.max(now_us + pause_us)))?;
                         } else {
                             gate.findings.offering_cpu_us = (thread_cpu() - cpu_before).as_micros() as u64;
@@ -302,17 +301,6 @@ impl Gate<'_> {
                 recorder.read(exchange(), &cards.book.address(to), None);
             }
             Done::Ask(_) | Done::Govern(_) => unreachable!("gates only pay and read"),
-        }
-        let kind = if op == Op::Read { "read" } else if answer.word == Word::Unknown { "unpaid" } else { "wait" };
-        node::trial::note_at((self.clock.start_time.0 + at_us) / 1_000_000, kind, ended_us - at_us);
-        if kind == "wait" && at_us % 1_000_000 > 980_000 {
-            node::trial::at("@old");
-        }
-        if kind == "wait" && (100_000..120_000).contains(&(at_us % 1_000_000)) {
-            node::trial::at("@t100");
-        }
-        if number % 16 == 0 {
-            node::trial::note("late", late_us.into());
         }
         self.findings.answers.push(answer);
     }

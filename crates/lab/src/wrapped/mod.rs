@@ -105,8 +105,4 @@ impl Core for Steered {
     fn can_rest(&self) -> bool {
         self.core.can_rest()
     }
-
-    fn has_block_work(&self, now: Moment) -> bool {
-        self.core.inner().validator().has_block_work(now)
-    }
 }

@@ -182,10 +182,6 @@ impl Core for Validator {
     fn can_rest(&self) -> bool {
         self.proposer.pacer.is_idle() && self.is_gathering_fares()
     }
-
-    fn has_block_work(&self, now: Moment) -> bool {
-        !self.is_standby() && (self.replica.has_next_proposal() || self.next_block() <= now)
-    }
 }
 
 impl Validator {
