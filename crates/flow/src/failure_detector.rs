@@ -54,6 +54,7 @@ pub struct FailureDetector {
     detours: Detours,
     view_began: Moment,
     is_opening: bool,
+    backlog_until: Moment,
     heard_at: Moment,
     progress_at: Moment,
     /// The blocks that we have signed and that are not final, oldest first.
@@ -78,6 +79,7 @@ impl FailureDetector {
             detours: Detours::new(least_timeout),
             view_began: now,
             is_opening: false,
+            backlog_until: now,
             heard_at: now,
             progress_at: now,
             unfinished: VecDeque::new(),
@@ -96,16 +98,32 @@ impl FailureDetector {
 
     /// For the delays that a leader may meet on machines like ours.
     fn allowance(&self) -> Duration {
-        self.delays.get().max(self.round_trip.usual.saturating_sub(self.round_trip.least)) * DELAYS_PER_TIMEOUT
+        self.worst_delay() * DELAYS_PER_TIMEOUT
+    }
+
+    fn worst_delay(&self) -> Duration {
+        self.delays.get().max(self.round_trip.usual.saturating_sub(self.round_trip.least))
     }
 
     /// For how long the leader may be silent. That of a brisk shard sends its heartbeat sooner, and has no less of a margin.
     fn silence_timeout(&self) -> Duration {
-        if !self.is_brisk() {
-            return self.timeout();
+        if self.is_brisk() {
+            let interval = brisk_heartbeat_interval(self.undisturbed());
+            let for_a_stall = self.worst_delay() + MAX_BRISK_MARGIN;
+            self.views.apply(interval * 3).max(interval + self.allowance().min(for_a_stall))
+        } else if self.loaded.is_reached() {
+            let unhurried = heartbeat_interval(self.grace() / 2) + self.allowance();
+            unhurried.clamp(self.short_timeout(), self.timeout())
+        } else {
+            self.timeout()
         }
-        let interval = brisk_heartbeat_interval(self.undisturbed());
-        self.views.apply(interval * 3).max(interval + self.allowance())
+    }
+
+    /// A new leader on a full machine has all the fares and slices that have waited, and is slower than its followers
+    /// can tell. Its successor would have more still. It earns this with its first final block.
+    fn backlog_margin(&self) -> Duration {
+        let is_new = self.progress_at < self.backlog_until && !self.is_opening;
+        if is_new { (self.allowance() * 2).min(MAX_BACKLOG_MARGIN) } else { Duration::ZERO }
     }
 
     /// For all that no rider waits for.
@@ -232,6 +250,7 @@ impl FailureDetector {
         // If it lives, it answers our news of the view within a round trip.
         self.heard_at = heard_at.max(now + self.timeout() / 2 - self.silence_timeout());
         (self.view_began, self.is_opening) = (now, true);
+        self.backlog_until = if self.loaded.is_reached() && !self.is_brisk() { now + BACKLOG_TIME } else { now };
     }
 
     /// A round trip to the leader should take no longer.
@@ -283,6 +302,6 @@ impl FailureDetector {
         };
         let heartbeat = if leading { Moment::NEVER } else { self.heard_at + self.silence_timeout() };
         [(Duty::Heartbeat, heartbeat), (Duty::Finality, finality)]
-            .map(|(duty, due)| (duty, due.max(self.excused_until)))
+            .map(|(duty, due)| (duty, (due + self.backlog_margin()).max(self.excused_until)))
     }
 }

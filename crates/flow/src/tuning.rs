@@ -57,6 +57,15 @@ pub const ROUND_TRIPS_PER_TIMEOUT: u32 = 3;
 /// among dozens of shards some leader always meets a worse delay than its followers have.
 pub const DELAYS_PER_TIMEOUT: u32 = 4;
 
+/// L3: a brisk shard has room, so a long delay there was a stall, and no sign of longer ones. Its leader may be silent
+/// for at most this much more.
+pub const MAX_BRISK_MARGIN: Duration = Duration::from_millis(90);
+
+/// L3: for this long after a view change, a full machine works off what has waited...
+pub const BACKLOG_TIME: Duration = Duration::from_millis(1_500);
+/// ...and the new leader gets two more allowances, up to this.
+pub const MAX_BACKLOG_MARGIN: Duration = Duration::from_millis(400);
+
 /// L3: a delay counts for between one and two of these.
 pub const DELAYS_REMEMBERED: Duration = Duration::from_millis(2_500);
 
@@ -73,7 +82,7 @@ pub const LONG_TIMEOUT: Duration = Duration::from_millis(200);
 pub const BUSY_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
 pub const BUSY_AFTER: Duration = Duration::from_millis(400);
 
-/// L3: gaining on this one, it has riders enough to judge its leader's service by. A full machine's blocks are too far apart to be busy.
+/// L3: gaining on this one, it has riders enough to judge its leader's service and silence by. A full machine's blocks are too far apart to be busy.
 pub const LOADED_BLOCK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// L1, L3: and brisk once they have gained as much on this one. Blocks are that close only on machines with room to spare,

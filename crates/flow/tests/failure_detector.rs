@@ -103,6 +103,42 @@ fn slow_followers_give_the_leader_longer_to_finish_a_block_but_not_to_be_silent(
 }
 
 #[test]
+fn a_long_stall_counts_only_once_in_a_brisk_shard() {
+    let borne = [5, 15].map(|block_interval| {
+        let mut follower = Follower::new(20, block_interval);
+        follower.vote(86);
+        follower.follow(100, block_interval);
+        follower.wait(false).1
+    });
+    assert_eq!(borne, [15 + 86 + 90, 40 + 4 * 86]);
+}
+
+#[test]
+fn a_full_machines_far_apart_blocks_do_not_make_its_shard_a_quiet_one() {
+    let borne = [30, 100].map(|delay| {
+        let mut follower = Follower::new(20, 60);
+        follower.vote(delay);
+        follower.follow(60, 60);
+        assert_eq!(follower.detector.max_silence().as_millis(), 66);
+        follower.wait(false).1
+    });
+    assert_eq!(borne, [67 + 4 * 30, 40 + 4 * 100]);
+}
+
+#[test]
+fn a_new_leader_on_a_full_machine_gets_time_for_its_backlog_once_it_has_made_a_block_final() {
+    let borne = |block_interval, leads_for| {
+        let mut follower = Follower::new(20, block_interval);
+        follower.vote(30);
+        follower.detector.view_changed(Some(Duty::Heartbeat), follower.now, follower.now);
+        follower.follow(leads_for, block_interval);
+        follower.wait(false).1
+    };
+    assert_eq!([0, 1_000, 2_000].map(|leads_for| borne(40, leads_for)), [160, 400, 160]);
+    assert_eq!(borne(5, 1_000), 135);
+}
+
+#[test]
 fn a_quiet_shard_and_a_new_process_are_in_no_hurry() {
     assert_eq!(Follower::new(20, 1_000).wait(false), (Duty::Heartbeat, 280));
     assert_eq!(FailureDetector::new(ms(60), Moment(0)).timeout(), ms(200));
