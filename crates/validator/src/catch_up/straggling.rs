@@ -187,3 +187,15 @@ impl Straggling {
         self.has_jumped = true;
     }
 }
+
+#[test]
+fn a_straggler_goes_at_five_times_its_shards_speed_and_at_half_of_that_while_answers_queue() {
+    let next_asks_after_ms = |(gently, lag_s, queued_ms)| {
+        let (mut straggling, span) = (Straggling::new(gently, 0), Duration::from_secs(1));
+        let answered_at = Moment(0) + Duration::from_millis(queued_ms);
+        straggling.rest_after_blocks(1 << 20, (span, Duration::from_secs(lag_s)), Moment(0), answered_at);
+        straggling.rests_until().0 / 1_000
+    };
+    let cases = [(false, 0, 0), (true, 0, 0), (true, 300, 0), (true, 0, 5), (true, 0, 50)];
+    assert_eq!(cases.map(next_asks_after_ms), [0, 200, 100, 280, 400]);
+}

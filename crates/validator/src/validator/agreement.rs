@@ -35,7 +35,9 @@ impl Validator {
             }
             if !leads_on {
                 self.blocks.intake.begin_view();
-                self.relay.take_over(&self.replica, now.moment);
+                if self.replica.is_leader() {
+                    self.relay.take_over(self.replica.rounds().congestion.excess(), now.moment);
+                }
             }
             self.proposer.pacer.begin_view();
             self.relay.begin_view(now.moment);
