@@ -16,6 +16,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [pacing.md](pacing.md) | when a leader makes its next block |
 | [roomy.md](roomy.md) | where a fare's time goes on a machine with room, and what a brisk shard is forgiven |
 | [packed.md](packed.md) | rush hour on one machine: what fed its collapse, and why its targets are missed |
+| [packed-view-changes.md](packed-view-changes.md) | what a lost leader costs on a full machine; scheduling and syncs that gained nothing |
 | [catching-up.md](catching-up.md) | coming back to a busy machine without slowing its fares |
 | [lone-shard.md](lone-shard.md) | what binds a shard that has a machine to itself |
 | [national-rates.md](national-rates.md) | a shard's rate, a fleet's pacing and the lab's memory, for 300 million wallets |
