@@ -39,6 +39,9 @@ enum Command {
         /// The `--out` folder of every part
         #[arg(required = true)]
         parts: Vec<PathBuf>,
+        /// The network's openings folder. The checker reads it, and derives only a sample of the accounts' keys
+        #[arg(long, value_name = "DIR")]
+        openings: Option<PathBuf>,
     },
     /// Play seeds of the deterministic simulator; one seed replays exactly
     Sim(lab::sim::Options),
@@ -81,7 +84,9 @@ fn carry_out(command: Command) -> Result<ExitCode> {
             println!("{verdict}");
             return Ok(verdict.exit_code().into());
         }
-        Command::Merge { out, parts } => return Ok(present(&lab::run::merge(&out, &parts)?, &out)),
+        Command::Merge { out, parts, openings } => {
+            return Ok(present(&lab::run::merge(&out, &parts, openings.as_deref())?, &out));
+        }
         Command::Sim(options) => return Ok(lab::sim::command(options)),
         Command::Virtual(options) => {
             let figures = lab::sim::timed::play(&options)?;

@@ -44,15 +44,20 @@ use verdict::Findings;
 
 /// Checks the run that was recorded in the folder `run`, on all cores.
 pub fn check(run: &Path) -> Verdict {
+    check_with(run, None)
+}
+
+/// The same. Given the network's folder of `openings`, it need not derive every account's key.
+pub fn check_with(run: &Path, openings: Option<&Path>) -> Verdict {
     let (findings, mut tally) = (Findings::default(), Tally::default());
-    if let Err(error) = check_all(run, &findings, &mut tally) {
+    if let Err(error) = check_all(run, openings, &findings, &mut tally) {
         findings.void(format!("{error:#}"));
     }
     findings.into_verdict(tally)
 }
 
 /// An error is a hole in the record. It ends the check, since what follows would blame the ledger for the hole.
-fn check_all(run: &Path, findings: &Findings, tally: &mut Tally) -> Result<()> {
+fn check_all(run: &Path, openings: Option<&Path>, findings: &Findings, tally: &mut Tally) -> Result<()> {
     let record = Record::open(run)?;
     let judge = Judge::default();
 
@@ -61,7 +66,7 @@ fn check_all(run: &Path, findings: &Findings, tally: &mut Tally) -> Result<()> {
     agreement::check(&record, &witnesses, &mut logs, findings, tally)?;
 
     let claims = claims::gather(&record, &logs, tally)?;
-    let opening = opening::Balances::make(&record.setup)?;
+    let opening = opening::Balances::make(&record.setup, openings)?;
     let mut replays = replay::all(&record, &logs, &opening, claims, &judge, findings)?;
     let executions = Executions::gather(&mut replays);
     tally.blocks = logs.iter().map(|log| log.tip().0).sum();

@@ -100,6 +100,12 @@ impl Findings {
         self.ended = self.ended.max(other.ended);
         self.other_gateways_us += other.gateways_us();
         self.gates.extend(other.gates);
+        let share = crate::run::Share { index: other.part, count: other.setup.parts };
+        for (slot, (ours, theirs)) in self.shards.iter_mut().zip(other.shards).enumerate() {
+            if share.observes(ShardId::from_slot(slot)) {
+                *ours = theirs;
+            }
+        }
         for (word, count) in other.resent_at_close {
             *self.resent_at_close.entry(word).or_default() += count;
         }

@@ -6,7 +6,7 @@ use super::cards::Cards;
 use super::clock::calendar;
 use super::observer::Observer;
 use super::progress::Step;
-use super::{Access, cores, joined, runtime};
+use super::{Access, Share, cores, joined, runtime};
 use crate::answers::{heard, unknown, word};
 use crate::record::{Attempt, Exchange, Recorder, Stamp};
 use crate::report::{Answer, Word};
@@ -104,20 +104,27 @@ pub fn resend(
     })
 }
 
-/// Records the balance of every account in `book` and of every one that has moved, and returns the height at which each
-/// shard was audited.
-pub fn audit(book: &Book, access: &Access, observer: &Observer, recorder: &Recorder) -> Result<Vec<(ShardId, Height)>> {
+/// Records the balance of every account in `book` and of every one that has moved, in the shards that this part observes.
+/// Returns the height at which each was audited.
+pub fn audit(
+    share: Share,
+    book: &Book,
+    access: &Access,
+    observer: &Observer,
+    recorder: &Recorder,
+) -> Result<Vec<(ShardId, Height)>> {
     let directory = observer.governance().directory().clone();
     let mut heights = runtime()?.block_on(await_credits(access, &directory))?;
-    let step = Step::counted("auditing the closing balances", heights.len() as u64 - 1);
+    heights.retain(|&(shard, _)| share.observes(shard));
+    let work = &mut heights[share.observes(ShardId::GOVERNANCE).into()..];
+    let step = Step::counted("auditing the closing balances", work.len() as u64);
     let mut accounts = vec![Vec::new(); directory.committees.len()];
     for (shard, address) in book.addresses().map(|it| (directory.shard_of(&it), it)).collect::<Vec<_>>() {
         accounts[shard.slot()].push(address);
     }
     let has_moved = |account: &Address| directory.placement.route(account.bucket()).generation > Generation(1);
-    let work = &mut heights[1..];
     let largest = access.genesis.openings.iter().map(|opening| opening.accounts).fold(1, u64::max);
-    let share = work.len().div_ceil(cores().div_ceil(2).min(ACCOUNTS_AT_ONCE.div_ceil(largest) as usize));
+    let each = work.len().div_ceil(cores().div_ceil(2).min(ACCOUNTS_AT_ONCE.div_ceil(largest) as usize));
     thread::scope(|scope| {
         let audit_some = |work: &mut [(ShardId, Height)]| {
             runtime()?.block_on(async {
@@ -148,7 +155,7 @@ pub fn audit(book: &Book, access: &Access, observer: &Observer, recorder: &Recor
                 anyhow::Ok(())
             })
         };
-        let threads: Vec<_> = work.chunks_mut(share).map(|work| scope.spawn(move || audit_some(work))).collect();
+        let threads: Vec<_> = work.chunks_mut(each.max(1)).map(|work| scope.spawn(move || audit_some(work))).collect();
         threads.into_iter().try_for_each(joined)
     })?;
     Ok(heights)

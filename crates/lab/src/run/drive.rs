@@ -28,7 +28,7 @@ const CALM: Duration = Duration::from_millis(500);
 /// How far the start may be from the one for which the expiries were worked out.
 const START_SLACK: Duration = Duration::from_secs(10);
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(90);
-/// The other machines are taken to have finished their closing resends when the logs have had no transfer for this long.
+/// The other machines are taken to have finished their closing resends when the logs have had no payment for this long.
 const QUIET: Duration = Duration::from_secs(5);
 
 pub struct Run<'a> {
@@ -55,7 +55,7 @@ impl Drop for Watch<'_> {
 impl Run<'_> {
     pub fn drive(&self, mut findings: Findings) -> Result<Findings> {
         let Self { options, workload, access, recorder, testbed, .. } = *self;
-        let is_first_part = options.share().index == 0;
+        let share = options.share();
         let shards_to_come = workload.faults.iter().filter(|fault| fault.action == Action::AddShard).count();
         let archive_key = testbed.and_then(|testbed| testbed.archive_key.as_ref());
         let observer = Observer::new(access, recorder, archive_key, shards_to_come);
@@ -63,11 +63,10 @@ impl Run<'_> {
         let requests = thread::scope(|scope| {
             let watch = Watch(&observer, &operator);
             let operating = named(scope, "operator", || operator.serve())?;
-            let watching = is_first_part.then(|| named(scope, "observer", || observer.watch())).transpose()?;
-            let rows = gates::rows_of(workload, options.share());
-            // The first part audits everybody's accounts.
-            let needed = workload.rows.iter().filter(|row| is_first_part || options.share().has(workload, row));
-            let book = Book::derive(workload.population, needed, options.load.seed);
+            let watching = named(scope, "observer", || observer.watch(share))?;
+            let rows = gates::rows_of(workload, share);
+            // In its own shards, a part audits everybody's accounts.
+            let book = Book::derive(workload.population, workload.rows.iter(), options.load.seed);
             let cards = self.sign(&book, &rows)?;
 
             let injector =
@@ -84,21 +83,19 @@ impl Run<'_> {
 
             let unknown = closing::unknown_pays(findings.gates.iter().flat_map(|gate| &gate.answers));
             findings.resent_at_close = closing::resend(&unknown, workload, &cards, access, recorder)?;
-            if is_first_part {
-                self.await_other_parts(&clock, &observer);
-                if testbed.is_none() {
-                    quieten(&operator, &observer, &mut findings);
-                }
-                let heights = closing::audit(&book, access, &observer, recorder);
-                match heights.and_then(|heights| closing::await_testimony(&observer, &heights)) {
-                    Ok(laggards) if laggards.is_empty() => {}
-                    Ok(laggards) => findings.warn_of(&laggards, "did not tell their hashes up to the closing audit"),
-                    Err(why) => findings.void.push(format!("{why:#}")),
-                }
+            self.await_other_parts(&clock, &observer);
+            if testbed.is_none() {
+                quieten(&operator, &observer, &mut findings);
+            }
+            let heights = closing::audit(share, &book, access, &observer, recorder);
+            match heights.and_then(|heights| closing::await_testimony(&observer, &heights)) {
+                Ok(laggards) if laggards.is_empty() => {}
+                Ok(laggards) => findings.warn_of(&laggards, "did not tell their hashes up to the closing audit"),
+                Err(why) => findings.void.push(format!("{why:#}")),
             }
             findings.void.extend(injector.iter().flat_map(Injector::bury));
             drop(watch);
-            watching.map(joined).transpose()?;
+            joined(watching)?;
             joined(operating)?;
             findings.void.extend(operator.take_failures());
             anyhow::Ok(sent + unknown.len())
@@ -213,7 +210,7 @@ impl Run<'_> {
         if self.options.share().count > 1 {
             let _step = Step::new("waiting for the other parts");
             clock.sleep_until(self.workload.span_us + (self.options.load.patience() + QUIET).as_micros() as u64);
-            let is_quiet = |shard| calendar().since(observer.scene(shard).last_transfer) > QUIET;
+            let is_quiet = |shard| calendar().since(observer.scene(shard).last_payment) > QUIET;
             eventually(10 * RECOVERY_PATIENCE, || observer.shards().all(is_quiet));
         }
     }

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-/// `parts` are the `--out` folders of all the parts, in any order.
-pub fn merge(out: &Path, parts: &[PathBuf]) -> Result<Report> {
+/// `parts` are the `--out` folders of all the parts, in any order. For `openings`, see [`crate::check::check_with`].
+pub fn merge(out: &Path, parts: &[PathBuf], openings: Option<&Path>) -> Result<Report> {
     let mut findings = parts.iter().map(|part| Findings::load(part)).collect::<Result<Vec<_>>>()?;
     findings.sort_by_key(|part| part.part);
     let count = findings.first().context("name the folders of the parts")?.setup.parts;
@@ -29,7 +29,7 @@ pub fn merge(out: &Path, parts: &[PathBuf]) -> Result<Report> {
         link_tree(&part.join("record"), &out.join("record"))
             .with_context(|| format!("cannot copy {}", part.display()))?;
     }
-    conclude(out, findings.into_iter().reduce(Findings::joined_with).expect("there is a first"))
+    conclude(out, findings.into_iter().reduce(Findings::joined_with).expect("there is a first"), openings)
 }
 
 /// Records are large, so they are copied only between file systems.

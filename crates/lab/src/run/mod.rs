@@ -83,7 +83,7 @@ pub fn run(options: &Options, teardown: &Teardown) -> Result<Option<Report>> {
         findings.save(&options.out)?;
         return crate::report::write_requests(&options.out, findings).map(|()| None);
     }
-    conclude(&options.out, findings).map(Some)
+    conclude(&options.out, findings, None).map(Some)
 }
 
 fn check_fit(network: &Network, workload: &Workload, out: &Path) -> Result<()> {
@@ -157,13 +157,13 @@ fn record(
     run.drive(Findings::new(setup, share.index))
 }
 
-fn conclude(out: &Path, findings: Findings) -> Result<Report> {
+fn conclude(out: &Path, findings: Findings, openings: Option<&Path>) -> Result<Report> {
     // The checker needs the memory.
     findings.save(out)?;
     drop(findings);
     let verdict = {
         let _step = Step::new("checking the record");
-        crate::check::check(out)
+        crate::check::check_with(out, openings)
     };
     let mut findings = Findings::take(out)?;
     findings.lab_rss_bytes = meter::peak_rss_of(std::process::id());

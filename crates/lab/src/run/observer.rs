@@ -1,10 +1,10 @@
 //! Watches the network from outside, as any client could: one verified copy of every shard's final blocks, and every
-//! validator's own account of its hashes and its standing.
+//! validator's own account of its hashes and its standing. Of several parts, each watches its own share of the shards.
 
 use super::clock::calendar;
 use super::precedence::Precedence;
 use super::scene::Scene;
-use super::{Access, runtime};
+use super::{Access, Share, runtime};
 use crate::record::Recorder;
 use crate::report::{GovernanceFindings, Landing};
 use anyhow::{Context, Result, bail, ensure};
@@ -14,7 +14,7 @@ use governance::Governance;
 use protocol::wire::{Archived, FinalRun, Reply, Status, Witnessed};
 use protocol::{
     BlockId, Committee, Entry, Epoch, FinalHeader, Height, Introduction, Lineage, SEATS, Seat, SecretKey, ShardId,
-    Verifier, Zip215,
+    StreamEntry, Verifier, Zip215,
 };
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -96,11 +96,12 @@ impl<'a> Observer<'a> {
     }
 
     /// Runs on the calling thread until [`Self::stop`].
-    pub fn watch(&self) -> Result<()> {
+    pub fn watch(&self, share: Share) -> Result<()> {
         let _precedence = Precedence::take();
         runtime()?.block_on(async {
             let client = self.access.client(false);
-            let shards = (0..self.scenes.len()).map(|slot| self.follow_shard(&client, ShardId::from_slot(slot)));
+            let shards = (0..self.scenes.len()).map(ShardId::from_slot).filter(|&shard| share.observes(shard));
+            let shards = shards.map(|shard| self.follow_shard(&client, shard));
             let stopped = async {
                 while !self.stopping.load(Ordering::Relaxed) {
                     sleep(Duration::from_millis(50)).await;
@@ -209,10 +210,13 @@ impl<'a> Observer<'a> {
         let mut scene = self.scene(shard);
         for entry in run.blocks.iter().flat_map(|block| &block.body.entries) {
             match entry {
-                Entry::Transfer(_) | Entry::Operation(_) => scene.last_transfer = seen,
+                Entry::Transfer(_) | Entry::Operation(_) => scene.last_payment = seen,
                 Entry::Slice(slice) if !slice.entries.is_empty() => {
                     scene.findings.landings.push(Landing { sender: slice.sender(), end: slice.span().end, seen });
                     scene.note_steps_of_moves(slice);
+                    if slice.entries.iter().any(|entry| matches!(entry, StreamEntry::Credit(_))) {
+                        scene.last_payment = seen;
+                    }
                 }
                 _ => {}
             }

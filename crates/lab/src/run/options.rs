@@ -2,7 +2,7 @@
 
 use crate::workload::{Load, Row, Sites, Workload};
 use anyhow::{Context, Result, ensure};
-use protocol::Time;
+use protocol::{ShardId, Time};
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -77,6 +77,11 @@ impl Share {
     /// Each client stays on one machine.
     pub fn has(self, workload: &Workload, row: &Row) -> bool {
         workload.population.index(row.from) % self.count as usize == self.index as usize
+    }
+
+    /// Each shard's log is recorded, and its balances audited, by one machine.
+    pub fn observes(self, shard: ShardId) -> bool {
+        shard.slot() % self.count as usize == self.index as usize
     }
 }
 

@@ -17,7 +17,8 @@ pub struct Scene {
     pub height: Height,
     /// Of the latest certificate with all seven votes of this committee.
     pub fast_height: Height,
-    pub last_transfer: Time,
+    /// When its log last showed a transfer, an operation or a credit.
+    pub last_payment: Time,
     /// None for a validator that did not answer last time.
     pub statuses: [Option<Status>; SEATS],
     /// How far each has told its hashes.
@@ -41,7 +42,7 @@ impl Scene {
             view: View(0),
             height: Height(0),
             fast_height: Height(0),
-            last_transfer: Time(0),
+            last_payment: Time(0),
             statuses: Default::default(),
             told: Default::default(),
             faulted: BTreeSet::new(),
