@@ -7,6 +7,7 @@
     python3 -m fleet check first
     python3 -m fleet clear first
 
+Unless a host has the role `checker`, the first load host is that too.
 The network's keys are offered to whoever asks, so keep the hosts private. See docs/benchmarks.md.
 """
 
@@ -39,18 +40,18 @@ def load(text: str) -> tuple[float, float]:
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser("fleet", description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
-    add("--hosts", type=Path, default="hosts.txt", metavar="FILE", help="a line for each: NAME SITE server|load")
+    add("--hosts", type=Path, default="hosts.txt", metavar="FILE", help="a line for each: NAME SITE server|load|checker")
     add("--me", default=socket.gethostname(), metavar="NAME", help="this host [default: its own name]")
     add("--bin", type=Path, default="target/release", metavar="DIR", help="with ridgeline and ridgeline-lab")
     add("--work", type=Path, default="runs/fleet/work", metavar="DIR", help="for validators' disks, and records")
     add("--results", type=Path, default="runs/fleet/results", metavar="DIR", help="for reports and logs")
-    add("--port", type=int, default=6999, help="at which load hosts offer their files")
+    add("--port", type=int, default=6999, help="at which hosts offer their files")
     step = parser.add_subparsers(dest="step", required=True).add_parser
 
-    step("offer", help="load hosts offer their work folders to the others, until stopped")
-    prepare = step("prepare", help="the first load host makes a network, and the others fetch their shares")
+    step("offer", help="hosts offer their work folders to the others, until stopped")
+    prepare = step("prepare", help="the checker makes a network, and the others fetch their shares")
     play = step("play", help="servers run their validators, also after a power cut; load hosts offer the fares")
-    check = step("check", help="once every load host has played: the first gathers the record and checks it")
+    check = step("check", help="the checker waits for the load hosts, gathers the record and checks it")
     for each in (prepare, play, check, step("clear", help="delete the disks and the record, but not the results")):
         each.add_argument("run", type=name)
     prepare.add_argument("--shards", type=int, required=True)
@@ -76,7 +77,7 @@ def carry_out(args: argparse.Namespace) -> int:
     programs, work, results = (path.resolve() for path in (args.bin, args.work, args.results))
     run = hosts.Run(getattr(args, "run", ""), everyone, me, programs, work, results, args.port)
     match args.step:
-        case "offer" if me.role == "load":
+        case "offer":
             files.offer(run)
         case "prepare":
             steps.prepare(run, args.shards, args.shards * args.wallets_per_shard)

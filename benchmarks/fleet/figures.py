@@ -60,14 +60,15 @@ def used(samples: list[dict[str, Any]]) -> str:
 
 
 def describe(folders: list[Path], edges: list[int], without: list[int]) -> Iterator[str]:
-    """`folders` are hosts' results of one run, the first load host's among them."""
+    """`folders` are hosts' results of one run, the checker's among them."""
     checked = next((folder for folder in folders if (folder / "waits.json").exists()), None)
     if checked is None:
-        raise ValueError("none of these folders has waits.json: name the results of the first load host, after `check`")
+        raise ValueError("none of these folders has waits.json: name the results of the checker, after `check`")
     saved = json.loads((checked / "waits.json").read_text())
     yield f"The checker's verdict: {json.loads((checked / 'report.json').read_text())['verdict']}"
     tallies = [part for number, part in enumerate(saved["parts"]) if number not in without]
-    hosts = {it: [json.loads(line) for line in (it / "usage.jsonl").read_text().splitlines()] for it in folders}
+    logs = (log for folder in folders for log in folder.glob("usage.jsonl"))
+    hosts = {log.parent: [json.loads(line) for line in log.read_text().splitlines()] for log in logs}
     for start, end in itertools.pairwise(edges or range(0, len(saved["parts"][0]) + 5, 5)):
         yield f"{start} to {end} s: {waits(tallies, start, end)}"
         for folder, samples in hosts.items():

@@ -1,4 +1,4 @@
-"""How networks and records get from host to host: each load host offers its work folder over HTTP, to read."""
+"""How networks and records get from host to host: each host offers its work folder over HTTP, to read."""
 
 import shutil
 import time

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-ROLES = ("server", "load")
+ROLES = ("server", "load", "checker")
 
 
 @dataclass(frozen=True)
@@ -18,9 +18,9 @@ def read(path: Path) -> list[Host]:
     for number, line in enumerate(path.read_text().splitlines(), 1):
         if words := line.split():
             if len(words) != 3 or words[2] not in ROLES or words[0] in hosts:
-                raise ValueError(f"line {number} of {path}: give a new host, its site, and `server` or `load`")
+                raise ValueError(f"line {number} of {path}: give a new host, its site, and `server`, `load` or `checker`")
             hosts[words[0]] = Host(*words)
-    if {host.role for host in hosts.values()} != set(ROLES):
+    if not {host.role for host in hosts.values()} >= {"server", "load"}:
         raise ValueError(f"{path} needs hosts of both roles, `server` and `load`")
     return list(hosts.values())
 
@@ -39,12 +39,12 @@ class Run:
 
     @property
     def loaders(self) -> list[Host]:
-        """The first also makes the network, observes it, and checks the record."""
         return [host for host in self.hosts if host.role == "load"]
 
     @property
-    def is_first(self) -> bool:
-        return self.me == self.loaders[0]
+    def checker(self) -> Host:
+        """It makes the network and checks the record. One that offers no load can check during the next run."""
+        return next((host for host in self.hosts if host.role == "checker"), self.loaders[0])
 
     @property
     def folder(self) -> Path:

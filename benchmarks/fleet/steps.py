@@ -1,5 +1,6 @@
 """The steps of a run. Each is given to every host, and does nothing on those that have no part in it."""
 
+import itertools
 import json
 import math
 import os
@@ -11,6 +12,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import rush
 
@@ -21,6 +23,8 @@ SEATS = 7
 # Making a network of 300,000,000 wallets takes eight cores about ten minutes.
 MAKING_PATIENCE_S = 1800
 PATIENCE_S = 120
+# M7: a key has few connections, so each load host has its own: its gateway's, and its lab's, which may follow logs.
+ACCESS_KEYS = {"access.key": False, "archives-access.key": True}
 # The gates of a site that is cut off go on trying for so long.
 LAB_OPTIONS = ["--verify-each", "--gateways=1", "--gates=8000", "--patience-ms=15000"]
 
@@ -34,7 +38,7 @@ def prepare(run: Run, shards: int, wallets: int) -> None:
         raise ValueError(f"{run.folder} exists, and a run needs an unused network: `clear` it, or take another name")
     run.folder.mkdir(parents=True)
     (run.folder / "size.json").write_text(json.dumps({"shards": shards, "wallets": wallets}))
-    if run.is_first:
+    if run.me == run.checker:
         make(run, shards, wallets)
     else:
         fetch(run)
@@ -44,12 +48,45 @@ def seat(servers: Path, shards: int) -> str:
     return call(sys.executable, "-B", Path(rush.__file__).with_name("machines.py"), "seat", servers, "--shards", shards)
 
 
+def kept_opening(run: Run, opening: dict[str, Any]) -> Path:
+    """Openings are the bulk of a network, and the same in every one of its size, so they outlast a run."""
+    return run.work / ".openings" / str(opening["root"])
+
+
+def init(run: Run, endpoints: Path, shards: int, wallets: int) -> dict[str, Any]:
+    """Returns the genesis. Only the first network of a size has its wallets derived."""
+    summaries = run.work / ".openings" / f"{shards}-{wallets}.json"
+    size = ["--shards", shards, "--wallets", 0 if summaries.exists() else wallets, "--merchants", rush.MERCHANTS]
+    call(run.programs / "ridgeline", "init", "--dir", run.network, "--endpoints", endpoints, "--ignore-size", *size)
+    genesis: dict[str, Any] = json.loads((run.network / "genesis.json").read_text())
+    paths = [run.network / f"openings/shard-{shard}.bin" for shard in range(shards)]
+    if not summaries.exists():
+        summaries.parent.mkdir(exist_ok=True)
+        for path, opening in zip(paths, genesis["openings"], strict=True):
+            shutil.move(path, kept_opening(run, opening))
+        summaries.write_text(json.dumps(genesis["openings"]))
+    genesis["openings"] = json.loads(summaries.read_text())
+    for path, opening in zip(paths, genesis["openings"], strict=True):
+        path.unlink(missing_ok=True)
+        path.symlink_to(kept_opening(run, opening))
+    return genesis
+
+
+def grant(run: Run, genesis: dict[str, Any], key_file: Path, may_follow: bool) -> None:
+    key_file.parent.mkdir(exist_ok=True)
+    key = json.loads(call(run.programs / "ridgeline", "keygen", "--json", key_file))["key"]
+    genesis["directory"]["access_keys"].append(key)
+    genesis["roles"].append([key, {"read": True, "follow": may_follow}])
+
+
 def make(run: Run, shards: int, wallets: int) -> None:
     servers, endpoints = run.folder / "servers.txt", run.folder / "endpoints.txt"
     servers.write_text("".join(f"{host.name} {host.site}\n" for host in run.hosts if host.role == "server"))
     endpoints.write_text(seat(servers, shards))
-    size = ["--shards", shards, "--wallets", wallets, "--merchants", rush.MERCHANTS]
-    call(run.programs / "ridgeline", "init", "--dir", run.network, "--endpoints", endpoints, *size)
+    genesis = init(run, endpoints, shards, wallets)
+    for host, (name, may_follow) in itertools.product(run.loaders, ACCESS_KEYS.items()):
+        grant(run, genesis, run.folder / host.name / name, may_follow)
+    (run.network / "genesis.json").write_text(json.dumps(genesis))
 
     validators = [f"validators/shard-{shard}-seat-{n}" for shard in ["gov", *range(shards)] for n in range(SEATS)]
     homes = [line.partition(":")[0] for line in endpoints.read_text().splitlines()]
@@ -57,23 +94,27 @@ def make(run: Run, shards: int, wallets: int) -> None:
         own = [name for name, home in zip(validators, homes, strict=True) if home == host.name]
         parcel = run.folder / f"{host.name}.tar"
         with tarfile.open(files.draft(parcel), "w") as tar:
-            for name in ["genesis.json", "access.key", *(own if host.role == "server" else ["archives-access.key"])]:
+            for name in ["genesis.json", *own]:
                 tar.add(run.network / name, name)
+            for name in ACCESS_KEYS if host.role == "load" else []:
+                tar.add(run.folder / host.name / name, name)
         files.draft(parcel).rename(parcel)
 
 
 def fetch(run: Run) -> None:
-    first = run.loaders[0]
-    with tarfile.open(files.copy(run, first, f"{run.me.name}.tar", MAKING_PATIENCE_S)) as tar:
+    with tarfile.open(files.copy(run, run.checker, f"{run.me.name}.tar", MAKING_PATIENCE_S)) as tar:
         tar.extractall(run.network, filter="data")
-    openings = json.loads((run.network / "genesis.json").read_text())["openings"]
+    genesis = json.loads((run.network / "genesis.json").read_text())
     (run.network / "openings").mkdir()
-    for shard in (folder.name.split("-")[1] for folder in run.network.glob("validators/shard-[0-9]*")):
-        # They are the bulk of a network, and the same in every one of its size.
-        name, kept = f"openings/shard-{shard}.bin", run.work / ".openings" / openings[int(shard)]["root"]
+    names = (folder.name.split("-") for folder in run.network.glob("validators/shard-[0-9]*"))
+    for number, shard in sorted((int(words[3]), int(words[1])) for words in names):
+        # The checker sends each once, to the host of the first seat, which passes it on.
+        first = genesis["directory"]["committees"][shard + 1]["members"][0]["endpoint"].partition(":")[0]
+        source = next(host for host in run.hosts if host.name == first) if number else run.checker
+        name, kept = f"openings/shard-{shard}.bin", kept_opening(run, genesis["openings"][shard])
         if not kept.exists():
-            files.copy(run, first, f"network/{name}", PATIENCE_S, kept)
-        (run.network / name).hardlink_to(kept)
+            files.copy(run, source, f"network/{name}", MAKING_PATIENCE_S, kept)
+        (run.network / name).symlink_to(kept)
     # Or a power cut would take the validators' keys.
     call("sync", "--file-system", run.network)
 
@@ -90,7 +131,7 @@ def play(run: Run, loads: list[tuple[float, float]], start_in_s: int, seed: int)
     # Beside validators the lab gives a gateway one core. Here it has what an operator's would.
     os.environ.setdefault("RIDGELINE_GATEWAY_CORES", "4")
     start = run.folder / "start-at"
-    if run.is_first:
+    if run.me == run.loaders[0]:
         files.draft(start).write_text(str(math.ceil(time.time()) + start_in_s))
         files.draft(start).rename(start)
     else:
@@ -101,12 +142,14 @@ def play(run: Run, loads: list[tuple[float, float]], start_in_s: int, seed: int)
     sharing = ["--part", f"{part}/{len(run.loaders)}", "--start-at", start.read_text(), "--seed", seed]
     load = ["--wallets", size["wallets"], "--merchants", rush.MERCHANTS, "--rate", rate, "--seconds", seconds]
     usage.watch(run, [*command, *sharing, *load, *(f"--then={it[0]}:{it[1]}" for it in later), *LAB_OPTIONS])
+    (run.folder / f"ended-{part}").touch()
 
 
 def gather(run: Run, part: int) -> Path:
-    if part > 0:
-        copy = partial(files.copy, run, run.loaders[part], patience_s=PATIENCE_S)
+    if run.loaders[part] != run.me:
+        copy = partial(files.copy, run, run.loaders[part], patience_s=MAKING_PATIENCE_S)
         record = f"record/part-{part}"
+        copy(f"ended-{part}")
         sealed = json.loads(copy(f"part-{part}/{record}/seal.json").read_text())["file_bytes"]
         for name in ["record/setup.json", "findings", "requests.csv", *(f"{record}/{name}" for name in sealed)]:
             copy(f"part-{part}/{name}")
@@ -115,17 +158,18 @@ def gather(run: Run, part: int) -> Path:
 
 def check(run: Run) -> int:
     """Returns the lab's exit code."""
-    if not run.is_first:
+    if run.me != run.checker:
         return 0
     with ThreadPoolExecutor() as threads:
         parts = list(threads.map(partial(gather, run), range(len(run.loaders))))
     with ProcessPoolExecutor() as processes:
         tallies = list(processes.map(figures.tally, [part / "requests.csv" for part in parts]))
-    start_at = int((run.folder / "start-at").read_text())
+    start_at = int(files.copy(run, run.loaders[0], "start-at", PATIENCE_S).read_text())
     (run.results / "waits.json").write_text(json.dumps({"start_at": start_at, "parts": tallies}))
     # A lone part has checked itself.
     whole = run.folder / "whole" if len(parts) > 1 else parts[0]
-    step = ["merge", "--out", whole, *parts] if len(parts) > 1 else ["check", whole]
+    openings = ["--openings", run.network / "openings"]
+    step = ["merge", "--out", whole, *openings, *parts] if len(parts) > 1 else ["check", whole]
     code = subprocess.run(list(map(str, [run.programs / "ridgeline-lab", *step]))).returncode
     for path in [whole / "report.json", whole / "report.html", run.folder / "endpoints.txt"]:
         shutil.copy(path, run.results)
