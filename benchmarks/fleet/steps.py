@@ -122,6 +122,8 @@ def fetch(run: Run) -> None:
 def play(run: Run, loads: list[tuple[float, float]], start_in_s: int, seed: int) -> None:
     size = json.loads((run.folder / "size.json").read_text())
     run.results.mkdir(parents=True, exist_ok=True)
+    if run.me.role == "checker":
+        return None
     if run.me.role == "server":
         for log in (folder / "node.log" for folder in run.network.glob("validators/*")):
             if not log.is_symlink():
