@@ -5,7 +5,20 @@ use std::time::{Duration, UNIX_EPOCH};
 
 #[test]
 fn two_machines_share_the_load_on_a_network_that_neither_runs() {
-    share_a_load("");
+    let rig = share_a_load("");
+
+    let has_log = |part, shard| rig.path(&format!("out/record/part-{part}/log-{shard}")).exists();
+    assert!(has_log(1, 0) && has_log(0, 1), "each part observes a shard");
+    let merge = || rig.command("merge --out again --openings elsewhere/openings part-0 part-1").output().unwrap();
+    expect_exit(&merge(), 0);
+
+    let path = rig.path("elsewhere/openings/shard-0.bin");
+    let mut file = std::fs::read(&path).unwrap();
+    // The last two balances change, and their sum does not.
+    let last = file.len() - 8;
+    (file[last + 1], file[last - 39]) = (file[last + 1] + 1, file[last - 39] - 1);
+    std::fs::write(path, file).unwrap();
+    expect_exit(&merge(), 2);
 }
 
 #[test]
