@@ -59,6 +59,23 @@ fn at_full_size_hosts_get_equal_shares_of_validators_leaders_and_standbys() {
 }
 
 #[test]
+fn with_successors_spread_hosts_share_the_lead_in_every_view() {
+    for (shards, sites) in [(8, [2, 2, 2, 1]), (48, [6, 5, 5, 5]), (48, [6; 4])] {
+        let [plain, spread] = ["", "spread_successors = true"].map(|more| topology(shards, &sites, more).unwrap());
+        let most_led = |made: &Topology| {
+            let led = |seat| counts(made.posts()[seat..].iter().step_by(SEATS), |post| &post.host);
+            (0..SEATS).flat_map(led).max().unwrap()
+        };
+        let (before, after, even) = (most_led(&plain), most_led(&spread), (shards + 1).div_ceil(sites.iter().sum()));
+        assert!(after < before && after <= even + 1, "{sites:?}: {before}, then {after}");
+        for shard in spread.posts().chunks(SEATS) {
+            assert_eq!(counts(shard, |post| &post.host), [1; SEATS]);
+            assert!((0..SEATS).all(|seat| shard[seat].site != shard[(seat + 1) % SEATS].site), "{shard:?}");
+        }
+    }
+}
+
+#[test]
 fn crowding_must_be_asked_for_and_is_the_least_that_can_be() {
     let refusal = topology(4, &[3; 3], "").unwrap_err().to_string();
     assert!(refusal.contains("3 seats in one site") && refusal.contains("allow_crowding"), "{refusal}");

@@ -1,5 +1,5 @@
 //! Which validator runs where. G3's rule holds from the genesis on: a shard has one seat on a host, and two in a site.
-//! Within that, hosts get equal numbers of validators, and of first leaders.
+//! Within that, hosts get equal numbers of validators, of first leaders, and if asked of their successors.
 
 use super::topology::{Host, Service, Topology};
 use crate::ValidatorId;
@@ -54,6 +54,9 @@ pub(super) fn place(topology: &Topology) -> Result<Vec<Post>> {
     let hosts = topology.running(Service::Validators);
     let mut dealer = Dealer { validators: vec![0; hosts.len()], leaders: vec![0; hosts.len()], hosts };
     let mut chosen: Vec<_> = (0..=topology.shards).flat_map(|_| dealer.committee()).collect();
+    if topology.spread_successors {
+        dealer.spread_successors(chosen.as_chunks_mut().0);
+    }
     chosen.extend(dealer.standbys(topology.standbys.into()));
 
     let mut taken = vec![0; dealer.hosts.len()];
@@ -95,6 +98,35 @@ impl Dealer<'_> {
             seats.push(left.remove(next));
         }
         seats
+    }
+
+    /// A view change makes the next seat lead, so a host should have each seat about equally often. Seats of one shard
+    /// change places for as long as that evens the counts, and puts no more neighbours into one site.
+    fn spread_successors(&self, committees: &mut [[usize; SEATS]]) {
+        let mut held = vec![[0; SEATS]; self.hosts.len()];
+        committees.iter().flat_map(|seats| seats.iter().enumerate()).for_each(|(seat, &host)| held[host][seat] += 1);
+        let pairs = || (0..SEATS).flat_map(|a| (0..=a).map(move |b| (a, b)));
+        let mut is_settled = false;
+        while !std::mem::replace(&mut is_settled, true) {
+            for seats in committees.iter_mut() {
+                (0..SEATS).for_each(|seat| held[seats[seat]][seat] -= 1);
+                let cost = |order: &[usize; SEATS]| -> (usize, usize) {
+                    let neighbours = (0..SEATS).map(|seat| self.in_site(order[seat], &[order[(seat + 1) % SEATS]]));
+                    (neighbours.sum(), (0..SEATS).map(|seat| held[order[seat]][seat]).sum())
+                };
+                let changed = |turn, (a, b)| {
+                    let mut order = *seats;
+                    order.swap(a, b);
+                    order.rotate_left(turn);
+                    order
+                };
+                // The first is the order as it is, which wins a tie.
+                let orders = (0..SEATS).flat_map(|turn| pairs().map(move |pair| changed(turn, pair)));
+                let best = orders.min_by_key(cost).expect("there are seats");
+                is_settled &= std::mem::replace(seats, best) == best;
+                (0..SEATS).for_each(|seat| held[seats[seat]][seat] += 1);
+            }
+        }
     }
 
     /// Evenly over the sites, since a standby suits best the shards that have lost a seat in its own.

@@ -48,6 +48,10 @@ pub struct Topology {
     /// Accept a placement in which the loss of one host or site can stop a shard.
     #[serde(default)]
     allow_crowding: bool,
+    /// Share the lead evenly after view changes too. Set it for every new network. It is off unless given, because it
+    /// reorders the seats of one that has its keys already. See `journal/measurements/national-fleet.md`.
+    #[serde(default)]
+    pub(super) spread_successors: bool,
     pub(super) hosts: Vec<Host>,
     pub(super) kubernetes: Option<Kubernetes>,
     #[serde(skip)]
