@@ -40,7 +40,7 @@ def load(text: str) -> tuple[float, float]:
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser("fleet", description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
-    add("--hosts", type=Path, default="hosts.txt", metavar="FILE", help="a line for each: NAME SITE server|load|checker")
+    add("--hosts", type=Path, default="hosts.txt", metavar="FILE", help="lines of NAME SITE server|load|checker")
     add("--me", default=socket.gethostname(), metavar="NAME", help="this host [default: its own name]")
     add("--bin", type=Path, default="target/release", metavar="DIR", help="with ridgeline and ridgeline-lab")
     add("--work", type=Path, default="runs/fleet/work", metavar="DIR", help="for validators' disks, and records")

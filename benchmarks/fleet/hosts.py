@@ -18,7 +18,7 @@ def read(path: Path) -> list[Host]:
     for number, line in enumerate(path.read_text().splitlines(), 1):
         if words := line.split():
             if len(words) != 3 or words[2] not in ROLES or words[0] in hosts:
-                raise ValueError(f"line {number} of {path}: give a new host, its site, and `server`, `load` or `checker`")
+                raise ValueError(f"line {number} of {path}: give a new host, its site, and server, load or checker")
             hosts[words[0]] = Host(*words)
     if not {host.role for host in hosts.values()} >= {"server", "load"}:
         raise ValueError(f"{path} needs hosts of both roles, `server` and `load`")

@@ -8,3 +8,7 @@ And with the new pacer, does rush hour keep a p99 of 55 ms, and no fare wait ove
 
 **The smallest fleet that can.** 500,000 a second at 24,700 for each takes 21 servers of eight cores. Nine more play the gates and run the gateways up to 200,000 a second,
 and more of those join only for the highest rate. One makes the network before the others start, and checks each run during the next.
+
+## The answer
+
+The first run passed the checker, and missed every target: 200,000 a second were not all paid. The machines' hosts withheld 50 of their 240 cores.
