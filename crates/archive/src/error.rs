@@ -1,4 +1,5 @@
 use crate::calendar::show;
+use client::ErrorCode;
 use protocol::{Height, ShardId, Time, TransferId};
 use std::time::{Duration, Instant};
 
@@ -56,6 +57,17 @@ pub enum Error {
 }
 
 impl Error {
+    pub fn code(&self) -> ErrorCode {
+        match self {
+            Self::Behind { .. } | Self::StillOpen(_) | Self::Unheard(_) => ErrorCode::Behind,
+            Self::NoSuchDay(_) | Self::TooManyPrefixes(_) | Self::IsOperation(_) | Self::IsTransfer(_) => {
+                ErrorCode::Malformed
+            }
+            Self::Gap { .. } => ErrorCode::Gap,
+            _ => ErrorCode::ArchiveDown,
+        }
+    }
+
     /// Whether the same question may get an answer later.
     pub fn is_too_soon(&self) -> bool {
         matches!(self, Self::Behind { .. } | Self::StillOpen(_) | Self::Unheard(_))

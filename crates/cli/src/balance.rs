@@ -5,7 +5,7 @@ use crate::connection::explain;
 use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::Result;
-use client::Read;
+use client::{ErrorCode, Read};
 use protocol::{Address, Header};
 use serde_json::json;
 
@@ -45,15 +45,17 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 pub fn read(gate: &Gate, address: Address, terminal: &Terminal) -> Result<Option<Read>> {
     let mut token = gate.token()?;
     let answer = gate.connected(async |client| match client.balance(address, &mut token, gate.patience).await {
-        Ok(read) => {
-            client.governances_directory().await.map(|directory| (read, directory)).map_err(|why| why.to_string())
-        }
-        Err(why) => Err(explain(why, &client).await),
+        Ok(read) => client
+            .governances_directory()
+            .await
+            .map(|directory| (read, directory))
+            .map_err(|why| (ErrorCode::from(why), why.to_string())),
+        Err(why) => Err((client.code_of(why).await, explain(why, &client).await)),
     })?;
     let (read, directory) = match answer {
         Ok(answer) => answer,
-        Err(why) => {
-            let json = json!({ "outcome": "unknown", "address": address, "reason": why });
+        Err((code, why)) => {
+            let json = json!({ "outcome": "unknown", "code": code, "address": address, "reason": why });
             terminal.result(json, format!("unknown: {why}. `ridgeline status` shows which validators answer."));
             return Ok(None);
         }

@@ -2,9 +2,9 @@
 
 use crate::connection::{connected, explain};
 use crate::terminal::{Code, Terminal};
-use crate::{NetworkDir, fresh, seconds};
+use crate::{NetworkDir, seconds};
 use anyhow::{Context, Result, anyhow};
-use client::Options;
+use client::{Options, fresh};
 use fleet::Network;
 use protocol::ShardId;
 use serde_json::json;

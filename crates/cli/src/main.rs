@@ -13,7 +13,6 @@ mod credential;
 mod demo;
 mod deploy;
 mod export;
-mod fresh;
 mod gate;
 mod gateway;
 mod history;
@@ -39,6 +38,7 @@ mod verify;
 mod vouch;
 
 use clap::{Parser, Subcommand};
+use client::ErrorCode;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::LazyLock;
@@ -145,13 +145,13 @@ fn seconds(text: &str) -> Result<Duration, String> {
 
 fn main() -> ExitCode {
     if let Err(why) = ::node::choose_verifier() {
-        Terminal::new(std::env::args_os().any(|arg| arg == "--json")).error(&why);
+        Terminal::new(std::env::args_os().any(|arg| arg == "--json")).error(ErrorCode::Malformed, &why);
         return Code::Usage.into();
     }
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) if error.use_stderr() && std::env::args_os().any(|arg| arg == "--json") => {
-            Terminal::new(true).error(error.to_string().trim_start_matches("error: ").trim_end());
+            Terminal::new(true).error(ErrorCode::Malformed, error.to_string().trim_start_matches("error: ").trim_end());
             return Code::Usage.into();
         }
         Err(error) => error.exit(),
@@ -202,7 +202,7 @@ fn main() -> ExitCode {
         Command::Totals(args) => history::totals(args, &terminal),
     };
     let code = ended.unwrap_or_else(|error| {
-        terminal.error(&format!("{error:#}"));
+        terminal.error(history::code_of(&error), &format!("{error:#}"));
         Code::Failed
     });
     code.into()

@@ -2,7 +2,7 @@
 
 use crate::terminal::{Code, Terminal, grouped};
 use archive::calendar;
-use client::AnyReceipt;
+use client::{AnyReceipt, ErrorCode};
 use protocol::{
     AccountAction, Address, Amount, Genesis, OperationReceipt, Outcome, Receipt, Reference, SEATS, Settlement,
     Strength, Time, Verified,
@@ -37,6 +37,8 @@ impl Basis {
 struct Shown<S> {
     #[serde(flatten)]
     summary: S,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<ErrorCode>,
     /// A sealed one, which no summary has.
     #[serde(skip_serializing_if = "Option::is_none")]
     balance: Option<Amount>,
@@ -73,7 +75,8 @@ pub fn show<R: Described>(
     }));
     let (summary, rests_on) = (receipt.summary(), rests_on.map(Basis::word));
     let balance = balance.filter(|_| settlement.balance.plain().is_none());
-    terminal.result(Shown { balance, summary, rests_on, carried_over }, lines.join("\n"));
+    let code = ErrorCode::of_outcome(settlement.outcome);
+    terminal.result(Shown { code, balance, summary, rests_on, carried_over }, lines.join("\n"));
     match settlement.outcome.into() {
         Code::Done if carried_over == Some(false) => Code::NotCarriedOver,
         code => code,

@@ -2,6 +2,7 @@
 //! exit code. A closed pipe is ignored, so that it can never turn a paid fare into a failure.
 
 use anyhow::Context;
+use client::ErrorCode;
 use indicatif::{ProgressBar, ProgressStyle};
 use protocol::Outcome;
 use serde::Serialize;
@@ -90,9 +91,9 @@ impl Terminal {
         let _ = writeln!(stderr(), "warning: {}", harmless(text));
     }
 
-    pub fn error(&self, text: &str) {
+    pub fn error(&self, code: ErrorCode, text: &str) {
         if self.json {
-            return self.for_programs(serde_json::json!({ "error": text }));
+            return self.for_programs(serde_json::json!({ "error": text, "code": code }));
         }
         self.end_step();
         let _ = writeln!(stderr(), "error: {}", harmless(text));

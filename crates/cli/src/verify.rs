@@ -6,19 +6,20 @@ use crate::gate::Gate;
 use crate::history::patiently;
 use crate::receipt::{Basis, Described};
 use crate::terminal::{Code, Terminal};
-use crate::{NetworkDir, fresh, receipt, seconds};
+use crate::{NetworkDir, receipt, seconds};
 use anyhow::{Context, Result, bail};
 use archive::Archive;
-use client::{BadReceipt, Checkpoint, Client, Options, SavedReceipt};
+use client::fresh::{self, NoHistory};
+use client::{BadReceipt, Checkpoint, Client, ErrorCode, Options, SavedReceipt};
 use fleet::{Cut, Network};
 use protocol::version::{self, RECEIPT_LAYOUT};
 use protocol::{
-    Anchor, Committees, Directory, Header, Height, HistoryRoot, Invalid, OperationReceipt, Receipt, ShardId, Time,
-    Verified, codec,
+    Anchor, Committees, Directory, Header, HistoryRoot, Invalid, OperationReceipt, Receipt, ShardId, Time, Verified,
+    codec,
 };
 use serde_json::json;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 /// A network that says nothing for this long is taken to be out of reach.
 const REACH_PATIENCE: Duration = Duration::from_secs(2);
@@ -61,9 +62,9 @@ pub struct Args {
 /// Why a receipt is not shown.
 enum Doubt {
     Invalid(String),
-    Unknown(String),
+    Unknown(ErrorCode, String),
     /// The network was not heard.
-    Unheard(String),
+    Unheard(ErrorCode, String),
     /// The committees that lead to its keys, of this shard, are not known here.
     Unintroduced(ShardId, String),
 }
@@ -107,7 +108,7 @@ fn check<R: Described>(bytes: Vec<u8>, network: Network, args: Args, terminal: &
     let archive = Archive::new(args.database.location(&network), network.genesis().clone());
     let verdict = match offline() {
         Err(forged @ Doubt::Invalid(_)) => Err(forged),
-        _ if args.offline => Err(Doubt::Unheard("--offline was given".into())),
+        _ if args.offline => Err(Doubt::Unheard(ErrorCode::Other, "--offline was given".into())),
         first => {
             let reach = (!args.online).then_some(REACH_PATIENCE.min(args.timeout));
             verify_online(first, &bytes, &network, &archive, reach, args.timeout)
@@ -115,18 +116,22 @@ fn check<R: Described>(bytes: Vec<u8>, network: Network, args: Args, terminal: &
     };
     let verdict = match verdict {
         // Anew, since the part of the network that did answer may have told of a change of keys.
-        Err(Doubt::Unheard(why)) if !args.online => offline().and_then(|(receipt, keys)| match keys {
+        Err(Doubt::Unheard(_, why)) if !args.online => offline().and_then(|(receipt, keys)| match keys {
             Keys::MaySit => Ok((receipt, warn_offline(&why, &network, terminal))),
-            Keys::HaveLeft => Err(Doubt::Unknown(format!(
-                "its keys have left shard {}, so anyone may hold them by now. Check it with --online ({why})",
-                receipt.anchor().certified.header.shard
-            ))),
+            Keys::HaveLeft => Err(Doubt::Unknown(
+                ErrorCode::RetiredKeys,
+                format!(
+                    "its keys have left shard {}, so anyone may hold them by now. Check it with --online ({why})",
+                    receipt.anchor().certified.header.shard
+                ),
+            )),
         }),
         verdict => verdict.map(|receipt| (receipt, Basis::Network)),
     };
     let gate = Gate::of(network, args.state, args.timeout);
     let verdict = verdict.and_then(|(receipt, basis)| {
-        let doubt = |why| Doubt::Unknown(format!("{why:#}. Mend that, or name another folder with --state"));
+        let doubt =
+            |why| Doubt::Unknown(ErrorCode::Other, format!("{why:#}. Mend that, or name another folder with --state"));
         gate.remember_receipt(&receipt).map(|()| (receipt, basis)).map_err(doubt)
     });
     Ok(match verdict {
@@ -145,13 +150,16 @@ fn judge_carried<R: Described>(
     terminal: &Terminal,
 ) -> Result<Code, Doubt> {
     let committees = archive.as_ref().map(|archive| archive.committees(R::origin(&saved.summary).1)).transpose();
-    let committees = committees.map_err(|why| Doubt::Unknown(why.to_string()))?;
+    let committees = committees.map_err(|why| Doubt::Unknown(ErrorCode::ArchiveDown, why.to_string()))?;
     let mut committees = committees.unwrap_or_else(|| Committees::new(&cut.genesis));
     let receipt = match saved.verify_knowing(cut.genesis.network, &mut committees) {
         Ok(receipt) => receipt,
         Err(BadReceipt::RetiredKeys(receipt)) if archive.is_some() => *receipt,
         Err(why @ (BadReceipt::RetiredKeys(_) | BadReceipt::NeedsCheckpoint(..))) => {
-            return Err(Doubt::Unknown(format!("{why}. Name an archive of the old network with --database")));
+            return Err(Doubt::Unknown(
+                ErrorCode::RetiredKeys,
+                format!("{why}. Name an archive of the old network with --database"),
+            ));
         }
         Err(why) => return Err(Doubt::Invalid(why.to_string())),
     };
@@ -166,14 +174,15 @@ fn judge_carried<R: Described>(
 }
 
 fn show_doubt(doubt: Doubt, file: &Path, terminal: &Terminal) -> Code {
-    let (outcome, code, summary, why) = match doubt {
-        Doubt::Invalid(why) => ("invalid", Code::Invalid, "proves nothing", why),
-        Doubt::Unknown(why) | Doubt::Unheard(why) | Doubt::Unintroduced(_, why) => {
-            ("unknown", Code::Unknown, "could not be checked", why)
+    let (outcome, code, error, summary, why) = match doubt {
+        Doubt::Invalid(why) => ("invalid", Code::Invalid, ErrorCode::Invalid, "proves nothing", why),
+        Doubt::Unknown(error, why) | Doubt::Unheard(error, why) => {
+            ("unknown", Code::Unknown, error, "could not be checked", why)
         }
+        Doubt::Unintroduced(_, why) => ("unknown", Code::Unknown, ErrorCode::Stale, "could not be checked", why),
     };
     let text = format!("{outcome}: {} {summary}: {why}", file.display());
-    terminal.result(json!({ "outcome": outcome, "reason": why }), text);
+    terminal.result(json!({ "outcome": outcome, "code": error, "reason": why }), text);
     code
 }
 
@@ -231,11 +240,14 @@ fn verify_offline<R: Described>(
             );
             return match saved.verify(genesis) {
                 Ok(receipt) => Ok((receipt, Keys::HaveLeft)),
-                Err(BadReceipt::NeedsCheckpoint(..)) if is_about_keys => Err(Doubt::Unknown(format!(
-                    "it does not follow from the committees in {}, and either may be forged: get a whole receipt with \
+                Err(BadReceipt::NeedsCheckpoint(..)) if is_about_keys => Err(Doubt::Unknown(
+                    ErrorCode::RetiredKeys,
+                    format!(
+                        "it does not follow from the committees in {}, and either may be forged: get a whole receipt with \
                      `ridgeline lookup --receipt`",
-                    path.display()
-                ))),
+                        path.display()
+                    ),
+                )),
                 Err(_) => Err(Doubt::Invalid(why.to_string())),
             };
         }
@@ -275,7 +287,7 @@ fn verify_online<R: Described>(
         let history = history_for(&receipt.anchor().certified.header, &client, deadline).await?;
         Ok((receipt, history))
     });
-    let (receipt, history) = asked.map_err(|why| Doubt::Unheard(format!("{why:#}")))??;
+    let (receipt, history) = asked.map_err(|why| Doubt::Unheard(ErrorCode::Other, format!("{why:#}")))??;
     history.map_or(Ok(()), |history| find_in_history(receipt.anchor(), history, archive, deadline)).map(|()| receipt)
 }
 
@@ -294,7 +306,7 @@ async fn learn_committees(shard: ShardId, client: &Client, deadline: Instant) ->
 }
 
 async fn unheard(who: &str, why: client::Unknown, client: &Client) -> Doubt {
-    Doubt::Unheard(format!("{who} gave no answer: {}", explain(why, client).await))
+    Doubt::Unheard(client.code_of(why).await, format!("{who} gave no answer: {}", explain(why, client).await))
 }
 
 /// M5: a header by keys that no longer sit counts only if it is in its shard's true history.
@@ -303,7 +315,7 @@ fn find_in_history(anchor: &Anchor, history: HistoryRoot, archive: &Archive, dea
     let (signed, header) = (&anchor.certified.header, anchor.header());
     let retired = Invalid::RetiredKeys(signed.shard);
     let proof = patiently(time_until(deadline), || archive.prove_block(signed.shard, header.height, history.height));
-    let proof = proof.map_err(|why| Doubt::Unknown(format!("{retired}, and {why}")))?;
+    let proof = proof.map_err(|why| Doubt::Unknown(ErrorCode::RetiredKeys, format!("{retired}, and {why}")))?;
     if proof.is_some_and(|proof| history.includes(header, &proof).is_ok()) {
         return Ok(());
     }
@@ -314,29 +326,10 @@ fn time_until(deadline: Instant) -> Duration {
     deadline.saturating_duration_since(Instant::now())
 }
 
-/// The one in the shard's retirement notice, or else under its present keys. None if those are the header's own.
 async fn history_for(signed: &Header, client: &Client, deadline: Instant) -> Result<Option<HistoryRoot>, Doubt> {
-    let shard = signed.shard;
-    // Only a header that is younger than this command shows which keys sit. If our clock is behind, it must also be
-    // younger than the receipt, or its history could end before a true block.
-    let now = Time::from(SystemTime::now());
-    let after = if signed.time.is_in_future(now) { now } else { now.max(signed.time) };
-    let directory = match fresh::governance_after(now, client, time_until(deadline)).await {
-        Ok(state) => state.directory().clone(),
-        Err(why) => return Err(unheard("governance", why, client).await),
-    };
-    if let Some(notice) = directory.retirement(shard) {
-        return Ok(Some(notice.history));
+    match fresh::history_for(signed, Duration::ZERO, client, time_until(deadline)).await {
+        Ok(history) => Ok(history),
+        Err(NoHistory::Unheard(who, why)) => Err(unheard(who, why, client).await),
+        Err(why @ NoHistory::DatedAhead) => Err(Doubt::Unknown(ErrorCode::WrongClock, why.to_string())),
     }
-    // The directory may still list these keys, since governance hears of a change only after the shard has made it.
-    let present = match fresh::header_after(after, client, shard, time_until(deadline)).await {
-        Ok(header) => header,
-        Err(why) => return Err(unheard("its shard", why, client).await),
-    };
-    if present.signers != signed.signers && present.height <= signed.height && signed.time > after {
-        let why = "it is dated ahead of this machine's clock, and its shard has not shown a block as late";
-        return Err(Doubt::Unknown(why.into()));
-    }
-    let history = HistoryRoot { height: Height(present.height.0.saturating_sub(1)), root: present.history };
-    Ok((present.signers != signed.signers).then_some(history))
 }

@@ -3,6 +3,8 @@
 //! [`Session`] holds all the logic and has no I/O, so the simulator runs the same code as a gate. [`Client`] is
 //! a thin shell that drives one over real links.
 
+mod code;
+pub mod fresh;
 pub mod gate;
 mod operation;
 mod saved;
@@ -12,6 +14,7 @@ mod signing;
 mod submission;
 mod token;
 
+pub use code::ErrorCode;
 pub use operation::{CommandError, Done, Governed, OpId, Operation, Payment, Question, Read, Subject, Unknown};
 pub use saved::{
     AnyReceipt, BadReceipt, LegSummary, MAX_INTRODUCTION_BYTES, OperationSummary, SavedReceipt, Summary, TermsSummary,

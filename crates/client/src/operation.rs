@@ -165,7 +165,7 @@ pub enum Unknown {
     Refused(Refusal),
     #[error("a validator's answer did not verify: {0}")]
     BadAnswer(Invalid),
-    #[error("the answers were too old, or older than the read token; check this machine's clock")]
+    #[error("the answers were older than what this client or its read token has seen")]
     Stale,
     #[error("governance has marked shard {0} as stalled: it has no quorum at present")]
     Stalled(ShardId),
@@ -179,6 +179,10 @@ pub enum Unknown {
     Stopped,
     #[error("no proof came that a top-up has reached the payer's shard, so the transfer was held back this time")]
     AwaitingCredit,
+    #[error(
+        "the newest block is dated far from now; check this machine's clock, and then whether the shard has stopped"
+    )]
+    WrongClock,
 }
 
 impl From<Transaction> for Operation {

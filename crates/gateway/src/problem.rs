@@ -4,7 +4,7 @@ use crate::json;
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use client::Unknown;
+use client::{ErrorCode, Unknown};
 use protocol::wire::Refusal;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -32,25 +32,25 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
-    /// Its status, its name and its title.
-    fn particulars(self) -> (u16, &'static str, &'static str) {
+    /// Its status, its code and its title.
+    fn particulars(self) -> (u16, ErrorCode, &'static str) {
         match self {
-            Self::Declined => (402, "declined", "Declined: final, and no money moved"),
-            Self::Denied => (402, "denied", "Denied: final, and nothing changed"),
-            Self::Expired => (410, "expired", "Expired: final, and no money moved"),
-            Self::Invalid => (422, "invalid", "Invalid: these bytes can never be paid"),
-            Self::Unknown => (504, "unknown", "No proof came in time"),
-            Self::Malformed => (400, "malformed", "The request is malformed"),
-            Self::Unauthorized => (401, "unauthorized", "The request needs a valid token"),
-            Self::Forbidden => (403, "forbidden", "The token lacks a scope"),
-            Self::NotFound => (404, "not-found", "There is no such thing"),
-            Self::NoSuchRoute => (404, "no-such-route", "The gateway has no such path"),
-            Self::WrongMethod => (405, "wrong-method", "The path does not take this method"),
-            Self::TooLarge => (413, "too-large", "The request is too large"),
-            Self::Gap => (409, "gap", "The archive lacks the blocks that would tell"),
-            Self::Behind => (503, "behind", "The archive is behind"),
-            Self::NoArchive => (501, "no-archive", "This gateway has no archive"),
-            Self::ArchiveDown => (503, "archive-down", "The archive cannot be read"),
+            Self::Declined => (402, ErrorCode::Declined, "Declined: final, and no money moved"),
+            Self::Denied => (402, ErrorCode::Denied, "Denied: final, and nothing changed"),
+            Self::Expired => (410, ErrorCode::Expired, "Expired: final, and no money moved"),
+            Self::Invalid => (422, ErrorCode::Invalid, "Invalid: these bytes can never be paid"),
+            Self::Unknown => (504, ErrorCode::Other, "No proof came in time"),
+            Self::Malformed => (400, ErrorCode::Malformed, "The request is malformed"),
+            Self::Unauthorized => (401, ErrorCode::Unauthorized, "The request needs a valid token"),
+            Self::Forbidden => (403, ErrorCode::Forbidden, "The token lacks a scope"),
+            Self::NotFound => (404, ErrorCode::NotFound, "There is no such thing"),
+            Self::NoSuchRoute => (404, ErrorCode::NoSuchRoute, "The gateway has no such path"),
+            Self::WrongMethod => (405, ErrorCode::WrongMethod, "The path does not take this method"),
+            Self::TooLarge => (413, ErrorCode::TooLarge, "The request is too large"),
+            Self::Gap => (409, ErrorCode::Gap, "The archive lacks the blocks that would tell"),
+            Self::Behind => (503, ErrorCode::Behind, "The archive is behind"),
+            Self::NoArchive => (501, ErrorCode::NoArchive, "This gateway has no archive"),
+            Self::ArchiveDown => (503, ErrorCode::ArchiveDown, "The archive cannot be read"),
         }
     }
 }
@@ -59,9 +59,12 @@ impl Kind {
 #[derive(Debug, Serialize, ToSchema)]
 #[schema(as = Problem)]
 pub(crate) struct Body {
-    /// What a program should look at.
+    /// The kind of problem.
     #[schema(example = "urn:ridgeline:problem:declined")]
     r#type: String,
+    /// What a program should look at. docs/errors.md gives each code's cause, and what to do.
+    #[schema(example = "declined")]
+    code: &'static str,
     title: &'static str,
     status: u16,
     /// For people.
@@ -103,10 +106,12 @@ pub(crate) struct Problem(Box<Body>);
 
 impl Problem {
     pub fn new(kind: Kind, detail: impl ToString) -> Self {
-        let (status, name, title) = kind.particulars();
+        let (status, code, title) = kind.particulars();
+        let name = if kind == Kind::Unknown { "unknown" } else { code.word() };
         let (r#type, detail) = (format!("urn:ridgeline:problem:{name}"), detail.to_string());
         Self(Box::new(Body {
             r#type,
+            code: code.word(),
             title,
             status,
             detail,
@@ -145,7 +150,7 @@ impl From<Unknown> for Problem {
             _ => Reason::Other,
         };
         let mut problem = Self::new(Kind::Unknown, unknown);
-        problem.0.reason = Some(reason);
+        (problem.0.reason, problem.0.code) = (Some(reason), ErrorCode::from(unknown).word());
         problem
     }
 }
@@ -153,9 +158,7 @@ impl From<Unknown> for Problem {
 impl From<archive::Error> for Problem {
     fn from(error: archive::Error) -> Self {
         match error {
-            archive::Error::Behind { .. } | archive::Error::StillOpen(_) | archive::Error::Unheard(_) => {
-                Self::new(Kind::Behind, error)
-            }
+            _ if error.code() == ErrorCode::Behind => Self::new(Kind::Behind, error),
             archive::Error::NoSuchDay(_) => Self::malformed("day", error),
             archive::Error::TooManyPrefixes(_) => Self::malformed("delimiter", error),
             archive::Error::IsOperation(id) => Self::malformed("id", format!("{error}. Ask /v1/operations/{id}")),

@@ -1,6 +1,7 @@
 //! Why a job stopped. After any of these it is safe to run the same job again.
 
 use archive::calendar::show;
+use client::ErrorCode;
 use protocol::{Address, Amount, Denial, Invalid, OperationId, Time, TransferId};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,4 +48,20 @@ pub enum Error {
     NotCarriedOver { paid: usize, unknown: usize },
     #[error("the hold {0} does not fit its lines: something other than this payout has made or debited it")]
     Tampered(OperationId),
+}
+
+impl Error {
+    pub fn code(&self) -> ErrorCode {
+        match self {
+            Self::Unknown(why) => (*why).into(),
+            Self::Archive(why) => why.code(),
+            Self::Gap(_) => ErrorCode::Gap,
+            Self::Denied(_) | Self::Tampered(_) | Self::NoSuchAuthorization(_) => ErrorCode::Denied,
+            Self::Declined => ErrorCode::Declined,
+            Self::Expired => ErrorCode::Expired,
+            Self::Invalid(_) => ErrorCode::Invalid,
+            Self::NoSuchFare(_) => ErrorCode::NotFound,
+            _ => ErrorCode::Other,
+        }
+    }
 }

@@ -1,12 +1,29 @@
 // What a gateway sends back. Nothing of it is believed here.
 
 import { base64 } from "@scure/base";
-import { ensure, parsing, type Reason, Unknown } from "./errors.js";
+import { codeOf, type ErrorCode, ensure, parsing, type Reason, Unknown } from "./errors.js";
 
 /** One validator can choose among these. Whether a transfer is past its grace, our own clock says. */
 const GATEWAY_REASONS: Reason[] = ["busy", "too-early", "unreachable", "timed-out", "stalled", "awaiting-credit"];
 const REFUSALS = [400, 401, 403, 404, 405, 413, 422];
 const ARCHIVE_REASONS: Reason[] = ["behind", "gap", "no-archive"];
+/** Those that say more than a reason does. None of them claims that a transfer has ended. */
+const GATEWAY_CODES: ErrorCode[] = [
+  "forbidden",
+  "wrong-clock",
+  "malformed",
+  "too-large",
+  "no-such-route",
+  "wrong-method",
+  "needs-upgrade",
+  "busy",
+  "suspended",
+  "stale",
+  "bad-answer",
+  "behind",
+  "gap",
+  "archive-down",
+];
 
 export const bytesOf = (text: string) => parsing("its bytes are not base64", () => base64.decode(text));
 
@@ -40,9 +57,15 @@ export class Answer {
   /** An archive's answer. If there is none, throws why. */
   archived(): unknown {
     if (this.status === 200) return this.json;
-    if (this.isProblem("malformed")) throw new RangeError(`the gateway refuses the question: ${this.#detail}`);
+    if (this.isProblem("malformed")) {
+      throw Object.assign(new RangeError(`the gateway refuses the question: ${this.#detail}`), { code: "malformed" });
+    }
     const reason = this.isProblem("not-found") ? "not-in-archive" : ARCHIVE_REASONS.find((it) => this.isProblem(it));
-    throw new Unknown(reason ?? this.reason, `the gateway says ${this.status}, and ${this.#detail}`);
+    throw new Unknown(
+      reason ?? this.reason,
+      `the gateway says ${this.status}, and ${this.#detail}`,
+      this.#code(reason),
+    );
   }
 
   isProblem(name: string): boolean {
@@ -61,12 +84,20 @@ export class Answer {
     return GATEWAY_REASONS.find((reason) => reason === this.#at(["reason"])) ?? "other";
   }
 
+  #code(reason = this.reason): ErrorCode {
+    return GATEWAY_CODES.find((code) => code === this.#at(["code"])) ?? codeOf(reason);
+  }
+
   get #detail(): string {
     const detail = this.#at(["detail"]);
     return typeof detail === "string" ? JSON.stringify(detail.slice(0, 300)) : "no more";
   }
 
   #problem(): Unknown {
-    return new Unknown(this.reason, `the gateway gave no proof. It says ${this.status}, and ${this.#detail}`);
+    return new Unknown(
+      this.reason,
+      `the gateway gave no proof. It says ${this.status}, and ${this.#detail}`,
+      this.#code(),
+    );
   }
 }

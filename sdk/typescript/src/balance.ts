@@ -101,7 +101,11 @@ export class BalanceRead {
     const reading = await this.trust.reading(answer.bytes("reading"), gateway, account);
     if (account !== undefined) this.#owner = reading.at.header.shard;
     if (this.isStale(millisOf(reading.at.header.time))) {
-      throw new Unknown("stale", "the reading is too old, or this machine's clock or the shard's is wrong");
+      throw new Unknown(
+        "stale",
+        "the reading is too old, or this machine's clock or the shard's is wrong",
+        "wrong-clock",
+      );
     }
     if (!this.#token.isCoveredBy(reading)) throw new Unknown("stale", "the reading lacks what the read token has seen");
     return { reading, answer };

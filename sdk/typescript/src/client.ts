@@ -253,19 +253,36 @@ export class Client {
         this.#settle(signed, awaited, it, () => (isRefused = true)),
       );
       if (receipt === null)
-        return { outcome: "never-executed", detail: "the trusted gateway says that no shard ran it" };
+        return {
+          outcome: "never-executed",
+          code: "never-executed",
+          detail: "the trusted gateway says that no shard ran it",
+        };
       // Q6: a gateway waits only with a transfer that has not expired.
       if (awaited && this.#now() < millisOf(expiry)) this.readToken.markLanded(account, awaited);
       this.readToken.observeReceipt(receipt);
       const isNews = receipt.anchor.certified.header.directoryVersion > this.#trust.directory.version;
       if (isNews) this.#followDirectory(DIRECTORY_INTERVAL_MS);
       const { outcome } = settlementOf(receipt);
-      return { outcome: outcome.kind, ...(outcome.kind === "denied" && { denial: outcome.denial }), receipt };
+      const failure = outcome.kind !== "paid" && outcome.kind !== "done" && { code: outcome.kind };
+      return {
+        outcome: outcome.kind,
+        ...failure,
+        ...(outcome.kind === "denied" && { denial: outcome.denial }),
+        receipt,
+      };
     } catch (error) {
-      if (error instanceof Invalid) return { outcome: "invalid", reason: error.verdict, detail: error.message };
+      if (error instanceof Invalid)
+        return { outcome: "invalid", code: error.code, reason: error.verdict, detail: error.message };
       if (!(error instanceof Unknown)) throw error;
       isRefused ||= error.reason === "unauthorized";
-      return { outcome: "unknown", reason: error.reason, detail: error.message, ...(isRefused && { isRefused }) };
+      return {
+        outcome: "unknown",
+        code: error.code,
+        reason: error.reason,
+        detail: error.message,
+        ...(isRefused && { isRefused }),
+      };
     }
   }
 

@@ -25,6 +25,7 @@ export type Verdict = keyof typeof REASONS;
 /** Why something signed or proven was refused. Whoever holds the bytes can see it for themselves. */
 export class Invalid extends Error {
   override readonly name = "Invalid";
+  readonly code = "invalid";
 
   constructor(
     readonly verdict: Verdict,
@@ -83,6 +84,46 @@ export type Reason =
   | "no-archive"
   | "other";
 
+/** The catalogue of docs/errors.md. */
+export const ERROR_CODES = [
+  "declined",
+  "denied",
+  "expired",
+  "invalid",
+  "never-executed",
+  "unauthorized",
+  "forbidden",
+  "wrong-clock",
+  "malformed",
+  "too-large",
+  "no-such-route",
+  "wrong-method",
+  "needs-upgrade",
+  "busy",
+  "unreachable",
+  "timed-out",
+  "stalled",
+  "suspended",
+  "awaiting-credit",
+  "past-grace",
+  "stale",
+  "bad-answer",
+  "retired-keys",
+  "not-found",
+  "behind",
+  "gap",
+  "no-archive",
+  "archive-down",
+  "other",
+] as const;
+
+export type ErrorCode = (typeof ERROR_CODES)[number];
+
+export function codeOf(reason: Reason): ErrorCode {
+  if (reason === "too-early") return "wrong-clock";
+  return reason === "not-in-archive" ? "not-found" : reason;
+}
+
 /** No proof came. The reason is the last thing that stood in the way, and proves nothing. */
 export class Unknown extends Error {
   override readonly name = "Unknown";
@@ -90,6 +131,7 @@ export class Unknown extends Error {
   constructor(
     readonly reason: Reason,
     detail: string,
+    readonly code: ErrorCode = codeOf(reason),
   ) {
     super(detail);
   }

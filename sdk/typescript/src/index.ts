@@ -12,7 +12,7 @@ export { GOVERNANCE, type Header, headerHash, shardName } from "./certificate.js
 export { Client, type Options } from "./client.js";
 export { Committees, Introduction } from "./committees.js";
 export type { Directory, Retirement } from "./directory.js";
-export { DemoAccount, Invalid, type Reason, Unknown, type Verdict } from "./errors.js";
+export { DemoAccount, ERROR_CODES, type ErrorCode, Invalid, type Reason, Unknown, type Verdict } from "./errors.js";
 export { BaseGate, type Charge, type GateTerms } from "./gate/rules.js";
 export type { GateStore } from "./gate/state.js";
 export type { Patience } from "./gateway.js";

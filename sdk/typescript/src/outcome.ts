@@ -1,6 +1,6 @@
 // M4: what a client learns of a transfer or an operation that it has sent.
 
-import type { Reason, Verdict } from "./errors.js";
+import type { ErrorCode, Reason, Verdict } from "./errors.js";
 import type { OperationReceipt, Receipt } from "./receipt.js";
 import type { Denial } from "./settlement.js";
 import type { Transaction } from "./transaction.js";
@@ -9,18 +9,18 @@ import type { SignedTransfer } from "./transfer.js";
 type Ending<R> =
   | { outcome: "paid"; receipt: R }
   /** Final: the payer had too little. */
-  | { outcome: "declined"; receipt: R }
+  | { outcome: "declined"; code: "declined"; receipt: R }
   /** Final: no money moved, and none will. */
-  | { outcome: "expired"; receipt: R }
+  | { outcome: "expired"; code: "expired"; receipt: R }
   /** Past its grace, and `trustedGateway` says that no shard ran it. That is its word, with no receipt. */
-  | { outcome: "never-executed"; detail: string }
+  | { outcome: "never-executed"; code: "never-executed"; detail: string }
   /** These bytes can never be paid, so none were sent. If they come from a damaged file, the true ones may have been paid. */
-  | { outcome: "invalid"; reason: Verdict; detail: string }
+  | { outcome: "invalid"; code: "invalid"; reason: Verdict; detail: string }
   /**
    * It may have been paid, or may yet be. Send the same signed bytes again; never sign anew. With `isRefused`, a gateway
    * says that the fault is the caller's: its token, its clock or its settings.
    */
-  | { outcome: "unknown"; reason: Reason; detail: string; isRefused?: true };
+  | { outcome: "unknown"; code: ErrorCode; reason: Reason; detail: string; isRefused?: true };
 
 /** A client learns exactly one of these. Only `paid` means that money moved. */
 export type Payment = Ending<Receipt>;
@@ -31,6 +31,6 @@ export type Submission =
   /** An authorization was made, or closed. */
   | { outcome: "done"; receipt: OperationReceipt }
   /** Final: nothing changed. A denied capture may follow one that was paid. */
-  | { outcome: "denied"; denial: Denial; receipt: OperationReceipt };
+  | { outcome: "denied"; code: "denied"; denial: Denial; receipt: OperationReceipt };
 
 export type EndingOf<T extends Transaction> = T extends SignedTransfer ? Payment : Submission;

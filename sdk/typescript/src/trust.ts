@@ -112,8 +112,13 @@ export class Trust {
 
   async #hear(gateway: Gateway): Promise<void> {
     const { shard, time } = await this.fetchDirectory(gateway);
-    if (shard !== GOVERNANCE || !this.#isRecent(millisOf(time))) {
-      throw new Unknown("stale", "no recent header of governance shows which keys sit now");
+    if (shard !== GOVERNANCE) throw new Unknown("stale", "no recent header of governance shows which keys sit now");
+    if (!this.#isRecent(millisOf(time))) {
+      throw new Unknown(
+        "stale",
+        "no recent header of governance shows which keys sit now; check this machine's clock",
+        "wrong-clock",
+      );
     }
   }
 

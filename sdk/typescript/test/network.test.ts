@@ -76,7 +76,10 @@ test("each outcome is told apart, and a resend gets the same settlement", async 
   assert.equal(await balance(rider.address), 9_750n);
 
   const stranger = new Client(client.genesis, { ...options, bearer: "rlt_wrong" });
-  await assert.rejects(stranger.balance(to, PATIENT), { reason: "unauthorized" });
+  await assert.rejects(stranger.balance(to, PATIENT), { reason: "unauthorized", code: "unauthorized" });
+  const misdated = new Client(client.genesis, { ...options, now: () => Date.now() + 3_600_000 });
+  const failure = () => misdated.balance(to, { patienceMs: 500 }).catch((error) => error.code);
+  await eventually("a wrong clock is named", async () => (await failure()) === "wrong-clock");
 });
 
 test("the command line and the SDK write the same receipt file, and read each other's", async () => {

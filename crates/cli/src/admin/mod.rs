@@ -12,10 +12,10 @@ mod upgrade;
 mod whereabouts;
 
 use crate::connection::connected;
+use crate::seconds;
 use crate::terminal::{Code, Terminal};
-use crate::{fresh, seconds};
 use anyhow::{Result, anyhow, ensure};
-use client::{Client, Options, Unknown};
+use client::{Client, Options, Unknown, fresh};
 use fleet::Network;
 use governance::Governance;
 use protocol::SecretKey;
@@ -159,7 +159,7 @@ impl Admin<'_> {
     async fn recent_state(&self) -> Result<Governance> {
         match fresh::governance(&self.client, self.patience()).await {
             Ok(state) => Ok(state),
-            Err(Unknown::Stale) => Err(anyhow!(
+            Err(Unknown::Stale | Unknown::WrongClock) => Err(anyhow!(
                 "governance has no recent block: it lacks a quorum, or this machine's clock is ahead. Fares do not need \
                  it; see `ridgeline status`"
             )),

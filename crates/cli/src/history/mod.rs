@@ -8,12 +8,14 @@ mod source;
 pub use archive::patiently;
 pub use books::{StatementArgs, TotalsArgs, statement, totals};
 
+pub use source::code_of;
+
 use crate::accounts::Account;
 use crate::saving::save_new;
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result};
 use archive::{Absence, ArchivedOperation, Cursor, Direction, Inquiry, Witnesses, calendar};
-use client::SavedReceipt;
+use client::{ErrorCode, SavedReceipt};
 use protocol::{Reference, Time, TransferId};
 use serde_json::json;
 use source::{LARGEST_PAGE, OWN_FOLDER, Reader, ReaderArgs, Source, SourceArgs};
@@ -107,7 +109,10 @@ pub fn lookup(args: LookupArgs, terminal: &Terminal) -> Result<Code> {
             }
         };
         let Some(found) = found? else {
-            terminal.result(json!({ "found": false }), format!("not found: no shard has executed {}", args.id));
+            terminal.result(
+                json!({ "found": false, "code": ErrorCode::NotFound }),
+                format!("not found: no shard has executed {}", args.id),
+            );
             return Ok(Code::NotFound);
         };
         if let Some(whole) = &found.part_of {

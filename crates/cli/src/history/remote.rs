@@ -7,7 +7,7 @@ use crate::terminal::Terminal;
 use crate::token_file::TokenFile;
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use client::ReadToken;
+use client::{ErrorCode, ReadToken};
 use protocol::{Address, Genesis, codec};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -43,6 +43,7 @@ pub struct RemoteArgs {
 #[derive(Debug)]
 pub struct Problem {
     pub name: String,
+    pub code: ErrorCode,
     text: String,
 }
 
@@ -103,7 +104,8 @@ impl Link {
         let detail = body["detail"].as_str().unwrap_or("is that the address of a Ridgeline gateway?");
         let advice =
             if status == 401 { format!(". Put yours in {TOKEN_VARIABLE}, or use --token-file") } else { "".into() };
-        Err(Problem { name, text: format!("the gateway says {status}: {detail}{advice}") }.into())
+        let code = ErrorCode::ALL.iter().copied().find(|it| body["code"] == it.word()).unwrap_or(ErrorCode::Other);
+        Err(Problem { name, code, text: format!("the gateway says {status}: {detail}{advice}") }.into())
     }
 }
 

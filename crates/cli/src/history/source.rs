@@ -8,7 +8,7 @@ use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result};
 use archive::{Archive, Cursor, Direction, Error, Newest, PROOF_PATIENCE, patiently};
-use client::ReadToken;
+use client::{ErrorCode, ReadToken};
 use protocol::{Address, Reference};
 use serde_json::json;
 use std::time::{Duration, Instant};
@@ -121,10 +121,18 @@ fn paging(cursor: Cursor, limit: u32) -> Query {
     vec![("cursor", Some(cursor.to_string())), ("limit", Some(limit.min(LARGEST_PAGE).to_string()))]
 }
 
+pub fn code_of(error: &anyhow::Error) -> ErrorCode {
+    let of_gateway = error.downcast_ref().map(|it: &Problem| it.code);
+    of_gateway.or(error.downcast_ref().map(archive::Error::code)).unwrap_or(ErrorCode::Other)
+}
+
 /// An archive that cannot tell is "unknown", as a shard that cannot is.
 fn cannot_tell(problem: &str, error: &anyhow::Error, terminal: &Terminal) -> Code {
     terminal.warn(error);
-    terminal.result(json!({ "outcome": "unknown", "problem": problem, "reason": error.to_string() }), "unknown");
+    terminal.result(
+        json!({ "outcome": "unknown", "code": code_of(error), "problem": problem, "reason": error.to_string() }),
+        "unknown",
+    );
     Code::Unknown
 }
 

@@ -14,6 +14,7 @@ use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Result, bail};
 use archive::Archive;
 use clap::builder::NonEmptyStringValueParser;
+use client::ErrorCode;
 use office::{Authority, Collected, Error, Office, Refunded};
 use protocol::{Amount, OperationId, Reference, TransferId};
 use serde_json::json;
@@ -50,13 +51,15 @@ impl<'a> Desk<'a> {
             let mut office =
                 Office { client, archive, network: gate.genesis().network, patience: gate.patience, token };
             let ended = match job(&mut office).await {
-                Err(Error::Unknown(why)) => Err((explain(why, &office.client).await, why.into())),
-                ended => ended.map_err(|why| (why.to_string(), why)),
+                Err(Error::Unknown(why)) => {
+                    Err((explain(why, &office.client).await, office.client.code_of(why).await, why.into()))
+                }
+                ended => ended.map_err(|why| (why.to_string(), why.code(), why)),
             };
             (ended, office.token)
         })?;
-        let (reason, error) = match (gate.remember(&seen, &gate.genesis().directory), ended) {
-            (Err(why), _) => (format!("{why:#}"), client::Unknown::Stopped.into()),
+        let (reason, name, error) = match (gate.remember(&seen, &gate.genesis().directory), ended) {
+            (Err(why), _) => (format!("{why:#}"), ErrorCode::Other, client::Unknown::Stopped.into()),
             (Ok(()), Err(failure)) => failure,
             (Ok(()), Ok(result)) => return show(result),
         };
@@ -78,7 +81,10 @@ impl<'a> Desk<'a> {
             ),
             _ => bail!("{reason}. Nothing was paid"),
         };
-        self.terminal.result(json!({ "outcome": outcome, "reason": reason }), format!("{outcome}: {reason}.{advice}"));
+        self.terminal.result(
+            json!({ "outcome": outcome, "code": name, "reason": reason }),
+            format!("{outcome}: {reason}.{advice}"),
+        );
         Ok(code)
     }
 }

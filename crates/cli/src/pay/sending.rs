@@ -8,7 +8,7 @@ use crate::saving::save_new;
 use crate::terminal::{Code, Terminal};
 use anyhow::{Result, bail, ensure};
 use archive::{Absence, Archive, calendar, patiently};
-use client::{Client, Payment, ReadToken, SavedReceipt, Submission, Unknown};
+use client::{Client, ErrorCode, Payment, ReadToken, SavedReceipt, Submission, Unknown};
 use protocol::wire::Refusal;
 use protocol::{Committees, GRACE, Invalid, Timing, Transaction, Verified, Zip215};
 use serde_json::json;
@@ -80,7 +80,7 @@ impl<'a> Sender<'a> {
 
 fn invalid(why: Invalid, terminal: &Terminal) -> Code {
     let text = format!("invalid: {why}. It was not paid, and never can be.");
-    terminal.result(json!({ "outcome": "invalid", "reason": why.to_string() }), text);
+    terminal.result(json!({ "outcome": "invalid", "code": ErrorCode::Invalid, "reason": why.to_string() }), text);
     Code::Invalid
 }
 
@@ -108,10 +108,10 @@ impl Sending<'_> {
             };
             match ended {
                 Ok(code) => Ok(code),
-                Err(why) => Err((why, explain(why, &client).await)),
+                Err(why) => Err((why, client.code_of(why).await, explain(why, &client).await)),
             }
         })?;
-        let (why, explanation) = match sent {
+        let (why, error, explanation) = match sent {
             Ok(code) => return Ok(code),
             Err(unknown) => unknown,
         };
@@ -130,7 +130,7 @@ impl Sending<'_> {
                      `ridgeline archive`."
                 .into(),
         };
-        Ok(self.unknown(&explanation, &advice))
+        Ok(self.unknown(error.given_expiry(self.signed.expiry()), &explanation, &advice))
     }
 
     async fn ask_shard(&self, client: &Client) -> Result<Code, Unknown> {
@@ -174,7 +174,7 @@ impl Sending<'_> {
         }
         let text = "never executed: no shard has run this transfer, and none can any more. No money moved, so you may pay \
                     again.\nThat is the archive's word: there is no receipt.";
-        self.terminal.result(json!({ "outcome": "never-executed", "id": id }), text);
+        self.terminal.result(json!({ "outcome": "never-executed", "code": ErrorCode::NeverExecuted, "id": id }), text);
         self.forget();
         Ok(Code::NotFound)
     }
@@ -187,8 +187,11 @@ impl Sending<'_> {
         let (mut seen, settlement) = (seen.clone(), R::settled(receipt));
         R::add_to(receipt, &mut seen);
         if let Err(why) = self.gate.remember(&seen, &self.gate.genesis().directory) {
-            return self
-                .unknown(&format!("{why:#}"), "Mend that first, so that a later balance includes the transfer.");
+            return self.unknown(
+                ErrorCode::Other,
+                &format!("{why:#}"),
+                "Mend that first, so that a later balance includes the transfer.",
+            );
         }
         let kept = self.keep(saved);
         let balance = settlement.balance.open(self.signed.signature());
@@ -215,10 +218,11 @@ impl Sending<'_> {
         self.receipt_file.as_ref().map_or(Ok(()), |path| save_new(path, &saved?))
     }
 
-    fn unknown(&self, why: &str, advice: &str) -> Code {
+    fn unknown(&self, error: ErrorCode, why: &str, advice: &str) -> Code {
         let resend = self.resend_command();
         let json = json!({
             "outcome": "unknown",
+            "code": error,
             "id": self.signed.id(),
             "reason": why,
             "advice": advice,

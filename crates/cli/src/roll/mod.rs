@@ -4,9 +4,9 @@ mod hosts;
 
 use crate::connection::runtime;
 use crate::terminal::{Code, Terminal};
-use crate::{NetworkDir, fresh, seconds};
+use crate::{NetworkDir, seconds};
 use anyhow::{Context, Result, bail, ensure};
-use client::{Client, Options};
+use client::{Client, Options, fresh};
 use fleet::Network;
 use governance::Governance;
 use hosts::{Hosts, Turn, host_and_port};

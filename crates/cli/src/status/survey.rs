@@ -1,10 +1,9 @@
 //! What `ridgeline status` finds out. With `--json` it is printed as it is.
 
 use super::health::{Health, time_offset_s};
-use crate::fresh;
 use crate::orders::{self, Order};
 use anyhow::Result;
-use client::Client;
+use client::{Client, fresh};
 use fleet::Network;
 use governance::Governance;
 use protocol::wire::Status;

@@ -37,7 +37,10 @@ impl Session {
         self.hear_governance(state.directory().clone(), reading, now)?;
         let has_seen_later =
             at.header.height < self.governed_height || state.directory().version < self.directory.version;
-        if has_seen_later || now.time.distance(at.header.time) > self.options.max_header_age {
+        if now.time.distance(at.header.time) > self.options.max_header_age {
+            return Err(Unknown::WrongClock);
+        }
+        if has_seen_later {
             return Err(Unknown::Stale);
         }
         self.governed_height = at.header.height;

@@ -94,9 +94,10 @@ impl Session {
         }
         let reading = self.verify_reading(from, reading, now.moment).map_err(Unknown::BadAnswer)?;
         let header = &reading.at.header;
-        if now.time.distance(header.time) > self.options.max_header_age
-            || !reading.meets(&self.reader(op).token.floor(from.shard))
-        {
+        if now.time.distance(header.time) > self.options.max_header_age {
+            return Err(Unknown::WrongClock);
+        }
+        if !reading.meets(&self.reader(op).token.floor(from.shard)) {
             return Err(Unknown::Stale);
         }
         self.check_against_directory(op, &reading, now.moment)?;

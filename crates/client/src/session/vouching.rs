@@ -244,10 +244,10 @@ impl Session {
     ) -> Result<(), Unknown> {
         if !self.is_recent(proof.at.header.time, now) {
             match &mut self.vouched.lacking {
-                Some(why) => *why = Unknown::Stale,
+                Some(why) => *why = Unknown::WrongClock,
                 None => self.vouch(directory, proof, now.moment),
             }
-            return Err(Unknown::Stale);
+            return Err(Unknown::WrongClock);
         }
         if directory.version < self.vouched.directory.version {
             return Err(Unknown::Stale);

@@ -80,7 +80,7 @@ fn a_new_client_is_not_fed_the_distant_past() {
         state.header.time = START - Duration::from_secs(seconds);
         state
     };
-    assert_refused(Unknown::Stale, &ReadToken::default(), aged(11).reading(), &aged(10));
+    assert_refused(Unknown::WrongClock, &ReadToken::default(), aged(11).reading(), &aged(10));
 }
 
 /// A header that was made under clocks a year ahead would otherwise pass as fresh for a year.
@@ -91,7 +91,7 @@ fn a_new_client_is_not_fed_a_header_from_the_future() {
         state.header.time = START + Duration::from_secs(seconds);
         state
     };
-    assert_refused(Unknown::Stale, &ReadToken::default(), early(11).reading(), &early(10));
+    assert_refused(Unknown::WrongClock, &ReadToken::default(), early(11).reading(), &early(10));
 }
 
 #[test]

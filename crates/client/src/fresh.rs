@@ -1,8 +1,8 @@
-//! Governance's state or a shard's header, with all that was final when this command began; or the next best thing.
+//! Governance's state or a shard's header, with all that was final when the call began; or the next best thing.
 
-use client::{Client, ReadToken, Subject, Unknown};
+use crate::{Client, ReadToken, Subject, Unknown};
 use governance::Governance;
-use protocol::{Directory, Header, ShardId, Time};
+use protocol::{Directory, Header, Height, HistoryRoot, ShardId, Time};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use tokio::task::JoinSet;
@@ -26,17 +26,58 @@ pub async fn governance(client: &Client, patience: Duration) -> Result<Governanc
 
 /// Governance's state in a block that is dated after `time`. Unlike [`governance`], it settles for nothing less.
 pub async fn governance_after(time: Time, client: &Client, patience: Duration) -> Result<Governance, Unknown> {
-    let ask = async |left| Ok(client.governance(left).await?.state);
+    let ask = |left| async move { Ok(client.governance(left).await?.state) };
     ask_until(ask, |state| state.time() > time, patience).await
 }
 
 /// A shard's final header that is dated after `time`.
 pub async fn header_after(time: Time, client: &Client, shard: ShardId, patience: Duration) -> Result<Header, Unknown> {
-    let ask = async |left| {
+    let ask = |left| async move {
         let read = client.read(Subject::Counts(shard), &mut ReadToken::default(), left).await?;
         Ok(read.reading.into_inner().at.header)
     };
     ask_until(ask, |header| header.time > time, patience).await
+}
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum NoHistory {
+    #[error("{0} gave no answer: {1}")]
+    Unheard(&'static str, Unknown),
+    #[error("it is dated ahead of this machine's clock, and its shard has not shown a block as late")]
+    DatedAhead,
+}
+
+/// M5: the history in which a header must be found. That is the one in the shard's retirement notice, or else under its
+/// present keys. None if those are the header's own. Keys that left within the last `leeway` may pass as present.
+pub async fn history_for(
+    signed: &Header,
+    leeway: Duration,
+    client: &Client,
+    patience: Duration,
+) -> Result<Option<HistoryRoot>, NoHistory> {
+    let (shard, began) = (signed.shard, Instant::now());
+    // Only a header that is younger than this call shows which keys sit. If our clock is behind, it must also be
+    // younger than the receipt, or its history could end before a true block.
+    let now = Time::from(SystemTime::now());
+    let since = now - leeway;
+    let after = if signed.time.is_in_future(now) { since } else { since.max(signed.time) };
+    let directory = match governance_after(since, client, patience).await {
+        Ok(state) => state.directory().clone(),
+        Err(why) => return Err(NoHistory::Unheard("governance", why)),
+    };
+    if let Some(notice) = directory.retirement(shard) {
+        return Ok(Some(notice.history));
+    }
+    // The directory may still list these keys, since governance hears of a change only after the shard has made it.
+    let present = match header_after(after, client, shard, patience.saturating_sub(began.elapsed())).await {
+        Ok(header) => header,
+        Err(why) => return Err(NoHistory::Unheard("its shard", why)),
+    };
+    if present.signers != signed.signers && present.height <= signed.height && signed.time > after {
+        return Err(NoHistory::DatedAhead);
+    }
+    let history = HistoryRoot { height: Height(present.height.0.saturating_sub(1)), root: present.history };
+    Ok((present.signers != signed.signers).then_some(history))
 }
 
 /// A question that is asked at all gets a second, or `patience` if that is less.
@@ -44,8 +85,8 @@ pub fn time_left(began: Instant, patience: Duration) -> Duration {
     patience.saturating_sub(began.elapsed()).max(patience.min(Duration::from_secs(1)))
 }
 
-async fn ask_until<T>(
-    ask: impl AsyncFn(Duration) -> Result<T, Unknown>,
+async fn ask_until<T, F: Future<Output = Result<T, Unknown>>>(
+    ask: impl Fn(Duration) -> F,
     is_fresh: impl Fn(&T) -> bool,
     patience: Duration,
 ) -> Result<T, Unknown> {
