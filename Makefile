@@ -42,7 +42,7 @@ demo:
 
 # Every test. docs/testing.md says what each suite is, and how to run one test.
 test:
-	@scripts/side-by-side.sh lint model test-scorecard test-deploy test-web test-doc test-rust
+	@scripts/side-by-side.sh lint model test-scorecard test-deploy test-web test-python test-doc test-rust
 
 # A first answer: lints, unit tests, the validator's stories and 100 seeds of the simulator.
 check:
@@ -80,10 +80,30 @@ $(NEXTEST):
 	rm -r $(NEXTEST_HOME)/build
 
 # The SDK's and the console's types, lints and tests, against real networks and in Chromium.
-test-web: console debug-program
+test-web: console debug-program test-wheel
 	npm run --silent lint
 	npm test --silent --workspace sdk/typescript
 	CHROMIUM=$$(scripts/chromium.sh) npm test --silent --workspace web
+
+.PHONY: wheel test-wheel test-python
+MATURIN = target/python/tools/bin/maturin build --quiet --locked --manifest-path sdk/python/Cargo.toml --target-dir target/python/build
+
+# The Python SDK, in target/wheels.
+wheel: target/python/tools/installed
+	rm -rf target/wheels
+	$(MATURIN) --profile wheel --out target/wheels
+
+test-wheel: target/python/tools/installed
+	rm -rf target/python/wheels
+	$(MATURIN) --profile wheel-test --out target/python/wheels
+
+test-python: test-wheel debug-program
+	scripts/test-python.sh "$(DEBUG)/ridgeline" target/python/wheels
+
+target/python/tools/installed: sdk/python/requirements.txt
+	python3 -m venv target/python/tools
+	target/python/tools/bin/pip install --quiet --requirement $<
+	touch $@
 
 lint: lint-rust lint-python
 
@@ -91,7 +111,7 @@ lint: lint-rust lint-python
 lint-rust: components
 	python3 -B model/quotations.py
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked --target-dir target/clippy -- -D warnings
+	cargo clippy --workspace --all-targets --locked --features ridgeline-python/extension --target-dir target/clippy -- -D warnings
 
 # Tests need no types. Scripts in different folders may share a name, so mypy takes one at a time.
 lint-python: target/lint/installed

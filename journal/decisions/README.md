@@ -85,6 +85,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [fares-in-doubt.md](fares-in-doubt.md) | what a gate does with a fare that nobody can settle |
 | [gateway-threads.md](gateway-threads.md) | what a fare costs a gateway, and how it uses several cores |
 | [paying-side.md](paying-side.md) | what a fare costs the client library and a gateway, a fast path for HTTP, and signatures left to the validators |
+| [python-sdk.md](python-sdk.md) | the Rust client in a wheel, and one set of error codes |
 | [typescript-sdk.md](typescript-sdk.md) | the platform's Ed25519 under ZIP-215, a thousand payments a second, and one gate for Node and the browser |
 | [archive.md](archive.md) | searchable history, a feed and statements |
 | [archive-reads.md](archive-reads.md) | fast dates and statements for a large merchant; poolers and migrations |

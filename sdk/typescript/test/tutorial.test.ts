@@ -39,7 +39,12 @@ test("the tutorial's code runs, and prints what it shows", async (t) => {
 
   // `npm test --workspace` hands its own project down to every npm that it starts.
   const inherited = Object.entries(process.env).filter(([name]) => !/^npm_config_(workspace|local_prefix)/.test(name));
-  const env = { ...Object.fromEntries(inherited), REPO: ROOT, PATH: `${dirname(BINARY)}:${process.env.PATH}` };
+  const env = {
+    ...Object.fromEntries(inherited),
+    REPO: ROOT,
+    WHEELS: join(ROOT, "target/python/wheels"),
+    PATH: `${dirname(BINARY)}:${process.env.PATH}`,
+  };
   const shell = spawn("bash", ["-c", script.join("\n")], { cwd: folder, env, timeout: 5 * DEADLINE_MS });
   const [output, errors, [code]] = await Promise.all([text(shell.stdout), text(shell.stderr), once(shell, "exit")]);
 

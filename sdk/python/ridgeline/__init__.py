@@ -1,0 +1,12 @@
+"""Pays and reads on a Ridgeline network, and verifies every receipt and balance."""
+
+from ._native import Key, Signed
+from .archive import Archive, ArchivedTransfer, Movement, Page, StatementLine
+from .client import Authority, Client, Payment
+from .errors import Error
+from .proofs import Authorization, Balance, Leg, Receipt, Verifier
+
+__all__ = [
+    "Archive", "ArchivedTransfer", "Authority", "Authorization", "Balance", "Client", "Error", "Key", "Leg",
+    "Movement", "Page", "Payment", "Receipt", "Signed", "StatementLine", "Verifier",
+]

@@ -1,0 +1,125 @@
+"""The questions of docs/archive.md. Their answers are the gateway's word: `Client.look_up` proves any of them."""
+
+import json
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from datetime import UTC, date, datetime
+from typing import Any, Generic, Literal, TypeVar
+
+from ._native import Link
+from .errors import Error
+from .gateway import Gateway
+
+T = TypeVar("T")
+# A gateway that is stopping answers a poll at once.
+IDLE_PAUSE_S = 0.1
+
+
+@dataclass(frozen=True)
+class ArchivedTransfer:
+    id: str
+    leg: int | None
+    outcome: Literal["paid", "declined", "expired"]
+    payer: str
+    payee: str
+    amount: int
+    reference: str
+    time: datetime
+
+
+@dataclass(frozen=True)
+class Movement:
+    cursor: str
+    time: datetime
+    kind: Literal["debit", "credit"]
+    amount: int
+    balance: int
+    transfer: ArchivedTransfer | None
+
+
+@dataclass(frozen=True)
+class Page(Generic[T]):
+    items: list[T]
+    next: str | None
+    as_of: datetime
+    whole_since: datetime | None
+    behind: bool
+    unchecked: bool
+
+
+@dataclass(frozen=True)
+class StatementLine:
+    time: datetime
+    kind: Literal["opening", "debit", "credit", "closing", "so far"]
+    debit: int | None
+    credit: int | None
+    balance: int | None
+    counterparty: str | None
+    reference: str | None
+    transfer: str | None
+    paid_at: datetime | None
+    unchecked: bool
+
+
+def record(kind: type[T], sent: dict[str, Any]) -> T:
+    def typed(name: str, value: Any) -> Any:
+        if value is None:
+            return None
+        if name in ("leg", "amount", "balance", "debit", "credit"):
+            return int(value)
+        if name in ("time", "as_of", "whole_since", "paid_at"):
+            return datetime.fromisoformat(value)
+        return record(ArchivedTransfer, value) if isinstance(value, dict) else value
+
+    return kind(**{name: typed(name, sent.get(name)) for name in kind.__annotations__})
+
+
+class Archive:
+    """Each answer includes all that the client's read token has seen, and is added to that."""
+
+    def __init__(self, gateway: Gateway, link: Link) -> None:
+        self._gateway, self._link = gateway, link
+
+    def history(
+        self, account: str, *, cursor: str | None = None, start: datetime | None = None, limit: int = 100
+    ) -> Page[Movement]:
+        """Debits and credits, newest first. A page's `next` is the next cursor."""
+        return self._page(Movement, account, "history", start, cursor=cursor, limit=limit)
+
+    def feed(self, account: str, *, cursor: str | None = None, start: datetime | None = None) -> Iterator[Movement]:
+        """Each debit and credit once, oldest first, without end. Store each one's `cursor` as you handle it."""
+        while True:
+            page = self._page(Movement, account, "feed", start, cursor=cursor, limit=1000)
+            yield from page.items
+            cursor = page.next or cursor
+            if not page.items:
+                time.sleep(IDLE_PAUSE_S)
+
+    def search(
+        self, account: str, reference: str, *, outgoing: bool = False, cursor: str | None = None
+    ) -> Page[ArchivedTransfer]:
+        """What was sent to the account with a reference, or by it. Anyone can use any: check outcome and amount."""
+        query = {"reference": reference, "outgoing": json.dumps(outgoing), "cursor": cursor}
+        return self._page(ArchivedTransfer, account, "transfers", None, **query)
+
+    def statement(
+        self, account: str, day: date, *, last_day: date | None = None, zone: str = "UTC", day_starts: str = "00:00"
+    ) -> Iterator[StatementLine]:
+        """The lines, as they arrive. It has reconciled once the loop ends without an error."""
+        query = {"last_day": last_day, "zone": zone, "day_starts": day_starts, "format": "jsonl"}
+        line = None
+        with self._gateway.get("accounts", account, "statements", str(day), **query) as answer:
+            self._link.observe(answer.headers["Read-Token"])
+            unchecked = {"unchecked": answer.headers["Unchecked"] != "false"}
+            for text in answer:
+                yield (line := record(StatementLine, json.loads(text) | unchecked))
+        if line is None or line.kind not in ("closing", "so far"):
+            raise Error("unreachable", "the statement broke off before its last line; ask again")
+
+    def _page(self, kind: type[T], account: str, path: str, start: datetime | None, /, **query: object) -> Page[T]:
+        query["from"] = start and start.astimezone(UTC).isoformat()
+        with self._gateway.get("accounts", account, path, **query) as answer:
+            page = json.load(answer)
+            self._link.observe(page["read_token"])
+            return record(Page, page | {"items": [record(kind, item) for item in page["items"]]})

@@ -1,0 +1,197 @@
+"""Paying and reading. The Rust client signs, sends and verifies."""
+
+import json
+from base64 import b64decode
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from datetime import datetime, timedelta
+from os import PathLike
+from typing import Literal
+
+from ._native import Batch, Key, Link, Signed
+from .archive import Archive
+from .errors import Error
+from .gateway import Gateway
+from .proofs import Balance, Final, Leg, Receipt, balance_of, receipt_of
+
+
+@dataclass(frozen=True)
+class Authority:
+    """A card, a mandate or a hold, with its key. Its id is that of the operation that made it."""
+
+    account: str
+    id: str
+    key: Key
+
+
+@dataclass(frozen=True)
+class Payment:
+    """After `unknown` or `refused`, pay the same `signed` again, and never sign anew."""
+
+    signed: Signed
+    outcome: Final | Literal["invalid", "refused", "unknown"]
+    receipt: Receipt | None = None
+    code: str | None = None
+    detail: str | None = None
+
+    def __bool__(self) -> bool:
+        return self.code is None
+
+
+def settled(signed: Signed, receipt: Receipt) -> Payment:
+    code = None if receipt.outcome in ("paid", "done") else receipt.outcome
+    return Payment(signed, receipt.outcome, receipt, code, receipt.denial)
+
+
+class Client:
+    """`folder` has genesis.json and access.key. History needs a `gateway` with an archive. Threads may share one."""
+
+    def __init__(
+        self, folder: str | PathLike[str], *, gateway: str | None = None, token: str | None = None, timeout: float = 10
+    ) -> None:
+        if not 0 <= timeout <= 86_400:
+            raise Error("malformed", "a timeout is in seconds, from 0 to 86400")
+        self._link, self._patience = Link(folder), timedelta(seconds=timeout)
+        self._gateway = None if gateway is None else Gateway(gateway, token, self._link, timeout)
+
+    @property
+    def archive(self) -> Archive:
+        return Archive(self._require_gateway(), self._link)
+
+    def read_token(self) -> str:
+        """All that this client has seen final. Give it to another's `observe`."""
+        return self._link.read_token()
+
+    def observe(self, read_token: str) -> None:
+        """Later answers include all that this token has seen."""
+        self._link.observe(read_token.strip())
+
+    def demo_key(self, name: str) -> Key:
+        """Such as `w0` or `m0`, on a demo network only."""
+        return self._link.demo_key(name)
+
+    def sign(self, payer: Key, to: str, amount: int, reference: str = "") -> Signed:
+        """A transfer that lasts 30 s. Nothing is sent: store its `bytes()` before you pay it."""
+        if not isinstance(payer, Key):
+            raise TypeError("a transfer takes the account's own Key; an Authority signs with sign_debit")
+        return self._sign(payer, transfer=Leg(to, amount, reference))
+
+    def sign_authorization(
+        self,
+        by: Key | Authority,
+        key: str,
+        limit: int,
+        *,
+        payees: Sequence[str] = (),
+        hold: bool = False,
+        period_s: int = 0,
+        until: datetime | None = None,
+        reference: str = "",
+    ) -> Signed:
+        """A card for the key with this address; with `payees`, a mandate; with `hold`, a hold."""
+        if hold and until is None:
+            raise Error("malformed", "a hold needs `until`, or only its key could ever release the money")
+        micros = until and round(until.timestamp() * 1e6)
+        terms = {"key": key, "limit": limit, "payees": payees, "period_s": period_s, "reference": reference}
+        return self._sign(by, authorize=terms | {"reserve": hold, "until": micros})
+
+    def sign_debit(
+        self, by: Key | Authority, legs: Sequence[Leg], *, expected: int | None = None, close: bool = False
+    ) -> Signed:
+        """All of its 1 to 8 legs are paid, or none. With `close`, it captures a hold."""
+        return self._sign(by, debit={"legs": legs, "expected": expected, "close": close})
+
+    def sign_close(self, by: Key | Authority, authorization: str) -> Signed:
+        return self._sign(by, close=authorization)
+
+    def pay(self, signed: Signed) -> Payment:
+        """Sends a transfer or an operation. However often it is sent, it runs at most once."""
+        ended: list[Payment] = []
+        self.pay_all([signed], ended.append, concurrency=1)
+        return ended[0]
+
+    def pay_all(self, batch: Iterable[Signed], ended: Callable[[Payment], object], *, concurrency: int = 256) -> None:
+        """Tells `ended` of each outcome. It takes the next only when there is room, so a generator signs just in time.
+
+        After an error it takes no more, and still tells of all that it has sent.
+        """
+        if concurrency < 1:
+            raise Error("malformed", "concurrency is at least 1")
+        sending = Batch()
+        under_way: dict[int, Signed] = {}
+
+        def drain(down_to: int) -> None:
+            while len(under_way) > down_to:
+                tag, text = sending.next_ended()
+                ended(self._payment(under_way.pop(tag), text))
+
+        try:
+            for tag, signed in enumerate(batch):
+                sending.start(self._link, tag, signed, self._patience)
+                under_way[tag] = signed
+                drain(concurrency - 1)
+        finally:
+            drain(0)
+
+    def balance(self, account: str) -> Balance:
+        """Proven, recent, and including all that the read token has seen."""
+        return balance_of(self._link.balance(account, self._patience))
+
+    def verify(self, file: str | bytes) -> Receipt:
+        """A receipt's file from anywhere, or its bare bytes. See for yourself what it proves."""
+        data = file.encode() if isinstance(file, str) else file
+        return receipt_of(self._link.verify(data, self._prove_block, self._patience))
+
+    def look_up(self, id: str) -> Receipt | None:
+        """The verified receipt of a transfer or an operation of any age. None is only the gateway's word."""
+        for path in ("transfers", "operations"):
+            try:
+                with self._require_gateway().get(path, id) as answer:
+                    shown = json.load(answer)["receipt"]
+                    data = b64decode(shown.get("bytes", "") if path == "transfers" else shown)
+                break
+            except Error as error:
+                if error.code == "not-found":
+                    return None
+                if (path, error.code) != ("transfers", "malformed"):
+                    raise
+        if not data:
+            raise Error("forbidden", "a receipt of rules 4 shows its payer's balance, so it takes the payer's history")
+        receipt = self.verify(data)
+        if receipt.id != id.lower():
+            raise Error("bad-answer", "the gateway's receipt is of something else")
+        return receipt
+
+    def _sign(self, by: Key | Authority, **intent: object) -> Signed:
+        key, under = (by.key, (by.account, by.id)) if isinstance(by, Authority) else (by, None)
+        return self._link.sign(key, json.dumps([intent, under]))
+
+    def _payment(self, signed: Signed, text: str) -> Payment:
+        ended = json.loads(text)
+        match ended.get("code"):
+            case None:
+                return settled(signed, receipt_of(text))
+            case "invalid":
+                return Payment(signed, "invalid", **ended)
+            case "unauthorized":
+                return Payment(signed, "refused", **ended)
+            case "past-grace":
+                try:
+                    if receipt := self.look_up(signed.id):
+                        return settled(signed, receipt)
+                    ended = {"code": "not-found", "detail": "the gateway says that it never ran; nothing proves that"}
+                except Error as error:
+                    ended["detail"] += f" ({error})"
+        return Payment(signed, "unknown", **ended)
+
+    def _prove_block(self, shard: str, height: int, until: int) -> bytes:
+        try:
+            with self._require_gateway().get("shards", shard, "history-proof", height=height, until=until) as answer:
+                return b64decode(json.load(answer)["bytes"])
+        except Error as error:
+            raise Error("retired-keys", f"its keys have left, and no archive shows its block ({error})") from error
+
+    def _require_gateway(self) -> Gateway:
+        if self._gateway is None:
+            raise Error("no-archive", "this needs an archive: give the client a `gateway` that has one")
+        return self._gateway

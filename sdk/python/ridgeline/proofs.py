@@ -1,0 +1,85 @@
+"""What the Rust verifier has proven, in Python's types."""
+
+import json
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
+from typing import Any, Literal, NamedTuple
+
+from . import _native
+
+Final = Literal["paid", "done", "declined", "denied", "expired"]
+
+
+def time_of(micros: int) -> datetime:
+    return datetime.fromtimestamp(0, UTC) + timedelta(microseconds=min(micros, 253_402_300_799_000_000))  # year 9999
+
+
+class Leg(NamedTuple):
+    payee: str
+    amount: int
+    reference: str = ""
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """Its legs moved money only if the outcome is `paid`. `file` is the text that `ridgeline verify` reads."""
+
+    id: str
+    outcome: Final
+    denial: str | None
+    account: str
+    legs: list[Leg]
+    time: datetime
+    file: str = field(repr=False)
+
+
+def receipt_of(file: str) -> Receipt:
+    it = json.loads(file)["summary"]
+    legs = [Leg(leg["payee"], leg["amount"], leg["reference"]) for leg in it.get("legs", [it])]
+    account = it.get("payer") or it["account"]
+    return Receipt(it["id"], it["outcome"], it.get("denial"), account, legs, time_of(it["time"]), file)
+
+
+@dataclass(frozen=True)
+class Authorization:
+    id: str
+    kind: Literal["card", "mandate", "hold"]
+    key: str
+    limit: int
+    period_s: int
+    until: datetime | None
+    total: int
+
+
+@dataclass(frozen=True)
+class Balance:
+    account: str
+    balance: int
+    available: int
+    authorizations: list[Authorization]
+
+
+def balance_of(text: str) -> Balance:
+    def record(until: int | None, **rest: Any) -> Authorization:
+        return Authorization(until=None if until is None else time_of(until), **rest)
+
+    it = json.loads(text)
+    return Balance(it["account"], it["balance"], it["available"], [record(**each) for each in it["authorizations"]])
+
+
+class Verifier:
+    """Checks canonical bytes offline. It believes keys that have retired, and readings of any age."""
+
+    def __init__(self, genesis: bytes) -> None:
+        self._verifier = _native.Verifier(genesis)
+
+    def admit(self, introduction: bytes) -> None:
+        self._verifier.admit(introduction)
+
+    def receipt(self, data: bytes) -> Receipt:
+        return receipt_of(self._verifier.receipt(data))
+
+    def balance(self, reading: bytes, attestation: bytes | None = None) -> Balance | None:
+        """None for a true reading that shows no account."""
+        text = self._verifier.balance(reading, attestation)
+        return None if text is None else balance_of(text)

@@ -1,0 +1,255 @@
+//! A client on a thread of its own, which any of Python's threads may call.
+
+use crate::proofs::{holdings, invalid};
+use crate::signing::{Intent, Key, Signed};
+use crate::{decode, error, malformed};
+use client::fresh::{self, NoHistory};
+use client::{
+    AnyReceipt, BadReceipt, Client, ErrorCode, Options, Payment, ReadToken, SavedReceipt, Submission, TokenShortener,
+    Unknown,
+};
+use protocol::{Genesis, OperationReceipt, Receipt, Time, Transaction, Verified};
+use pyo3::prelude::*;
+use serde_json::{Value, json};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::time::Duration;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+
+/// How soon Ctrl-C is noticed.
+const SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
+
+fn receive<T: Send>(py: Python, from: &mut mpsc::Receiver<T>) -> PyResult<T> {
+    loop {
+        let from = &mut *from;
+        match py.detach(move || from.recv_timeout(SIGNAL_INTERVAL)) {
+            Err(mpsc::RecvTimeoutError::Timeout) => py.check_signals()?,
+            ended => return ended.map_err(|_| error(ErrorCode::Other, Unknown::Stopped)),
+        }
+    }
+}
+
+struct Shared {
+    client: Client,
+    genesis: Arc<Genesis>,
+    token: Mutex<ReadToken>,
+    shortener: TokenShortener,
+}
+
+impl Shared {
+    fn token(&self) -> MutexGuard<'_, ReadToken> {
+        self.token.lock().expect("no holder panics")
+    }
+
+    async fn known<T>(&self, answer: Result<T, Unknown>) -> PyResult<T> {
+        match answer {
+            Ok(answer) => Ok(answer),
+            Err(why) => Err(error(self.client.code_of(why).await, why)),
+        }
+    }
+
+    async fn file_of<R: AnyReceipt>(&self, receipt: Option<&Verified<R>>) -> Result<Value, Unknown> {
+        let receipt = receipt.expect("every final outcome has one");
+        R::add_to(receipt, &mut self.token());
+        Ok(json!(self.client.save(receipt).await?))
+    }
+
+    async fn settle(&self, signed: Transaction, patience: Duration) -> Value {
+        let invalid = |why| Ok(json!({ "code": ErrorCode::Invalid, "detail": format!("{why}") }));
+        let (expiry, mut token) = (signed.expiry(), ReadToken::default());
+        if self.token().awaited_by(signed.account()).is_some() {
+            token = self.token().clone();
+        }
+        let ended = match signed {
+            Transaction::Transfer(it) => match self.client.pay_after(it, &mut token, patience).await {
+                Payment::Invalid(why) => invalid(why),
+                Payment::Unknown(why) => Err(why),
+                ended => self.file_of(ended.receipt()).await,
+            },
+            Transaction::Operation(it) => match self.client.submit_after((*it).clone(), &mut token, patience).await {
+                Submission::Invalid(why) => invalid(why),
+                Submission::Unknown(why) => Err(why),
+                ended => self.file_of(ended.receipt()).await,
+            },
+        };
+        self.token().merge(&token);
+        match ended {
+            Ok(ended) => ended,
+            Err(why) => {
+                let code = self.client.code_of(why).await.given_expiry(expiry);
+                json!({ "code": code, "detail": why.to_string() })
+            }
+        }
+    }
+}
+
+#[pyclass(frozen)]
+pub struct Link {
+    shared: Arc<Shared>,
+    runtime: Handle,
+    process: u32,
+    /// The thread ends when this is dropped.
+    _running: oneshot::Sender<()>,
+}
+
+impl Link {
+    fn spawn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+        done: mpsc::Sender<T>,
+    ) -> PyResult<()> {
+        if std::process::id() != self.process {
+            return Err(error(ErrorCode::Other, "a client does not survive a fork; make one in each process"));
+        }
+        self.runtime.spawn(async move { drop(done.send(work.await)) });
+        Ok(())
+    }
+
+    fn wait<T: Send + 'static, F>(&self, py: Python, work: impl FnOnce(Arc<Shared>) -> F) -> PyResult<T>
+    where
+        F: Future<Output = PyResult<T>> + Send + 'static,
+    {
+        let (done, mut ended) = mpsc::channel();
+        self.spawn(work(self.shared.clone()), done)?;
+        receive(py, &mut ended)?
+    }
+
+    /// M5. `prove` fetches an archive's proof that a block is in its shard's history.
+    fn check<R: AnyReceipt>(
+        &self,
+        saved: SavedReceipt<R>,
+        prove: &Bound<PyAny>,
+        patience: Duration,
+    ) -> PyResult<String> {
+        let (receipt, file, history) = self.wait(prove.py(), |it| async move {
+            let mut committees = it.known(it.client.committees().await).await?;
+            let mut verdict = saved.verify_knowing(it.genesis.network, &mut committees);
+            if let Err(BadReceipt::NeedsCheckpoint(shard, _)) = verdict {
+                it.known(it.client.governance(patience).await).await?;
+                // Reading a shard teaches its committees. One that has retired teaches none.
+                let _ = fresh::header_after(Time(0), &it.client, shard, patience).await;
+                committees = it.known(it.client.committees().await).await?;
+                verdict = saved.verify_knowing(it.genesis.network, &mut committees);
+            }
+            let receipt = match verdict {
+                Ok(receipt) => receipt,
+                Err(BadReceipt::RetiredKeys(receipt)) => *receipt,
+                Err(BadReceipt::Invalid(why)) => return Err(invalid(why)),
+                Err(why @ BadReceipt::NeedsCheckpoint(..)) => return Err(error(ErrorCode::Stale, why)),
+                Err(why @ BadReceipt::Version(_)) => return Err(error(ErrorCode::Other, why)),
+                Err(why) => return Err(error(ErrorCode::Invalid, why)),
+            };
+            let header = &receipt.anchor().certified.header;
+            let has_left = committees.lineage(header.shard).is_some_and(|it| it.has_superseded(header));
+            let leeway = if has_left { Duration::ZERO } else { Options::default().max_header_age };
+            let history = match fresh::history_for(header, leeway, &it.client, patience).await {
+                Ok(history) => history,
+                Err(NoHistory::Unheard(_, why)) => it.known(Err(why)).await?,
+                Err(why @ NoHistory::DatedAhead) => return Err(error(ErrorCode::WrongClock, why)),
+            };
+            let file = json!(SavedReceipt::whole(&receipt, &committees));
+            Ok((receipt, file, history))
+        })?;
+        if let Some(history) = history {
+            let (shard, header) = (receipt.anchor().certified.header.shard, receipt.anchor().header());
+            let proof: Vec<u8> = prove.call1((shard.to_string(), header.height.0, history.height.0))?.extract()?;
+            history.includes(header, &decode(&proof)?).map_err(|why| error(ErrorCode::RetiredKeys, why))?;
+        }
+        R::add_to(&receipt, &mut self.shared.token());
+        Ok(file.to_string())
+    }
+}
+
+#[pymethods]
+impl Link {
+    #[new]
+    fn new(folder: PathBuf) -> PyResult<Self> {
+        let connector = fleet::Network::open(folder).and_then(|it| it.connector()).map_err(malformed)?;
+        let (driver, (_running, dropped)) = (Builder::new_current_thread().enable_all().build()?, oneshot::channel());
+        let (client, runtime) =
+            (driver.block_on(async { connector.connect(Options::default()) }), driver.handle().clone());
+        std::thread::Builder::new().name("ridgeline".into()).spawn(move || driver.block_on(dropped))?;
+        let shared = Shared {
+            client,
+            genesis: connector.genesis,
+            token: Mutex::default(),
+            shortener: TokenShortener::default(),
+        };
+        Ok(Self { shared: shared.into(), runtime, process: std::process::id(), _running })
+    }
+
+    fn demo_key(&self, name: &str) -> PyResult<Key> {
+        let account = name.parse::<fleet::Derived>().ok().filter(|_| self.shared.genesis.derived_keys);
+        account.map(|it| Key(it.key())).ok_or_else(|| malformed(format!("this network has no demo account {name:?}")))
+    }
+
+    fn sign(&self, key: &Key, order: &str) -> PyResult<Signed> {
+        let order: Value = serde_json::from_str(order).map_err(malformed)?;
+        let (intent, under): (Intent, _) = serde_json::from_value(order).map_err(malformed)?;
+        intent.sign(&self.shared.genesis, &key.0, under).map(Signed)
+    }
+
+    fn balance(&self, py: Python, account: &str, patience: Duration) -> PyResult<String> {
+        let (account, mut token) = (account.parse().map_err(malformed)?, self.shared.token().clone());
+        self.wait(py, |it| async move {
+            let read = it.known(it.client.balance(account, &mut token, patience).await).await?;
+            let directory = it.known(it.client.governances_directory().await).await?;
+            it.token().merge(&token);
+            it.token().forget_retired(&directory);
+            Ok(holdings(account, read.balance(), read.available(), read.authorizations()))
+        })
+    }
+
+    fn verify(&self, data: &[u8], prove: &Bound<PyAny>, patience: Duration) -> PyResult<String> {
+        let known = || self.wait(prove.py(), |it| async move { it.known(it.client.committees().await).await });
+        if let Ok(saved) = serde_json::from_slice(data) {
+            self.check::<Receipt>(saved, prove, patience)
+        } else if let Ok(saved) = serde_json::from_slice(data) {
+            self.check::<OperationReceipt>(saved, prove, patience)
+        } else if let Ok(bare) = decode::<Receipt>(data) {
+            self.check(SavedReceipt::of_bare(bare, &known()?), prove, patience)
+        } else {
+            let bare =
+                decode::<OperationReceipt>(data).map_err(|_| error(ErrorCode::Invalid, "it is not a receipt"))?;
+            self.check(SavedReceipt::of_bare(bare, &known()?), prove, patience)
+        }
+    }
+
+    fn read_token(&self, py: Python) -> PyResult<String> {
+        let mut token = self.shared.token().clone();
+        self.wait(py, |it| async move {
+            it.shortener.shorten(&mut token, &it.client).await;
+            Ok(token.to_string())
+        })
+    }
+
+    fn observe(&self, token: &str) -> PyResult<()> {
+        token.parse().map(|seen| self.shared.token().merge(&seen)).map_err(malformed)
+    }
+}
+
+/// Payments under way, which end in any order.
+#[pyclass]
+pub struct Batch {
+    done: mpsc::Sender<(u64, String)>,
+    ended: Mutex<mpsc::Receiver<(u64, String)>>,
+}
+
+#[pymethods]
+impl Batch {
+    #[new]
+    fn new() -> Self {
+        let (done, ended) = mpsc::channel();
+        Self { done, ended: ended.into() }
+    }
+
+    fn start(&self, link: &Link, tag: u64, signed: &Signed, patience: Duration) -> PyResult<()> {
+        let (shared, signed) = (link.shared.clone(), signed.0.clone());
+        link.spawn(async move { (tag, shared.settle(signed, patience).await.to_string()) }, self.done.clone())
+    }
+
+    fn next_ended(&mut self, py: Python) -> PyResult<(u64, String)> {
+        receive(py, self.ended.get_mut().expect("it is never locked"))
+    }
+}

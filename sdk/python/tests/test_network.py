@@ -1,0 +1,130 @@
+"""The installed wheel, against two real shards, an archive and a gateway. Each test has accounts of its own."""
+
+import json
+import os
+import random
+import re
+import shutil
+import subprocess
+import tempfile
+import unittest
+from contextlib import chdir
+from datetime import UTC, datetime, timedelta
+from itertools import islice
+from pathlib import Path
+
+from ridgeline import Authority, Client, Error, Key, Leg, Signed
+
+PROGRAM, PATIENCE = os.environ["RIDGELINE"], 120
+
+
+def run(line, **env):
+    ended = subprocess.run([PROGRAM, "--json", *line.split()], capture_output=True, timeout=300, env=os.environ | env)
+    return json.loads(ended.stdout.splitlines()[-1])
+
+
+def start(line, event):
+    process = subprocess.Popen([PROGRAM, "--json", *line.split()], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    unittest.addModuleCleanup(process.communicate)
+    unittest.addModuleCleanup(process.terminate)
+    return event and next(it for it in map(json.loads, process.stdout) if it.get("event") == event)
+
+
+def setUpModule():
+    global URL, TOKEN, client
+    unittest.enterModuleContext(chdir(unittest.enterModuleContext(tempfile.TemporaryDirectory())))
+    host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+    run(f"init --shards 2 --archive --host {host} --wallets 100 --merchants 10 --ignore-size")
+    start("up --ignore-size", "ready")
+    start("archive", None)
+    TOKEN = run("token add office --scope history:all")["token"]
+    URL = start("gateway --listen 127.0.0.1:0 --archive network/archive.sqlite", "listening")["url"]
+    client = Client("network", gateway=URL, token=TOKEN, timeout=PATIENCE)
+
+
+def keys(*names):
+    return map(client.demo_key, names)
+
+
+class Network(unittest.TestCase):
+    def fails(self, code, call, *arguments, **options):
+        with self.assertRaises(Error) as caught:
+            call(*arguments, **options)
+        self.assertEqual(caught.exception.code, code, caught.exception)
+
+    def test_a_transfer_is_paid_once_and_receipts_go_to_and_from_the_command(self):
+        rider, shop = keys("w1", "m1")
+        signed = client.sign(rider, shop.address, 250, "Tøyen & 1")
+        first, again = client.pay(signed), client.pay(Signed(bytes(signed)))
+        self.assertEqual((first.outcome, again.outcome), ("paid", "paid"))
+        self.assertEqual([client.balance(it.address).balance for it in (rider, shop)], [9750, 100_000_250])
+        self.assertEqual(client.look_up(signed.id).legs, [(shop.address, 250, "Tøyen & 1")])
+        self.assertEqual([it.id for it in client.archive.search(shop.address, "Tøyen & 1").items], [signed.id])
+        self.assertIsNone(client.look_up("07" * 32))
+        Path("ours.json").write_text(first.receipt.file)
+        self.assertEqual(run("verify ours.json --offline")["outcome"], "paid")
+        theirs = run(f"pay --from w1 --to m1 --amount 99999 --receipt theirs.json --timeout {PATIENCE}")
+        self.assertEqual(client.verify(Path("theirs.json").read_text()).id, theirs["id"])
+        declined = client.pay(client.sign(rider, shop.address, 2**64 - 1))
+        self.assertEqual((declined.code, theirs["code"], bool(declined)), ("declined", "declined", False))
+        self.fails("invalid", client.verify, first.receipt.file.replace('"amount":250', '"amount":950'))
+
+    def test_a_batch_that_breaks_tells_of_all_it_sent_and_the_books_have_each_once(self):
+        (payer, shop), ended = keys("w2", "m2"), []
+
+        def batch():
+            yield from (client.sign(payer, shop.address, amount) for amount in range(1, 41))
+            raise KeyError
+
+        with self.assertRaises(KeyError):
+            client.pay_all(batch(), ended.append, concurrency=16)
+        self.assertEqual([it.outcome for it in ended], ["paid"] * 40)
+        page = client.archive.history(shop.address, limit=25)
+        history = page.items + client.archive.history(shop.address, cursor=page.next).items
+        self.assertEqual(sorted(it.amount for it in history), list(range(1, 41)))
+        fed = list(islice(client.archive.feed(shop.address), 15))
+        fed += islice(client.archive.feed(shop.address, cursor=fed[-1].cursor), 25)
+        self.assertEqual(fed, history[::-1])
+        lines = list(client.archive.statement(shop.address, fed[0].time.date(), last_day=fed[-1].time.date()))
+        self.assertEqual((len(lines), lines[-1].credit, lines[-1].balance), (42, 820, 100_000_820))
+
+    def test_a_card_taps_in_and_out_until_it_is_closed(self):
+        (owner, metro), chip, office = keys("w3", "m3"), Key.generate(), Key.generate()
+        issue = client.pay(client.sign_authorization(owner, chip.address, 2000))
+        card, until = Authority(owner.address, issue.receipt.id, chip), datetime.now(UTC) + timedelta(hours=4)
+        entry = client.pay(client.sign_authorization(card, office.address, 900, hold=True, until=until))
+        read = client.balance(owner.address)
+        self.assertEqual((read.available, [it.until for it in read.authorizations]), (9090, [None, until]))
+        hold, legs = Authority(owner.address, entry.receipt.id, office), [Leg(metro.address, 300)]
+        capture = client.pay(client.sign_debit(hold, legs, close=True))
+        self.assertEqual((capture.outcome, client.look_up(capture.signed.id).legs), ("paid", legs))
+        self.assertEqual(client.pay(client.sign_close(owner, card.id)).outcome, "done")
+        self.assertEqual(client.pay(client.sign_debit(card, legs)).receipt.denial, "not-authorized")
+
+    def test_bad_input_is_refused(self):
+        rider, shop = keys("w4", "m4")
+        for fare in [(shop.address, it) for it in (-1, 2.5, 2**64, True)] + [("toll1", 1), (shop.address, 1, "x" * 65)]:
+            self.fails("malformed", client.sign, rider, *fare)
+        self.fails("malformed", client.sign_debit, rider, [Leg(shop.address, 1)] * 9)
+        self.fails("malformed", client.archive.history, shop.address, limit=0)
+        self.fails("malformed", Client, "nowhere")
+        self.assertEqual(client.pay(client.sign(rider, shop.address, 0)).outcome, "invalid")
+
+    def test_a_wrong_token_is_named_here_and_by_the_command(self):
+        stranger = Client("network", gateway=URL, token="rlt_wrong", timeout=PATIENCE)
+        self.fails("unauthorized", stranger.archive.history, Key.generate().address)
+        self.assertEqual(run(f"history m0 --gateway {URL}", RIDGELINE_TOKEN="rlt_wrong")["code"], "unauthorized")
+
+    def test_a_wrong_access_key_is_refused(self):
+        os.mkdir("stranger")
+        shutil.copy("network/genesis.json", "stranger")
+        Key.generate().save("stranger/access.key")
+        stranger, (rider, shop) = Client("stranger", timeout=1), keys("w5", "m5")
+        tries = (stranger.pay(client.sign(rider, shop.address, 1)) for _ in range(PATIENCE))
+        self.assertIn(("refused", "unauthorized"), ((it.outcome, it.code) for it in tries))
+
+    def test_the_readme_runs(self):
+        page, printed = Path(os.environ["REPO"], "sdk/python/README.md").read_text(), []
+        code = "".join(re.findall(r"```python\n(.*?)```", page, re.S))
+        exec(code, {"GATEWAY": URL, "TOKEN": TOKEN, "print": lambda *it: printed.append(" ".join(map(str, it)))})
+        self.assertEqual(printed, re.findall(r"# prints: (.*)", code))
