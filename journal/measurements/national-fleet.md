@@ -57,6 +57,7 @@ In run 1 the starved load machine's gates had a p99 of 1,433, and the other eigh
 No run had quiet hosts, so this does not clear the code. In particular, we did not measure what the new pacer makes of such jitter.
 
 **A lost site: not traced.** Most shards are then left with five seats, and need every one, so the worst server sets their pace. Governance marked 15, 1 and 4 shards as stalled during the runs.
+All 15 of run 1 were among the 16 shards of one server, from which its host withheld 3.4 cores.
 The first snapshots began at about 50 s, and were being written during the loss. Either may explain waits of seconds, but so might a fault of ours: the seven servers' longest was 531 ms.
 In run 2, one follower of shard 20 suspected its leader at 60.4 s, and the others followed only at 75.6, once the site was back. Start there.
 
