@@ -10,7 +10,7 @@ from judge import close, verdict
 from of_operating import judge
 from of_riders import disturb
 from riders import BASE_PORT, Client
-from telling import story, until, wait_for
+from telling import Unfit, story, until, wait_for
 from wire import ACCOUNTS, FINAL, KEYS, OPENING
 
 
@@ -32,6 +32,14 @@ def open_anew(network: Network, export: str) -> dict[str, tuple[int, list]]:
     return accounts(network)
 
 
+def exports_monday(network: Network) -> bool:
+    """False while the archive has only one side of a move, which D4 refuses. Any other failure ends the story."""
+    code, answer = network.run("export monday --archive network/archive.sqlite")
+    if code != 0 and "Export again once the archives have them" not in answer.get("error", ""):
+        raise Unfit(f"`ridgeline export` exited with {code}: {answer}")
+    return code == 0
+
+
 def busy_day(network: Network) -> Holders:
     """Fares, cards and faults, with a move on each side of an export."""
     network.start(2, archive=True)
@@ -41,7 +49,7 @@ def busy_day(network: Network) -> Holders:
     time.sleep(8)
     network.must("admin move --from 0 --to 1 --percent 30 --no-wait --timeout 60")
     time.sleep(2)
-    network.must("export monday --archive network/archive.sqlite")
+    until("the archive has both sides of the move", lambda: exports_monday(network))
     time.sleep(4)
     network.run("admin move --from 1 --to 0 --percent 50 --timeout 60")
     time.sleep(4)

@@ -1,6 +1,38 @@
 # Earlier runs of the independent check
 
-What [the check](../../independent/README.md) found before [its current results](../../independent/results.md), and every change to it. The newest come first.
+What [the check](../../independent/README.md) found apart from [its last whole results](../../independent/results.md), and every change to it. The newest come first.
+
+## On abb4ee88: not finished, and not passed
+
+An independent review began to repeat the check on a release build of `abb4ee88`, on 2027-01-09. It ran up to 13 networks at once on 8 cores of a busy machine, which was too many:
+the storms made about a third of their usual requests. **All three seeds of `run.py` failed.** No check reported a wrong balance, or money or history that was made or lost.
+But those three were cut off after 15 minutes, before their last resends and readings. Each run was played once.
+
+| Run | Seed | Requests | Paid | Verdict |
+|---|---|---|---|---|
+| `run.py` | 14102 | 42,160 to pay, 11,897 readings | 20,964 | **failed** `recovery`: cut off |
+| `run.py`, with liars | 14101 | 43,518 to pay, 12,375 readings | 21,745 | **failed** `recovery`: cut off |
+| the same, with wrong clocks and `--one-way-ms 10` | 14103 | 61,080 to pay, 13,948 readings | 24,260 | **failed** `recovery`, and four more checks |
+| `storm` | 14110 | 11,535 | 1,452 | passed, with 39 faults |
+| `storm-with-cuts` | 14111 | 9,688 | 2,326 | passed, with 51 |
+| `hail` | 14112 | 8,380 | 1,067 | passed, with 92 |
+| `storm-with-liars` | 14113 | 5,576 | 879 | passed, with 67 |
+| `storm-with-reboots` | 14114 | 6,890 | 1,310 | passed, with 45 |
+| `hail-with-reboots` | 14115 | 5,657 | 591 | passed, with 87 |
+| 25 other stories | 14104 | | | passed |
+
+The verifier agrees with 279 test vectors. Seed 14103's other failures are open:
+
+- **`proofs`: 14,148 violations.** The five that were read say `UnknownCommittee`, from line 55,295 of the record on. The check last fetched committees at line 38,553, and was cut off before
+  it fetched them again. That is the likely cause, but those proofs have not been verified.
+- **`progress` and `reads_go_on`:** three times, under wrong clocks, a shard showed nothing final and no reading for 3 s. All come after line 55,295, so unverified proofs may explain them. That was not confirmed.
+- **`forgers_replaced`:** governance replaced no forger of shard 1 in that round (P52). The cause was not traced. Seed 14101 had no such violation.
+
+The 25 stories were `access`, `all-new`, `all-new-and-killed`, `archive-after-new-seats`, `archive-beside-liars`, `archive-with-empty-disk`, `careless-init`, `down-while-retiring`, `found-after-new-governance`, `gap`, `held-replacement`, `idle-gateway`, `killed-gate`, `late-resend`, `lost-after-new-governance`, `low-disks`, `narrow-gap`, `new-seats-behind-the-archive`, `old-age`, `overload`, `roll`, `shared-archive`, `stopping-gateway`, `third-seat`, `unwritable-notes`.
+**Not played, for lack of time:** `storm-far-apart`, `storm-with-restores`, `upgrade-in-a-storm` and the other 49 stories, among them all those of exports, restored shards and payouts.
+
+P122 to P125 were added, and no run judges them. The stories `exported-…` now repeat their first export for up to 90 s while it is refused because the archive has one side of a move (D4).
+Any other failure still ends them. That change has not been played, and nobody else has checked it.
 
 ## Before the check of 68d7ec1c
 
