@@ -15,7 +15,8 @@ const LINES_AT_ONCE: usize = 262_144;
 const MISTAKES_SHOWN: usize = 10;
 const LAYOUT: Layout<2> = Layout {
     columns: ["address", "balance"],
-    is_data: |cell| cell.to_ascii_lowercase().contains("toll1") || input::whole_number(cell).is_ok(),
+    numbers: &["balance"],
+    is_data: &|cell| cell.to_ascii_lowercase().contains("toll1"),
 };
 
 /// Distinct accounts, none of them empty, whose total fits in 64 bits (M1).

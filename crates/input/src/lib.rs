@@ -1,7 +1,10 @@
 //! Files that a person may save or type. Each gives the same result as a clean one or, where it is ambiguous, an error
 //! that names the cause and the line. Nothing is dropped in silence.
 
+mod commas;
+mod heading;
 mod number;
+mod records;
 mod shell;
 mod table;
 mod text;

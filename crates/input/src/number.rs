@@ -20,3 +20,9 @@ pub fn whole_number(text: &str) -> Result<u64, String> {
     }
     Ok(number)
 }
+
+/// Whether somebody may have meant it for an amount, well written or not: `700`, `1 000`, `€12.50`.
+pub(crate) fn looks_like_a_number(text: &str) -> bool {
+    let text = text.trim_matches(|it: char| !it.is_alphanumeric());
+    !text.is_empty() && text.chars().all(|it| it.is_ascii_digit() || GROUP_MARKS.contains(&it) || ".,".contains(it))
+}

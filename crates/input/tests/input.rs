@@ -3,10 +3,8 @@
 use ridgeline_input::{Layout, Row, Table, entries, text, whole_number};
 use std::io::Read;
 
-const LAYOUT: Layout<2> = Layout {
-    columns: ["address", "balance"],
-    is_data: |cell| cell.starts_with("toll1") || cell.parse::<u64>().is_ok(),
-};
+const LAYOUT: Layout<2> =
+    Layout { columns: ["address", "balance"], numbers: &["balance"], is_data: &|cell| cell.starts_with("toll1") };
 
 fn utf16(text: &str, bytes: fn(u16) -> [u8; 2]) -> Vec<u8> {
     text.encode_utf16().flat_map(bytes).collect()
@@ -35,7 +33,7 @@ fn tables_are_read_as_they_are_saved() {
         ("sep=;\nOpening balances, 2027;\n\naddress;balance\ntoll1a;10\ntoll1b;25\n", [5, 6]),
         ("address\tamount\ntoll1a\t10\ntoll1b\t25\n", [2, 3]),
         (",name,balance,address\n0,\"Depot,\nnorth\",10,toll1a\n# shops\n1,Kiosk,25,toll1b\n", [2, 5]),
-        ("# a; b\n#address,balance\n####\ntoll1a,10\n#toll1c,7\n# old, 7\ntoll1b,25\n", [4, 7]),
+        ("# a; b\n#address,balance\n####\ntoll1a,10\n#toll1c,7\n# old, gone\ntoll1b,25\n", [4, 7]),
         ("#,address,balance\n#,,\n1,toll1a,10\n2,toll1b,25\n", [3, 4]),
         ("toll1a,10\n\u{feff}address,balance\ntoll1b,25\naddress,balance\n", [1, 3]),
     ] {
@@ -54,6 +52,9 @@ fn no_row_is_dropped_in_silence() {
         ("address,balance\n#N/A,700\n", "2: #N/A=700"),
         ("address,balance\n#####,#¡REF!\n", "2: #####=#¡REF!"),
         ("address,balance\n#Error,700\n", "2: #Error=700"),
+        ("address,balance\n# old, 7\n", "2: # old=7"),
+        ("Account,Balance\n", "1: expected a row, or a heading with the columns `address,balance`"),
+        ("toll1a,10,7\naddress,branch,balance\n", "1: this may be a row, and it stands above the heading"),
         ("address,balance\n#,700\n", "2: #=700"),
         ("address,balance,limit\naddress,limit,balance\n", "2: this heading has its columns in other places"),
         ("#NV;700\naddress;balance\n", "1: #NV=700"),

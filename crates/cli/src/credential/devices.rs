@@ -1,6 +1,6 @@
 //! The files of devices that an operator brings.
 
-use super::folder::Folder;
+use super::folder::{Folder, is_id};
 use crate::accounts::Account;
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use gateway::credentials::MAX_NAME_BYTES;
@@ -21,7 +21,8 @@ pub struct Device {
 
 pub fn read(file: &Path, scopes: &[Scope], folder: &Folder) -> Result<Vec<Device>> {
     let (mut devices, mut lines, mut grants) = (Vec::new(), HashMap::new(), HashMap::<_, Arc<Grant>>::new());
-    each_row(file, ["device", "payees", "max_amount"], |line, [name, payees, most]| {
+    let layout = Layout { columns: ["device", "payees", "max_amount"], numbers: &["max_amount"], is_data: &is_payees };
+    each_row(file, layout, |line, [name, payees, most]| {
         check_name(name)?;
         if let Some(first) = lines.insert(name.to_owned(), line) {
             return Err(anyhow!("the device {name} is on line {first} too. Give each a name of its own"));
@@ -40,18 +41,21 @@ pub fn read(file: &Path, scopes: &[Scope], folder: &Folder) -> Result<Vec<Device
 }
 
 /// A table of one column, and not a list with comments, since a name may have a `#` in it.
-pub fn names(file: &Path) -> Result<Vec<String>> {
-    let mut names = Vec::new();
-    each_row(file, ["device"], |_, [name]| check_name(name).map(|()| names.push(name.into())))?;
+pub fn names(file: &Path, folder: &Folder) -> Result<Vec<String>> {
+    let (mut names, known) = (Vec::new(), folder.names()?);
+    let is_data = |cell: &str| known.contains(cell) || is_id(cell) || is_payees(cell);
+    each_row(file, Layout { columns: ["device"], numbers: &[], is_data: &is_data }, |_, [name]| {
+        check_name(name).map(|()| names.push(name.into()))
+    })?;
     Ok(names)
 }
 
 fn each_row<const N: usize>(
     file: &Path,
-    columns: [&'static str; N],
+    layout: Layout<N>,
     mut take: impl FnMut(u64, [&str; N]) -> Result<()>,
 ) -> Result<()> {
-    let (mut table, mut is_empty) = (Table::new(File::open(file)?, Layout { columns, is_data })?, true);
+    let (mut table, mut is_empty) = (Table::new(File::open(file)?, layout)?, true);
     while let Some(row) = table.next_row()? {
         let taken = row.cells.map_err(Error::msg).and_then(|cells| take(row.line, cells.each_ref().map(AsRef::as_ref)));
         taken.with_context(|| format!("line {}", row.line))?;
@@ -61,8 +65,7 @@ fn each_row<const N: usize>(
     Ok(())
 }
 
-/// Every row has its payees.
-fn is_data(cell: &str) -> bool {
+fn is_payees(cell: &str) -> bool {
     let word = words(cell).next().unwrap_or_default().to_ascii_lowercase();
     cell.eq_ignore_ascii_case(ANY) || word.starts_with("toll1") || word.parse::<fleet::Derived>().is_ok()
 }

@@ -15,7 +15,7 @@ use gateway::Grant;
 use gateway::credentials::{Claims, Issuer, Issuers, MAX_LIST_BYTES, RevocationList, Signer, Verifier, now_s};
 use protocol::{Genesis, SecretKey};
 use rayon::prelude::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::{self};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -125,21 +125,35 @@ impl Folder {
         Ok(((list.revoked.len() - before) as u64, list.number))
     }
 
-    /// The id and expiry of each credential that is named, by itself or by its device.
-    fn issued_to(&self, names: &BTreeSet<String>) -> Result<Vec<(String, u64)>> {
-        let (mut found, mut unknown) = (Vec::new(), names.clone());
+    /// Hands `take` the device, id and expiry of each credential that was issued.
+    fn each_issued(&self, mut take: impl FnMut(String, String, u64)) -> Result<()> {
         let files =
             fs::read_dir(self.path.join("issued"))?.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?;
         for file in files.iter().filter(|file| file.extension().is_some_and(|it| it == "csv")) {
-            for row in csv::Reader::from_path(file)?.into_deserialize::<(String, String, u64)>() {
+            for row in csv::Reader::from_path(file)?.into_deserialize() {
                 let (device, id, expiry_s) = row.with_context(|| format!("{} is damaged", file.display()))?;
-                if names.contains(&device) || names.contains(&id) {
-                    unknown.remove(&device);
-                    unknown.remove(&id);
-                    found.push((id, expiry_s));
-                }
+                take(device, id, expiry_s);
             }
         }
+        Ok(())
+    }
+
+    /// Of all its devices, and the ids of their credentials.
+    pub fn names(&self) -> Result<HashSet<String>> {
+        let mut names = HashSet::new();
+        self.each_issued(|device, id, _| names.extend([device, id])).map(|()| names)
+    }
+
+    /// The id and expiry of each credential that is named, by itself or by its device.
+    fn issued_to(&self, names: &BTreeSet<String>) -> Result<Vec<(String, u64)>> {
+        let (mut found, mut unknown) = (Vec::new(), names.clone());
+        self.each_issued(|device, id, expiry_s| {
+            if names.contains(&device) || names.contains(&id) {
+                unknown.remove(&device);
+                unknown.remove(&id);
+                found.push((id, expiry_s));
+            }
+        })?;
         if let Some(name) = unknown.first() {
             bail!("this issuer has no device or credential named {name}");
         }
@@ -160,4 +174,9 @@ impl Folder {
 
 fn random_id() -> String {
     hex::encode(client::random_nonce())
+}
+
+/// Whether it has the form of a credential's id, though this folder may not know it.
+pub fn is_id(text: &str) -> bool {
+    hex::decode_to_slice(text, &mut [0; 16]).is_ok()
 }

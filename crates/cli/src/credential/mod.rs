@@ -143,7 +143,8 @@ fn revoke(args: Revoke, folder: &Folder, terminal: &Terminal) -> Result<()> {
     let mut names = BTreeSet::from_iter(args.names);
     if let Some(file) = &args.from_file {
         names.extend(
-            devices::names(file).with_context(|| format!("nothing was revoked: cannot use {}", file.display()))?,
+            devices::names(file, folder)
+                .with_context(|| format!("nothing was revoked: cannot use {}", file.display()))?,
         );
     }
     let (revoked, number) = folder.revoke(&names).context("nothing was revoked")?;

@@ -85,3 +85,37 @@ fn files_that_windows_has_saved_again_still_work() {
     shell.write("network/contacts", "# ours\n\nledger-1.example:7000\n");
     shell.says("balance w0", 1, "line 3 of network/contacts is not");
 }
+
+#[test]
+fn a_payout_refuses_by_its_line_each_row_that_it_might_misread() {
+    let rig = Rig::stopped(1, |_| ());
+    for (file, phrase) in [
+        ("name,payee,amount,reference\nAnn,w1,100,wages\n#Bob,w2,2000,wages", "line 3: this may be a comment or a row"),
+        ("reference,payee,amount\n#W12,w3,100\nwages,w1,100", "line 2: this may be a comment or a row"),
+        ("name,payee,amount,reference\nAnn,w1,100,a\nname;payee;amount;reference\nBob;w2;100;a", "line 3: "),
+        ("w1,100,a\npayee;amount;reference\nw2;100;a", "line 1: the payee `w1,100,a`"),
+        ("payee,amount,reference\n#Name?,100,a\nw2,100,a", "line 2: the payee `#Name?`"),
+        ("payee,amount,reference\nw1,1,200,\nw2,500,bonus", "line 2: `1,200` may be one number"),
+        ("payee,amount,reference\nw1,1,200\nw2,500,bonus", "line 2: `1,200` may be one number"),
+        ("payee,reference,amount,note\nw5,wages,1,200\nw6,wages,500", "line 2: `1,200` may be one number"),
+    ] {
+        rig.shell.write("pay.csv", file);
+        rig.shell.says("payout prepare pay.csv --signer m0 --plan plan", 1, phrase);
+    }
+}
+
+#[test]
+fn devices_that_were_sorted_above_their_heading_are_revoked_too() {
+    let rig = Rig::stopped(1, |_| ());
+    let shell = &rig.shell;
+    shell.json("credential new-issuer metro --revocations https://metro.example/revoked.jwt", 0);
+    shell.write("gates.csv", "device,payees,max_amount\nbus-1,m0,5\nbus-2,m0,5\ngate-1,m0,5\ngate-2,m0,5\n");
+    shell.json("credential issue gates.csv --out issued.csv", 0);
+    shell.write("stolen.csv", "Stolen, in January\nbus-1\ndevice,where\ngate-1,north\n");
+    assert_eq!(shell.json("credential revoke --from-file stolen.csv", 0)["revoked"], 2);
+
+    let mut lines = Vec::from_iter(shell.read("issued.csv").lines().map(String::from));
+    lines.sort();
+    shell.write("sorted.csv", &lines.join("\n"));
+    assert_eq!(shell.json("credential revoke --from-file sorted.csv", 0)["revoked"], 2);
+}

@@ -43,7 +43,7 @@ impl Payout {
 
     /// CSV with the columns `payee`, `amount` and `reference`, as a spreadsheet may save it. `address` reads a payee.
     pub fn read(file: impl Read, address: impl Fn(&str) -> Result<Address, String>) -> Result<Self, String> {
-        let layout = Layout { columns: ["payee", "amount", "reference"], is_data };
+        let layout = Layout { columns: ["payee", "amount", "reference"], numbers: &["amount"], is_data: &is_data };
         let (mut table, mut lines) = (Table::new(file, layout).map_err(|why| why.to_string())?, Vec::new());
         while let Some(row) = table.next_row().map_err(|why| why.to_string())? {
             let leg = row.cells.and_then(|[payee, amount, reference]| {
@@ -56,15 +56,6 @@ impl Payout {
                 Ok(Leg { payee, amount: Amount(amount), reference: reference.parse()? })
             });
             lines.push(Line { number: row.line, leg: leg.map_err(|why| format!("line {}: {why}", row.line))? });
-        }
-        let all_have_references = table.has_heading() && lines.iter().all(|it| !it.leg.reference.as_str().is_empty());
-        if let Some(Line { number, leg }) = lines.iter().find(|it| !all_have_references && may_be_one_number(&it.leg)) {
-            return Err(format!(
-                "line {number}: `{},{}` may be one number, or an amount and a reference. Write the amount in plain digits, \
-                 or give the file a heading and every line a reference",
-                leg.amount,
-                leg.reference.as_str()
-            ));
         }
         Self::new(lines)
     }
@@ -95,14 +86,8 @@ pub(super) fn hash_of(pieces: impl IntoIterator<Item = Vec<u8>>) -> Hash {
     Hash(pieces.into_iter().fold(Sha256::new(), Sha256::chain_update).finalize().into())
 }
 
-/// As an unquoted `1,000` or `12,50` would be read.
-fn may_be_one_number(Leg { amount, reference, .. }: &Leg) -> bool {
-    let digits = reference.as_str();
-    digits.bytes().all(|it| it.is_ascii_digit()) && (digits.len() == 2 || digits.len() == 3 && amount.0 < 1000)
-}
-
 /// An address, or the name of a demo account.
 fn is_data(cell: &str) -> bool {
     let cell = cell.to_ascii_lowercase();
-    cell.starts_with("toll1") || cell.strip_prefix(['w', 'm']).is_some_and(|number| number.parse::<u64>().is_ok())
+    cell.contains("toll1") || cell.strip_prefix(['w', 'm']).is_some_and(|number| number.parse::<u64>().is_ok())
 }

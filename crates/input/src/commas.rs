@@ -1,0 +1,55 @@
+//! Where commas separate cells, a typed `1,200` or `12,50` looks like a number and the next column's cell.
+//!
+//! They are two cells only if the file shows it: every row has as many cells as the heading, and the next column has a
+//! number in every row, or in one where that cannot be the end of the first.
+
+use crate::number::whole_number;
+
+/// What the rows so far show about a column of numbers and the one after it.
+#[derive(Default)]
+pub(crate) struct Commas {
+    /// The line of the first row that can be read in both ways, and its refusal.
+    doubt: Option<(u64, String)>,
+    is_ragged: bool,
+    lacks_a_number: bool,
+    has_a_sure_number: bool,
+}
+
+impl Commas {
+    /// `fits` says whether the row has as many cells as a heading. Fails if this row alone is reason to refuse it.
+    pub fn note(&mut self, line: u64, [high, low]: [&str; 2], fits: bool, is_low_read: bool) -> Result<(), String> {
+        let is_number = is_digits(low) && low.contains(|it| it != '0');
+        self.is_ragged |= !fits;
+        self.lacks_a_number |= !is_number;
+        if !may_be_one_number(high, low) {
+            self.has_a_sure_number |= is_number;
+            return Ok(());
+        }
+        let why = || {
+            format!(
+                "`{high},{low}` may be one number or two. Write one in plain digits; for two, save the file with semicolons or \
+                 tabs, or give it a heading and move the second column"
+            )
+        };
+        if !fits || low == "000" || !is_low_read && low.len() == 3 && low.starts_with('0') {
+            return Err(why());
+        }
+        self.doubt.get_or_insert_with(|| (line, why()));
+        Ok(())
+    }
+
+    /// After the last row: the first whose doubt the file has not settled.
+    pub fn take_unsettled(&mut self) -> Option<(u64, String)> {
+        self.doubt.take().filter(|_| self.is_ragged || self.lacks_a_number && !self.has_a_sure_number)
+    }
+}
+
+fn may_be_one_number(high: &str, low: &str) -> bool {
+    let (group, fraction) = low.split_once('.').unwrap_or((low, "0"));
+    let is_thousands = group.len() == 3 && high.len() <= 3;
+    (is_thousands || low.len() == 2) && is_digits(group) && is_digits(fraction) && whole_number(high).is_ok()
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit())
+}

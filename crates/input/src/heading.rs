@@ -1,0 +1,72 @@
+//! Finding a table's separator and its heading.
+
+use crate::number::looks_like_a_number;
+use crate::records::{END, Records, SEPARATORS};
+use crate::table::Layout;
+use crate::text::flaw;
+use std::io::{self, Read};
+
+pub(crate) struct Heading<const N: usize> {
+    pub line: u64,
+    /// Of each of the layout's columns.
+    pub places: [usize; N],
+    /// Up to its last name.
+    pub width: usize,
+    /// With the empty ones after that.
+    pub cells: usize,
+}
+
+/// The separator is that of the first heading. Without a heading, it is the one that splits the first row.
+pub(crate) fn survey<const N: usize>(head: &[u8], layout: &Layout<N>) -> io::Result<(u8, Option<Heading<N>>)> {
+    let (mut headings, mut splits_first_row) = (Vec::new(), None);
+    for separator in SEPARATORS {
+        let (mut rows, mut is_first) = (Records::new(head.chain(END), separator), true);
+        while rows.advance()? {
+            // `#` and `#ID` may name a column.
+            let is_comment =
+                rows.after_hash().is_some_and(|it| it.contains([' ', '#']) || it.contains(char::is_lowercase));
+            if rows.is_empty() || is_comment {
+                continue;
+            }
+            if let Some(heading) = Heading::of(&rows, layout).transpose() {
+                headings.push((rows.line, separator, heading));
+                break;
+            }
+            if rows.after_hash().is_none() && std::mem::take(&mut is_first) && rows.len() > 1 {
+                splits_first_row.get_or_insert(separator);
+            }
+        }
+    }
+    match headings.into_iter().min_by_key(|(line, ..)| *line) {
+        Some((_, separator, heading)) => Ok((separator, Some(heading?))),
+        None => Ok((splits_first_row.unwrap_or(b','), None)),
+    }
+}
+
+impl<const N: usize> Heading<N> {
+    /// A row that names the first column, and holds no data.
+    pub fn of(row: &Records<impl Read>, layout: &Layout<N>) -> io::Result<Option<Self>> {
+        let names: Vec<_> = row.cells().collect();
+        let width = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
+        let named = |column| (0..width).filter(|&place| is_named(&names[place], column)).collect::<Vec<_>>();
+        if width < N.min(2) || named(layout.columns[0]).is_empty() || names.iter().any(|name| (layout.is_data)(name)) {
+            return Ok(None);
+        }
+        let mut places = [0; N];
+        for (place, column) in places.iter_mut().zip(layout.columns) {
+            *place = match named(column)[..] {
+                [only] => only,
+                [] if width == 2 && looks_like_a_number(&names[1]) => return Ok(None),
+                // Of two columns, the second can only be the other one.
+                [] if N == 2 && width == 2 && is_named(&names[0], layout.columns[0]) => 1,
+                [] => return Err(flaw(row.line, format!("the heading has no column `{column}`"))),
+                _ => return Err(flaw(row.line, format!("the heading has `{column}` twice. Rename one"))),
+            };
+        }
+        Ok(Some(Self { line: row.line, places, width, cells: row.len() }))
+    }
+}
+
+pub(crate) fn is_named(cell: &str, column: &str) -> bool {
+    cell.len() == column.len() && cell.replace([' ', '-'], "_").eq_ignore_ascii_case(column)
+}

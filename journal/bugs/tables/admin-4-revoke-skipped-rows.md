@@ -1,0 +1,11 @@
+# `credential revoke` skipped the rows above a heading (admin-4)
+
+**How it showed.** An independent tester of the operator's tools sorted the file that `issue` wrote, with its heading. 20 of 40 devices stayed valid, with exit code 0.
+
+**Cause.** Only a payee made a line data, and that file has none. So the devices above the heading were its title.
+
+**Fix.** For a revocation, a line is data if it has a device or an id that the issuer knows, or anything in the form of an id.
+
+**Cost.** `revoke --from-file` reads the issuer's records twice.
+
+**Test.** `devices_that_were_sorted_above_their_heading_are_revoked_too` in `processes/saved_files.rs`.
