@@ -113,6 +113,9 @@ class Archive:
             self._link.observe(answer.headers["Read-Token"])
             unchecked = {"unchecked": answer.headers["Unchecked"] != "false"}
             for text in answer:
+                if not text.endswith(b"\n"):
+                    line = None
+                    break
                 yield (line := record(StatementLine, json.loads(text) | unchecked))
         if line is None or line.kind not in ("closing", "so far"):
             raise Error("unreachable", "the statement broke off before its last line; ask again")

@@ -5,12 +5,14 @@ from base64 import b64decode
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from datetime import datetime, timedelta
+from functools import partial
 from os import PathLike
 from typing import Literal
 
 from ._native import Batch, Key, Link, Signed
 from .archive import Archive
 from .errors import Error
+from .failures import Failures
 from .gateway import Gateway
 from .proofs import Balance, Final, Leg, Receipt, balance_of, receipt_of
 
@@ -35,6 +37,9 @@ class Payment:
     detail: str | None = None
 
     def __bool__(self) -> bool:
+        """Whether it was paid or done. Where nobody knows, there is no answer, and it raises."""
+        if self.outcome in ("refused", "unknown"):
+            raise Error(self.code or "other", f"it may have been paid, so pay the same bytes again: {self.detail}")
         return self.code is None
 
 
@@ -82,7 +87,7 @@ class Client:
         key: str,
         limit: int,
         *,
-        payees: Sequence[str] = (),
+        payees: Sequence[str] | None = None,
         hold: bool = False,
         period_s: int = 0,
         until: datetime | None = None,
@@ -91,8 +96,10 @@ class Client:
         """A card for the key with this address; with `payees`, a mandate; with `hold`, a hold."""
         if hold and until is None:
             raise Error("malformed", "a hold needs `until`, or only its key could ever release the money")
+        if payees is not None and not payees:
+            raise Error("malformed", "a mandate needs a payee. For a card, which may pay anyone, leave `payees` out")
         micros = until and round(until.timestamp() * 1e6)
-        terms = {"key": key, "limit": limit, "payees": payees, "period_s": period_s, "reference": reference}
+        terms = {"key": key, "limit": limit, "payees": payees or (), "period_s": period_s, "reference": reference}
         return self._sign(by, authorize=terms | {"reserve": hold, "until": micros})
 
     def sign_debit(
@@ -105,33 +112,42 @@ class Client:
         return self._sign(by, close=authorization)
 
     def pay(self, signed: Signed) -> Payment:
-        """Sends a transfer or an operation. However often it is sent, it runs at most once."""
-        ended: list[Payment] = []
-        self.pay_all([signed], ended.append, concurrency=1)
-        return ended[0]
+        """Sends a transfer or an operation. However often it is sent, it runs at most once.
+
+        If a signal interrupts it, the outcome is unknown: pay the same `signed` again.
+        """
+        sending = Batch()
+        sending.start(self._link, 0, signed, self._patience)
+        return self._payment(signed, sending.next_ended()[1])
 
     def pay_all(self, batch: Iterable[Signed], ended: Callable[[Payment], object], *, concurrency: int = 256) -> None:
         """Tells `ended` of each outcome. It takes the next only when there is room, so a generator signs just in time.
 
-        After an error it takes no more, and still tells of all that it has sent.
+        If `batch`, `ended` or a signal's handler raises, as at Ctrl-C, it takes no more, tells once of each that it has
+        sent, and then raises the first error.
         """
         if concurrency < 1:
             raise Error("malformed", "concurrency is at least 1")
-        sending = Batch()
+        sending, waiting = Batch(), enumerate(batch)
         under_way: dict[int, Signed] = {}
 
-        def drain(down_to: int) -> None:
-            while len(under_way) > down_to:
-                tag, text = sending.next_ended()
-                ended(self._payment(under_way.pop(tag), text))
+        def send(tag: int, signed: Signed) -> None:
+            sending.start(self._link, tag, signed, self._patience)
+            under_way[tag] = signed
 
-        try:
-            for tag, signed in enumerate(batch):
-                sending.start(self._link, tag, signed, self._patience)
-                under_way[tag] = signed
-                drain(concurrency - 1)
-        finally:
-            drain(0)
+        def tell_one() -> None:
+            tag, text = sending.next_ended()
+            payment = self._payment(under_way.pop(tag), text)
+            # A second Ctrl-C ends a callback that hangs.
+            failures.call(lambda: ended(payment), may_interrupt=failures.was_signalled)
+
+        with Failures() as failures:
+            while failures.first is None and (taken := failures.call(lambda: next(waiting, None), may_interrupt=True)):
+                failures.call(partial(send, *taken))
+                if len(under_way) >= concurrency:
+                    failures.call(tell_one)
+            for _ in range(len(under_way)):
+                failures.call(tell_one)
 
     def balance(self, account: str) -> Balance:
         """Proven, recent, and including all that the read token has seen."""
@@ -140,7 +156,7 @@ class Client:
     def verify(self, file: str | bytes) -> Receipt:
         """A receipt's file from anywhere, or its bare bytes. See for yourself what it proves."""
         data = file.encode() if isinstance(file, str) else file
-        return receipt_of(self._link.verify(data, self._prove_block, self._patience))
+        return receipt_of(self._link.verify(data, self._later_committees, self._prove_block, self._patience))
 
     def look_up(self, id: str) -> Receipt | None:
         """The verified receipt of a transfer or an operation of any age. None is only the gateway's word."""
@@ -183,6 +199,13 @@ class Client:
                 except Error as error:
                     ended["detail"] += f" ({error})"
         return Payment(signed, "unknown", **ended)
+
+    def _later_committees(self, shard: str, after: int) -> list[bytes]:
+        try:
+            with self._require_gateway().get("shards", shard, "committees", after=after) as answer:
+                return [b64decode(it["bytes"]) for it in json.load(answer)["introductions"]]
+        except Error as error:
+            raise Error("stale", f"its keys are not known here, and no archive shows them ({error})") from error
 
     def _prove_block(self, shard: str, height: int, until: int) -> bytes:
         try:

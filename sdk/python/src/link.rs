@@ -8,7 +8,7 @@ use client::{
     AnyReceipt, BadReceipt, Client, ErrorCode, Options, Payment, ReadToken, SavedReceipt, Submission, TokenShortener,
     Unknown,
 };
-use protocol::{Genesis, OperationReceipt, Receipt, Time, Transaction, Verified};
+use protocol::{Committees, Genesis, OperationReceipt, Receipt, Time, Transaction, Verified, Zip215, codec};
 use pyo3::prelude::*;
 use serde_json::{Value, json};
 use std::path::PathBuf;
@@ -115,23 +115,57 @@ impl Link {
         receive(py, &mut ended)?
     }
 
-    /// M5. `prove` fetches an archive's proof that a block is in its shard's history.
+    /// All that the validators and the archive can teach of the keys that lead to this receipt's.
+    fn committees_for<R: AnyReceipt>(
+        &self,
+        saved: &SavedReceipt<R>,
+        later: &Bound<PyAny>,
+        patience: Duration,
+    ) -> PyResult<Committees> {
+        let lacking = |committees: &Committees| match saved
+            .verify_knowing(self.shared.genesis.network, &mut committees.clone())
+        {
+            Err(BadReceipt::NeedsCheckpoint(shard, _)) => Some(shard),
+            _ => None,
+        };
+        let known = self.committees(later.py())?;
+        let Some(shard) = lacking(&known) else { return Ok(known) };
+        self.wait(later.py(), |it| async move {
+            it.known(it.client.governance(patience).await).await?;
+            // Reading a shard teaches its committees. Those of one that has retired are only in the archive.
+            if !it.known(it.client.governances_directory().await).await?.is_retired(shard) {
+                let _ = fresh::header_after(Time(0), &it.client, shard, patience).await;
+            }
+            Ok(())
+        })?;
+        let (mut committees, mut asked) = (self.committees(later.py())?, None);
+        while lacking(&committees).is_some() {
+            let latest = committees.lineage(shard).map_or(0, |it| it.latest().epoch.0);
+            if asked.replace(latest) == Some(latest) {
+                break;
+            }
+            for bytes in later.call1((shard.to_string(), latest))?.extract::<Vec<Vec<u8>>>()? {
+                let introduction = codec::decode(&bytes).map_err(|why| error(ErrorCode::BadAnswer, why))?;
+                committees.admit(&introduction, &Zip215).map_err(|why| error(ErrorCode::BadAnswer, why))?;
+            }
+        }
+        Ok(committees)
+    }
+
+    fn committees(&self, py: Python) -> PyResult<Committees> {
+        self.wait(py, |it| async move { it.known(it.client.committees().await).await })
+    }
+
+    /// M5. From an archive, `later` fetches a shard's committees, and `prove` the proof that a block is in its history.
     fn check<R: AnyReceipt>(
         &self,
         saved: SavedReceipt<R>,
-        prove: &Bound<PyAny>,
+        [later, prove]: [&Bound<PyAny>; 2],
         patience: Duration,
     ) -> PyResult<String> {
+        let mut committees = self.committees_for(&saved, later, patience)?;
         let (receipt, file, history) = self.wait(prove.py(), |it| async move {
-            let mut committees = it.known(it.client.committees().await).await?;
-            let mut verdict = saved.verify_knowing(it.genesis.network, &mut committees);
-            if let Err(BadReceipt::NeedsCheckpoint(shard, _)) = verdict {
-                it.known(it.client.governance(patience).await).await?;
-                // Reading a shard teaches its committees. One that has retired teaches none.
-                let _ = fresh::header_after(Time(0), &it.client, shard, patience).await;
-                committees = it.known(it.client.committees().await).await?;
-                verdict = saved.verify_knowing(it.genesis.network, &mut committees);
-            }
+            let verdict = saved.verify_knowing(it.genesis.network, &mut committees);
             let receipt = match verdict {
                 Ok(receipt) => receipt,
                 Err(BadReceipt::RetiredKeys(receipt)) => *receipt,
@@ -201,19 +235,27 @@ impl Link {
         })
     }
 
-    fn verify(&self, data: &[u8], prove: &Bound<PyAny>, patience: Duration) -> PyResult<String> {
-        let known = || self.wait(prove.py(), |it| async move { it.known(it.client.committees().await).await });
-        if let Ok(saved) = serde_json::from_slice(data) {
-            self.check::<Receipt>(saved, prove, patience)
-        } else if let Ok(saved) = serde_json::from_slice(data) {
-            self.check::<OperationReceipt>(saved, prove, patience)
-        } else if let Ok(bare) = decode::<Receipt>(data) {
-            self.check(SavedReceipt::of_bare(bare, &known()?), prove, patience)
-        } else {
-            let bare =
-                decode::<OperationReceipt>(data).map_err(|_| error(ErrorCode::Invalid, "it is not a receipt"))?;
-            self.check(SavedReceipt::of_bare(bare, &known()?), prove, patience)
+    fn verify<'py>(
+        &self,
+        data: &[u8],
+        later: &Bound<'py, PyAny>,
+        prove: &Bound<'py, PyAny>,
+        patience: Duration,
+    ) -> PyResult<String> {
+        let (known, archive) = (|| self.committees(prove.py()), [later, prove]);
+        if let Ok(bare) = decode::<Receipt>(data) {
+            return self.check(SavedReceipt::of_bare(bare, &known()?), archive, patience);
         }
+        if let Ok(bare) = decode::<OperationReceipt>(data) {
+            return self.check(SavedReceipt::of_bare(bare, &known()?), archive, patience);
+        }
+        let not_a_receipt =
+            |why: &dyn std::fmt::Display| error(ErrorCode::Invalid, format!("it is not a receipt: {why}"));
+        let text = input::text(data).map_err(|why| not_a_receipt(&why))?;
+        if let Ok(saved) = serde_json::from_str(&text) {
+            return self.check::<OperationReceipt>(saved, archive, patience);
+        }
+        self.check::<Receipt>(serde_json::from_str(&text).map_err(|why| not_a_receipt(&why))?, archive, patience)
     }
 
     fn read_token(&self, py: Python) -> PyResult<String> {

@@ -5,8 +5,12 @@ import os
 import random
 import re
 import shutil
+import signal
+import socket
 import subprocess
 import tempfile
+import threading
+import time
 import unittest
 from contextlib import chdir
 from datetime import UTC, datetime, timedelta
@@ -23,18 +27,21 @@ def run(line, **env):
     return json.loads(ended.stdout.splitlines()[-1])
 
 
-def start(line, event):
+def start(line, event, clean_up=unittest.addModuleCleanup):
     process = subprocess.Popen([PROGRAM, "--json", *line.split()], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-    unittest.addModuleCleanup(process.communicate)
-    unittest.addModuleCleanup(process.terminate)
+    clean_up(process.communicate)
+    clean_up(process.terminate)
     return event and next(it for it in map(json.loads, process.stdout) if it.get("event") == event)
+
+
+def private_host():
+    return "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
 
 
 def setUpModule():
     global URL, TOKEN, client
     unittest.enterModuleContext(chdir(unittest.enterModuleContext(tempfile.TemporaryDirectory())))
-    host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
-    run(f"init --shards 2 --archive --host {host} --wallets 100 --merchants 10 --ignore-size")
+    run(f"init --shards 2 --archive --host {private_host()} --wallets 100 --merchants 10 --ignore-size")
     start("up --ignore-size", "ready")
     start("archive", None)
     TOKEN = run("token add office --scope history:all")["token"]
@@ -88,6 +95,70 @@ class Network(unittest.TestCase):
         lines = list(client.archive.statement(shop.address, fed[0].time.date(), last_day=fed[-1].time.date()))
         self.assertEqual((len(lines), lines[-1].credit, lines[-1].balance), (42, 820, 100_000_820))
 
+    def test_a_callback_that_raises_is_still_told_of_every_payment(self):
+        (payer, payee), ended = keys("m6", "w6"), []
+
+        def tell(payment):
+            ended.append(payment)
+            raise KeyError(len(ended))
+
+        with self.assertRaisesRegex(KeyError, "^1$"):
+            client.pay_all((client.sign(payer, payee.address, 1) for _ in range(60)), tell)
+        self.assertEqual([it.outcome for it in ended], ["paid"] * 60)
+
+    def test_a_signal_at_any_moment_ends_a_batch_that_has_told_once_of_every_payment(self):
+        (payer, payee), ended = keys("m7", "w7"), []
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, signal.default_int_handler))
+
+        def batch(delay):
+            signal.setitimer(signal.ITIMER_REAL, delay, 2 * PATIENCE)  # The second ends a batch that hangs.
+            while True:
+                yield client.sign(payer, payee.address, 1)
+
+        self.addCleanup(signal.setitimer, signal.ITIMER_REAL, 0)
+        for nth in range(1, 21):
+            with self.assertRaises(KeyboardInterrupt):
+                client.pay_all(batch(nth * 0.007), lambda it: ended.append(it), concurrency=8)
+            self.assertEqual(len(ended), client.balance(payee.address).balance - 10_000)
+        self.assertIs(signal.getsignal(signal.SIGALRM), signal.default_int_handler)
+
+    def test_a_receipt_that_an_editor_saved_again_still_verifies(self):
+        payer, payee = keys("m8", "w8")
+        receipt = client.pay(client.sign(payer, payee.address, 5, "Tøyen")).receipt
+        for encoding in ("utf-8-sig", "utf-16"):
+            self.assertEqual(client.verify(receipt.file.encode(encoding)).legs, receipt.legs)
+
+    def test_a_statement_that_breaks_off_within_a_line_is_unreachable(self):
+        listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+
+        def answer():
+            with listener.accept()[0] as caller:
+                caller.recv(1 << 16)
+                caller.sendall(f'HTTP/1.1 200 OK\r\nRead-Token: {client.read_token()}\r\n\r\n{{"time":"20'.encode())
+
+        threading.Thread(target=answer, daemon=True).start()
+        cut_off = Client("network", gateway=f"http://127.0.0.1:{listener.getsockname()[1]}")
+        self.fails("unreachable", list, cut_off.archive.statement(Key.generate().address, datetime.now(UTC).date()))
+
+    def test_a_new_client_looks_up_a_fare_of_a_retired_shards_later_committee(self):
+        run(f"init --dir retiring --shards 2 --standbys 1 --archive --host {private_host()} --wallets 30 --ignore-size")
+        start("up --dir retiring --ignore-size", "ready", self.addCleanup)
+        start("archive --dir retiring", None, self.addCleanup)
+        token = run("token add office --dir retiring --scope history:all")["token"]
+        line = "gateway --dir retiring --listen 127.0.0.1:0 --archive retiring/archive.sqlite"
+        url, there = start(line, "listening", self.addCleanup)["url"], f"--dir retiring --timeout {PATIENCE}"
+        rider = next(f"w{n}" for n in range(30) if run(f"balance w{n} {there}")["shard"] == "0")
+        deadline = time.monotonic() + PATIENCE
+        while run(f"admin replace 0/3 {there}").get("event") != "done":
+            self.assertLess(time.monotonic(), deadline, "governance finds no standby")
+        fare = run(f"pay --from {rider} --to m0 --amount 7 {there}")
+        self.assertEqual(run(f"admin retire 0 {there}")["event"], "done")
+        os.mkdir("newcomer")
+        for name in ("genesis.json", "access.key"):
+            shutil.copy(f"retiring/{name}", "newcomer")
+        newcomer = Client("newcomer", gateway=url, token=token, timeout=PATIENCE)
+        self.assertEqual(newcomer.look_up(fare["id"]).outcome, "paid")
+
     def test_a_card_taps_in_and_out_until_it_is_closed(self):
         (owner, metro), chip, office = keys("w3", "m3"), Key.generate(), Key.generate()
         issue = client.pay(client.sign_authorization(owner, chip.address, 2000))
@@ -108,6 +179,7 @@ class Network(unittest.TestCase):
         self.fails("malformed", client.sign_debit, rider, [Leg(shop.address, 1)] * 9)
         self.fails("malformed", client.archive.history, shop.address, limit=0)
         self.fails("malformed", Client, "nowhere")
+        self.fails("malformed", client.sign_authorization, rider, shop.address, 5, payees=[])
         self.assertEqual(client.pay(client.sign(rider, shop.address, 0)).outcome, "invalid")
 
     def test_a_wrong_token_is_named_here_and_by_the_command(self):
@@ -122,6 +194,7 @@ class Network(unittest.TestCase):
         stranger, (rider, shop) = Client("stranger", timeout=1), keys("w5", "m5")
         tries = (stranger.pay(client.sign(rider, shop.address, 1)) for _ in range(PATIENCE))
         self.assertIn(("refused", "unauthorized"), ((it.outcome, it.code) for it in tries))
+        self.assertRaises(Error, bool, next(tries))
 
     def test_the_readme_runs(self):
         page, printed = Path(os.environ["REPO"], "sdk/python/README.md").read_text(), []
