@@ -56,6 +56,9 @@ export interface Audit {
 
 const INTERVAL_MS = 1_000;
 const PATIENCE_MS = 8_000;
+/** While a request has waited this long, the last answer counts as outdated. */
+const OVERDUE_MS = 1_500;
+const SILENCE = "the gateway does not answer";
 
 /** Relative, so that the console works under any prefix that a proxy gives it. */
 export const GATEWAY = new URL(".", location.href).href;
@@ -77,7 +80,9 @@ export async function call<T>(method: "GET" | "POST", path: string, bearer: stri
     ...(sent && { "content-type": "application/json" }),
   };
   const signal = AbortSignal.timeout(PATIENCE_MS);
-  const response = await fetch(GATEWAY + path, { method, headers, body: JSON.stringify(sent), signal });
+  const response = await fetch(GATEWAY + path, { method, headers, body: JSON.stringify(sent), signal }).catch((cause) =>
+    Promise.reject(new Error(SILENCE, { cause })),
+  );
   const body = await response.json();
   if (!response.ok) throw new Refused(response.status, body.detail);
   return body;
@@ -89,10 +94,15 @@ export function usePolled<T>(path: string, bearer: string): { value?: T; error?:
   useEffect(() => {
     let isWanted = true;
     const poll = async () => {
+      const overdue = setTimeout(
+        () => isWanted && setState((state) => (state.value ? { ...state, error: new Error(SILENCE) } : state)),
+        OVERDUE_MS,
+      );
       const news = await call<T>("GET", path, bearer).then(
         (value) => ({ value, error: undefined }),
         (error: Error) => ({ error }),
       );
+      clearTimeout(overdue);
       if (!isWanted) return;
       setState((state) => ({ ...state, ...news }));
       const isAbsent = news.error instanceof Refused && news.error.status === 404;

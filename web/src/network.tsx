@@ -5,7 +5,7 @@ import { AuditPanel } from "./audit.js";
 import { Chart } from "./chart.js";
 import { Decisions } from "./decisions.js";
 import { FAULTS, type Faults } from "./faults.js";
-import { isServing, Shards } from "./shards.js";
+import { isServing, lacksQuorum, Shards } from "./shards.js";
 import { type Access, TokenForm } from "./token.js";
 import { clock, counted, grouped, millis, titleOf } from "./words.js";
 
@@ -75,6 +75,8 @@ function summary(shards: Shard[]): [tone: string, headline: string] {
     some.length === 1 ? `${titleOf(some[0]?.shard ?? "")} ${one}` : `${some.length} shards ${many}`;
   const stalled = shards.filter((shard) => shard.pace === "stalled");
   if (stalled.length > 0) return ["stalled", named(stalled, "has stalled", "have stalled")];
+  const few = shards.filter(lacksQuorum);
+  if (few.length > 0) return ["stalled", `${named(few, "has", "have")} fewer than five validators serving`];
   const misdated = shards.filter((shard) => shard.fault === "wrong-time");
   if (misdated.length > 0) return ["stalled", `${named(misdated, "has", "have")} the wrong time`];
   const refusing = shards.filter((shard) => shard.fault === "refusing");

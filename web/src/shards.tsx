@@ -1,6 +1,6 @@
 // Every shard and seat at a glance. What is well stays quiet, and each state has a shape as well as a colour.
 
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import type { Fault, Pace, SeatState, Shard } from "./api.js";
 import { FaultButtons, type Faults } from "./faults.js";
 import { counted, grouped, shortened, titleOf } from "./words.js";
@@ -24,17 +24,30 @@ const FAULTS: Record<Fault, [word: string, meaning: string]> = {
   refusing: ["refusing", "Five of its validators would turn a fresh transfer away"],
 };
 
+const NO_QUORUM = ["no quorum", "Fewer than five of its validators are serving, as far as this gateway can tell"];
+
 /** With no more than these there is room to show one in full, even if none was chosen. */
 const FEW_SHARDS = 21;
 
 export const isServing = ({ state }: { state: SeatState }) => state === "leader" || state === "following";
 
+export const lacksQuorum = ({ seats }: Shard) => seats.filter(isServing).length < 5;
+
 export function Shards({ shards, faults }: { shards: Shard[]; faults?: Faults }) {
   const [chosen, choose] = useState<string | null>(null);
-  const obvious = shards.find((it) => it.fault || !it.seats.every(isServing)) ?? shards[1];
+  // Its buttons stop validators, so one table never takes another's place under the pointer, or for no reason.
+  const { current: last } = useRef({ shard: "", isPointedAt: false });
+  const [kept, isTroubled] = [
+    shards.find((it) => it.shard === last.shard),
+    (it: Shard) => it.fault || !it.seats.every(isServing),
+  ];
+  const obvious =
+    kept && (last.isPointedAt || isTroubled(kept)) ? kept : (shards.find(isTroubled) ?? kept ?? shards[1]);
   const shown = shards.find((it) => it.shard === chosen) ?? (shards.length <= FEW_SHARDS ? obvious : undefined);
+  last.shard = shown?.shard ?? "";
+  const point = (isPointedAt: boolean) => () => Object.assign(last, { isPointedAt });
   return (
-    <section class="panel" aria-label="Shards">
+    <section class="panel" aria-label="Shards" onPointerEnter={point(true)} onPointerLeave={point(false)}>
       <div class="heading">
         <h2>Shards</h2>
         <ul class="legend">
@@ -61,8 +74,9 @@ export function Shards({ shards, faults }: { shards: Shard[]; faults?: Faults })
 }
 
 function Tile({ shard, isChosen, toggle }: { shard: Shard; isChosen: boolean; toggle(): void }) {
-  const tone = shard.fault ? "stalled" : shard.pace;
-  const [word, meaning] = shard.fault ? FAULTS[shard.fault] : [shard.pace, PACES[shard.pace]];
+  const fault = shard.fault ? FAULTS[shard.fault] : shard.pace !== "stalled" && lacksQuorum(shard) && NO_QUORUM;
+  const tone = fault ? "stalled" : shard.pace;
+  const [word, meaning] = fault || [shard.pace, PACES[shard.pace]];
   const rate = shard.shard === "gov" || tone === "stalled" ? null : shard.transfers_per_s;
   // On a busy machine a whole shard may be on the slow path with nothing wrong. Only a missing seat calls for a look.
   const trouble = tone === "stalled" ? "stalled" : shard.seats.every(isServing) ? "" : "short";

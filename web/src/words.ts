@@ -15,6 +15,9 @@ export const clock = (time: string | number) => new Date(time).toLocaleTimeStrin
 export const dated = (micros: bigint) =>
   new Date(Number(micros / 1000n)).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
 
+export const provenBy = ({ shard, time }: { shard: number; time: bigint }) =>
+  `proven by shard ${shard} at ${clock(Number(time / 1000n))}`;
+
 export const shortened = (text: string, keep = 12) => `${text.slice(0, keep)}…`;
 
 export const titleOf = (shard: string) => (shard === "gov" ? "Governance" : `Shard ${shard}`);

@@ -20,14 +20,15 @@ export class Window {
     private readonly browser: Browser,
     readonly page: Page,
   ) {
-    page.setDefaultTimeout(DEADLINE_MS);
+    page.context().setDefaultTimeout(DEADLINE_MS);
     page.on("pageerror", (error) => this.#faults.push(String(error)));
     page.on("console", (said) => /Content Security Policy/i.test(said.text()) && this.#faults.push(said.text()));
   }
 
   static async open(): Promise<Window> {
     const browser = await chromium.launch({ executablePath, args: ["--no-proxy-server"] });
-    return new Window(browser, await browser.newPage({ viewport: { width: 1440, height: 900 } }));
+    const context = await browser.newContext({ viewport: { width: 1440, height: 900 } });
+    return new Window(browser, await context.newPage());
   }
 
   /** Into target/screenshots, for people to look at. */

@@ -79,3 +79,19 @@ test("a tap in whose receipt is withheld makes one hold, through a reload", NEED
   assert.equal(await press("Tap out"), "Open: tapped out");
   await shows({ Available: "9,575", "The card's limit": "8,100" });
 });
+
+test("a tap out whose receipt is withheld ends as paid, and not as denied", NEEDS_CHROMIUM, async (context) => {
+  const { page, once, press, shows } = await journeyPage(context);
+  assert.equal(await press("Tap in"), "Open: tapped in");
+  await page.route("**/v1/operations?*", (route) => route.fulfill({ status: 504, json: {} }));
+  const [request, said] = await Promise.all([page.waitForRequest("**/v1/operations?*"), once("Tap out")]);
+  assert.equal(said, "Unknown");
+  await page.getByLabel("Airport").check();
+  // It reaches the shard only now, when the page has read that the hold is still open.
+  const sent = { method: "POST", body: request.postData(), headers: { "read-token": "none" } };
+  await eventually("it is settled", async () => "receipt" in (await (await fetch(request.url(), sent)).json()));
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  assert.equal(await press("Tap out"), "Open: tapped out");
+  await page.getByText("The back office took 420").waitFor();
+  await shows({ Held: "0", Balance: "9,580" });
+});

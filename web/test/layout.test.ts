@@ -105,3 +105,36 @@ test("49 shards fit a laptop's screen, and a phone's width", NEEDS_CHROMIUM, asy
   await window.photograph("49-shards-phone");
   assert.deepEqual(await overflow(), { wide: false, tall: true, clipped: 0 });
 });
+
+const twoShards = (): Overview => ({ ...OVERVIEW, shards: ["gov", "0", "1"].map(shard) });
+const seatsOfShard1 = (overview: Overview) => overview.shards[2]?.seats ?? [];
+
+test("a shard with three validators down is not said to be finalizing", NEEDS_CHROMIUM, async (context) => {
+  const overview = twoShards();
+  for (const seat of seatsOfShard1(overview).slice(4)) seat.state = "down";
+  const { page } = await show(overview, context);
+  assert.equal(
+    await page.getByRole("heading", { level: 1 }).innerText(),
+    "Shard 1 has fewer than five validators serving",
+  );
+  assert.equal(await page.locator('[data-shard="1"] .pace').innerText(), "no quorum");
+});
+
+test("the table of a shard that has got well stays", NEEDS_CHROMIUM, async (context) => {
+  const overview = twoShards();
+  const seat = seatsOfShard1(overview)[6] ?? assert.fail();
+  seat.state = "down";
+  const { page } = await show(overview, context);
+  await page.getByRole("heading", { name: "short of validators" }).waitFor();
+  seat.state = "following";
+  await page.getByRole("heading", { name: "All shards are well" }).waitFor();
+  assert.equal(await page.locator(".detail h3").innerText(), "Shard 1");
+});
+
+test("a gateway that has frozen is named before its request is given up", NEEDS_CHROMIUM, async (context) => {
+  const { page } = await show(twoShards(), context);
+  await page.getByRole("heading", { name: "All shards are well" }).waitFor();
+  await page.evaluate("AbortSignal.timeout = () => new AbortController().signal");
+  await page.route("**/v1/overview", () => {});
+  await page.getByRole("heading", { name: "The gateway does not answer" }).waitFor();
+});

@@ -1,13 +1,25 @@
 // The SDK's gate, with the screen as its barrier.
 
 import * as sdk from "@ridgeline/sdk";
-import { useLayoutEffect, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Access } from "../token.js";
 import type { Kept } from "./kept.js";
 
 export const PATIENCE = { patienceMs: 3_000 };
 
+/** A step takes at least this long, so that the second click of a double-click finds its button off. */
+const LEAST_STEP_MS = 600;
+/** Between two looks at what other tabs, and the asking in the background, have made of a card's fare. */
+const LOOK_MS = 500;
+
 export type Words = [headline: string, meaning: string];
+
+const UNSETTLED: Words = ["A fare is unsettled", "It may yet be paid. The next tap signs nothing new."];
+const PAID_LATE: Words = [
+  "Paid: tap again",
+  "The receipt has come. The next tap gives the ride, and pays nothing more.",
+];
+const PAID_ELSEWHERE: Words = ["Paid, in another tab", "That tab gave the ride for this fare."];
 
 /** What every gate on the page stands on. */
 export interface Station extends Access {
@@ -33,37 +45,103 @@ export interface Shown {
 
 export function evidenceIn(answer: Answer): Omit<Shown, "charge"> {
   if ("receipt" in answer) return { receipt: answer.receipt };
-  return { detail: answer.detail, needsToken: answer.outcome === "unknown" && answer.reason === "unauthorized" };
+  const detail = answer.code === "unreachable" ? "the gateway does not answer" : answer.detail;
+  return { detail, needsToken: answer.outcome === "unknown" && answer.reason === "unauthorized" };
 }
 
 export class PageGate extends sdk.BaseGate {
   /** The last for each card. */
   readonly answers = new Map<string, Answer>();
+  readonly #kept: Kept;
 
   constructor({ client, kept }: Pick<Station, "client" | "kept">, hold?: sdk.GateTerms["hold"]) {
     super(client, kept, { ...PATIENCE, merchant: merchantOf(client), reference: "console", hold, warn: console.warn });
+    this.#kept = kept;
+  }
+
+  /** The card's latest fare, whichever tab it was tapped in. `pending` is its price, until it has had its ride or failed. */
+  async latestOf(card: string) {
+    const pending = await this.pendingPrice(card);
+    const id = await this.#latestId(card);
+    const file = id && (await this.receiptOf(id));
+    const receipt = file ? sdk.parseAnyReceipt(file).receipt : undefined;
+    if (receipt) this.client.readToken.observeReceipt(receipt);
+    const kind = receipt && sdk.settlementOf(receipt).outcome.kind;
+    const unproven = (await this.#kept.read(`honoured/${id}`)) ? "honoured" : "unknown";
+    const charge: sdk.Charge = kind === "done" ? "paid" : (kind ?? unproven);
+    return { id, pending, receipt, charge };
   }
 
   protected override async ask(fare: sdk.Transaction): Promise<Answer> {
+    const card = "transfer" in fare ? fare.transfer.payer : fare.operation.signer;
+    const id = sdk.idOf(fare);
+    if (id !== (await this.#latestId(card))) await this.#kept.write(`latest/${card}`, new TextEncoder().encode(id));
     const answer = await super.ask(fare);
-    this.answers.set("transfer" in fare ? fare.transfer.payer : fare.operation.signer, answer);
+    this.answers.set(card, answer);
     return answer;
+  }
+
+  async #latestId(card: string): Promise<string> {
+    return new TextDecoder().decode(await this.#kept.read(`latest/${card}`));
   }
 }
 
+type Latest = Awaited<ReturnType<PageGate["latestOf"]>>;
+
+const pause = (ms: number) => new Promise((done) => setTimeout(done, ms));
+
 export const merchantOf = ({ genesis }: sdk.Client) => sdk.Wallet.demo(genesis, "merchant", 0).address;
 
-/** `after` runs at the end of each step, before the next may begin. */
-export function useBarrier({ client, kept }: Station, gate: PageGate, after: () => Promise<void>) {
-  const [shown, setShown] = useState<Shown & { ms: number; onDrawn(): void }>();
+/**
+ * A tab has a card sign anew only once it has shown how the card's latest fare ended. It follows that of `watched`.
+ * `after` runs at the end of each step, before the next may begin, and when there is news of that fare.
+ */
+export function useBarrier({ client, kept }: Station, gate: PageGate, after: () => Promise<void>, watched?: string) {
+  const [shown, setShown] = useState<Shown & { ms?: number; onDrawn?(): void }>();
   const [isBusy, setBusy] = useState(false);
+  /** By card, the fare whose end needs no more showing. And the fare for which this tab has said to tap again. */
+  const { current: told } = useRef({ ended: new Map<string, string>(), unknown: "", news: "" });
   useLayoutEffect(() => {
-    if (shown) requestAnimationFrame(() => requestAnimationFrame(shown.onDrawn));
+    const onDrawn = shown?.onDrawn;
+    if (onDrawn) requestAnimationFrame(() => requestAnimationFrame(onDrawn));
   }, [shown]);
+
+  const untold = async (card: string) => {
+    const latest = await gate.latestOf(card);
+    if (!told.ended.has(card)) told.ended.set(card, latest.pending === undefined ? latest.id : "");
+    return latest.id === told.ended.get(card) ? undefined : latest;
+  };
+
+  const tell = (card: string, { id, pending, receipt, charge }: Latest) => {
+    if (pending === undefined && (id !== told.unknown || !["paid", "honoured"].includes(charge)))
+      told.ended.set(card, id);
+    const words = charge === "paid" ? (pending === undefined ? PAID_ELSEWHERE : PAID_LATE) : undefined;
+    // A barred card keeps its button.
+    if (receipt) setShown((shown) => (shown?.charge === "barred" ? shown : { charge, words, receipt }));
+    else if (pending !== undefined && id !== told.unknown) setShown({ charge, words: UNSETTLED });
+  };
+
+  useLayoutEffect(() => {
+    let isWanted = !isBusy;
+    const watch = async (card: string) => {
+      for (; isWanted; await pause(LOOK_MS)) {
+        const latest = await untold(card);
+        const news = `${latest?.id} ${latest?.charge} ${latest?.pending}`;
+        if (!isWanted || !latest || news === told.news) continue;
+        told.news = news;
+        tell(card, latest);
+        await after();
+      }
+    };
+    if (watched) watch(watched);
+    return () => {
+      isWanted = false;
+    };
+  }, [gate, watched, isBusy]);
 
   /** Its `show` returns once that is on the screen. */
   const run = async (step: (show: (shown: Shown) => Promise<void>) => Promise<void>) => {
-    const began = performance.now();
+    const [began, least] = [performance.now(), pause(LEAST_STEP_MS)];
     const show = async (shown: Shown) => {
       const ms = performance.now() - began;
       await kept.share(client.readToken);
@@ -71,17 +149,24 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
     };
     setBusy(true);
     setShown(undefined);
-    await step(show)
+    await kept
+      .oneTabAtATime(() => step(show))
       .then(after)
-      .finally(() => setBusy(false));
+      .finally(() => least.then(() => setBusy(false)));
   };
 
   const tap = (card: sdk.Signer | sdk.Authority, price: bigint, words: Partial<Record<sdk.Charge, Words>> = {}) =>
     run(async (show) => {
       const { address } = "signer" in card ? card.signer : card;
+      const earlier = await untold(address);
+      if (earlier && earlier.pending === undefined && ["paid", "honoured"].includes(earlier.charge)) {
+        told.ended.set(address, earlier.id);
+        return show({ charge: earlier.charge, words: earlier.receipt && PAID_ELSEWHERE, receipt: earlier.receipt });
+      }
       gate.answers.delete(address);
       // Rule 2: the ride stays owed until "Open" has been drawn.
-      const charge = await gate.tap(card, price, async (id) => {
+      const charge = await gate.tap(card, earlier?.pending ?? price, async (id) => {
+        told.ended.set(address, id);
         const file = await gate.receiptOf(id);
         if (!file) return show({ charge: "honoured", detail: "no gateway has proved what became of the fare" });
         const { receipt } = sdk.parseAnyReceipt(file);
@@ -89,12 +174,19 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
         await show({ charge: "paid", words: words.paid, receipt });
       });
       if (charge === "paid" || charge === "honoured") return;
+      const { id, pending } = await gate.latestOf(address);
+      if (pending !== undefined) told.unknown = id;
+      else if (charge !== "unknown") told.ended.set(address, id);
       const answer = gate.answers.get(address);
       const unsent = { detail: "nothing was sent", needsToken: charge === "refused" };
       await show({ charge, card: address, words: words[charge], ...(answer ? evidenceIn(answer) : unsent) });
     });
 
-  return { shown, isBusy, run, tap };
+  /** Whether the next tap only repeats one of this tab's, which another has settled. */
+  const isRepeat =
+    shown?.words === PAID_ELSEWHERE &&
+    told.ended.get(watched ?? "") !== (shown.receipt && sdk.settlementOf(shown.receipt).id);
+  return { shown, isBusy, isRepeat, run, tap };
 }
 
 export type Barrier = ReturnType<typeof useBarrier>;

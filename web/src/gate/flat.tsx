@@ -2,7 +2,7 @@
 
 import { type Client, Wallet } from "@ridgeline/sdk";
 import { useEffect, useMemo, useState } from "preact/hooks";
-import { grouped } from "../words.js";
+import { grouped, provenBy } from "../words.js";
 import { merchantOf, type PageGate, provenBalance, type Station, useBarrier } from "./barrier.js";
 import { Fares, Outcome, Panels, Row, WriteOff } from "./panels.js";
 
@@ -17,14 +17,14 @@ export function FlatFare({ gate, left, ...station }: Station & { gate: PageGate;
   const [pending, setPending] = useState(left);
   const [chosen, choose] = useState(left ?? FARES.Metro);
   const refresh = () => gate.pendingPrice(card.address).then(setPending);
-  const barrier = useBarrier(station, gate, refresh);
+  const barrier = useBarrier(station, gate, refresh, card.address);
   const [{ shown, isBusy }, price] = [barrier, pending ?? chosen];
   const isBarred = shown?.charge === "barred";
   return (
     <Panels station={station} shown={shown}>
       <Fares name="Fare" fares={FARES} chosen={price} choose={choose} disabled={isBusy || pending !== undefined} />
       <button type="button" class="reader" disabled={isBusy} onClick={() => barrier.tap(card, price)}>
-        {pending !== undefined && !isBarred ? "Tap again" : "Tap"}
+        {barrier.isRepeat || (pending !== undefined && !isBarred) ? "Tap again" : "Tap"}
       </button>
       <Outcome {...barrier} />
       <WriteOff barrier={barrier} gate={gate} />
@@ -38,7 +38,7 @@ export function FlatFare({ gate, left, ...station }: Station & { gate: PageGate;
   );
 }
 
-/** Read anew after each tap. The client's read token makes it include that fare, whichever shard the account is on. */
+/** Read anew after each tap, and at each visit. The client's read token makes it include that fare, whichever shard the account is on. */
 function Balance({
   name,
   account,
@@ -52,17 +52,18 @@ function Balance({
 }) {
   const [shown, show] = useState({ note: "", amount: "…" });
   const { client, kept } = station;
+  const visit = location.hash;
   useEffect(() => {
     const stop = new AbortController();
     show((shown) => ({ ...shown, amount: "…" }));
     provenBalance({ client, kept }, account, { signal: stop.signal })
       .then(({ balance, reading }) => ({
-        note: `proven by shard ${reading.at.header.shard}`,
+        note: provenBy(reading.at.header),
         amount: grouped(balance),
       }))
       .catch(() => ({ note: "no proof came", amount: "unknown" }))
       .then((read) => stop.signal.aborted || show(read));
     return () => stop.abort();
-  }, [client, kept, account, after]);
+  }, [client, kept, account, after, visit]);
   return <Row name={name} {...shown} />;
 }

@@ -1,11 +1,10 @@
 // A card that taps in and out, and is lost. The page plays the card, both gates, the back office and the issuer.
 
 import * as sdk from "@ridgeline/sdk";
-import { useEffect, useMemo, useState } from "preact/hooks";
-import { grouped, shortened } from "../words.js";
+import { useCallback, useEffect, useMemo, useState } from "preact/hooks";
+import { grouped, provenBy, shortened } from "../words.js";
 import {
   evidenceIn,
-  merchantOf,
   PATIENCE,
   PageGate,
   provenBalance,
@@ -14,6 +13,7 @@ import {
   useBarrier,
   type Words,
 } from "./barrier.js";
+import { capture, holdOf, unsettledCapture } from "./capture.js";
 import { Fares, NeedsToken, Outcome, Panels, Row, WriteOff } from "./panels.js";
 
 const EXITS = { "1 zone": 180n, "3 zones": 420n, Airport: 900n };
@@ -26,6 +26,7 @@ const [SEED, LOST_SEED, LOST_ID] = ["journey/seed", "journey/lost-seed", "journe
 const TAPPED_IN: Words = ["Open: tapped in", `The card holds the highest fare, ${HIGHEST}, until the exit is known.`];
 const STOPPED: Words = ["Closed: denied", "That card is closed. Whoever found it can spend nothing."];
 const UNKNOWN: Words = ["Unknown", "No receipt came. It is safe to try again."];
+const GONE: Words = ["The hold is closed", "Its fare may have been paid. Only an archive has the receipt now."];
 
 function castOf(station: Pick<Station, "client" | "kept">) {
   const { genesis } = station.client;
@@ -51,35 +52,47 @@ async function look(station: Pick<Station, "client" | "kept">, { owner, office, 
 
 type Sight = Awaited<ReturnType<typeof look>>;
 
+/** `words` are those for success. */
+function shownFor(answer: sdk.Submission, words?: Words): Shown {
+  const charge = answer.outcome === "done" ? "paid" : answer.outcome;
+  return {
+    charge,
+    ...evidenceIn(answer),
+    words: charge === "paid" ? words : charge === "unknown" ? UNKNOWN : undefined,
+  };
+}
+
 export function Journey(station: Station) {
   const { client, kept } = station;
   const cast = useMemo(() => castOf({ client, kept }), [client, kept]);
   const [sight, setSight] = useState<Sight | Error>();
   const [fare, setFare] = useState(EXITS["3 zones"]);
-  const refresh = useMemo(() => () => look({ client, kept }, cast).then(setSight, setSight), [client, kept, cast]);
+  /** The hold of a tap out whose outcome has not been shown. The ledger may have closed it already. */
+  const [leaving, setLeaving] = useState<sdk.Authority>();
+  const refresh = useCallback(async () => {
+    const signed = await unsettledCapture(kept);
+    setLeaving(signed && { account: cast.owner.address, authorization: holdOf(signed), signer: cast.office });
+    await look({ client, kept }, cast).then(setSight, setSight);
+  }, [client, kept, cast]);
   useEffect(() => void refresh(), [refresh]);
-  const barrier = useBarrier(station, cast.gate, refresh);
   const seen = sight instanceof Error ? undefined : sight;
   const { card, lost, hold, isPending } = seen ?? {};
+  const barrier = useBarrier(station, cast.gate, refresh, card?.signer.address);
 
-  const submit = async (by: sdk.Wallet | sdk.Authority, intent: sdk.Intent, words?: Words): Promise<Shown> => {
-    const answer = await client.submit(await client.signOperation(by, intent), PATIENCE);
-    const charge = answer.outcome === "done" ? "paid" : answer.outcome;
-    return {
-      charge,
-      ...evidenceIn(answer),
-      words: charge === "paid" ? words : charge === "unknown" ? UNKNOWN : undefined,
-    };
-  };
+  const submit = async (by: sdk.Wallet | sdk.Authority, intent: sdk.Intent, words?: Words) =>
+    shownFor(await client.submit(await client.signOperation(by, intent), PATIENCE), words);
 
-  // A hold closes only once, so a capture that is signed anew cannot charge twice.
   const tapOut = (hold: sdk.Authority) =>
-    barrier.run(async (show) => {
-      const words: Words = ["Open: tapped out", `The back office took ${fare} of the hold, and let the rest go.`];
-      await show(
-        await submit(hold, { kind: "capture", to: merchantOf(client), amount: fare, reference: "console" }, words),
-      );
-    });
+    barrier.run((show) =>
+      capture(station, hold, fare, (answer, isGone) => {
+        const taken = "receipt" in answer && sdk.legsOf(answer.receipt)[0]?.amount;
+        const shown = shownFor(answer, [
+          "Open: tapped out",
+          `The back office took ${taken} of the hold, and let the rest go.`,
+        ]);
+        return show(isGone ? { ...shown, words: GONE } : shown);
+      }),
+    );
 
   // It closes every card, so also one that was issued in another browser, or with no receipt.
   const issue = ({ read, seed, card }: Sight) =>
@@ -114,11 +127,11 @@ export function Journey(station: Station) {
         <button
           type="button"
           class="reader"
-          {...acts((isPending || !hold) && card, (it) => barrier.tap(it, HIGHEST, { paid: TAPPED_IN }))}
+          {...acts(!leaving && (isPending || !hold) && card, (it) => barrier.tap(it, HIGHEST, { paid: TAPPED_IN }))}
         >
           Tap in
         </button>
-        <button type="button" class="reader" {...acts(!isPending && hold, tapOut)}>
+        <button type="button" class="reader" {...acts(leaving ?? (!isPending && hold), tapOut)}>
           Tap out
         </button>
       </div>
@@ -143,11 +156,11 @@ export function Journey(station: Station) {
 }
 
 function Account({ read: { balance, available, reading }, card, hold }: Sight) {
-  const { shard, time } = reading.at.header;
+  const { time } = reading.at.header;
   return (
     <table aria-label="Account">
       <tbody>
-        <Row name="Balance" note={`proven by shard ${shard}`} amount={grouped(balance)} />
+        <Row name="Balance" note={provenBy(reading.at.header)} amount={grouped(balance)} />
         <Row name="Held" note={hold ? "until the exit" : ""} amount={grouped(hold?.record.limit ?? 0)} />
         <Row name="Available" note="less holds and deposits" amount={grouped(available)} />
         <Row

@@ -68,6 +68,11 @@ export class Kept implements GateStore {
     return await navigator.locks.request(this.database.name, work);
   }
 
+  /** For all of a visitor's step, within which the gate takes its own turns. */
+  async oneTabAtATime(step: () => Promise<void>): Promise<void> {
+    await navigator.locks.request(`step at the ${this.database.name}`, step);
+  }
+
   get #reader(): IDBObjectStore {
     return this.database.transaction(STORE).objectStore(STORE);
   }

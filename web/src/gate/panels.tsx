@@ -86,7 +86,7 @@ export function Panels({
       <section class="panel" aria-label="Receipt">
         <div class="heading">
           <h2>Receipt</h2>
-          {shown?.receipt && <span class="note">signed, settled and verified in {millis(shown.ms)}</span>}
+          {shown?.receipt && shown.ms && <span class="note">signed, settled and verified in {millis(shown.ms)}</span>}
         </div>
         {shown?.receipt ? (
           <Proof receipt={shown.receipt} client={station.client} genesis={station.genesis} />

@@ -33,14 +33,21 @@ export function Account({ account, client, genesis, access, lookUp }: Desk & { a
       <section class="panel" aria-label="History">
         <h2>History</h2>
         <Asked ask={history} scopes={`history:${account}`} access={access}>
-          {({ items }) => (
+          {({ items, asOf, behind, wholeSince, unchecked }) => (
             <>
+              {behind && <p role="alert">The archive is behind. It may lack anything after {dated(asOf)}.</p>}
+              {wholeSince !== null && (
+                <p role="alert">The archive has a gap. It may lack anything before {dated(wholeSince)}.</p>
+              )}
               {items.length > 0 ? (
                 <Movements items={items} lookUp={lookUp} />
               ) : (
-                <p>The archive has no debit or credit.</p>
+                <p>The archive has no debit or credit up to {dated(asOf)}.</p>
               )}
-              <p class="note">The latest {LINES} at most, on the archive's word. Choose a transfer to verify it.</p>
+              <p class="note">
+                The latest {LINES} at most, as of {dated(asOf)}, on the archive's word
+                {unchecked && ", and not checked against a proven balance"}. Choose a transfer to verify it.
+              </p>
             </>
           )}
         </Asked>

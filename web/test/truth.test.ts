@@ -1,0 +1,93 @@
+// What the console says stays true while tabs, clicks and late receipts change the facts.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { eventually } from "../../sdk/typescript/test/processes.js";
+import { NEEDS_CHROMIUM } from "./browser.js";
+import { gatePage } from "./gate-page.js";
+
+test("tapping again pays nothing once another tab has settled the fare", NEEDS_CHROMIUM, async (context) => {
+  const { page, tap, ride, debited } = await gatePage(context);
+  await page.route("**/v1/transfers**", (route) => route.abort());
+  assert.match(await tap(), /^Closed: unknown/);
+  const other = await page.context().newPage();
+  await other.goto(page.url());
+  await ride(other);
+  await other.getByRole("button", { name: "Tap", exact: true, disabled: false }).waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.getByRole("button", { name: "Tap again" }).click();
+  await page.getByRole("button", { name: "Tap", exact: true, disabled: false }).waitFor();
+  assert.equal(await debited(), 250);
+  assert.match(await page.getByRole("status").innerText(), /^Paid, in another tab/);
+  await ride();
+  assert.equal(await debited(), 500);
+});
+
+test("a tab that taps while another waits for its receipt pays no second fare", NEEDS_CHROMIUM, async (context) => {
+  const { page, debited } = await gatePage(context);
+  const other = await page.context().newPage();
+  await other.goto(page.url());
+  await other.getByText("Ready").waitFor();
+  let release = () => {};
+  const released = new Promise<void>((done) => (release = done));
+  await page.route("**/v1/transfers**", (route) => released.then(() => route.continue()));
+  await Promise.all([page.waitForRequest("**/v1/transfers**"), page.getByRole("button", { name: "Tap" }).click()]);
+  await other.getByRole("button", { name: "Tap" }).click();
+  release();
+  for (const tab of [page, other]) await tab.getByRole("button", { name: "Tap", disabled: false }).waitFor();
+  await eventually("it is paid", async () => (await debited()) > 0);
+  assert.equal(await debited(), 250);
+});
+
+test("a double-click is one tap", NEEDS_CHROMIUM, async (context) => {
+  const { page, ride, debited } = await gatePage(context);
+  await ride();
+  await page.getByRole("button", { name: "Tap", disabled: false }).evaluate(async (button: HTMLElement) => {
+    const click = (ms: number) => new Promise((done) => setTimeout(() => done(button.click()), ms));
+    await Promise.all([0, 100, 200, 300, 400, 500].map(click));
+  });
+  await page.getByRole("button", { name: "Tap", disabled: false }).waitFor();
+  await eventually("it is paid", async () => (await debited()) > 250);
+  assert.equal(await debited(), 500);
+});
+
+test("a receipt that comes late is shown with the new balance, and its time", NEEDS_CHROMIUM, async (context) => {
+  const { page, tap, debited } = await gatePage(context);
+  await page.route("**/v1/transfers**", (route) => route.abort());
+  assert.match(await tap(), /^Closed: unknown/);
+  assert.match(await page.getByRole("region", { name: "Receipt" }).innerText(), /The gateway does not answer/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.getByText("Paid: tap again").waitFor();
+  await page
+    .getByRole("row", { name: /^The card (proven by shard 0 at [0-9:]{8} 9,750|no proof came unknown)$/ })
+    .waitFor();
+  assert.match(await tap(), /^Open/);
+  assert.equal(await debited(), 250);
+});
+
+test("a refused fare is not paid in silence once the token is mended", NEEDS_CHROMIUM, async (context) => {
+  const { page, ride, debited } = await gatePage(context);
+  await page.getByText("Ready").waitFor();
+  await page.addInitScript("sessionStorage.setItem('bearer', 'rlt_wrong')");
+  await page.reload();
+  await page.getByRole("button", { name: "Tap" }).click();
+  await page.getByText(/That token does not allow this|Closed: unknown/).waitFor();
+  await page.getByRole("button", { name: "Forget the token" }).click();
+  await page.getByText(/A fare is unsettled|Paid: tap again/).waitFor();
+  await ride();
+  assert.equal(await debited(), 250);
+});
+
+test("an archive that is behind is not taken to have no movements", NEEDS_CHROMIUM, async (context) => {
+  const { page } = await gatePage(context);
+  const freshness = { as_of: "2027-01-04T08:15:00.000000Z", whole_since: null, behind: true, unchecked: false };
+  await page.route("**/history?*", (route) => {
+    const read_token = route.request().headers()["read-token"];
+    return route.fulfill({ json: { items: [], next: null, read_token, ...freshness } });
+  });
+  await page.getByRole("link", { name: "Look up" }).click();
+  await page.getByLabel("Account or transfer").fill("w0");
+  await page.getByRole("button", { name: "Look up" }).click();
+  const history = page.getByRole("region", { name: "History" }).filter({ hasText: "no debit or credit" });
+  assert.match(await history.innerText(), /The archive is behind. It may lack anything after . Jan 2027/);
+});
