@@ -4,6 +4,7 @@ use crate::LinkError;
 use crate::hello::{self, HELLO_BYTES, Role, Word};
 use crate::link::Link;
 use crate::tls::{Tls, proven_key};
+use protocol::version::LINK_VERSION;
 use protocol::{Member, NetworkId, PublicKey, SecretKey};
 use std::future::poll_fn;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -34,6 +35,8 @@ pub(crate) struct Caller {
     pub link: Link,
     pub key: PublicKey,
     pub role: Role,
+    /// The link's, which our answer names.
+    pub version: u16,
 }
 
 impl Identity {
@@ -43,6 +46,15 @@ impl Identity {
     }
 
     pub async fn dial(&self, member: &Member) -> Result<Link, LinkError> {
+        match self.greet(member).await? {
+            (link, _, Word::Welcome) => Ok(link),
+            (.., Word::NotListed) => Err(LinkError::NotListed(self.key)),
+            _ => Err(LinkError::Full),
+        }
+    }
+
+    /// The link, its version, and whether we are let in.
+    async fn greet(&self, member: &Member) -> Result<(Link, u16, Word), LinkError> {
         let socket = self.connect(&member.endpoint).await?;
         within(HANDSHAKE_TIMEOUT, async {
             let tls = self.tls.dial(socket.peer_addr()?.ip())?;
@@ -51,11 +63,12 @@ impl Identity {
             if key != member.key {
                 return Err(LinkError::WrongKey(key));
             }
-            link.outbox().extend(hello::encode(self.network, Word::Iam(self.role)));
-            match hello::decode(&hear_hello(&mut link).await?, self.network)? {
-                Word::Welcome => Ok(link),
-                Word::NotListed => Err(LinkError::NotListed(self.key)),
-                Word::Full => Err(LinkError::Full),
+            link.outbox().extend(hello::encode(LINK_VERSION, self.network, Word::Iam(self.role)));
+            let heard = hear_hello(&mut link).await?;
+            match hello::decode(&heard, self.network)? {
+                word @ (Word::Welcome | Word::NotListed | Word::Full) => {
+                    Ok((link, hello::common_version(&heard), word))
+                }
                 Word::Iam(_) | Word::Mismatch => Err(LinkError::NotRidgeline),
             }
         })
@@ -88,12 +101,14 @@ impl Identity {
         within(HANDSHAKE_TIMEOUT, async {
             let mut link = Link::new(socket, self.tls.answer()?)?;
             let key = secure(&mut link).await?;
-            let error = match hello::decode(&hear_hello(&mut link).await?, self.network) {
-                Ok(Word::Iam(role)) => return Ok(Caller { link, key, role }),
+            let heard = hear_hello(&mut link).await?;
+            let version = hello::common_version(&heard);
+            let error = match hello::decode(&heard, self.network) {
+                Ok(Word::Iam(role)) => return Ok(Caller { link, key, role, version }),
                 Ok(_) => LinkError::NotRidgeline,
                 Err(error) => error,
             };
-            link.outbox().extend(hello::encode(self.network, Word::Mismatch));
+            link.outbox().extend(hello::encode(version, self.network, Word::Mismatch));
             poll_fn(|context| link.poll_flush(context)).await?;
             Err(error)
         })
@@ -102,11 +117,9 @@ impl Identity {
 }
 
 /// Whether the holder of this member's key answers at its endpoint, in this network. It need not let `key` in.
-pub async fn probe(key: &SecretKey, network: NetworkId, member: &Member) -> Result<(), LinkError> {
-    match Identity::new(key, network, Role::Client).dial(member).await {
-        Ok(_) | Err(LinkError::NotListed(_) | LinkError::Full) => Ok(()),
-        Err(why) => Err(why),
-    }
+/// Gives the link version that the two builds share.
+pub async fn probe(key: &SecretKey, network: NetworkId, member: &Member) -> Result<u16, LinkError> {
+    Identity::new(key, network, Role::Client).greet(member).await.map(|(_, version, _)| version)
 }
 
 async fn within<T>(limit: Duration, work: impl Future<Output = Result<T, LinkError>>) -> Result<T, LinkError> {
@@ -141,7 +154,7 @@ mod tests {
     use protocol::fixtures::{NETWORK, wallet};
     use tokio::net::TcpListener;
 
-    const NEXT_VERSION: &[u8] = b"ridgeline\x06\x00a fixture's net.c";
+    const NEXT_VERSION: &[u8] = b"ridgeline\x07\x00a fixture's net.c";
 
     async fn listening() -> (Identity, TcpListener, Member) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -201,8 +214,8 @@ mod tests {
             hear_hello(&mut link).await.unwrap()
         };
         let answering = async {
-            let mut link = validator.answer(listener.accept().await.unwrap().0).await?.link;
-            link.outbox().extend(hello::encode(NETWORK, Word::Welcome));
+            let Caller { mut link, version, .. } = validator.answer(listener.accept().await.unwrap().0).await?;
+            link.outbox().extend(hello::encode(version, NETWORK, Word::Welcome));
             Ok(poll_fn(|context| link.poll_flush(context)).await?)
         };
         tokio::join!(newer, answering)
@@ -212,15 +225,22 @@ mod tests {
     async fn a_dialler_of_the_next_release_is_let_in_and_told_to_speak_our_version() {
         let (heard, answered) = greeted_with(NEXT_VERSION).await;
 
+        assert_eq!((&heard, answered.is_ok()), (b"ridgeline\x06\x00a fixture's net.w", true));
+    }
+
+    #[tokio::test]
+    async fn a_dialler_of_the_last_release_is_answered_in_its_own_version() {
+        let (heard, answered) = greeted_with(b"ridgeline\x05\x00a fixture's net.c").await;
+
         assert_eq!((&heard, answered.is_ok()), (b"ridgeline\x05\x00a fixture's net.w", true));
     }
 
     #[tokio::test]
     async fn a_dialler_of_another_version_is_refused_and_told_ours() {
-        let (heard, answered) = greeted_with(b"ridgeline\x07\x00a fixture's net.c").await;
+        let (heard, answered) = greeted_with(b"ridgeline\x08\x00a fixture's net.c").await;
 
-        assert_eq!(&heard, b"ridgeline\x05\x00a fixture's net.m");
-        assert!(matches!(answered, Err(LinkError::Version(7))));
+        assert_eq!(&heard, b"ridgeline\x06\x00a fixture's net.m");
+        assert!(matches!(answered, Err(LinkError::Version(8))));
     }
 
     #[tokio::test]
@@ -228,13 +248,13 @@ mod tests {
         let (validator, listener, member) = listening().await;
         let newer = async {
             let mut caller = validator.answer(listener.accept().await.unwrap().0).await.unwrap();
-            caller.link.outbox().extend(b"ridgeline\x06\x00a fixture's net.m");
+            caller.link.outbox().extend(b"ridgeline\x07\x00a fixture's net.m");
             poll_fn(|context| caller.link.poll_flush(context)).await.unwrap();
         };
         let client = Identity::new(&wallet(1), NETWORK, Role::Client);
 
         let (dialled, ()) = tokio::join!(client.dial(&member), newer);
 
-        assert!(dialled.err().unwrap().to_string().contains("link version 6, and this build version 5"));
+        assert!(dialled.err().unwrap().to_string().contains("link version 7, and this build version 6"));
     }
 }

@@ -34,9 +34,16 @@ const WORDS: [(u8, Word); 6] = [
     (b'm', Word::Mismatch),
 ];
 
-pub(crate) fn encode(network: NetworkId, word: Word) -> Vec<u8> {
+/// `version` is ours when we dial, and the link's when we answer.
+pub(crate) fn encode(version: u16, network: NetworkId, word: Word) -> Vec<u8> {
     let (letter, _) = WORDS.into_iter().find(|&(_, known)| known == word).expect("every word has a letter");
-    [MAGIC, &LINK_VERSION.to_le_bytes(), &network.0, &[letter]].concat()
+    [MAGIC, &version.to_le_bytes(), &network.0, &[letter]].concat()
+}
+
+/// U6: the version of a link whose other side said `hello`. It is the last release's if that side is of it, and else ours.
+pub(crate) fn common_version(hello: &[u8; HELLO_BYTES]) -> u16 {
+    let last = LINK_VERSION - 1;
+    if hello[MAGIC.len()..].starts_with(&last.to_le_bytes()) { last } else { LINK_VERSION }
 }
 
 pub(crate) fn decode(hello: &[u8; HELLO_BYTES], ours: NetworkId) -> Result<Word, LinkError> {
@@ -47,7 +54,7 @@ pub(crate) fn decode(hello: &[u8; HELLO_BYTES], ours: NetworkId) -> Result<Word,
     let word = WORDS.into_iter().find(|&(known, _)| known == letter).map(|(_, word)| word);
     // U6: the next release speaks our version too, and our answer tells it to.
     let will_speak_ours = version == LINK_VERSION + 1 && matches!(word, Some(Word::Iam(_)));
-    if version != LINK_VERSION && !will_speak_ours {
+    if version != common_version(hello) && !will_speak_ours {
         return Err(LinkError::Version(version));
     }
     let theirs = NetworkId(network.try_into().expect("a hello has a fixed length"));
@@ -64,7 +71,8 @@ mod tests {
 
     #[test]
     fn the_layout_is_pinned() {
-        assert_eq!(encode(NETWORK, Word::Iam(Role::Client)), b"ridgeline\x05\x00a fixture's net.c");
+        assert_eq!(encode(LINK_VERSION, NETWORK, Word::Iam(Role::Client)), b"ridgeline\x06\x00a fixture's net.c");
+        assert_eq!(decode(b"ridgeline\x06\x00a fixture's net.w", NETWORK).unwrap(), Word::Welcome);
         assert_eq!(decode(b"ridgeline\x05\x00a fixture's net.w", NETWORK).unwrap(), Word::Welcome);
     }
 

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// In the hello of every link. It rises when the messages change, and with new rules, by one in a release. A build
-/// speaks the last release's too (U6), but version 4 is not spoken (U7).
-pub const LINK_VERSION: u16 = 5;
+/// speaks the last release's too (U6). Versions 5 and 6 have the same messages.
+pub const LINK_VERSION: u16 = 6;
 
 /// The rules by which a shard's blocks execute. A genesis's `version` names those of height 0, and operators raise
 /// them (U4). Logs and backups are replayed, so every build keeps all earlier rules (U3).
@@ -18,8 +18,9 @@ pub struct Rules(pub u16);
 impl Rules {
     pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
+    pub const V6: Self = Self(6);
     /// The last that this build knows. New networks open with them.
-    pub const NEWEST: Self = Self::V5;
+    pub const NEWEST: Self = Self::V6;
 }
 
 impl fmt::Display for Rules {

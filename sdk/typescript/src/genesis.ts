@@ -10,7 +10,7 @@ import { Hash } from "./hash.js";
 import { Key } from "./signature.js";
 import { Network } from "./transfer.js";
 
-const VERSIONS: unknown[] = [4, 5];
+const VERSIONS: unknown[] = [4, 5, 6];
 
 /** The part of a genesis that concerns a client. */
 export interface Genesis {
@@ -49,7 +49,7 @@ const Whole = struct({
 });
 
 function ensureVersion(version: unknown): void {
-  const why = `the genesis has format version ${version}, and this SDK reads ${VERSIONS.join(" and ")}`;
+  const why = `the genesis has format version ${version}, and this SDK reads ${VERSIONS[0]} to ${VERSIONS.at(-1)}`;
   ensure(VERSIONS.includes(version), "Malformed", why);
 }
 

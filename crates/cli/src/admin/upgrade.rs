@@ -23,8 +23,8 @@ impl Admin<'_> {
         let (mut old, mut silent) = (Vec::new(), Vec::new());
         for (name, answer) in join_all(directory.validators().map(greet)).await {
             match answer {
-                Ok(()) => {}
-                Err(LinkError::Version(version)) if version < LINK_VERSION => old.push(name),
+                Ok(version) | Err(LinkError::Version(version)) if version < LINK_VERSION => old.push(name),
+                Ok(_) => {}
                 Err(why) => silent.push(format!(
                     "{name} is silent ({why}). Unless its build knows rules {rules}, it cannot take part again"
                 )),

@@ -114,9 +114,9 @@ impl Links {
             door.accept(context, &self.identity);
         }
         while let Some((from, caller)) = self.door.as_mut().and_then(|door| door.next_caller(context)) {
-            let Caller { mut link, key, role } = caller;
+            let Caller { mut link, key, role, version } = caller;
             let answer = self.judge(key, role);
-            link.outbox().extend(hello::encode(self.identity.network, answer));
+            link.outbox().extend(hello::encode(version, self.identity.network, answer));
             if answer == Word::Welcome {
                 self.adopt(link, key, role);
             } else {

@@ -12,7 +12,7 @@ fn seeds_that_open_with_rules_4_switch_every_validator_in_their_storms() {
         let mut all_have = false;
         let run = World::new(mix, Detail::Silent).play_watched(|world| {
             let members = world.shards().flat_map(|shard| world.members(shard));
-            all_have = members.filter_map(|it| it.validator()).all(|it| it.chain().tip().rules() == Rules::V5);
+            all_have = members.filter_map(|it| it.validator()).all(|it| it.chain().tip().rules() == Rules::NEWEST);
         });
         assert_eq!(run.violation, None);
         all_have
