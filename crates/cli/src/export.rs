@@ -5,10 +5,11 @@ use crate::terminal::{Code, Terminal, grouped};
 use crate::{NetworkDir, seconds};
 use anyhow::{Context, Result};
 use archive::{Location, calendar};
-use export::{Exported, Remains};
-use fleet::{Completeness, Network, SHORTFALLS_FILE};
+use export::Remains;
+use fleet::{Completeness, DEBTS_FILE, DebtKind, Export, KeptCut, Network, SHORTFALLS_FILE};
 use protocol::Address;
 use serde_json::json;
+use std::collections::HashSet;
 use std::fs;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -59,14 +60,16 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let made = fs::DirBuilder::new().mode(0o700).create(&to);
     made.with_context(|| format!("cannot make {}; an export needs a new folder", to.display()))?;
     let write = || {
+        let of_base = || args.from.as_ref().map_or(Ok(None), |base| KeptCut::in_export(network.genesis(), base));
+        network.kept_cut()?.map_or_else(of_base, |it| Ok(Some(it)))?.iter().try_for_each(|it| it.copy_into(&to))?;
         let exported = work_out(args, &network, terminal)?;
-        exported.export.write(&to, &exported.shortfalls, &terminal.fleet_progress()).map(|()| exported)
+        exported.write(&to, &terminal.fleet_progress()).map(|()| exported)
     };
     let exported = write().inspect_err(|_| drop(fs::remove_dir_all(&to)))?;
     describe(&exported, &to, terminal)
 }
 
-fn work_out(args: Args, network: &Network, terminal: &Terminal) -> Result<Exported> {
+fn work_out(args: Args, network: &Network, terminal: &Terminal) -> Result<Export> {
     let Args { to, from, archives, backups, .. } = args;
     let progress = terminal.fleet_progress();
     if from.is_some() || !archives.is_empty() || !backups.is_empty() {
@@ -82,15 +85,12 @@ fn work_out(args: Args, network: &Network, terminal: &Terminal) -> Result<Export
     Ok(exported)
 }
 
-fn describe(
-    Exported { export, shortfalls, operations_left_out, credits_undone }: &Exported,
-    to: &Path,
-    terminal: &Terminal,
-) -> Result<Code> {
+fn describe(export: &Export, to: &Path, terminal: &Terminal) -> Result<Code> {
     let (accounts, completeness) = (export.balances.len(), export.cut.completeness);
     let authorizations: usize = export.records.authorized.iter().map(|(_, records)| records.len()).sum();
     let as_of = export.cut.shards.iter().filter(|end| !end.retired).map(|end| end.time).min().unwrap_or_default();
     let as_of = as_of.max(export.cut.genesis.time);
+    let (debts, shortfalls) = (&export.claims.debts, Vec::from_iter(export.claims.shortfalls()));
     let shortfall: u128 = shortfalls.iter().map(|it| u128::from(it.amount.0)).sum();
     let mut lines = vec![format!(
         "Exported {} accounts and {} authorizations. Every shard is counted at least up to {}.",
@@ -101,12 +101,15 @@ fn describe(
     if shortfall > 0 {
         lines.push(format!("Shortfalls come to {}: see {}.", grouped(shortfall), to.join(SHORTFALLS_FILE).display()));
     }
-    if *operations_left_out > 0 {
-        lines.push(format!("{operations_left_out} operations follow lost ones, so only their money is counted."));
+    if !debts.is_empty() {
+        let kinds =
+            debts.chunk_by(|a, b| a.kind == b.kind).map(|rows| format!("{} {}", rows.len(), rows[0].kind.word()));
+        let (file, kinds) = (to.join(DEBTS_FILE), Vec::from_iter(kinds).join(", "));
+        lines.push(format!("{} lists what is not counted, and who owes it: {kinds}.", file.display()));
     }
-    if *credits_undone > 0 {
-        lines.push(format!("{credits_undone} credits lack their debits and are not kept, since an open hold or mandate may pay them anew."));
-    }
+    let credits_undone = debts.iter().filter(|it| it.kind == DebtKind::CreditUndone).count();
+    let operations_left_out =
+        HashSet::<_>::from_iter(debts.iter().filter_map(|it| it.authorization.and(it.transfer))).len();
     lines.push(match completeness {
         Completeness::BaseOnly => "It is a base for the next export. To open a network, add --shortfalls-from.".into(),
         _ => format!("A new network opens with: ridgeline init --balances {} --dir NEW", input::shell_word(to)),
@@ -114,7 +117,7 @@ fn describe(
     let json = json!({
         "folder": to, "completeness": completeness, "accounts": accounts, "authorizations": authorizations, "as_of": as_of,
         "shortfalls": shortfalls.len(), "shortfall": shortfall, "operations_left_out": operations_left_out,
-        "credits_undone": credits_undone,
+        "credits_undone": credits_undone, "debts": debts.len(),
     });
     terminal.answer(json, lines.join("\n"))
 }

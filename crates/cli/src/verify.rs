@@ -11,11 +11,11 @@ use anyhow::{Context, Result, bail};
 use archive::Archive;
 use client::fresh::{self, NoHistory};
 use client::{BadReceipt, Checkpoint, Client, ErrorCode, Options, SavedReceipt};
-use fleet::{Cut, Network};
+use fleet::{Claims, Cut, Network};
 use protocol::version::{self, RECEIPT_LAYOUT};
 use protocol::{
     Anchor, Committees, Directory, Header, HistoryRoot, Invalid, OperationReceipt, Receipt, ShardId, Time, Verified,
-    codec,
+    Zip215, codec,
 };
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -96,13 +96,17 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 }
 
 fn check<R: Described>(bytes: Vec<u8>, network: Network, args: Args, terminal: &Terminal) -> Result<Code> {
-    if let Some(cut) = network.cut()?
-        && let Ok(saved) = parse::<R>(&bytes, &Committees::new(&cut.genesis))
-        && R::origin(&saved.summary).0 == cut.genesis.network
-    {
-        let archive = args.database.named().map(|location| Archive::new(location, cut.genesis.clone().into()));
-        let judged = judge_carried(&saved, &cut, archive, terminal);
-        return Ok(judged.unwrap_or_else(|doubt| show_doubt(doubt, &args.file, terminal)));
+    let mut next = network.kept_cut()?;
+    while let Some(kept) = next {
+        let cut = &kept.cut;
+        if let Ok(saved) = parse::<R>(&bytes, &Committees::new(&cut.genesis))
+            && R::origin(&saved.summary).0 == cut.genesis.network
+        {
+            let archive = args.database.named().map(|location| Archive::new(location, cut.genesis.clone().into()));
+            let judged = judge_carried(&saved, cut, &kept.claims()?.unwrap_or_default(), archive, terminal);
+            return Ok(judged.unwrap_or_else(|doubt| show_doubt(doubt, &args.file, terminal)));
+        }
+        next = kept.earlier()?;
     }
     let offline = || verify_offline::<R>(&bytes, &network, stored_checkpoint(&network).as_ref());
     let archive = Archive::new(args.database.location(&network), network.genesis().clone());
@@ -142,19 +146,30 @@ fn check<R: Described>(bytes: Vec<u8>, network: Network, args: Args, terminal: &
     })
 }
 
-/// D7: for a receipt of the network that this one has replaced. Only that one's `archive` can show its block.
+/// D7: for a receipt of a network that this one continues. The `claims` or that one's `archive` can show its block.
 fn judge_carried<R: Described>(
     saved: &SavedReceipt<R>,
     cut: &Cut,
+    claims: &Claims,
     archive: Option<Archive>,
     terminal: &Terminal,
 ) -> Result<Code, Doubt> {
     let committees = archive.as_ref().map(|archive| archive.committees(R::origin(&saved.summary).1)).transpose();
     let committees = committees.map_err(|why| Doubt::Unknown(ErrorCode::ArchiveDown, why.to_string()))?;
     let mut committees = committees.unwrap_or_else(|| Committees::new(&cut.genesis));
+    let kept = |shard: ShardId| claims.histories.get(usize::from(shard.0));
+    for introduction in kept(R::origin(&saved.summary).1).into_iter().flat_map(|it| &it.introductions) {
+        let why = |why| format!("the archive has other committees than the export counted: {why}");
+        committees.admit(introduction, &Zip215).map_err(|it| Doubt::Unknown(ErrorCode::RetiredKeys, why(it)))?;
+    }
+    let kept_hash = |header: &Header| kept(header.shard)?.blocks.get(&header.height).copied();
     let receipt = match saved.verify_knowing(cut.genesis.network, &mut committees) {
         Ok(receipt) => receipt,
-        Err(BadReceipt::RetiredKeys(receipt)) if archive.is_some() => *receipt,
+        Err(BadReceipt::RetiredKeys(receipt))
+            if archive.is_some() || kept_hash(receipt.anchor().header()).is_some() =>
+        {
+            *receipt
+        }
         Err(why @ (BadReceipt::RetiredKeys(_) | BadReceipt::NeedsCheckpoint(..))) => {
             return Err(Doubt::Unknown(
                 ErrorCode::RetiredKeys,
@@ -164,12 +179,28 @@ fn judge_carried<R: Described>(
         Err(why) => return Err(Doubt::Invalid(why.to_string())),
     };
     let header = receipt.anchor().header();
-    match archive.zip(cut.history_with(header.shard, header.height)) {
-        Some((archive, history)) => find_in_history(receipt.anchor(), history, &archive, Instant::now())?,
-        None => terminal.warn("this rests on the old network's keys: whoever has kept three could have forged it"),
+    let nearest = |whole| kept(header.shard).and_then(|it| it.root_with(header.height)).unwrap_or(whole);
+    match (kept_hash(header), archive.zip(cut.history_with(header.shard, header.height).map(nearest))) {
+        (Some(hash), _) if hash == header.hash() => {}
+        (Some(_), _) => return Err(Doubt::Invalid("its block is not in the old network's history".into())),
+        (None, Some((archive, history))) => {
+            let written = archive.progress().map_err(|why| Doubt::Unknown(ErrorCode::ArchiveDown, why.to_string()))?;
+            if written.iter().all(|it| it.shard != header.shard || it.height < history.height) {
+                let why = format!(
+                    "that archive ends before height {} of shard {}. Name one that the export was made from",
+                    history.height, header.shard
+                );
+                return Err(Doubt::Unknown(ErrorCode::RetiredKeys, why));
+            }
+            find_in_history(receipt.anchor(), history, &archive, Instant::now())?;
+        }
+        (None, None) => {
+            terminal.warn("this rests on the old network's keys: whoever has kept three could have forged it")
+        }
     }
-    let at = R::settled(&receipt).position;
-    let basis = Basis::Cut { is_carried_over: cut.history_with(at.shard, at.height).is_some() };
+    let (at, id) = (R::settled(&receipt).position, R::settled(&receipt).id);
+    let basis =
+        Basis::Cut { is_carried_over: cut.history_with(at.shard, at.height).is_some() && !claims.has_undone(id) };
     Ok(receipt::show(&receipt, R::settled(&receipt).balance.plain(), Some(basis), &cut.genesis, terminal))
 }
 

@@ -1,10 +1,11 @@
 //! An archive as a source.
 
 use crate::rolling::{Source, Stretch};
-use anyhow::Result;
-use archive::{Archive, Effective, Landed, Location, Replay};
-use fleet::ShardEnd;
-use protocol::{Genesis, Hash, Height, ShardId};
+use anyhow::{Context, Result};
+use archive::{Archive, Effective, Forward, Landed, Location, Replay};
+use chain::Chain;
+use fleet::{ShardEnd, StreamPlace};
+use protocol::{Bucket, Credit, Genesis, Hash, Height, Route, ShardId};
 use std::fmt;
 use std::sync::Arc;
 
@@ -16,6 +17,10 @@ pub(crate) struct Archived {
 impl Archived {
     pub fn open(location: &Location, genesis: &Arc<Genesis>) -> Result<Self> {
         Ok(Self { replay: Archive::new(location.clone(), genesis.clone()).replay()?, location: location.clone() })
+    }
+
+    pub fn checkpoint(&self, shard: ShardId) -> Result<Option<Chain>> {
+        self.replay.checkpoint(shard).with_context(|| self.to_string())
     }
 }
 
@@ -48,8 +53,31 @@ impl Source for Archived {
         Ok(self.replay.check()?)
     }
 
-    fn credits_beyond(&self, ends: &[ShardEnd]) -> Result<Vec<Landed>> {
-        let senders = (0..).map(ShardId).zip(ends).filter(|(_, end)| !end.retired);
-        Ok(self.replay.credits_beyond(senders.map(|(shard, end)| (shard, &end.sent[..])))?)
+    fn next_start(&self, shard: ShardId, after: Height) -> Result<Option<Height>> {
+        Ok(self.replay.next_block(shard, after)?)
     }
+
+    fn received(&self, shard: ShardId, height: Height) -> Result<Vec<u64>> {
+        Ok(self.replay.received(shard, height)?)
+    }
+
+    fn forwards(&self) -> Result<Vec<(StreamPlace, StreamPlace)>> {
+        Ok(self.replay.forwards()?.into_iter().map(places_of).collect())
+    }
+
+    fn owners(&self) -> Result<Vec<(Bucket, Route)>> {
+        Ok(self.replay.owners()?)
+    }
+
+    fn credits_from(&self, floors: &[Vec<u64>]) -> Result<Vec<(StreamPlace, Credit)>> {
+        let landed = self.replay.credits_beyond((0..).map(ShardId).zip(floors.iter().map(Vec::as_slice)))?;
+        let placed =
+            |Landed { sender, receiver, position, credit }| (StreamPlace { sender, receiver, position }, credit);
+        Ok(landed.into_iter().map(placed).collect())
+    }
+}
+
+pub(crate) fn places_of(Forward { shard, from, to }: Forward) -> (StreamPlace, StreamPlace) {
+    let place = |sender, receiver, position| StreamPlace { sender, receiver, position };
+    (place(from.0, shard, from.1), place(shard, to.0, to.1))
 }

@@ -1,13 +1,17 @@
 //! D2: the balances and authorizations after the transactions that are counted. A credit counts with its debit.
 
-use crate::sums::Sums;
+use crate::records::Records;
+use crate::sums::{Sum, Sums};
 use anyhow::{Context, Result, ensure};
 use archive::{Effective, Signed};
-use fleet::{Completeness, Export, Network, ShardEnd};
-use ledger::{Clocks, Ledger};
-use protocol::{AccountAction, AccountOperation, Address, Amount, Authorization, Bucket, Generation, ShardId, Time};
+use fleet::{Carried, Completeness, DebtKind, Export, KeptHistory, Network, OnProgress, ShardEnd};
+use ledger::Ledger;
+use protocol::{
+    AccountAction, AccountOperation, Address, Amount, Authorization, Bucket, Credit, Hash, OperationId, ShardId,
+};
 use rayon::prelude::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeSet, HashMap};
+use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 
 pub(crate) struct Books {
@@ -15,27 +19,24 @@ pub(crate) struct Books {
     buckets: Vec<Mutex<Records>>,
 }
 
-/// The authorizations of one bucket's accounts.
-pub(crate) struct Records {
-    pub authorized: BTreeMap<Address, Vec<Authorization>>,
-    /// The base has all operations of earlier ones. So those of this one come from one shard, and in their order.
-    pub generation: Generation,
-    /// Operations of later generations. They wait until all shards are read.
-    later: Vec<Effective>,
-    /// How many operations did not follow from those before them.
-    pub misfits: usize,
-}
-
 impl Default for Books {
     fn default() -> Self {
-        let records =
-            |_| Records { authorized: BTreeMap::new(), generation: Generation(1), later: Vec::new(), misfits: 0 };
-        Self { sums: Sums::default(), buckets: (0..Bucket::COUNT).map(records).map(Mutex::new).collect() }
+        Self { sums: Sums::default(), buckets: (0..Bucket::COUNT).map(|_| Mutex::default()).collect() }
     }
 }
 
 /// D3: what an export begins from.
-pub(crate) type Base = (Books, Vec<ShardEnd>);
+#[derive(Default)]
+pub(crate) struct Base {
+    pub books: Books,
+    pub ends: Vec<ShardEnd>,
+    pub histories: Vec<KeptHistory>,
+    pub carried: Carried,
+    /// The shards that are known or suspected to have gone on beyond their ends.
+    pub went_on: Vec<ShardId>,
+    /// See [`Export::listed_credits`].
+    pub listed_credits: Vec<(ShardId, Credit)>,
+}
 
 impl Books {
     pub fn at_genesis(network: &Network) -> Result<Base> {
@@ -50,10 +51,13 @@ impl Books {
                 || format!("cannot begin from {}; put it back, or give --from", network.opening(shard).display());
             read().map(|ledger| books.add_ledger(&ledger)).with_context(help)
         })?;
-        Ok((books, vec![ShardEnd::default(); genesis.openings.len()]))
+        Ok(Base { books, ends: vec![ShardEnd::default(); genesis.openings.len()], ..Base::default() })
     }
 
-    pub fn of_export(Export { cut, balances, records }: Export, network: &Network) -> Result<Base> {
+    pub fn of_export(folder: &Path, network: &Network, progress: OnProgress) -> Result<Base> {
+        let export = Export::read(folder, progress)?;
+        let listed_credits = export.listed_credits(folder)?;
+        let Export { mut cut, balances, records, claims } = export;
         ensure!(cut.genesis == **network.genesis(), "it is an export of another network");
         ensure!(
             cut.completeness != Completeness::Final,
@@ -64,7 +68,17 @@ impl Books {
         records.overdrawn.into_iter().for_each(|(address, debt)| books.sums.add(address, -i128::from(debt.0)));
         records.authorized.into_iter().for_each(|(address, records)| books.authorize(address, records));
         books.buckets.iter().zip(records.generations).for_each(|(it, generation)| lock(it).generation = generation);
-        Ok((books, cut.shards))
+        let mut went_on = cut.doubtful_shards();
+        went_on.iter().for_each(|shard| cut.shards[usize::from(shard.0)].retired = false);
+        went_on.extend(claims.debts.iter().filter(|it| it.kind == DebtKind::BlocksLost).filter_map(|it| it.shard));
+        Ok(Base {
+            books,
+            ends: cut.shards,
+            histories: claims.histories,
+            carried: claims.carried,
+            went_on,
+            listed_credits,
+        })
     }
 
     pub fn add_ledger(&self, ledger: &Ledger) {
@@ -87,50 +101,54 @@ impl Books {
 
     /// Each shard's must come in their order.
     pub fn count(&self, effective: Effective) {
-        for movement in effective.signed.movements() {
-            self.sums.add(movement.payer, -i128::from(movement.amount.0));
-            self.credit(movement.payee, movement.amount);
-        }
         if matches!(&effective.signed, Signed::Operation(it) if touches_records(it)) {
-            let mut records = lock(&self.buckets[effective.settlements[0].bucket.index()]);
-            if effective.settlements[0].generation == records.generation {
-                records.apply(&effective);
-            } else {
-                records.later.push(effective);
-            }
+            lock(&self.buckets[effective.settlements[0].bucket.index()]).count(effective, &self.sums);
+        } else {
+            self.sums.count(&effective);
         }
     }
 
-    /// Once all shards are counted.
-    pub fn close(self) -> (Sums, Vec<Records>) {
+    /// Once all shards are counted. `payee_lists` are those of the base.
+    pub fn close(self, payee_lists: Vec<Vec<Address>>) -> Closed {
         let close = |records: Mutex<Records>| {
             let mut records = records.into_inner().expect("counting does not panic");
-            let mut later = std::mem::take(&mut records.later);
-            later.sort_by_key(|it| it.settlements[0].generation);
-            later.iter().for_each(|it| records.apply(it));
+            records.close(&self.sums);
+            records.undone.iter().flat_map(|it| it.signed.movements()).for_each(|it| self.sums.add(it.payee, 0));
             records
         };
-        (self.sums, self.buckets.into_par_iter().map(close).collect())
+        let mut buckets: Vec<_> = self.buckets.into_par_iter().map(close).collect();
+        let payee_lists = payee_lists.into_iter().map(|list| (Authorization::bind(&list), list));
+        let payee_lists = payee_lists.chain(buckets.iter_mut().flat_map(|it| it.payee_lists.drain())).collect();
+        Closed { sums: self.sums.finish(), buckets, payee_lists }
+    }
+}
+
+/// The books, with nothing more to count.
+pub(crate) struct Closed {
+    /// In order of key.
+    pub sums: Vec<Sum>,
+    pub buckets: Vec<Records>,
+    pub payee_lists: HashMap<Option<Hash>, Vec<Address>>,
+}
+
+impl Closed {
+    pub fn find(&self, account: Address, id: OperationId) -> Option<&Authorization> {
+        self.buckets[account.bucket().index()].find(account, id)
+    }
+
+    pub fn locked(&self, account: Address) -> i128 {
+        let records = self.buckets[account.bucket().index()].authorized.get(&account);
+        records.map_or(0, |records| Authorization::locked(records) as i128)
+    }
+
+    pub fn open_payee_lists(&self) -> Vec<Vec<Address>> {
+        let records = self.buckets.iter().flat_map(|it| it.authorized.values().flatten());
+        BTreeSet::from_iter(records.filter_map(|it| self.payee_lists.get(&it.payees))).into_iter().cloned().collect()
     }
 }
 
 fn touches_records(operation: &AccountOperation) -> bool {
     operation.authorization().is_some() || matches!(operation.action, AccountAction::Authorize(_))
-}
-
-impl Records {
-    /// By the ledger's own rule. Its shard has found that the money was there, and that any hold was overdue.
-    fn apply(&mut self, Effective { signed, settlements, time }: &Effective) {
-        let Signed::Operation(operation) = signed else { return };
-        let clocks = Clocks { block: *time, elapsed: Time(u64::MAX) };
-        let before = self.authorized.get(&operation.account).cloned().unwrap_or_default();
-        self.generation = settlements[0].generation;
-        match ledger::judge((settlements[0].id, operation), Amount(u64::MAX), before, clocks) {
-            Ok(allowed) if allowed.records.is_empty() => drop(self.authorized.remove(&operation.account)),
-            Ok(allowed) => drop(self.authorized.insert(operation.account, allowed.records)),
-            Err(_) => self.misfits += 1,
-        }
-    }
 }
 
 fn lock(records: &Mutex<Records>) -> MutexGuard<'_, Records> {

@@ -6,27 +6,29 @@ mod archived;
 mod backed_up;
 mod books;
 mod closing;
+mod counting;
+mod debts;
+mod histories;
+mod records;
 mod rolling;
 mod snapshots;
+mod sources;
+mod streams;
 mod sums;
-
-pub use closing::Exported;
 
 use anyhow::{Context, Result, ensure};
 use archive::Location;
 use archived::Archived;
-use backed_up::{BackedUp, Reader};
 use books::{Base, Books};
 use client::Client;
-use fleet::{Export, Meter, Network, OnProgress, ShardEnd, Step};
+use fleet::{Claims, Export, Meter, Network, OnProgress, Step};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use protocol::{Address, Genesis, ShardId};
-use rayon::prelude::*;
 use rolling::Source;
 use snapshots::Remainder;
-use std::collections::BTreeMap;
+use sources::Sources;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 /// Each is a whole shard in memory.
 const SNAPSHOTS_AT_ONCE: usize = 16;
@@ -49,7 +51,7 @@ pub async fn from_validators(
     genesis: &Arc<Genesis>,
     patience: audit::Patience,
     progress: OnProgress<'_>,
-) -> Result<(Exported, bool)> {
+) -> Result<(Export, bool)> {
     let governance = audit::pull(client, genesis, ShardId::GOVERNANCE, patience).await?;
     let shards = Vec::from_iter(governance.directory().shards().filter(|&shard| shard != ShardId::GOVERNANCE));
     let (books, meter) = (Books::default(), Meter::start(Step::VerifyingShards, shards.len() as u64, progress));
@@ -65,82 +67,40 @@ pub async fn from_validators(
     };
     let states: Vec<_> = pulls.buffer_unordered(SNAPSHOTS_AT_ONCE).map_ok(count).try_collect().await?;
     let help = "money is moving. Run `ridgeline admin suspend` and wait a few seconds, or export from an archive";
-    let (books, ends) = snapshots::fit(books, states.iter().map(|(state, _)| state)).context(help)?;
+    let Base { books, ends, histories, carried, .. } =
+        snapshots::fit(books, states.iter().map(|(state, _)| state)).context(help)?;
     ensure!(states.iter().all(|it| it.1 == is_suspended), "the network has just been suspended or reopened; try again");
-    Ok((closing::close(genesis, books, ends, &[], None)?, is_suspended))
+    let claims = Claims { histories, carried, ..Claims::default() };
+    Ok((closing::close(genesis, books.close(Vec::new()), ends, claims)?, is_suspended))
 }
 
 /// No validator is asked, and no source is changed. Backups are copied into `scratch` while they are read.
-pub fn from_remains(network: &Network, remains: &Remains, scratch: &Path, progress: OnProgress) -> Result<Exported> {
+pub fn from_remains(network: &Network, remains: &Remains, scratch: &Path, progress: OnProgress) -> Result<Export> {
     let open = |at| Archived::open(at, network.genesis()).with_context(|| format!("cannot use the archive {at}"));
     let archives = remains.archives.iter().map(open).collect::<Result<Vec<_>>>()?;
-    let (backups, fitted) = read_backups(network, &remains.backups, scratch, progress)?;
-    let (books, mut ends) = match (&remains.from, fitted) {
-        (Some(path), _) => Export::read(path, progress)
-            .and_then(|export| Books::of_export(export, network))
-            .with_context(|| format!("cannot begin from {}", path.display()))?,
-        (None, Ok(base)) => base,
-        (None, Err(why)) if archives.is_empty() && remains.bearer.is_none() => {
-            return Err(why.context("the backups alone make no export; give an archive too"));
-        }
-        (None, Err(_)) => Books::at_genesis(network)?,
+    let mut sources = Sources::open(&archives, network, remains, scratch, progress)?;
+    let earlier = |path: &PathBuf| {
+        Books::of_export(path, network, progress).with_context(|| format!("cannot begin from {}", path.display()))
     };
-    let archives = archives.iter().map(|it| it as &dyn Source);
-    let sources = Vec::from_iter(archives.chain(backups.iter().map(|it| it as &dyn Source)));
-
-    let last_blocks =
-        Vec::from_iter(sources.iter().flat_map(|&it| it.last_blocks().into_iter().map(move |at| (it, at))));
-    let slots = backups.iter().map(|it| it.state.end.sent.len() - 1);
-    let shards = last_blocks.iter().map(|(_, (shard, _))| shard.slot()).chain(slots).fold(ends.len(), usize::max);
-    ends.resize(shards, ShardEnd::default());
-    let plan = |(shard, end)| rolling::plan(ShardId(shard), end, &sources);
-    let routes = (0..).zip(&mut ends).map(plan).collect::<Result<Vec<_>>>()?;
-    for (source, (shard, last)) in last_blocks {
-        let end = &ends[usize::from(shard.0)];
-        ensure!(
-            end.height >= last || end.retired || remains.accepts_gaps,
-            "{source} has shard {shard} up to height {last}, but no source goes on from height {}. Give one that does. \
-             If there is none, --accept-gaps gives up all that the shard did later",
-            end.height
-        );
-    }
-
-    let blocks = routes.iter().flatten().map(|(_, it)| it.until.0 - it.after.0).sum();
-    let meter = Meter::start(Step::RollingForward, blocks, progress);
-    let follow = |(route, end)| rolling::follow(route, end, &books, |blocks| meter.add(blocks));
-    routes.par_iter().zip(&mut ends).try_for_each(follow)?;
-    let last_words = |source: &&dyn Source| {
-        source.check().and_then(|()| source.credits_beyond(&ends)).with_context(|| source.to_string())
+    let base = match remains.from.as_ref().map(earlier).transpose()? {
+        Some(earlier) if sources.bridge(&earlier.ends)? => earlier,
+        earlier => match (sources.fitted(), earlier) {
+            (Ok(fitted), Some(earlier)) if fitted.ends.iter().zip(&earlier.ends).any(is_behind) => earlier,
+            (Ok(fitted), _) => {
+                // D7: only for the hashes of the blocks that no archive has.
+                sources.read_from(&Vec::from_iter(archives.iter().flat_map(Archived::last_blocks)))?;
+                fitted
+            }
+            (Err(_), Some(earlier)) => earlier,
+            (Err(why), None) if archives.is_empty() && remains.bearer.is_none() => {
+                return Err(why.context("the backups alone make no export; give an archive too"));
+            }
+            (Err(_), None) => sources.bridge(&[]).and_then(|_| Books::at_genesis(network))?,
+        },
     };
-    let mut credits = sources.par_iter().map(last_words).collect::<Result<Vec<_>>>()?.concat();
-    credits.sort_by_key(|it| (it.sender, it.receiver, it.position));
-    credits.dedup();
-    closing::close(network.genesis(), books, ends, &credits, remains.bearer)
+    counting::count(network.genesis(), base, &sources, remains, progress)
 }
 
-/// Those of ledger shards, and the base that the newest of each shard make, if they fit.
-fn read_backups<'a>(
-    network: &'a Network,
-    paths: &'a [PathBuf],
-    scratch: &'a Path,
-    progress: OnProgress,
-) -> Result<(Vec<BackedUp<'a>>, Result<Base>)> {
-    let meter = (!paths.is_empty()).then(|| Meter::start(Step::VerifyingBackups, paths.len() as u64, progress));
-    let newest = Mutex::new(BTreeMap::new());
-    let open = |path: &'a PathBuf| {
-        let (backup, chain) = BackedUp::open(Reader { path, network, scratch })?;
-        meter.iter().for_each(|meter| meter.add(1));
-        let Some(ledger) = chain.ledger() else { return Ok(None) };
-        let (mut newest, height) = (newest.lock().expect("nothing panics with it"), backup.state.end.height);
-        if newest.get(&chain.shard()).is_none_or(|&(other, _)| other < height) {
-            newest.insert(chain.shard(), (height, ledger));
-        }
-        Ok(Some(backup))
-    };
-    let backups = paths.par_iter().map(open).filter_map(Result::transpose).collect::<Result<Vec<_>>>()?;
-    let (newest, books) = (newest.into_inner().expect("nothing panics with it"), Books::default());
-    newest.par_iter().for_each(|(_, (_, ledger))| books.add_ledger(ledger));
-    let states = backups.iter().map(|it| &it.state).filter(|state| newest[&state.shard].0 == state.end.height);
-    let fitted = snapshots::fit(books, states);
-    Ok((backups, fitted))
+fn is_behind((end, other): (&fleet::ShardEnd, &fleet::ShardEnd)) -> bool {
+    end.height < other.height && !end.retired
 }

@@ -1,10 +1,9 @@
 //! D4: adding a shard's later transactions, from whichever sources have them.
 
-use crate::books::Books;
 use anyhow::{Context, Result, ensure};
-use archive::{Effective, Landed};
-use fleet::ShardEnd;
-use protocol::{Hash, Height, Outcome, ShardId};
+use archive::Effective;
+use fleet::{ShardEnd, StreamPlace};
+use protocol::{Bucket, Credit, Hash, Height, Outcome, ShardId};
 use std::fmt::Display;
 
 /// An archive, or a validator's backup. It verifies all that it gives.
@@ -15,6 +14,18 @@ pub(crate) trait Source: Display + Sync {
     /// How far it has every block from `after` on. None if it cannot go on from there.
     fn reach(&self, shard: ShardId, after: Height) -> Result<Option<ShardEnd>>;
 
+    /// The lowest height above `after` from which it may go on.
+    fn next_start(&self, shard: ShardId, after: Height) -> Result<Option<Height>>;
+
+    /// The shard's cursors, by slot, at the end of a reach.
+    fn received(&self, shard: ShardId, height: Height) -> Result<Vec<u64>>;
+
+    /// G2: from where to where credits were sent on.
+    fn forwards(&self) -> Result<Vec<(StreamPlace, StreamPlace)>>;
+
+    /// G2: the owners that it knows buckets to have had.
+    fn owners(&self) -> Result<Vec<(Bucket, protocol::Route)>>;
+
     /// The root of the shard's history, at a height from which it can go on.
     fn history(&self, shard: ShardId, height: Height) -> Result<Option<Hash>>;
 
@@ -24,8 +35,8 @@ pub(crate) trait Source: Display + Sync {
     /// After its last replay. It fails if one of them has left something out.
     fn check(&self) -> Result<()>;
 
-    /// D5: the credits that it shows from beyond these ends of their streams.
-    fn credits_beyond(&self, ends: &[ShardEnd]) -> Result<Vec<Landed>>;
+    /// D5: the credits that it shows to have landed, from these positions on: by sender, and by the receiver's slot.
+    fn credits_from(&self, floors: &[Vec<u64>]) -> Result<Vec<(StreamPlace, Credit)>>;
 }
 
 pub(crate) use archive::Stretch;
@@ -51,13 +62,31 @@ pub(crate) fn plan<'a>(shard: ShardId, end: &mut ShardEnd, sources: &[&'a dyn So
         let Some((source, reach)) = further.into_iter().min_by_key(|(_, reach)| reach.height) else { break };
         route.push((source, Stretch { shard, after: end.height, until: reach.height }));
         let sent = if reach.sent.is_empty() { std::mem::take(&mut end.sent) } else { reach.sent };
-        *end = ShardEnd { sent, ..reach };
+        let follows = if reach.follows.is_empty() { std::mem::take(&mut end.follows) } else { reach.follows };
+        *end = ShardEnd { sent, follows, ..reach };
     }
     Ok(route)
 }
 
+/// D5: all that the sources show to have taken effect after a gap.
+pub(crate) fn after_gap(shard: ShardId, mut after: Height, sources: &[&dyn Source]) -> Result<Vec<Effective>> {
+    let mut found = Vec::new();
+    loop {
+        let starts = sources.iter().map(|it| it.next_start(shard, after).with_context(|| it.to_string()));
+        let Some(height) = starts.collect::<Result<Vec<_>>>()?.into_iter().flatten().min() else { return Ok(found) };
+        let mut end = ShardEnd { height, ..ShardEnd::default() };
+        follow(&plan(shard, &mut end, sources)?, &mut end, |it| found.push(it), |_| ())?;
+        after = end.height;
+    }
+}
+
 /// `advance` is told of the blocks that are done.
-pub(crate) fn follow(route: &Route, end: &mut ShardEnd, books: &Books, advance: impl Fn(u64)) -> Result<()> {
+pub(crate) fn follow(
+    route: &Route,
+    end: &mut ShardEnd,
+    mut give: impl FnMut(Effective),
+    advance: impl Fn(u64),
+) -> Result<()> {
     for &(source, stretch) in route {
         let mut told = stretch.after;
         let mut count = |effective: Effective| {
@@ -75,7 +104,7 @@ pub(crate) fn follow(route: &Route, end: &mut ShardEnd, books: &Books, advance: 
                     end.sent[slot] = end.sent[slot].max(position + 1);
                 }
             }
-            books.count(effective);
+            give(effective);
         };
         source.replay(stretch, &mut count).with_context(|| source.to_string())?;
         advance(stretch.until.0 - told.0);

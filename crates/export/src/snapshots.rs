@@ -1,10 +1,11 @@
 //! D3: a base from one verified state of each shard. They fit if each stream's cursor lies among what its sender keeps.
 
 use crate::books::{Base, Books};
+use crate::histories;
 use anyhow::{Context, Result, ensure};
 use chain::Chain;
-use fleet::ShardEnd;
-use protocol::{Directory, Height, Parcel, ShardId, StreamCounts, StreamEntry};
+use fleet::{Carried, KeptHistory, ShardEnd, StreamPlace};
+use protocol::{Bucket, Directory, Height, Parcel, ShardId, StreamCounts, StreamEntry};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -12,10 +13,11 @@ use std::sync::Arc;
 pub(crate) struct Remainder {
     pub shard: ShardId,
     pub end: ShardEnd,
+    pub history: KeptHistory,
     counts: Vec<StreamCounts>,
     /// By slot, the last entries of each stream.
     kept: Vec<Vec<StreamEntry>>,
-    directory: Arc<Directory>,
+    pub directory: Arc<Directory>,
 }
 
 impl Remainder {
@@ -25,10 +27,16 @@ impl Remainder {
         Self {
             shard: chain.shard(),
             end: end_of(chain),
+            history: histories::of_state(chain),
             kept: kept.collect(),
             counts,
             directory: chain.directory().clone(),
         }
+    }
+
+    /// Its cursor in each stream, by slot.
+    pub fn received(&self) -> Vec<u64> {
+        self.counts.iter().map(|it| it.received).collect()
     }
 
     fn counts(&self, peer: ShardId) -> StreamCounts {
@@ -73,13 +81,18 @@ pub(crate) fn fit<'a>(books: Books, states: impl IntoIterator<Item = &'a Remaind
         }
         (None, None) => anyhow::bail!("there is no state of shard {shard}"),
     };
-    let ends = (1..directory.committees.len()).map(ShardId::from_slot).map(end).collect::<Result<_>>()?;
+    let shards = (1..directory.committees.len()).map(ShardId::from_slot);
+    let (ends, mut in_flight) = (shards.clone().map(end).collect::<Result<_>>()?, Vec::new());
     for (sender, receiver) in states.values().flat_map(|sender| states.values().map(move |it| (sender, it))) {
         let apart =
             || format!("the states of shards {} and {} are from different moments", sender.shard, receiver.shard);
-        for entry in sender.undelivered(receiver).with_context(apart)? {
+        let positions = receiver.counts(sender.shard).received..;
+        for (position, entry) in positions.zip(sender.undelivered(receiver).with_context(apart)?) {
             match entry {
-                StreamEntry::Credit(credit) => books.credit(credit.payee, credit.amount),
+                StreamEntry::Credit(credit) => {
+                    books.credit(credit.payee, credit.amount);
+                    in_flight.push((StreamPlace { sender: sender.shard, receiver: receiver.shard, position }, *credit));
+                }
                 StreamEntry::Parcel(parcel) => match &**parcel {
                     Parcel::Accounts(all) => all.iter().for_each(|&(address, balance)| books.credit(address, balance)),
                     Parcel::Authorizations(all) => all.iter().for_each(|it| books.authorize(it.0, it.1.clone())),
@@ -89,5 +102,9 @@ pub(crate) fn fit<'a>(books: Books, states: impl IntoIterator<Item = &'a Remaind
             }
         }
     }
-    Ok((books, ends))
+    let rest = |shard| states.get(&shard).map(|it| (it.history.clone(), it.received())).unwrap_or_default();
+    let (histories, received) = shards.map(rest).unzip();
+    let owners = Bucket::all().map(|it| directory.placement.route(it)).collect();
+    let carried = Carried { in_flight, received, owners, ..Carried::default() };
+    Ok(Base { books, ends, histories, carried, ..Base::default() })
 }

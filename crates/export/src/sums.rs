@@ -1,11 +1,17 @@
 //! The balances of millions of accounts, as many threads add to them in any order.
 
-use protocol::Address;
+use anyhow::{Context, Result};
+use archive::Effective;
+use protocol::{Address, Amount};
 use rayon::prelude::*;
 use std::sync::Mutex;
 
 /// It may be below zero while a credit is yet to be counted.
 pub(crate) type Sum = (Address, i128);
+
+pub(crate) fn amount(units: i128) -> Result<Amount> {
+    units.try_into().map(Amount).context("a balance is more than 64 bits hold")
+}
 
 /// By the first byte of the key.
 pub(crate) struct Sums(Vec<Mutex<Part>>);
@@ -37,6 +43,13 @@ impl Sums {
         part.changes.push((address, change));
         if part.changes.len() > 2 * part.accounts + 1024 {
             part.add_up();
+        }
+    }
+
+    pub fn count(&self, effective: &Effective) {
+        for movement in effective.signed.movements() {
+            self.add(movement.payer, -i128::from(movement.amount.0));
+            self.add(movement.payee, movement.amount.0.into());
         }
     }
 

@@ -65,7 +65,7 @@ impl Balances {
         let (rows, authorized, cut) = match Export::folder_of(path) {
             None => (read_table(path, progress)?, Vec::new(), None),
             Some(folder) => {
-                let Export { cut, balances, records } = Export::read(&folder, progress)?;
+                let Export { cut, balances, records, .. } = Export::read(&folder, progress)?;
                 ensure!(
                     cut.completeness != Completeness::BaseOnly,
                     "{} has credits whose debits it lacks. Export again, and say who bears them with --shortfalls-from",

@@ -2,7 +2,7 @@
 
 use crate::balances::Balances;
 use crate::endpoints::Place;
-use crate::export::BALANCES_FILE;
+use crate::export::{BALANCES_FILE, copy_cuts};
 use crate::network::{
     ACCESS_KEY_FILE, ARCHIVES_ACCESS_KEY_FILE, GENESIS_FILE, MEMBER_FILE, OPENINGS_FOLDER, OPERATORS_ACCESS_KEY_FILE,
     VALIDATORS_FOLDER, opening_file,
@@ -172,7 +172,9 @@ pub(crate) fn in_new_folder(
     let fill = || {
         let openings = write_openings(dir, shards, &balances, progress)?;
         let genesis = genesis(accounts, openings, found()?, balances.cut.as_ref())?;
-        balances.cut.iter().try_for_each(|cut| cut.write(dir))?;
+        if let Accounts::Csv(path) = accounts {
+            Export::folder_of(path).iter().try_for_each(|export| copy_cuts(export, dir))?;
+        }
         write_synced(&dir.join(GENESIS_FILE), &serde_json::to_vec_pretty(&genesis)?)?;
         Network::open(dir)
     };

@@ -3,20 +3,24 @@
 //! ```text
 //! balances.csv     `address,balance`, in order of key
 //! records.bin      the authorizations, and what only a later export needs
-//! shortfalls.csv   D5: each case, if there are any
-//! cut.json         the old genesis, how far each shard is counted, and a hash of the first two files; written last
+//! debts.csv        D5: all that is not counted, and who owes it to whom, if there is any
+//! shortfalls.csv   those of them that the bearer pays
+//! claims.bin       the same debts, and the hashes by which old receipts are checked (D7)
+//! earlier/         the cut and the claims from which the old network opened, if it did, and so on
+//! cut.json         the old genesis, how far each shard is counted, and hashes of the balances and both `.bin`; written last
 //! ```
 
 use crate::balances::read_table;
 use crate::create::write_synced;
 use crate::progress::Meter;
-use crate::{Network, OnProgress, Step};
+use crate::{Claims, Debt, DebtKind, Network, OnProgress, Step};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Authorized;
 use protocol::version::EXPORT_LAYOUT;
 use protocol::{
-    Address, Amount, Domain, Generation, Genesis, Hash, Height, HistoryRoot, NetworkId, PublicKey, ShardId, Time, codec,
+    Address, Amount, Credit, Domain, Generation, Genesis, Hash, Height, HistoryRoot, NetworkId, PublicKey, ShardId,
+    Time, codec,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -29,6 +33,9 @@ pub(crate) const CUT_FILE: &str = "cut.json";
 pub(crate) const BALANCES_FILE: &str = "balances.csv";
 const RECORDS_FILE: &str = "records.bin";
 pub const SHORTFALLS_FILE: &str = "shortfalls.csv";
+pub const DEBTS_FILE: &str = "debts.csv";
+const CLAIMS_FILE: &str = "claims.bin";
+const EARLIER_FOLDER: &str = "earlier";
 const ROWS_AT_ONCE: usize = 16_384;
 
 /// What an export counts of the old network.
@@ -42,14 +49,24 @@ pub struct Cut {
     /// From shard 0 on.
     pub shards: Vec<ShardEnd>,
     pub genesis: Genesis,
+    /// Of the claims. Layout 5 has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "write_if_any")]
+    pub claims: Option<Hash>,
+}
+
+/// So a cut of layout 5 keeps its hash, which is a network's id.
+fn write_if_any<W: Write>(hash: &Option<Hash>, writer: &mut W) -> io::Result<()> {
+    hash.iter().try_for_each(|hash| BorshSerialize::serialize(hash, writer))
 }
 
 /// D5.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Completeness {
+    /// No source shows anything that it does not count.
     Whole,
-    /// Some credits lack their debits. It is a base for a later export, and opens no network.
+    /// It lists debts. It is a base for a later export, and opens no network.
     BaseOnly,
     /// An account has borne what is lacking. It opens a network, and is no base.
     Final,
@@ -78,6 +95,12 @@ impl Cut {
         end.history.map(|root| HistoryRoot { height: end.height, root })
     }
 
+    /// Layout 5 called a shard retired on an archive's word, even if that archive lacked the shard's last blocks.
+    pub fn doubtful_shards(&self) -> Vec<ShardId> {
+        let is_doubtful = |end: &ShardEnd| self.claims.is_none() && end.retired && !end.sent.is_empty();
+        (0..).map(ShardId).zip(&self.shards).filter(|(_, end)| is_doubtful(end)).map(|(shard, _)| shard).collect()
+    }
+
     /// D6: the genesis holds the cut's hash as its id. Its time and a new key keep two networks of one cut apart.
     pub(crate) fn network_id(&self, time: Time, first_validator: PublicKey) -> NetworkId {
         let hash = Hash::of(Domain::Cut, &(time, first_validator, self));
@@ -87,23 +110,80 @@ impl Cut {
     fn read(path: &Path) -> Result<Self> {
         Ok(node::read_json("read the cut", "cut", EXPORT_LAYOUT, path)?)
     }
-
-    pub(crate) fn write(&self, folder: &Path) -> Result<()> {
-        write_synced(&folder.join(CUT_FILE), &serde_json::to_vec_pretty(self)?)
-    }
 }
 
-impl Network {
-    /// D6: that of the export from which it opened, if its folder has one.
-    pub fn cut(&self) -> Result<Option<Cut>> {
-        let (path, genesis) = (self.dir().join(CUT_FILE), self.genesis());
+/// A cut from which a network has opened, and where its claims lie.
+pub struct KeptCut {
+    pub cut: Cut,
+    folder: PathBuf,
+}
+
+impl KeptCut {
+    /// The one in `folder`, which must be that from which `genesis` opened.
+    fn of(genesis: &Genesis, folder: PathBuf) -> Result<Option<Self>> {
+        let path = folder.join(CUT_FILE);
         let Some(cut) = path.exists().then(|| Cut::read(&path)).transpose()? else { return Ok(None) };
         ensure!(
             cut.network_id(genesis.time, genesis.directory.committees[0].members[0].key) == genesis.network,
             "{} is not the cut from which this network opened; copy it again from the network's first folder",
             path.display()
         );
-        Ok(Some(cut))
+        Ok(Some(Self { cut, folder }))
+    }
+
+    /// That from which the network of `genesis` opened, as an export of that network keeps it.
+    pub fn in_export(genesis: &Genesis, export: &Path) -> Result<Option<Self>> {
+        Self::of(genesis, export.join(EARLIER_FOLDER))
+    }
+
+    /// That from which the old network had opened in its turn.
+    pub fn earlier(&self) -> Result<Option<Self>> {
+        Self::in_export(&self.cut.genesis, &self.folder)
+    }
+
+    /// None in layout 5.
+    pub fn claims(&self) -> Result<Option<Claims>> {
+        read_claims(&self.cut, &self.folder)
+    }
+
+    /// D7: so that the receipts of every earlier network can be checked in the next.
+    pub fn copy_into(&self, export: &Path) -> Result<()> {
+        copy_cuts(&self.folder, &export.join(EARLIER_FOLDER))
+    }
+}
+
+fn read_claims(cut: &Cut, folder: &Path) -> Result<Option<Claims>> {
+    let (Some(hash), path) = (cut.claims, folder.join(CLAIMS_FILE)) else { return Ok(None) };
+    let bytes = fs::read(&path).with_context(|| format!("cannot read {}; copy it from the export", path.display()))?;
+    ensure!(Hash::of(Domain::Export, &bytes) == hash, "{} is not as it was exported; copy it again", path.display());
+    Ok(Some(borsh::from_slice(&bytes)?))
+}
+
+/// A cut with its claims, and all earlier ones.
+pub(crate) fn copy_cuts(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir_all(to).with_context(|| format!("cannot make {}", to.display()))?;
+    if from.join(EARLIER_FOLDER).join(CUT_FILE).exists() {
+        copy_cuts(&from.join(EARLIER_FOLDER), &to.join(EARLIER_FOLDER))?;
+    }
+    [CLAIMS_FILE, CUT_FILE].into_iter().filter(|name| from.join(name).exists()).try_for_each(|name| {
+        let bytes = fs::read(from.join(name)).with_context(|| format!("cannot read {}", from.join(name).display()))?;
+        write_synced(&to.join(name), &bytes)
+    })
+}
+
+impl Network {
+    /// D6: that of the export from which it opened, if its folder has one.
+    pub fn kept_cut(&self) -> Result<Option<KeptCut>> {
+        KeptCut::of(self.genesis(), self.dir().to_owned())
+    }
+
+    pub fn cut(&self) -> Result<Option<Cut>> {
+        Ok(self.kept_cut()?.map(|it| it.cut))
+    }
+
+    /// D5: those of that cut.
+    pub fn claims(&self) -> Result<Option<Claims>> {
+        self.kept_cut()?.map_or(Ok(None), |it| it.claims())
     }
 }
 
@@ -117,20 +197,12 @@ pub struct ExportRecords {
     pub generations: Vec<Generation>,
 }
 
-/// D5: money that an account gets though no counted debit pays for it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Shortfall {
-    pub account: Address,
-    pub amount: Amount,
-    /// The shard whose debit is lost. None if the account has spent or locked more than it is known to have got.
-    pub credit_from: Option<ShardId>,
-}
-
 pub struct Export {
     pub cut: Cut,
     /// In order of key, and none is zero.
     pub balances: Vec<(Address, Amount)>,
     pub records: ExportRecords,
+    pub claims: Claims,
 }
 
 impl Export {
@@ -140,9 +212,11 @@ impl Export {
         completeness: Completeness,
         balances: Vec<(Address, Amount)>,
         records: ExportRecords,
+        claims: Claims,
     ) -> Self {
-        let contents = digest(&balances, &records);
-        Self { cut: Cut { version: EXPORT_LAYOUT, completeness, contents, shards, genesis }, balances, records }
+        let (contents, hash) = (digest(&balances, &records), Hash::of(Domain::Export, &codec::encode(&claims)));
+        let cut = Cut { version: EXPORT_LAYOUT, completeness, contents, shards, genesis, claims: Some(hash) };
+        Self { cut, balances, records, claims }
     }
 
     /// The export that `path` names, by its folder or by its balances. Those alone would leave every card behind.
@@ -162,24 +236,46 @@ impl Export {
             digest(&balances, &records) == cut.contents,
             "{BALANCES_FILE} or {RECORDS_FILE} in {name} is not as it was exported; copy the folder again, or export anew"
         );
-        Ok(Self { cut, balances, records })
+        Ok(Self { claims: read_claims(&cut, folder)?.unwrap_or_default(), cut, balances, records })
+    }
+
+    /// Layout 5 keeps its credits without debits only in its table, each with its sender and without its place.
+    pub fn listed_credits(&self, folder: &Path) -> Result<Vec<(ShardId, Credit)>> {
+        let path = folder.join(SHORTFALLS_FILE);
+        if self.cut.claims.is_some() || !path.exists() {
+            return Ok(Vec::new());
+        }
+        let credit = |row: &str| {
+            let [payee, amount, _, shard] = Vec::from_iter(row.split(','))[..] else {
+                anyhow::bail!("{row} is no row")
+            };
+            Ok((ShardId(shard.parse()?), Credit { payee: payee.parse()?, amount: Amount(amount.parse()?) }))
+        };
+        let read = || -> Result<_> {
+            let text = input::text(&*fs::read(&path)?)?;
+            text.lines().filter(|row| row.contains(DebtKind::CreditWithoutDebit.word())).map(credit).collect()
+        };
+        read().with_context(|| format!("cannot read {} as it was exported; copy it again", path.display()))
     }
 
     /// Into an empty folder.
-    pub fn write(&self, folder: &Path, shortfalls: &[Shortfall], progress: OnProgress) -> Result<()> {
+    pub fn write(&self, folder: &Path, progress: OnProgress) -> Result<()> {
         write_synced(&folder.join(RECORDS_FILE), &codec::encode(&self.records))?;
-        let meter = Meter::start(Step::WritingBalances, (self.balances.len() + shortfalls.len()) as u64, progress);
+        write_synced(&folder.join(CLAIMS_FILE), &codec::encode(&self.claims))?;
+        let (Claims { debts, bearer, .. }, shortfalls) = (&self.claims, Vec::from_iter(self.claims.shortfalls()));
+        let rows = self.balances.len() + debts.len() + shortfalls.len();
+        let meter = Meter::start(Step::WritingBalances, rows as u64, progress);
         let line =
             |text: &mut String, (address, balance): &(Address, Amount)| writeln!(text, "{address},{}", balance.0);
         write_table(&folder.join(BALANCES_FILE), "address,balance", &self.balances, line, &meter)?;
-        if !shortfalls.is_empty() {
-            let line = |text: &mut String, it: &Shortfall| match it.credit_from {
-                Some(shard) => writeln!(text, "{},{},credit-without-debit,{shard}", it.account, it.amount.0),
-                None => writeln!(text, "{},{},overdrawn,", it.account, it.amount.0),
-            };
-            write_table(&folder.join(SHORTFALLS_FILE), "account,amount,kind,from_shard", shortfalls, line, &meter)?;
+        if !debts.is_empty() {
+            write_table(&folder.join(DEBTS_FILE), Debt::HEADER, debts, |text, it| it.write_row(*bearer, text), &meter)?;
         }
-        self.cut.write(folder)
+        if !shortfalls.is_empty() {
+            let line = |text: &mut String, it: &&Debt| it.write_shortfall(text);
+            write_table(&folder.join(SHORTFALLS_FILE), Debt::SHORTFALLS_HEADER, &shortfalls, line, &meter)?;
+        }
+        write_synced(&folder.join(CUT_FILE), &serde_json::to_vec_pretty(&self.cut)?)
     }
 }
 

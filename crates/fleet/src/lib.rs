@@ -5,6 +5,7 @@
 
 mod archives;
 mod balances;
+mod claims;
 mod create;
 pub mod deploy;
 mod derived;
@@ -20,10 +21,11 @@ mod supervisor;
 mod survey;
 
 pub use archives::{ArchiveExit, LocalArchive, RunningArchives};
+pub use claims::{Carried, Claims, Debt, DebtKind, KeptHistory, StreamPlace};
 pub use create::{Accounts, Plan, Tuning};
 pub use derived::{Derived, DerivedCard};
 pub use endpoints::Endpoints;
-pub use export::{Completeness, Cut, Export, ExportRecords, SHORTFALLS_FILE, ShardEnd, Shortfall};
+pub use export::{Completeness, Cut, DEBTS_FILE, Export, ExportRecords, KeptCut, SHORTFALLS_FILE, ShardEnd};
 pub use government::{Government, OperatorKeys, set_policy};
 pub use machine::{Machine, Size, TooSmall, allow_all_open_files, bytes_under, preflight};
 pub use network::{Network, ValidatorId};

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! backup.json   whose it is and how far it reaches; written last
-//! data/         the log and a snapshot, and the mark by which whoever starts from them knows that they are old
+//! data/         the log and the snapshots, and the mark by which whoever starts from them knows that they are old
 //! ```
 //!
 //! A backup never holds the key.
@@ -109,8 +109,9 @@ fn remove_copy(data: &Path) -> Result<(), Error> {
     copied.map(|name| data.join(name)).try_for_each(|path| fs::remove_file(&path).map_err(Error::file("remove", &path)))
 }
 
-/// The mark first, so that no part of a copy is ever without it. Then the log, and the snapshot last: a segment goes
-/// only once a snapshot covers it, so the one that is newest afterwards covers whatever went meanwhile.
+/// The mark first, so that no part of a copy is ever without it. Then the log, and the snapshots last: a segment goes
+/// only once a snapshot covers it, so the one that is newest afterwards covers whatever went meanwhile. Older ones are
+/// the states on which an export executes the blocks that no archive has (D4).
 fn copy_disk(from: &Path, to: &Path) -> Result<u64, Error> {
     let note = "This data is a copy from the past. The validator that starts on it rejoins before it signs anything.\n";
     write(note.as_bytes(), &to.join(OLD_COPY_FILE))?;
@@ -126,9 +127,10 @@ fn copy_disk(from: &Path, to: &Path) -> Result<u64, Error> {
         bytes += copy(&segment)?.unwrap_or(0);
     }
     // A snapshot that is gone has been succeeded.
-    while let Some(snapshot) = of_kind(store::FileKind::Snapshot)?.next_back() {
-        if let Some(length) = copy(&snapshot)? {
-            return Ok(bytes + length);
+    while let Some(newest) = of_kind(store::FileKind::Snapshot)?.next_back() {
+        if let Some(length) = copy(&newest)? {
+            let mut older = of_kind(store::FileKind::Snapshot)?.filter(|it| *it < newest);
+            return older.try_fold(bytes + length, |bytes, it| Ok(bytes + copy(&it)?.unwrap_or(0)));
         }
     }
     Ok(bytes)

@@ -4,46 +4,112 @@ use crate::Error;
 use crate::backup::copy_of;
 use crate::recovery::newest_snapshot;
 use chain::{Chain, Effect};
-use protocol::{AlreadyChecked, Block, Committees, Genesis, Hash, Height, ShardId, Zip215, codec};
+use protocol::{AlreadyChecked, Block, Certificate, Committees, Genesis, Hash, Height, ShardId, Zip215, codec};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use validator::{Replay, Stored};
 
-/// Visits each final block after the backup's snapshot, in order, and returns the state after the last. Opening a log
-/// writes to it, so it is copied to `scratch` first. `opening` names a shard's file, for a backup with no snapshot.
+/// The state on which a backup's blocks are executed.
+pub enum ReplayStart {
+    /// Its newest snapshot.
+    Newest,
+    /// Its newest snapshot of at most this height, or else the shard's first state.
+    AtMost(ShardId, Height),
+    /// One that was verified elsewhere.
+    State(Box<Chain>),
+}
+
+/// Visits each final block after `start`, in order, until the log lacks one. Returns the state after the last, unless it
+/// is no ledger shard's. Opening a log writes to it, so it is copied to `scratch` first. `opening` names a shard's file.
 pub fn replay_backup(
     from: &Path,
     scratch: &Path,
     genesis: &Arc<Genesis>,
     opening: impl Fn(ShardId) -> PathBuf,
-    mut visit: impl FnMut(&Block, Vec<Effect>),
-) -> Result<Chain, Error> {
+    start: ReplayStart,
+    visit: impl FnMut(&Block, Vec<Effect>),
+) -> Result<Option<Chain>, Error> {
     let (backup, disk) = copy_of(from, scratch)?;
-    let first_shard = genesis.directory.committees.iter().find(|it| it.keys().contains(&backup.validator));
-    let mut replay = match (newest_snapshot(&disk, genesis, None, &|| ())?, first_shard.map(|it| it.shard())) {
-        (Some(snapshot), _) => Replay::new(snapshot),
-        (None, None) => Replay::standby(genesis.clone()),
-        (None, Some(shard)) => Replay::new(at_genesis(genesis, shard, &opening(shard))?),
+    let begin = |shard: Option<ShardId>, top| -> Result<Replay, Error> {
+        Ok(match (newest_snapshot(&disk, genesis, None, ..=top, &|| ())?, shard) {
+            (Some(snapshot), _) => Replay::new(snapshot),
+            (None, None) => Replay::standby(genesis.clone()),
+            (None, Some(shard)) => Replay::new(at_genesis(genesis, shard, &opening(shard))?),
+        })
     };
-    let (mut executed, mut is_sound) = (Executed::new(), true);
+    let first_seat = genesis.directory.committees.iter().find(|it| it.keys().contains(&backup.validator));
+    let is_newest = matches!(start, ReplayStart::Newest);
+    let replay = match start {
+        ReplayStart::Newest => begin(first_seat.map(|it| it.shard()), Height(u64::MAX))?,
+        ReplayStart::AtMost(shard, top) => begin(Some(shard).filter(|&it| opening(it).exists()), top)?,
+        ReplayStart::State(chain) => Replay::new(*chain),
+    };
+    let mut walk = Walk { replay, executed: Executed::new(), backfilled: BTreeMap::new(), is_sound: true, visit };
+    if !is_newest {
+        store::Log::open(disk.clone(), store::Config::default(), |_, record| walk.set_aside(record))?;
+    }
+    walk.take_backfilled();
     store::Log::open(disk, store::Config::default(), |_, record| {
-        is_sound = is_sound && codec::decode(record).is_ok_and(|it| check(it, replay.chain(), &mut executed));
-        if !is_sound {
+        walk.take(record);
+        walk.take_backfilled();
+    })?;
+    let chain = walk.replay.into_chain();
+    if is_newest {
+        backup.require_height(chain.tip().id().height, from)?;
+    }
+    Ok((chain.has_state() && chain.shard() != ShardId::GOVERNANCE).then_some(chain))
+}
+
+struct Walk<V> {
+    replay: Replay,
+    executed: Executed,
+    /// N3: by their first height, the runs that were fetched into a hole. The log has them after later blocks.
+    backfilled: BTreeMap<Height, (Vec<Arc<Block>>, Certificate)>,
+    is_sound: bool,
+    visit: V,
+}
+
+impl<V: FnMut(&Block, Vec<Effect>)> Walk<V> {
+    fn set_aside(&mut self, record: &[u8]) {
+        if let Ok(Stored::Backfilled(piece)) = codec::decode(record)
+            && piece.last() > self.replay.chain().tip().id().height
+        {
+            self.backfilled.insert(piece.first(), (piece.blocks, piece.certificate));
+        }
+    }
+
+    /// Those whose turn has come.
+    fn take_backfilled(&mut self) {
+        while let Some(next) = self.backfilled.first_entry()
+            && let chain = self.replay.chain()
+            && (*next.key() <= chain.tip().id().height || chain.get(&next.get().0[0].header.parent).is_some())
+        {
+            let (blocks, certificate) = next.remove();
+            let records = blocks.into_iter().map(Stored::Block).chain([Stored::Final(certificate)]);
+            records.for_each(|it| self.take(&codec::encode(&it)));
+        }
+    }
+
+    fn take(&mut self, record: &[u8]) {
+        let is_true = |it| check(it, self.replay.chain(), &mut self.executed);
+        self.is_sound = self.is_sound && codec::decode(record).is_ok_and(is_true);
+        if !self.is_sound {
             return;
         }
-        replay.record(record);
-        let chain = replay.chain();
-        let later = executed.split_off(&(chain.tip().id().height.next(), Hash::ZERO));
-        for ((height, hash), (block, effects)) in std::mem::replace(&mut executed, later) {
-            if chain.final_hash(height) == Some(hash) {
-                visit(&block, effects);
-            }
+        self.replay.record(record);
+        let chain = self.replay.chain();
+        let later = self.executed.split_off(&(chain.tip().id().height.next(), Hash::ZERO));
+        let mut due = std::mem::replace(&mut self.executed, later);
+        // By their parents, since one certificate may finalize more blocks than the chain remembers.
+        let (mut newest_first, mut next) = (Vec::new(), chain.tip().id());
+        while let Some((block, effects)) = due.remove(&(next.height, next.hash)) {
+            next = block.header.parent_id();
+            newest_first.push((block, effects));
         }
-    })?;
-    let chain = replay.into_chain();
-    backup.require_height(chain.tip().id().height, from).map(|()| chain)
+        newest_first.into_iter().rev().for_each(|(block, effects)| (self.visit)(&block, effects));
+    }
 }
 
 type Executed = BTreeMap<(Height, Hash), (Arc<Block>, Vec<Effect>)>;

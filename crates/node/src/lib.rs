@@ -44,7 +44,7 @@ mod writer;
 
 pub use allocator::Allocator;
 pub use backup::{Backup, back_up, restore};
-pub use backup_replay::replay_backup;
+pub use backup_replay::{ReplayStart, replay_backup};
 pub use bookmark::{Age, Bookmark, LogEnd, MEMORY_VARIABLE, bookmark_path};
 pub use config::NodeConfig;
 pub use error::Error;

@@ -3,6 +3,7 @@
 use crate::{Age, Bookmark, Error, LogEnd};
 use chain::{Chain, Pipeline, Restore, Unpacked};
 use protocol::{Address, Amount, Genesis, Height, ShardId, Zip215};
+use std::ops::RangeBounds;
 use std::sync::Arc;
 use store::{Config, Damage, Disk, FileKind, Log, SnapshotReader};
 use validator::{Decoded, Replay};
@@ -69,7 +70,7 @@ fn replay_disk<D: Disk>(
     skims: bool,
 ) -> Result<Recovered<D>, Error> {
     let has_log = || disk.list().is_ok_and(|names| names.iter().any(|it| FileKind::of(it) == Some(FileKind::Segment)));
-    let (mut replay, bad_opening) = match (newest_snapshot(&disk, genesis, shard, pipeline)?, shard) {
+    let (mut replay, bad_opening) = match (newest_snapshot(&disk, genesis, shard, .., pipeline)?, shard) {
         (Some(snapshot), _) => (Replay::new(snapshot), None),
         (None, None) => (Replay::standby(genesis.clone()), None),
         (None, Some(shard)) => match opening() {
@@ -119,9 +120,10 @@ pub(crate) fn newest_snapshot(
     disk: &impl Disk,
     genesis: &Arc<Genesis>,
     shard: Option<ShardId>,
+    among: impl RangeBounds<Height>,
     pipeline: &impl Pipeline,
 ) -> Result<Option<Chain>, Error> {
-    for height in store::snapshots(disk)? {
+    for height in store::snapshots(disk)?.into_iter().filter(|it| among.contains(it)) {
         match restore(disk, height, genesis, shard, pipeline) {
             Ok(chain) => return Ok(Some(chain)),
             Err(why) => match why.downcast::<store::Error>() {

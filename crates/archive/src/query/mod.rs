@@ -24,7 +24,7 @@ pub use checks::{Newest, PROOF_PATIENCE, ProvenBalance};
 pub use cursor::Cursor;
 pub use operations::ArchivedAuthorization;
 pub(crate) use origins::{StreamPlace, movements_with_transfers};
-pub use replay::{Effective, Landed, Reach, Replay, Signed, Stretch, follows};
+pub use replay::{Effective, Forward, Landed, Reach, Replay, Signed, Stretch, follows};
 pub(crate) use scanning::{Change, Scan};
 pub(crate) use searching::{Listing, Searcher};
 pub use statement::Statement;

@@ -4,13 +4,14 @@ use super::searching::Searcher;
 use super::{Archive, ArchivedTransfer};
 use crate::catalog::Home;
 use crate::files::StoredBlock;
-use crate::progress::Coverage;
+use crate::progress::{Coverage, Progress};
 use crate::sql::Row;
-use crate::{Error, lock, subtrees, within};
+use crate::{Error, Indexer, lock, subtrees, within};
+use chain::Chain;
 use protocol::merkle::Frontier;
 use protocol::{
-    AccountOperation, Amount, Anchor, Committees, Credit, Hash, Height, Movement, Outcome, Record, Settlement, ShardId,
-    Time, Transfer, Zip215, codec,
+    AccountOperation, Amount, Anchor, Authorization, Bucket, Committees, Credit, Generation, Hash, Height, Movement,
+    Outcome, Position, Record, Route, Settlement, ShardId, Time, Transfer, Zip215, codec,
 };
 use std::collections::HashSet;
 use std::sync::Mutex;
@@ -53,15 +54,18 @@ pub struct Effective {
     pub settlements: Vec<Settlement>,
     /// Of its block.
     pub time: Time,
+    /// The authorizations that it made, used or closed, as it left them. No certificate covers these.
+    pub changed: Vec<Authorization>,
 }
 
 impl Effective {
     /// None if it changed nothing.
-    pub fn of(signed: Signed, settlements: Vec<Settlement>, time: Time) -> Option<Self> {
+    pub fn of(signed: Signed, settlements: Vec<Settlement>, time: Time, changed: Vec<Authorization>) -> Option<Self> {
         matches!(settlements.first()?.outcome, Outcome::Paid(_) | Outcome::Done).then_some(Self {
             signed,
             settlements,
             time,
+            changed,
         })
     }
 }
@@ -73,6 +77,13 @@ pub struct Landed {
     pub receiver: ShardId,
     pub position: u64,
     pub credit: Credit,
+}
+
+/// G2: a credit that `shard` sent on, with its sender and its position, and then its next receiver and its position.
+pub struct Forward {
+    pub shard: ShardId,
+    pub from: (ShardId, u64),
+    pub to: (ShardId, u64),
 }
 
 /// The end of an unbroken run of written blocks.
@@ -112,9 +123,74 @@ impl Archive {
 }
 
 impl Replay {
-    /// Gaps and blocks in doubt may lie before them.
+    /// The last that each shard is known to have made. Gaps and blocks in doubt may lie before them.
     pub fn last_blocks(&self) -> impl Iterator<Item = (ShardId, Height)> {
-        self.coverage.written.iter().map(|it| (it.shard, it.height))
+        self.coverage.written.iter().map(|it| (it.shard, Height(it.height.0 + u64::from(self.ends_in_gap(it)))))
+    }
+
+    /// G2: a shard that retires with its last blocks unwritten has a gap that no block follows.
+    fn ends_in_gap(&self, last: &Progress) -> bool {
+        last.retired && self.coverage.lacks_blocks_after(last.height.0..u64::MAX, |it| it == last.shard)
+    }
+
+    /// The lowest height above `after` that is written, or at which a gap ends.
+    pub fn next_block(&self, shard: ShardId, after: Height) -> Result<Option<Height>, Error> {
+        let query = format!(
+            "SELECT position FROM subtrees WHERE shard = {} AND level = 0 AND position > {} AND position <= {}
+             ORDER BY position LIMIT 1",
+            shard.0,
+            after.0,
+            self.coverage.of(shard).height.0
+        );
+        self.scan(&query)?.pop().map(|mut row| row.number().map(Height)).transpose()
+    }
+
+    /// The shard's cursors, by slot, at the end of a [reach](Self::reach). Before a gap, they may be too low.
+    pub fn received(&self, shard: ShardId, height: Height) -> Result<Vec<u64>, Error> {
+        let last = self.coverage.of(shard);
+        if height == last.height {
+            return Ok(last.counts.iter().map(|it| it.received).collect());
+        }
+        let query = format!(
+            "SELECT sender, max(position) FROM movements
+             WHERE shard = {} AND height <= {} AND position IS NOT NULL GROUP BY sender",
+            shard.0, height.0
+        );
+        let mut cursors = vec![0; last.counts.len()];
+        for mut row in self.scan(&query)? {
+            let (sender, position) = (row.shard()?, row.number()?);
+            cursors.get_mut(sender.slot()).into_iter().for_each(|cursor| *cursor = position + 1);
+        }
+        Ok(cursors)
+    }
+
+    pub fn forwards(&self) -> Result<Vec<Forward>, Error> {
+        let mut forwards = Vec::new();
+        for mut row in self.scan("SELECT shard, sender, sender_position, receiver, position FROM forwards")? {
+            let (shard, from, to) = (row.shard()?, (row.shard()?, row.number()?), (row.shard()?, row.number()?));
+            forwards.extend(self.coverage.shows_forward(shard, to.0, to.1).then_some(Forward { shard, from, to }));
+        }
+        Ok(forwards)
+    }
+
+    /// G2: each owner that a bucket is known to have had since the genesis.
+    pub fn owners(&self) -> Result<Vec<(Bucket, Route)>, Error> {
+        let query = "SELECT bucket, generation, shard FROM owners
+                     UNION SELECT bucket, generation, shard FROM owners_after_gaps";
+        let owner = |mut row: Row| {
+            let (bucket, generation) = (Bucket::try_from(row.number()? as usize), row.number()?.try_into());
+            let (bucket, generation) =
+                bucket.ok().zip(generation.ok()).ok_or_else(|| Error::Damaged("a row of `owners` is false".into()))?;
+            Ok((bucket, Route { generation: Generation(generation), shard: row.shard()? }))
+        };
+        self.scan(query)?.into_iter().map(owner).collect()
+    }
+
+    /// The shard's verified state at some height that is written.
+    pub fn checkpoint(&self, shard: ShardId) -> Result<Option<Chain>, Error> {
+        let resumed = Indexer::resume(self.archive.database.clone(), self.archive.genesis.clone(), shard)?;
+        let is_proven = |it: &Indexer| self.coverage.shows(Position { shard, height: it.height(), index: 0 });
+        Ok(resumed.filter(is_proven).map(|it| it.chain().clone()))
     }
 
     /// None if the block at `after` is not written.
@@ -128,7 +204,7 @@ impl Replay {
             None => Reach {
                 height: last.height,
                 time: last.time,
-                retired: last.retired,
+                retired: last.retired && !self.ends_in_gap(&last),
                 sent: last.counts.iter().map(|it| it.sent).collect(),
                 follows: follows(last.dependencies.iter().copied(), &last.flushed),
             },
@@ -261,7 +337,8 @@ fn verified(
             Some(whole) => Signed::Operation(whole.operation.clone()),
             None => Signed::Transfer(legs[0].transfer.clone()),
         };
-        Effective::of(signed, legs.iter().map(|it| it.settlement).collect(), header.time)
+        let changed = legs[0].part_of.iter().flat_map(|whole| &whole.changed).map(|&(record, _)| record).collect();
+        Effective::of(signed, legs.iter().map(|it| it.settlement).collect(), header.time, changed)
     };
     Ok(rows.chunk_by(|a, b| a.settlement.position == b.settlement.position).filter_map(whole).collect())
 }

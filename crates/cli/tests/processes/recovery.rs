@@ -56,6 +56,15 @@ fn back_up(rig: &Rig, shard: usize, to: &str) {
     rig.shell.run(&format!("backup network/validators/{} {to}", rig.leader_first(SHARDS[shard])[0]), 0);
 }
 
+/// As backups of format 5 did. Returns how many it had.
+pub fn keep_only_the_newest_snapshot(rig: &Rig, backup: &str) -> usize {
+    let files = fs::read_dir(rig.shell.path(backup).join("data")).unwrap().map(|it| it.unwrap());
+    let snapshots = files.filter(|it| it.file_name().to_str().unwrap().starts_with("snapshot-"));
+    let snapshots = std::collections::BTreeSet::from_iter(snapshots.map(|it| it.path()));
+    snapshots.iter().rev().skip(1).for_each(|it| fs::remove_file(it).unwrap());
+    snapshots.len()
+}
+
 pub fn exported(rig: &Rig, folder: &str) -> Export {
     Export::read(&rig.shell.path(folder), &|_| ()).unwrap()
 }
@@ -243,7 +252,7 @@ fn a_payee_keeps_a_credit_whose_debit_the_archive_lacks_and_a_later_source_finds
     );
     shell.says("export next --from borne --backups backup", 1, "it is no base");
     shell.run(&format!("export alone --from base --shortfalls-from {}", TREASURY.address()), 0);
-    assert_eq!(balances("alone"), [10_000, 0, 10_600, 9_400]);
+    assert_eq!(balances("alone"), [10_000, 100, 10_600, 9_300]);
 
     assert_eq!(shell.json(&format!("export whole --from base {ARCHIVE} --backups backup"), 0)["shortfalls"], 0);
     assert_eq!(balances("whole"), [9_300, 100, 10_600, 10_000]);
@@ -306,7 +315,12 @@ fn damaged_false_and_ill_fitting_sources_are_refused_and_leave_nothing() {
         assert!(!shell.path("bad").exists());
     };
     refuses("--backups early late", "from different moments");
-    refuses(&format!("{ARCHIVE} --backups late"), "no source goes on from height");
+    // Without a state from before the archive's end, the backup's older blocks are of no use.
+    shell.run(&format!("export base {ARCHIVE}"), 0);
+    keep_only_the_newest_snapshot(&rig, "late");
+    fs::rename(shell.path("network/openings"), shell.path("openings")).unwrap();
+    refuses("--from base --backups late", "no source goes on from height");
+    fs::rename(shell.path("openings"), shell.path("network/openings")).unwrap();
     let one = "id = (SELECT min(id) FROM transfers)";
     for (number, (harm, why)) in [
         (format!("DELETE FROM ids WHERE {one}; DELETE FROM transfers WHERE {one}"), "100 debits"),
@@ -329,10 +343,10 @@ fn damaged_false_and_ill_fitting_sources_are_refused_and_leave_nothing() {
     shell.write("good/balances.csv", &table.replacen(",10000\n", ",10001\n", 1));
     shell.says("init --dir new --balances good", 1, "is not as it was exported");
     shell.write("good/balances.csv", &format!("\u{feff}{}", table.replace('\n', "\r\n")));
-    shell.write("good/cut.json", &cut.replacen("\"version\": 5", "\"version\": 6", 1));
-    shell.says("init --dir new --balances good", 1, "has format version 6");
+    shell.write("good/cut.json", &cut.replacen("\"version\": 6", "\"version\": 7", 1));
+    shell.says("init --dir new --balances good", 1, "has format version 7");
     shell.write("good/cut.json", &cut);
     shell.run("init --dir new --balances good", 0);
     shell.write("new/cut.json", &cut.replacen("\"height\": ", "\"height\": 1", 1));
-    shell.says("verify good/cut.json --dir new", 1, "is not the cut from which this network opened");
+    shell.says("verify good/balances.csv --dir new", 1, "is not the cut from which this network opened");
 }

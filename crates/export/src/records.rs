@@ -1,0 +1,154 @@
+//! D2, D5: the authorizations of one bucket's accounts. An operation's money and its record are counted together.
+
+use crate::sums::Sums;
+use archive::{Effective, Signed};
+use fleet::{Debt, DebtKind};
+use ledger::Clocks;
+use protocol::{
+    AccountAction, AccountOperation, Address, Amount, Authorization, Authorize, Debit, Generation, Hash, Height,
+    MAX_HOLDS_OF_A_CARD, OperationId, Time,
+};
+use std::collections::{BTreeMap, HashMap};
+
+pub(crate) struct Records {
+    pub authorized: BTreeMap<Address, Vec<Authorization>>,
+    /// The base has all operations of earlier ones. So those of this one come from one shard, and in their order.
+    pub generation: Generation,
+    /// Operations of later generations. They wait until all shards are read.
+    later: Vec<Effective>,
+    /// Where each open one was made, unless the base has it.
+    made: HashMap<OperationId, (Generation, Height)>,
+    /// Lists of several payees, by their hash.
+    pub payee_lists: HashMap<Option<Hash>, Vec<Address>>,
+    /// How many operations did not follow from those before them.
+    pub misfits: usize,
+    /// Those of them that are not counted.
+    pub undone: Vec<Effective>,
+    /// What the others show to be lost.
+    pub lost: BTreeMap<OperationId, Debt>,
+}
+
+impl Default for Records {
+    fn default() -> Self {
+        let (authorized, later, made, payee_lists, misfits, undone, lost) = Default::default();
+        Self { authorized, generation: Generation(1), later, made, payee_lists, misfits, undone, lost }
+    }
+}
+
+impl Records {
+    /// Each shard's must come in their order.
+    pub fn count(&mut self, effective: Effective, sums: &Sums) {
+        if effective.settlements[0].generation == self.generation {
+            self.apply(effective, sums);
+        } else {
+            self.later.push(effective);
+        }
+    }
+
+    /// Once all shards are counted.
+    pub fn close(&mut self, sums: &Sums) {
+        let mut later = std::mem::take(&mut self.later);
+        later.sort_by_key(|it| it.settlements[0].generation);
+        later.into_iter().for_each(|it| self.apply(it, sums));
+    }
+
+    pub fn find(&self, account: Address, id: OperationId) -> Option<&Authorization> {
+        self.authorized.get(&account)?.iter().find(|it| it.id == id)
+    }
+
+    /// D5: closes the cards and mandates that a source shows closed beyond the cut. A hold stays open, since the debit
+    /// that closed it is not counted. `is_closed` is told where the record was made, unless the base has it.
+    pub fn revoke(&mut self, is_closed: impl Fn(OperationId, Option<(Generation, Height)>) -> bool) {
+        self.authorized.retain(|_, records| {
+            records.retain(|it| it.reserve || !is_closed(it.id, self.made.get(&it.id).copied()));
+            !records.is_empty()
+        });
+    }
+
+    fn apply(&mut self, effective: Effective, sums: &Sums) {
+        let (Signed::Operation(operation), settlement) = (&effective.signed, effective.settlements[0]) else { return };
+        self.generation = settlement.generation;
+        if !self.judge(operation, &effective) {
+            self.misfits += 1;
+            if self.is_of_payout(operation, &effective) {
+                return self.undone.push(effective);
+            }
+            self.mend(operation, &effective);
+        }
+        sums.count(&effective);
+        match &operation.action {
+            AccountAction::Authorize(terms) => {
+                self.made.insert(settlement.id, (settlement.generation, settlement.position.height));
+                if terms.payees.len() > 1 {
+                    self.payee_lists.insert(Authorization::bind(&terms.payees), terms.payees.clone());
+                }
+            }
+            AccountAction::Debit(_) | AccountAction::Close(_) => {}
+        }
+    }
+
+    /// By the ledger's own rule. Its shard has found that the money was there, and that any hold was overdue.
+    fn judge(&mut self, operation: &AccountOperation, Effective { settlements, time, .. }: &Effective) -> bool {
+        let clocks = Clocks { block: *time, elapsed: Time(u64::MAX) };
+        let before = self.authorized.get(&operation.account).cloned().unwrap_or_default();
+        let Ok(allowed) = ledger::judge((settlements[0].id, operation), Amount(u64::MAX), before, clocks) else {
+            return false;
+        };
+        allowed.closed.iter().for_each(|it| _ = self.made.remove(&it.id));
+        if allowed.records.is_empty() {
+            self.authorized.remove(&operation.account);
+        } else {
+            self.authorized.insert(operation.account, allowed.records);
+        }
+        true
+    }
+
+    /// P17: the total of a hold for any payee says which line is next. No total could stand for the lines after a lost
+    /// debit without it, so those are undone, and paid anew.
+    fn is_of_payout(&self, operation: &AccountOperation, effective: &Effective) -> bool {
+        let AccountAction::Debit(Debit { authorization: Some(id), expected: Some(_), .. }) = operation.action else {
+            return false;
+        };
+        let record = self.find(operation.account, id).or_else(|| effective.changed.iter().find(|it| it.id == id));
+        record.is_some_and(|it| it.reserve && it.payees.is_none())
+    }
+
+    /// Applies an operation that follows a lost one, as if that had never been.
+    fn mend(&mut self, operation: &AccountOperation, effective: &Effective) {
+        let (account, own) = (operation.account, effective.settlements[0].id);
+        let debt =
+            |kind, amount, id| (id, Debt { payer: Some(account), authorization: Some(id), ..Debt::new(kind, amount) });
+        let missing = |id| debt(DebtKind::AuthorizationLost, Amount::ZERO, id);
+        let named = operation.authorization();
+        let record = named.and_then(|id| self.find(account, id)).copied();
+        match (&operation.action, record) {
+            (AccountAction::Debit(debit), Some(record)) => {
+                let action = Debit { expected: None, ..debit.clone() }.into();
+                if self.judge(&AccountOperation { action, ..*operation }, effective) {
+                    let lacking = debit.expected.and_then(|it| it.checked_sub(record.total));
+                    let payee = if let [only] = &debit.legs[..] { record.payees.map(|_| only.payee) } else { None };
+                    let (id, debt) = debt(DebtKind::DebitLost, lacking.unwrap_or_default(), record.id);
+                    self.lost.insert(id, Debt { payee, ..debt });
+                } else {
+                    // Its total would lack this debit, and a job would make it again.
+                    self.authorized.entry(account).or_default().retain(|it| it.id != record.id);
+                    self.authorized.retain(|_, records| !records.is_empty());
+                    self.lost.extend([missing(record.id)]);
+                }
+            }
+            (AccountAction::Debit(_) | AccountAction::Close(_), _) => self.lost.extend(named.map(missing)),
+            (AccountAction::Authorize(terms), _) => {
+                let action = Authorize { card: None, ..terms.clone() }.into();
+                let of_card = self.authorized.get(&account).into_iter().flatten().filter(|it| it.card == named);
+                if of_card.count() < MAX_HOLDS_OF_A_CARD
+                    && self.judge(&AccountOperation { action, signer: account.0, ..*operation }, effective)
+                {
+                    self.authorized.entry(account).or_default().last_mut().expect("it was just made").card = named;
+                } else {
+                    self.lost.extend([missing(own)]);
+                }
+                self.lost.extend(named.filter(|_| record.is_none()).map(missing));
+            }
+        }
+    }
+}

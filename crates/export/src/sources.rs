@@ -1,0 +1,151 @@
+//! D3, D4: all that is left of a network, and how far it leads from a base.
+
+use crate::archived::Archived;
+use crate::backed_up::{BackedUp, Reader, Start};
+use crate::books::{Base, Books, Closed};
+use crate::rolling::{self, Route, Source};
+use crate::{Remains, snapshots};
+use anyhow::{Result, anyhow};
+use fleet::{Meter, Network, OnProgress, ShardEnd, Step};
+use ledger::Ledger;
+use protocol::{Bucket, Height, ShardId};
+use rayon::prelude::*;
+use std::collections::{BTreeMap, HashSet};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+pub(crate) struct Sources<'a> {
+    pub archives: &'a [Archived],
+    pub backups: Vec<BackedUp<'a>>,
+    /// The accounts in each shard's newest backup.
+    newest: BTreeMap<ShardId, (Height, Ledger)>,
+}
+
+impl<'a> Sources<'a> {
+    pub fn open(
+        archives: &'a [Archived],
+        network: &'a Network,
+        Remains { backups: paths, .. }: &'a Remains,
+        scratch: &'a Path,
+        progress: OnProgress,
+    ) -> Result<Self> {
+        let meter = (!paths.is_empty()).then(|| Meter::start(Step::VerifyingBackups, paths.len() as u64, progress));
+        let newest = Mutex::new(BTreeMap::new());
+        let open = |path: &'a PathBuf| {
+            let opened = BackedUp::open(Reader { path, network, scratch, start: Start::Newest })?;
+            meter.iter().for_each(|meter| meter.add(1));
+            let Some((backup, chain)) = opened else { return Ok(None) };
+            let (mut newest, height) = (newest.lock().expect("nothing panics with it"), backup.state.end.height);
+            if newest.get(&chain.shard()).is_none_or(|&(other, _)| other < height) {
+                newest.extend(chain.ledger().map(|ledger| (chain.shard(), (height, ledger))));
+            }
+            Ok(Some(backup))
+        };
+        let backups = paths.par_iter().map(open).filter_map(Result::transpose).collect::<Result<Vec<_>>>()?;
+        Ok(Self { archives, backups, newest: newest.into_inner().expect("nothing panics with it") })
+    }
+
+    pub fn all(&self) -> Vec<&dyn Source> {
+        let archives = self.archives.iter().map(|it| it as &dyn Source);
+        archives.chain(self.backups.iter().map(|it| it as &dyn Source)).collect()
+    }
+
+    /// The base that the newest backups of each shard make, if they fit.
+    pub fn fitted(&self) -> Result<Base> {
+        let is_newest = |it: &&snapshots::Remainder| self.newest[&it.shard].0 == it.end.height;
+        let base = snapshots::fit(Books::default(), self.backups.iter().map(|it| &it.state).filter(is_newest))?;
+        self.newest.par_iter().for_each(|(_, (_, ledger))| base.books.add_ledger(ledger));
+        Ok(base)
+    }
+
+    /// Where each shard ends if it is counted from `base` on, and what is to be read for that.
+    pub fn plan(&self, base: &[ShardEnd]) -> Result<(Vec<ShardEnd>, Vec<Route<'_>>)> {
+        let (sources, mut ends) = (self.all(), base.to_vec());
+        let slots = self.backups.iter().map(|it| it.state.end.sent.len() - 1);
+        let known = sources.iter().flat_map(|it| it.last_blocks()).map(|(shard, _)| shard.slot());
+        ends.resize(known.chain(slots).fold(ends.len(), usize::max), ShardEnd::default());
+        let plan = |(shard, end): (ShardId, &mut ShardEnd)| {
+            let route = rolling::plan(shard, end, &sources)?;
+            let mut notices = self.backups.iter().filter_map(|it| it.state.directory.retirement(shard));
+            end.retired |= notices.any(|it| it.history.height <= end.height);
+            Ok(route)
+        };
+        let routes = (0..).map(ShardId).zip(&mut ends).map(plan).collect::<Result<_>>()?;
+        Ok((ends, routes))
+    }
+
+    /// D4: the shards of which a source has blocks beyond these ends, each with what to say of it.
+    pub fn gaps(&self, ends: &[ShardEnd]) -> BTreeMap<ShardId, anyhow::Error> {
+        let last_blocks = self.all().into_iter().flat_map(|it| it.last_blocks().into_iter().map(move |at| (it, at)));
+        let gap = |(source, (shard, last)): (_, (ShardId, _))| {
+            let ShardEnd { height, retired, .. } = ends[usize::from(shard.0)];
+            let why = anyhow!(
+                "{source} shows that shard {shard} reached height {last}, but no source goes on from height {height}. Give \
+                 one that does, or take a new base from the network if it still runs. Otherwise --accept-gaps gives up \
+                 all that the shard did later"
+            );
+            (height < last && !retired).then_some((shard, why))
+        };
+        last_blocks.filter_map(gap).collect()
+    }
+
+    /// Closes as many gaps after `base` as the backups' older blocks can. Says whether none is left.
+    pub fn bridge(&mut self, base: &[ShardEnd]) -> Result<bool> {
+        let mut tried = HashSet::new();
+        loop {
+            let (ends, _) = self.plan(base)?;
+            let gaps = self.gaps(&ends);
+            let starts = gaps.keys().map(|&shard| (shard, ends[usize::from(shard.0)].height));
+            if !self.read_from(&Vec::from_iter(starts.filter(|&it| tried.insert(it))))? {
+                return Ok(gaps.is_empty());
+            }
+        }
+    }
+
+    /// N3: a backup keeps the blocks below its newest snapshot that the archives lack. Adds a run of them from each of
+    /// these heights on, where there is one, and says whether there was any.
+    pub fn read_from(&mut self, starts: &[(ShardId, Height)]) -> Result<bool> {
+        let run_from = |&(shard, height): &(ShardId, Height)| {
+            let backups = self.backups.iter().filter(|it| it.state.shard == shard && it.state.end.height > height);
+            if backups.clone().any(|it| it.replayed.roots.contains_key(&height)) {
+                return Ok(None);
+            }
+            for backup in backups.filter(|it| matches!(it.reader.start, Start::Newest)) {
+                let checkpoints = self.archives.iter().map(|it| Start::Checkpoint(shard, it));
+                for start in [Start::AtMost(shard, height)].into_iter().chain(checkpoints) {
+                    if let Some((run, _)) = BackedUp::open(Reader { start, ..backup.reader })?
+                        && run.reach(shard, height)?.is_some_and(|end| end.height > height)
+                    {
+                        return Ok(Some(run));
+                    }
+                }
+            }
+            Ok(None)
+        };
+        let runs = starts.par_iter().map(run_from).filter_map(Result::transpose).collect::<Result<Vec<_>>>()?;
+        let has_any = !runs.is_empty();
+        self.backups.extend(runs);
+        Ok(has_any)
+    }
+
+    /// D5: closes each card and mandate that a later state of its account lacks.
+    pub fn revoke_closed(&self, books: &mut Closed, base: &[ShardEnd], shards: usize) -> Result<()> {
+        let mut compare = |shard: ShardId, height: Height, ledger: &Ledger| {
+            let is_after_base = base.get(usize::from(shard.0)).is_none_or(|end| end.height <= height);
+            let open: HashSet<_> = ledger.authorized().flat_map(|(.., records)| records).map(|it| it.id).collect();
+            for (bucket, records) in Bucket::all().zip(&mut books.buckets) {
+                let Some(generation) = ledger.generation(bucket) else { continue };
+                records.revoke(|id, made| {
+                    !open.contains(&id) && made.map_or(is_after_base, |at| at <= (generation, height))
+                });
+            }
+        };
+        self.newest.iter().for_each(|(&shard, (height, ledger))| compare(shard, *height, ledger));
+        for (archive, shard) in self.archives.iter().flat_map(|it| (0..shards as u16).map(move |n| (it, ShardId(n)))) {
+            if let Some(chain) = archive.checkpoint(shard)? {
+                chain.ledger().iter().for_each(|ledger| compare(shard, chain.tip().id().height, ledger));
+            }
+        }
+        Ok(())
+    }
+}
