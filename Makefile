@@ -70,7 +70,7 @@ ifdef ONE_BUILD
 debug-program: test-programs
 else
 debug-program:
-	cargo build --locked --package ridgeline-cli
+	cargo build --locked --package ridgeline-cli --bins --example gate
 endif
 
 # Unoptimized, since it only starts processes.

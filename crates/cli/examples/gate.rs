@@ -13,7 +13,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
-use client::gate::{Charge, Gate, GateOptions, Ledger, Verdict, is_past_grace, save_whole};
+use client::gate::{Charge, Gate, GateOptions, Ledger, Verdict, is_past_grace, is_refusal, save_whole};
 use client::{AnyReceipt, SavedReceipt};
 use protocol::{
     Address, Amount, Committees, Directory, Epoch, Genesis, Header, Height, HistoryRoot, Reading, SecretKey, ShardId,
@@ -76,10 +76,13 @@ fn main() -> Result<()> {
         trusted: setting("RIDGELINE_TRUSTED_GATEWAY"),
         token: setting("RIDGELINE_TOKEN").context("set RIDGELINE_TOKEN")?,
     };
+    // After a recovery, the folder has the directory of the network before.
+    let is_ours =
+        |(_, kept): &(Time, Directory)| kept.committees.first().is_some_and(|it| it.scope.network == genesis.network);
     let trust = Trust {
         gateways: gateways.clone(),
         committees: Committees::new(&genesis),
-        directory: fs::read(&directory_file).ok().and_then(|bytes| codec::decode(&bytes).ok()),
+        directory: fs::read(&directory_file).ok().and_then(|bytes| codec::decode(&bytes).ok()).filter(is_ours),
         directory_file,
         asked_at: Time(0),
     };
@@ -108,9 +111,10 @@ fn main() -> Result<()> {
         // A real card signs for itself, and the gate never sees its key.
         let (card, mut barrier) = (SecretKey::derived("wallet", wallet.parse()?), io::stdout().lock());
         let (sign, open) = (|fare: Transfer| Ok(fare.sign(&card)), || writeln!(barrier, "open"));
-        let charge = runtime.block_on(gate.tap(Address(card.public()), Amount(fare.parse()?), sign, open))?;
+        let address = Address(card.public());
+        let charge = runtime.block_on(gate.tap(address, Amount(fare.parse()?), sign, open))?;
         if !matches!(charge, Charge::Paid | Charge::Honoured) {
-            writeln!(barrier, "closed: {charge}")?;
+            writeln!(barrier, "closed: {}", gate.advice(address, charge))?;
         }
     }
     Ok(())
@@ -138,19 +142,16 @@ impl Remote {
     fn verdict(&self, fare: &Transaction) -> Result<Verdict> {
         let Gateways { url, trusted, .. } = &self.gateways;
         if !is_past_grace(fare) {
-            let answer = self.gateways.send(fare)?;
-            let is_clock_wrong =
-                matches!(answer["reason"].as_str(), Some("too-early" | "past-grace")) && now() <= fare.expiry();
-            let is_refused = matches!(answer["status"].as_u64(), Some(400 | 401 | 403..=405 | 413 | 422));
-            return self.judge(fare, &answer, is_refused || is_clock_wrong);
+            let (status, answer) = self.gateways.send(fare)?;
+            return self.judge(fare, status, &answer, is_refusal(fare, status, &answer));
         }
         // M3: the shard has forgotten it, and can no longer execute it.
         let look_up = |url: &String| {
-            let answer = self.gateways.look_up(url, fare)?;
+            let (status, answer) = self.gateways.look_up(url, fare)?;
             if answer["type"] == "urn:ridgeline:problem:not-found" && trusted.as_ref() == Some(url) {
                 return Ok(Verdict::NeverExecuted);
             }
-            self.judge(fare, &answer, matches!(answer["status"].as_u64(), Some(401 | 403)))
+            self.judge(fare, status, &answer, matches!(status, 401 | 403))
         };
         match trusted {
             Some(trusted) if trusted != url => look_up(trusted).or_else(|_| look_up(url)),
@@ -158,12 +159,12 @@ impl Remote {
         }
     }
 
-    fn judge(&self, fare: &Transaction, answer: &Value, is_refused: bool) -> Result<Verdict> {
+    fn judge(&self, fare: &Transaction, status: u16, answer: &Value, is_refused: bool) -> Result<Verdict> {
         if is_refused {
-            eprintln!("this gate is refused: the gateway says {}", answer["detail"]);
+            eprintln!("this gate is refused: the gateway says {status}, and {}", answer["detail"]);
             return Ok(Verdict::Refused);
         }
-        ensure!(answer["receipt"].is_object(), "no receipt: the gateway says {}", answer["detail"]);
+        ensure!(answer["receipt"].is_object(), "no receipt: the gateway says {status}, and {}", answer["detail"]);
         match fare {
             Transaction::Transfer(_) => self.prove(fare, &answer["receipt"]).map(Verdict::Receipt),
             Transaction::Operation(_) => self.prove(fare, &answer["receipt"]).map(Verdict::OperationReceipt),
@@ -222,7 +223,10 @@ impl Trust {
         ensure!(directory.hash() == reading.roots.directory, "the directory is forged");
         let is_older = self.directory.as_ref().is_some_and(|(_, known)| known.version > directory.version);
         ensure!(!is_older && !directory.committees.is_empty(), "the directory is out of date");
-        Ok(save_whole(&self.directory_file, &codec::encode(self.directory.insert((time, directory))))?)
+        if let Err(why) = save_whole(&self.directory_file, &codec::encode(self.directory.insert((time, directory)))) {
+            eprintln!("the directory cannot be kept: {why}");
+        }
+        Ok(())
     }
 
     fn reading(&mut self, json: &Value) -> Result<Verified<Reading>> {
@@ -279,12 +283,12 @@ impl Trust {
 }
 
 impl Gateways {
-    fn send(&self, fare: &Transaction) -> Result<Value> {
+    fn send(&self, fare: &Transaction) -> Result<(u16, Value)> {
         let request = self.http.post(format!("{}{}?wait_ms={WAIT_MS}", self.url, path_of(fare)));
         read(self.with_headers(request).send(json!({ "bytes": BASE64.encode(fare.to_bytes()) }).to_string())?)
     }
 
-    fn look_up(&self, url: &str, fare: &Transaction) -> Result<Value> {
+    fn look_up(&self, url: &str, fare: &Transaction) -> Result<(u16, Value)> {
         let (path, id, expiry) = (path_of(fare), fare.id(), archive::calendar::show(fare.expiry()));
         let request = self.http.get(format!("{url}{path}/{id}?expiry={expiry}&wait_ms={WAIT_MS}"));
         // A receipt shows the rider's balance, so it is only for whoever has the signed fare.
@@ -292,7 +296,7 @@ impl Gateways {
     }
 
     fn get(&self, url: &str, path: &str) -> Result<Value> {
-        read(self.with_headers(self.http.get(format!("{url}{path}"))).call()?)
+        Ok(read(self.with_headers(self.http.get(format!("{url}{path}"))).call()?)?.1)
     }
 
     /// A gate reads no balance, so it keeps no read token.
@@ -305,8 +309,10 @@ fn path_of(fare: &Transaction) -> &'static str {
     if let Transaction::Transfer(_) = fare { "/v1/transfers" } else { "/v1/operations" }
 }
 
-fn read(response: ureq::http::Response<ureq::Body>) -> Result<Value> {
-    Ok(serde_json::from_slice(&response.into_body().read_to_vec()?)?)
+/// The status, and the body. That is null if it is a proxy's own page.
+fn read(response: ureq::http::Response<ureq::Body>) -> Result<(u16, Value)> {
+    let status = response.status().as_u16();
+    Ok((status, serde_json::from_slice(&response.into_body().read_to_vec()?).unwrap_or_default()))
 }
 
 fn decode<T: borsh::BorshDeserialize>(json: &Value) -> Result<T> {

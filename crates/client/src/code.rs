@@ -98,7 +98,7 @@ impl Client {
     /// It tells an access key that validators turn away from a network that is down.
     pub async fn code_of(&self, why: Unknown) -> ErrorCode {
         match why {
-            Unknown::Unreachable(_) if self.is_key_refused().await => ErrorCode::Unauthorized,
+            Unknown::Unreachable(shard) if self.is_key_refused(shard).await => ErrorCode::Unauthorized,
             _ => why.into(),
         }
     }

@@ -12,16 +12,10 @@ import fs from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { genesisFromJson, Wallet } from "@ridgeline/sdk";
-import { type Charge, Gate } from "@ridgeline/sdk/gate";
+import { Gate } from "@ridgeline/sdk/gate";
 
 /** Between two rounds of asking after the unsettled fares. */
 const PAUSE_MS = 1_000;
-const WORDS: Partial<Record<Charge, string>> = {
-  unknown: "unknown, tap again",
-  barred: "barred until an earlier fare is settled, see staff",
-  refused: "out of service, use another gate",
-  "never-executed": "never executed",
-};
 
 const [url, genesisFile, folder, merchant] = process.argv.slice(2);
 const bearer = process.env.RIDGELINE_TOKEN;
@@ -49,7 +43,7 @@ for await (const line of createInterface({ input: process.stdin })) {
   // A real card signs for itself, and the gate never sees its key.
   const card = Wallet.demo(genesis, "wallet", Number(wallet));
   const charge = await gate.tap(card, BigInt(fare), () => say("open"));
-  if (charge !== "paid" && charge !== "honoured") await say(`closed: ${WORDS[charge] ?? charge}`);
+  if (charge !== "paid" && charge !== "honoured") await say(`closed: ${await gate.advice(card.address, charge)}`);
 }
 process.exit();
 
@@ -57,7 +51,7 @@ process.exit();
 async function askAfterUnsettled(): Promise<void> {
   for (;;) {
     await sleep(PAUSE_MS);
-    for await (const { charge } of gate.askAfterUnsettled()) await say(`late: ${WORDS[charge] ?? charge}`);
+    for await (const { charge } of gate.askAfterUnsettled()) await say(`late: ${charge.replace("-", " ")}`);
   }
 }
 

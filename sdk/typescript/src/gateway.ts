@@ -1,7 +1,7 @@
 // The way to the gateways, and what to do when one lets us down. Nothing that comes back is believed here.
 
 import { base64 } from "@scure/base";
-import { Answer } from "./answer.js";
+import { Absent, Answer } from "./answer.js";
 import type { Hex } from "./borsh.js";
 import { ensure, Invalid, type Reason, Unknown } from "./errors.js";
 import { type Exchange, overFetch, overNode, type Reply, type Transport } from "./transport.js";
@@ -27,6 +27,7 @@ const STRAGGLERS_MS = 250;
 
 /** Asking again would change nothing. */
 const LASTING_REASONS: Reason[] = ["unauthorized", "not-in-archive", "gap", "no-archive"];
+const isLasting = ({ reason }: Unknown) => LASTING_REASONS.includes(reason);
 
 export interface GatewayOptions {
   /** One URL, or several of the same network. When one fails, stalls or lies, the next is tried. */
@@ -58,11 +59,17 @@ export function asUnknown(error: unknown): unknown {
   return error instanceof Invalid ? new Unknown("bad-answer", `a bad answer: ${error.message}`) : error;
 }
 
+/** A gateway has kept the connection, and said nothing. Asking it again would take all of a rider's patience. */
+class Hung extends Unknown {}
+
 export class Gateways {
   readonly #urls: string[];
   readonly #options: Settings;
   readonly #forBatches: Settings;
+  /** The one that a call begins with. */
   #turn = 0;
+  /** Those that hung at their last attempt, each with whether it is being checked on. */
+  readonly #hung = new Map<number, boolean>();
 
   constructor(options: GatewayOptions, network?: Hex) {
     this.#urls = [...new Set([options.gateways, options.trustedGateway ?? []].flat().map(canonical))];
@@ -79,23 +86,53 @@ export class Gateways {
   ): Promise<T> {
     const deadline = performance.now() + patienceMs;
     const options = isBatch ? this.#forBatches : this.#options;
-    for (let failures = 1; ; failures++) {
-      const turn = this.#turn;
+    const [first, count] = [this.#turn, this.#urls.length];
+    const latest: Unknown[] = [];
+    for (let tries = 1; ; tries++) {
+      const turn = (first + tries - 1) % count;
       try {
-        return await attempt(new Gateway(this.#urls[turn] as string, options, deadline, signal));
+        const result = await attempt(new Gateway(this.#urls[turn] as string, options, deadline, signal));
+        if (tries > 1) {
+          this.#turn = turn;
+          this.#hung.delete(turn);
+        }
+        return result;
       } catch (error) {
         const unknown = asUnknown(error);
         if (!(unknown instanceof Unknown)) throw error;
-        this.#turn = (turn + 1) % this.#urls.length;
+        latest[turn] = unknown;
+        if (!(unknown instanceof Hung)) this.#hung.delete(turn);
+        else if (!signal?.aborted && !this.#hung.has(turn)) this.#hung.set(turn, false);
 
-        const rounds = Math.floor(failures / this.#urls.length);
-        if (rounds > 0 && LASTING_REASONS.includes(unknown.reason)) throw unknown;
+        const [rounds, lasting] = [Math.floor(tries / count), latest.filter(isLasting)];
+        const absent = latest.find((it) => it instanceof Absent);
         // At random, so that a thousand gates do not come back to a busy shard at once.
         const longest = Math.min(FIRST_PAUSE_MS * (2 ** rounds - 1), LONGEST_PAUSE_MS);
         const pause = longest * (0.5 + Math.random() / 2);
-        if (signal?.aborted || performance.now() + pause >= deadline) throw unknown;
+        const isAnswered = lasting.length === count || (rounds > 0 && absent !== undefined);
+        if (isAnswered || signal?.aborted || performance.now() + pause >= deadline) {
+          if (this.#turn === first) this.#passTurnFrom(turn);
+          throw absent ?? lasting.find((it) => it.reason === "unauthorized") ?? lasting[0] ?? unknown;
+        }
         await new Promise((resolve) => setTimeout(resolve, pause));
       }
+    }
+  }
+
+  /** It passes over one that has hung, until that answers a question for which nobody waits. */
+  #passTurnFrom(last: number): void {
+    for (let step = 1; step < this.#urls.length; step++) {
+      const next = (last + step) % this.#urls.length;
+      if (!this.#hung.has(next) || this.#hung.size === this.#urls.length) {
+        this.#turn = next;
+        return;
+      }
+      if (this.#hung.get(next)) continue;
+      this.#hung.set(next, true);
+      new Gateway(this.#urls[next] as string, this.#options, performance.now(), undefined).ask("/v1/genesis").then(
+        () => this.#hung.delete(next),
+        () => this.#hung.set(next, false),
+      );
     }
   }
 
@@ -198,7 +235,7 @@ export class Gateway {
       this.signal?.throwIfAborted();
       return await step();
     } catch (error) {
-      if (isLate) throw new Unknown("timed-out", `${this.url} did not answer in time`);
+      if (isLate) throw new Hung("timed-out", `${this.url} did not answer in time`);
       exchange.cancel();
       throw new Unknown("unreachable", `no answer from ${this.url}: ${error}`);
     } finally {
@@ -217,5 +254,9 @@ async function answerTo(path: string, { status, next }: Reply): Promise<Answer> 
     text += piece;
     if (text.length > mostJson) throw new RangeError("its answer is too long");
   }
-  return new Answer(status, JSON.parse(text), mostBytes);
+  try {
+    return new Answer(status, JSON.parse(text), mostBytes);
+  } catch {
+    return new Answer(status, undefined, mostBytes);
+  }
 }

@@ -95,7 +95,7 @@ async function station(context: TestContext, hasArchive = false) {
   return { network, url, client, start, unsettled, signalThree, sign, leave, debited };
 }
 
-test("a fare that is paid late opens the barrier once, and only at its own price", async (context) => {
+test("a fare that is paid late opens the barrier once, and counts only for its own amount", async (context) => {
   const { start, signalThree, sign, leave, debited } = await station(context);
   const gate = start();
   signalThree("SIGSTOP");
@@ -106,7 +106,7 @@ test("a fare that is paid late opens the barrier once, and only at its own price
   assert.deepEqual([await ride(gate, "0 250"), await debited(0)], ["open", 500n]);
 
   leave(1, await sign(1, 1n));
-  assert.deepEqual([await ride(gate, "1 5000"), await debited(1)], ["open", 5001n]);
+  assert.deepEqual([await ride(gate, "1 5000"), await debited(1)], ["open", 5000n]);
   assert.deepEqual([await ride(gate, "1 1"), await debited(1)], ["open", 5001n]);
 
   // It dies just as it would open, since nobody reads its output.
@@ -147,8 +147,8 @@ test("after a long outage a card rides without the operator, and is charged at m
   assert.deepEqual([await ride(gate, "0 250"), await debited(0)], ["open", 0n]);
   assert.deepEqual([await ride(gate, "0 250"), await debited(0)], ["open", 250n]);
 
-  // It is good for a ride at its own price alone.
-  assert.deepEqual([await ride(gate, "1 5000"), await debited(1)], ["open", 5000n]);
+  // It is good for its own amount, and no more.
+  assert.deepEqual([await ride(gate, "1 5000"), await debited(1)], ["open", 4750n]);
   assert.deepEqual([await ride(gate, "1 250"), await debited(1)], ["open", 5000n]);
 });
 

@@ -144,7 +144,7 @@ test("an entry gate makes one hold for a ride, and one that is overdue opens not
   await assert.rejects(tap(rider(6), 900n), /makes holds/);
 });
 
-test("a gate that is refused honours nothing, and has one card at a time sign, until it is mended", async () => {
+test("a gate that is refused honours nothing, and has no further card sign, until it is mended", async () => {
   const { tap, ride, world, folder } = gateIn("refused");
   world.fetch = async (_, request) => (request?.body ? problem(403, "forbidden") : problem(503, "behind"));
   assert.deepEqual([await tap(rider(7), 250n), await tap(rider(8), 250n)], ["refused", "refused"]);
@@ -165,4 +165,49 @@ test("a gate whose clock is wrong is refused, and one that has never heard gover
   const deaf = gateIn("deaf", { trustGenesis: false });
   deaf.world.fetch = async () => problem(504, "unknown");
   assert.deepEqual([await deaf.tap(rider(9), 250n), readdirSync(join(deaf.folder, "unsettled"))], ["unknown", []]);
+});
+
+test("an owed ride goes only to whoever has the key, and showing that costs nothing", async () => {
+  const { gate, tap, world } = gateIn("owed");
+  const jam = () => Promise.reject(new Error("jammed"));
+  await eventually("it jams", async () => (await gate.tap(rider(20), 250n, jam).catch(String)) === "Error: jammed");
+  const shown: sdk.SignedTransfer[] = [];
+  const signedBy = (key: sdk.Wallet): sdk.Signer => ({
+    address: rider(20).address,
+    sign(transfer) {
+      shown.push({ transfer, signature: key.sign(transfer) });
+      return key.sign(transfer);
+    },
+  });
+  assert.deepEqual([await tap(signedBy(newKey()), 250n), world.opened], ["invalid", []]);
+  assert.equal(await tap(signedBy(rider(20)), 250n), "paid");
+  assert.equal((await client.pay(shown[1] as sdk.SignedTransfer, { patienceMs: 500 })).outcome, "unknown");
+  assert.equal(await balance(rider(20)), 9_750n);
+});
+
+test("a signature in upper case opens the barrier at once", async () => {
+  const { tap } = gateIn("upper", PATIENT);
+  assert.equal(await tap({ address: rider(21).address, sign: (it) => rider(21).sign(it).toUpperCase() }, 250n), "paid");
+});
+
+test("a hold of 48 hours is made though the gate's clock is ahead", async () => {
+  const { ride, world } = gateIn("longest", { hold: { key: newKey().address, lastsMs: 48 * 3_600_000 } });
+  world.aheadMs = 60_000;
+  assert.equal(await ride(await issue(rider(22)), 900n), "paid");
+});
+
+test("where only cards are refused, paid transfers get no card a free ride", async () => {
+  const [card, { tap, ride, world }] = [await issue(rider(23)), gateIn("mixed")];
+  const needsUpgrade = () => problem(504, "unknown", { code: "needs-upgrade" });
+  world.fetch = async (url, request) => (String(url).includes("/operations") ? needsUpgrade() : fetch(url, request));
+  assert.deepEqual([await tap(card, 250n), await ride(rider(24), 250n)], ["refused", "paid"]);
+  world.aheadMs = 100_000;
+  assert.deepEqual([await tap(card, 250n), world.opened.length], ["refused", 1]);
+});
+
+test("a gate that cannot lock its folder does not start", (context) => {
+  const { PATH } = process.env;
+  context.after(() => Object.assign(process.env, { PATH }));
+  process.env.PATH = network.folder;
+  assert.throws(() => gateIn("unlocked"), /`flock` did not run/);
 });

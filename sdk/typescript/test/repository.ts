@@ -13,3 +13,4 @@ export const TARGET = resolve(ROOT, process.env.CARGO_TARGET_DIR ?? "target");
 
 export const VECTORS = JSON.parse(readFileSync(join(ROOT, "crates/protocol/tests/vectors.json"), "utf8"));
 export const VERDICTS = JSON.parse(readFileSync(join(ROOT, "crates/client/tests/verdicts.json"), "utf8"));
+export const CASES = JSON.parse(readFileSync(join(ROOT, "crates/client/tests/cases.json"), "utf8"));

@@ -20,7 +20,8 @@ fn a_card_signs_once_for_a_ride_through_an_outage_and_a_restart_and_is_denied_on
     };
     let tap = |gate: &Gate<_>| {
         let sign = |it: AccountOperation| {
-            signatures.update(|count| count + 1);
+            // What only shows that the card has its key expired before the network began.
+            signatures.update(|count| count + u32::from(it.expiry > rig.network.genesis().time));
             Ok(it.sign(&key))
         };
         let barrier = |id| {

@@ -17,7 +17,8 @@ use std::{fs, thread};
 
 const UNKNOWN: &str = "closed: unknown, tap again";
 const BARRED: &str = "closed: barred until an earlier fare is settled, see staff";
-const REFUSED: &str = "closed: out of service, use another gate";
+const REFUSED: &str = "closed: out of service, see staff before you pay elsewhere";
+const SENT_AWAY: &str = "closed: out of service, use another gate";
 
 struct Gate(Service);
 
@@ -76,14 +77,14 @@ fn unsettled(rig: &Rig, wallet: u64) -> PathBuf {
 }
 
 /// As if the gate had been killed with it.
-fn leave(rig: &Rig, wallet: u64, fare: &SignedTransfer) {
+pub fn leave(rig: &Rig, wallet: u64, fare: &SignedTransfer) {
     fs::create_dir_all(rig.shell.path("gate/unsettled")).unwrap();
     fs::write(rig.shell.path("draft"), codec::encode(fare)).unwrap();
     fs::rename(rig.shell.path("draft"), unsettled(rig, wallet)).unwrap();
 }
 
 /// After another payment in the one shard, so that it includes all that is final by now.
-fn debited(rig: &Rig, wallet: u64) -> u64 {
+pub fn debited(rig: &Rig, wallet: u64) -> u64 {
     rig.shell.json("pay --from w99 --to m1 --amount 1 --allow-duplicate --timeout 100", 0);
     10_000 - rig.shell.json(&format!("balance w{wallet} --timeout 100"), 0)["balance"].as_u64().unwrap()
 }
@@ -106,12 +107,12 @@ fn denier() -> String {
     url
 }
 
-fn never_sent(rig: &Rig, wallet: u64) -> SignedTransfer {
+pub fn never_sent(rig: &Rig, wallet: u64) -> SignedTransfer {
     Transfer { expiry: now() - 2 * GRACE, ..rig.transfer(Wallet(wallet), Merchant(0), 250) }.sign(&Wallet(wallet).key())
 }
 
 #[test]
-fn a_fare_that_is_paid_late_opens_the_barrier_once_and_only_at_its_own_price() {
+fn a_fare_that_is_paid_late_opens_the_barrier_once_and_counts_only_for_its_own_amount() {
     let rig = Rig::start(1);
     let token = add_token(&rig, "gate", "pay");
     let (_gateway, api) = gateway(&rig, "");
@@ -126,7 +127,7 @@ fn a_fare_that_is_paid_late_opens_the_barrier_once_and_only_at_its_own_price() {
     assert_eq!((gate.ride(0, 250), debited(&rig, 0)), ("open".into(), 500));
 
     leave(&rig, 1, &rig.fare(Wallet(1), Merchant(0), 1));
-    assert_eq!((gate.ride(1, 5000), debited(&rig, 1)), ("open".into(), 5001));
+    assert_eq!((gate.ride(1, 5000), debited(&rig, 1)), ("open".into(), 5000));
     assert_eq!((gate.ride(1, 1), debited(&rig, 1)), ("open".into(), 5001));
     drop(gate);
 
@@ -188,9 +189,9 @@ fn a_card_whose_fare_was_lost_in_a_long_outage_rides_again_without_the_operator(
     assert_eq!((gate.ride(0, 250), debited(&rig, 0)), ("open".into(), 0));
     assert_eq!((gate.ride(0, 250), debited(&rig, 0)), ("open".into(), 250));
 
-    // It is good for a ride at its own price alone.
+    // It is good for its own amount, and no more.
     leave(&rig, 2, &never_sent(&rig, 2));
-    assert_eq!((gate.ride(2, 5000), debited(&rig, 2)), ("open".into(), 5000));
+    assert_eq!((gate.ride(2, 5000), debited(&rig, 2)), ("open".into(), 4750));
     assert_eq!((gate.ride(2, 250), debited(&rig, 2)), ("open".into(), 5000));
 }
 
@@ -211,7 +212,7 @@ fn a_gateway_that_denies_fares_gets_none_signed_anew_and_only_so_many_rides_a_da
 }
 
 #[test]
-fn a_gate_that_is_refused_gives_no_ride_away_and_has_one_card_sign_at_a_time() {
+fn a_gate_that_is_refused_gives_no_ride_away_and_has_no_further_card_sign() {
     let rig = Rig::start(1);
     new_issuer(&rig);
     let (token, limited) = (add_token(&rig, "gate", "pay"), issue(&rig, "gate,m0,100").remove("gate").unwrap().1);
@@ -223,7 +224,7 @@ fn a_gate_that_is_refused_gives_no_ride_away_and_has_one_card_sign_at_a_time() {
     // This one may look fares up, and take cheaper ones.
     let mut gate = Gate::start(&rig, &api.url, &limited);
     let said = [(1, 250), (2, 250), (3, 100), (0, 250)].map(|(wallet, fare)| gate.ride(wallet, fare));
-    assert_eq!(said, [REFUSED, REFUSED, "open", REFUSED]);
+    assert_eq!(said, [REFUSED, SENT_AWAY, "open", REFUSED]);
     assert_eq!([1, 2].map(|wallet| unsettled(&rig, wallet).exists()), [true, false]);
     drop(gate);
 
@@ -233,26 +234,14 @@ fn a_gate_that_is_refused_gives_no_ride_away_and_has_one_card_sign_at_a_time() {
 }
 
 #[test]
-fn a_gate_whose_clock_is_an_hour_ahead_gives_no_ride_away() {
-    let rig = Rig::start(1);
+fn the_directory_of_the_network_before_a_recovery_is_ignored() {
+    let (rig, earlier) = (Rig::start(1), Rig::stopped(1, |_| ()));
     let token = add_token(&rig, "gate", "pay");
     let (_gateway, api) = gateway(&rig, "");
-    let early = Transfer { expiry: now() + Duration::from_secs(3600), ..rig.transfer(Wallet(1), Merchant(0), 250) };
-    leave(&rig, 1, &early.sign(&Wallet(1).key()));
-    assert_eq!(Gate::start(&rig, &api.url, &token).ride(1, 250), REFUSED);
-    fs::remove_file(rig.shell.path("gate/refused/250")).unwrap();
-
-    // So that the client has heard governance, and only the clock is wrong.
-    rig.pay(&rig.fares(1));
-    leave(&rig, 0, &never_sent(&rig, 0));
-    let options = GateOptions::new(rig.network.genesis().network, Merchant(0).address());
-    let gate = client::gate::Gate::open(&rig.shell.path("gate"), rig.client.clone(), options).unwrap();
-    let tap = |wallet| {
-        let tap = gate.tap(Wallet(wallet).address(), Amount(250), |_| panic!("it signed anew"), || panic!("it opened"));
-        rig.block_on(tap).unwrap()
-    };
-    eventually("it is refused", || tap(1) == Charge::Refused);
-    assert_eq!(tap(0), Charge::Refused);
+    let directory = protocol::Directory { version: 9, ..earlier.network.genesis().directory.clone() };
+    fs::create_dir_all(rig.shell.path("gate")).unwrap();
+    fs::write(rig.shell.path("gate/directory"), codec::encode(&(now(), directory))).unwrap();
+    assert_eq!((Gate::start(&rig, &api.url, &token).ride(0, 250), debited(&rig, 0)), ("open".into(), 250));
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod bad_input;
 mod books;
 mod card_gates;
 mod cards;
+mod client_gates;
 mod commands;
 mod contacts;
 mod crashes;

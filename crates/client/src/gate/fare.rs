@@ -1,7 +1,10 @@
 //! What a card signs at a gate: a transfer, a debit, or a hold.
 
 use crate::now;
-use protocol::{AccountAction, Address, Amount, GRACE, OperationId, PublicKey, Transaction, codec};
+use protocol::{
+    AccountAction, Address, Amount, GRACE, MAX_LIFETIME, NetworkId, OperationId, PublicKey, SecretKey, Time,
+    Transaction, Zip215, codec,
+};
 use std::time::Duration;
 
 /// P9: a card that debits another key's account, as it presents itself.
@@ -19,13 +22,30 @@ pub struct HoldTerms {
     pub key: PublicKey,
     /// Those who may share the fare, after the gate's merchant.
     pub other_payees: Vec<Address>,
-    /// At most 48 hours.
+    /// At most 48 hours, of which the last two minutes are left as leeway for the gate's clock.
     pub lasts: Duration,
 }
 
 /// M3: whether its shard has forgotten it, and can no longer execute it, by this machine's clock.
 pub fn is_past_grace(fare: &Transaction) -> bool {
     now() > fare.expiry() + GRACE
+}
+
+/// M2: whether no shard takes it yet, by this machine's clock. It was signed under one that was ahead.
+pub(super) fn is_postdated(fare: &Transaction) -> bool {
+    fare.expiry() > now() + MAX_LIFETIME
+}
+
+pub(super) fn network_of(fare: &Transaction) -> NetworkId {
+    match fare {
+        Transaction::Transfer(signed) => signed.transfer.network,
+        Transaction::Operation(signed) => signed.operation.network,
+    }
+}
+
+/// For the network that it names.
+pub(super) fn is_well_signed(fare: &Transaction) -> bool {
+    fare.verify(network_of(fare), &Zip215).is_ok()
 }
 
 pub(super) fn price_of(fare: &Transaction) -> Amount {
@@ -39,10 +59,17 @@ pub(super) fn price_of(fare: &Transaction) -> Amount {
     }
 }
 
-/// P13: whether it is a hold that anyone may have released. That pays for no ride.
-pub(super) fn is_overdue(fare: &Transaction) -> bool {
-    let Transaction::Operation(signed) = fare else { return false };
-    matches!(&signed.operation.action, AccountAction::Authorize(hold) if hold.until < now())
+/// P13: if it is a hold, the time from which anyone may release it. It then pays for no ride.
+pub(super) fn held_until(fare: &Transaction) -> Option<Time> {
+    let Transaction::Operation(signed) = fare else { return None };
+    if let AccountAction::Authorize(hold) = &signed.operation.action { Some(hold.until) } else { None }
+}
+
+/// Of an account that nobody has ever paid.
+pub(super) fn penniless_key() -> SecretKey {
+    let mut seed = [0; 32];
+    aws_lc_rs::rand::fill(&mut seed).expect("the system has randomness");
+    SecretKey::from_seed(seed)
 }
 
 /// The bytes of one kind never verify as the other.

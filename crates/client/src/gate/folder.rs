@@ -2,14 +2,15 @@
 //!
 //! ```text
 //! unsettled/CARD        the card's signed fare, from before it is sent until it is settled
-//! owed/CARD-PRICE-ID    a fare that is good for a ride, until the barrier has opened for it
+//! owed/CARD-AMOUNT-ID   a fare of which that amount is good for a ride, until the barrier has opened for it
 //! honoured/ID           a fare that got its ride without a receipt, for the operator's books
 //! refused/PRICE         a fare of this price was refused, and none has been executed since
+//! withdrawn/ID          an unsettled fare that is sent again only at its card's tap
 //! receipts/ID           every receipt, as `ridgeline verify` reads it
 //! ```
 
-use super::fare::{self, is_overdue, price_of};
-use crate::{AnyReceipt, SavedReceipt, lock_folder};
+use super::fare::{self, held_until, price_of};
+use crate::{AnyReceipt, SavedReceipt, lock_folder, now};
 use protocol::{Address, Amount, Transaction, TransferId};
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -23,17 +24,44 @@ pub(super) struct Folder {
     owed: PathBuf,
     honoured: PathBuf,
     refused: PathBuf,
+    withdrawn: PathBuf,
     receipts: PathBuf,
     _lock: File,
 }
 
+/// A file of `owed/`.
+struct Owed {
+    card: Address,
+    amount: u64,
+    id: TransferId,
+}
+
+/// What a card has paid already toward one ride.
+pub(super) struct Credit {
+    /// The largest first.
+    parts: Vec<Owed>,
+    /// What the ride leaves of the last part.
+    change: u64,
+    pub lacking: Amount,
+}
+
+impl Credit {
+    /// Of the fare that pays for most of the ride. None unless all of it is paid for.
+    pub fn id(&self) -> Option<TransferId> {
+        self.parts.first().filter(|_| self.lacking == Amount::ZERO).map(|part| part.id)
+    }
+}
+
 impl Folder {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let folders = ["unsettled", "owed", "honoured", "refused", "receipts"].map(|name| path.join(name));
+        let path = &std::path::absolute(path)?;
+        let missing = path.ancestors().take_while(|it| !it.exists()).count();
+        let folders = ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts"].map(|name| path.join(name));
         folders.iter().try_for_each(fs::create_dir_all)?;
-        sync(path)?;
-        let [unsettled, owed, honoured, refused, receipts] = folders;
-        Ok(Self { unsettled, owed, honoured, refused, receipts, _lock: lock_folder(path, Duration::ZERO)? })
+        // A new folder outlasts a power cut only once the one that names it is synced.
+        path.ancestors().take(missing + 1).try_for_each(sync)?;
+        let [unsettled, owed, honoured, refused, withdrawn, receipts] = folders;
+        Ok(Self { unsettled, owed, honoured, refused, withdrawn, receipts, _lock: lock_folder(path, Duration::ZERO)? })
     }
 
     pub fn file_of(&self, card: Address) -> PathBuf {
@@ -43,6 +71,14 @@ impl Folder {
     /// None also if its file is damaged.
     pub fn fare_of(&self, card: Address) -> Option<Transaction> {
         load(&self.file_of(card)).filter(|fare| fare.signer() == card)
+    }
+
+    pub fn keeps(&self, fare: &Transaction) -> bool {
+        self.fare_of(fare.signer()).as_ref() == Some(fare)
+    }
+
+    pub fn has_nothing_of(&self, card: Address) -> io::Result<bool> {
+        Ok(!self.file_of(card).try_exists()? && self.owed_to(card)?.is_empty())
     }
 
     pub fn unsettled(&self) -> io::Result<Vec<Transaction>> {
@@ -60,13 +96,27 @@ impl Folder {
     }
 
     pub fn forget(&self, fare: &Transaction) -> io::Result<()> {
-        remove(&self.file_of(fare.signer()))
+        remove(&self.file_of(fare.signer()))?;
+        set_mark(&self.withdrawal_of(fare), false)
     }
 
     pub fn owe(&self, fare: &Transaction) -> io::Result<()> {
-        let name = format!("{}-{}-{}", fare.signer(), price_of(fare).0, fare.id());
-        fs::rename(self.file_of(fare.signer()), self.owed.join(name))?;
-        sync(&self.owed).and_then(|()| sync(&self.unsettled))
+        let owed = Owed { card: fare.signer(), amount: price_of(fare).0, id: fare.id() };
+        fs::rename(self.file_of(fare.signer()), self.path_of(&owed))?;
+        sync(&self.owed).and_then(|()| sync(&self.unsettled))?;
+        set_mark(&self.withdrawal_of(fare), false)
+    }
+
+    pub fn withdraw(&self, fare: &Transaction) -> io::Result<()> {
+        set_mark(&self.withdrawal_of(fare), true)
+    }
+
+    pub fn is_withdrawn(&self, fare: &Transaction) -> io::Result<bool> {
+        self.withdrawal_of(fare).try_exists()
+    }
+
+    fn withdrawal_of(&self, fare: &Transaction) -> PathBuf {
+        self.withdrawn.join(fare.id().to_string())
     }
 
     pub fn honour(&self, fare: &Transaction) -> io::Result<()> {
@@ -86,38 +136,73 @@ impl Folder {
     }
 
     pub fn set_refused(&self, price: Amount, is_refused: bool) -> io::Result<()> {
-        let file = self.refused.join(price.0.to_string());
-        match (self.is_refused(price)?, is_refused) {
-            (false, true) => save_whole(&file, &[]),
-            (true, false) => remove(&file),
-            _ => Ok(()),
-        }
+        set_mark(&self.refused.join(price.0.to_string()), is_refused)
     }
 
-    /// Its file, and its fare's id.
-    pub fn owed_ride(&self, card: Address, price: Amount) -> io::Result<Option<(PathBuf, TransferId)>> {
-        let start = format!("{card}-{}-", price.0);
-        let id_in = |file: &Path| file.file_name()?.to_str()?.strip_prefix(&start)?.parse().ok();
-        for file in files_in(&self.owed)? {
-            match id_in(&file) {
-                Some(_) if load(&file).is_some_and(|fare| is_overdue(&fare)) => remove(&file)?,
-                Some(id) => return Ok(Some((file, id))),
-                None => {}
+    /// Rule 2: a fare of just that price, or else, if they `may_add_up`, as many as it takes. Holds never add up, and it
+    /// drops those that are overdue.
+    pub fn credit(&self, card: Address, price: Amount, may_add_up: bool) -> io::Result<Credit> {
+        let mut usable = Vec::new();
+        for owed in self.owed_to(card)? {
+            match load(&self.path_of(&owed)).as_ref().and_then(held_until) {
+                Some(until) if until < now() => remove(&self.path_of(&owed))?,
+                until if owed.amount == price.0 || (may_add_up && until.is_none()) => usable.push(owed),
+                _ => {}
             }
         }
-        Ok(None)
+        usable.sort_by_key(|owed| (owed.amount == price.0, owed.amount));
+        let mut credit = Credit { parts: Vec::new(), change: 0, lacking: price };
+        while credit.lacking > Amount::ZERO
+            && let Some(owed) = usable.pop()
+        {
+            let used = owed.amount.min(credit.lacking.0);
+            (credit.change, credit.lacking) = (owed.amount - used, Amount(credit.lacking.0 - used));
+            credit.parts.push(owed);
+        }
+        Ok(credit)
+    }
+
+    pub fn spend(&self, Credit { mut parts, change, .. }: Credit) -> io::Result<()> {
+        if let Some(last) = parts.pop_if(|_| change > 0) {
+            fs::rename(self.path_of(&last), self.path_of(&Owed { amount: change, ..last }))?;
+        }
+        parts.iter().try_for_each(|part| fs::remove_file(self.path_of(part)))?;
+        sync(&self.owed)
+    }
+
+    fn owed_to(&self, card: Address) -> io::Result<Vec<Owed>> {
+        let start = format!("{card}-");
+        let parse = |file: &PathBuf| {
+            let (amount, id) = file.file_name()?.to_str()?.strip_prefix(&start)?.split_once('-')?;
+            Some(Owed { card, amount: amount.parse().ok()?, id: id.parse().ok()? })
+        };
+        Ok(files_in(&self.owed)?.iter().filter_map(parse).collect())
+    }
+
+    fn path_of(&self, Owed { card, amount, id }: &Owed) -> PathBuf {
+        self.owed.join(format!("{card}-{amount}-{id}"))
     }
 }
 
 /// Whole or not at all, and safe from a power cut when it returns.
 pub fn save_whole(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_extension("new");
-    File::create(&draft).and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all()))?;
+    let written = File::create(&draft).and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all()));
+    // On a full disk, the next fare needs the room.
+    written.inspect_err(|_| drop(fs::remove_file(&draft)))?;
     fs::rename(draft, path)?;
     sync(&path.with_file_name("."))
 }
 
-pub(super) fn remove(file: &Path) -> io::Result<()> {
+fn set_mark(file: &Path, is_set: bool) -> io::Result<()> {
+    match (file.try_exists()?, is_set) {
+        (false, true) => save_whole(file, &[]),
+        (true, false) => remove(file),
+        _ => Ok(()),
+    }
+}
+
+fn remove(file: &Path) -> io::Result<()> {
     fs::remove_file(file).and_then(|()| sync(&file.with_file_name(".")))
 }
 

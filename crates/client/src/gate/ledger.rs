@@ -3,10 +3,13 @@
 use crate::{AnyReceipt, Client, Payment, SavedReceipt, Submission, Unknown, now};
 use protocol::wire::Refusal;
 use protocol::{OperationReceipt, Receipt, Transaction, Verified};
+use serde_json::Value;
 use std::time::Duration;
+use tokio::time::{sleep, timeout};
 
 /// How long a [`Client`] keeps a rider waiting.
 const PATIENCE: Duration = Duration::from_secs(1);
+const POLL_PAUSE: Duration = Duration::from_millis(5);
 
 type Proven<R> = Box<(Verified<R>, SavedReceipt<R>)>;
 
@@ -29,6 +32,14 @@ pub enum Verdict {
     Refused,
 }
 
+/// Rule 6: whether this answer to `fare`, by a gateway or a proxy, lays the fault with the gate. `body` is null unless it is JSON.
+pub fn is_refusal(fare: &Transaction, status: u16, body: &Value) -> bool {
+    let is_clock_wrong = matches!(body["reason"].as_str(), Some("too-early" | "past-grace")) && now() <= fare.expiry();
+    let is_turned_away =
+        matches!(status, 400 | 401 | 403..=405 | 413 | 422) && body["type"] != "urn:ridgeline:problem:not-found";
+    is_turned_away || is_clock_wrong || matches!(body["code"].as_str(), Some("needs-upgrade" | "other-network"))
+}
+
 /// It has no archive, so it settles no fare that is past its grace.
 impl Ledger for Client {
     async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
@@ -43,17 +54,25 @@ impl Ledger for Client {
             },
         };
         tracing::info!("the fare {} is unsettled: {why}", fare.id());
-        let is_refused = match why {
-            Unknown::Refused(Refusal::TooEarly | Refusal::PastGrace) => now() <= fare.expiry(),
-            Unknown::Refused(Refusal::NeedsUpgrade) => true,
-            _ => self.is_key_refused().await || !self.has_heard_governance().await,
-        };
-        is_refused.then_some(Verdict::Refused)
+        let shard = self.directory().await.ok()?.shard_of(&fare.account());
+        (blames_gate(why, fare) || self.is_key_refused(shard).await).then_some(Verdict::Refused)
     }
 
-    /// Its session hears governance by itself.
     async fn can_verify(&self) -> bool {
-        true
+        let heard = async {
+            while !self.prepare().await {
+                sleep(POLL_PAUSE).await;
+            }
+        };
+        timeout(PATIENCE, heard).await.is_ok()
+    }
+}
+
+/// As [`is_refusal`], for a validator's answer.
+fn blames_gate(why: Unknown, fare: &Transaction) -> bool {
+    match why {
+        Unknown::Refused(Refusal::TooEarly | Refusal::PastGrace) => now() <= fare.expiry(),
+        why => why == Unknown::Refused(Refusal::NeedsUpgrade),
     }
 }
 

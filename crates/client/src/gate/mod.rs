@@ -1,24 +1,31 @@
 //! One ride, one charge: the rules of `docs/gateway.md` for a fare gate, which the comments cite by number.
 
+mod charge;
 mod fare;
 mod folder;
 mod ledger;
+mod options;
 
+pub use charge::Charge;
 pub use fare::{Card, HoldTerms, is_past_grace};
 pub use folder::save_whole;
-pub use ledger::{Ledger, Verdict};
+pub use ledger::{Ledger, Verdict, is_refusal};
+pub use options::GateOptions;
 
-use crate::{AnyReceipt, SavedReceipt, new_operation, now, random_nonce};
-use fare::price_of;
-use folder::Folder;
+use crate::{AnyReceipt, SavedReceipt, now};
+use fare::{is_postdated, is_well_signed, network_of, penniless_key, price_of};
+use folder::{Credit, Folder};
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Authorize, DEFAULT_LIFETIME, Debit, Leg, NetworkId, OperationId,
-    Outcome, Reference, SignedOperation, SignedTransfer, Transaction, Transfer, Verified, Zip215,
+    AccountOperation, Address, Amount, DEFAULT_LIFETIME, MAX_CARD_HOLD, OperationId, Outcome, SignedOperation,
+    SignedTransfer, Time, Transaction, Transfer, Verified,
 };
+use std::io::{self, ErrorKind::InvalidInput};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::{fmt, io};
 use tokio::sync::Mutex;
+
+/// Rule 2: the expiry of a fare that only shows who has the card's key. No shard can execute it.
+const LONG_EXPIRED: Time = Time(0);
 
 /// A fare gate's memory. A restart needs no code of its own. Its calls wait for the disk on the caller's thread.
 pub struct Gate<L> {
@@ -30,73 +37,12 @@ pub struct Gate<L> {
     rounds: AtomicUsize,
 }
 
-pub struct GateOptions {
-    pub network: NetworkId,
-    pub merchant: Address,
-    pub reference: Reference,
-    /// Rule 5: how many fares in 24 hours get their ride without a receipt. Beyond that, their cards are barred.
-    pub honours_a_day: usize,
-    /// With these, [`Gate::tap_card`] holds the price, and does not debit it.
-    pub hold: Option<HoldTerms>,
-}
-
-impl GateOptions {
-    pub fn new(network: NetworkId, merchant: Address) -> Self {
-        Self { network, merchant, reference: Reference::default(), honours_a_day: 1000, hold: None }
-    }
-
-    fn action(&self, card: Card, price: Amount) -> AccountAction {
-        let (card, reference) = (Some(card.authorization), self.reference.clone());
-        let Some(HoldTerms { key, other_payees, lasts }) = &self.hold else {
-            let legs = vec![Leg { payee: self.merchant, amount: price, reference }];
-            return Debit { authorization: card, expected: None, close: false, legs }.into();
-        };
-        let (payees, until) = ([&[self.merchant], &other_payees[..]].concat(), now() + *lasts);
-        Authorize { card, key: *key, payees, limit: price, period_s: 0, until, reserve: true, reference }.into()
-    }
-}
-
-/// What became of a tap, or of a fare. Only for the first two is a ride given.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Charge {
-    /// Also for a hold that was made, and for a ride that was owed from earlier.
-    Paid,
-    /// Nobody can tell whether it was paid, and the operator bears that risk.
-    Honoured,
-    Declined,
-    /// The card is closed, has lapsed, or is over its limit.
-    Denied,
-    Expired,
-    NeverExecuted,
-    Invalid,
-    /// The rider should tap again.
-    Unknown,
-    /// The card's earlier fare is damaged, or is in doubt and cannot be honoured.
-    Barred,
-    /// Rule 6: the gate needs its operator.
-    Refused,
-}
-
-impl fmt::Display for Charge {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(match self {
-            Self::Paid => "paid",
-            Self::Honoured => "honoured",
-            Self::Declined => "declined",
-            Self::Denied => "denied",
-            Self::Expired => "expired",
-            Self::NeverExecuted => "never executed",
-            Self::Invalid => "invalid",
-            Self::Unknown => "unknown, tap again",
-            Self::Barred => "barred until an earlier fare is settled, see staff",
-            Self::Refused => "out of service, use another gate",
-        })
-    }
-}
-
 impl<L: Ledger> Gate<L> {
     /// It fails if another gate has the folder.
     pub fn open(folder: &Path, ledger: L, options: GateOptions) -> io::Result<Self> {
+        if options.hold.as_ref().is_some_and(|hold| hold.lasts.is_zero() || hold.lasts > MAX_CARD_HOLD) {
+            return Err(io::Error::new(InvalidInput, "a hold lasts up to 48 hours"));
+        }
         Ok(Self { ledger, options, folder: Folder::open(folder)?, turn: Mutex::default(), rounds: 0.into() })
     }
 
@@ -109,14 +55,19 @@ impl<L: Ledger> Gate<L> {
         sign: impl FnOnce(Transfer) -> io::Result<SignedTransfer>,
         open: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<Charge> {
-        let fare = || {
-            let (&GateOptions { network, merchant: payee, .. }, nonce) = (&self.options, random_nonce());
-            let (reference, expiry) = (self.options.reference.clone(), now() + DEFAULT_LIFETIME);
-            let transfer = Transfer { network, payer: card, payee, amount: price, nonce, reference, expiry };
+        if self.options.hold.is_some() {
+            return Err(io::Error::new(InvalidInput, "this gate makes holds, so it needs `tap_card`"));
+        }
+        let fare = |amount, expiry| {
+            let transfer = self.options.transfer(card, amount, expiry);
             // A card that signed something else has not signed this.
             Ok(SignedTransfer { signature: sign(transfer.clone())?.signature, transfer }.into())
         };
-        self.ride(card, price, fare, |_| open()).await
+        let probe = |amount| {
+            let key = penniless_key();
+            self.options.transfer(Address(key.public()), amount, now() + DEFAULT_LIFETIME).sign(&key).into()
+        };
+        self.ride(card, price, fare, probe, |_| open()).await
     }
 
     /// As [`Self::tap`], for a card that signs a debit, or else the options' hold. `open` is given the operation's id. The
@@ -128,40 +79,32 @@ impl<L: Ledger> Gate<L> {
         sign: impl FnOnce(AccountOperation) -> io::Result<SignedOperation>,
         open: impl FnOnce(OperationId) -> io::Result<()>,
     ) -> io::Result<Charge> {
-        let fare = || {
-            let operation =
-                new_operation(self.options.network, card.account, card.key, self.options.action(card, price));
+        let fare = |amount, expiry| {
+            let operation = self.options.operation(card, amount, expiry);
             Ok(SignedOperation { signature: sign(operation.clone())?.signature, operation }.into())
         };
-        self.ride(Address(card.key), price, fare, open).await
+        let probe = |amount| {
+            let key = penniless_key();
+            let card = Card { account: Address(key.public()), key: key.public(), ..card };
+            self.options.operation(card, amount, now() + DEFAULT_LIFETIME).sign(&key).into()
+        };
+        self.ride(Address(card.key), price, fare, probe, open).await
     }
 
-    async fn ride(
-        &self,
-        card: Address,
-        price: Amount,
-        sign: impl FnOnce() -> io::Result<Transaction>,
-        open: impl FnOnce(OperationId) -> io::Result<()>,
-    ) -> io::Result<Charge> {
-        let _turn = self.turn.lock().await;
-        let is_owed = self.folder.owed_ride(card, price)?.is_some();
-        let charge = if is_owed { Charge::Paid } else { self.charge(card, price, sign).await? };
-        let Some((ride, id)) = self.folder.owed_ride(card, price)? else {
-            // Only an overdue hold is settled so, and yet gets no ride.
-            return Ok(if matches!(charge, Charge::Paid | Charge::Honoured) { Charge::Expired } else { charge });
-        };
-        // Rule 2: in this order, a kill may give a ride away, and never charges twice.
-        open(id)?;
-        folder::remove(&ride).map(|()| charge)
+    /// Rule 7: what to tell the rider whose tap has just ended so. `card` is the address of the key that signs.
+    pub fn advice(&self, card: Address, charge: Charge) -> String {
+        let may_leave = charge == Charge::Refused && self.folder.has_nothing_of(card).unwrap_or(false);
+        if may_leave { "out of service, use another gate".into() } else { charge.to_string() }
     }
 
     /// Asks after the unsettled fares, and tells `settled` of each that it settles. Call it every second, beside the taps.
     /// Those past their grace take turns, since the others must be asked after while their shards still remember them.
     pub async fn ask_after_unsettled(&self, mut settled: impl FnMut(&Transaction, Charge)) -> io::Result<()> {
         let (old, young): (Vec<_>, Vec<_>) = self.folder.unsettled()?.into_iter().partition(is_past_grace);
-        let fares = young.iter().chain(old.get(self.rounds.fetch_add(1, Relaxed) % old.len().max(1)));
-        // Of a damaged fare, "never executed" would be the answer to another question.
-        for fare in fares.filter(|fare| self.is_valid(fare)) {
+        for fare in young.iter().chain(old.get(self.rounds.fetch_add(1, Relaxed) % old.len().max(1))) {
+            if !self.may_ask_after(fare)? {
+                continue;
+            }
             let Some(verdict) = self.ledger.ask(fare).await else { continue };
             let turn = self.turn.lock().await;
             let charge = self.record(fare, verdict)?;
@@ -171,42 +114,107 @@ impl<L: Ledger> Gate<L> {
         Ok(())
     }
 
-    async fn charge(
+    /// While its card is not there. Of a damaged fare, "never executed" would be the answer to another question.
+    fn may_ask_after(&self, fare: &Transaction) -> io::Result<bool> {
+        let is_sound = network_of(fare) == self.options.network && is_well_signed(fare) && self.folder.keeps(fare);
+        Ok(is_sound && (is_past_grace(fare) || !self.folder.is_withdrawn(fare)?))
+    }
+
+    /// `sign` has the card sign a fare of that amount and expiry. `probe` makes one like it that nobody pays.
+    async fn ride(
         &self,
-        payer: Address,
-        amount: Amount,
-        sign: impl FnOnce() -> io::Result<Transaction>,
+        card: Address,
+        price: Amount,
+        sign: impl FnOnce(Amount, Time) -> io::Result<Transaction>,
+        probe: impl Fn(Amount) -> Transaction,
+        open: impl FnOnce(OperationId) -> io::Result<()>,
     ) -> io::Result<Charge> {
+        let _turn = self.turn.lock().await;
+        let credit = || self.folder.credit(card, price, self.options.hold.is_none());
+        let (mut charge, due) = (Charge::Paid, credit()?.lacking);
         // Rule 3: nothing new is signed until the card's earlier fare is settled.
-        if self.folder.file_of(payer).try_exists()? {
-            // What is in a damaged file, or is another network's, may have been paid all the same.
-            let Some(earlier) = self.folder.fare_of(payer).filter(|fare| self.is_valid(fare)) else {
-                tracing::warn!("{} is damaged, or of another network", self.folder.file_of(payer).display());
+        if due > Amount::ZERO && self.folder.file_of(card).try_exists()? {
+            // What is in a damaged file may have been paid all the same.
+            let Some(earlier) = self.folder.fare_of(card).filter(is_well_signed) else {
+                tracing::warn!("{} is damaged", self.folder.file_of(card).display());
                 return Ok(Charge::Barred);
             };
-            let charge = match self.settle(&earlier).await? {
-                Charge::Unknown if is_past_grace(&earlier) => self.honour(&earlier)?,
-                charge => charge,
-            };
-            if price_of(&earlier) == amount || matches!(charge, Charge::Unknown | Charge::Barred | Charge::Refused) {
-                return Ok(charge);
+            charge = self.settle_earlier(&earlier, &probe).await?;
+            if matches!(charge, Charge::Unknown | Charge::Barred | Charge::Refused) {
+                return self.leave(&earlier, charge);
+            }
+            if price_of(&earlier) == due && credit()?.id().is_none() {
+                return self.admit(credit()?, charge, open);
             }
         }
-        // Rule 6: one fare at a time finds out whether the gate has been mended.
-        let is_finding_out =
-            |fare: &Transaction| price_of(fare) == amount && !is_past_grace(fare) && self.is_valid(fare);
-        if self.folder.is_refused(amount)? && self.folder.unsettled()?.iter().any(is_finding_out) {
-            return Ok(Charge::Refused);
+        let owed = credit()?;
+        if owed.id().is_some() {
+            let has_key = is_well_signed(&sign(price, LONG_EXPIRED)?);
+            return if has_key { self.admit(owed, charge, open) } else { Ok(Charge::Invalid) };
         }
-        if !self.ledger.can_verify().await {
-            return Ok(Charge::Unknown);
+        if (self.folder.is_refused(owed.lacking)? || !self.ledger.can_verify().await)
+            && let Some(obstacle) = self.obstacle_to(&probe(owed.lacking)).await?
+        {
+            return Ok(obstacle);
         }
-        let fare = sign()?;
-        if !self.is_valid(&fare) {
+        let fare = sign(owed.lacking, now() + DEFAULT_LIFETIME)?;
+        if !is_well_signed(&fare) {
             return Ok(Charge::Invalid);
         }
         self.folder.keep(&fare)?;
-        self.settle(&fare).await
+        let charge = self.leave(&fare, self.settle(&fare).await?)?;
+        self.admit(credit()?, charge, open)
+    }
+
+    /// Opens the barrier, if `credit` pays for the ride.
+    fn admit(
+        &self,
+        credit: Credit,
+        charge: Charge,
+        open: impl FnOnce(OperationId) -> io::Result<()>,
+    ) -> io::Result<Charge> {
+        let Some(id) = credit.id() else {
+            // Only an overdue hold is settled so, and yet gets no ride.
+            return Ok(if matches!(charge, Charge::Paid | Charge::Honoured) { Charge::Expired } else { charge });
+        };
+        // Rule 2: in this order, a kill may give a ride away, and never charges twice.
+        open(id)?;
+        self.folder.spend(credit).map(|()| charge)
+    }
+
+    /// Rule 7: the rider of a gate that is out of service will not ride here, so must not be charged here.
+    fn leave(&self, fare: &Transaction, charge: Charge) -> io::Result<Charge> {
+        if charge == Charge::Refused {
+            self.folder.withdraw(fare)?;
+        }
+        Ok(charge)
+    }
+
+    async fn settle_earlier(&self, fare: &Transaction, probe: impl Fn(Amount) -> Transaction) -> io::Result<Charge> {
+        // After a recovery, nobody is left to ask about a fare of the network before.
+        if network_of(fare) == self.options.network {
+            let charge = self.settle(fare).await?;
+            if !matches!(charge, Charge::Unknown | Charge::Refused) || !(is_past_grace(fare) || is_postdated(fare)) {
+                return Ok(charge);
+            }
+        }
+        if (self.folder.is_refused(price_of(fare))? || self.folder.is_withdrawn(fare)?)
+            && let Some(obstacle) = self.obstacle_to(&probe(price_of(fare))).await?
+        {
+            return Ok(obstacle);
+        }
+        self.honour(fare)
+    }
+
+    /// Rule 6: none if the probe gets a receipt. No rider's money is staked on finding that out.
+    async fn obstacle_to(&self, probe: &Transaction) -> io::Result<Option<Charge>> {
+        let is_refused = match self.ledger.ask(probe).await {
+            Some(Verdict::Receipt(_) | Verdict::OperationReceipt(_)) => false,
+            Some(Verdict::Refused) => true,
+            Some(Verdict::NeverExecuted) | None => return Ok(Some(Charge::Unknown)),
+        };
+        self.folder.set_refused(price_of(probe), is_refused)?;
+        Ok(is_refused.then_some(Charge::Refused))
     }
 
     async fn settle(&self, fare: &Transaction) -> io::Result<Charge> {
@@ -217,14 +225,20 @@ impl<L: Ledger> Gate<L> {
     /// None if it settles nothing.
     fn record(&self, fare: &Transaction, verdict: Verdict) -> io::Result<Option<Charge>> {
         let charge = match verdict {
-            Verdict::Refused => return self.folder.set_refused(price_of(fare), true).map(|()| Some(Charge::Refused)),
+            Verdict::Refused => {
+                // Otherwise it would be charged when its time comes, long after its rider has left.
+                if is_postdated(fare) && self.folder.keeps(fare) {
+                    self.folder.withdraw(fare)?;
+                }
+                return self.folder.set_refused(price_of(fare), true).map(|()| Some(Charge::Refused));
+            }
             Verdict::NeverExecuted => Some(Charge::NeverExecuted),
             Verdict::Receipt(proven) => self.take_receipt(fare, &proven)?,
             Verdict::OperationReceipt(proven) => self.take_receipt(fare, &proven)?,
         };
         let Some(charge) = charge else { return Ok(None) };
         // A tap or the operator may have settled it while the answer was on its way.
-        if self.folder.fare_of(fare.signer()).as_ref() != Some(fare) {
+        if !self.folder.keeps(fare) {
             return Ok(None);
         }
         if charge == Charge::Paid { self.folder.owe(fare) } else { self.folder.forget(fare) }.map(|()| Some(charge))
@@ -240,7 +254,10 @@ impl<L: Ledger> Gate<L> {
         if settlement.id != fare.id() {
             return Ok(None);
         }
-        self.folder.keep_receipt(settlement.id, saved)?;
+        // Rule 2: the rider has paid, with or without this copy.
+        if let Err(why) = self.folder.keep_receipt(settlement.id, saved) {
+            tracing::warn!("the receipt of {} cannot be kept: {why}", settlement.id);
+        }
         // An older one was only looked up, which shows nothing of what the gate may submit.
         if !is_past_grace(fare) {
             self.folder.set_refused(price_of(fare), false)?;
@@ -255,17 +272,10 @@ impl<L: Ledger> Gate<L> {
 
     /// Rule 5: paid or lost, one signed fare gets one ride, so nobody's word is needed.
     fn honour(&self, fare: &Transaction) -> io::Result<Charge> {
-        if self.folder.is_refused(price_of(fare))? {
-            return Ok(Charge::Refused);
-        }
         if self.folder.honoured_in_a_day()? >= self.options.honours_a_day {
             return Ok(Charge::Barred);
         }
         tracing::warn!("the fare {} gets its ride without a receipt", fare.id());
         self.folder.honour(fare).map(|()| Charge::Honoured)
-    }
-
-    fn is_valid(&self, fare: &Transaction) -> bool {
-        fare.verify(self.options.network, &Zip215).is_ok()
     }
 }

@@ -116,6 +116,11 @@ impl Session {
         self.vouched.proof.is_some()
     }
 
+    /// G1: until then, it sends no fare and takes no answer.
+    pub fn can_verify(&self) -> bool {
+        self.vouched.lacking.is_none()
+    }
+
     /// The newest that governance itself has proved, or else that of the genesis.
     pub fn governances_directory(&self) -> &Arc<Directory> {
         &self.vouched.directory

@@ -2,7 +2,7 @@
 
 use crate::{Done, OpId, Operation, Output, Session};
 use net::{Event, LinkError, Links, Remote};
-use protocol::{Member, Moment, Now, PublicKey, codec};
+use protocol::{Member, Moment, Now, PublicKey, ShardId, WEAK_QUORUM, codec};
 use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, SystemTime};
 use tokio::sync::{mpsc, oneshot};
@@ -30,13 +30,13 @@ pub(super) enum Caller {
 struct Wanted {
     member: Member,
     redial_pause: Duration,
+    /// What it said of the access key. None while it cannot be reached.
+    takes_key: Option<bool>,
 }
 
 pub(super) struct Driver {
     pub session: Session,
     pub last_link_error: Option<(String, LinkError)>,
-    /// A validator has turned its access key away, and none has taken it since.
-    pub is_key_refused: bool,
     links: Links,
     wanted: HashMap<PublicKey, Wanted>,
     redials: BTreeSet<(Moment, PublicKey)>,
@@ -50,7 +50,6 @@ impl Driver {
         Self {
             session,
             last_link_error: None,
-            is_key_refused: false,
             links,
             wanted: HashMap::new(),
             redials: BTreeSet::new(),
@@ -89,6 +88,14 @@ impl Driver {
         Now { moment: Moment(0) + self.began.elapsed(), time: SystemTime::now().into() }
     }
 
+    /// One validator may lie, or have missed the key's grant. So it takes the word of three, and no three against it.
+    pub fn is_key_refused(&self, shard: ShardId) -> bool {
+        let Some(committee) = self.session.directory().committee(shard) else { return false };
+        let words = committee.members.iter().filter_map(|member| self.wanted.get(&member.key)?.takes_key);
+        let count = |takes_key| words.clone().filter(|&word| word == takes_key).count();
+        count(false) >= WEAK_QUORUM && count(true) < WEAK_QUORUM
+    }
+
     fn obey(&mut self, command: Command, now: Now) {
         match command {
             Command::Start(operation, patience, caller) => {
@@ -117,13 +124,14 @@ impl Driver {
                 }
                 Event::Up(Remote::Validator(key), _) => {
                     self.session.handle_link_up(key, now);
-                    self.is_key_refused = false;
-                    self.wanted.entry(key).and_modify(|wanted| wanted.redial_pause = FIRST_REDIAL_PAUSE);
+                    if let Some(wanted) = self.wanted.get_mut(&key) {
+                        (wanted.redial_pause, wanted.takes_key) = (FIRST_REDIAL_PAUSE, Some(true));
+                    }
                 }
                 Event::Down(Remote::Validator(key), why) => {
                     self.session.handle_link_down(key, now);
-                    self.is_key_refused |= matches!(why, LinkError::NotListed(_));
                     if let Some(wanted) = self.wanted.get_mut(&key) {
+                        wanted.takes_key = matches!(why, LinkError::NotListed(_)).then_some(false);
                         self.redials.insert((now.moment + wanted.redial_pause, key));
                         wanted.redial_pause = MAX_REDIAL_PAUSE.min(2 * wanted.redial_pause);
                         if why.is_refusal() || !self.last_link_error.as_ref().is_some_and(|(_, e)| e.is_refusal()) {
@@ -143,7 +151,8 @@ impl Driver {
             match output {
                 Output::Connect(member) => {
                     self.redials.insert((now.moment, member.key));
-                    self.wanted.insert(member.key, Wanted { member, redial_pause: FIRST_REDIAL_PAUSE });
+                    self.wanted
+                        .insert(member.key, Wanted { member, redial_pause: FIRST_REDIAL_PAUSE, takes_key: None });
                     roster_changed = true;
                 }
                 Output::Disconnect(key) => roster_changed |= self.wanted.remove(&key).is_some(),

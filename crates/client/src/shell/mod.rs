@@ -290,8 +290,23 @@ impl Client {
         self.visit(move |driver| driver.last_link_error.as_ref().map(describe)).await.ok()?
     }
 
-    pub(crate) async fn is_key_refused(&self) -> bool {
-        self.visit(|driver| driver.is_key_refused).await.unwrap_or(false)
+    /// Whether that shard turns its access key away, or governance does before it has been heard.
+    pub(crate) async fn is_key_refused(&self, shard: ShardId) -> bool {
+        let judge = move |driver: &mut Driver| {
+            driver.is_key_refused(shard) || (!driver.session.can_verify() && driver.is_key_refused(ShardId::GOVERNANCE))
+        };
+        self.visit(judge).await.unwrap_or(false)
+    }
+
+    /// Whether it can verify a receipt. If not, it asks governance.
+    pub(crate) async fn prepare(&self) -> bool {
+        let prepare = |driver: &mut Driver| {
+            if !driver.session.can_verify() {
+                driver.session.prepare(driver.now().moment);
+            }
+            driver.session.can_verify()
+        };
+        self.visit(prepare).await.unwrap_or(false)
     }
 
     async fn run(&self, operation: Operation, patience: Duration) -> Option<Done> {

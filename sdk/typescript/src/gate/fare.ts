@@ -1,7 +1,8 @@
 // What a card signs at a gate: a transfer, a debit, or a hold.
 
 import { sumOf } from "../operation.js";
-import { headOf, type Transaction } from "../transaction.js";
+import { MAX_LIFETIME_MS } from "../signing.js";
+import { headOf, type Transaction, verifyTransaction } from "../transaction.js";
 import { millisOf } from "../transfer.js";
 
 /** A gate knows a card by its key. */
@@ -14,9 +15,25 @@ export function priceOf(fare: Transaction): bigint {
   return action.kind === "authorize" ? action.limit : 0n;
 }
 
-/** P13: whether it is a hold that anyone may have released. That pays for no ride. */
-export function isOverdue(fare: Transaction, now: number): boolean {
-  return (
-    "operation" in fare && fare.operation.action.kind === "authorize" && millisOf(fare.operation.action.until) < now
-  );
+export const networkOf = (fare: Transaction) => ("transfer" in fare ? fare.transfer : fare.operation).network;
+
+/** For the network that it names. A gateway's "invalid" proves nothing, but the gate can see that for itself. */
+export function isWellSigned(fare: Transaction): boolean {
+  try {
+    verifyTransaction(fare, networkOf(fare));
+    return true;
+  } catch {
+    return false;
+  }
+}
+
+/** M2: whether no shard takes it yet. It was signed under a clock that was ahead. */
+export function isPostdated(fare: Transaction, now: number): boolean {
+  return millisOf(headOf(fare).expiry) > now + MAX_LIFETIME_MS;
+}
+
+/** P13: if it is a hold, the time from which anyone may release it. It then pays for no ride. */
+export function heldUntil(fare: Transaction): number | undefined {
+  const action = "operation" in fare ? fare.operation.action : undefined;
+  return action?.kind === "authorize" ? millisOf(action.until) : undefined;
 }

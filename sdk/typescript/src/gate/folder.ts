@@ -2,7 +2,7 @@
 
 import { spawnSync } from "node:child_process";
 import fs from "node:fs";
-import { dirname, join } from "node:path";
+import { dirname, join, resolve } from "node:path";
 import { type GateStore, PARTS } from "./state.js";
 
 export class Folder implements GateStore {
@@ -14,18 +14,19 @@ export class Folder implements GateStore {
   constructor(private readonly root: string) {}
 
   /** Makes it, if need be. */
-  lock(warn: (line: string) => void): void {
+  lock(): void {
     const { root } = this;
-    for (const part of PARTS) fs.mkdirSync(join(root, part), { recursive: true });
-    sync(root);
+    for (const part of PARTS) make(resolve(root, part));
     this.#handle = fs.openSync(root, "r");
     // Node has no flock(2). This is the Rust gate's lock too.
     const { error, status } = spawnSync("flock", ["-n", "3"], { stdio: ["ignore", "ignore", "inherit", this.#handle] });
-    if (error) warn(`${root} is not locked, since \`flock\` did not run. See to it that no other gate uses it`);
-    else if (status !== 0) {
-      fs.closeSync(this.#handle);
-      throw new Error(`another gate has locked ${root}. Stop that one, or give this one a folder of its own`);
-    }
+    if (status === 0) return;
+    fs.closeSync(this.#handle);
+    throw new Error(
+      error
+        ? `cannot lock ${root}, since the program \`flock\` did not run (${error.message}). Install it, and put it on the PATH`
+        : `another gate has locked ${root}. Stop that one, or give this one a folder of its own`,
+    );
   }
 
   close(): Promise<void> {
@@ -43,7 +44,14 @@ export class Folder implements GateStore {
   }
 
   async write(path: string, bytes: Uint8Array): Promise<void> {
-    fs.writeFileSync(join(this.root, `${path}.new`), bytes, { flush: true });
+    const draft = join(this.root, `${path}.new`);
+    try {
+      fs.writeFileSync(draft, bytes, { flush: true });
+    } catch (error) {
+      // On a full disk, the next fare needs the room.
+      fs.rmSync(draft, { force: true });
+      throw error;
+    }
     await this.rename(`${path}.new`, path);
   }
 
@@ -72,6 +80,14 @@ export class Folder implements GateStore {
     this.#turn = result.catch(() => {});
     return result;
   }
+}
+
+/** A new folder outlasts a power cut only once the one that names it is synced. */
+function make(folder: string): void {
+  if (fs.existsSync(folder)) return;
+  make(dirname(folder));
+  fs.mkdirSync(folder, { recursive: true });
+  sync(dirname(folder));
 }
 
 function sync(folder: string): void {

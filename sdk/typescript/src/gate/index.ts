@@ -3,9 +3,10 @@
 import { Client, type Options } from "../client.js";
 import type { Genesis } from "../genesis.js";
 import { Folder } from "./folder.js";
-import { BaseGate, type GateTerms } from "./rules.js";
+import { BaseGate } from "./rules.js";
+import type { GateTerms } from "./terms.js";
 
-export type { Charge } from "./rules.js";
+export type { Charge } from "./charge.js";
 
 export interface GateOptions extends GateTerms, Omit<Options, "checkpoint"> {
   /** Where it keeps its fares. The gate locks it. */
@@ -16,11 +17,11 @@ export class Gate extends BaseGate {
   /** Lets the folder go, once the taps under way have ended. */
   readonly close: () => Promise<void>;
 
-  /** Throws if another gate has the folder. */
+  /** Throws if another gate has the folder, or it cannot be locked. */
   constructor(genesis: Genesis, options: GateOptions) {
     const folder = new Folder(options.folder);
     super(new Client(genesis, { ...options, checkpoint: folder.readNow("checkpoint") }), folder, options);
-    folder.lock(options.warn ?? console.error);
+    folder.lock();
     this.close = () => folder.close();
   }
 }

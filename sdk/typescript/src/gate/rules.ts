@@ -2,59 +2,21 @@
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { type Address, parseAddress } from "../account.js";
+import { isTurnedAway } from "../answer.js";
 import type { Hex } from "../borsh.js";
 import type { Client } from "../client.js";
 import { Unknown } from "../errors.js";
 import { parseId } from "../hash.js";
 import type { Payment, Submission } from "../outcome.js";
-import type { Authority } from "../signing.js";
-import { headOf, idOf, type Transaction, verifyTransaction } from "../transaction.js";
+import { headOf, idOf, type Transaction } from "../transaction.js";
 import { expiryOf, isPastGrace } from "../transfer.js";
-import type { Signer } from "../wallet.js";
-import { cardOf, priceOf } from "./fare.js";
-import { GateState, type GateStore, pathOf } from "./state.js";
+import { ADVICE, type Charge } from "./charge.js";
+import { cardOf, heldUntil, isPostdated, isWellSigned, networkOf, priceOf } from "./fare.js";
+import { type Credit, GateState, type GateStore, pathOf } from "./state.js";
+import { type GateTerms, MAX_HOLD_MS, type Payer, penniless, pinned, signFare } from "./terms.js";
 
-const MAX_HOLD_MS = 48 * 3_600_000;
-
-export interface GateTerms {
-  merchant: Address;
-  reference?: string;
-  /** With these, a card holds the price, and does not pay it. */
-  hold?: {
-    /** The back office's, which captures it. */
-    key: Address;
-    /** Those who may share the fare, after the merchant. */
-    otherPayees?: Address[];
-    /** At most 48 hours. */
-    lastsMs: number;
-  };
-  /** How long a rider is kept waiting for one fare: 1 s unless given. */
-  patienceMs?: number;
-  /** Rule 5: how many fares in 24 hours get their ride without a receipt: 1,000 unless given. Later ones bar their cards. */
-  honoursADay?: number;
-  /** Hears what the operator should know. `console.error` unless given. */
-  warn?: (line: string) => void;
-  now?: () => number;
-}
-
-/** What became of a tap, or of a fare. Only for the first two is a ride given. */
-export type Charge =
-  /** Also for a hold that was made, and for a ride that was owed from earlier. */
-  | "paid"
-  /** Nobody can tell whether it was paid, and the operator bears that risk. */
-  | "honoured"
-  | "declined"
-  /** The card is closed, has lapsed, or is over its limit. */
-  | "denied"
-  | "expired"
-  | "never-executed"
-  | "invalid"
-  /** The rider should tap again. */
-  | "unknown"
-  /** The card's earlier fare is damaged, or is in doubt and cannot be honoured. */
-  | "barred"
-  /** Rule 6: the gate needs its operator. */
-  | "refused";
+/** Rule 2: the expiry of a fare that only shows who has the card's key. It is in 1970, so no shard can execute it. */
+const LONG_EXPIRED_MS = 86_400_000;
 
 /** A fare gate on any store. A restart needs no code of its own. */
 export class BaseGate {
@@ -80,22 +42,30 @@ export class BaseGate {
    * `open` opens the barrier. If that throws, the ride stays owed. It is given the fare's id, which the back office needs
    * to capture a hold, so record that first.
    */
-  tap(card: Signer | Authority, price: bigint, open: (id: Hex) => void | Promise<void>): Promise<Charge> {
+  tap(card: Payer, price: bigint, open: (id: Hex) => void | Promise<void>): Promise<Charge> {
     return this.store.inTurn(async () => {
+      if (this.#terms.hold && !("authorization" in card)) {
+        throw new TypeError("this gate makes holds, so it needs the card's account and authorization");
+      }
       // It names a file, and the card chooses it.
       const key = parseAddress(("authorization" in card ? card.signer : card).address);
-      const owed = async () => (await this.#state.owedRides(key, this.#terms.now())).find((it) => it.price === price);
-      const charge = (await owed()) ? "paid" : await this.#charge(key, price, () => this.#sign(card, key, price));
-      const ride = await owed();
-      if (ride !== undefined) {
+      const charge = await this.#charge(pinned(card, key), key, price);
+      const credit = charge === "paid" || charge === "honoured" ? await this.#credit(key, price) : undefined;
+      if (credit?.id) {
         // Rule 2: in this order, a kill may give a ride away, and never charges twice.
-        await open(ride.id);
-        await this.store.remove(ride.path);
+        await open(credit.id);
+        await this.#state.spend(credit);
       }
       await this.#keepCheckpoint();
       // Only an overdue hold is settled so, and yet gets no ride.
-      return ride === undefined && (charge === "paid" || charge === "honoured") ? "expired" : charge;
+      return credit && !credit.id ? "expired" : charge;
     });
+  }
+
+  /** Rule 7: what to tell the rider whose tap has just ended so. `card` is the address of the key that signs. */
+  async advice(card: Address, charge: Charge): Promise<string> {
+    const mayLeave = charge === "refused" && (await this.pendingPrice(card)) === undefined;
+    return mayLeave ? "out of service, use another gate" : (ADVICE[charge] ?? charge);
   }
 
   /**
@@ -108,6 +78,7 @@ export class BaseGate {
     const old = fares.filter((fare) => this.#isPastGrace(fare));
     const chosen = old[this.#rounds++ % old.length];
     for (const fare of fares.filter((fare) => fare === chosen || !this.#isPastGrace(fare))) {
+      if (!(await this.#mayAskAfter(fare))) continue;
       const answer = await this.ask(fare);
       const charge = await this.store.inTurn(() => this.#record(fare, answer));
       if (charge !== "unknown" && charge !== "refused") yield { fare, charge };
@@ -119,7 +90,11 @@ export class BaseGate {
     return this.store.inTurn(async () => {
       const key = parseAddress(card);
       const fare = await this.#state.fareOf(key);
-      return fare ? priceOf(fare) : (await this.#state.owedRides(key, this.#terms.now()))[0]?.price;
+      const owed = await this.#state.owedTo(key, this.#terms.now());
+      if (!fare) return owed[0]?.amount;
+      // It was signed for what these left of the price.
+      const counted = owed.filter((it) => !it.isHold && heldUntil(fare) === undefined);
+      return counted.reduce((sum, it) => sum + it.amount, priceOf(fare));
     });
   }
 
@@ -135,83 +110,117 @@ export class BaseGate {
 
   /** A subclass may listen to the answers here. */
   protected async ask(fare: Transaction): Promise<Payment | Submission> {
-    const { patienceMs, warn } = this.#terms;
-    const answer = await ("transfer" in fare
-      ? this.client.pay(fare, { patienceMs })
-      : this.client.submit(fare, { patienceMs }));
+    const answer = await this.#send(fare);
     if (answer.outcome === "unknown" || answer.outcome === "invalid") {
-      warn(`${pathOf(cardOf(fare))} (id ${idOf(fare)}, expiry ${expiryOf(headOf(fare))}): ${answer.detail}`);
+      this.#terms.warn(
+        `${pathOf(cardOf(fare))} (id ${idOf(fare)}, expiry ${expiryOf(headOf(fare))}): ${answer.detail}`,
+      );
     }
     return answer;
   }
 
-  async #charge(card: Address, price: bigint, sign: () => Promise<Transaction>): Promise<Charge> {
-    // Rule 3: nothing new is signed until the card's earlier fare is settled.
-    const earlier = await this.#state.fareOf(card);
-    if (earlier !== undefined) {
-      // What is in a damaged file, or is another network's, may have been paid all the same.
-      if (earlier === null || !this.#isValid(earlier)) {
-        this.#terms.warn(`${pathOf(card)} is damaged, or of another network`);
-        return "barred";
-      }
-      let charge = await this.#record(earlier, await this.ask(earlier));
-      if (charge === "unknown" && this.#isPastGrace(earlier)) charge = await this.#honour(earlier);
-      if (priceOf(earlier) === price || ["unknown", "barred", "refused"].includes(charge)) return charge;
-    }
-    const obstacle = await this.#obstacleTo(price);
-    if (obstacle) return obstacle;
-    const fare = await sign();
-    if (!this.#isValid(fare)) return "invalid";
-    await this.#state.keep(fare);
-    return this.#record(fare, await this.ask(fare));
+  #send(fare: Transaction): Promise<Payment | Submission> {
+    const { patienceMs } = this.#terms;
+    return "transfer" in fare ? this.client.pay(fare, { patienceMs }) : this.client.submit(fare, { patienceMs });
   }
 
-  /** A gate that can get no receipt has no card sign, since rule 5 would give each a ride. */
-  async #obstacleTo(price: bigint): Promise<Charge | undefined> {
-    // Rule 6: one fare at a time finds out whether the gate has been mended.
-    const isFindingOut = (fare: Transaction) =>
-      priceOf(fare) === price && !this.#isPastGrace(fare) && this.#isValid(fare);
-    if ((await this.#state.isRefused(price)) && (await this.#state.unsettled()).some(isFindingOut)) return "refused";
+  /** While its card is not there. Of a damaged fare, "never executed" would be the answer to another question. */
+  async #mayAskAfter(fare: Transaction): Promise<boolean> {
+    const isSound = this.#isOfThisNetwork(fare) && isWellSigned(fare) && (await this.#state.keeps(fare));
+    return isSound && (this.#isPastGrace(fare) || !(await this.#state.isWithdrawn(fare)));
+  }
+
+  #credit(card: Address, price: bigint): Promise<Credit> {
+    return this.#state.credit(card, price, !this.#terms.hold, this.#terms.now());
+  }
+
+  async #charge(payer: Payer, card: Address, price: bigint): Promise<Charge> {
+    let charge: Charge = "paid";
+    let credit = await this.#credit(card, price);
+    // Rule 3: nothing new is signed until the card's earlier fare is settled.
+    const earlier = credit.id ? undefined : await this.#state.fareOf(card);
+    if (earlier !== undefined) {
+      // What is in a damaged file may have been paid all the same.
+      if (earlier === null || !isWellSigned(earlier)) {
+        this.#terms.warn(`${pathOf(card)} is damaged`);
+        return "barred";
+      }
+      charge = await this.#settleEarlier(earlier, payer);
+      if (["unknown", "barred", "refused"].includes(charge)) return this.#leave(earlier, charge);
+      const isOfThisRide = priceOf(earlier) === credit.lacking;
+      credit = await this.#credit(card, price);
+      if (isOfThisRide && !credit.id) return charge;
+    }
+    if (credit.id) {
+      const challenge = { amount: price, lifetimeMs: LONG_EXPIRED_MS - this.#terms.now() };
+      return isWellSigned(await signFare(this.client, this.#terms, payer, challenge)) ? charge : "invalid";
+    }
+    const amount = credit.lacking;
+    const obstacle = await ((await this.#state.isRefused(amount)) ? this.#probe(payer, amount) : this.#prepare());
+    if (obstacle) return obstacle;
+    const fare = await signFare(this.client, this.#terms, payer, { amount });
+    if (!isWellSigned(fare)) return "invalid";
+    await this.#state.keep(fare);
+    return this.#leave(fare, await this.#record(fare, await this.ask(fare)));
+  }
+
+  /** Rule 7: the rider of a gate that is out of service will not ride here, so must not be charged here. */
+  async #leave(fare: Transaction, charge: Charge): Promise<Charge> {
+    if (charge === "refused") await this.#state.withdraw(fare);
+    return charge;
+  }
+
+  async #settleEarlier(fare: Transaction, payer: Payer): Promise<Charge> {
+    // After a recovery, nobody is left to ask about a fare of the network before.
+    if (this.#isOfThisNetwork(fare)) {
+      const charge = await this.#record(fare, await this.ask(fare));
+      const isOutOfReach = this.#isPastGrace(fare) || isPostdated(fare, this.#terms.now());
+      if (!(isOutOfReach && (charge === "unknown" || charge === "refused"))) return charge;
+    }
+    const wasRefused = (await this.#state.isRefused(priceOf(fare))) || (await this.#state.isWithdrawn(fare));
+    return (wasRefused && (await this.#probe(payer, priceOf(fare)))) || this.#honour(fare);
+  }
+
+  /** Rule 6: what keeps such a fare from its receipt, if anything. No rider's money is staked on finding that out. */
+  async #probe(like: Payer, amount: bigint): Promise<Charge | undefined> {
+    const answer = await this.#send(await signFare(this.client, this.#terms, penniless(like), { amount }));
+    if ("receipt" in answer) return void (await this.#state.setRefused(amount, false));
+    this.#terms.warn(`this gate still gets no receipt for a fare of ${amount}: ${answer.detail}`);
+    if (!("isRefused" in answer)) return "unknown";
+    await this.#state.setRefused(amount, true);
+    return "refused";
+  }
+
+  /** A gate that can verify no receipt has no card sign, since rule 5 would give each a ride. */
+  async #prepare(): Promise<Charge | undefined> {
     try {
       await this.client.ready({ patienceMs: this.#terms.patienceMs });
     } catch (error) {
       if (!(error instanceof Unknown)) throw error;
       this.#terms.warn(`this gate has not heard governance yet: ${error.message}`);
-      return error.reason === "unauthorized" ? "refused" : "unknown";
+      return isTurnedAway(error) ? "refused" : "unknown";
     }
-  }
-
-  #sign(card: Signer | Authority, address: Address, amount: bigint): Promise<Transaction> {
-    const { merchant: to, reference, hold, now } = this.#terms;
-    if (!("authorization" in card)) {
-      if (hold) throw new TypeError("this gate makes holds, so it needs the card's account and authorization");
-      return this.client.sign({ address, sign: (it) => card.sign(it) }, { to, amount, reference });
-    }
-    const { account, authorization, signer } = card;
-    const by: Authority = {
-      account,
-      authorization,
-      signer: { address, signOperation: (it) => signer.signOperation(it) },
-    };
-    if (!hold) return this.client.signOperation(by, { kind: "debit", to, amount, reference });
-    const [payees, until] = [[to, ...(hold.otherPayees ?? [])], new Date(now() + hold.lastsMs)];
-    return this.client.signOperation(by, { kind: "hold", key: hold.key, payees, amount, until, reference });
   }
 
   /** Rule 4. */
   async #record(fare: Transaction, answer: Payment | Submission): Promise<Charge> {
     if (answer.outcome === "unknown" && answer.isRefused) {
+      // Otherwise it would be charged when its time comes, long after its rider has left.
+      if (isPostdated(fare, this.#terms.now()) && (await this.#state.keeps(fare))) await this.#state.withdraw(fare);
       await this.#state.setRefused(priceOf(fare), true);
       return "refused";
     }
     if (answer.outcome === "unknown" || answer.outcome === "invalid") return "unknown";
     if ("receipt" in answer) {
-      await this.#state.keepReceipt(idOf(fare), this.client.save(answer.receipt));
+      const id = idOf(fare);
+      await this.#tryToKeep(`the receipt of ${id}`, () =>
+        this.#state.keepReceipt(id, this.client.save(answer.receipt)),
+      );
       // An older one was only looked up, which shows nothing of what the gate may submit.
       if (!this.#isPastGrace(fare)) await this.#state.setRefused(priceOf(fare), false);
     }
     // A tap or the operator may have settled it while the answer was on its way.
-    if ((await this.#state.fareOf(cardOf(fare)))?.signature !== fare.signature) return "unknown";
+    if (!(await this.#state.keeps(fare))) return "unknown";
     const charge = answer.outcome === "done" ? "paid" : answer.outcome;
     await (charge === "paid" ? this.#state.owe(fare) : this.#state.forget(cardOf(fare)));
     return charge;
@@ -219,7 +228,6 @@ export class BaseGate {
 
   /** Rule 5: paid or lost, one signed fare gets one ride, so nobody's word is needed. */
   async #honour(fare: Transaction): Promise<Charge> {
-    if (await this.#state.isRefused(priceOf(fare))) return "refused";
     if ((await this.#state.honouredInADay()) >= this.#terms.honoursADay) return "barred";
     this.#terms.warn(`the fare ${idOf(fare)} gets its ride without a receipt`);
     await this.#state.honour(fare);
@@ -227,22 +235,23 @@ export class BaseGate {
   }
 
   /** Who sits where, so that the gate can start while governance is down. */
-  async #keepCheckpoint(): Promise<void> {
-    const [kept, latest] = [await this.store.read("checkpoint"), this.client.checkpoint()];
-    if (!kept || !equalBytes(kept, latest)) await this.store.write("checkpoint", latest);
+  #keepCheckpoint(): Promise<void> {
+    return this.#tryToKeep("the checkpoint", async () => {
+      const [kept, latest] = [await this.store.read("checkpoint"), this.client.checkpoint()];
+      if (!kept || !equalBytes(kept, latest)) await this.store.write("checkpoint", latest);
+    });
+  }
+
+  /** Rule 2: a rider who has paid rides, even if the disk is full. */
+  #tryToKeep(what: string, keep: () => Promise<void>): Promise<void> {
+    return keep().catch((error) => this.#terms.warn(`${what} cannot be kept: ${error}`));
   }
 
   #isPastGrace(fare: Transaction): boolean {
     return isPastGrace(headOf(fare), this.#terms.now());
   }
 
-  /** A gateway's "invalid" proves nothing, but the gate can see that for itself. */
-  #isValid(fare: Transaction): boolean {
-    try {
-      verifyTransaction(fare, this.client.genesis.network);
-      return true;
-    } catch {
-      return false;
-    }
+  #isOfThisNetwork(fare: Transaction): boolean {
+    return networkOf(fare) === this.client.genesis.network;
   }
 }

@@ -1,18 +1,19 @@
 // What a gate keeps, under the same names as the Rust gate.
 //
 //     unsettled/CARD        the card's signed fare, from before it is sent until it is settled
-//     owed/CARD-PRICE-ID    a fare that is good for a ride, until the barrier has opened for it
+//     owed/CARD-AMOUNT-ID   a fare of which that amount is good for a ride, until the barrier has opened for it
 //     honoured/ID           a fare that got its ride without a receipt, for the operator's books
 //     refused/PRICE         a fare of this price was refused, and none has been executed since
+//     withdrawn/ID          an unsettled fare that is sent again only at its card's tap
 //     receipts/ID           every receipt, as `ridgeline verify` and `client.verifyAny` read it
 
 import type { Address } from "../account.js";
 import type { Hex } from "../borsh.js";
 import { decodeTransaction, encodeTransaction, idOf, type Transaction } from "../transaction.js";
-import { cardOf, isOverdue, priceOf } from "./fare.js";
+import { cardOf, heldUntil, priceOf } from "./fare.js";
 
 const DAY_MS = 86_400_000;
-export const PARTS = ["unsettled", "owed", "honoured", "refused", "receipts"];
+export const PARTS = ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts"];
 
 /** Files, or what stands for them. Every change is whole, and safe from a power cut when it returns. */
 export interface GateStore {
@@ -28,12 +29,27 @@ export interface GateStore {
   inTurn<T>(work: () => Promise<T>): Promise<T>;
 }
 
-export interface OwedRide {
-  path: string;
-  price: bigint;
+/** A file of `owed/`. */
+interface Owed {
+  card: Address;
+  amount: bigint;
   id: Hex;
+  isHold?: boolean;
 }
 
+/** What a card has paid already toward one ride. */
+export interface Credit {
+  /** The largest first. */
+  parts: Owed[];
+  /** What the ride leaves of the last part. */
+  change: bigint;
+  lacking: bigint;
+  /** Of the fare that pays for most of the ride. Undefined unless all of it is paid for. */
+  id: Hex | undefined;
+}
+
+const owedPath = ({ card, amount, id }: Owed) => `owed/${card}-${amount}-${id}`;
+const withdrawalOf = (fare: Transaction) => `withdrawn/${idOf(fare)}`;
 export const pathOf = (card: Address) => `unsettled/${card}`;
 
 export class GateState {
@@ -43,6 +59,11 @@ export class GateState {
   async fareOf(card: Address): Promise<Transaction | null | undefined> {
     const fare = await this.#load(pathOf(card));
     return fare && cardOf(fare) !== card ? null : fare;
+  }
+
+  async keeps(fare: Transaction): Promise<boolean> {
+    const kept = await this.fareOf(cardOf(fare));
+    return !!kept && idOf(kept) === idOf(fare);
   }
 
   async unsettled(): Promise<Transaction[]> {
@@ -62,12 +83,24 @@ export class GateState {
     return this.store.read(`receipts/${id}`);
   }
 
-  forget(card: Address): Promise<void> {
-    return this.store.remove(pathOf(card));
+  async forget(card: Address): Promise<void> {
+    const fare = await this.fareOf(card);
+    await this.store.remove(pathOf(card));
+    if (fare) await this.#setMark(withdrawalOf(fare), false);
   }
 
-  owe(fare: Transaction): Promise<void> {
-    return this.store.rename(pathOf(cardOf(fare)), `owed/${cardOf(fare)}-${priceOf(fare)}-${idOf(fare)}`);
+  async owe(fare: Transaction): Promise<void> {
+    const card = cardOf(fare);
+    await this.store.rename(pathOf(card), owedPath({ card, amount: priceOf(fare), id: idOf(fare) }));
+    await this.#setMark(withdrawalOf(fare), false);
+  }
+
+  withdraw(fare: Transaction): Promise<void> {
+    return this.#setMark(withdrawalOf(fare), true);
+  }
+
+  isWithdrawn(fare: Transaction): Promise<boolean> {
+    return this.#has(withdrawalOf(fare));
   }
 
   async honour(fare: Transaction): Promise<void> {
@@ -80,26 +113,57 @@ export class GateState {
     return times.filter((time) => Date.now() - time <= DAY_MS).length;
   }
 
-  async isRefused(price: bigint): Promise<boolean> {
-    return (await this.store.read(`refused/${price}`)) !== undefined;
+  isRefused(price: bigint): Promise<boolean> {
+    return this.#has(`refused/${price}`);
   }
 
-  async setRefused(price: bigint, isRefused: boolean): Promise<void> {
-    if (isRefused === (await this.isRefused(price))) return;
-    await (isRefused ? this.store.write(`refused/${price}`, new Uint8Array()) : this.store.remove(`refused/${price}`));
+  setRefused(price: bigint, isRefused: boolean): Promise<void> {
+    return this.#setMark(`refused/${price}`, isRefused);
   }
 
   /** It drops those that are overdue holds. */
-  async owedRides(card: Address, now: number): Promise<OwedRide[]> {
-    const rides: OwedRide[] = [];
+  async owedTo(card: Address, now: number): Promise<Owed[]> {
+    const all: Owed[] = [];
     for (const path of await this.store.list("owed")) {
-      const [, owner, price = "", id = ""] = /^owed\/(\w+)-(\d+)-(\w+)$/.exec(path) ?? [];
+      const [, owner, amount = "", id = ""] = /^owed\/(\w+)-(\d+)-(\w+)$/.exec(path) ?? [];
       if (owner !== card) continue;
       const fare = await this.#load(path);
-      if (fare && isOverdue(fare, now)) await this.store.remove(path);
-      else rides.push({ path, price: BigInt(price), id });
+      const until = fare ? heldUntil(fare) : undefined;
+      if (until !== undefined && until < now) await this.store.remove(path);
+      else all.push({ card, amount: BigInt(amount), id, isHold: until !== undefined });
     }
-    return rides;
+    return all;
+  }
+
+  /** Rule 2: a fare of just that price, or else, if they `mayAddUp`, as many as it takes. Holds never add up. */
+  async credit(card: Address, price: bigint, mayAddUp: boolean, now: number): Promise<Credit> {
+    const all = (await this.owedTo(card, now)).sort((a, b) => Number(b.amount - a.amount));
+    const exact = all.find((it) => it.amount === price);
+    const parts: Owed[] = [];
+    let lacking = price;
+    for (const owed of exact ? [exact] : all.filter((it) => mayAddUp && !it.isHold)) {
+      if (lacking <= 0n) break;
+      parts.push(owed);
+      lacking -= owed.amount;
+    }
+    const id = lacking > 0n ? undefined : parts[0]?.id;
+    return id ? { parts, change: -lacking, lacking: 0n, id } : { parts, change: 0n, lacking, id };
+  }
+
+  async spend({ parts, change }: Credit): Promise<void> {
+    for (const part of parts) {
+      if (part !== parts.at(-1) || change === 0n) await this.store.remove(owedPath(part));
+      else await this.store.rename(owedPath(part), owedPath({ ...part, amount: change }));
+    }
+  }
+
+  async #has(path: string): Promise<boolean> {
+    return (await this.store.read(path)) !== undefined;
+  }
+
+  async #setMark(path: string, isSet: boolean): Promise<void> {
+    if (isSet === (await this.#has(path))) return;
+    await (isSet ? this.store.write(path, new Uint8Array()) : this.store.remove(path));
   }
 
   async #load(path: string): Promise<Transaction | null | undefined> {

@@ -1,0 +1,145 @@
+//! The Rust `Gate` over a `Client`, with no gateway between it and the validators.
+
+use crate::example_gate::{debited, leave};
+use crate::recipes::id_of;
+use crate::rig::{DEADLINE, Rig, SHARD, eventually, now, seats_of};
+use client::gate::{Card, Charge, Gate, GateOptions, HoldTerms};
+use client::{Client, ErrorCode, Unknown};
+use fleet::Derived::{Merchant, Wallet};
+use protocol::fixtures::expected_failure;
+use protocol::{AccountAction, AccountOperation, Amount, MAX_CARD_HOLD, MAX_LIFETIME, SecretKey, ShardId, Transfer};
+use std::io;
+use std::time::Duration;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn options(rig: &Rig) -> GateOptions {
+    GateOptions::new(rig.network.genesis().network, Merchant(0).address())
+}
+
+fn gate_in(rig: &Rig, folder: &str, client: Client) -> Gate<Client> {
+    Gate::open(&rig.shell.path(folder), client, options(rig)).unwrap()
+}
+
+fn entry_gate(rig: &Rig, lasts: Duration) -> io::Result<Gate<Client>> {
+    let hold = Some(HoldTerms { key: Merchant(1).address().0, other_payees: Vec::new(), lasts });
+    Gate::open(&rig.shell.path("entry"), rig.client.clone(), GateOptions { hold, ..options(rig) })
+}
+
+fn tap(rig: &Rig, gate: &Gate<Client>, wallet: u64) -> Charge {
+    let sign = |fare: Transfer| Ok(fare.sign(&Wallet(wallet).key()));
+    rig.block_on(gate.tap(Wallet(wallet).address(), Amount(250), sign, || Ok(()))).unwrap()
+}
+
+/// For a rider who taps as often as told to.
+fn ride(mut tap: impl FnMut() -> Charge) -> Charge {
+    let mut charge = Charge::Unknown;
+    eventually("the gate has an outcome", || {
+        charge = tap();
+        charge != Charge::Unknown
+    });
+    charge
+}
+
+#[test]
+fn no_card_signs_before_the_gate_has_heard_governance() {
+    let rig = Rig::start(1);
+    seats_of(ShardId::GOVERNANCE).for_each(|id| rig.validators.pause(id).unwrap());
+    let gate = gate_in(&rig, "gate", rig.another_client());
+    let early = gate.tap(Wallet(0).address(), Amount(250), |_| panic!("it signed"), || panic!("it opened"));
+    assert_eq!(rig.block_on(early).unwrap(), Charge::Unknown);
+    seats_of(ShardId::GOVERNANCE).for_each(|id| rig.validators.resume(id).unwrap());
+    assert_eq!((ride(|| tap(&rig, &gate, 0)), debited(&rig, 0)), (Charge::Paid, 250));
+}
+
+#[test]
+fn an_owed_ride_goes_only_to_whoever_has_the_key_and_showing_that_costs_nothing() {
+    let rig = Rig::start(1);
+    let (gate, mut shown) = (gate_in(&rig, "gate", rig.client.clone()), None);
+    let mut tap_by = |signer, opened: io::Result<()>| {
+        let sign = |fare: Transfer| Ok(shown.insert(fare.sign(&Wallet(signer).key())).clone());
+        rig.block_on(gate.tap(Wallet(0).address(), Amount(250), sign, || opened))
+    };
+    eventually("the barrier jams", || tap_by(0, Err(io::Error::other("jammed"))).is_err());
+    assert_eq!(tap_by(1, Ok(())).unwrap(), Charge::Invalid);
+    assert_eq!(tap_by(0, Ok(())).unwrap(), Charge::Paid);
+    assert!(rig.block_on(rig.client.pay(shown.unwrap(), Duration::from_secs(1))).receipt().is_none());
+    assert_eq!(debited(&rig, 0), 250);
+}
+
+#[test]
+fn a_fare_that_was_signed_an_hour_ahead_is_withdrawn_and_keeps_nobody_out() {
+    let rig = Rig::start(1);
+    let early = Transfer { expiry: now() + HOUR, ..rig.transfer(Wallet(1), Merchant(0), 250) };
+    leave(&rig, 1, &early.clone().sign(&Wallet(1).key()));
+    let gate = gate_in(&rig, "gate", rig.client.clone());
+    eventually("the shard refuses it", || {
+        rig.block_on(gate.ask_after_unsettled(|_, charge| panic!("it is {charge}"))).unwrap();
+        rig.shell.path("gate/refused/250").exists()
+    });
+    assert!(rig.shell.path(&format!("gate/withdrawn/{}", early.id())).exists());
+    assert_eq!((ride(|| tap(&rig, &gate, 0)), debited(&rig, 0)), (Charge::Paid, 250));
+}
+
+#[test]
+fn one_validator_that_does_not_know_the_access_key_puts_no_gate_out_of_service() {
+    let (rig, key) = (Rig::start(2), SecretKey::derived("gate", 0));
+    let seats = Vec::from_iter(seats_of(SHARD));
+    rig.kill([seats[0]]);
+    rig.shell.says(&format!("admin grant-access {} --timeout 100", key.public()), 0, "access key");
+    let client = rig.block_on(async { Client::new(rig.network.genesis(), key, Default::default()) });
+    let gate = gate_in(&rig, "gate", client.clone());
+    let [here, elsewhere] = [true, false].map(|it| (0..).find(|&n| (rig.shard_of(Wallet(n)) == SHARD) == it).unwrap());
+    for wallet in [here, elsewhere] {
+        eventually("it opens", || tap(&rig, &gate, wallet) == Charge::Paid);
+    }
+
+    seats[1..].iter().for_each(|&id| rig.validators.pause(id).unwrap());
+    rig.restart([seats[0]]);
+    let last_error = || rig.block_on(client.last_link_error()).unwrap_or_default();
+    eventually("it turns the key away", || last_error().contains("not in the validator's directory"));
+    assert_eq!(tap(&rig, &gate, here), Charge::Unknown);
+    assert_eq!(ride(|| tap(&rig, &gate, elsewhere)), Charge::Paid);
+    assert_eq!(rig.block_on(client.code_of(Unknown::Unreachable(SHARD))), ErrorCode::Unreachable);
+}
+
+#[test]
+fn a_gate_that_makes_holds_takes_no_transfer_and_no_hold_of_over_48_hours() {
+    let rig = Rig::stopped(1, |_| ());
+    assert!(entry_gate(&rig, MAX_CARD_HOLD + HOUR).is_err());
+    let gate = entry_gate(&rig, HOUR).unwrap();
+    let tap = gate.tap(Wallet(0).address(), Amount(900), |_| panic!("it signed"), || panic!("it opened"));
+    assert!(rig.block_on(tap).unwrap_err().to_string().contains("tap_card"));
+}
+
+#[test]
+fn a_mended_entry_gate_makes_a_hold_of_48_hours_that_fits_any_clock_that_takes_it() {
+    let (rig, key) = (Rig::start(1), SecretKey::derived("card", 0));
+    let id = id_of(&rig, &format!("card issue --owner w0 --key {} --limit 5000", key.public()));
+    let card = Card { account: Wallet(0).address(), authorization: id.parse().unwrap(), key: key.public() };
+    let gate = entry_gate(&rig, MAX_CARD_HOLD).unwrap();
+    rig.shell.write("entry/refused/900", "");
+    let sign = |fare: AccountOperation| {
+        let AccountAction::Authorize(hold) = &fare.action else { panic!("{fare:?}") };
+        assert!(hold.until <= fare.expiry - MAX_LIFETIME + MAX_CARD_HOLD && hold.until > now() + 47 * HOUR);
+        Ok(fare.sign(&key))
+    };
+    assert_eq!(ride(|| rig.block_on(gate.tap_card(card, Amount(900), sign, |_| Ok(()))).unwrap()), Charge::Paid);
+}
+
+#[test]
+fn a_rider_who_walks_to_another_gate_after_unknown_pays_once() {
+    let rig = Rig::start(1);
+    let [first, second] = ["first", "second"].map(|folder| gate_in(&rig, folder, rig.client.clone()));
+    rig.send(&[rig.fare(Wallet(1), Merchant(1), 1)], DEADLINE).finish();
+    seats_of(SHARD).skip(4).for_each(|id| rig.validators.pause(id).unwrap());
+    assert_eq!(tap(&rig, &first, 0), Charge::Unknown);
+    seats_of(SHARD).skip(4).for_each(|id| rig.validators.resume(id).unwrap());
+    assert_eq!(ride(|| tap(&rig, &second, 0)), Charge::Paid);
+    let mut is_settled = false;
+    eventually("the first gate has an answer", || {
+        rig.block_on(first.ask_after_unsettled(|_, _| is_settled = true)).unwrap();
+        is_settled
+    });
+    expected_failure("K2", "paid at both gates", || assert_eq!(debited(&rig, 0), 250, "paid at both gates"));
+}

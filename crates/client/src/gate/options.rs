@@ -1,0 +1,45 @@
+//! A gate's settings, and the fares that follow from them.
+
+use super::{Card, HoldTerms};
+use crate::{new_operation, now, random_nonce};
+use protocol::{
+    AccountAction, AccountOperation, Address, Amount, Authorize, Debit, Leg, MAX_CARD_HOLD, MAX_LIFETIME, NetworkId,
+    Reference, Time, Transfer,
+};
+
+pub struct GateOptions {
+    pub network: NetworkId,
+    pub merchant: Address,
+    pub reference: Reference,
+    /// Rule 5: how many fares in 24 hours get their ride without a receipt. Beyond that, their cards are barred.
+    pub honours_a_day: usize,
+    /// With these, [`Gate::tap_card`](super::Gate::tap_card) holds the price, and does not debit it.
+    pub hold: Option<HoldTerms>,
+}
+
+impl GateOptions {
+    pub fn new(network: NetworkId, merchant: Address) -> Self {
+        Self { network, merchant, reference: Reference::default(), honours_a_day: 1000, hold: None }
+    }
+
+    pub(super) fn transfer(&self, payer: Address, amount: Amount, expiry: Time) -> Transfer {
+        let (&Self { network, merchant: payee, .. }, reference) = (self, self.reference.clone());
+        Transfer { network, payer, payee, amount, nonce: random_nonce(), reference, expiry }
+    }
+
+    pub(super) fn operation(&self, card: Card, amount: Amount, expiry: Time) -> AccountOperation {
+        AccountOperation { expiry, ..new_operation(self.network, card.account, card.key, self.action(card, amount)) }
+    }
+
+    fn action(&self, card: Card, price: Amount) -> AccountAction {
+        let (card, reference) = (Some(card.authorization), self.reference.clone());
+        let Some(HoldTerms { key, other_payees, lasts }) = &self.hold else {
+            let legs = vec![Leg { payee: self.merchant, amount: price, reference }];
+            return Debit { authorization: card, expected: None, close: false, legs }.into();
+        };
+        // P9's limit goes by the shard's clock, which takes no fare from one that is further ahead than this leeway.
+        let until = now() + (MAX_CARD_HOLD - MAX_LIFETIME).min(*lasts);
+        let payees = [&[self.merchant], &other_payees[..]].concat();
+        Authorize { card, key: *key, payees, limit: price, period_s: 0, until, reserve: true, reference }.into()
+    }
+}

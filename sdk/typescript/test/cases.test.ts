@@ -1,0 +1,145 @@
+// The table of cases (docs/testing.md), played at both example gates: real processes, with a proxy before the gateway.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { renameSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { dirname, join } from "node:path";
+import { text } from "node:stream/consumers";
+import { after, before, describe, type TestContext, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import * as sdk from "../src/index.js";
+import { BINARY, eventually, Network, PATIENT } from "./processes.js";
+import { CASES } from "./repository.js";
+
+const GATES = {
+  Rust: [join(dirname(BINARY), "examples/gate")],
+  TypeScript: [process.execPath, fileURLToPath(new URL("../examples/gate.js", import.meta.url))],
+};
+const AGAIN = "unknown, tap again";
+
+interface Kept {
+  in: string;
+  amount: number;
+  card?: number;
+  expires_in_s?: number;
+  damaged?: boolean;
+  earlier_network?: boolean;
+}
+type Fault = { answer: string | null; passes_on?: boolean };
+type Tap = { tap: number; price: number; told: string };
+type Step = Fault | Tap | { idle: true } | { restart: true; disk_is_full?: boolean };
+type Ride = { folder: Kept[]; steps: Step[]; charged: number[] };
+
+const network = new Network();
+let [url, token, wallets] = ["", "", 0];
+let client: sdk.Client;
+before(async () => {
+  await network.init("--shards 1");
+  token = await network.token("gate", "pay");
+  const bearer = await network.token("test", "pay,balance:all");
+  await network.up();
+  const gateway = await network.gateway("--dir network");
+  url = gateway.url;
+  client = await sdk.Client.connect(gateway.genesis, { gateways: url, bearer }, PATIENT);
+});
+after(() => network.close());
+
+/** While there is a fault, it gives that answer to every request. */
+async function proxy(context: TestContext, fault: () => Fault): Promise<string> {
+  const server = createServer(async (request, reply) => {
+    const { answer, passes_on } = fault();
+    const passOn = async () => {
+      const [body, headers] = [(await text(request)) || undefined, request.headers as Record<string, string>];
+      const passed = await fetch(url + request.url, { method: request.method, headers, body });
+      return { status: passed.status, body: await passed.text() };
+    };
+    const passed = answer === null || passes_on ? await passOn().catch(() => ({ status: 502, body: "" })) : undefined;
+    const { status, body } =
+      answer === null ? passed : CASES.answers.find((it: { name: string }) => it.name === answer);
+    reply.writeHead(status).end(typeof body === "string" ? body : JSON.stringify(body));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+async function play(context: TestContext, program: string[], { folder, steps, charged }: Ride): Promise<void> {
+  const [first, bystander] = [wallets, 3];
+  wallets += bystander + 1;
+  const wallet = (card: number) => sdk.Wallet.demo(client.genesis, "wallet", first + card);
+  const [to, state] = [sdk.Wallet.demo(client.genesis, "merchant", 0).address, join(network.folder, `gate-${first}`)];
+  let fault: Fault = { answer: null };
+  const command = [...program, await proxy(context, () => fault), "network/genesis.json", state, to];
+  // A fare fits in one block of the disk, and its receipt does not.
+  const start = (blocks = "unlimited") =>
+    network.spawn("sh", ["-c", `trap "" XFSZ; ulimit -f ${blocks}; exec "$0" "$@"`, ...command], {
+      RIDGELINE_TOKEN: token,
+    });
+  let gate = start();
+  context.after(() => gate.stop());
+
+  /** A busy machine may have any rider tap again. */
+  const tap = async ({ tap: card, price, told }: Tap) => {
+    let said = "";
+    await eventually(`card ${card} is told "${told}"`, async () => {
+      gate.type(`${first + card} ${price}`);
+      do said = (await gate.line()).replace("closed: ", "");
+      while (said.startsWith("late: "));
+      return said !== AGAIN || told === AGAIN;
+    });
+    assert.ok(said.startsWith(told), `card ${card} was told "${said}", and not "${told}"`);
+  };
+  const keep = async ({ in: part, amount, card = 0, expires_in_s = 110, damaged, earlier_network }: Kept) => {
+    if (part === "refused") return writeFileSync(join(state, part, `${amount}`), "");
+    const [payer, expiry] = [wallet(card), BigInt(Date.now() + 1000 * expires_in_s) * 1000n];
+    const signed = await client.sign(payer, { to, amount: BigInt(amount) });
+    const transfer = { ...signed.transfer, expiry, ...(earlier_network && { network: "ab".repeat(16) }) };
+    const fare = { transfer, signature: payer.sign(transfer) };
+    const name = part === "owed" ? `${payer.address}-${amount}-${sdk.idOf(fare)}` : payer.address;
+    if (damaged) transfer.expiry ^= 1n << 63n;
+    writeFileSync(join(state, "draft"), sdk.encode(sdk.SignedTransfer, fare));
+    renameSync(join(state, "draft"), join(state, part, name));
+  };
+  /** Between two late answers, the gate has ended one round of asking and begun another. */
+  const idle = async () => {
+    for (let round = 0; round < 2; round++) {
+      await keep({ in: "unsettled", card: bystander, amount: 20_000 });
+      while ((await gate.line()) !== "late: declined");
+    }
+  };
+
+  await tap({ tap: bystander, price: 1, told: "open" });
+  for (const kept of folder) await keep(kept);
+  for (const step of steps) {
+    if ("answer" in step) fault = step;
+    else if ("tap" in step) await tap(step);
+    else if ("idle" in step) await idle();
+    else {
+      await gate.stop("SIGKILL");
+      gate = start(step.disk_is_full ? "1" : undefined);
+    }
+  }
+  await gate.stop();
+  // After another payment in the one shard, so that the balances include all that is final by now.
+  const last = await client.sign(wallet(bystander), { to, amount: 1n, lifetimeMs: 110_000 });
+  assert.equal((await client.pay(last, PATIENT)).outcome, "paid");
+  const debited = async (card: number) =>
+    10_000 - Number((await client.balance(wallet(card).address, PATIENT)).balance);
+  assert.deepEqual(await Promise.all(charged.map((_, card) => debited(card))), charged);
+}
+
+/** The first rider has signed when the answer comes. After a refusal, the second signs nothing. */
+function twoRiders({ name, refusal }: { name: string; refusal: boolean }): Ride {
+  const told = refusal ? ["out of service, see staff", "out of service, use another gate"] : [AGAIN, AGAIN];
+  const taps = told.map((told, tap) => ({ tap, price: 250, told }));
+  return { folder: [], steps: [{ answer: name }, ...taps], charged: [0, 0] };
+}
+
+for (const [language, program] of Object.entries(GATES)) {
+  describe(`the ${language} example gate`, { concurrency: 4 }, () => {
+    for (const ride of CASES.rides) test(ride.name, (context) => play(context, program, ride));
+    for (const answer of CASES.answers) test(answer.name, (context) => play(context, program, twoRiders(answer)));
+  });
+}
