@@ -23,6 +23,13 @@ pub enum Error {
     /// The answer may be in blocks that the archive will never have.
     #[error("the archive cannot tell: it lacks shard {shard} from {} to {}", show(*from), show(*until))]
     Gap { shard: ShardId, from: Time, until: Time },
+    /// D8: this network has not executed it, as certainly as was asked. One that it continues may have.
+    #[error(
+        "the archive cannot tell: this network has not executed it, but opened only at {}, and one that it continues may \
+         have. Ask an archive of that one",
+        show(*opened)
+    )]
+    Predates { opened: Time },
     #[error("there is no statement of that day: {0}")]
     NoSuchDay(String),
     #[error("{0} is an operation, and not a plain transfer")]
@@ -63,7 +70,7 @@ impl Error {
             Self::NoSuchDay(_) | Self::TooManyPrefixes(_) | Self::IsOperation(_) | Self::IsTransfer(_) => {
                 ErrorCode::Malformed
             }
-            Self::Gap { .. } => ErrorCode::Gap,
+            Self::Gap { .. } | Self::Predates { .. } => ErrorCode::Gap,
             _ => ErrorCode::ArchiveDown,
         }
     }

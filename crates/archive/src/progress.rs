@@ -154,6 +154,8 @@ pub(crate) struct Coverage {
     /// It is an older one until an archive of this build has written to the database.
     pub format: Format,
     pub network: NetworkId,
+    /// D8: when the network opened, if it continues another. No list is whole before that.
+    pub continued_at: Option<Time>,
     pub catalog: Arc<Catalog>,
     /// As far as answers may rest on them.
     pub shards: Vec<Progress>,
@@ -193,6 +195,7 @@ impl Coverage {
             format,
             catalog: known.refresh(sql, format)?,
             network: genesis.network,
+            continued_at: (!genesis.continues.is_empty()).then_some(genesis.time),
             shards,
             written,
             gaps,
@@ -270,7 +273,7 @@ impl Coverage {
 
     /// Of a list to which any shard may add.
     pub fn freshness(&self) -> Freshness {
-        Freshness { as_of: self.slowest().time, whole_since: self.whole_since(|_| true) }
+        Freshness { as_of: self.slowest().time, whole_since: self.whole_since(|_| true).max(self.continued_at) }
     }
 
     /// G2: the confirmed marks of the shards that are in doubt. What those did later may be missing, even if their rows

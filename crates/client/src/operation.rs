@@ -183,6 +183,11 @@ pub enum Unknown {
         "the newest block is dated far from now; check this machine's clock, and then whether the shard has stopped"
     )]
     WrongClock,
+    #[error(
+        "it was signed for another network, and may have been paid there. If this one continues that, settle it with \
+         `ridgeline pay --resend FILE --database OLD_ARCHIVE`"
+    )]
+    OtherNetwork,
 }
 
 impl From<Transaction> for Operation {

@@ -5,7 +5,7 @@ use crate::endpoints::Place;
 use crate::export::{BALANCES_FILE, copy_cuts};
 use crate::network::{
     ACCESS_KEY_FILE, ARCHIVES_ACCESS_KEY_FILE, GENESIS_FILE, MEMBER_FILE, OPENINGS_FOLDER, OPERATORS_ACCESS_KEY_FILE,
-    VALIDATORS_FOLDER, opening_file,
+    VALIDATORS_FOLDER, lineage, opening_file,
 };
 use crate::progress::Meter;
 use crate::{Cut, Endpoints, Export, Government, Network, OnProgress, Size, Step, ValidatorId};
@@ -305,6 +305,7 @@ fn genesis(accounts: &Accounts, openings: Vec<Opening>, founding: Founding, cut:
         directory,
         constitution,
         roles: access_keys,
+        continues: cut.map(|cut| lineage(&cut.genesis)).unwrap_or_default(),
     })
 }
 

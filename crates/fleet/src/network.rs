@@ -17,7 +17,7 @@
 use crate::Size;
 use anyhow::{Result, ensure};
 use client::Connector;
-use protocol::{Genesis, Member, PublicKey, Seat, SecretKey, ShardId};
+use protocol::{Genesis, Member, NetworkId, PublicKey, Rules, Seat, SecretKey, ShardId};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -35,6 +35,11 @@ const LOG_FILE: &str = "node.log";
 
 pub(crate) fn opening_file(shard: ShardId) -> PathBuf {
     Path::new(OPENINGS_FOLDER).join(format!("shard-{shard}.bin"))
+}
+
+/// D8: what a network continues if it opens from an export of `old`.
+pub(crate) fn lineage(old: &Genesis) -> Vec<NetworkId> {
+    [&[old.network][..], &old.continues].concat()
 }
 
 /// A validator, by where it began: governance may have given it a seat since, or taken it away. It is written as the
@@ -83,6 +88,12 @@ impl Network {
         );
         let genesis = Arc::new(node::read_genesis(&genesis)?);
         let mut network = Self { dir: dir.into(), genesis, later: BTreeMap::new(), access_key_file: ACCESS_KEY_FILE };
+        // D8: a genesis of version 5 does not say that it continues another, but its cut does.
+        if network.genesis.rules() == Rules::V5
+            && let Some(cut) = network.cut()?
+        {
+            Arc::make_mut(&mut network.genesis).continues = lineage(&cut.genesis);
+        }
         network.refresh();
         Ok(network)
     }

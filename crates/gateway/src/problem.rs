@@ -163,7 +163,7 @@ impl From<archive::Error> for Problem {
             archive::Error::TooManyPrefixes(_) => Self::malformed("delimiter", error),
             archive::Error::IsOperation(id) => Self::malformed("id", format!("{error}. Ask /v1/operations/{id}")),
             archive::Error::IsTransfer(id) => Self::malformed("id", format!("{error}. Ask /v1/transfers/{id}")),
-            archive::Error::Gap { .. } => Self::new(Kind::Gap, error),
+            _ if error.code() == ErrorCode::Gap => Self::new(Kind::Gap, error),
             _ => {
                 // It may name paths and hosts, which are the operator's business.
                 tracing::warn!("{error}");

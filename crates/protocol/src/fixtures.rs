@@ -77,6 +77,7 @@ pub fn genesis(openings: Vec<Opening>) -> Genesis {
         directory,
         constitution,
         roles: Vec::new(),
+        continues: Vec::new(),
     }
 }
 

@@ -3,14 +3,14 @@
 use crate::version::{self, Rules};
 use crate::{
     Amount, BlockId, Constitution, Directory, Domain, Epoch, Generation, Hash, Height, NetworkId, Operators, PublicKey,
-    RoleTable, Roles, Scope, ShardId, Time,
+    RoleTable, Roles, Scope, ShardId, Time, codec,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io::{self, Read};
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     /// Of the rules at height 0.
@@ -26,21 +26,50 @@ pub struct Genesis {
     pub constitution: Constitution,
     /// V4: a row for each access key, in their order. With no rows it takes no bytes, and all keys have all roles.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[borsh(serialize_with = "write_roles", deserialize_with = "read_roles")]
     pub roles: Vec<(PublicKey, Roles)>,
+    /// D8: the networks whose money this one has taken over, newest first. With none it takes no bytes. Nor does it in
+    /// version 5, which had no such field: there it is filled in from the cut that lies beside the genesis.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub continues: Vec<NetworkId>,
 }
 
-fn write_roles<W: io::Write>(rows: &[(PublicKey, Roles)], writer: &mut W) -> io::Result<()> {
-    if rows.is_empty() { Ok(()) } else { BorshSerialize::serialize(rows, writer) }
+impl BorshSerialize for Genesis {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { version, network, derived_keys, time, openings, directory, constitution, roles, continues } = self;
+        BorshSerialize::serialize(&(version, network, derived_keys, time, openings, directory, constitution), writer)?;
+        write_unless_empty(roles, writer)?;
+        if self.rules() < Rules::V6 { Ok(()) } else { write_unless_empty(continues, writer) }
+    }
 }
 
-fn read_roles<R: Read>(reader: &mut R) -> io::Result<Vec<(PublicKey, Roles)>> {
+impl BorshDeserialize for Genesis {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, network, derived_keys, time, openings, directory, constitution) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let roles = read_unless_ended(reader)?;
+        let continues = if Rules(version) < Rules::V6 { Vec::new() } else { read_unless_ended(reader)? };
+        Ok(Self { version, network, derived_keys, time, openings, directory, constitution, roles, continues })
+    }
+}
+
+/// By their bytes, so that one of version 5 is the same with its cut at hand and without.
+impl PartialEq for Genesis {
+    fn eq(&self, other: &Self) -> bool {
+        codec::encode(self) == codec::encode(other)
+    }
+}
+
+fn write_unless_empty<T: BorshSerialize, W: io::Write>(list: &[T], writer: &mut W) -> io::Result<()> {
+    if list.is_empty() { Ok(()) } else { BorshSerialize::serialize(list, writer) }
+}
+
+fn read_unless_ended<T: BorshDeserialize, R: Read>(reader: &mut R) -> io::Result<Vec<T>> {
     let mut first = [0];
     if reader.read(&mut first)? == 0 {
         return Ok(Vec::new());
     }
-    let rows = Vec::deserialize_reader(&mut first.chain(reader))?;
-    if rows.is_empty() { crate::codec::refuse("an empty list of roles is left out") } else { Ok(rows) }
+    let list = Vec::deserialize_reader(&mut first.chain(reader))?;
+    if list.is_empty() { codec::refuse("an empty list at the end of a genesis is left out") } else { Ok(list) }
 }
 
 /// A shard's opening balances, in brief. The balances themselves are in a file that only its validators need.
@@ -72,6 +101,8 @@ pub enum GenesisError {
     Operators,
     #[error("its `roles` need version 5, and one row for each access key, in the same order")]
     Roles,
+    #[error("its `continues` needs `roles`, and must not name the network itself")]
+    Continues,
 }
 
 impl Genesis {
@@ -110,7 +141,15 @@ impl Genesis {
         if !self.roles.is_empty() && (self.rules() < Rules::V5 || !has_all_rows) {
             return Err(GenesisError::Roles);
         }
+        if !self.continues.is_empty() && (self.roles.is_empty() || self.continues.contains(&self.network)) {
+            return Err(GenesisError::Continues);
+        }
         self.checked_supply().map(drop).ok_or(GenesisError::Supply)
+    }
+
+    /// D8: whether it is certain that it continues no network. One of version 5 may, without saying so.
+    pub fn is_first(&self) -> bool {
+        self.continues.is_empty() && self.rules() != Rules::V5
     }
 
     /// At height 0.

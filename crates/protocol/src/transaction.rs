@@ -3,7 +3,7 @@
 use crate::wire::Request;
 use crate::{
     AccountAction, AccountOperation, Address, Amount, Check, Entry, Invalid, NetworkId, Outcome, Reference, Signature,
-    SignedOperation, SignedTransfer, Time, Transfer, TransferId, Verifier,
+    SignedOperation, SignedTransfer, Time, Transfer, TransferId, Verifier, Zip215,
 };
 use std::sync::Arc;
 
@@ -20,6 +20,18 @@ impl Transaction {
             Self::Transfer(signed) => signed.transfer.id(),
             Self::Operation(signed) => signed.operation.id(),
         }
+    }
+
+    pub fn network(&self) -> NetworkId {
+        match self {
+            Self::Transfer(signed) => signed.transfer.network,
+            Self::Operation(signed) => signed.operation.network,
+        }
+    }
+
+    /// D8: whether it is sound, and yet not for `ours`. It cannot run here, and may have been paid there.
+    pub fn is_of_another_network(&self, ours: NetworkId) -> bool {
+        self.network() != ours && self.verify(self.network(), &Zip215).is_ok()
     }
 
     /// The account in whose shard it runs.

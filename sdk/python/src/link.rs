@@ -169,6 +169,10 @@ impl Link {
             let receipt = match verdict {
                 Ok(receipt) => receipt,
                 Err(BadReceipt::RetiredKeys(receipt)) => *receipt,
+                Err(BadReceipt::Invalid(protocol::Invalid::WrongNetwork)) if !it.genesis.is_first() => {
+                    let why = "it is of another network, which this one may continue. Check it with `ridgeline verify`";
+                    return Err(error(ErrorCode::OtherNetwork, why));
+                }
                 Err(BadReceipt::Invalid(why)) => return Err(invalid(why)),
                 Err(why @ BadReceipt::NeedsCheckpoint(..)) => return Err(error(ErrorCode::Stale, why)),
                 Err(why @ BadReceipt::Version(_)) => return Err(error(ErrorCode::Other, why)),

@@ -8,11 +8,11 @@ import { decode, type Hex } from "./borsh.js";
 import type { Directory } from "./directory.js";
 import { ensure, Invalid, Unknown } from "./errors.js";
 import { type Gateway, type GatewayOptions, Gateways, type Patience } from "./gateway.js";
-import { type Genesis, genesisFromBytes, genesisHash } from "./genesis.js";
+import { type Genesis, genesisFromBytes, genesisHash, isFirst } from "./genesis.js";
 import { parseId } from "./hash.js";
 import type { SignedOperation } from "./operation.js";
 import type { EndingOf, Payment, Submission } from "./outcome.js";
-import { type AnyReceipt, openReceipt, type Receipt, settlementOf } from "./receipt.js";
+import { type AnyReceipt, networkOf, openReceipt, type Receipt, settlementOf } from "./receipt.js";
 import { parseAnyReceipt, parseReceipt } from "./saved.js";
 import { type Authority, type Fare, type Intent, signOperation, signTransfer } from "./signing.js";
 import { ReadToken } from "./token.js";
@@ -20,6 +20,7 @@ import {
   encodeTransaction,
   headOf,
   idOf,
+  isOfAnotherNetwork,
   OPERATIONS,
   TRANSFERS,
   type Transaction,
@@ -194,6 +195,10 @@ export class Client {
   }
 
   async #verify<R extends AnyReceipt>(decoded: R, patience: Patience): Promise<R> {
+    if (networkOf(decoded) !== this.genesis.network && !isFirst(this.genesis)) {
+      const why = "it is of another network, which this one may continue. Check it with `ridgeline verify`";
+      throw new Unknown("other-network", why);
+    }
     await this.#gateways.persist(patience, (gateway) => this.#trust.hearGovernance(gateway));
     await this.#gateways.persist(patience, (gateway) =>
       this.#trust.requireSigners(decoded.anchor.certified.header, gateway),
@@ -246,6 +251,14 @@ export class Client {
   async #send(signed: Transaction, patience: Patience) {
     let isRefused = false;
     try {
+      if (isOfAnotherNetwork(signed, this.genesis.network)) {
+        const advice =
+          "If this one continues that, settle it with `ridgeline pay --resend FILE --database OLD_ARCHIVE`";
+        throw new Unknown(
+          "other-network",
+          `it was signed for another network, and may have been paid there. ${advice}`,
+        );
+      }
       verifyTransaction(signed, this.genesis.network);
       const { account, expiry } = headOf(signed);
       const awaited = this.readToken.awaitedBy(account);
@@ -293,7 +306,7 @@ export class Client {
     const { path, codec } = "transfer" in signed ? TRANSFERS : OPERATIONS;
     const answer = isForgotten
       ? await gateway.ask(
-          `${path}/${id}?expiry=${expiryOf(head)}`,
+          `${path}/${id}?expiry=${expiryOf(head)}&network=${head.network}`,
           "transfer" in signed ? { signature: signed.signature } : {},
         )
       : await gateway.ask(path, { body: encodeTransaction(signed), readToken: awaited?.toString() });

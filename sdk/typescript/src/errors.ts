@@ -82,6 +82,8 @@ export type Reason =
   /** The answer may be in blocks that the archive never got. */
   | "gap"
   | "no-archive"
+  /** It is of another network, such as the one before a recovery, and may have been paid there. */
+  | "other-network"
   | "other";
 
 /** The catalogue of docs/errors.md. */
@@ -99,6 +101,7 @@ export const ERROR_CODES = [
   "no-such-route",
   "wrong-method",
   "needs-upgrade",
+  "other-network",
   "busy",
   "unreachable",
   "timed-out",

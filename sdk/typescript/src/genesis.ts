@@ -2,7 +2,22 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { array, bool, decode, encode, type Hex, limited, list, pair, string, struct, u16, u32, u64 } from "./borsh.js";
+import {
+  array,
+  bool,
+  type Codec,
+  decode,
+  encode,
+  type Hex,
+  limited,
+  list,
+  pair,
+  string,
+  struct,
+  u16,
+  u32,
+  u64,
+} from "./borsh.js";
 import { GOVERNANCE } from "./certificate.js";
 import { Directory } from "./directory.js";
 import { ensure, parsing } from "./errors.js";
@@ -14,25 +29,27 @@ const VERSIONS: unknown[] = [4, 5, 6];
 
 /** The part of a genesis that concerns a client. */
 export interface Genesis {
+  version: number;
   network: Hex;
+  /** When it opened, in microseconds since 1970. */
+  time: bigint;
+  /** D8: the networks whose money it has taken over, newest first. A genesis of version 5 does not list them. */
+  continues: Hex[];
   /** Whether it is a demo, whose accounts' keys anyone can work out. */
   derivedKeys: boolean;
   directory: Directory;
 }
 
-const Rows = limited(
-  list(pair(Key, struct({ read: bool, follow: bool }))),
-  (rows) => rows.length > 0,
-  "an empty list of roles is left out",
-);
-
-/** Of the access keys. A genesis that has none ends before them. */
-const Roles: typeof Rows = {
-  read: (input) => (input.left === 0 ? [] : Rows.read(input)),
-  write(rows, output) {
-    if (rows.length > 0) Rows.write(rows, output);
-  },
-};
+/** A genesis that has no such items ends before them. */
+function trailing<T>(item: Codec<T>): Codec<T[]> {
+  const items = limited(list(item), (all) => all.length > 0, "an empty list at the end of a genesis is left out");
+  return {
+    read: (input) => (input.left === 0 ? [] : items.read(input)),
+    write(all, output) {
+      if (all.length > 0) items.write(all, output);
+    },
+  };
+}
 
 const Whole = struct({
   version: u16,
@@ -45,7 +62,8 @@ const Whole = struct({
   operatorThreshold: u32,
   policy: pair(bool, array(u32, 12)),
   sites: list(pair(Key, string)),
-  roles: Roles,
+  roles: trailing(pair(Key, struct({ read: bool, follow: bool }))),
+  continues: trailing(Network),
 });
 
 function ensureVersion(version: unknown): void {
@@ -61,13 +79,21 @@ export function genesisHash(bytes: Uint8Array): Hex {
 /** From its canonical bytes, which the caller trusts. */
 export function genesisFromBytes(bytes: Uint8Array): Genesis {
   ensureVersion(decode(u16, bytes.subarray(0, 2)));
-  const { network, derivedKeys, directory } = decode(Whole, bytes);
-  return { network, derivedKeys, directory };
+  const { version, network, time, continues, derivedKeys, directory } = decode(Whole, bytes);
+  ensure(version >= 6 || continues.length === 0, "Malformed");
+  return { version, network, time, continues, derivedKeys, directory };
+}
+
+/** D8: whether it is certain that it continues no network. One of version 5 may, without saying so. */
+export function isFirst({ version, continues }: Genesis): boolean {
+  return continues.length === 0 && version !== 5;
 }
 
 interface GenesisFile {
   version: number;
   network: Hex;
+  time: number;
+  continues?: Hex[];
   derived_keys: boolean;
   directory: {
     version: number;
@@ -90,7 +116,10 @@ export function genesisFromJson(text: string): Genesis {
   const file: GenesisFile = parsing(damaged, () => ({ ...JSON.parse(text.trim()) }));
   ensureVersion(file.version);
   return parsing(damaged, () => ({
+    version: file.version,
     network: decode(Network, encode(Network, file.network)),
+    time: BigInt(file.time),
+    continues: decode(list(Network), encode(list(Network), file.continues ?? [])),
     derivedKeys: file.derived_keys === true,
     // The way through the bytes checks every field.
     directory: decode(Directory, encode(Directory, directoryOf(file))),

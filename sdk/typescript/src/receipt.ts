@@ -61,7 +61,7 @@ export function legsOf(receipt: AnyReceipt): Leg[] {
 /** Throws `Invalid` unless it proves its settlements. They may say `declined`, or be of something that is not yours. */
 export function verifyReceipt(receipt: AnyReceipt, network: Hex, committees: Committees): void {
   const { anchor } = receipt;
-  ensure(("transfer" in receipt ? receipt.transfer : receipt.operation).network === network, "WrongNetwork");
+  ensure(networkOf(receipt) === network, "WrongNetwork");
   if (anchor.ancestor !== null) {
     const [header, place] = anchor.ancestor;
     verifyProof(place, headerHash(header), anchor.certified.header.history);
@@ -95,4 +95,8 @@ export function openReceipt<R extends AnyReceipt>(receipt: R, signature: Hex): R
 /** Throws `Invalid` unless `proof` shows that the receipt's block is in the history with this root. */
 export function verifyInHistory(receipt: AnyReceipt, root: Hex, proof: Proof): void {
   verifyProof(proof, headerHash(anchoredHeader(receipt)), root);
+}
+
+export function networkOf(receipt: AnyReceipt): Hex {
+  return ("transfer" in receipt ? receipt.transfer : receipt.operation).network;
 }

@@ -2,6 +2,7 @@
 
 import type { Address } from "./account.js";
 import { type Codec, decodeEither, encode, type Hex } from "./borsh.js";
+import { Invalid } from "./errors.js";
 import { operationId, SignedOperation, verifyOperation } from "./operation.js";
 import { type AnyReceipt, OperationReceipt, Receipt } from "./receipt.js";
 import { SignedTransfer, transferId, verifyTransfer } from "./transfer.js";
@@ -16,15 +17,28 @@ export function idOf(signed: Transaction): Hex {
   return "transfer" in signed ? transferId(signed.transfer) : operationId(signed.operation);
 }
 
-export function headOf(signed: Transaction): { account: Address; signer: Address; expiry: bigint } {
+export function headOf(signed: Transaction): { network: Hex; account: Address; signer: Address; expiry: bigint } {
   if ("operation" in signed) return signed.operation;
-  const { payer, expiry } = signed.transfer;
-  return { account: payer, signer: payer, expiry };
+  const { network, payer, expiry } = signed.transfer;
+  return { network, account: payer, signer: payer, expiry };
 }
 
 export function verifyTransaction(signed: Transaction, network: Hex): void {
   if ("transfer" in signed) verifyTransfer(signed, network);
   else verifyOperation(signed, network);
+}
+
+/** D8: whether it is sound, and yet not for `ours`. It cannot run here, and may have been paid there. */
+export function isOfAnotherNetwork(signed: Transaction, ours: Hex): boolean {
+  const { network } = headOf(signed);
+  if (network === ours) return false;
+  try {
+    verifyTransaction(signed, network);
+    return true;
+  } catch (error) {
+    if (error instanceof Invalid) return false;
+    throw error;
+  }
 }
 
 export function encodeTransaction(signed: Transaction): Uint8Array {

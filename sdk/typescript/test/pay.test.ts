@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { base64 } from "@scure/base";
 import { addressOf } from "../src/account.js";
-import { Client, DemoAccount, genesisHash, type Payment, ReadToken, Receipt, Wallet } from "../src/index.js";
+import { Client, DemoAccount, encode, genesisHash, type Payment, ReadToken, Receipt, Wallet } from "../src/index.js";
 import { PATIENT } from "./processes.js";
 import { VERDICTS } from "./repository.js";
 import { FARE, GENESIS, json, NOW, problem, receipt, stage } from "./stage.js";
@@ -74,6 +74,15 @@ test("a fare carries the credits to its payer that the token has seen, and no ot
     calls.map((call) => call.token.toString()),
     [topUp.toString(), new ReadToken().toString()],
   );
+});
+
+test("a transfer or receipt of the network before a recovery is never called invalid", async () => {
+  const fetch = () => assert.fail("nothing is sent");
+  for (const recovered of [{ version: 6, continues: [GENESIS.network] }, { version: 5 }]) {
+    const client = new Client({ ...GENESIS, network: "07".repeat(16), ...recovered }, { gateways: "http://a", fetch });
+    assert.equal(word(await client.pay(FARE, ONCE)), "unknown: other-network");
+    await assert.rejects(client.verify(encode(Receipt, receipt("7 votes")), ONCE), { code: "other-network" });
+  }
 });
 
 test("what is invalid is never sent", async () => {

@@ -157,7 +157,10 @@ impl Account<'_> {
     pub fn freshness(&self) -> Freshness {
         let marks = self.coverage.in_doubt().filter(|it| self.was_in(it.shard));
         let as_of = marks.map(|it| it.time).fold(self.owner().time, Time::min);
-        Freshness { as_of, whole_since: self.coverage.whole_since(|shard| self.was_in(shard)) }
+        Freshness {
+            as_of,
+            whole_since: self.coverage.whole_since(|shard| self.was_in(shard)).max(self.coverage.continued_at),
+        }
     }
 
     /// Q2, Q3: the archive has the bucket's latest owner that the token can know of, and every credit that the token

@@ -7,8 +7,8 @@ use crate::{ArchivedTransfer, Error, Inquiry, Progress};
 use client::ReadToken;
 use protocol::merkle::{Log, Proof};
 use protocol::{
-    Address, Amount, Anchor, Committees, Hash, Introduction, Invalid, Outcome, Position, QUORUM, Receipt, Record,
-    Reference, Settlement, Time, TransferId, Verified, Zip215, codec,
+    Address, Amount, Anchor, Committees, GRACE, Genesis, Hash, Introduction, Invalid, MAX_LIFETIME, Outcome, Position,
+    QUORUM, Receipt, Record, Reference, Settlement, Time, TransferId, Verified, Zip215, codec,
 };
 
 /// What it must mean if a transfer is not found.
@@ -18,6 +18,22 @@ pub enum Absence {
     AsOf(Inquiry),
     /// M3: no block has, and none will, given that this is its expiry.
     Expired(Time),
+}
+
+impl Absence {
+    /// D8: whether a network before this one could have executed the transfer.
+    fn predates(&self, genesis: &Genesis) -> bool {
+        match *self {
+            Self::AsOf(_) => !genesis.continues.is_empty(),
+            // The grace leaves room for the two networks' clocks.
+            Self::Expired(expiry) => !genesis.is_first() && expiry <= genesis.time + MAX_LIFETIME + GRACE,
+        }
+    }
+
+    /// D8: the answer to a look-up of what is known to be signed for the archive's own network, so that no other could run it.
+    pub fn of_own_network<T>(found: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
+        if let Err(Error::Predates { .. }) = found { Ok(None) } else { found }
+    }
 }
 
 impl Archive {
@@ -44,7 +60,7 @@ impl Archive {
                 }
                 Absence::Expired(expiry) => coverage.require_closed(*expiry)?,
             }
-            Ok(None)
+            if absence.predates(&self.genesis) { Err(Error::Predates { opened: self.genesis.time }) } else { Ok(None) }
         })
     }
 

@@ -46,7 +46,9 @@ impl<T: Serialize + Display> ShownPage<T> {
             terminal.warn(format!("the archive is behind: it is complete only up to {}", self.as_of));
         }
         if let Some(since) = &self.whole_since {
-            terminal.warn(format!("the archive has a gap: it is complete only from {since}"));
+            terminal.warn(format!(
+                "the archive has a gap, or its network continues another: it is complete only from {since}"
+            ));
         }
         if self.unchecked {
             terminal.warn(UNCHECKED);

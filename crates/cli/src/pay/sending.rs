@@ -167,7 +167,7 @@ impl Sending<'_> {
                 Some(whole) => archive.operation_receipt(whole).map(|it| self.archived(it, &token)),
                 None => archive.receipt(&found).map(|it| self.archived(it, &token)),
             };
-            archive.transfer(id, absence.clone(), &token)?.map(show).transpose()
+            Absence::of_own_network(archive.transfer(id, absence.clone(), &token))?.map(show).transpose()
         };
         if let Some(code) = patiently(patience, find)? {
             return Ok(code);

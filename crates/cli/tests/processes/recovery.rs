@@ -221,7 +221,7 @@ fn the_runbook_takes_a_network_that_dies_in_mid_move_to_one_that_pays() {
         let debit =
             Debit { expected: Some(Amount(200)), ..fixtures::debit(Some(card), &[(Merchant(0).address(), 100)]) };
         assert_eq!(client.submit(sign(new.genesis().network, rider, CARD, debit), DEADLINE).await.word(), "paid");
-        assert_eq!(client.pay(fares[899].clone(), DEADLINE).await.word(), "invalid");
+        assert_eq!(client.pay(fares[899].clone(), DEADLINE).await, Payment::Unknown(Unknown::OtherNetwork));
     });
 }
 

@@ -189,7 +189,13 @@ fn an_invalid_transfer_is_found_without_asking_anyone() {
     for (signed, why) in [
         (SignedTransfer { signature: fare(1).signature, ..fare(0) }, Invalid::BadSignature),
         (altered(|transfer| transfer.amount = Amount::ZERO), Invalid::ZeroAmount),
-        (altered(|transfer| transfer.network = NetworkId([1; 16])), Invalid::WrongNetwork),
+        (
+            SignedTransfer {
+                signature: fare(0).signature,
+                ..altered(|transfer| transfer.network = NetworkId([1; 16]))
+            },
+            Invalid::WrongNetwork,
+        ),
         (altered(|transfer| transfer.payee = Address(PublicKey([0; 32]))), Invalid::WeakKey),
     ] {
         let mut stage = Stage::new();
@@ -197,6 +203,15 @@ fn an_invalid_transfer_is_found_without_asking_anyone() {
         assert_eq!(stage.payment(op), &Payment::Invalid(why));
         assert!(stage.connected.is_empty());
     }
+}
+
+#[test]
+fn a_sound_transfer_of_another_network_is_neither_sent_nor_called_invalid() {
+    let signed = Transfer { network: NetworkId([1; 16]), ..fare(0).transfer }.sign(&fixtures::wallet(wallet_in(A)));
+    let mut stage = Stage::new();
+    let op = stage.pay(&signed);
+    assert_eq!(stage.payment(op), &Payment::Unknown(Unknown::OtherNetwork));
+    assert!(stage.connected.is_empty());
 }
 
 #[test]

@@ -110,9 +110,9 @@ pub async fn look_up_operation(
     if !is_gate {
         caller.require_any_history()?;
     }
-    let (absence, seen) = (hints.absence(&gateway)?, token.clone());
+    let (sought, seen) = (hints.sought(&gateway)?, token.clone());
     let found = ask_archive(&gateway, Queue::LookUps, patience, move |archive| {
-        let found = archive.operation(id, absence.clone(), &seen)?;
+        let found = sought.find(|absence| archive.operation(id, absence, &seen))?;
         found.map(|archived| Ok((archive.operation_receipt(&archived)?.0, archived))).transpose()
     });
     let (receipt, archived) =

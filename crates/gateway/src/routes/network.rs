@@ -29,6 +29,8 @@ pub struct Genesis {
     hash: String,
     /// Whether it is a demo, whose accounts' keys anyone can work out.
     derived_keys: bool,
+    /// The networks whose money this one has taken over in a recovery, newest first.
+    continues: Vec<String>,
 }
 
 /// Get the genesis
@@ -39,7 +41,8 @@ pub struct Genesis {
 pub async fn genesis(State(gateway): State<Arc<Gateway>>) -> Json<Genesis> {
     let genesis = &*gateway.genesis;
     let (network, hash) = (genesis.network.to_string(), crate::genesis_hash(genesis).to_string());
-    Json(Genesis { bytes: Bytes::of(genesis), network, hash, derived_keys: genesis.derived_keys })
+    let continues = genesis.continues.iter().map(ToString::to_string).collect();
+    Json(Genesis { bytes: Bytes::of(genesis), network, hash, derived_keys: genesis.derived_keys, continues })
 }
 
 #[derive(Serialize, ToSchema)]

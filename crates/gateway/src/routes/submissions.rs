@@ -49,7 +49,7 @@ pub struct Submission {
         (status = 402, description = "`declined`: the payer had too little. Final, with a receipt"),
         (status = 410, description = "`expired`: no money moved, and none will. Final, with a receipt"),
         (status = 413, description = "`too-large`"),
-        (status = 422, description = "`invalid`: a bad signature, a zero amount, a weak key, a payee off the curve, or another network"),
+        (status = 422, description = "`invalid`: a bad signature, a zero amount, a weak key, or a payee off the curve"),
         (status = 504, description = "`unknown`: it may have been paid. Send the same bytes again; never sign anew"),
     ))]
 pub async fn submit(
@@ -73,7 +73,7 @@ pub async fn submit(
         (status = 402, description = "`declined`: too little was available; or `denied`, and the receipt's `denial` says why. Final, with a receipt"),
         (status = 410, description = "`expired`: nothing changed, and nothing will. Final, with a receipt"),
         (status = 413, description = "`too-large`"),
-        (status = 422, description = "`invalid`: a bad signature, a sum that is zero or overflows, terms that contradict each other, a weak key, or another network"),
+        (status = 422, description = "`invalid`: a bad signature, a sum that is zero or overflows, terms that contradict each other, or a weak key"),
         (status = 504, description = "`unknown`: it may have been executed. Send the same bytes again"),
     ))]
 pub async fn submit_operation(
@@ -128,8 +128,11 @@ async fn pay(
     token: &mut ReadToken,
     mut patience: Duration,
 ) -> Ending {
-    if let Err(invalid) = signed.check_form(gateway.genesis.network) {
-        return Ending::Invalid(invalid);
+    match signed.check_form(gateway.genesis.network) {
+        Ok(()) => {}
+        // D8: it may have been paid there. Its signature is not checked, since no turn bounds that work yet.
+        Err(Invalid::WrongNetwork) => return Ending::Unknown(Unknown::OtherNetwork),
+        Err(invalid) => return Ending::Invalid(invalid),
     }
     let Some(turn) = gateway.fares.admit(caller.holder.clone(), signed.id()) else {
         return Ending::Unknown(Unknown::Overloaded);

@@ -11,7 +11,8 @@ use archive::{Absence, calendar};
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
-use protocol::{Receipt, Signature, SignedTransfer};
+use client::Unknown;
+use protocol::{NetworkId, Receipt, Signature, SignedTransfer};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Instant;
@@ -23,13 +24,39 @@ pub struct Hints {
     /// The transfer's own expiry. With it, `not-found` means that the transfer never was executed, and never will be.
     #[param(format = DateTime, nullable = false)]
     expiry: Option<String>,
+    /// The id of the network that it was signed for. A gateway of any other then answers `other-network`. Without it, a
+    /// network that continues another answers `gap` for whatever that one may have executed.
+    #[param(nullable = false, pattern = "^[0-9a-fA-F]{32}$")]
+    network: Option<String>,
+}
+
+/// What a look-up's hints come to.
+pub(super) struct Sought {
+    absence: Absence,
+    is_of_our_network: bool,
+}
+
+impl Sought {
+    pub(super) fn find<T>(
+        &self,
+        ask: impl FnOnce(Absence) -> Result<Option<T>, archive::Error>,
+    ) -> Result<Option<T>, archive::Error> {
+        let found = ask(self.absence.clone());
+        if self.is_of_our_network { Absence::of_own_network(found) } else { found }
+    }
 }
 
 impl Hints {
-    pub(super) fn absence(&self, gateway: &Gateway) -> Result<Absence, Problem> {
+    pub(super) fn sought(&self, gateway: &Gateway) -> Result<Sought, Problem> {
+        let network = self.network.as_deref().map(str::parse::<NetworkId>).transpose();
+        let network = network.map_err(|why| Problem::malformed("network", why))?;
+        if network.is_some_and(|it| it != gateway.genesis.network) {
+            return Err(Unknown::OtherNetwork.into());
+        }
         let expiry = self.expiry.as_deref().map(calendar::parse).transpose();
         let expiry = expiry.map_err(|why| Problem::malformed("expiry", why))?;
-        Ok(expiry.map_or_else(|| Absence::AsOf(gateway.witnesses.inquire()), Absence::Expired))
+        let absence = expiry.map_or_else(|| Absence::AsOf(gateway.witnesses.inquire()), Absence::Expired);
+        Ok(Sought { absence, is_of_our_network: network.is_some() })
     }
 }
 
@@ -64,7 +91,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Shown {
     responses(
         (status = 200, description = "It was executed: paid, declined or expired", body = Settled),
         (status = 404, description = "`not-found`"),
-        (status = 409, description = "`gap`: it may be in blocks that this archive never got"),
+        (status = 409, description = "`gap`: it may be in blocks that this archive never got, or in a network that this one continues"),
     ))]
 pub async fn look_up(
     State(gateway): State<Arc<Gateway>>,
@@ -81,10 +108,13 @@ pub async fn look_up(
     if !is_gate {
         caller.require_any_history()?;
     }
-    let absence = hints.absence(&gateway)?;
+    let sought = hints.sought(&gateway)?;
     let (seen, began) = (token.clone(), Instant::now());
     let found = ask_archive(&gateway, Queue::LookUps, patience, move |archive| {
-        archive.transfer(id, absence.clone(), &seen)?.map(|archived| archive.receipt(&archived)).transpose()
+        sought
+            .find(|absence| archive.transfer(id, absence, &seen))?
+            .map(|archived| archive.receipt(&archived))
+            .transpose()
     });
     let (receipt, _) =
         found.await?.ok_or_else(|| Problem::new(Kind::NotFound, format!("no shard has executed {id}")))?;

@@ -60,3 +60,19 @@ fn an_even_placement_is_even() {
         assert!(shares.iter().all(|share| share.abs_diff(Bucket::COUNT / shards) <= 1));
     }
 }
+
+#[test]
+fn what_it_continues_ends_its_bytes_from_version_6_on() {
+    use ridgeline_protocol::codec::{decode, encode};
+    let roles =
+        Vec::from_iter(genesis().directory.access_keys.iter().map(|&key| (key, ridgeline_protocol::Roles::ALL)));
+    let [old, first] = [5, 6].map(|version| Genesis { version, roles: roles.clone(), ..genesis() });
+    let continuing = |it: &Genesis| Genesis { continues: vec![ridgeline_protocol::NetworkId([7; 16])], ..it.clone() };
+
+    assert_eq!(encode(&continuing(&old)), encode(&old));
+    let bytes = encode(&continuing(&first));
+    assert_eq!(bytes, [encode(&first), vec![1, 0, 0, 0], vec![7; 16]].concat());
+    assert_eq!(decode::<Genesis>(&bytes).unwrap().continues, continuing(&first).continues);
+    assert_eq!([&old, &first, &continuing(&first)].map(Genesis::is_first), [false, true, false]);
+    assert_eq!(Genesis { roles: Vec::new(), ..continuing(&first) }.validate(), Err(GenesisError::Continues));
+}
