@@ -65,7 +65,7 @@ pub struct Args {
     sign_after: Duration,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct DatabaseArg {
     /// The archive's: a SQLite file, or a postgres:// URL [default: archive.sqlite in the network's folder]
     #[arg(long, env = "RIDGELINE_ARCHIVE", hide_env_values = true, display_order = 97)]

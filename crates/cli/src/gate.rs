@@ -5,6 +5,7 @@
 //! checkpoint-NETWORK   the committees and the directory that it has verified
 //! unsettled/ID.json    M2: signed transfers and operations whose outcome it has not learnt
 //! paid/ORDER.json      the one that paid or carried out each order
+//! settled/ID.json      those that have left `unsettled/`, for a resend that is repeated
 //! ```
 
 use crate::connection::connected_by;
@@ -90,7 +91,16 @@ impl Gate {
     }
 
     pub fn paid_file(&self, order: TransferId) -> PathBuf {
-        self.state.join("paid").join(format!("{order}.json"))
+        self.paid_folder().join(format!("{order}.json"))
+    }
+
+    pub fn paid_folder(&self) -> PathBuf {
+        self.state.join("paid")
+    }
+
+    /// How the ids begin of the other networks in which this folder has seen something final.
+    pub fn other_networks_seen(&self) -> Vec<String> {
+        self.token_file().others()
     }
 
     /// The options that lead another command to this network and this state.

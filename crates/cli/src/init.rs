@@ -141,8 +141,22 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     if args.endpoints.is_some() {
         terminal.warn("every validator's key is on this machine. `ridgeline deploy` makes each on its own host");
     }
+    if let Some(export) = args.balances.as_ref().filter(|_| !network.genesis().is_first()) {
+        tell_of_orders(&network, export, terminal);
+    }
     describe(&network, &plan, terminal);
     Ok(Code::Done)
+}
+
+/// D8.
+fn tell_of_orders(network: &Network, export: &Path, terminal: &Terminal) {
+    let why = match crate::pay::inherit_orders(network, export) {
+        Ok(true) => return,
+        Ok(false) => "the old network's folder is not here".into(),
+        Err(why) => format!("cannot copy the old network's orders: {why:#}"),
+    };
+    let state = network.client_folder();
+    terminal.warn(format!("{why}. Copy its `client` to {}, or a `pay` that is run again pays again", state.display()));
 }
 
 pub fn require_room(size: Size, dir: &Path) -> Result<()> {

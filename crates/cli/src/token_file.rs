@@ -10,6 +10,8 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
+const PREFIX: &str = "read-token-";
+
 pub struct TokenFile {
     folder: PathBuf,
     path: PathBuf,
@@ -19,7 +21,14 @@ pub struct TokenFile {
 impl TokenFile {
     /// A token means nothing to another network, so each has its own.
     pub fn new(folder: PathBuf, network: NetworkId, patience: Duration) -> Self {
-        Self { path: folder.join(format!("read-token-{network:.8}")), folder, patience }
+        Self { path: folder.join(format!("{PREFIX}{network:.8}")), folder, patience }
+    }
+
+    /// How the ids begin of the networks whose tokens lie beside it.
+    pub fn others(&self) -> Vec<String> {
+        let others = fs::read_dir(&self.folder).into_iter().flatten().flatten().filter(|it| it.path() != self.path);
+        let names = others.filter_map(|it| Some(it.file_name().to_str()?.strip_prefix(PREFIX)?.to_owned()));
+        names.filter(|name| hex::decode(name).is_ok()).collect()
     }
 
     pub fn read(&self) -> Result<ReadToken> {

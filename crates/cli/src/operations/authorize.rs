@@ -1,17 +1,14 @@
 //! `ridgeline card`, `mandate` and `hold` (P9).
 
+use super::replace::Replacement;
 use super::{Party, Sending, span};
 use crate::accounts::{Account, Signer};
 use crate::gate::{Gate, GateArgs};
 use crate::keys::public_key;
-use crate::pay::{Sender, Shown, units};
+use crate::pay::units;
 use crate::terminal::{Code, Terminal};
 use anyhow::{Result, ensure};
-use archive::calendar;
-use protocol::{
-    AccountAction, Address, Amount, AuthorizationKind, Authorize, Genesis, MAX_LEGS, OperationId, PublicKey, Reference,
-    Time,
-};
+use protocol::{Address, Amount, Authorize, Genesis, MAX_LEGS, OperationId, PublicKey, Reference, Time};
 use std::time::Duration;
 
 const CARD_EXAMPLES: &str = "\
@@ -128,46 +125,23 @@ fn grant(args: Grant, payees: &[Account], lost: Option<OperationId>, terminal: &
     let (gate, owner) = (Gate::open(args.gate)?, Party { signer: args.owner, account: None });
     let terms = Authorize {
         period_s: args.per.map_or(0, |span| span.as_secs() as u32),
-        until: args.valid_for.map_or(Time::NEVER, |span| calendar::now() + span),
         ..terms(args.key, payees, args.limit, args.reference, gate.genesis())?
     };
-    if let Some(lost) = lost {
-        // A mistake in the new card's arguments must not leave half the job done.
-        owner.sign(terms.clone().into(), gate.genesis())?.check_form(gate.genesis().network)?;
-        Sender::new(&gate, args.sending.receipt.clone(), terminal)?;
-        let code = close_card(&owner, lost, args.key, &gate, terminal)?;
-        if code != Code::Done {
-            return Ok(code);
+    let sign = || owner.sign_terms(terms.clone(), args.valid_for, gate.genesis());
+    match lost {
+        Some(lost) => {
+            Replacement { lost, new_key: args.key, owner: &owner, sending: &args.sending, gate: &gate, terminal }
+                .run(sign)
         }
+        None => args.sending.send_signed(sign()?, &gate, terminal),
     }
-    args.sending.send(&owner, terms.into(), &gate, terminal)
-}
-
-fn close_card(owner: &Party, card: OperationId, new: PublicKey, gate: &Gate, terminal: &Terminal) -> Result<Code> {
-    let closing = owner.sign(AccountAction::Close(card), gate.genesis())?;
-    let mut sender = Sender::new(gate, None, terminal)?;
-    sender.shown = Shown::Nothing;
-    if let Some(code) = sender.finish_earlier(&closing)? {
-        return Ok(code);
-    }
-    let Some(read) = crate::balance::read(gate, closing.account(), terminal)? else { return Ok(Code::Unknown) };
-    // If the reading is older than the card, the ledger still knows it.
-    if let Some(record) = read.authorizations().iter().find(|it| it.id == card) {
-        ensure!(record.kind() == AuthorizationKind::Card, "{card} is a {}, and not a card", record.kind().word());
-        ensure!(record.key != new, "that is the lost card's own key. Make another with `ridgeline keygen`");
-    }
-    sender.send_new(closing, None, false)
 }
 
 pub fn hold(args: HoldArgs, terminal: &Terminal) -> Result<Code> {
-    let (gate, until) = (Gate::open(args.gate)?, calendar::now() + args.valid_for);
+    let gate = Gate::open(args.gate)?;
     let terms = terms(args.key, &args.to, args.amount, args.reference, gate.genesis())?;
-    args.sending.send(
-        &args.party,
-        Authorize { card: args.under, until, reserve: true, ..terms }.into(),
-        &gate,
-        terminal,
-    )
+    let terms = Authorize { card: args.under, reserve: true, ..terms };
+    args.sending.send_signed(args.party.sign_terms(terms, Some(args.valid_for), gate.genesis())?, &gate, terminal)
 }
 
 fn terms(

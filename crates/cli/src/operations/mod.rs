@@ -1,17 +1,21 @@
 //! The commands that send one operation (P8). Each is saved, sent and remembered as `pay` does a transfer.
 
 mod authorize;
+mod replace;
 mod spend;
 
 pub use authorize::{CardArgs, HoldArgs, MandateArgs, card, hold, mandate};
 pub use spend::{CaptureArgs, CloseArgs, DebitArgs, capture, close, debit};
 
 use crate::accounts::{Account, Signer};
+use crate::archive::DatabaseArg;
 use crate::gate::Gate;
 use crate::pay::{Sender, Shown};
 use crate::terminal::{Code, Terminal};
 use anyhow::Result;
-use protocol::{AccountAction, Address, Genesis, SecretKey, Transaction};
+use protocol::{
+    AccountAction, AccountOperation, Address, Authorize, DEFAULT_LIFETIME, Genesis, SecretKey, Time, Transaction,
+};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -36,6 +40,14 @@ impl Party {
         let (account, key) = self.open(genesis)?;
         Ok(client::new_operation(genesis.network, account, key.public(), action).sign(&key).into())
     }
+
+    /// Its end and its expiry are counted from one instant, so that a later run can tell `valid_for` from them.
+    fn sign_terms(&self, terms: Authorize, valid_for: Option<Duration>, genesis: &Genesis) -> Result<Transaction> {
+        let ((account, key), now) = (self.open(genesis)?, archive::calendar::now());
+        let terms = Authorize { until: valid_for.map_or(Time::NEVER, |span| now + span), ..terms };
+        let operation = client::new_operation(genesis.network, account, key.public(), AccountAction::Authorize(terms));
+        Ok(AccountOperation { expiry: now + DEFAULT_LIFETIME, ..operation }.sign(&key).into())
+    }
 }
 
 #[derive(clap::Args)]
@@ -52,13 +64,23 @@ struct Sending {
     /// Send it even though the same order is unsettled, or has succeeded, from this --state folder
     #[arg(long)]
     allow_duplicate: bool,
+    #[command(flatten)]
+    database: DatabaseArg,
 }
 
 impl Sending {
     fn send(&self, party: &Party, action: AccountAction, gate: &Gate, terminal: &Terminal) -> Result<Code> {
-        let mut sender = Sender::new(gate, self.receipt.clone(), terminal)?;
+        self.send_signed(party.sign(action, gate.genesis())?, gate, terminal)
+    }
+
+    fn sender<'a>(&self, gate: &'a Gate, terminal: &'a Terminal) -> Result<Sender<'a>> {
+        let mut sender = Sender::new(gate, self.receipt.clone(), &self.database, terminal)?;
         sender.shown = if self.quiet { Shown::Id } else { Shown::Receipt };
-        let signed = party.sign(action, gate.genesis())?;
+        Ok(sender)
+    }
+
+    fn send_signed(&self, signed: Transaction, gate: &Gate, terminal: &Terminal) -> Result<Code> {
+        let sender = self.sender(gate, terminal)?;
         let code = sender.send_new(signed, self.save_operation.as_deref(), self.allow_duplicate)?;
         if self.quiet && code != Code::Done {
             terminal.warn("no success was proven. Standard output has the outcome, in place of an id");

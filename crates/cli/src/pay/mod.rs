@@ -1,8 +1,12 @@
 //! `ridgeline pay`.
 
+mod earlier_network;
+mod elsewhere;
+mod order;
 mod sending;
-mod unsettled;
+pub mod unsettled;
 
+pub use earlier_network::inherit_orders;
 pub use sending::{Sender, Shown};
 
 use crate::accounts::{Account, Signer};
@@ -10,7 +14,6 @@ use crate::archive::DatabaseArg;
 use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result};
-use archive::Archive;
 use protocol::{Address, Amount, DEFAULT_LIFETIME, MAX_LIFETIME, Reference, SignedTransfer, Time, Transfer};
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
@@ -21,7 +24,8 @@ Examples:
   ridgeline pay --from alice.key --to toll1… --amount 1000 --json
   ridgeline pay --resend network/client/unsettled/5f0c….json
 
-Exit codes: 0 paid, 3 declined, 4 expired, 5 invalid, 6 unknown, 9 never executed. With 1 or 2, nothing was sent.";
+Exit codes: 0 paid, 3 declined, 4 expired, 5 invalid, 6 unknown, 9 never executed, 10 not carried over.
+With 1 or 2, nothing was sent.";
 
 /// Pay, and wait for a receipt that is verified here
 ///
@@ -30,8 +34,10 @@ Exit codes: 0 paid, 3 declined, 4 expired, 5 invalid, 6 unknown, 9 never execute
 /// --resend also asks the archive, if there is one.
 ///
 /// An order is its payer, payee, amount and reference, and is paid once from one --state folder, however often it is
-/// run. Only that folder remembers it: from another folder or machine it is paid again, so take its saved transfer there and
-/// use --resend. To pay the same again, give it a --reference of its own.
+/// run, and across a recovery. Another folder or machine knows of it only if it has a --reference, and the archive shows it
+/// as paid. So take its saved transfer there, and use --resend. To pay the same again, give it a --reference of its own.
+///
+/// After a recovery, --resend settles a transfer of the old network by the old archive, which --database must name.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -97,12 +103,10 @@ impl Order {
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let gate = Gate::open(args.gate)?;
-    let sender = Sender::new(&gate, args.receipt, terminal)?;
+    let sender = Sender::new(&gate, args.receipt, &args.database, terminal)?;
     if let Some(order) = &args.order {
         return sender.send_new(order.sign(&gate)?.into(), order.save_transfer.as_deref(), order.allow_duplicate);
     }
     let file = args.resend.context("name a payment, or --resend")?;
-    let archive = args.database.existing(&gate.network);
-    let archive = archive.map(|location| Archive::new(location, gate.network.genesis().clone()));
-    sender.send(unsettled::load(&file)?, file, archive)
+    sender.resend(unsettled::load_or_follow(&file)?, file)
 }

@@ -1,18 +1,18 @@
 //! M2 to M4: sending a transfer or an operation so that it runs at most once, and showing what became of it.
 
-use super::unsettled;
+use super::{earlier_network, elsewhere, unsettled};
+use crate::archive::DatabaseArg;
 use crate::connection::explain;
 use crate::gate::Gate;
 use crate::receipt::{self, Described};
 use crate::saving::save_new;
 use crate::terminal::{Code, Terminal};
 use anyhow::{Result, bail, ensure};
-use archive::{Absence, Archive, calendar, patiently};
+use archive::{Absence, Archive, Location, calendar, patiently};
 use client::{Client, ErrorCode, Payment, ReadToken, SavedReceipt, Submission, Unknown};
 use protocol::wire::Refusal;
 use protocol::{Committees, GRACE, Invalid, Timing, Transaction, Verified, Zip215};
 use serde_json::json;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,9 @@ pub struct Sender<'a> {
     gate: &'a Gate,
     terminal: &'a Terminal,
     receipt_file: Option<PathBuf>,
+    archive: Option<Archive>,
+    /// What `--database` names, which may be of an earlier network.
+    named_database: Option<Location>,
     pub shown: Shown,
 }
 
@@ -33,14 +36,28 @@ pub enum Shown {
 }
 
 impl<'a> Sender<'a> {
-    pub fn new(gate: &'a Gate, receipt_file: Option<PathBuf>, terminal: &'a Terminal) -> Result<Self> {
+    pub fn new(
+        gate: &'a Gate,
+        receipt_file: Option<PathBuf>,
+        database: &DatabaseArg,
+        terminal: &'a Terminal,
+    ) -> Result<Self> {
         gate.connector()?;
         if let Some(path) = &receipt_file {
             ensure!(!path.exists(), "{} exists, and a receipt never replaces a file. Name another", path.display());
             let has_folder = std::path::absolute(path)?.parent().is_some_and(Path::is_dir);
             ensure!(has_folder, "there is no folder for the receipt {}", path.display());
         }
-        Ok(Self { gate, terminal, receipt_file, shown: Shown::Receipt })
+        let archive =
+            database.clone().existing(&gate.network).map(|it| Archive::new(it, gate.network.genesis().clone()));
+        Ok(Self {
+            gate,
+            terminal,
+            receipt_file,
+            archive,
+            named_database: database.clone().named(),
+            shown: Shown::Receipt,
+        })
     }
 
     /// See [`unsettled::record`].
@@ -48,24 +65,38 @@ impl<'a> Sender<'a> {
         if let Err(why) = signed.verify(self.gate.genesis().network, &Zip215) {
             return Ok(invalid(why, self.terminal));
         }
+        if !may_duplicate && let Some(archive) = &self.archive {
+            elsewhere::require_unpaid(&signed, archive, self.gate, self.terminal)?;
+        }
         let (signed, file) = unsettled::record(self.gate, signed, copy, may_duplicate, self.terminal)?;
-        self.send(signed, file, None)
+        self.send(signed, file)
     }
 
-    /// For a step of a command that is run again. None if this folder knows of no earlier one of the same order.
-    pub fn finish_earlier(&self, signed: &Transaction) -> Result<Option<Code>> {
-        match unsettled::earlier(self.gate, signed, self.terminal)? {
-            Some(file) => self.send(unsettled::load(&file)?, file, None).map(Some),
-            None => Ok(unsettled::has_succeeded(self.gate, signed)?.then_some(Code::Done)),
+    /// One that is saved in `file`, perhaps by another folder's command.
+    pub fn resend(&self, signed: Transaction, file: PathBuf) -> Result<Code> {
+        let ours = self.gate.genesis().network;
+        let is_foreign = signed.is_of_another_network(ours);
+        let cut = if is_foreign { earlier_network::cut_of(signed.network(), &self.gate.network)? } else { None };
+        if (cut.is_some() || signed.verify(ours, &Zip215).is_ok())
+            && let Err(why) = unsettled::adopt(self.gate, &signed)
+        {
+            self.terminal.warn(format!("this folder will not remember the order: {why:#}"));
+        }
+        match cut {
+            Some(cut) => Ok(earlier_network::settle(&self.sending(signed, file), &cut, self.named_database.clone())),
+            None => self.send(signed, file),
         }
     }
 
-    /// One that is saved in `file`.
-    pub(super) fn send(&self, signed: Transaction, file: PathBuf, archive: Option<Archive>) -> Result<Code> {
-        let Self { gate, terminal, receipt_file, shown } = self.clone();
-        match signed.verify(gate.genesis().network, &Zip215) {
+    fn sending(&self, signed: Transaction, file: PathBuf) -> Sending<'a> {
+        let Self { gate, terminal, receipt_file, shown, .. } = self.clone();
+        Sending { gate, terminal, signed, file, receipt_file, shown }
+    }
+
+    fn send(&self, signed: Transaction, file: PathBuf) -> Result<Code> {
+        match signed.verify(self.gate.genesis().network, &Zip215) {
             // From here on money may have moved, so nothing may end in the exit code that says it has not.
-            Ok(()) => Sending { gate, terminal, signed, file, receipt_file, shown }.run(archive),
+            Ok(()) => self.sending(signed, file).run(self.archive.clone()),
             // These are faults of the file or of the folder, and not of the transfer.
             Err(why @ (Invalid::WrongNetwork | Invalid::BadSignature)) => bail!(
                 "cannot resend {}: {why}. Nothing was sent, but the transfer may have been paid before. Do not pay again: \
@@ -73,7 +104,7 @@ impl<'a> Sender<'a> {
                 file.display(),
                 signed.id()
             ),
-            Err(why) => Ok(invalid(why, terminal)),
+            Err(why) => Ok(invalid(why, self.terminal)),
         }
     }
 }
@@ -84,10 +115,10 @@ fn invalid(why: Invalid, terminal: &Terminal) -> Code {
     Code::Invalid
 }
 
-struct Sending<'a> {
-    gate: &'a Gate,
-    terminal: &'a Terminal,
-    signed: Transaction,
+pub(super) struct Sending<'a> {
+    pub gate: &'a Gate,
+    pub terminal: &'a Terminal,
+    pub signed: Transaction,
     /// Where the signed transfer is.
     file: PathBuf,
     receipt_file: Option<PathBuf>,
@@ -169,18 +200,20 @@ impl Sending<'_> {
             };
             Absence::of_own_network(archive.transfer(id, absence.clone(), &token))?.map(show).transpose()
         };
-        if let Some(code) = patiently(patience, find)? {
-            return Ok(code);
-        }
+        Ok(patiently(patience, find)?.unwrap_or_else(|| self.never_executed()))
+    }
+
+    pub fn never_executed(&self) -> Code {
+        let id = self.signed.id();
         let text = "never executed: no shard has run this transfer, and none can any more. No money moved, so you may pay \
                     again.\nThat is the archive's word: there is no receipt.";
         self.terminal.result(json!({ "outcome": "never-executed", "code": ErrorCode::NeverExecuted, "id": id }), text);
         self.forget();
-        Ok(Code::NotFound)
+        Code::NotFound
     }
 
-    fn forget(&self) {
-        drop(fs::remove_file(self.gate.unsettled_file(self.signed.id())));
+    pub fn forget(&self) {
+        unsettled::forget(self.gate, &self.signed);
     }
 
     fn settled<R: Described>(&self, receipt: &Verified<R>, seen: &ReadToken, saved: Result<SavedReceipt<R>>) -> Code {
@@ -214,11 +247,11 @@ impl Sending<'_> {
         code
     }
 
-    fn keep(&self, saved: Result<SavedReceipt<impl Described>>) -> Result<()> {
+    pub fn keep(&self, saved: Result<SavedReceipt<impl Described>>) -> Result<()> {
         self.receipt_file.as_ref().map_or(Ok(()), |path| save_new(path, &saved?))
     }
 
-    fn unknown(&self, error: ErrorCode, why: &str, advice: &str) -> Code {
+    pub fn unknown(&self, error: ErrorCode, why: &str, advice: &str) -> Code {
         let resend = self.resend_command();
         let json = json!({
             "outcome": "unknown",
@@ -243,11 +276,6 @@ impl Sending<'_> {
 
     fn resend_command(&self) -> String {
         let receipt = self.receipt_file.as_ref().map(|path| format!(" --receipt {}", input::shell_word(path)));
-        format!(
-            "ridgeline pay {} --resend {}{}",
-            self.gate.as_options(),
-            input::shell_word(&self.file),
-            receipt.unwrap_or_default()
-        )
+        unsettled::resend_command(self.gate, &self.signed, &self.file) + &receipt.unwrap_or_default()
     }
 }

@@ -1,14 +1,13 @@
 //! M2: the signed transfers and operations whose outcome this client has not learnt, each in a file of its own; and the paid orders,
-//! which are kept for good.
+//! which are kept for good, through recoveries too (D8).
 
+use super::order::{is_named, order_in, order_of, validity};
 use crate::gate::Gate;
 use crate::saving::{parse, save_new};
 use crate::terminal::Terminal;
 use anyhow::{Context, Result, bail, ensure};
 use archive::calendar;
-use protocol::{
-    AccountAction, AccountOperation, Amount, Reference, Time, Timing, Transaction, Transfer, TransferId, codec,
-};
+use protocol::{Amount, NetworkId, Timing, Transaction, TransferId, codec};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -54,9 +53,14 @@ impl Saved {
     }
 }
 
+/// A file of this command's, or the bare bytes that an SDK or a gate keeps.
 pub fn load(path: &Path) -> Result<Transaction> {
     let load = || {
         let json = fs::read(path)?;
+        let transfer = codec::decode(&json).map(Transaction::Transfer);
+        if let Ok(bare) = transfer.or_else(|_| codec::decode(&json).map(Transaction::Operation)) {
+            return Ok(bare);
+        }
         let (signed, saved) = if parse::<serde_json::Value>(&json)?.get("action").is_some() {
             let saved: SavedOperation = parse(&json)?;
             (Transaction::Operation(codec::decode(&hex::decode(&saved.signed)?)?), Saved::Operation(saved))
@@ -70,43 +74,55 @@ pub fn load(path: &Path) -> Result<Transaction> {
     load().with_context(|| format!("cannot resend the transfer in {}", path.display()))
 }
 
-/// The same whenever one command is run: it leaves out the nonce, and the times that are counted from now.
-fn order_of(signed: &Transaction) -> TransferId {
-    let (nonce, expiry) = ([0; 16], Time(0));
-    match signed {
-        Transaction::Transfer(it) => Transfer { nonce, expiry, ..it.transfer.clone() }.id(),
-        Transaction::Operation(it) => {
-            let mut order = AccountOperation { nonce, expiry, ..it.operation.clone() };
-            if let AccountAction::Authorize(terms) = &mut order.action {
-                terms.until = Time(0);
-            }
-            order.id()
+/// The same, and follows a file that has left `unsettled/` since its name was printed.
+pub fn load_or_follow(path: &Path) -> Result<Transaction> {
+    load(path).or_else(|why| if path.exists() { Err(why) } else { load(&settled_file(path)).map_err(|_| why) })
+}
+
+fn settled_file(unsettled: &Path) -> PathBuf {
+    unsettled.with_file_name("../settled").join(unsettled.file_name().unwrap_or_default())
+}
+
+/// The file of the one by which this folder has seen the same order succeed, in this network or in an earlier one.
+pub fn success_of(gate: &Gate, signed: &Transaction) -> Result<Option<PathBuf>> {
+    let earlier = if counts_across_networks(gate, signed) { earlier_networks(gate) } else { Vec::new() };
+    for network in [signed.network()].into_iter().chain(earlier) {
+        let file = gate.paid_file(order_in(network, signed));
+        if file.try_exists()? {
+            return Ok(Some(file));
         }
     }
+    Ok(None)
 }
 
-/// Whether the same again can only be meant as the same order.
-fn is_named(signed: &Transaction) -> bool {
-    let is_some = |reference: &Reference| !reference.as_str().is_empty();
-    match signed {
-        Transaction::Transfer(it) => is_some(&it.transfer.reference),
-        Transaction::Operation(it) => match &it.operation.action {
-            AccountAction::Authorize(terms) => is_some(&terms.reference),
-            AccountAction::Debit(debit) => debit.close || debit.legs.iter().any(|leg| is_some(&leg.reference)),
-            AccountAction::Close(_) => true,
-        },
+/// A close may always be made again, and must be if a recovery has lost it.
+fn counts_across_networks(gate: &Gate, signed: &Transaction) -> bool {
+    !gate.genesis().is_first() && signed.needs_money()
+}
+
+/// A genesis of version 5 lists none, so any other network of which this folder has a read token may be one too.
+fn earlier_networks(gate: &Gate) -> Vec<NetworkId> {
+    let mut networks = gate.genesis().continues.clone();
+    for prefix in gate.other_networks_seen() {
+        let is_it = |network: &NetworkId| network.to_string().starts_with(&prefix);
+        if !networks.iter().any(is_it) {
+            let paid = fs::read_dir(gate.paid_folder()).into_iter().flatten().flatten();
+            networks.extend(paid.filter_map(|it| load(&it.path()).ok()).map(|it| it.network()).find(is_it));
+        }
     }
+    networks
 }
 
-/// Whether this folder has seen the same order succeed.
-pub fn has_succeeded(gate: &Gate, signed: &Transaction) -> std::io::Result<bool> {
-    gate.paid_file(order_of(signed)).try_exists()
+/// The command that gets the outcome of `signed`, which is saved in `file`.
+pub fn resend_command(gate: &Gate, signed: &Transaction, file: &Path) -> String {
+    let archive = if signed.network() == gate.genesis().network { "" } else { " --database OLD_ARCHIVE" };
+    format!("ridgeline pay {} --resend {}{archive}", gate.as_options(), input::shell_word(file))
 }
 
-/// The file of an unsettled one of the same order.
-pub fn earlier(gate: &Gate, signed: &Transaction, terminal: &Terminal) -> Result<Option<PathBuf>> {
+/// An unsettled one of the same order, and its file.
+pub fn earlier(gate: &Gate, signed: &Transaction, terminal: &Terminal) -> Result<Option<(Transaction, PathBuf)>> {
     let folder = gate.unsettled_file(signed.id()).with_file_name("");
-    if folder.try_exists()? { find_duplicate(&folder, signed, terminal) } else { Ok(None) }
+    if folder.try_exists()? { find_duplicate(gate, &folder, signed, terminal) } else { Ok(None) }
 }
 
 /// Saves a new transfer before it is sent, and in `copy` too. Unless `may_duplicate`, it refuses one that repeats a
@@ -122,34 +138,39 @@ pub fn record(
     let file = gate.unsettled_file(signed.id());
     let folder = file.parent().expect("it is in a folder");
     // Held until the file is there, so that of two commands at once the second sees the first.
-    let lock = fs::create_dir_all(folder).and_then(|()| client::lock_folder(folder, gate.patience));
-    let _lock = lock.with_context(|| format!("cannot use {}", folder.display()))?;
+    let _lock = lock(gate, folder)?;
 
     let (noun, terms, paid_or_done) = match signed {
         Transaction::Transfer(_) => ("transfer", "this payer, payee, amount and reference", "paid"),
         Transaction::Operation(_) => ("operation", "these terms", "carried out"),
     };
-    if !may_duplicate && let Some(earlier) = find_duplicate(folder, &signed, terminal)? {
+    if !may_duplicate && let Some((earlier, file)) = find_duplicate(gate, folder, &signed, terminal)? {
         bail!(
             "an earlier {noun} with {terms} may have been {paid_or_done}, so nothing was sent.\n\
-             To learn its outcome, which can never pay twice:\n  ridgeline pay {} --resend {}\n\
+             To learn its outcome, which can never pay twice:\n  {}\n\
              To make a second payment as well, add --allow-duplicate",
-            gate.as_options(),
-            input::shell_word(earlier)
+            resend_command(gate, &earlier, &file)
         );
     }
     // Only after the unsettled ones, since another command may be moving it from there to here.
-    let paid = gate.paid_file(order_of(&signed));
-    if !may_duplicate && paid.try_exists()? {
+    if !may_duplicate && let Some(paid) = success_of(gate, &signed)? {
         let earlier = load(&paid).context("this order was paid before, so nothing was sent")?;
-        let said = format!("this order was {paid_or_done} before, by the {noun} {}", earlier.id());
+        let difference = if earlier.network() != signed.network() {
+            format!(" in the network {}", earlier.network())
+        } else if validity(&earlier) != validity(&signed) {
+            ", with another --valid-for".into()
+        } else {
+            String::new()
+        };
+        let said = format!("this order was {paid_or_done} before, by the {noun} {}{difference}", earlier.id());
         let advice = "To make a second payment, give it a --reference of its own, or add --allow-duplicate";
         // Without a reference, or so long after, it may be meant as a new payment. Exit code 0 would say that one was made.
         ensure!(
-            is_named(&earlier) && Timing::of(earlier.expiry(), calendar::now()) != Timing::PastGrace,
-            "{said}, so nothing was sent.\nTo get its receipt:\n  ridgeline pay {} --resend {}\n{advice}",
-            gate.as_options(),
-            input::shell_word(&paid)
+            difference.is_empty()
+                && is_named(&earlier)
+                && Timing::of(earlier.expiry(), calendar::now()) != Timing::PastGrace,
+            "{said}, so nothing was sent.\nTo get its receipt:\n  {}\n{advice}",
+            resend_command(gate, &earlier, &paid)
         );
         terminal.warn(format!("{said}, and is not {paid_or_done} again. What follows is of that {noun}.\n{advice}"));
         copy.into_iter().try_for_each(|path| save_new(path, &Saved::of(&earlier)))?;
@@ -157,16 +178,37 @@ pub fn record(
     }
     // Q2: it could not be shown as paid.
     gate.token().context("nothing was sent")?;
-    // Whole or not at all, so that a damaged file is never taken for one that was cut short and not sent.
-    let (saved, draft) = (Saved::of(&signed), folder.with_extension("new"));
-    drop(fs::remove_file(&draft));
-    save_new(&draft, &saved)?;
-    let placed = fs::rename(&draft, &file).and_then(|()| File::open(folder)?.sync_all());
-    let placed = placed.with_context(|| format!("cannot write {}", file.display()));
+    let saved = Saved::of(&signed);
+    let placed = place(&saved, &file);
     // The copy comes last, since it can be resent: the order must be known here by then.
     let copied = placed.and_then(|()| copy.map_or(Ok(()), |path| save_new(path, &saved)));
     copied.inspect_err(|_| drop(fs::remove_file(&file)))?;
     Ok((signed, copy.map_or(file, Path::to_owned)))
+}
+
+/// Takes note of one that was signed elsewhere and is resent from here, so that its order is not paid beside it.
+pub fn adopt(gate: &Gate, signed: &Transaction) -> Result<()> {
+    let file = gate.unsettled_file(signed.id());
+    if file.exists() || settled_file(&file).exists() || is_noted_as_paid(gate, signed) {
+        return Ok(());
+    }
+    let _lock = lock(gate, file.parent().expect("it is in a folder"))?;
+    place(&Saved::of(signed), &file)
+}
+
+fn lock(gate: &Gate, folder: &Path) -> Result<File> {
+    let lock = fs::create_dir_all(folder).and_then(|()| client::lock_folder(folder, gate.patience));
+    lock.with_context(|| format!("cannot use {}", folder.display()))
+}
+
+/// Whole or not at all, so that a damaged file is never taken for one that was cut short and not sent.
+fn place(saved: &Saved, file: &Path) -> Result<()> {
+    let folder = file.parent().expect("it is in a folder");
+    let draft = folder.with_extension("new");
+    drop(fs::remove_file(&draft));
+    save_new(&draft, saved)?;
+    let placed = fs::rename(&draft, file).and_then(|()| File::open(folder)?.sync_all());
+    placed.with_context(|| format!("cannot write {}", file.display()))
 }
 
 /// A command may be killed after its last step, so the folder cannot tell whoever runs it again from one who pays anew.
@@ -176,16 +218,41 @@ pub fn note_paid(gate: &Gate, signed: &Transaction) -> std::io::Result<()> {
     let sync = |folder: &Path| File::open(folder)?.sync_all();
     let folder = paid.parent().expect("it is in a folder");
     fs::create_dir_all(folder).and_then(|()| sync(&folder.join("..")))?;
+    keep_as_settled(&file);
     fs::rename(file, &paid).and_then(|()| sync(folder))
 }
 
-fn find_duplicate(folder: &Path, new: &Transaction, terminal: &Terminal) -> Result<Option<PathBuf>> {
+/// For one that has moved no money in this network, and never will. Its order can be made anew.
+pub fn forget(gate: &Gate, signed: &Transaction) {
+    let file = gate.unsettled_file(signed.id());
+    keep_as_settled(&file);
+    drop(fs::remove_file(file));
+    if signed.network() != gate.genesis().network && is_noted_as_paid(gate, signed) {
+        drop(fs::remove_file(gate.paid_file(order_of(signed))));
+    }
+}
+
+fn is_noted_as_paid(gate: &Gate, signed: &Transaction) -> bool {
+    load(&gate.paid_file(order_of(signed))).is_ok_and(|paid| paid.id() == signed.id())
+}
+
+/// Only a repeated `--resend` needs it, so a failure costs no more than that.
+fn keep_as_settled(file: &Path) {
+    let settled = settled_file(file);
+    drop(fs::create_dir_all(settled.with_file_name("")).and_then(|()| fs::hard_link(file, settled)));
+}
+
+fn find_duplicate(
+    gate: &Gate,
+    folder: &Path,
+    new: &Transaction,
+    terminal: &Terminal,
+) -> Result<Option<(Transaction, PathBuf)>> {
+    let counts = |old: &Transaction| old.network() == new.network() || counts_across_networks(gate, new);
     for entry in fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))? {
         let path = entry?.path();
         match load(&path) {
-            Ok(old) if order_of(&old) == order_of(new) => {
-                return Ok(Some(path));
-            }
+            Ok(old) if counts(&old) && order_of(&old) == order_in(old.network(), new) => return Ok(Some((old, path))),
             // One that is gone has just been settled.
             Err(why) if path.exists() && is_named_by_id(&path) => bail!(
                 "{why:#}\nThat transfer may have been paid, and may be this order's, so nothing was sent. Its id begins \

@@ -1,6 +1,8 @@
 //! M2, M4: nothing that `pay` says or forgets leads its user to pay twice.
 
-use crate::rig::{Rig, now};
+use crate::recovery::await_archive;
+use crate::rig::{Rig, SHARD, now};
+use crate::service::Service;
 use fleet::Derived::{Merchant, Wallet};
 use protocol::{GRACE, Transfer, codec};
 use serde_json::{Value, json};
@@ -142,4 +144,52 @@ fn an_order_without_a_reference_whose_answer_is_lost_is_paid_once() {
     rig.shell.json(&format!("{pay} --allow-duplicate"), 0);
     rig.shell.json(&format!("{pay} --reference second"), 0);
     assert_eq!(debited(&rig), 750);
+}
+
+#[test]
+fn the_printed_resend_gives_the_first_outcome_however_often_it_is_run() {
+    let rig = Rig::stopped(1, |_| ());
+    let resends = [(250, 0), (20_000, 3)].map(|(amount, code)| {
+        let unknown =
+            rig.shell.json(&format!("pay --from w0 --to m0 --amount {amount} --expires-in 110 --timeout 0"), 6);
+        (unknown["resend"].as_str().unwrap().replacen("ridgeline ", "", 1) + " --timeout 100", code)
+    });
+    rig.validators.start_all(&|_| ()).unwrap();
+    for (resend, code) in resends {
+        assert_eq!(rig.shell.json(&resend, code)["id"], rig.shell.json(&resend, code)["id"]);
+    }
+    assert_eq!(debited(&rig), 250);
+}
+
+#[test]
+fn a_folder_that_has_resent_a_copy_does_not_pay_its_order_again() {
+    let (rig, pay) = (Rig::start(1), "pay --from w0 --to m0 --amount 250 --expires-in 110 --timeout 100");
+    rig.shell.json(&format!("{pay} --save-transfer copy.json"), 0);
+    rig.shell.json("pay --resend copy.json --state second --timeout 100", 0);
+    rig.shell.says(&format!("{pay} --state second"), 1, "paid before");
+    assert_eq!(debited(&rig), 250);
+}
+
+#[test]
+fn an_order_that_the_archive_shows_as_paid_is_not_paid_from_a_second_folder() {
+    let rig = Rig::start(1);
+    let _archive = Service::start(&rig, "archive");
+    for order in ["pay --from w0 --to m0 --amount 250", "debit --signer w0 --to m0=200 --to m1=50"] {
+        let order = format!("{order} --timeout 100 --reference order-1");
+        let first = rig.shell.json(&order, 0);
+        await_archive(&rig, "network/archive.sqlite", &[SHARD]);
+        rig.shell.says(&format!("{order} --state second"), 1, first["id"].as_str().unwrap());
+        rig.shell.json(&format!("{order}0 --state second"), 0);
+        rig.shell.json(&format!("{order} --state second --allow-duplicate"), 0);
+    }
+    assert_eq!(rig.shell.json("balance w0 --state second --timeout 100", 0)["balance"], 10_000 - 6 * 250);
+}
+
+#[test]
+fn an_order_is_not_paid_from_a_second_folder_that_has_no_archive() {
+    let (rig, pay) = (Rig::start(1), "pay --from w0 --to m0 --amount 250 --reference order-1 --timeout 100");
+    rig.shell.json(&format!("{pay} --state first"), 0);
+    rig.shell.command(pay).output().unwrap();
+    let paid = debited(&rig);
+    protocol::fixtures::expected_failure("K1", "paid 500", || assert!(paid == 250, "paid {paid}"));
 }

@@ -1,0 +1,121 @@
+//! D8: orders, and signed transfers, of a network that this one continues.
+
+use super::sending::Sending;
+use crate::receipt::{self, Basis, Described};
+use crate::saving::write_whole;
+use crate::terminal::Code;
+use anyhow::{Context, Result, ensure};
+use archive::{Absence, Archive, Location};
+use client::{ErrorCode, ReadToken, SavedReceipt};
+use fleet::{Completeness, KeptCut, Network};
+use protocol::{Committees, Height, NetworkId, ShardId, Verified};
+use serde_json::json;
+use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+/// The cut at which `earlier` ended, if the network's folder has it.
+pub(super) fn cut_of(earlier: NetworkId, network: &Network) -> Result<Option<KeptCut>> {
+    let mut next = network.kept_cut()?;
+    while let Some(later) = next.as_ref().filter(|it| it.cut.genesis.network != earlier) {
+        next = later.earlier()?;
+    }
+    Ok(next)
+}
+
+/// Nothing is sent. That network's archive says what became of it, and the cut whether that counts here.
+pub(super) fn settle(sending: &Sending, kept: &KeptCut, database: Option<Location>) -> Code {
+    let archive = database.map(|it| Archive::new(it, kept.cut.genesis.clone().into())).context("no archive was named");
+    archive.and_then(|archive| ask(sending, kept, archive)).unwrap_or_else(|why| {
+        let why = format!("it is of the earlier network {}, and {why:#}", kept.cut.genesis.network);
+        let advice = "Name an archive of that network, which reaches the cut, with --database. If there is none, and the \
+                      payer's exported balance shows that it was not paid, run its order with --allow-duplicate.";
+        sending.unknown(ErrorCode::OtherNetwork, &why, advice)
+    })
+}
+
+fn ask(sending: &Sending, kept: &KeptCut, archive: Archive) -> Result<Code> {
+    let (id, absence) = (sending.signed.id(), Absence::Expired(sending.signed.expiry()));
+    match Absence::of_own_network(archive.transfer(id, absence, &ReadToken::default())) {
+        Ok(Some(found)) => match &found.part_of {
+            Some(whole) => show(sending, kept, archive.operation_receipt(whole)?),
+            None => show(sending, kept, archive.receipt(&found)?),
+        },
+        Ok(None) => Ok(sending.never_executed()),
+        // That network stopped before it had closed this expiry. Only its blocks within the cut matter here.
+        Err(why) if why.is_too_soon() => {
+            let written = archive.replay()?;
+            for (shard, end) in (0..).map(ShardId).zip(&kept.cut.shards) {
+                let reach = written.reach(shard, Height(0))?.map_or(Height(0), |it| it.height);
+                ensure!(reach >= end.height, "that archive lacks blocks of shard {shard} that the cut counts");
+            }
+            let text = "not carried over: it is of the old network, and no block that this one counts has executed it.\n\
+                        That is the archive's word: there is no receipt.";
+            sending.terminal.result(json!({ "outcome": "not-carried-over", "carried_over": false, "id": id }), text);
+            release(sending, kept);
+            Ok(Code::NotCarriedOver)
+        }
+        Err(why) => Err(why.into()),
+    }
+}
+
+fn show<R: Described>(
+    sending: &Sending,
+    kept: &KeptCut,
+    (receipt, committees): (Verified<R>, Committees),
+) -> Result<Code> {
+    let settlement = R::settled(&receipt);
+    let is_undone = kept.claims()?.is_some_and(|it| it.has_undone(settlement.id));
+    let at = settlement.position;
+    let basis = Basis::Cut { is_carried_over: kept.cut.history_with(at.shard, at.height).is_some() && !is_undone };
+    let balance = settlement.balance.open(sending.signed.signature());
+    if let Err(why) = sending.keep(Ok(SavedReceipt::whole(&receipt, &committees))) {
+        sending.terminal.warn(format!("{why:#}"));
+    }
+    let code = receipt::show(&receipt, balance, Some(basis), &kept.cut.genesis, sending.terminal);
+    match code {
+        // If this fails it stays unsettled, which stops a second payment just as well.
+        Code::Done => drop(super::unsettled::note_paid(sending.gate, &sending.signed)),
+        Code::NotCarriedOver => release(sending, kept),
+        _ => sending.forget(),
+    }
+    Ok(code)
+}
+
+/// The payer still has the money, so the order may be run anew. But where there are debts, its payee may have it too (D5).
+fn release(sending: &Sending, kept: &KeptCut) {
+    if kept.cut.completeness == Completeness::Whole {
+        return sending.forget();
+    }
+    sending.terminal.warn(
+        "the export lists debts. If this is a `credit-without-debit` among them, its payee has the money, and the payer owes \
+         it to the account that bore that. If not, run its order with --allow-duplicate",
+    );
+}
+
+/// Copies the orders that the old network's default `--state` folder remembers into the new one's. The old folder is
+/// looked for beside the new one and beside the export. Says whether it was found.
+pub fn inherit_orders(network: &Network, export: &Path) -> Result<bool> {
+    let beside =
+        [network.dir(), export].into_iter().filter_map(|it| fs::read_dir(it.join("..")).ok()).flatten().flatten();
+    let mut folders = Vec::from_iter(beside.filter_map(|it| it.path().canonicalize().ok()));
+    folders.sort();
+    folders.dedup();
+    let is_earlier = |old: &Network| network.genesis().continues.first() == Some(&old.genesis().network);
+    let old = folders.iter().filter_map(|it| Network::open(it).ok()).filter(is_earlier);
+    let states = Vec::from_iter(old.map(|it| it.client_folder()));
+    for (state, kind) in states.iter().flat_map(|it| [(it, "paid"), (it, "unsettled")]) {
+        let (from, to) = (state.join(kind), network.client_folder().join(kind));
+        if !from.try_exists()? {
+            continue;
+        }
+        fs::create_dir_all(&to)?;
+        for entry in fs::read_dir(from)? {
+            let entry = entry?;
+            write_whole(&to.join(entry.file_name()), entry.metadata()?.permissions().mode(), |mut copy| {
+                Ok(std::io::copy(&mut File::open(entry.path())?, &mut copy).map(drop)?)
+            })?;
+        }
+    }
+    Ok(!states.is_empty())
+}

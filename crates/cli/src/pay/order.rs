@@ -1,0 +1,48 @@
+//! M2: when two signed transfers or operations are one order.
+
+use protocol::{AccountAction, AccountOperation, NetworkId, Reference, Time, Transaction, Transfer, TransferId};
+
+/// The same whenever one command is run: it leaves out the nonce, and the times that are counted from now.
+pub fn order_of(signed: &Transaction) -> TransferId {
+    order_in(signed.network(), signed)
+}
+
+/// What that would be, had the command been run in `network`.
+pub fn order_in(network: NetworkId, signed: &Transaction) -> TransferId {
+    match signed {
+        Transaction::Transfer(it) => of_transfer(network, &it.transfer),
+        Transaction::Operation(it) => of_operation(network, &it.operation),
+    }
+}
+
+pub fn of_transfer(network: NetworkId, transfer: &Transfer) -> TransferId {
+    Transfer { network, nonce: [0; 16], expiry: Time(0), ..transfer.clone() }.id()
+}
+
+pub fn of_operation(network: NetworkId, operation: &AccountOperation) -> TransferId {
+    let mut order = AccountOperation { network, nonce: [0; 16], expiry: Time(0), ..operation.clone() };
+    if let AccountAction::Authorize(terms) = &mut order.action {
+        terms.until = Time(0);
+    }
+    order.id()
+}
+
+/// What tells one `--valid-for` from another. None if there was none.
+pub fn validity(signed: &Transaction) -> Option<i128> {
+    let Transaction::Operation(it) = signed else { return None };
+    let AccountAction::Authorize(terms) = &it.operation.action else { return None };
+    (terms.until != Time::NEVER).then(|| i128::from(terms.until.0) - i128::from(it.operation.expiry.0))
+}
+
+/// Whether the same again can only be meant as the same order.
+pub fn is_named(signed: &Transaction) -> bool {
+    let is_some = |reference: &Reference| !reference.as_str().is_empty();
+    match signed {
+        Transaction::Transfer(it) => is_some(&it.transfer.reference),
+        Transaction::Operation(it) => match &it.operation.action {
+            AccountAction::Authorize(terms) => is_some(&terms.reference),
+            AccountAction::Debit(debit) => debit.close || debit.legs.iter().any(|leg| is_some(&leg.reference)),
+            AccountAction::Close(_) => true,
+        },
+    }
+}
