@@ -108,6 +108,13 @@ fn check<R: Described>(bytes: Vec<u8>, network: Network, args: Args, terminal: &
         }
         next = kept.earlier()?;
     }
+    if let Ok(saved) = parse::<R>(&bytes, &Committees::new(network.genesis()))
+        && R::origin(&saved.summary).0 != network.genesis().network
+        && !network.genesis().is_first()
+    {
+        let why = "it is of another network. If this one continues that, check it in the folder that has its cut.json";
+        return Ok(show_doubt(Doubt::Unknown(ErrorCode::OtherNetwork, why.into()), &args.file, terminal));
+    }
     let offline = || verify_offline::<R>(&bytes, &network, stored_checkpoint(&network).as_ref());
     let archive = Archive::new(args.database.location(&network), network.genesis().clone());
     let verdict = match offline() {
@@ -187,7 +194,8 @@ fn judge_carried<R: Described>(
             let written = archive.progress().map_err(|why| Doubt::Unknown(ErrorCode::ArchiveDown, why.to_string()))?;
             if written.iter().all(|it| it.shard != header.shard || it.height < history.height) {
                 let why = format!(
-                    "that archive ends before height {} of shard {}. Name one that the export was made from",
+                    "that archive ends before height {} of shard {}. Name one that the export was made from. If there is \
+                     none, leave out --database to go by the old keys alone",
                     history.height, header.shard
                 );
                 return Err(Doubt::Unknown(ErrorCode::RetiredKeys, why));

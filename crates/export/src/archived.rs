@@ -2,7 +2,7 @@
 
 use crate::rolling::{Source, Stretch};
 use anyhow::{Context, Result};
-use archive::{Archive, Effective, Forward, Landed, Location, Replay};
+use archive::{Archive, Effective, FiledCredit, Forward, Landed, Location, Replay};
 use chain::Chain;
 use fleet::{ShardEnd, StreamPlace};
 use protocol::{Bucket, Credit, Genesis, Hash, Height, Route, ShardId};
@@ -17,6 +17,19 @@ pub(crate) struct Archived {
 impl Archived {
     pub fn open(location: &Location, genesis: &Arc<Genesis>) -> Result<Self> {
         Ok(Self { replay: Archive::new(location.clone(), genesis.clone()).replay()?, location: location.clone() })
+    }
+
+    pub fn credits_in_files(&self, end: impl Fn(ShardId) -> Option<Height>) -> Result<Vec<FiledCredit>> {
+        self.replay.credits_in_files(end).with_context(|| self.to_string())
+    }
+
+    /// The root at the last transfer after `after` of a retired shard. Archives end it at different heights above that.
+    pub fn root_at_last_transfer(&self, shard: ShardId, after: Height) -> Result<Option<(Height, Hash)>> {
+        let Some(end) = self.reach(shard, after)?.filter(|it| it.retired) else { return Ok(None) };
+        let Some(height) = self.replay.last_transfer(Stretch { shard, after, until: end.height })? else {
+            return Ok(None);
+        };
+        Ok(self.history(shard, height)?.map(|root| (height, root)))
     }
 
     pub fn checkpoint(&self, shard: ShardId) -> Result<Option<Chain>> {
@@ -51,6 +64,10 @@ impl Source for Archived {
 
     fn check(&self) -> Result<()> {
         Ok(self.replay.check()?)
+    }
+
+    fn retired_by(&self, shard: ShardId) -> Option<Height> {
+        self.replay.retired_by(shard)
     }
 
     fn next_start(&self, shard: ShardId, after: Height) -> Result<Option<Height>> {

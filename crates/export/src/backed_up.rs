@@ -104,7 +104,8 @@ impl fmt::Display for BackedUp<'_> {
 
 impl Source for BackedUp<'_> {
     fn last_blocks(&self) -> Vec<(ShardId, Height)> {
-        vec![(self.state.shard, self.state.end.height)]
+        let retired = self.state.directory.notices.retired.iter().map(|it| (it.shard, it.history.height));
+        retired.chain([(self.state.shard, self.state.end.height)]).collect()
     }
 
     fn reach(&self, shard: ShardId, after: Height) -> Result<Option<ShardEnd>> {
@@ -146,6 +147,10 @@ impl Source for BackedUp<'_> {
 
     fn check(&self) -> Result<()> {
         Ok(())
+    }
+
+    fn retired_by(&self, shard: ShardId) -> Option<Height> {
+        self.state.directory.retirement(shard).map(|it| it.history.height)
     }
 
     fn next_start(&self, shard: ShardId, after: Height) -> Result<Option<Height>> {

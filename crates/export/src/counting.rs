@@ -54,7 +54,9 @@ pub(crate) fn count(
     let after_gaps = gaps.par_iter().map(after_gap).collect::<Result<Vec<_>>>()?.concat();
     all.par_iter().try_for_each(|source| source.check().with_context(|| source.to_string()))?;
 
-    let (orphans, carried) = streams.close(&ends, &all)?;
+    let end_at_gap = |shard: ShardId| gaps.contains_key(&shard).then(|| ends[usize::from(shard.0)].height);
+    let filed = sources.archives.iter().map(|it| it.credits_in_files(end_at_gap)).collect::<Result<_>>()?;
+    let (orphans, carried) = streams.close(&ends, &all, filed)?;
     orphans.iter().map(|it| it.credit.payee).chain(remains.bearer).for_each(|address| books.sums.add(address, 0));
     let mut books = books.close(payee_lists);
     let mut cut_short = unreached(&ends);
@@ -77,14 +79,15 @@ pub(crate) fn count(
         let (start, end) = (starts.get(usize::from(shard.0)), ends.get(usize::from(shard.0)));
         start.zip(end).is_some_and(|(start, end)| start.height == end.height && !end.retired)
     };
-    cut_short.extend(gaps.into_keys().chain(went_on.into_iter().filter(is_as_in_base)));
+    let went_on = went_on.into_iter().filter(is_as_in_base).collect();
+    cut_short.extend(gaps.into_keys());
     if !cut_short.is_empty() && remains.bearer.is_some() {
         let closed: HashSet<_> = after_gaps.iter().filter_map(closed_by).collect();
         books.buckets.par_iter_mut().for_each(|it| it.revoke(|id, _| closed.contains(&id)));
         sources.revoke_closed(&mut books, &starts, ends.len())?;
     }
 
-    let beyond = Beyond { orphans, after_gaps, cut_short, owners };
+    let beyond = Beyond { orphans, after_gaps, cut_short, went_on, owners };
     let debts = debts::list(&books, &ends, &beyond)?;
     let carried = Carried { owners: beyond.owners, ..carried };
     closing::close(genesis, books, ends, Claims { bearer: remains.bearer, debts, histories, carried })
@@ -127,6 +130,11 @@ fn keep_histories(
     for ((shard, kept), route) in (0..).map(ShardId).zip(&mut kept).zip(routes) {
         for (source, stretch) in route {
             kept.roots.extend(source.history(shard, stretch.until)?.map(|root| (stretch.until, root)));
+        }
+        if let Some((_, first)) = route.first() {
+            for archive in sources.archives {
+                kept.roots.extend(archive.root_at_last_transfer(shard, first.after)?);
+            }
         }
         histories::link(kept, shard, &sources.backups, sources.archives)?;
     }

@@ -17,6 +17,8 @@ pub(crate) struct Beyond {
     pub after_gaps: Vec<Effective>,
     /// The shards of which the cut lacks blocks that may have handed buckets over.
     pub cut_short: BTreeSet<ShardId>,
+    /// Others that the base knew to have gone on.
+    pub went_on: BTreeSet<ShardId>,
     /// The last that is known of each bucket.
     pub owners: Vec<Route>,
 }
@@ -25,7 +27,7 @@ pub(crate) struct Beyond {
 pub(crate) fn list(books: &Closed, ends: &[ShardEnd], beyond: &Beyond) -> Result<Vec<Debt>> {
     let lost = |shard| Debt { shard: Some(shard), ..Debt::new(DebtKind::BlocksLost, Amount::ZERO) };
     let senders = BTreeSet::from_iter(beyond.orphans.iter().map(|it| it.sender));
-    let mut debts = Vec::from_iter(senders.union(&beyond.cut_short).copied().map(lost));
+    let mut debts = Vec::from_iter((&senders | &beyond.went_on).union(&beyond.cut_short).copied().map(lost));
     debts.extend(books.buckets.iter().flat_map(|it| it.lost.values().cloned()));
     debts.extend(books.buckets.iter().flat_map(|it| &it.undone).flat_map(|it| legs(it, DebtKind::CreditUndone)));
     debts.extend(beyond.after_gaps.iter().flat_map(|it| legs(it, DebtKind::LeftOut)));

@@ -8,11 +8,14 @@ use std::fmt::Display;
 
 /// An archive, or a validator's backup. It verifies all that it gives.
 pub(crate) trait Source: Display + Sync {
-    /// The last block that it has of each shard, whatever it lacks before that.
+    /// The last block that it has or names of each shard, whatever it lacks before that.
     fn last_blocks(&self) -> Vec<(ShardId, Height)>;
 
     /// How far it has every block from `after` on. None if it cannot go on from there.
     fn reach(&self, shard: ShardId, after: Height) -> Result<Option<ShardEnd>>;
+
+    /// G2: a height that the shard reached, and above which it touched no money, if it has retired.
+    fn retired_by(&self, shard: ShardId) -> Option<Height>;
 
     /// The lowest height above `after` from which it may go on.
     fn next_start(&self, shard: ShardId, after: Height) -> Result<Option<Height>>;

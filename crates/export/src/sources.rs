@@ -66,8 +66,7 @@ impl<'a> Sources<'a> {
         ends.resize(known.chain(slots).fold(ends.len(), usize::max), ShardEnd::default());
         let plan = |(shard, end): (ShardId, &mut ShardEnd)| {
             let route = rolling::plan(shard, end, &sources)?;
-            let mut notices = self.backups.iter().filter_map(|it| it.state.directory.retirement(shard));
-            end.retired |= notices.any(|it| it.history.height <= end.height);
+            end.retired |= sources.iter().filter_map(|it| it.retired_by(shard)).any(|last| last <= end.height);
             Ok(route)
         };
         let routes = (0..).map(ShardId).zip(&mut ends).map(plan).collect::<Result<_>>()?;

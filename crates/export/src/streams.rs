@@ -2,7 +2,7 @@
 
 use crate::rolling::Source;
 use anyhow::{Context, Result};
-use archive::Effective;
+use archive::{Effective, FiledCredit};
 use fleet::{Carried, ShardEnd, StreamPlace};
 use protocol::{Address, Amount, Credit, Outcome, Settlement, ShardId};
 use rayon::prelude::*;
@@ -41,6 +41,14 @@ impl Tally {
         let mut tally = Self::default();
         credits.into_iter().for_each(|(shard, it)| *tally.0.entry((shard, it.payee, it.amount)).or_default() += 1);
         tally
+    }
+
+    /// With another source's tally of the same credits.
+    fn unite(&mut self, other: Self) {
+        other
+            .0
+            .into_iter()
+            .for_each(|(key, count)| _ = self.0.entry(key).and_modify(|it| *it = count.max(*it)).or_insert(count));
     }
 
     fn take(&mut self, shard: ShardId, Credit { payee, amount }: Credit) -> bool {
@@ -95,8 +103,24 @@ impl Streams {
         }
     }
 
-    /// Once all shards are counted up to `ends`. Also returns its part of what the next export needs.
-    pub fn close(self, ends: &[ShardEnd], sources: &[&dyn Source]) -> Result<(Vec<Orphan>, Carried)> {
+    /// Once all shards are counted up to `ends`. `filed` has those of each archive. Also returns its part
+    /// of what the next export needs.
+    pub fn close(
+        mut self,
+        ends: &[ShardEnd],
+        sources: &[&dyn Source],
+        filed: Vec<Vec<FiledCredit>>,
+    ) -> Result<(Vec<Orphan>, Carried)> {
+        let mut unplaced = self.unplaced.unwrap_or_default().into_inner().expect("counting does not panic");
+        for credits in filed {
+            let placed = |it: &FiledCredit| {
+                it.sent_to
+                    .map(|(receiver, position)| (StreamPlace { sender: it.sender, receiver, position }, it.credit))
+            };
+            self.landed.extend(credits.iter().filter_map(placed));
+            unplaced
+                .unite(Tally::of(credits.iter().filter(|it| it.sent_to.is_none()).map(|it| (it.sender, it.credit))));
+        }
         let backwards = BTreeMap::from_iter(self.forwards.iter().map(|(&from, &to)| (to, from)));
         let lacks_debit = |place: StreamPlace| {
             let first = last_of(&backwards, place);
@@ -122,7 +146,6 @@ impl Streams {
         in_flight.retain(|(place, _)| ends.get(usize::from(place.receiver.0)).is_none_or(|end| !end.retired));
         in_flight.sort_by_key(|&(place, _)| place);
         let mut awaited = Tally::of(in_flight.iter().map(|&(place, credit)| (place.receiver, credit)));
-        let mut unplaced = self.unplaced.unwrap_or_default().into_inner().expect("counting does not panic");
         let mut orphans = Vec::new();
         for &(place, credit) in &landed {
             unplaced.take(place.sender, credit);

@@ -101,6 +101,21 @@ impl Cut {
         (0..).map(ShardId).zip(&self.shards).filter(|(_, end)| is_doubtful(end)).map(|(shard, _)| shard).collect()
     }
 
+    /// For whoever opens a network with it.
+    pub fn warning(&self) -> Option<String> {
+        let doubts = self
+            .doubtful_shards()
+            .into_iter()
+            .map(|it| format!(" It may lack the last payments of retired shard {it}."));
+        self.claims.is_none().then(|| {
+            format!(
+                "this export is of format 5, which does not list all that it leaves out, even if it says `whole`.{} If you \
+                 still have its sources, export from them again before this network takes payments",
+                String::from_iter(doubts)
+            )
+        })
+    }
+
     /// D6: the genesis holds the cut's hash as its id. Its time and a new key keep two networks of one cut apart.
     pub(crate) fn network_id(&self, time: Time, first_validator: PublicKey) -> NetworkId {
         let hash = Hash::of(Domain::Cut, &(time, first_validator, self));
@@ -239,11 +254,14 @@ impl Export {
         Ok(Self { claims: read_claims(&cut, folder)?.unwrap_or_default(), cut, balances, records })
     }
 
-    /// Layout 5 keeps its credits without debits only in its table, each with its sender and without its place.
+    /// The credits without debits whose place in their stream is not known, by sender. Layout 5 has them in its table.
     pub fn listed_credits(&self, folder: &Path) -> Result<Vec<(ShardId, Credit)>> {
         let path = folder.join(SHORTFALLS_FILE);
         if self.cut.claims.is_some() || !path.exists() {
-            return Ok(Vec::new());
+            let unplaced = self.claims.debts.iter().filter(|it| it.sent_to.is_none() && it.payer.is_none());
+            return Ok(unplaced
+                .filter_map(|it| Some((it.shard?, Credit { payee: it.payee?, amount: it.amount })))
+                .collect());
         }
         let credit = |row: &str| {
             let [payee, amount, _, shard] = Vec::from_iter(row.split(','))[..] else {

@@ -5,7 +5,7 @@ use super::{Archive, ArchivedTransfer};
 use crate::catalog::Home;
 use crate::files::StoredBlock;
 use crate::progress::{Coverage, Progress};
-use crate::sql::Row;
+use crate::sql::{Connection, Row};
 use crate::{Error, Indexer, lock, subtrees, within};
 use chain::Chain;
 use protocol::merkle::Frontier;
@@ -131,6 +131,22 @@ impl Replay {
     /// G2: a shard that retires with its last blocks unwritten has a gap that no block follows.
     fn ends_in_gap(&self, last: &Progress) -> bool {
         last.retired && self.coverage.lacks_blocks_after(last.height.0..u64::MAX, |it| it == last.shard)
+    }
+
+    /// G2: a height above which the shard touched no money, if it has retired.
+    pub fn retired_by(&self, shard: ShardId) -> Option<Height> {
+        Some(self.coverage.of(shard)).filter(|it| it.retired && !self.ends_in_gap(it)).map(|it| it.height)
+    }
+
+    /// The last block of the stretch that has a transfer.
+    pub fn last_transfer(&self, Stretch { shard, after, until }: Stretch) -> Result<Option<Height>, Error> {
+        let last_of = |top: u64| {
+            let heights = Height(top.saturating_sub(BLOCKS_AT_ONCE)).max(after).next()..=Height(top);
+            let rows = self.ask_patiently(|sql, coverage| Searcher { sql, coverage }.in_blocks(shard, &heights))?;
+            Ok(rows.last().map(|it| it.settlement.position.height))
+        };
+        let tops = (after.0 + 1..=until.0).rev().step_by(BLOCKS_AT_ONCE as usize);
+        tops.map(last_of).find_map(Result::transpose).transpose()
     }
 
     /// The lowest height above `after` that is written, or at which a gap ends.
@@ -303,7 +319,14 @@ impl Replay {
         self.scan(&query)?.into_iter().map(landed).collect()
     }
 
-    fn scan(&self, query: &str) -> Result<Vec<Row>, Error> {
+    pub(super) fn ask_patiently<T>(
+        &self,
+        question: impl FnMut(&mut dyn Connection, &Coverage) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        within(SCAN_PATIENCE, || self.archive.ask(question))
+    }
+
+    pub(super) fn scan(&self, query: &str) -> Result<Vec<Row>, Error> {
         within(SCAN_PATIENCE, || self.archive.database.with(|sql| sql.query(query, &[])))
     }
 }

@@ -51,9 +51,10 @@ pub fn await_archive(rig: &Rig, location: &str, shards: &[ShardId]) {
     eventually("the archive has all so far", || archive.progress().is_ok_and(has_all));
 }
 
-fn back_up(rig: &Rig, shard: usize, to: &str) {
-    (0..2).for_each(|_| rig.wait_until_all_are_current(SHARDS[shard]));
-    rig.shell.run(&format!("backup network/validators/{} {to}", rig.leader_first(SHARDS[shard])[0]), 0);
+pub fn back_up(rig: &Rig, shard: usize, to: &str) {
+    let shard = ShardId(shard as u16);
+    (0..2).for_each(|_| rig.wait_until_all_are_current(shard));
+    rig.shell.run(&format!("backup network/validators/{} {to}", rig.leader_first(shard)[0]), 0);
 }
 
 /// As backups of format 5 did. Returns how many it had.

@@ -1,0 +1,308 @@
+//! D4 to D7: what an export counts and lists when its sources end at different moments.
+
+use crate::admin::{self, admin};
+use crate::archives::short_log;
+use crate::recipes::{id_of, run};
+use crate::recovery::{ARCHIVE, TREASURY, await_archive, back_up, keep_only_the_newest_snapshot, pay};
+use crate::rig::{Rig, WALLETS, eventually, seats_of};
+use crate::service::Service;
+use crate::shell::private_host;
+use client::{Question, Unknown};
+use fleet::Derived::{self, Wallet};
+use protocol::wire::Refusal;
+use protocol::{Height, ShardId};
+use std::collections::BTreeMap;
+use std::fs;
+
+const DATABASE: &str = "network/archive.sqlite";
+const BOTH: [ShardId; 2] = [ShardId(0), ShardId(1)];
+
+pub type Row = BTreeMap<String, String>;
+
+/// None if there is no such file.
+pub fn rows(rig: &Rig, file: &str) -> Vec<Row> {
+    csv::Reader::from_path(rig.shell.path(file))
+        .into_iter()
+        .flat_map(|it| it.into_deserialize())
+        .map(Result::unwrap)
+        .collect()
+}
+
+pub fn balances(rig: &Rig, export: &str) -> impl Fn(Derived) -> u64 + use<> {
+    let rows = rows(rig, &format!("{export}/balances.csv"));
+    move |account| {
+        let address = account.address().to_string();
+        rows.iter().find(|it| it["address"] == address).map_or(0, |it| it["balance"].parse().unwrap())
+    }
+}
+
+/// An archive of one of so many shards.
+pub fn share(rig: &Rig, database: &str, shard: usize, shards: usize) -> Service {
+    let archive = Service::start(rig, &format!("archive --database {database} --share {}/{shards}", shard + 1));
+    await_archive(rig, database, &[ShardId(shard as u16)]);
+    archive
+}
+
+pub fn open_anew(rig: &Rig, export: &str, dir: &str) -> [Service; 2] {
+    rig.shell
+        .run(&format!("init --dir {dir} --balances {export} --shards 1 --lose-history --host {}", private_host()), 0);
+    let services = ["up", "archive"].map(|it| Service::start(rig, &format!("{it} --dir {dir}")));
+    let history = format!("history m0 --dir {dir}");
+    eventually("its archive answers", || rig.shell.command(&history).output().unwrap().status.success());
+    services
+}
+
+/// Those from `first` on that open in that shard. From `WALLETS` on they open with nothing.
+fn wallets<const N: usize>(rig: &Rig, shard: u16, first: u64) -> [Derived; N] {
+    let mut all = (first..).map(Wallet).filter(|&it| rig.shard_of(it) == ShardId(shard));
+    [(); N].map(|()| all.next().unwrap())
+}
+
+fn export(rig: &Rig, line: &str) -> serde_json::Value {
+    rig.shell.json(&format!("export {line} --shortfalls-from {}", TREASURY.address()), 0)
+}
+
+/// The kind, the amount, the debtor and the creditor of each that has an amount.
+fn debts(rig: &Rig, export: &str) -> Vec<String> {
+    let rows = rows(rig, &format!("{export}/debts.csv")).into_iter().filter(|it| !it["amount"].is_empty());
+    rows.map(|it| ["kind", "amount", "debtor", "creditor"].map(|column| &*it[column]).join(" ")).collect()
+}
+
+fn await_gone(rig: &Rig, shard: ShardId, height: Height) {
+    let [payer, payee] = wallets(rig, shard.0, 500);
+    eventually("that block is gone", || {
+        rig.pay(&Vec::from_iter((0..100).flat_map(|_| [rig.fare(payer, payee, 1), rig.fare(payee, payer, 1)])));
+        seats_of(shard).all(|id| matches!(rig.ask(id, Question::Blocks(height)), Err(Unknown::Refused(Refusal::Gone))))
+    });
+}
+
+#[test]
+fn blocks_below_a_backups_newest_snapshot_are_counted_and_their_receipts_are_checked() {
+    let rig = admin::start_tuned(2, 1, |tuning| tuning.validator.snapshot_every_bytes = 20_000);
+    let (shell, archive) = (&rig.shell, Service::start(&rig, "archive --checkpoint-every 1"));
+    let ([payer], [payee]) = (wallets(&rig, 0, 900), wallets(&rig, 0, WALLETS));
+    let fare =
+        |amount| run(&rig, &format!("pay --from {payer} --to {payee} --amount {amount} --receipt {amount}.json"), 0);
+    fare(1);
+    (0..2).for_each(|_| await_archive(&rig, DATABASE, &BOTH));
+    archive.stop();
+    shell.run(&format!("export tuesday {ARCHIVE}"), 0);
+    fare(20);
+    (0..5).for_each(|_| pay(&rig, 800));
+    fare(300);
+    back_up(&rig, 0, "backup");
+    shell.run("backup network/validators/standby-0 spare", 0);
+
+    let check = |name: &str, sources: &str| {
+        export(&rig, &format!("{name} {sources} --backups spare backup"));
+        assert_eq!(balances(&rig, name)(payee), 321, "{name}");
+        shell.run(&format!("init --dir new-{name} --balances {name}"), 0);
+        for amount in [1, 20, 300] {
+            let [out, err] = shell.run(&format!("verify {amount}.json --dir new-{name} --database {DATABASE}"), 0);
+            assert!(out.contains("\ncarried over") && !err.contains("forged"), "{out}{err}");
+        }
+    };
+    check("from-the-opening", "--from tuesday");
+    keep_only_the_newest_snapshot(&rig, "backup");
+    fs::rename(shell.path("network/openings"), shell.path("openings")).unwrap();
+    check("from-the-checkpoint", &format!("--from tuesday {ARCHIVE}"));
+}
+
+#[test]
+fn a_retired_shard_whose_last_blocks_no_source_has_is_a_gap_unless_backups_hold_its_money() {
+    let rig = admin::start(2, 0);
+    let (shell, archive) = (&rig.shell, Service::start(&rig, "archive"));
+    let ([payer], [payee]) = (wallets(&rig, 1, 0), wallets(&rig, 0, WALLETS));
+    await_archive(&rig, DATABASE, &BOTH);
+    archive.stop();
+    shell.run(&format!("export monday {ARCHIVE}"), 0);
+    run(&rig, &format!("pay --from {payer} --to {payee} --amount 700"), 0);
+    admin(&rig, "retire 1");
+    rig.kill(seats_of(ShardId(1)).filter(|&it| rig.validators.pid(it).is_some()));
+    let _archive = Service::start(&rig, "archive --accept-gaps");
+    let reader =
+        archive::Archive::new(shell.path(DATABASE).to_str().unwrap().parse().unwrap(), rig.network.genesis().clone());
+    eventually("the archive has given the shard up", || reader.progress().is_ok_and(|all| all[1].retired));
+    await_archive(&rig, DATABASE, &BOTH[..1]);
+
+    shell.says(&format!("export tuesday --from monday {ARCHIVE}"), 1, "no source goes on from height");
+    assert_eq!(export(&rig, &format!("last --from monday {ARCHIVE} --accept-gaps"))["completeness"], "final");
+    assert_eq!(debts(&rig, "last"), [format!("credit-without-debit 700 payer {}", TREASURY.address())]);
+    back_up(&rig, 0, "backup");
+    assert_eq!(export(&rig, "whole --from monday --backups backup")["completeness"], "whole");
+    assert_eq!([payer, payee].map(balances(&rig, "whole")), [9_300, 700]);
+}
+
+#[test]
+fn an_archive_that_ends_a_retired_shard_earlier_than_the_export_still_proves_its_receipts() {
+    let rig = admin::start(2, 0);
+    let (shell, archive, [payer]) = (&rig.shell, Service::start(&rig, "archive"), wallets(&rig, 1, 0));
+    let other = Service::start(&rig, "archive --database other.sqlite");
+    run(&rig, &format!("pay --from {payer} --to m0 --amount 9 --receipt fare.json"), 0);
+    await_archive(&rig, "other.sqlite", &BOTH);
+    other.stop();
+    admin(&rig, "retire 1");
+    let reader =
+        archive::Archive::new(shell.path(DATABASE).to_str().unwrap().parse().unwrap(), rig.network.genesis().clone());
+    eventually("the archive has ended the shard", || reader.progress().is_ok_and(|all| all[1].retired));
+    await_archive(&rig, DATABASE, &BOTH[..1]);
+    archive.stop();
+    shell.run(&format!("export last {ARCHIVE}"), 0);
+    shell.run("init --dir new --balances last", 0);
+    shell.says("verify fare.json --dir new --database other.sqlite", 0, "\ncarried over");
+}
+
+#[test]
+fn only_an_authorization_that_could_have_paid_a_credit_undoes_it_and_each_is_listed() {
+    let rig = Rig::start(2);
+    let ([rider, other], [stranger], [shop, bus]) =
+        (wallets(&rig, 0, 0), wallets(&rig, 1, 0), wallets(&rig, 1, WALLETS));
+    let [lagging, _other] = [0, 1].map(|shard| share(&rig, DATABASE, shard, 2));
+    let key = Derived::Merchant(2).address();
+    for terms in [
+        format!("hold --signer {stranger} --amount 9000 --valid-for 1h"),
+        format!("hold --signer {other} --amount 2000 --valid-for 1h"),
+        format!("mandate --owner {other} --to m0,m1 --limit 1000000"),
+        format!("mandate --owner {other} --to m0,{bus} --limit 3000"),
+    ] {
+        run(&rig, &format!("{terms} --key {key}"), 0);
+    }
+    await_archive(&rig, DATABASE, &BOTH);
+    drop(lagging);
+    for payee in [shop, bus] {
+        run(&rig, &format!("pay --from {rider} --to {payee} --amount 2500"), 0);
+        run(&rig, &format!("balance {payee}"), 0);
+    }
+    await_archive(&rig, DATABASE, &BOTH[1..]);
+    rig.shell.run(&format!("export tuesday {ARCHIVE}"), 0);
+
+    export(&rig, "last --from tuesday");
+    assert_eq!([rider, shop, bus].map(balances(&rig, "last")), [10_000, 2500, 0]);
+    let listed = [("credit-without-debit", TREASURY), ("credit-undone", bus)];
+    assert_eq!(debts(&rig, "last"), listed.map(|(kind, to)| format!("{kind} 2500 payer {}", to.address())));
+}
+
+#[test]
+fn operations_after_lost_ones_keep_their_records_and_a_card_that_a_backup_shows_closed_stays_so() {
+    let rig = admin::start(2, 0);
+    let (shell, _live) = (&rig.shell, Service::start(&rig, "archive"));
+    let ([payer], [bus, worker]) = (wallets(&rig, 0, 0), wallets(&rig, 0, WALLETS));
+    await_archive(&rig, DATABASE, &BOTH);
+    let key = Derived::Merchant(2).address();
+    let [stolen, kept] =
+        [1, 2].map(|limit| id_of(&rig, &format!("card issue --owner {payer} --key {key} --limit {limit}")));
+    let mandate = id_of(&rig, &format!("mandate --owner {payer} --key {key} --to {bus} --limit 3000"));
+    let collect = format!("collect {mandate} --account {payer} --signer m2 --to {bus} --owed");
+    let payout = format!("wages.csv --signer {payer} --plan plan");
+    shell.write("wages.csv", &format!("{worker},10,\n").repeat(72));
+    run(&rig, &format!("payout prepare {payout}"), 0);
+    back_up(&rig, 0, "early");
+    let plan: serde_json::Value = serde_json::from_str(&shell.read("plan")).unwrap();
+    let first_lines = format!(
+        "debit --under {} --account {payer} --signer {payer} --to {worker}=80",
+        plan["holds"][0].as_str().unwrap()
+    );
+    for lost in [format!("{collect} 500"), first_lines, format!("close {stolen} --signer {payer}")] {
+        run(&rig, &lost, 0);
+    }
+    admin(&rig, "move --from 0 --to 1 --percent 100");
+    let jobs = [format!("{collect} 750"), format!("payout run {payout}")];
+    jobs.iter().for_each(|job| drop(run(&rig, job, 0)));
+    back_up(&rig, 1, "late");
+
+    assert_eq!(export(&rig, "last --backups early late")["completeness"], "final");
+    let (listed, [from, to_bus, to_worker]) = (debts(&rig, "last"), [payer, bus, worker].map(Derived::address));
+    assert!(listed.contains(&format!("debit-lost 500 {from} {to_bus}")), "{listed:?}");
+    assert!(listed.contains(&format!("credit-undone 10 {from} {to_worker}")), "{listed:?}");
+    let _new = open_anew(&rig, "last", "new");
+    jobs.iter().for_each(|job| drop(shell.command(&format!("{job} --dir new --timeout 100")).output().unwrap()));
+    let balance = |account| run(&rig, &format!("balance {account} --dir new"), 0)["balance"].clone();
+    assert_eq!([payer, bus, worker].map(balance), [8_530, 750, 720]);
+    let open = run(&rig, &format!("authorizations {payer} --dir new"), 0).to_string();
+    assert!(open.contains(&kept) && !open.contains(&stolen), "{open}");
+}
+
+#[test]
+fn a_credit_that_a_move_sent_on_is_counted_once_whichever_shard_loses_its_tail() {
+    let rig = admin::start(3, 0);
+    let (payers, payees) = (wallets::<100>(&rig, 0, 0), wallets::<100>(&rig, 1, WALLETS));
+    let mut archives = [0, 1].map(|lost| [0, 1, 2].map(|shard| Some(share(&rig, &format!("{lost}.sqlite"), shard, 3))));
+    (0..2).for_each(|lost| archives[lost][lost] = None);
+    let (database, mut paid) = (rusqlite::Connection::open(rig.shell.path("0.sqlite")).unwrap(), 0);
+    eventually("shard 1 has sent a credit on", || {
+        std::thread::scope(|scope| {
+            let moving = scope.spawn(|| admin(&rig, "move --from 1 --to 2 --percent 100"));
+            while !moving.is_finished() {
+                let fares = Vec::from_iter(payers.iter().zip(payees).map(|(&from, to)| rig.fare(from, to, 1)));
+                paid += rig.pay(&fares).iter().filter(|it| it.word() == "paid").count() as u64;
+            }
+        });
+        let landed = "SELECT count(*) FROM movements WHERE is_credit = 1";
+        let count = |query| database.query_row(query, [], |row| row.get::<_, i64>(0)).unwrap() as u64;
+        eventually("all have landed", || count(landed) == paid);
+        count("SELECT count(*) FROM forwards") > 0 || admin(&rig, "move --from 2 --to 1 --percent 100").is_null()
+    });
+    await_archive(&rig, "1.sqlite", &[0, 2].map(ShardId));
+    await_archive(&rig, "0.sqlite", &[1, 2].map(ShardId));
+    (0..3).for_each(|shard| back_up(&rig, shard, &format!("b{shard}")));
+
+    let cases =
+        [("--archive 0.sqlite", paid), ("--backups b1 b2", paid), ("--archive 1.sqlite", 0), ("--backups b0 b2", 0)];
+    for (number, (sources, borne)) in cases.into_iter().enumerate() {
+        assert_eq!(export(&rig, &format!("{number} {sources}"))["shortfall"], borne, "{sources}");
+        assert_eq!(payees.map(balances(&rig, &number.to_string())).iter().sum::<u64>(), paid, "{sources}");
+    }
+}
+
+#[test]
+fn all_that_follows_an_accepted_gap_is_listed_even_from_history_files() {
+    let rig = Rig::tuned(2, short_log);
+    let (shell, [payer], [near], [far]) =
+        (&rig.shell, wallets(&rig, 0, 0), wallets(&rig, 0, WALLETS), wallets(&rig, 1, WALLETS));
+    let [lagging, other] = [0, 1].map(|shard| share(&rig, DATABASE, shard, 2));
+    let key = Derived::Merchant(2).address();
+    let card = id_of(&rig, &format!("card issue --owner {payer} --key {key} --limit 9"));
+    await_archive(&rig, DATABASE, &BOTH);
+    lagging.stop();
+    await_gone(&rig, BOTH[0], rig.pay(&[rig.fare(payer, far, 7)])[0].receipt().unwrap().settlement.position.height);
+    other.stop();
+    let archive = Service::start(&rig, "archive --accept-gaps --files old --keep 0s --partition-size 100");
+    await_archive(&rig, DATABASE, &BOTH);
+    for (payee, amount) in [(near, 30), (far, 500)] {
+        run(&rig, &format!("pay --from {payer} --to {payee} --amount {amount}"), 0);
+        run(&rig, &format!("balance {payee}"), 0);
+    }
+    run(&rig, &format!("close {card} --signer {payer}"), 0);
+    await_archive(&rig, DATABASE, &BOTH);
+    let (database, [a, b]) = (rusqlite::Connection::open(shell.path(DATABASE)).unwrap(), wallets(&rig, 1, 500));
+    eventually("they have left the database", || {
+        rig.pay(&[rig.fare(a, b, 1), rig.fare(b, a, 1)]);
+        database.query_row("SELECT count(*) FROM movements WHERE amount > 1", [], |row| row.get(0)) == Ok(0)
+    });
+    archive.stop();
+
+    let said = export(&rig, &format!("last {ARCHIVE} --accept-gaps"));
+    assert_eq!([payer, near, far].map(balances(&rig, "last")), [10_000, 0, 507]);
+    assert_eq!((&said["completeness"], &said["authorizations"]), (&"final".into(), &0.into()));
+    let [payer, near, bearer] = [payer, near, TREASURY].map(Derived::address);
+    let listed = Vec::from_iter(debts(&rig, "last").into_iter().filter(|it| !it.starts_with("left-out 1 ")));
+    let kept = [format!("500 {payer}"), "7 payer".into()].map(|it| format!("credit-without-debit {it} {bearer}"));
+    assert_eq!(listed, [&kept[..], &[format!("left-out 30 {payer} {near}")]].concat());
+}
+
+#[test]
+fn a_receipt_of_the_first_network_is_carried_over_after_a_second_recovery() {
+    let rig = Rig::start(1);
+    let (shell, _archive) = (&rig.shell, Service::start(&rig, "archive"));
+    run(&rig, "pay --from w0 --to m0 --amount 9 --receipt kept.json", 0);
+    await_archive(&rig, DATABASE, &BOTH[..1]);
+    shell.run(&format!("export first {ARCHIVE}"), 0);
+    run(&rig, "pay --from w1 --to m0 --amount 9 --receipt lost.json", 0);
+    drop(open_anew(&rig, "first", "second"));
+    shell.run("export last --dir second --archive second/archive.sqlite", 0);
+    shell.run("init --dir third --balances last", 0);
+    shell.says(&format!("verify kept.json --dir third --database {DATABASE}"), 0, "\ncarried over");
+    shell.says(&format!("verify lost.json --dir third --database {DATABASE}"), 10, "\nnot carried over");
+    fs::remove_dir_all(shell.path("third/earlier")).unwrap();
+    assert_eq!(shell.json("verify kept.json --dir third", 6)["code"], "other-network");
+}
