@@ -11,11 +11,11 @@ use anyhow::{Context, Result, bail};
 use archive::Archive;
 use client::fresh::{self, NoHistory};
 use client::{BadReceipt, Checkpoint, Client, ErrorCode, Options, SavedReceipt};
-use fleet::{Claims, Cut, Network};
+use fleet::{Claims, Cut, DEBTS_FILE, Network};
 use protocol::version::{self, RECEIPT_LAYOUT};
 use protocol::{
-    Anchor, Committees, Directory, Header, HistoryRoot, Invalid, OperationReceipt, Receipt, ShardId, Time, Verified,
-    Zip215, codec,
+    Anchor, Committees, CreditRoute, Directory, Header, HistoryRoot, Invalid, OperationReceipt, Outcome, Receipt,
+    ShardId, Time, Verified, Zip215, codec,
 };
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -80,7 +80,9 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
     // N4: the rest of a later version's file may make no sense here, and yet be true.
     let found = crate::saving::parse::<serde_json::Value>(&bytes).ok().and_then(|file| file["version"].as_u64());
-    if let Some(found) = found.filter(|&found| found > RECEIPT_LAYOUT.into()) {
+    if let Some(found) = found.filter(|&found| found > RECEIPT_LAYOUT.into())
+        && crate::saving::parse::<protocol::Genesis>(&bytes).is_err()
+    {
         bail!(
             "the receipt {} {}; check it with a newer build",
             args.file.display(),
@@ -207,6 +209,16 @@ fn judge_carried<R: Described>(
         }
     }
     let (at, id) = (R::settled(&receipt).position, R::settled(&receipt).id);
+    if let Outcome::Paid(CreditRoute { shard, position: Some(position), .. }) = R::settled(&receipt).outcome
+        && let Some(row) =
+            claims.debts.iter().position(|it| it.shard.zip(it.sent_to) == Some((at.shard, (shard, position))))
+    {
+        terminal.warn(format!(
+            "line {} of the export's {DEBTS_FILE} lists it, as `{}`",
+            row + 2,
+            claims.debts[row].kind.word()
+        ));
+    }
     let basis =
         Basis::Cut { is_carried_over: cut.history_with(at.shard, at.height).is_some() && !claims.has_undone(id) };
     Ok(receipt::show(&receipt, R::settled(&receipt).balance.plain(), Some(basis), &cut.genesis, terminal))

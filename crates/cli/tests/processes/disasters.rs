@@ -293,7 +293,8 @@ fn survive(seed: u64) {
 
 /// Nobody has paid twice, and whoever has got more than was due is listed as owing that.
 fn check_order(rig: &Rig, order: &Order, debts: &[Row], must_be_paid: bool) {
-    let balance = |account| run(rig, &format!("balance {account} --dir new"), 0)["balance"].as_i64().unwrap();
+    let balance =
+        |account| run(rig, &format!("balance {account} --dir new --state elsewhere"), 0)["balance"].as_i64().unwrap();
     let [a, b, c] = order.payees;
     let (paid, due) = (10_000 - balance(order.payer), order.due_to(a) + order.due_to(b));
     assert!(paid == due || paid < due && !must_be_paid, "{paid} was paid for {order:?}");

@@ -170,7 +170,7 @@ fn only_an_authorization_that_could_have_paid_a_credit_undoes_it_and_each_is_lis
     await_archive(&rig, DATABASE, &BOTH);
     drop(lagging);
     for payee in [shop, bus] {
-        run(&rig, &format!("pay --from {rider} --to {payee} --amount 2500"), 0);
+        run(&rig, &format!("pay --from {rider} --to {payee} --amount 2500 --receipt {payee}.json"), 0);
         run(&rig, &format!("balance {payee}"), 0);
     }
     await_archive(&rig, DATABASE, &BOTH[1..]);
@@ -180,6 +180,12 @@ fn only_an_authorization_that_could_have_paid_a_credit_undoes_it_and_each_is_lis
     assert_eq!([rider, shop, bus].map(balances(&rig, "last")), [10_000, 2500, 0]);
     let listed = [("credit-without-debit", TREASURY), ("credit-undone", bus)];
     assert_eq!(debts(&rig, "last"), listed.map(|(kind, to)| format!("{kind} 2500 payer {}", to.address())));
+    rig.shell.run("init --dir new --balances last", 0);
+    rig.shell.says(
+        &format!("verify {bus}.json --dir new"),
+        10,
+        "line 4 of the export's debts.csv lists it, as `credit-undone`",
+    );
 }
 
 #[test]

@@ -68,6 +68,7 @@ fn its_export_opens_a_network_and_is_what_its_archive_and_history_files_give() {
     assert_eq!(shell.json(&format!("export again --archive {DATABASE}"), 0)["authorizations"], 5);
     let [then, now] = ["export", "again"].map(|it| fleet::Export::read(&shell.path(it), &|_| ()).unwrap());
     assert_eq!((then.balances, then.records), (now.balances, now.records));
-    shell.run("init --dir new --balances export", 0);
+    assert_eq!(shell.json(&format!("export next --from export --archive {DATABASE}"), 0)["completeness"], "whole");
+    shell.says("init --dir new --balances export", 0, "does not list all that it leaves out");
     shell.says(&format!("verify receipts/split.json --dir new --database {DATABASE}"), 0, "\ncarried over");
 }
