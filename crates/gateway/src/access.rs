@@ -103,7 +103,8 @@ impl Access {
             let grant = Grant::of([&token.scopes[..], &self.anonymous.scopes].concat()).into();
             (token.sha256, Caller { grant, holder: Some(name.into()), rider: None })
         };
-        let tokens = Tokens::load(&self.file)?.0.into_iter().map(granted).collect();
+        let had_tokens = !self.tokens.read().expect("nothing panics under this lock").is_empty();
+        let tokens = Tokens::reload(&self.file, had_tokens)?.0.into_iter().map(granted).collect();
         let old = std::mem::replace(&mut *self.tokens.write().expect("nothing panics under this lock"), tokens);
         // Only now, so that no request waits for it.
         drop(old);

@@ -108,18 +108,26 @@ impl Folder {
         })
     }
 
-    /// Returns how many more are revoked, and the new list's number.
-    pub fn revoke(&self, names: &BTreeSet<String>) -> Result<(u64, u64)> {
+    fn open_list(&self, file: &Path) -> Result<RevocationList> {
+        self.verifier.open(input::read_text(file)?.trim().as_bytes()).map_err(Error::msg)
+    }
+
+    /// Returns how many more are revoked, and the new list's number. With `unrecorded_s`, an id that is not known here
+    /// is listed until then.
+    pub fn revoke(&self, names: &BTreeSet<String>, lists: &[PathBuf], unrecorded_s: Option<u64>) -> Result<(u64, u64)> {
         let _lock = client::lock_folder(&self.path, LOCK_PATIENCE)?;
-        let jwt = input::read_text(self.list_file()).map_err(|why| why.to_string());
-        let list = jwt.and_then(|jwt| self.verifier.open(jwt.as_bytes())).map_err(Error::msg);
-        let mut list: RevocationList = list.with_context(|| {
+        let mut list = self.open_list(&self.list_file()).with_context(|| {
             format!("cannot use {}. Put back the latest, of which each gateway has a copy", self.list_file().display())
         })?;
         let oldest_s = now_s() - CLOCK_SLACK_S;
         list.revoked.retain(|_, expiry_s| *expiry_s > oldest_s);
         let before = list.revoked.len();
-        list.revoked.extend(self.issued_to(names)?);
+        list.revoked.extend(self.issued_to(names, unrecorded_s)?);
+        for file in lists {
+            let earlier = self.open_list(file).with_context(|| format!("cannot use {}", file.display()))?;
+            list.number = list.number.max(earlier.number);
+            list.revoked.extend(earlier.revoked);
+        }
         list.number += 1;
         self.publish(&list)?;
         Ok(((list.revoked.len() - before) as u64, list.number))
@@ -145,7 +153,7 @@ impl Folder {
     }
 
     /// The id and expiry of each credential that is named, by itself or by its device.
-    fn issued_to(&self, names: &BTreeSet<String>) -> Result<Vec<(String, u64)>> {
+    fn issued_to(&self, names: &BTreeSet<String>, unrecorded_s: Option<u64>) -> Result<Vec<(String, u64)>> {
         let (mut found, mut unknown) = (Vec::new(), names.clone());
         self.each_issued(|device, id, expiry_s| {
             if names.contains(&device) || names.contains(&id) {
@@ -154,8 +162,12 @@ impl Folder {
                 found.push((id, expiry_s));
             }
         })?;
-        if let Some(name) = unknown.first() {
-            bail!("this issuer has no device or credential named {name}");
+        for name in unknown {
+            let advice = if is_id(&name) { ". If its folder is from a backup, add --unrecorded" } else { "" };
+            let Some(expiry_s) = unrecorded_s.filter(|_| is_id(&name)) else {
+                bail!("this issuer has no device or credential named {name}{advice}");
+            };
+            found.push((name.to_ascii_lowercase(), expiry_s));
         }
         Ok(found)
     }

@@ -89,11 +89,17 @@ struct Issue {
 #[derive(clap::Args)]
 struct Revoke {
     /// A device, for all the credentials that it has had so far; or one credential's id
-    #[arg(value_name = "DEVICE_OR_ID", required_unless_present = "from_file")]
+    #[arg(value_name = "DEVICE_OR_ID", required_unless_present_any = ["from_file", "from_list"])]
     names: Vec<String>,
     /// A file with one of those on each line
     #[arg(long, value_name = "FILE")]
     from_file: Option<PathBuf>,
+    /// Earlier lists of this issuer's, as gateways keep them in revocations/, if its folder has lost what they revoke
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    from_list: Vec<PathBuf>,
+    /// Also take ids that the folder has no record of, such as those issued after the backup that it is from
+    #[arg(long)]
+    unrecorded: bool,
 }
 
 pub fn run(Args { verb, issuer }: Args, terminal: &Terminal) -> Result<Code> {
@@ -147,7 +153,8 @@ fn revoke(args: Revoke, folder: &Folder, terminal: &Terminal) -> Result<()> {
                 .with_context(|| format!("nothing was revoked: cannot use {}", file.display()))?,
         );
     }
-    let (revoked, number) = folder.revoke(&names).context("nothing was revoked")?;
+    let unrecorded_s = args.unrecorded.then(|| now_s() + MAX_LIFETIME.as_secs());
+    let (revoked, number) = folder.revoke(&names, &args.from_list, unrecorded_s).context("nothing was revoked")?;
     let (list, url) = (folder.list_file(), &folder.issuer.revocations);
     let text = format!(
         "list {number} revokes {} more: {}\nGateways refuse them within 15 s of when {url} serves it.",

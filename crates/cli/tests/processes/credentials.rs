@@ -117,6 +117,43 @@ fn a_gateway_needs_a_list_and_never_goes_back_to_an_older_one() {
 }
 
 #[test]
+fn a_credential_stays_revoked_when_its_issuer_is_put_back_from_a_backup() {
+    let (rig, front) = (Rig::start(1), Monitored::anywhere());
+    new_issuer(&rig);
+    let later = issue(&rig, "device,payees,max_amount\nlater,m0,5\n").remove("later").unwrap();
+    fs::remove_dir_all(rig.shell.path("issuer/issued"))
+        .and_then(|()| fs::create_dir(rig.shell.path("issuer/issued")))
+        .unwrap();
+    let (issued, backup) = (issue(&rig, GATES), rig.shell.read(LIST));
+    let credentials = [&issued["gate-17"].1, &issued["gate-18"].1, &later.1];
+    let statuses = |api: &Caller| credentials.map(|it| status(&rig, &api.bearing(it)));
+    let kept = || {
+        let files = fs::read_dir(rig.shell.path("network/revocations")).into_iter().flatten().flatten();
+        Vec::from_iter(files.map(|it| it.path()).filter(|it| it.extension().unwrap() == "jwt"))
+    };
+    rig.shell.run("credential revoke gate-17", 0);
+    let (first, api) = gateway(&rig, "");
+    eventually("the gateway has kept the list", || kept().len() == 1);
+
+    rig.shell.write(LIST, &backup);
+    (0..2).for_each(|_| drop(rig.shell.run("credential revoke gate-18", 0)));
+    eventually("the gateway has kept the higher list", || {
+        kept().iter().any(|it| fs::read_to_string(it).unwrap() == rig.shell.read(LIST))
+    });
+    assert_eq!(statuses(&api), [401, 401, 200]);
+    drop(first);
+    let (_second, api) = gateway(&rig, &format!("--monitor {}", front.0));
+    eventually("it shows that the list is not whole", || front.figure(AGE) > 15.0);
+    assert_eq!(statuses(&api), [401, 401, 200]);
+
+    rig.shell.says(&format!("credential revoke {}", later.0), 1, "--unrecorded");
+    let mut mend = rig.shell.command(&format!("credential revoke {} --unrecorded --from-list", later.0));
+    assert!(mend.args(kept()).status().unwrap().success());
+    eventually("the list is whole again", || front.figure(AGE) < 15.0);
+    assert_eq!(statuses(&api), [401; 3]);
+}
+
+#[test]
 fn fares_flow_while_forged_credentials_arrive() {
     let (rig, front) = (Rig::start(1), Monitored::anywhere());
     new_issuer(&rig);

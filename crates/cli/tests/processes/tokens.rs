@@ -45,3 +45,13 @@ fn a_gateway_that_cannot_read_its_tokens_is_not_ready() {
     rig.shell.write("network/tokens.json", &good);
     front.says("/ready", 200, "ready");
 }
+
+#[test]
+fn a_gateway_whose_token_file_has_gone_keeps_its_gates_and_is_not_ready() {
+    let (rig, front) = (Rig::start(1), Monitored::anywhere());
+    let token = add_token(&rig, "gate", "pay");
+    let (_gateway, api) = gateway(&rig, &format!("--monitor {}", front.0));
+    fs::remove_file(rig.shell.path("network/tokens.json")).unwrap();
+    front.says("/ready", 503, "No such file");
+    assert_eq!(api.bearing(&token).pay(&rig.fares(1)[0]).status, 200);
+}

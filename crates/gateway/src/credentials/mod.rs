@@ -136,7 +136,7 @@ impl Credentials {
             Some(same) if same.issuer == issuer => (name, same.clone()),
             earlier => (name.clone(), self.list(name, issuer, earlier.map(Arc::as_ref), &asking)),
         };
-        let new: HashMap<_, _> = Issuers::load(&self.file)?.0.into_iter().map(list).collect();
+        let new: HashMap<_, _> = Issuers::reload(&self.file, !old.is_empty())?.0.into_iter().map(list).collect();
         self.issuers.write().expect("nothing panics under this lock").clone_from(&new);
         for (name, earlier) in &old {
             earlier.is_superseded.store(!new.get(name).is_some_and(|it| Arc::ptr_eq(it, earlier)), Relaxed);
@@ -228,7 +228,7 @@ fn follow_revocations(listed: &Weak<Listed>, mut asking: Option<mpsc::Sender<()>
         let (Listed { name, issuer, revocations, .. }, began) = (&*listed, Instant::now());
         let failure = revocations.refresh(&issuer.revocations).err().map(|why| why.to_string());
         let (interval, meanwhile) = if revocations.has_list() {
-            (FETCH_INTERVAL, "The highest that the gateway has had still holds")
+            (FETCH_INTERVAL, "All that the gateway has seen revoked stays so")
         } else {
             (FIRST_FETCH_INTERVAL, "Its credentials are refused until the gateway has one")
         };

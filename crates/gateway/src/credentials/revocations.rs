@@ -1,12 +1,16 @@
 //! P21: one issuer's revocation list, as a gateway fetches and keeps it.
+//!
+//! An id on any list that the issuer has signed stays revoked until it expires, whatever later lists leave out: an issuer
+//! that was put back from a backup has forgotten some.
 
 use super::jwt::{MAX_LIST_BYTES, RevocationList, Verifier};
+use super::now_s;
 use crate::listing::replace;
 use crate::tokens::digest;
 use protocol::Hash;
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::error::Error;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{LazyLock, Mutex, RwLock};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -23,29 +27,32 @@ static HTTP: LazyLock<ureq::Agent> = LazyLock::new(|| {
 
 pub(super) struct Revocations {
     pub verifier: Verifier,
+    /// Of the highest list. Those with ids that it lacks lie beside it, with their hashes in their names.
     file: PathBuf,
-    highest: RwLock<Option<Held>>,
-    /// When the list was last fetched and on disk, or else when the gateway began to try.
+    /// Each id with its expiry. None until it has had a list.
+    revoked: RwLock<Option<HashMap<String, u64>>>,
+    /// The hash of the last list that was fetched and found whole. The lock is held through a refresh.
+    whole: Mutex<Option<Hash>>,
+    /// When a whole list was last fetched and on disk, or else when the gateway began to try.
     refreshed: Mutex<Instant>,
-}
-
-struct Held {
-    number: u64,
-    /// Of its JWT.
-    hash: Hash,
-    revoked: HashSet<String>,
 }
 
 impl Revocations {
     pub fn load(verifier: Verifier, file: PathBuf) -> Self {
-        let this = Self { verifier, file, highest: RwLock::default(), refreshed: Mutex::new(Instant::now()) };
-        this.take_kept();
+        let (revoked, whole) = Default::default();
+        let this = Self { verifier, file, revoked, whole, refreshed: Mutex::new(Instant::now()) };
+        let is_ours = |path: &PathBuf| {
+            let stem = path.with_extension("");
+            *path == this.file || path.extension() == this.file.extension() && stem.with_extension("jwt") == this.file
+        };
+        let files = fs::read_dir(this.file.with_file_name("")).into_iter().flatten().flatten().map(|it| it.path());
+        files.filter(is_ours).filter_map(|file| this.kept_in(&file)).for_each(|(_, list)| this.take(&list));
         this
     }
 
     /// None if it has never had a list.
     pub fn lists(&self, id: &str) -> Option<bool> {
-        self.held(|held| held.revoked.contains(id))
+        self.held(|revoked| revoked.contains_key(id))
     }
 
     pub fn has_list(&self) -> bool {
@@ -63,47 +70,71 @@ impl Revocations {
             return Err(format!("its server answers {}", response.status()).into());
         }
         let jwt = input::text(response.body_mut().with_config().limit(MAX_LIST_BYTES as u64 + 16).reader())?;
-        self.take(jwt.trim())?;
-        self.keep(jwt.trim()).map_err(|why| format!("cannot write {}: {why}", self.file.display()))?;
+        let (jwt, mut whole) = (jwt.trim(), self.whole.lock().expect("nothing panics under this lock"));
+        let hash = Some(digest(jwt.as_bytes()));
+        if whole.take() != hash || !input::read_text(&self.file).is_ok_and(|kept| kept.trim() == jwt) {
+            let list = self.verifier.open(jwt.as_bytes())?;
+            self.take(&list);
+            let highest =
+                self.keep(jwt, &list).map_err(|why| format!("cannot write {}: {why}", self.file.display()))?;
+            if highest > list.number {
+                return Err(format!(
+                    "it has the number {}, and the gateway has had a list numbered {highest}",
+                    list.number
+                )
+                .into());
+            }
+            if self.held(|revoked| lacks_any(&list, revoked)) == Some(true) {
+                return Err("it leaves out credentials that an earlier list has revoked".into());
+            }
+        }
+        *whole = hash;
         *self.refreshed.lock().expect("nothing panics under this lock") = Instant::now();
         Ok(())
     }
 
-    fn held<T>(&self, look: impl FnOnce(&Held) -> T) -> Option<T> {
-        self.highest.read().expect("nothing panics under this lock").as_ref().map(look)
+    fn held<T>(&self, look: impl FnOnce(&HashMap<String, u64>) -> T) -> Option<T> {
+        self.revoked.read().expect("nothing panics under this lock").as_ref().map(look)
     }
 
-    fn holds(&self, jwt: &str) -> bool {
-        Some(digest(jwt.as_bytes())) == self.held(|held| held.hash)
+    fn take(&self, list: &RevocationList) {
+        let (mut all, now_s) = (self.held(HashMap::clone).unwrap_or_default(), now_s());
+        all.retain(|_, expiry_s| *expiry_s > now_s);
+        all.extend(list.revoked.clone());
+        let old = self.revoked.write().expect("nothing panics under this lock").replace(all);
+        // Only now, so that no fare waits while it is freed.
+        drop(old);
     }
 
-    fn take(&self, jwt: &str) -> Result<(), String> {
-        if self.holds(jwt) {
-            return Ok(());
-        }
-        let RevocationList { number, revoked } = self.verifier.open(jwt.as_bytes())?;
-        let new = Held { number, hash: digest(jwt.as_bytes()), revoked: revoked.into_keys().collect() };
-        let mut highest = self.highest.write().expect("nothing panics under this lock");
-        if let Some(held) = highest.as_ref()
-            && (held.number > number || held.number == number && held.revoked != new.revoked)
-        {
-            return Err(format!("it has the number {number}, and the gateway has had a list numbered {}", held.number));
-        }
-        let old = highest.replace(new);
-        // In this order, so that no fare waits while the old one is freed.
-        drop((highest, old));
-        Ok(())
+    fn kept_in(&self, file: &Path) -> Option<(String, RevocationList)> {
+        let jwt = input::read_text(file).ok()?.trim().to_owned();
+        self.verifier.open(jwt.as_bytes()).ok().map(|list| (jwt, list))
     }
 
-    /// Whether the disk has the highest.
-    fn take_kept(&self) -> bool {
-        input::read_text(&self.file).is_ok_and(|jwt| self.take(jwt.trim()).is_ok())
-    }
-
-    /// Gateways may share the folder, and another may have put a higher list there.
-    fn keep(&self, jwt: &str) -> io::Result<()> {
+    /// Returns the highest number on disk. Gateways may share the folder, and another may have put a list there.
+    fn keep(&self, jwt: &str, list: &RevocationList) -> io::Result<u64> {
         let folder = self.file.with_file_name("");
         let lock = fs::create_dir_all(&folder).and_then(|()| client::lock_folder(&folder, FETCH_PATIENCE))?;
-        if self.take_kept() { Ok(()) } else { replace(&self.file, jwt).and_then(|()| lock.sync_all()) }
+        let write = |file: &Path, jwt: &str| match input::read_text(file) {
+            Ok(kept) if kept.trim() == jwt => Ok(()),
+            _ => replace(file, jwt).and_then(|()| lock.sync_all()),
+        };
+        let Some((kept_jwt, kept)) = self.kept_in(&self.file) else {
+            return write(&self.file, jwt).map(|()| list.number);
+        };
+        self.take(&kept);
+        let mut both = [(&*kept_jwt, &kept), (jwt, list)];
+        both.sort_by_key(|(_, list)| list.number);
+        let [(lower_jwt, lower), (higher_jwt, higher)] = both;
+        if lacks_any(higher, &lower.revoked) {
+            write(&self.file.with_extension(format!("{:.16}.jwt", digest(lower_jwt.as_bytes()))), lower_jwt)?;
+        }
+        write(&self.file, higher_jwt).map(|()| higher.number)
     }
+}
+
+/// Of those that have not expired.
+fn lacks_any<'a>(list: &RevocationList, revoked: impl IntoIterator<Item = (&'a String, &'a u64)>) -> bool {
+    let now_s = now_s();
+    revoked.into_iter().any(|(id, &expiry_s)| expiry_s > now_s && !list.revoked.contains_key(id))
 }
