@@ -14,7 +14,9 @@ from .archive import Archive
 from .errors import Error
 from .failures import Failures
 from .gateway import Gateway
-from .proofs import Balance, Final, Leg, Receipt, balance_of, receipt_of
+from .proofs import Balance, Final, Leg, Receipt, balance_of, receipt_of, time_of
+
+NOT_TRUSTED = "the gateway says that it never ran; nothing proves that. If it is your own, set `trusted_gateway`"
 
 
 @dataclass(frozen=True)
@@ -31,7 +33,7 @@ class Payment:
     """After `unknown` or `refused`, pay the same `signed` again, and never sign anew."""
 
     signed: Signed
-    outcome: Final | Literal["invalid", "refused", "unknown"]
+    outcome: Final | Literal["invalid", "never-executed", "refused", "unknown"]
     receipt: Receipt | None = None
     code: str | None = None
     detail: str | None = None
@@ -49,15 +51,25 @@ def settled(signed: Signed, receipt: Receipt) -> Payment:
 
 
 class Client:
-    """`folder` has genesis.json and access.key. History needs a `gateway` with an archive. Threads may share one."""
+    """`folder` has genesis.json and access.key. History needs a `gateway` with an archive. Threads may share one.
+
+    With `trusted_gateway`, its word that a payment never ran is believed. Nothing proves that, so trust only your own.
+    """
 
     def __init__(
-        self, folder: str | PathLike[str], *, gateway: str | None = None, token: str | None = None, timeout: float = 10
+        self,
+        folder: str | PathLike[str],
+        *,
+        gateway: str | None = None,
+        token: str | None = None,
+        timeout: float = 10,
+        trusted_gateway: bool = False,
     ) -> None:
         if not 0 <= timeout <= 86_400:
             raise Error("malformed", "a timeout is in seconds, from 0 to 86400")
         self._link, self._patience = Link(folder), timedelta(seconds=timeout)
         self._gateway = None if gateway is None else Gateway(gateway, token, self._link, timeout)
+        self._is_trusted = trusted_gateway
 
     @property
     def archive(self) -> Archive:
@@ -160,9 +172,12 @@ class Client:
 
     def look_up(self, id: str) -> Receipt | None:
         """The verified receipt of a transfer or an operation of any age. None is only the gateway's word."""
+        return self._look_up(id)
+
+    def _look_up(self, id: str, **hints: str) -> Receipt | None:
         for path in ("transfers", "operations"):
             try:
-                with self._require_gateway().get(path, id) as answer:
+                with self._require_gateway().get(path, id, **hints) as answer:
                     shown = json.load(answer)["receipt"]
                     data = b64decode(shown.get("bytes", "") if path == "transfers" else shown)
                 break
@@ -192,10 +207,14 @@ class Client:
             case "unauthorized":
                 return Payment(signed, "refused", **ended)
             case "past-grace":
+                network, expiry = signed._validity()
                 try:
-                    if receipt := self.look_up(signed.id):
+                    if receipt := self._look_up(signed.id, network=network, expiry=time_of(expiry).isoformat()):
                         return settled(signed, receipt)
-                    ended = {"code": "not-found", "detail": "the gateway says that it never ran; nothing proves that"}
+                    if self._is_trusted:
+                        detail = "the trusted gateway says that no shard ran it"
+                        return Payment(signed, "never-executed", code="never-executed", detail=detail)
+                    ended = {"code": "not-found", "detail": NOT_TRUSTED}
                 except Error as error:
                     ended["detail"] += f" ({error})"
         return Payment(signed, "unknown", **ended)

@@ -52,6 +52,11 @@ impl Signed {
     fn id(&self) -> String {
         self.0.id().to_string()
     }
+
+    /// The network that it was signed for, and its expiry in microseconds.
+    fn _validity(&self) -> (String, u64) {
+        (self.0.network().to_string(), self.0.expiry().0)
+    }
 }
 
 type Line = (Address, Amount, String);

@@ -168,6 +168,9 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
       const charge = await gate.tap(card, earlier?.pending ?? price, async (id) => {
         told.ended.set(address, id);
         const file = await gate.receiptOf(id);
+        if (!file && !(await kept.read(`honoured/${id}`))) {
+          return show({ charge: "paid", words: words.paid, detail: "it was verified, and could not be kept" });
+        }
         if (!file) return show({ charge: "honoured", detail: "no gateway has proved what became of the fare" });
         const { receipt } = sdk.parseAnyReceipt(file);
         client.readToken.observeReceipt(receipt);
