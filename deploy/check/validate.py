@@ -61,6 +61,16 @@ def manifests(stage, home):
     pods_make_their_keys(stage, topology, pods)
     gateway = next(it for it in objects if it["kind"] == "Deployment")["spec"]["template"]
     new_gateways_get_contacts(stage, gateway)
+    for it in objects:
+        if it["kind"] in ("Deployment", "StatefulSet"):
+            links_lead_somewhere(it["spec"]["template"]["spec"])
+
+
+def links_lead_somewhere(pod):
+    script = " ".join(word for container in pod["initContainers"] for word in container["command"])
+    for folder in re.findall(r"ln -sf (/[^/ ]+)/", script):
+        for container in pod["containers"]:
+            assert folder in [it["mountPath"] for it in container["volumeMounts"]], f"{container['name']} does not mount {folder}"
 
 
 def new_gateways_get_contacts(stage, pod):

@@ -57,6 +57,7 @@ spec:
           readinessProbe: { httpGet: { path: /ready, port: monitor }, timeoutSeconds: 5 }
           volumeMounts:
             - { name: state, mountPath: /var/lib/ridgeline }
+            - { name: secret, mountPath: /secret, readOnly: true }
           securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
       volumes:
         - { name: secret, secret: { secretName: ${name} } }

@@ -194,6 +194,33 @@ tests:
               summary: Shard 1 has only five validators that take part
               runbook: docs/runbooks.md#a-validator-is-down
 
+  # Two are cut off from their peers, and not from Prometheus.
+  - interval: 1m
+    input_series:
+      - { series: 'ridgeline_standing{standing="active", shard="1", instance="1-0"}', values: 1x60 }
+      - { series: 'ridgeline_standing{standing="active", shard="1", instance="1-1"}', values: 1x60 }
+      - { series: 'ridgeline_standing{standing="active", shard="1", instance="1-2"}', values: 1x60 }
+      - { series: 'ridgeline_standing{standing="active", shard="1", instance="1-3"}', values: 1x60 }
+      - { series: 'ridgeline_standing{standing="active", shard="1", instance="1-4"}', values: 1x60 }
+      - { series: 'ridgeline_standing{standing="active", shard="1", instance="1-5"}', values: 1x60 }
+      - { series: 'ridgeline_standing{standing="active", shard="1", instance="1-6"}', values: 1x60 }
+      - { series: 'ridgeline_final_time_seconds{shard="1", instance="1-0"}', values: 0+60x60 }
+      - { series: 'ridgeline_final_time_seconds{shard="1", instance="1-1"}', values: 0+60x60 }
+      - { series: 'ridgeline_final_time_seconds{shard="1", instance="1-2"}', values: 0+60x60 }
+      - { series: 'ridgeline_final_time_seconds{shard="1", instance="1-3"}', values: 0+60x60 }
+      - { series: 'ridgeline_final_time_seconds{shard="1", instance="1-4"}', values: 0+60x60 }
+      - { series: 'ridgeline_final_time_seconds{shard="1", instance="1-5"}', values: 0+60x9 540x50 }
+      - { series: 'ridgeline_final_time_seconds{shard="1", instance="1-6"}', values: 0+60x9 540x50 }
+    alert_rule_test:
+      - { alertname: ShardOneFailureFromStopping, eval_time: 9m }
+      - alertname: ShardOneFailureFromStopping
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: page, shard: "1" }
+            exp_annotations:
+              summary: Shard 1 has only five validators that take part
+              runbook: docs/runbooks.md#a-validator-is-down
+
   # Standbys that nobody scrapes have taken two seats. It pages only once all seven no longer sign.
   - interval: 5s
     input_series:

@@ -117,9 +117,11 @@ groups:
           summary: "The validator {{ $labels.instance }} does not answer"
           runbook: docs/runbooks.md#a-validator-is-down
       # A fast certificate shows that all seven take part, even if two of them are not scraped.
+      # One that is cut off from its peers stays `active`, and its last block grows old, as its /ready says.
       - alert: ShardOneFailureFromStopping
         expr: >-
-          sum by (shard) (ridgeline_standing{standing="active"}) == 5
+          sum by (shard) (ridgeline_standing{standing="active"}
+          unless on (instance) timestamp(ridgeline_final_time_seconds) - ridgeline_final_time_seconds > 10) == 5
           unless quantile by (shard) (0.5, rate(ridgeline_certificates_total{kind="fast"}[30s])) > 0
         for: 1m
         labels: { severity: page }

@@ -64,20 +64,11 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let archives = Arc::new(Mutex::new(RunningArchives::start(&network, &this_program()?)?));
     let is_stopping = stop_on_signal(supervisor.clone(), archives.clone())?;
 
-    let cannot_ask = |why: &anyhow::Error| terminal.warn(format!("cannot tell when the validators are ready: {why:#}"));
-    let can_ask = network.connector().inspect_err(cannot_ask).is_ok();
-    while can_ask && let Err(why) = supervisor.wait_ready(REMINDER_INTERVAL, &terminal.fleet_progress()) {
-        terminal.warn(format!("{why:#}"));
-    }
-    let (ready, seconds) = (supervisor.running().len(), started.elapsed().as_secs_f64());
-    if can_ask && ready > 0 {
-        let mut lines = vec![format!("{ready} validators are ready, after {seconds:.1} s. Ctrl-C stops them.")];
-        lines.extend(network.archives()?.iter().map(|it| format!("Archiving into {}.", it.database.display())));
-        let archives = json!(BTreeMap::from_iter(lock(&archives).pids()));
-        let json = json!({ "event": "ready", "seconds": seconds, "pids": pids(&supervisor), "archives": archives });
-        terminal.result(json, lines.join("\n"));
-    }
-    watch(&supervisor, &archives, args.host.as_deref(), ids, &is_stopping, terminal);
+    let databases = Vec::from_iter(network.archives()?.into_iter().map(|it| it.database));
+    thread::scope(|scope| {
+        scope.spawn(|| announce_readiness(&supervisor, &archives, &databases, terminal, started));
+        watch(&supervisor, &archives, args.host.as_deref(), ids, &is_stopping, terminal);
+    });
 
     ensure!(is_stopping.load(SeqCst), "every validator has stopped");
     // A standby may have been started after the others were stopped.
@@ -85,6 +76,29 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     supervisor.stop_all();
     terminal.result(json!({ "event": "stopped" }), "All stopped. `ridgeline up` resumes from the same folders.");
     Ok(Code::Done)
+}
+
+fn announce_readiness(
+    supervisor: &Supervisor,
+    archives: &Mutex<RunningArchives>,
+    databases: &[PathBuf],
+    terminal: &Terminal,
+    started: Instant,
+) {
+    if let Err(why) = supervisor.network().connector() {
+        return terminal.warn(format!("cannot tell when the validators are ready: {why:#}"));
+    }
+    while let Err(why) = supervisor.wait_ready_while(REMINDER_INTERVAL, &terminal.fleet_progress(), || Ok(())) {
+        terminal.warn(format!("{why:#}"));
+    }
+    let (ready, seconds) = (supervisor.running().len(), started.elapsed().as_secs_f64());
+    if ready > 0 {
+        let mut lines = vec![format!("{ready} validators are ready, after {seconds:.1} s. Ctrl-C stops them.")];
+        lines.extend(databases.iter().map(|it| format!("Archiving into {}.", it.display())));
+        let archives = json!(BTreeMap::from_iter(lock(archives).pids()));
+        let json = json!({ "event": "ready", "seconds": seconds, "pids": pids(supervisor), "archives": archives });
+        terminal.result(json, lines.join("\n"));
+    }
 }
 
 /// Its validators are this program's `ridgeline node`.
@@ -118,7 +132,8 @@ fn pids(supervisor: &Supervisor) -> serde_json::Map<String, serde_json::Value> {
     supervisor.running().into_iter().map(entry).collect()
 }
 
-/// Reports the validators that die or retire, and starts new standbys, until none is left or it is told to stop.
+/// Reports the validators that die or retire, and starts new standbys, until it is told to stop or none is left.
+/// Those that somebody has started again by hand count too, since they need the archives.
 fn watch(
     supervisor: &Supervisor,
     archives: &Mutex<RunningArchives>,
@@ -130,7 +145,10 @@ fn watch(
     let mut network = supervisor.network().clone();
     // By key, since the name of a folder that was deleted is used again.
     let mut started: Vec<_> = started.into_iter().map(|id| network.member(id).key).collect();
-    while !supervisor.running().is_empty() && !is_stopping.load(SeqCst) {
+    let is_any_running = |network: &Network| {
+        !supervisor.running().is_empty() || network.validators().iter().any(|&id| node::is_running(&network.folder(id)))
+    };
+    while is_any_running(&network) && !is_stopping.load(SeqCst) {
         tend(&mut lock(archives), terminal);
         network.refresh();
         for id in network.validators().into_iter().skip(network.size().validators()) {

@@ -113,6 +113,20 @@ impl Supervisor {
     /// made during the wait: until then, a shard that was stopped whole may not have made its last blocks final again.
     /// Fails as soon as one exits.
     pub fn wait_ready(&self, timeout: Duration, progress: OnProgress) -> Result<()> {
+        self.wait_ready_while(timeout, progress, || {
+            let exits: Vec<_> = self.exits().iter().map(Exit::to_string).collect();
+            ensure!(exits.is_empty(), "{}", exits.join("\n"));
+            Ok(())
+        })
+    }
+
+    /// As [`Self::wait_ready`], but it fails when `check` does, and leaves [`Self::exits`] to the caller.
+    pub fn wait_ready_while(
+        &self,
+        timeout: Duration,
+        progress: OnProgress,
+        check: impl Fn() -> Result<()>,
+    ) -> Result<()> {
         let since = Time::from(SystemTime::now());
         let is_current = |status: &Status| status.takes_part() && status.final_time >= since;
         let started = Instant::now();
@@ -125,8 +139,7 @@ impl Supervisor {
             let directory = surveyor.directory();
             awaited.retain(|&id| directory.seat_of(&self.network.member(id).key).is_some());
             let statuses = surveyor.ask(&awaited, STATUS_PATIENCE);
-            let exits: Vec<_> = self.exits().iter().map(Exit::to_string).collect();
-            ensure!(exits.is_empty(), "{}", exits.join("\n"));
+            check()?;
 
             let lags = |(id, status): &(_, Option<Status>)| {
                 self.pid(*id).is_some() && !status.as_ref().is_some_and(is_current)

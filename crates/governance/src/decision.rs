@@ -100,13 +100,19 @@ impl Governance {
 
     /// Whether nothing that a decision began is left to do: it was carried out, or [called off](Self::is_called_off).
     pub fn is_done(&self, decision: u64) -> bool {
-        self.moves.iter().all(|it| it.decision != decision)
-            && self.seatings.iter().all(|it| it.decision != decision)
-            && self.departures.iter().all(|it| it.decision != decision)
-            && self.rescues.iter().all(|it| it.decision != decision)
-            && self.suspension_under_way().is_none_or(|(it, _)| it != decision)
-            && self.upgrade_under_way().is_none_or(|(it, _)| it != decision)
-            && self.ledger_shards().all(|shard| self.shard(shard).decision != decision || self.is_at_rest(shard))
+        self.pending_decisions().all(|it| it != decision)
+    }
+
+    /// Those of which work is left, whether or not they are still [kept](Self::decisions). One may come several times.
+    pub fn pending_decisions(&self) -> impl Iterator<Item = u64> {
+        let to_all_shards = [self.suspension_under_way(), self.upgrade_under_way()];
+        let restless = self.ledger_shards().filter(|&shard| !self.is_at_rest(shard));
+        (self.moves.iter().map(|it| it.decision))
+            .chain(self.seatings.iter().map(|it| it.decision))
+            .chain(self.departures.iter().map(|it| it.decision))
+            .chain(self.rescues.iter().map(|it| it.decision))
+            .chain(to_all_shards.into_iter().flatten().map(|(it, _)| it))
+            .chain(restless.map(|shard| self.shard(shard).decision))
     }
 
     /// Whether some of a decision's work was dropped before it was done.

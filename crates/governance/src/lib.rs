@@ -19,6 +19,7 @@ mod rescue;
 mod seats;
 mod settling;
 mod shards;
+mod site;
 mod suspension;
 mod upgrade;
 
@@ -33,6 +34,7 @@ pub use refusal::{Refused, Warning};
 pub use rescue::Rescue;
 pub use seats::{Departure, Seating};
 pub use shards::Role;
+pub use site::is_same_site;
 pub use upgrade::WrongRules;
 
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -38,7 +38,10 @@ impl Governance {
             Action::Rebalance => {
                 let mut planner = Planner::new(self);
                 self.recipients().for_each(|shard| planner.fill(shard));
-                Plan::of(planner.acts())
+                match (self.recipients().find_map(|shard| planner.awaited_donor(shard)), planner.acts()) {
+                    (Some(donor), acts) if acts.is_empty() => return Err(Refused::Unfit(donor)),
+                    (_, acts) => Plan::of(acts),
+                }
             }
             Action::CancelMoves => self.plan_cancellation(),
             Action::AddShard { standbys } => self.plan_founding(&standbys)?,

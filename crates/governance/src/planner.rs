@@ -95,6 +95,13 @@ impl<'a> Planner<'a> {
         }
     }
 
+    /// If `shard` would still be short of its share: one that has buckets to spare, and makes no blocks just now.
+    pub fn awaited_donor(&self, shard: ShardId) -> Option<ShardId> {
+        let is_short = self.state.rules() >= protocol::Rules::V6 && self.projected(shard) < self.share();
+        let is_silent = |donor| self.state.shard(donor).role == Role::Serving && !self.state.is_beating(donor);
+        self.state.ledger_shards().find(|&donor| is_short && is_silent(donor) && self.projected(donor) > self.share())
+    }
+
     /// Of each shard that serves, or is about to.
     fn share(&self) -> usize {
         let sharers = self.state.ledger_shards().filter(|&shard| !self.state.shard(shard).role.is_draining());

@@ -10,7 +10,7 @@ pub enum Refused {
     NoSuchShard(ShardId),
     #[error("shard {0} is {1}")]
     WrongRole(ShardId, Role),
-    #[error("shard {0} is stalled, slow, not reporting or not serving, so nothing is moved onto it")]
+    #[error("shard {0} is stalled, slow, not reporting or not serving, so nothing is moved onto it or off it")]
     Unfit(ShardId),
     #[error("no other shard is healthy and serving, so the buckets have nowhere to go; add or refill one first")]
     NoRecipient,

@@ -104,10 +104,15 @@ impl Governance {
     }
 
     fn crowding<'a>(&self, candidate: &Member, others: impl Iterator<Item = &'a Member> + Clone) -> Crowding {
-        let site = self.site(&candidate.key);
+        let shares_its_site = |other: &PublicKey| {
+            let sites = self.site(&candidate.key).zip(self.site(other));
+            sites.is_some_and(|(its, other)| {
+                its == other || self.rules() >= protocol::Rules::V6 && crate::is_same_site(its, other)
+            })
+        };
         Crowding {
             on_its_host: others.clone().filter(|other| host(other) == host(candidate)).count(),
-            in_its_site: others.filter(|other| site.is_some() && self.site(&other.key) == site).count(),
+            in_its_site: others.filter(|other| shares_its_site(&other.key)).count(),
         }
     }
 

@@ -259,7 +259,8 @@ impl Governance {
     fn fill(&self, shard: ShardId) -> Vec<Act> {
         let mut planner = Planner::new(self);
         planner.fill(shard);
-        [vec![Act::SetRole(shard, Role::Serving)], planner.acts()].concat()
+        let has_its_share = planner.awaited_donor(shard).is_none();
+        has_its_share.then_some(Act::SetRole(shard, Role::Serving)).into_iter().chain(planner.acts()).collect()
     }
 
     /// A step that was on its way may have brought it more, and a recipient may have fallen ill.

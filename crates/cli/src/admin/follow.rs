@@ -22,7 +22,7 @@ impl Admin<'_> {
     }
 
     pub(super) fn leave_unfinished(&self, how_it_stands: &str) -> Code {
-        let why = format!("the work was not seen to end within --timeout: {how_it_stands}");
+        let why = format!("the work was not seen to end within --timeout, or before Ctrl-C: {how_it_stands}");
         let text = format!("unknown: {why}. The work goes on, and `ridgeline admin watch` follows it.");
         self.terminal.result(json!({ "event": "unknown", "reason": why }), text);
         Code::Unknown

@@ -6,6 +6,7 @@ mod files;
 mod follow;
 mod history;
 mod names;
+mod outcome;
 mod send;
 mod short_muster;
 mod upgrade;

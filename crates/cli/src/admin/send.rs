@@ -1,15 +1,14 @@
-//! A command's way: its plan, its signatures, governance's decision.
+//! A command's way: its plan, its signatures, and the last checks before it is sent.
 
 use super::files::Draft;
 use super::whereabouts::Whereabouts;
-use super::{Admin, decisions, files, history, read_keys};
+use super::{Admin, files, history, read_keys};
 use crate::saving::save_new;
 use crate::seconds;
 use crate::terminal::Code;
 use anyhow::Result;
-use client::CommandError;
 use futures_util::future::try_join_all;
-use governance::{BadCommand, Decision, Governance, Refused, Verdict};
+use governance::{BadCommand, Governance, Refused, Verdict};
 use net::LinkError;
 use protocol::{Action, Directory, Member, PublicKey, SecretKey, SignedCommand, Zip215};
 use serde_json::json;
@@ -110,10 +109,15 @@ impl Admin<'_> {
             self.learn_seats().await?;
             return self.give_leave(&signed, waiting, args.dry_run, args.no_wait).await;
         }
-        let state = &self.state().await?;
+        let state = &match self.state().await {
+            Ok(state) => state,
+            Err(why) => {
+                return Ok(self.leave_unknown(format!("{why:#}"), args.files.first().map(PathBuf::as_path), &signed));
+            }
+        };
         if let Some(decision) = state.decision_on(&signed.command) {
             self.terminal.warn("this command was decided before, and is not sent again");
-            return Ok(self.conclude(decision, args.no_wait || args.dry_run).await);
+            return Ok(self.conclude(decision, args.no_wait || args.dry_run, fleet::stop_signal()?).await);
         }
         if let Err(why) = state.authorize(&signed, state.time(), &Zip215) {
             return Ok(self.turn_down(why));
@@ -174,7 +178,7 @@ impl Admin<'_> {
     }
 
     /// A refusal says that nothing changed, which nobody can say of a command whose decision is forgotten.
-    fn turn_down(&self, why: BadCommand) -> Code {
+    pub(super) fn turn_down(&self, why: BadCommand) -> Code {
         if why != BadCommand::Forgotten {
             return self.refuse(why);
         }
@@ -208,68 +212,15 @@ impl Admin<'_> {
     }
 
     async fn send(&self, signed: SignedCommand, no_wait: bool) -> Result<Code> {
-        if let Err(why) = self.try_addresses(&signed.command.action).await {
-            return Ok(self.refuse(why));
-        }
-        let why = match self.client.command(signed.clone(), self.patience()).await {
-            Ok(decision) => return Ok(self.conclude(&decision, no_wait).await),
-            Err(CommandError::Bad(why)) => return Ok(self.turn_down(why)),
-            Err(CommandError::Unknown(why)) => why,
-        };
-        // Drafted anew after it had been decided, it would be carried out twice.
-        let file = self.network.dir().join(format!("command-{:.16}.json", signed.command.id()));
-        if !file.exists()
-            && let Err(unsaved) = save_new(&file, &signed)
-        {
-            self.terminal.warn(format!("{unsaved:#}"));
-            let expiry = decisions::date(signed.command.expiry);
-            self.terminal.result(
-                json!({ "event": "unknown", "reason": why.to_string(), "file": null, "expiry": expiry }),
-                format!(
-                    "unknown: {why}. It may yet be decided, and could not be saved. Give it anew only if `ridgeline admin \
-                     decisions` does not list it after {expiry}."
-                ),
+        if signed.command.action == (Action::RevokeAccess { key: self.network.access_key()?.public() }) {
+            return Ok(
+                self.refuse("it revokes the key with which this command connects. Send it from a folder with another")
             );
-            return Ok(Code::Unknown);
         }
-        let again = format!(
-            "ridgeline admin submit {} --dir {}",
-            input::shell_word(&file),
-            input::shell_word(self.network.dir())
-        );
-        self.terminal.result(
-            json!({ "event": "unknown", "reason": why.to_string(), "file": file.to_string_lossy() }),
-            format!("unknown: {why}. It may yet be decided, so do not give it anew. To find out:\n  {again}"),
-        );
-        Ok(Code::Unknown)
-    }
-
-    async fn conclude(&self, decision: &Decision, no_wait: bool) -> Code {
-        let number = decision.number;
-        self.note_decision(number);
-        if let Err(why) = &decision.outcome {
-            return self.refuse(format!("{why} (decision {number})"));
+        match self.try_addresses(&signed.command.action).await {
+            Ok(()) => self.have_decided(signed, no_wait).await,
+            Err(why) => Ok(self.refuse(why)),
         }
-        let json = json!({ "event": "decided", "decision": decisions::Entry::of(decision) });
-        self.terminal.result(json, decisions::Entry::of(decision).outline());
-        if !no_wait {
-            let began = Instant::now();
-            let Some(state) = self.follow(Some(number)).await else {
-                return self.leave_unfinished(&format!("decision {number} was made, so do not give it anew"));
-            };
-            if state.is_called_off(number) {
-                let words = format!(
-                    "Decision {number} was called off before all of it was done. `ridgeline admin decisions` says why, \
-                     and `ridgeline status` how things stand."
-                );
-                self.terminal.result(json!({ "event": "called-off", "decision": number }), words);
-                return Code::Failed;
-            }
-            let seconds = began.elapsed().as_secs_f64();
-            let json = json!({ "event": "done", "decision": number, "seconds": seconds });
-            self.terminal.result(json, format!("Nothing of decision {number} is left to do, after {seconds:.1} s."));
-        }
-        Code::Done
     }
 }
 

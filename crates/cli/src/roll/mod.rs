@@ -11,9 +11,9 @@ use fleet::Network;
 use governance::Governance;
 use hosts::{Hosts, Turn, host_and_port};
 use protocol::wire::Status;
-use protocol::{BuildId, Directory, Height, Member, Process, Seat, ShardId, Time};
+use protocol::{BuildId, Directory, Height, Member, Process, PublicKey, Seat, ShardId, Time};
 use serde_json::json;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -78,6 +78,7 @@ enum Place {
 
 #[derive(Default)]
 struct Tally {
+    visited: BTreeSet<PublicKey>,
     /// By the build that they came back with.
     restarted: BTreeMap<BuildId, usize>,
     /// They ran the wanted build already.
@@ -120,7 +121,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let began = Instant::now();
     roll.all()?;
     drop(stop);
-    let (Tally { restarted, skipped, unconfirmed }, seconds) = (&*roll.tally(), began.elapsed().as_secs_f64());
+    let (Tally { restarted, skipped, unconfirmed, .. }, seconds) = (&*roll.tally(), began.elapsed().as_secs_f64());
     let count: usize = restarted.values().sum();
     let mut lines = vec![format!("Restarted {count} validators in {seconds:.1} s.")];
     lines.extend(restarted.iter().map(|(build, count)| format!("  {count} came back with build {build}")));
@@ -150,18 +151,36 @@ impl Roll<'_> {
         if let Some(shard) = self.args.shard.iter().find(|shard| !sitting.contains(shard)) {
             bail!("there is no shard {shard}, or it is retired: `ridgeline status` lists the shards");
         }
-        if self.args.shard.is_empty() {
-            for standby in &state.directory().standbys {
+        // Shards may be added, and seats change hands, while it is at others.
+        let mut directory = Directory::clone(state.directory());
+        loop {
+            let standbys = directory.standbys.iter().filter(|it| self.args.shard.is_empty() && self.is_due(it));
+            let is_chosen = |shard| self.args.shard.is_empty() || self.args.shard.contains(&shard);
+            let due =
+                directory.sitting().filter(|it| is_chosen(it.shard()) && it.members.iter().any(|it| self.is_due(it)));
+            let (standbys, shards) = (Vec::from_iter(standbys), Vec::from_iter(due.map(|it| it.shard())));
+            if standbys.is_empty() && shards.is_empty() {
+                return Ok(());
+            }
+            for standby in standbys {
                 // One that has been given a seat meanwhile goes with its shard.
-                if self.directory()?.seat_of(&standby.key).is_none() {
-                    let before = self.governance()?.report(&standby.key).map(|health| health.process);
+                let state = self.governance()?;
+                if state.directory().standbys.contains(standby) {
+                    let before = state.report(&standby.key).map(|health| health.process);
                     self.restart(standby, Place::Standby, before, "a standby")?;
                 }
             }
+            self.shards(shards)?;
+            directory = Directory::clone(self.governance()?.directory());
         }
+    }
 
-        let is_chosen = |shard: &ShardId| self.args.shard.is_empty() || self.args.shard.contains(shard);
-        let left = Mutex::new(sitting.into_iter().filter(is_chosen));
+    fn is_due(&self, member: &Member) -> bool {
+        !self.tally().visited.contains(&member.key)
+    }
+
+    fn shards(&self, shards: Vec<ShardId>) -> Result<()> {
+        let left = Mutex::new(shards.into_iter());
         let next = || left.lock().expect("taking a shard does not panic").next();
         let work = || {
             let done = std::iter::from_fn(next).try_for_each(|shard| self.shard(shard));
@@ -184,12 +203,12 @@ impl Roll<'_> {
 
     /// Seats and leaders are looked up anew at each step, since either may change meanwhile.
     fn shard(&self, shard: ShardId) -> Result<()> {
-        let (mut done, mut turn) = (Vec::new(), None::<Turn>);
+        let mut turn = None::<Turn>;
         while !self.has_failed.load(Relaxed) {
             let (members, leader) = self.wait_until_whole(shard)?;
             // The next leader first, so that it has long been back when its turn comes.
             let mut seats = leader.after(1).round();
-            let Some(seat) = seats.find(|seat| !done.contains(&members[seat.index()].0.key)) else { break };
+            let Some(seat) = seats.find(|seat| self.is_due(&members[seat.index()].0)) else { break };
             let (member, process) = &members[seat.index()];
             turn.take_if(|turn| !turn.covers(member));
             if turn.is_none() {
@@ -209,7 +228,6 @@ impl Roll<'_> {
                     Some(*process),
                     &format!("seat {seat} of shard {shard}, {role}"),
                 )?;
-                done.push(member.key);
                 turn = None;
             }
         }
@@ -261,6 +279,7 @@ impl Roll<'_> {
     /// `before` is none for a standby that does not report. It may be down for good, so nothing waits for it.
     fn restart(&self, member: &Member, place: Place, before: Option<Process>, role: &str) -> Result<()> {
         let Member { key, endpoint } = member;
+        self.tally().visited.insert(*key);
         if before.is_some_and(|before| Some(before.build) == self.args.build) {
             self.tally().skipped += 1;
             return Ok(());
@@ -278,9 +297,8 @@ impl Roll<'_> {
         run_command(command, member, name.as_deref(), self.args.timeout)?;
 
         let after = before.map(|before| self.wait_for_new_process(member, place, before)).transpose()?;
-        let Some(Process { build, .. }) = after.flatten() else {
-            self.terminal
-                .warn(format!("{endpoint} was silent before, or has been replaced since: no restart was seen"));
+        let Some(Process { build, .. }) = after else {
+            self.terminal.warn(format!("{endpoint} was silent before, so no restart was seen"));
             self.tally().unconfirmed.push(endpoint.clone());
             return Ok(());
         };
@@ -293,8 +311,7 @@ impl Roll<'_> {
         Ok(())
     }
 
-    /// None if governance has retired the validator meanwhile.
-    fn wait_for_new_process(&self, member: &Member, place: Place, before: Process) -> Result<Option<Process>> {
+    fn wait_for_new_process(&self, member: &Member, place: Place, before: Process) -> Result<Process> {
         let (Member { key, endpoint }, began) = (member, Instant::now());
         let (mut directory, mut looked_up) = (self.runtime.block_on(self.client.directory())?, began);
         let (began_at, mut is_unchanged) = (Time::from(SystemTime::now()), false);
@@ -302,9 +319,10 @@ impl Roll<'_> {
             if looked_up.elapsed() > DIRECTORY_INTERVAL {
                 (directory, looked_up) = (self.directory()?, Instant::now());
             }
-            if directory.validators().all(|listed| listed.key != *key) {
-                return Ok(None);
-            }
+            ensure!(
+                directory.validators().any(|listed| listed.key == *key),
+                "{endpoint} was replaced before it came back, so nobody else is restarted. See its log"
+            );
             let seen = match place {
                 Place::Seat(shard) => directory.seat_of(key).and_then(|(_, seat)| {
                     let status = self.runtime.block_on(self.client.status(shard, seat, STATUS_PATIENCE)).ok()?;
@@ -317,7 +335,7 @@ impl Roll<'_> {
                     report.filter(|it| it.process.id != before.id || it.time > began_at).map(|it| it.process)
                 }
             };
-            if seen.is_some_and(|seen| seen.id != before.id) {
+            if let Some(seen) = seen.filter(|seen| seen.id != before.id) {
                 return Ok(seen);
             }
             is_unchanged = seen.is_some();

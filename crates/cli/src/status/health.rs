@@ -2,7 +2,7 @@
 
 use super::survey::Shard;
 use protocol::wire::Status;
-use protocol::{QUORUM, SEATS, Time, WEAK_QUORUM};
+use protocol::{QUORUM, SEATS, Seat, Time, WEAK_QUORUM};
 use serde::Serialize;
 use std::fmt;
 
@@ -45,18 +45,26 @@ impl Health {
 impl Shard {
     /// By its validators' word alone. Governance's verdict lags, and is missing while governance is down.
     pub fn takes_transfers(&self) -> bool {
-        let is_on_time = self.time_offset_s.is_some_and(|offset_s| offset_s.abs() <= MAX_OFFSET_S);
-        self.taking_part() >= QUORUM && is_on_time && !self.is_refusing()
+        self.finalizes() && !self.is_refusing()
+    }
+
+    pub fn finalizes(&self) -> bool {
+        self.taking_part() >= QUORUM && self.time_offset_s.is_some_and(|offset_s| offset_s.abs() <= MAX_OFFSET_S)
     }
 
     /// One that backfills is not ready, but it votes.
     fn taking_part(&self) -> usize {
-        self.validators.iter().flatten().filter(|status| status.takes_part()).count()
+        self.validators.iter().flatten().filter(|it| it.takes_part() && !it.is_left_behind(&self.validators)).count()
     }
 
     fn is_refusing(&self) -> bool {
         self.validators.iter().flatten().filter(|status| status.refuses_transfers).count() >= QUORUM
     }
+}
+
+pub fn not_ready(validators: &[Option<Status>]) -> impl Iterator<Item = Seat> {
+    let is_ready = |it: &Status| it.is_ready() && !it.is_left_behind(validators);
+    Seat::all().filter(move |seat| !validators[seat.index()].as_ref().is_some_and(is_ready))
 }
 
 /// Of the third-latest time that the ready validators give. Five or more are ready, so it lies between two honest ones.
@@ -90,7 +98,7 @@ mod tests {
     use super::super::tables::without_governance;
     use super::*;
     use protocol::wire::{Leadership, Outsider, ValidatorState};
-    use protocol::{Epoch, Height, Seat, ShardId, View};
+    use protocol::{Epoch, Height, ShardId, View};
 
     const NOW: Time = Time(1_800_000_000_000_000);
     const YEAR_US: u64 = 365 * 86_400 * 1_000_000;
@@ -127,7 +135,7 @@ mod tests {
         validators.iter_mut().flatten().take(count).for_each(amend);
         Shard {
             shard: ShardId(0),
-            ready: validators.iter().flatten().filter(|it| it.is_ready()).count(),
+            ready: SEATS - not_ready(&validators).count(),
             health: Health::Well,
             time_offset_s: time_offset_s(&validators, NOW),
             buckets: 1,
@@ -257,9 +265,16 @@ mod tests {
             (|it| it.final_time.0 -= YEAR_US, Health::WrongTime),
             (|it| it.refuses_transfers = true, Health::Refusing),
         ];
-        for (amend, health) in troubles {
+        // Two that say they are behind count as missing, as they could by being silent.
+        for ((amend, health), of_two) in troubles.into_iter().zip([Health::Well, Health::TwoRounds, Health::Well]) {
             assert_eq!(judge("well", 5, amend), (health, false));
-            assert_eq!(judge("well", 2, amend), (Health::Well, true));
+            assert_eq!(judge("well", 2, amend), (of_two, true));
         }
+    }
+
+    #[test]
+    fn validators_that_are_cut_off_from_their_peers_are_not_ready() {
+        let shard = shard("well", 2, |it| it.final_time.0 -= 5_000_000);
+        assert_eq!((shard.ready, Health::of(&shard)), (5, Health::TwoRounds));
     }
 }

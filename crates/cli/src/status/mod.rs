@@ -45,12 +45,21 @@ pub struct Args {
     /// Show the standbys
     #[arg(long, conflicts_with = "shard")]
     standbys: bool,
-    /// First wait up to this long for all validators to be ready, and exit with 7 if they are not
+    /// First wait up to this long for all validators to be ready, and exit with 7 if they are not. A suspension then
+    /// counts as no fault
     #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = seconds)]
     wait: Duration,
     /// How long it may take, after --wait. A validator has a fifth of that to answer
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
     timeout: Duration,
+}
+
+impl Args {
+    /// Operators wait between restarts during a suspension too.
+    fn is_content(&self, survey: &Survey) -> bool {
+        let may_refuse = !self.wait.is_zero() && survey.governance.as_ref().is_some_and(|it| it.suspended);
+        survey.shards.iter().all(|shard| if may_refuse { shard.finalizes() } else { shard.takes_transfers() })
+    }
 }
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
@@ -62,7 +71,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         loop {
             let mut survey = Survey::take(&client, &network, args.shard, patience).await?;
             ensure!(!survey.shards.is_empty(), "no such shard, or it is retired: `ridgeline status` lists the shards");
-            if survey.shards.iter().all(|shard| shard.ready == SEATS && shard.takes_transfers())
+            if survey.shards.iter().all(|shard| shard.ready == SEATS) && args.is_content(&survey)
                 || started.elapsed() >= args.wait
             {
                 survey.count_certificates(&client, patience).await;
@@ -91,9 +100,5 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let waited_in_vain = !args.wait.is_zero() && survey.shards.iter().any(|shard| shard.ready < SEATS);
     lines.extend(waited_in_vain.then(|| "Not all validators were ready within --wait.".into()));
     terminal.result(&survey, lines.join("\n"));
-    Ok(if !waited_in_vain && survey.shards.iter().all(|shard| shard.takes_transfers()) {
-        Code::Done
-    } else {
-        Code::Unwell
-    })
+    Ok(if !waited_in_vain && args.is_content(&survey) { Code::Done } else { Code::Unwell })
 }

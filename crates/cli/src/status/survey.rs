@@ -1,6 +1,6 @@
 //! What `ridgeline status` finds out. With `--json` it is printed as it is.
 
-use super::health::{Health, time_offset_s};
+use super::health::{Health, not_ready, time_offset_s};
 use crate::orders::{self, Order};
 use anyhow::Result;
 use client::{Client, fresh};
@@ -111,7 +111,7 @@ impl Survey {
             let (shard, validators) = (committee.shard(), statuses.by_ref().take(Seat::COUNT).collect::<Vec<_>>());
             let shard = Shard {
                 shard,
-                ready: validators.iter().flatten().filter(|status| status.is_ready()).count(),
+                ready: Seat::COUNT - not_ready(&validators).count(),
                 health: Health::Well,
                 time_offset_s: time_offset_s(&validators, asked_at),
                 buckets: directory.placement.count_of(shard),

@@ -12,9 +12,7 @@ const MAX_LINES: usize = 12;
 
 impl Shard {
     fn trouble(&self) -> Option<String> {
-        let missing =
-            Seat::all().zip(&self.validators).filter(|(_, status)| !status.as_ref().is_some_and(Status::is_ready));
-        let missing: Vec<_> = missing.map(|(seat, _)| seat.to_string()).collect();
+        let missing = Vec::from_iter(super::health::not_ready(&self.validators).map(|seat| seat.to_string()));
         let mut troubles = Vec::new();
         let verdict = self.assessed.as_ref().filter(|it| ["stalled", "slow", "overloaded"].contains(&&*it.verdict));
         troubles.extend(verdict.map(|it| format!("{} for {} s", it.verdict, it.for_s)));
@@ -29,7 +27,8 @@ impl Shard {
             _ => {}
         }
         let sites = || self.members.iter().filter_map(|member| member.site.as_ref());
-        let crowded = sites().find(|site| sites().filter(|other| other == site).count() > FAULTS);
+        let crowded =
+            sites().find(|site| sites().filter(|other| governance::is_same_site(other, site)).count() > FAULTS);
         troubles.extend(crowded.map(|site| format!("it would stop with the site {site}; replace a seat there")));
         troubles.extend((!missing.is_empty()).then(|| format!("not ready: seat {}", missing.join(", "))));
         troubles.extend(self.restart_trouble());

@@ -34,6 +34,7 @@ mod gateway_threads;
 mod history;
 mod hostile_peers;
 mod hosts;
+mod interrupted;
 mod lost_tails;
 mod maintenance;
 mod monitoring;

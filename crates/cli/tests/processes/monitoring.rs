@@ -197,3 +197,30 @@ fn every_line_of_a_json_log_is_an_object_and_events_have_names_and_numbers() {
     let entered = lines.iter().find(|line| line["event"] == "entered-view").unwrap();
     assert!(entered["view"].as_u64() > Some(0) && entered["leader"].is_u64(), "{entered}");
 }
+
+#[test]
+fn a_stuck_order_keeps_its_age_when_its_decision_is_no_longer_kept() {
+    let rig = Rig::planned(crate::rig::overlook_standstills);
+    let governor = Monitored::validator(&rig, GOVERNOR);
+    rig.validators.start_all(&|_| ()).unwrap();
+    rig.wait_ready();
+    rig.kill((0..3).map(seat));
+    let stuck = crate::admin::admin(&rig, "suspend --no-wait")["decision"]["number"].as_u64().unwrap();
+    rig.wait_until_all_are_current(ShardId::GOVERNANCE);
+    let (client, keys) = (rig.operators_client(), rig.network.operator_keys().unwrap());
+    let first = rig
+        .block_on(client.governance(crate::rig::DEADLINE))
+        .unwrap()
+        .state
+        .draft(protocol::Action::Pause, protocol::Time(0));
+    for sequence in first.sequence..first.sequence + 260 {
+        let expiry = crate::rig::now() + crate::rig::DEADLINE;
+        let mut signed = protocol::SignedCommand::unsigned(protocol::Command { sequence, expiry, ..first.clone() });
+        keys.iter().for_each(|key| signed.sign(key));
+        rig.block_on(client.command(signed, crate::rig::DEADLINE)).unwrap();
+    }
+    rig.wait_until_all_are_current(ShardId::GOVERNANCE);
+    let state = rig.block_on(rig.client.governance(crate::rig::DEADLINE)).unwrap().state;
+    assert!(state.decisions().all(|it| it.number > stuck));
+    assert!(governor.figure(r#"ridgeline_governance_oldest_order_seconds{shard="gov"}"#) > 0.0);
+}

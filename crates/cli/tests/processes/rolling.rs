@@ -168,3 +168,42 @@ fn an_upgrade_shows_in_the_status_and_stops_at_a_host_that_lacks_the_new_build()
     let again = roll_onto(&rig, &wanted, &upgraded, &mut started);
     assert_eq!([&again["restarted"], &again["skipped"]], [0, 7]);
 }
+
+#[test]
+fn it_stops_at_a_validator_that_is_replaced_before_it_comes_back() {
+    let rig = admin::start(1, 2);
+    admin::admin(&rig, "resume");
+    let stop = |id| format!("[ $NAME != {id} ] || kill -KILL {}\n", rig.validators.pid(id).unwrap());
+    let stops = String::from_iter(seats_of(crate::rig::SHARD).map(stop));
+    rig.shell.write("restart.sh", &format!("echo $NAME >> restarted\n{stops}"));
+
+    let roll = rig.shell.command("roll --shard 0 --timeout 300 --restart").arg(". ./restart.sh").output().unwrap();
+
+    assert_eq!(rig.shell.read("restarted").lines().count(), 1, "{roll:?}");
+    assert!(String::from_utf8_lossy(&roll.stderr).contains("was replaced before it came back"), "{roll:?}");
+}
+
+#[test]
+fn a_shard_that_is_added_meanwhile_is_restarted_too() {
+    let rig = admin::start(1, 8);
+    let mut roll =
+        rig.shell.command("roll --timeout 300 --restart").arg(RESTART).stdout(Stdio::null()).spawn().unwrap();
+    let mut restarted = Vec::new();
+    while roll.try_wait().unwrap().is_none() {
+        let Ok(name) = fs::read_to_string(rig.shell.path("asked")) else {
+            std::thread::sleep(Duration::from_millis(20));
+            continue;
+        };
+        let id = rig.network.validators().into_iter().find(|id| id.to_string() == name.trim()).unwrap();
+        if restarted.is_empty() {
+            let others = (0..8).map(ValidatorId::Standby).filter(|&it| it != id).map(|it| it.to_string());
+            admin::admin(&rig, &format!("add-shard {}", Vec::from_iter(others).join(" ")));
+        }
+        rig.kill([id]);
+        eventually("it starts again", || rig.validators.start(id).is_ok());
+        fs::remove_file(rig.shell.path("asked")).unwrap();
+        restarted.push(id);
+    }
+    assert!(roll.wait().unwrap().success());
+    assert_eq!(restarted.len(), 22);
+}

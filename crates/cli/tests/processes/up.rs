@@ -21,17 +21,21 @@ impl Up {
     }
 
     fn start_some(shell: &Shell, options: &str, count: usize) -> Self {
+        let mut up = Self::spawn(shell, options);
+        let ready = up.expect("ready");
+        (up.pids, up.archives) = (ready["pids"].clone(), ready["archives"].clone());
+        assert_eq!(up.living(), count);
+        up
+    }
+
+    fn spawn(shell: &Shell, options: &str) -> Self {
         let mut process = shell.command(&format!("up --json {options}")).stdout(Stdio::piped()).spawn().unwrap();
         let lines = BufReader::new(process.stdout.take().unwrap()).lines();
         let (sender, events) = channel();
         std::thread::spawn(move || {
             lines.map_while(Result::ok).try_for_each(|line| sender.send(serde_json::from_str(&line).unwrap()))
         });
-        let mut up = Self { process, events, pids: Value::Null, archives: Value::Null };
-        let ready = up.expect("ready");
-        (up.pids, up.archives) = (ready["pids"].clone(), ready["archives"].clone());
-        assert_eq!(up.living(), count);
-        up
+        Self { process, events, pids: Value::Null, archives: Value::Null }
     }
 
     fn expect(&self, kind: &str) -> Value {
@@ -172,4 +176,39 @@ fn up_without_an_access_key_says_so_once_runs_its_validators_and_stops_when_told
 
     kill_process(Pid::from_child(&up.process), Signal::TERM).unwrap();
     eventually("it has stopped", || up.process.try_wait().unwrap().is_some_and(|status| status.success()));
+}
+
+#[test]
+fn up_starts_a_standby_though_its_validators_never_get_ready() {
+    let (shell, host) = (Shell::new(), private_host());
+    shell.json(&format!("init --wallets 10 --host {host} --ignore-size"), 0);
+    (0..3)
+        .for_each(|it| std::fs::remove_dir_all(shell.path(&format!("network/validators/shard-0-seat-{it}"))).unwrap());
+    let up = Up::spawn(&shell, "--ignore-size");
+    eventually("it runs", || shell.path("network/validators/shard-0-seat-6/node.log").exists());
+    shell.json(&format!("standby {host}:7900"), 0);
+    assert_eq!(up.expect("started")["validator"], "standby-0");
+}
+
+#[test]
+fn up_keeps_its_archives_once_every_validator_has_been_started_again_by_hand() {
+    let shell = Shell::new();
+    shell.write("balances.csv", &format!("{},1\n", shell.json("keygen alice.key", 0)["address"].as_str().unwrap()));
+    shell.json(&format!("init --balances balances.csv --host {} --ignore-size", private_host()), 0);
+    let mut up = Up::start(&shell);
+    let restart = |name: &String| {
+        up.signal(name, Signal::TERM);
+        up.expect("exited");
+        let folder = format!("network/validators/{name}");
+        let node = crate::service::Service::spawn(&mut shell.command(&format!("node {folder}")));
+        eventually("it has its folder", || node::is_running(&shell.path(&folder)));
+        node
+    };
+    let by_hand = Vec::from_iter(up.pids.as_object().unwrap().keys().map(restart));
+
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    kill_process(Pid::from_raw(up.archives["archive"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
+    up.expect("archive-exited");
+    drop(by_hand);
+    eventually("it ends with the last of them", || up.process.try_wait().unwrap().is_some());
 }

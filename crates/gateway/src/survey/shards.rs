@@ -10,7 +10,6 @@ use utoipa::ToSchema;
 
 /// An idle shard makes a block a second.
 const STALLED_AFTER: Duration = Duration::from_secs(3);
-const BEHIND_AFTER: Duration = Duration::from_secs(3);
 /// Q4: clients refuse a header that is dated further than this from their clocks.
 const MAX_OFFSET: Duration = Duration::from_secs(10);
 
@@ -146,10 +145,9 @@ impl Track {
 
     fn state(&self, seat: Seat) -> SeatState {
         let Some(status) = &self.statuses[seat.index()] else { return SeatState::Down };
-        let lag = self.believed(|status| status.final_time).unwrap_or_default().since(status.final_time);
         match status.standing {
             ValidatorState::Halted => SeatState::Halted,
-            ValidatorState::Active if lag >= BEHIND_AFTER => SeatState::CatchingUp,
+            ValidatorState::Active if status.is_left_behind(&self.statuses) => SeatState::CatchingUp,
             ValidatorState::Active if self.leadership().is_some_and(|it| it.leader == seat) => SeatState::Leader,
             ValidatorState::Active => SeatState::Following,
             _ => SeatState::CatchingUp,

@@ -26,6 +26,17 @@ fn no_two_seats_share_a_host_nor_three_a_site_where_the_fleet_allows_it() {
 }
 
 #[test]
+fn a_site_is_one_however_its_name_is_capitalized() {
+    let third = standby(0, "x");
+    let bench = Bench::new(1, |genesis| {
+        genesis.directory.standbys = vec![third.clone()];
+        let names = [(key(A, 1), "östra"), (key(A, 2), "Östra"), (third.key, "ÖSTRA ")];
+        genesis.constitution.sites = names.map(|(key, name)| (key, name.into())).into();
+    });
+    assert_eq!(chosen(&bench, None), Ok((third.key, vec![Warning::Crowded(third.key)])));
+}
+
+#[test]
 fn a_key_is_changed_by_a_standby_on_the_same_host() {
     let twin = standby(0, "shard-0-seat-0.invalid");
     let bench = Bench::new(1, |genesis| genesis.directory.standbys = vec![standby(1, "y"), twin.clone()]);

@@ -104,11 +104,13 @@ impl Vitals {
 
 impl Governing {
     fn of(state: &Governance) -> Self {
-        let oldest_pending = state.decisions().find(|decision| !state.is_done(decision.number));
+        // One that is no longer kept is at least as old as the first that is.
+        let made_at = |number| state.decisions().find(|it| it.number >= number).map(|it| it.time);
+        let oldest_pending = state.pending_decisions().min().and_then(made_at);
         let shards = state.directory().sitting().map(|committee| committee.shard());
         let seats_in_a_site = |committee: &Committee| {
             let sites = || committee.members.iter().filter_map(|member| state.site(&member.key));
-            let most = sites().map(|site| sites().filter(|other| *other == site).count()).max();
+            let most = sites().map(|site| sites().filter(|other| governance::is_same_site(other, site)).count()).max();
             (committee.shard(), most.unwrap_or(0) as f64)
         };
         Self {
@@ -116,7 +118,7 @@ impl Governing {
             paused: state.policy().paused,
             spares: state.spares().len(),
             decisions: state.totals().decisions,
-            oldest_pending_s: oldest_pending.map_or(0.0, |decision| state.time().since(decision.time).as_secs_f64()),
+            oldest_pending_s: oldest_pending.map_or(0.0, |time| state.time().since(time).as_secs_f64()),
             verdicts: shards.filter_map(|shard| Some((shard, state.verdict(shard)?.0))).collect(),
         }
     }

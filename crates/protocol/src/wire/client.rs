@@ -256,7 +256,8 @@ pub struct Status {
     pub pool: u64,
     /// Entries of its outgoing streams that are not acknowledged yet.
     pub backlog: u64,
-    /// Whether it would turn a fresh transfer away: its disk is low (N3), or such an expiry is closed (M3).
+    /// Whether it would turn a fresh transfer away: its disk is low (N3), its shard is suspended (D1), or such an
+    /// expiry is closed (M3).
     pub refuses_transfers: bool,
     /// R6: the seats that hold up its muster, if it is calling one. Its own means that too few will leave its view.
     pub waits_for: Vec<Seat>,
@@ -283,5 +284,11 @@ impl Status {
     /// Whether it also holds its copy of the shard's history, so that an operator may go on to the next disk.
     pub fn is_ready(&self) -> bool {
         self.takes_part() && !self.is_backfilling
+    }
+
+    /// Whether three of its `shard`, and so an honest one, are 3 s ahead of it. One that is cut off does not know that.
+    pub fn is_left_behind(&self, shard: &[Option<Self>]) -> bool {
+        let is_ahead = |peer: &&Self| peer.final_time.since(self.final_time) >= std::time::Duration::from_secs(3);
+        shard.iter().flatten().filter(is_ahead).count() >= crate::WEAK_QUORUM
     }
 }

@@ -439,6 +439,7 @@ impl Validator {
             may_leave_out_peers: self.replica.may_leave_out_peers(),
             refuses_transfers: chain.governance().is_none()
                 && (self.clients.disk_low
+                    || chain.tip().is_suspended()
                     || chain.closed_expiries().contains(chain.tip().time() + protocol::DEFAULT_LIFETIME)),
         }
     }
