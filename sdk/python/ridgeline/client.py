@@ -16,6 +16,8 @@ from .failures import Failures
 from .gateway import Gateway
 from .proofs import Balance, Final, Leg, Receipt, balance_of, receipt_of, time_of
 
+# A shard that should have forgotten a payment is still asked, since this clock may be ahead.
+FORGOTTEN_PATIENCE = timedelta(seconds=2)
 NOT_TRUSTED = "the gateway says that it never ran; nothing proves that. If it is your own, set `trusted_gateway`"
 
 
@@ -129,7 +131,7 @@ class Client:
         If a signal interrupts it, the outcome is unknown: pay the same `signed` again.
         """
         sending = Batch()
-        sending.start(self._link, 0, signed, self._patience)
+        sending.start(self._link, 0, signed, self._patience_for(signed))
         return self._payment(signed, sending.next_ended()[1])
 
     def pay_all(self, batch: Iterable[Signed], ended: Callable[[Payment], object], *, concurrency: int = 256) -> None:
@@ -144,7 +146,7 @@ class Client:
         under_way: dict[int, Signed] = {}
 
         def send(tag: int, signed: Signed) -> None:
-            sending.start(self._link, tag, signed, self._patience)
+            sending.start(self._link, tag, signed, self._patience_for(signed))
             under_way[tag] = signed
 
         def tell_one() -> None:
@@ -197,6 +199,10 @@ class Client:
         key, under = (by.key, (by.account, by.id)) if isinstance(by, Authority) else (by, None)
         return self._link.sign(key, json.dumps([intent, under]))
 
+    def _patience_for(self, signed: Signed) -> timedelta:
+        is_for_the_archive = self._gateway is not None and signed._is_past_grace()
+        return min(self._patience, FORGOTTEN_PATIENCE) if is_for_the_archive else self._patience
+
     def _payment(self, signed: Signed, text: str) -> Payment:
         ended = json.loads(text)
         match ended.get("code"):
@@ -206,7 +212,7 @@ class Client:
                 return Payment(signed, "invalid", **ended)
             case "unauthorized":
                 return Payment(signed, "refused", **ended)
-            case "past-grace":
+            case code if code == "past-grace" or (code != "other-network" and signed._is_past_grace()):
                 network, expiry = signed._validity()
                 try:
                     if receipt := self._look_up(signed.id, network=network, expiry=time_of(expiry).isoformat()):

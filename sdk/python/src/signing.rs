@@ -53,6 +53,11 @@ impl Signed {
         self.0.id().to_string()
     }
 
+    /// By this machine's clock.
+    fn _is_past_grace(&self) -> bool {
+        Time::from(SystemTime::now()).since(self.0.expiry()) > protocol::GRACE
+    }
+
     /// The network that it was signed for, and its expiry in microseconds.
     fn _validity(&self) -> (String, u64) {
         (self.0.network().to_string(), self.0.expiry().0)

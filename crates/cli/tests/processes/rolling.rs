@@ -179,7 +179,7 @@ fn it_stops_at_a_validator_that_is_replaced_before_it_comes_back() {
 
     let roll = rig.shell.command("roll --shard 0 --timeout 300 --restart").arg(". ./restart.sh").output().unwrap();
 
-    assert_eq!(rig.shell.read("restarted").lines().count(), 1, "{roll:?}");
+    assert_eq!((rig.shell.read("restarted").lines().count(), rig.validators.exits().len()), (1, 1), "{roll:?}");
     assert!(String::from_utf8_lossy(&roll.stderr).contains("was replaced before it came back"), "{roll:?}");
 }
 
