@@ -91,12 +91,14 @@ pub(crate) fn incomplete() -> Error {
 }
 
 /// With their folder. They must leave out no partition that has left the database.
-fn load_volumes(sql: &mut dyn Connection) -> Result<(PathBuf, Vec<Volume>), Error> {
+pub(crate) fn load_volumes(sql: &mut dyn Connection) -> Result<(PathBuf, Vec<Volume>), Error> {
     let (mut recorded, mut exported, mut volumes) = (Vec::new(), 0, Vec::new());
-    for mut row in
-        sql.query("SELECT exported, first, last, folder FROM catalog LEFT JOIN volumes ON true ORDER BY first", &[])?
-    {
+    let query = "SELECT exported, purged, first, last, folder FROM catalog LEFT JOIN volumes ON true ORDER BY first";
+    for mut row in sql.query(query, &[])? {
         exported = row.number()?;
+        if row.number()? > exported {
+            return Err(Error::Damaged(format!("it has dropped partition {exported}, and lists no files of it")));
+        }
         if let Some(first) = row.number_or_null()? {
             volumes.push(Volume { first, last: row.number()? });
             recorded = row.bytes()?;

@@ -1,6 +1,7 @@
 //! The indexes by id, by account and by reference are written all over, and are slow once they outgrow the database's cache.
 //! So new rows go to a partition of their own from time to time. Each holds a run of every shard's blocks.
 
+use crate::files::Manifest;
 use crate::query::StreamPlace;
 use crate::sql::{Connection, Durability, Value, note_deletion, values};
 use crate::{Database, Error, calendar};
@@ -56,6 +57,38 @@ pub(crate) fn tell_readers(sql: &mut dyn Connection) -> Result<(), Error> {
     sql.query(query, &values![calendar::now()]).map(drop)
 }
 
+/// How a partition was closed. After a failover or a restore it may be open again, or have been closed with other rows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Closure {
+    number: u64,
+    time: u64,
+    /// The sum of the shards' last.
+    heights: Option<u64>,
+}
+
+impl Closure {
+    /// In a transaction. Those who chose the partition while it was open may still be writing to it.
+    pub fn await_writers(sql: &mut dyn Connection, number: u64) -> Result<Self, Error> {
+        sql.await_writers_of("partition_shards")?;
+        Self::load(sql, number)
+    }
+
+    pub fn require_same(self, sql: &mut dyn Connection) -> Result<(), Error> {
+        if Self::load(sql, self.number)? == self { Ok(()) } else { Err(has_changed(self.number)) }
+    }
+
+    fn load(sql: &mut dyn Connection, number: u64) -> Result<Self, Error> {
+        let query = "SELECT opened_at, (SELECT CAST(sum(height) AS BIGINT) FROM partition_shards WHERE number = $1)
+                     FROM partitions WHERE number = $1 + 1";
+        let mut row = sql.query(query, &values![number])?.pop().ok_or_else(|| has_changed(number))?;
+        Ok(Self { number, time: row.number()?, heights: row.number_or_null()? })
+    }
+}
+
+fn has_changed(number: u64) -> Error {
+    Error::Database(format!("its partition {number} has changed while it was moved"))
+}
+
 #[derive(PartialEq, Eq)]
 pub(crate) struct ShardsEnd {
     /// Of its blocks in the partition, which may be none.
@@ -96,6 +129,11 @@ impl Ends {
         counts.is_none_or(|it| it.received <= place.position) || self.forwarded.contains(place)
     }
 
+    /// By the ledger shards to each other, since the genesis.
+    pub fn messages_sent(&self) -> u64 {
+        self.shards.values().flat_map(|end| end.counts.iter().skip(1)).fold(0, |sum, it| sum.wrapping_add(it.sent))
+    }
+
     /// A condition: whether a row of the table is of this partition, or of an earlier one.
     pub fn covers(&self, table: &str) -> String {
         let cases = self.shards.iter().map(|(shard, end)| format!(" WHEN {} THEN {}", shard.0, end.heights.end().0));
@@ -103,8 +141,13 @@ impl Ends {
     }
 }
 
-/// Drops the rows of the oldest partition, which is in files. Says whether it got to the end.
-pub(crate) fn purge(database: &Database, number: u64, may_go_on: impl Fn() -> bool) -> Result<bool, Error> {
+/// Drops the rows of the oldest partition, which is in these files. Says whether it got to the end.
+pub(crate) fn purge(
+    database: &Database,
+    number: u64,
+    files: &Manifest,
+    may_go_on: impl Fn() -> bool,
+) -> Result<bool, Error> {
     let mut looks = 0..;
     while database.with(|sql| sql.is_partition_needed(number))? {
         if !may_go_on() {
@@ -115,7 +158,10 @@ pub(crate) fn purge(database: &Database, number: u64, may_go_on: impl Fn() -> bo
         }
         std::thread::sleep(LOOK_INTERVAL);
     }
-    let ends = database.with(|sql| (!sql.has_partitions()).then(|| Ends::of(sql, number)).transpose())?;
+    let ends = database.with(|sql| {
+        files.require_listed(sql)?;
+        (!sql.has_partitions()).then(|| Ends::of(sql, number)).transpose()
+    })?;
     // What leads to a row goes before that row.
     let keys = [
         ("movements", "account, generation, height, step"),
@@ -130,14 +176,22 @@ pub(crate) fn purge(database: &Database, number: u64, may_go_on: impl Fn() -> bo
             if !may_go_on() {
                 return Ok(false);
             }
-            from = database.transaction(Durability::Lazy, |sql| delete_some(sql, ends, (table, key), first))?;
+            from = database.transaction(Durability::Lazy, |sql| {
+                files.require_listed(sql)?;
+                delete_some(sql, ends, (table, key), first)
+            })?;
             // The shards' writers get their turn at the one connection.
             std::thread::sleep(Duration::from_millis(1));
         }
     }
+    if !may_go_on() {
+        return Ok(false);
+    }
     database.transaction(Durability::Synced, |sql| {
+        files.require_listed(sql)?;
         sql.drop_partition(number)?;
-        sql.query("UPDATE catalog SET purged = $1", &values![number + 1])?;
+        let update = "UPDATE catalog SET purged = purged + 1 WHERE purged = $1 RETURNING purged";
+        sql.query(update, &values![number])?.pop().ok_or_else(|| has_changed(number))?;
         note_deletion(sql).map(|()| true)
     })
 }

@@ -1,17 +1,21 @@
 //! A file of which no byte is given out unchecked. Parquet's own checksums would leave out its footer and its indexes, and could
 //! not tell one whole file from another.
 
+use super::failed;
+use crate::Error;
 use bytes::{Buf, Bytes};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 const BLOCK_BYTES: usize = 16 << 10;
+const BYTES_PER_READ: usize = 64 * BLOCK_BYTES;
 
-#[derive(Default)]
+#[derive(Default, PartialEq, Eq)]
 pub struct Checksums {
     pub size: u64,
     /// Of each block.
@@ -42,8 +46,27 @@ impl Write for SummingFile {
 }
 
 pub struct CheckedFile {
-    pub file: File,
+    pub path: PathBuf,
+    file: File,
     pub checksums: Arc<Checksums>,
+}
+
+impl CheckedFile {
+    pub fn open(path: PathBuf, checksums: Arc<Checksums>) -> Result<Self, Error> {
+        let file = File::open(&path).map_err(failed(&path))?;
+        Ok(Self { path, file, checksums })
+    }
+
+    /// Its footer says where all its pages lie, which tells it from another file of that name.
+    pub fn ends_rightly(&self) -> bool {
+        let length = BLOCK_BYTES.min(self.len() as usize);
+        self.get_bytes(self.len() - length as u64, length).is_ok()
+    }
+
+    pub fn verify(&self) -> Result<(), Error> {
+        let read = |start| self.get_bytes(start, BYTES_PER_READ.min((self.len() - start) as usize)).map(drop);
+        (0..self.len()).step_by(BYTES_PER_READ).try_for_each(read).map_err(failed(&self.path))
+    }
 }
 
 impl Length for CheckedFile {

@@ -4,15 +4,18 @@
 mod checked;
 pub mod keys;
 pub mod lines;
+mod manifest;
+pub mod places;
 mod reading;
 pub mod schema;
 mod table;
 mod table_writer;
 mod writing;
 
+pub use manifest::Manifest;
 pub use reading::{Reader, StoredBlock};
 pub use table::{Caches, Table};
-pub use writing::Writer;
+pub use writing::{Writer, Written};
 
 use crate::Error;
 use schema::Kind;
@@ -43,8 +46,15 @@ pub fn failed<E: Display>(path: &Path) -> impl Fn(E) -> Error {
     move |why| Error::File { path: path.into(), why: why.to_string() }
 }
 
-/// They hold riders' travel, so only the archive's user and group may enter.
+/// They hold riders' travel, so only the archive's user and group may enter. A new one outlasts a power cut.
 pub fn make_folder(path: &Path) -> Result<(), Error> {
     use std::os::unix::fs::DirBuilderExt;
-    std::fs::DirBuilder::new().recursive(true).mode(0o750).create(path).map_err(failed(path))
+    let path = &std::path::absolute(path).map_err(failed(path))?;
+    let new = path.ancestors().take_while(|it| !it.exists()).count();
+    std::fs::DirBuilder::new().recursive(true).mode(0o750).create(path).map_err(failed(path))?;
+    path.ancestors().skip(1).take(new).try_for_each(sync)
+}
+
+fn sync(folder: &Path) -> Result<(), Error> {
+    std::fs::File::open(folder).and_then(|it| it.sync_all()).map_err(failed(folder))
 }

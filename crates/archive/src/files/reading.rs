@@ -4,14 +4,13 @@ use super::checked::Checksums;
 use super::lines::Line;
 use super::schema::{Column, Kind};
 use super::table::{Caches, Table};
-use super::{Volume, failed, keys};
+use super::{Volume, failed, keys, places};
 use crate::query::{Change, Listing, Scan};
-use crate::sql::{Connection, Value, values};
+use crate::sql::Connection;
 use crate::{ArchivedTransfer, Cursor, Error, Movement, Origin};
-use protocol::{Address, Height, NetworkId, ShardId, codec};
+use protocol::{Address, Height, NetworkId, ShardId};
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
-use std::sync::Arc;
 
 /// A row of `blocks`.
 pub struct StoredBlock {
@@ -78,14 +77,9 @@ impl<'a, 's> Reader<'a, 's> {
     }
 
     pub fn open(&mut self, kind: Kind) -> Result<Table<'a>, Error> {
-        let (Volume { first, last }, path) = (self.volume, self.volume.path(self.folder, kind));
-        Table::open(path.clone(), (self.volume, kind), self.caches, || {
-            let query = "SELECT size, checksums FROM files WHERE first = $1 AND last = $2 AND kind = $3";
-            let row = self.sql.query(query, &values![first, last, Value::Word(kind.name())])?.pop();
-            let mut row =
-                row.ok_or_else(|| Error::Damaged(format!("it has lost the checksums of {}", path.display())))?;
-            Ok(Arc::new(Checksums { size: row.number()?, blocks: codec::decode(&row.bytes()?)? }))
-        })
+        let name = (self.volume, kind);
+        let checksums = self.caches.checksums(name).map_or_else(|| Checksums::load(self.sql, self.volume, kind), Ok)?;
+        Table::open(places::find(self.folder, name, &checksums)?, name, self.caches)
     }
 
     fn table(&mut self, kind: Kind) -> Result<&mut Table<'a>, Error> {

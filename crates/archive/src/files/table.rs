@@ -13,7 +13,6 @@ use parquet::file::page_index::offset_index::PageLocation;
 use parquet::file::reader::{ChunkReader, SerializedPageReader};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use std::fs::File;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -69,6 +68,12 @@ impl Default for Caches {
     }
 }
 
+impl Caches {
+    pub(super) fn checksums(&self, name: Name) -> Option<Arc<Checksums>> {
+        self.footers.get(&name).map(|footer| footer.checksums.clone())
+    }
+}
+
 pub struct Table<'a> {
     pub path: PathBuf,
     name: Name,
@@ -80,15 +85,8 @@ pub struct Table<'a> {
 }
 
 impl<'a> Table<'a> {
-    pub fn open(
-        path: PathBuf,
-        name: Name,
-        caches: &'a Caches,
-        checksums: impl FnOnce() -> Result<Arc<Checksums>, Error>,
-    ) -> Result<Self, Error> {
-        let (file, known) = (File::open(&path).map_err(failed(&path))?, caches.footers.get(&name));
-        let checksums = known.as_ref().map_or_else(checksums, |footer| Ok(footer.checksums.clone()))?;
-        let file = Arc::new(CheckedFile { file, checksums });
+    pub(super) fn open(file: CheckedFile, name: Name, caches: &'a Caches) -> Result<Self, Error> {
+        let (path, file) = (file.path.clone(), Arc::new(file));
         let footer = caches.footers.get_or_insert_with(&name, || read_footer(&file)).map_err(failed(&path))?;
         Ok(Self { path, name, caches, file, footer, pages: vec![Arc::default(); name.1.columns().len()] })
     }

@@ -1,17 +1,17 @@
 //! Writes a volume in a scratch folder, reads all of it back, and only then puts it in its place.
 
-use super::checked::Checksums;
+use super::checked::CheckedFile;
 use super::keys::{self, Sorter};
 use super::lines::Line;
 use super::schema::Kind;
 use super::table::{Caches, Table};
 use super::table_writer::TableWriter;
-use super::{StoredBlock, Volume, failed, make_folder};
+use super::{Manifest, StoredBlock, Volume, failed, make_folder, places};
+use crate::Error;
 use crate::query::StreamPlace;
-use crate::sql::{Connection, Value, values};
-use crate::{Error, calendar};
+use crate::sql::values;
 use protocol::{NetworkId, codec};
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -93,16 +93,13 @@ impl Writer {
         for (kind, table) in Kind::ALL.into_iter().zip(self.tables) {
             let (checksums, caches, path) =
                 (Arc::new(table.finish()?), Caches::default(), self.scratch.0.join(kind.name()));
-            let table = Table::open(path.clone(), (self.volume, kind), &caches, || Ok(checksums.clone()))?;
+            let table = Table::open(CheckedFile::open(path.clone(), checksums.clone())?, (self.volume, kind), &caches)?;
             if read_back(table, network)? != Some(self.digests[kind as usize]) {
                 return Err(failed(&path)("it does not give back what was written"));
             }
             files.push(checksums);
         }
-        for kind in Kind::ALL {
-            publish(&self.scratch.0.join(kind.name()), &self.volume.path(&self.folder, kind))?;
-        }
-        sync(&self.folder).map(|()| Written { volume: self.volume, files })
+        Ok(Written { manifest: Manifest { volume: self.volume, files }, folder: self.folder, scratch: self.scratch })
     }
 }
 
@@ -124,40 +121,15 @@ fn read_back(mut table: Table, network: NetworkId) -> Result<Option<Digest>, Err
     Ok(Some(digest))
 }
 
-/// A file that is in the way is kept. If the database has been restored from a backup, it may hold more than this one.
-fn publish(from: &Path, to: &Path) -> Result<(), Error> {
-    let folder = to.parent().expect("it is in a folder");
-    make_folder(folder)?;
-    if to.exists() {
-        let aside = to.with_extension(format!("replaced-{}", calendar::now().0));
-        fs::rename(to, &aside).map_err(failed(to))?;
-        tracing::warn!("{} is not this database's. Delete it if a crash has left it behind", aside.display());
-    }
-    fs::rename(from, to).map_err(failed(to)).and_then(|()| sync(folder))
-}
-
-fn sync(folder: &Path) -> Result<(), Error> {
-    File::open(folder).and_then(|it| it.sync_all()).map_err(failed(folder))
-}
-
-/// A volume that is checked and in its place.
+/// A volume that is checked, and still in its scratch folder.
 pub struct Written {
-    volume: Volume,
-    files: Vec<Arc<Checksums>>,
+    pub manifest: Manifest,
+    folder: PathBuf,
+    scratch: Scratch,
 }
 
 impl Written {
-    /// In place of those that it covers.
-    pub fn list(&self, sql: &mut dyn Connection) -> Result<(), Error> {
-        let Volume { first, last } = self.volume;
-        sql.query("DELETE FROM volumes WHERE first >= $1 AND last <= $2", &values![first, last])?;
-        sql.insert("volumes", &[&values![first, last]])?;
-        for (kind, file) in Kind::ALL.into_iter().zip(&self.files) {
-            sql.insert(
-                "files",
-                &[&values![first, last, Value::Word(kind.name()), file.size, codec::encode(&file.blocks)]],
-            )?;
-        }
-        crate::partitions::tell_readers(sql)
+    pub fn put_in_place(&self, kind: Kind) -> Result<(), Error> {
+        places::move_file(&self.scratch.0.join(kind.name()), &self.manifest.volume.path(&self.folder, kind))
     }
 }

@@ -3,23 +3,43 @@
 use super::{Shared, Stop};
 use crate::{Error, Folder, Housekeeper, Pause};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(300);
+/// Another process of this archive may be just starting, with a folder of its own.
+const FOLDER_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) fn start(shared: &Arc<Shared>, stop: &Arc<Stop>, threads: &mut JoinSet<Result<(), Error>>) {
-    let housekeeper = Housekeeper::new(shared.database.clone(), shared.settings.keeping.clone());
-    if shared.settings.keeping.files.is_some() {
+    let housekeeper = Housekeeper::new(shared.database.clone(), shared.settings.keeping.clone())
+        .with_max_rewind(shared.settings.sign_after);
+    threads.spawn_blocking({
+        let work = if shared.settings.keeping.files.is_some() { keep_files } else { require_own_files };
         let (housekeeper, shared, stop) = (housekeeper.clone(), shared.clone(), stop.clone());
-        threads.spawn_blocking(move || keep_files(&housekeeper, &shared, &stop));
-    }
+        move || work(&housekeeper, &shared, &stop)
+    });
     let stop = stop.clone();
     threads.spawn_blocking(move || {
         repeat(&stop, "open a new partition", || housekeeper.roll());
         Ok(())
     });
+}
+
+fn require_own_files(
+    housekeeper: &Housekeeper,
+    Shared { settings, genesis, .. }: &Shared,
+    stop: &Arc<Stop>,
+) -> Result<(), Error> {
+    let started = Instant::now();
+    while let Some(key) = settings.key.as_ref().filter(|_| !stop.is_asked()) {
+        match housekeeper.require_own_files(genesis.network, key.public()) {
+            Err(why @ Error::Setup(_)) if started.elapsed() > FOLDER_PATIENCE => return Err(why),
+            Err(_) => stop.sleep(INTERVAL),
+            Ok(()) => break,
+        }
+    }
+    Ok(())
 }
 
 /// A folder that cannot be used ends the archive, since its operator has just named it.

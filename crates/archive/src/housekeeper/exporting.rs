@@ -1,11 +1,11 @@
 //! Copies a partition to files. Its rows are read as a merchant's are, with every check. Those that no answer shows (G2) are left out.
 
-use super::folder::{Folder, Pause, stopped};
+use super::folder::{Folder, Pause, go_on};
 use crate::catalog::Home;
 use crate::files::lines::Line;
 use crate::files::schema::Kind;
 use crate::files::{StoredBlock, Volume, Writer};
-use crate::partitions::Ends;
+use crate::partitions::{Closure, Ends};
 use crate::progress::{Coverage, Progress};
 use crate::query::{Change, Searcher, does_not_add_up, movements_with_transfers};
 use crate::sql::{Connection, Durability, Value, values};
@@ -27,8 +27,9 @@ impl Folder {
     /// Says whether it could begin.
     pub(super) fn write_partition(&self, number: u64, pause: Pause) -> Result<bool, Error> {
         self.require_files()?;
-        self.database.transaction(Durability::Lazy, |sql| sql.await_writers_of("partition_shards"))?;
+        let closure = self.database.transaction(Durability::Lazy, |sql| Closure::await_writers(sql, number))?;
         let found = self.archive.ask(|sql, coverage| {
+            closure.require_same(sql)?;
             let (ends, settled) = (Ends::of(sql, number)?, Settled::load(sql, coverage)?);
             if ends.shards.iter().any(|(&shard, it)| settled.require(shard, *it.heights.end()).is_err()) {
                 return Ok(None);
@@ -40,7 +41,7 @@ impl Folder {
                 .map(|it| it.transfers)
                 .sum::<u64>()
                 .saturating_sub(count_hidden(sql, coverage, &ends)?);
-            Ok(Some((Export { folder: self, pause, home, ends }, transfers, coverage.network)))
+            Ok(Some((Export { folder: self, pause, home, closure, ends }, transfers, coverage.network)))
         })?;
         let Some((export, transfers, network)) = found else { return Ok(false) };
         let mut writer = Writer::create(&self.path, Volume { first: number, last: number })?;
@@ -51,14 +52,12 @@ impl Folder {
         if let Some((shard, height)) = needed.into_iter().next() {
             return Err(Error::Damaged(format!("block {height} of shard {shard}: it is missing")));
         }
-        let written = writer.finish(transfers, network)?;
-        self.database.transaction(Durability::Synced, |sql| {
+        self.publish(&writer.finish(transfers, network)?, pause, |sql| {
             let update = "UPDATE catalog SET exported = exported + 1 WHERE exported = $1 RETURNING exported";
-            if sql.query(update, &values![number])?.is_empty() || Ends::of(sql, number)?.shards != export.ends.shards {
-                return Err(Error::Database(format!("its partition {number} has changed while it was copied")));
+            if sql.query(update, &values![number])?.is_empty() {
+                return Err(Error::Database(format!("its partition {number} is no longer the next to move")));
             }
-            self.record_path(sql)?;
-            written.list(sql)
+            closure.require_same(sql)
         })?;
         tracing::info!("partition {number}, with {transfers} transfers, is in {}", self.path.display());
         Ok(true)
@@ -106,17 +105,20 @@ struct Export<'a> {
     folder: &'a Folder,
     pause: Pause<'a>,
     home: Home,
+    closure: Closure,
     ends: Ends,
 }
 
 impl Export<'_> {
     /// It waits for as long as the shard of some credit's payer is behind.
     fn patiently<T>(&self, mut question: impl FnMut(Searcher) -> Result<T, Error>) -> Result<T, Error> {
-        if !(self.pause)(Duration::ZERO) {
-            return Err(stopped());
-        }
+        go_on(self.pause)?;
         loop {
-            match self.folder.archive.ask(|sql, coverage| question(Searcher { sql, coverage })) {
+            let answer = self.folder.archive.ask(|sql, coverage| {
+                self.closure.require_same(sql)?;
+                question(Searcher { sql, coverage })
+            });
+            match answer {
                 Err(why) if why.is_too_soon() && (self.pause)(RETRY_PAUSE) => {}
                 answer => return answer,
             }

@@ -1,15 +1,16 @@
 //! The folder of an archive's files, as the one process that writes to it has it.
 
+use super::owner::Ownership;
 use super::{Housekeeper, MAX_PARTITIONS};
 use crate::catalog::incomplete;
 use crate::files::schema::Kind;
-use crate::files::{Volume, failed, make_folder};
+use crate::files::{Volume, Written, failed, make_folder};
 use crate::sql::{Connection, Durability, values};
-use crate::{Archive, Database, Error, Location, calendar, partitions};
+use crate::{Archive, Database, Error, Location, calendar, lock, partitions};
 use protocol::{Genesis, PublicKey, Time};
-use std::fs::{self, File, TryLockError};
+use std::fs;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 /// With so many in PostgreSQL, the oldest goes to files however young it is.
@@ -22,8 +23,11 @@ pub struct Folder {
     pub(super) path: PathBuf,
     pub(super) database: Arc<Database>,
     pub(super) archive: Archive,
-    pub(super) keep: Duration,
-    _lock: File,
+    keep: Duration,
+    pub(super) keep_superseded: Duration,
+    /// The version of the catalog by which the files lie. Whoever moves one holds this lock.
+    pub(super) arranged_for: Mutex<Option<u64>>,
+    ownership: Ownership,
 }
 
 impl Housekeeper {
@@ -36,32 +40,18 @@ impl Housekeeper {
     ) -> Result<Option<Folder>, Error> {
         let Some(path) = &self.keeping.files else { return Ok(None) };
         let path = make_folder(path).and_then(|()| path.canonicalize().map_err(failed(path)))?;
-        let (owner, ours) = (
-            path.join("owner"),
-            format!(
-                "network {}, archive {}\n",
-                genesis.network,
-                key.map_or("without a key".into(), |key| key.to_string())
-            ),
-        );
-        let lock = File::options().append(true).create(true).open(&owner).map_err(failed(&owner))?;
-        let locked = lock.try_lock();
-        let found = fs::read_to_string(&owner).map_err(failed(&owner))?;
-        if !found.is_empty() && found != ours {
-            return Err(Error::Setup(format!(
-                "{} names another archive, and each needs a folder of its own. If this is a copy for this archive, or its key has changed, delete that file",
-                owner.display()
-            )));
-        }
-        match locked {
-            Err(TryLockError::WouldBlock) => return Ok(None),
-            locked => locked.map_err(failed(&owner))?,
-        }
-        let archive = Archive::new(at.clone(), genesis.clone());
-        let folder = Folder { path, database: self.database.clone(), archive, keep: self.keeping.keep, _lock: lock };
-        folder.tend_superseded()?;
+        let Some(ownership) = self.own(&path, genesis.network, key)? else { return Ok(None) };
+        let folder = Folder {
+            path,
+            database: self.database.clone(),
+            archive: Archive::new(at.clone(), genesis.clone()),
+            keep: self.keeping.keep,
+            keep_superseded: self.keeping.keep.max(self.max_rewind),
+            arranged_for: Mutex::default(),
+            ownership,
+        };
         folder.require_files()?;
-        fs::write(&owner, ours).map_err(failed(&owner))?;
+        folder.ownership.record()?;
         let _ = fs::remove_dir_all(folder.path.join("unfinished"));
         self.database.transaction(Durability::Synced, |sql| {
             folder.record_path(sql)?;
@@ -80,13 +70,38 @@ impl Folder {
     /// Readers must not be sent to a folder that lacks the files so far, and no row may be dropped for one. It may be
     /// a standby's own, or have lost its mount.
     pub(super) fn require_files(&self) -> Result<(), Error> {
+        self.arrange()?;
         self.archive.ask(|_, coverage| {
             let mut files = coverage.catalog.volumes().flat_map(|it| Kind::ALL.map(|kind| it.path(&self.path, kind)));
             files.try_for_each(|file| file.metadata().map(drop).map_err(failed(&file)))
         })
     }
 
-    pub(super) fn record_path(&self, sql: &mut dyn Connection) -> Result<(), Error> {
+    pub(super) fn in_catalog(&self, column: &str) -> Result<u64, Error> {
+        let row = self.database.with(|sql| sql.query(&format!("SELECT {column} FROM catalog"), &[]))?.pop();
+        row.ok_or_else(incomplete)?.number()
+    }
+
+    /// Puts a new volume in its place, and lists it. `prepare` runs first in that transaction, and fails unless the database
+    /// still has what the volume was made from.
+    pub(super) fn publish(
+        &self,
+        written: &Written,
+        pause: Pause,
+        prepare: impl FnOnce(&mut dyn Connection) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let mut arranged_for = lock(&self.arranged_for);
+        *arranged_for = None;
+        go_on(pause)?;
+        Kind::ALL.into_iter().try_for_each(|kind| written.put_in_place(kind).and_then(|()| go_on(pause)))?;
+        self.database.transaction(Durability::Synced, |sql| {
+            prepare(sql)?;
+            self.record_path(sql)?;
+            written.manifest.list(sql)
+        })
+    }
+
+    fn record_path(&self, sql: &mut dyn Connection) -> Result<(), Error> {
         let path = self.path.as_os_str().as_encoded_bytes().to_vec();
         sql.query("UPDATE catalog SET folder = $1", &values![path]).map(drop)
     }
@@ -102,7 +117,9 @@ impl Folder {
             (row.number()?, row.number()?, row.number()?, row.number_or_null()?);
         if purged < exported {
             self.require_files()?;
-            return partitions::purge(&self.database, purged, || pause(Duration::ZERO));
+            let files = self.manifest(Volume { first: purged, last: purged })?;
+            files.verify(&self.path)?;
+            return partitions::purge(&self.database, purged, &files, || pause(Duration::ZERO));
         }
         let is_old = closed_at.is_some_and(|time| calendar::now().since(Time(time)) >= self.keep);
         if is_old || (has_partitions && newest >= exported + CROWDED) {
@@ -113,6 +130,6 @@ impl Folder {
     }
 }
 
-pub(super) fn stopped() -> Error {
-    Error::Setup("it was stopped".into())
+pub(super) fn go_on(pause: Pause) -> Result<(), Error> {
+    if pause(Duration::ZERO) { Ok(()) } else { Err(Error::Setup("it was stopped".into())) }
 }

@@ -1,51 +1,41 @@
 //! A look-up by id, or a rider's history, may have to ask every volume. So small ones are merged.
 
-use super::folder::{Folder, Pause, stopped};
+use super::folder::{Folder, Pause, go_on};
 use crate::Error;
-use crate::catalog::incomplete;
 use crate::files::schema::Kind;
-use crate::files::{Caches, Reader, Table, Volume, Writer, failed, make_folder};
+use crate::files::{Caches, Manifest, Table, Volume, Writer};
 use crate::partitions::Ends;
-use crate::sql::{Durability, values};
+use crate::sql::values;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
 
 /// So many of one size become one.
 const VOLUMES_PER_MERGE: usize = 16;
 /// Of the largest. So a row is written three times in all.
 const MAX_PARTITIONS_PER_VOLUME: u64 = 256;
 const ROWS_PER_STEP: u64 = 4096;
-/// Files wait in this folder after a merge, since a backup or a replica of the database may still list them.
-/// Its name sorts last, so a copy that goes by the alphabet misses no file that moves meanwhile.
-const SUPERSEDED: &str = "superseded";
 
 impl Folder {
-    /// Merges volumes if that is due, or sets aside the files of those that were merged. Says whether it did either.
+    /// Clears away the files of volumes that were merged, and merges others if that is due. Says whether it was.
     pub fn merge(&self, pause: Pause) -> Result<bool, Error> {
-        if self.supersede_merged()? {
-            return Ok(true);
-        }
-        self.tend_superseded()?;
+        self.arrange()?;
+        self.delete_superseded(pause)?;
         let (mut volumes, size) = (self.volumes()?, |it: &Volume| it.last + 1 - it.first);
         // A credit that is still in SQLite finds its transfer by a key that the merge would leave out.
-        let purged = self.database.with(|sql| sql.query("SELECT purged FROM catalog", &[]))?.pop();
-        let purged = purged.ok_or_else(incomplete)?.number()?;
+        let purged = self.in_catalog("purged")?;
         volumes.retain(|it| it.last < purged);
         let is_due = |run: &&[Volume]| {
             size(&run[0]) < MAX_PARTITIONS_PER_VOLUME && run.iter().all(|it| size(it) == size(&run[0]))
         };
         let Some(run) = volumes.windows(VOLUMES_PER_MERGE).find(is_due) else { return Ok(false) };
         let (merged, caches) = (Volume { first: run[0].first, last: run[run.len() - 1].last }, Caches::default());
-        let (ends, network) = self.archive.ask(|sql, coverage| Ok((Ends::of(sql, merged.last)?, coverage.network)))?;
+        let (sources, ends, network) = self.archive.ask(|sql, coverage| {
+            let sources = run.iter().map(|&it| Manifest::load(sql, it)).collect::<Result<Vec<_>, _>>()?;
+            Ok((sources, Ends::of(sql, merged.last)?, coverage.network))
+        })?;
         let (mut writer, mut transfers) = (Writer::create(&self.path, merged)?, 0);
         for kind in [Kind::Debits, Kind::Credits, Kind::Others, Kind::Blocks] {
-            let tables: Vec<_> = self.archive.ask(|sql, _| {
-                run.iter().map(|&it| Reader::new(sql, it, &self.path, &caches, network).open(kind)).collect()
-            })?;
+            let tables = sources.iter().map(|it| it.open(&self.path, kind, &caches)).collect::<Result<Vec<_>, _>>()?;
             if let Kind::Debits | Kind::Others = kind {
                 transfers += tables.iter().map(|it| it.rows().end).sum::<u64>();
             }
@@ -54,47 +44,14 @@ impl Folder {
                 _ => writer.add_line(&table.line(row, network)?, |place| ends.may_land_later(place)),
             })?;
         }
-        let written = writer.finish(transfers, network)?;
-        self.database.transaction(Durability::Synced, |sql| written.list(sql)).map(|()| true)
-    }
-
-    fn supersede_merged(&self) -> Result<bool, Error> {
-        let query = "SELECT f.first, f.last FROM volumes v, files f
-                     WHERE f.first >= v.first AND f.first <= v.last AND f.last - f.first < v.last - v.first LIMIT 1";
-        let Some(mut row) = self.database.with(|sql| sql.query(query, &[]))?.pop() else { return Ok(false) };
-        let volume = Volume { first: row.number()?, last: row.number()? };
-        move_files(volume, &self.path, &self.path.join(SUPERSEDED))?;
-        let delete = "DELETE FROM files WHERE first = $1 AND last = $2";
-        self.database
-            .transaction(Durability::Lazy, |sql| sql.query(delete, &values![volume.first, volume.last]))
-            .map(|_| true)
-    }
-
-    /// Brings back those that the database lists again, and deletes those that have waited for as long as rows do.
-    pub(super) fn tend_superseded(&self) -> Result<(), Error> {
-        let aside = self.path.join(SUPERSEDED);
-        self.volumes()?.into_iter().try_for_each(|volume| move_files(volume, &aside, &self.path))?;
-        for folder in Kind::ALL.map(|kind| aside.join(kind.name())).into_iter().filter(|it| it.exists()) {
-            for entry in folder.read_dir().map_err(failed(&folder))? {
-                let file = entry.map_err(failed(&folder))?.path();
-                let moved_at = Duration::from_secs(file.metadata().map_err(failed(&file))?.ctime().unsigned_abs());
-                if (UNIX_EPOCH + moved_at).elapsed().is_ok_and(|waited| waited >= self.keep) {
-                    fs::remove_file(&file).map_err(failed(&file))?;
-                }
+        self.publish(&writer.finish(transfers, network)?, pause, |sql| {
+            if sql.query("SELECT purged FROM catalog WHERE purged > $1", &values![merged.last])?.is_empty() {
+                return Err(Error::Database(format!("it has gone back while {} was merged", merged.name())));
             }
-        }
-        Ok(())
+            sources.iter().try_for_each(|it| it.require_listed(sql))
+        })?;
+        Ok(true)
     }
-}
-
-/// Those that are there.
-fn move_files(volume: Volume, from: &Path, to: &Path) -> Result<(), Error> {
-    for kind in Kind::ALL.into_iter().filter(|&kind| volume.path(from, kind).exists()) {
-        let file = volume.path(from, kind);
-        make_folder(&to.join(kind.name()))?;
-        fs::rename(&file, volume.path(to, kind)).map_err(failed(&file))?;
-    }
-    Ok(())
 }
 
 fn in_order(
@@ -110,8 +67,8 @@ fn in_order(
         heads.extend(head(table, index, 0)?);
     }
     while let Some(Reverse((_, index, row))) = heads.pop() {
-        if row % ROWS_PER_STEP == 0 && !pause(Duration::ZERO) {
-            return Err(stopped());
+        if row % ROWS_PER_STEP == 0 {
+            go_on(pause)?;
         }
         take(&mut tables[index], row)?;
         heads.extend(head(&mut tables[index], index, row + 1)?);

@@ -3,6 +3,8 @@
 mod exporting;
 mod folder;
 mod merging;
+mod owner;
+mod tidying;
 
 pub use folder::{Folder, Pause};
 
@@ -41,11 +43,17 @@ impl Default for Keeping {
 pub struct Housekeeper {
     database: Arc<Database>,
     keeping: Keeping,
+    max_rewind: Duration,
 }
 
 impl Housekeeper {
     pub fn new(database: Arc<Database>, keeping: Keeping) -> Self {
-        Self { database, keeping }
+        Self { database, keeping, max_rewind: Duration::ZERO }
+    }
+
+    /// A failover may take the database back by so much. No file is deleted that it might list then.
+    pub fn with_max_rewind(self, max_rewind: Duration) -> Self {
+        Self { max_rewind, ..self }
     }
 
     /// Opens the next partition if that is due, and says whether it did.

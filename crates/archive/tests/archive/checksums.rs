@@ -62,6 +62,28 @@ fn a_flipped_bit_in_a_new_sqlite_file_is_noticed() {
 }
 
 #[test]
+fn a_zeroed_sector_is_noticed_though_it_held_the_pages_checksum() {
+    let folder = TempDir::new().unwrap();
+    let [file, damaged] = ["archive", "damaged"].map(|name| folder.path().join(name));
+    let mut world = World::new();
+    let orders = Vec::from_iter((0..100).map(|number| format!("order-{number}")));
+    orders.iter().for_each(|order| drop(world.pay(0, 1, 1, order)));
+    Books::at(sqlite(&file), &world).catch_up(&world, SHARDS);
+    let sound = fs::read(&file).unwrap();
+    for (end, length) in (PAGE_BYTES..=sound.len()).step_by(PAGE_BYTES).flat_map(|end| [(end, 512), (end, 3584)]) {
+        let mut bytes = sound.clone();
+        bytes[end - length..end].fill(0);
+        fs::write(&damaged, bytes).unwrap();
+        let (archive, none) = (Archive::new(sqlite(&damaged), world.genesis.clone()), ReadToken::default());
+        for order in &orders {
+            let page = archive.by_reference(fixtures::address(1), &order.parse().unwrap(), Cursor::END, 9, &none);
+            let found = page.map(|it| it.items.len());
+            assert!(matches!(found, Ok(1) | Err(Error::Damaged(_))), "{found:?} of {order} with zeros before {end}");
+        }
+    }
+}
+
+#[test]
 fn a_sqlite_file_without_checksums_opens_and_gets_them_as_it_is_told() {
     let folder = TempDir::new().unwrap();
     let file = folder.path().join("archive.sqlite");
@@ -94,6 +116,27 @@ fn a_file_that_other_programs_have_read_or_backed_up_is_sound() {
 
     assert!(truth.is_ok() && !folder.path().join("crashed-wal").exists());
     assert_eq!([crashed, backup].map(|it| lists(&world, sqlite(&it))), [truth.clone(), truth]);
+}
+
+/// Those have no checksums, and many end in zeros once rows have been deleted.
+#[test]
+fn no_page_that_another_program_has_moved_out_of_the_log_is_taken_for_damaged() {
+    let (mut world, folder) = (World::new(), TempDir::new().unwrap());
+    let mut books = Books::in_sqlite(&world);
+    for round in 0..6 {
+        match round % 3 {
+            0 => drop(crate::files::live(&mut world, &mut books)),
+            1 if round == 1 => drop(crate::large_accounts::trade(&mut world, &mut books)),
+            _ => crate::files::export(&books, &folder.path().join("files"), 2).unwrap(),
+        }
+        SHARDS.into_iter().for_each(|shard| books.scribe(shard).checkpoint().unwrap());
+        let crashed = folder.path().join(round.to_string());
+        for suffix in ["", "-wal"] {
+            fs::copy(format!("{}{suffix}", books.location), format!("{}{suffix}", crashed.display())).unwrap();
+        }
+        rusqlite::Connection::open(&crashed).unwrap().execute_batch("PRAGMA wal_checkpoint").unwrap();
+        restore(&crashed, &crashed, world.genesis.network).unwrap();
+    }
 }
 
 #[test]

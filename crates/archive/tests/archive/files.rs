@@ -17,7 +17,7 @@ use tempfile::TempDir;
 
 const ALL_STEPS: usize = 1000;
 
-fn housekeeper(books: &Books, folder: &Path, keep: Duration) -> Housekeeper {
+pub fn housekeeper(books: &Books, folder: &Path, keep: Duration) -> Housekeeper {
     Housekeeper::new(books.database.clone(), Keeping { partition_size: 1, files: Some(folder.into()), keep })
 }
 
@@ -26,14 +26,19 @@ fn take(books: &Books, folder: &Path, keep: Duration) -> Result<Option<Folder>, 
 }
 
 /// A child of another test may hold a copy of the last lock, until it has begun its program.
-fn wait_for(books: &Books, path: &Path, keep: Duration) -> Result<Folder, Error> {
+pub fn wait_for(books: &Books, path: &Path, keep: Duration) -> Result<Folder, Error> {
     std::iter::repeat_with(|| take(books, path, keep)).find_map(Result::transpose).unwrap()
 }
 
-/// Closes the newest partition, confirms what is written, and takes at most so many steps of exporting. Then it merges.
-pub fn export(books: &Books, path: &Path, steps: usize) -> Result<(), Error> {
+/// And confirms what is written.
+pub fn close_partition(books: &Books, path: &Path) -> Result<(), Error> {
     housekeeper(books, path, Duration::ZERO).roll()?;
-    SHARDS.repeat(2).into_iter().try_for_each(|shard| Indexer::mark(&books.database, shard, calendar::now() + DAY))?;
+    SHARDS.repeat(2).into_iter().try_for_each(|shard| Indexer::mark(&books.database, shard, calendar::now() + DAY))
+}
+
+/// Closes the newest partition, and takes at most so many steps of exporting. Then it merges.
+pub fn export(books: &Books, path: &Path, steps: usize) -> Result<(), Error> {
+    close_partition(books, path)?;
     let folder = wait_for(books, path, Duration::ZERO)?;
     for _ in 0..steps {
         if !folder.export(&|span| span.is_zero())? {
@@ -44,7 +49,7 @@ pub fn export(books: &Books, path: &Path, steps: usize) -> Result<(), Error> {
     Ok(())
 }
 
-fn files(folder: &TempDir, kind: &str) -> Vec<PathBuf> {
+pub fn files(folder: &TempDir, kind: &str) -> Vec<PathBuf> {
     let mut paths =
         Vec::from_iter(folder.path().join(kind).read_dir().into_iter().flatten().map(|it| it.unwrap().path()));
     paths.sort();
@@ -52,14 +57,14 @@ fn files(folder: &TempDir, kind: &str) -> Vec<PathBuf> {
 }
 
 #[track_caller]
-fn assert_rows(books: &Books, table: &str, count: usize) {
+pub fn assert_rows(books: &Books, table: &str, count: usize) {
     books.execute(&format!(
         "CREATE TABLE counted (number BIGINT CHECK (number = {count})); INSERT INTO counted SELECT count(*) FROM {table}; DROP TABLE counted"
     ));
 }
 
 /// Every kind of row. The last credits are still on their way. Returns the ids, of which the first is a hold's.
-fn live(world: &mut World, books: &mut Books) -> Vec<TransferId> {
+pub fn live(world: &mut World, books: &mut Books) -> Vec<TransferId> {
     let [rider, bus, tram] = SHARDS.map(|shard| world.wallet_in(shard));
     world.deliver();
     let held = hold(world, rider, DAY, "a");
@@ -75,7 +80,7 @@ fn live(world: &mut World, books: &mut Books) -> Vec<TransferId> {
 }
 
 /// To every kind of question, by a reader that remembers nothing.
-fn answers(world: &World, books: &mut Books, ids: &[TransferId]) -> Result<Vec<String>, Error> {
+pub fn answers(world: &World, books: &mut Books, ids: &[TransferId]) -> Result<Vec<String>, Error> {
     books.archive = Archive::new(books.location.clone(), books.genesis.clone());
     let (archive, none, reference) = (&books.archive, ReadToken::default(), "a".parse().unwrap());
     let mut all = Vec::new();
@@ -265,18 +270,13 @@ fn a_long_autovacuum_does_not_keep_a_partition_from_being_dropped() {
     ["ALTER SYSTEM SET autovacuum_naptime = 1", "SELECT pg_reload_conf()"]
         .into_iter()
         .for_each(|it| server.execute(it));
-    server.execute(
-        "SET statement_timeout = '200s';
-         DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE relation = 'transfers'::regclass) LOOP
-           PERFORM pg_sleep(0.1);
-         END LOOP; END $$",
-    );
+    server.wait_until("EXISTS (SELECT FROM pg_locks WHERE relation = 'transfers'::regclass)");
     export(&books, folder.path(), 1).unwrap();
     assert_rows(&books, "transfers", 0);
 }
 
 /// Enough for a merge, with credits that land in the partition after their own. Returns the ids.
-fn fill_partitions(world: &mut World, books: &mut Books, folder: &TempDir) -> Vec<TransferId> {
+pub fn fill_partitions(world: &mut World, books: &mut Books, folder: &TempDir) -> Vec<TransferId> {
     let mut ids = Vec::new();
     for _ in 0..17 {
         ids.extend(live(world, books));
@@ -362,5 +362,57 @@ fn a_dump_that_begins_just_as_the_first_partition_moves_is_whole() {
             assert_rows(&books, "transfers", 0);
             assert_eq!(answers(&world, &mut books, &ids).unwrap(), before);
         }
+    }
+}
+
+#[test]
+fn a_replicas_dump_that_begins_just_as_the_first_partition_moves_is_whole() {
+    for setting in ["hot_standby_feedback = on", "max_standby_streaming_delay = -1"] {
+        let (server, folder) = (ridgeline_archive::fixtures::Postgres::start(), TempDir::new().unwrap());
+        server.execute("ALTER SYSTEM SET autovacuum = off");
+        let mut world = World::new();
+        let mut books = Books::at(server.location(), &world);
+        let ids = live(&mut world, &mut books);
+        world.deliver();
+        world.pass(3 * DAY);
+        books.catch_up(&world, SHARDS);
+        close_partition(&books, folder.path()).unwrap();
+        let (before, held) =
+            (answers(&world, &mut books, &ids).unwrap(), wait_for(&books, folder.path(), Duration::ZERO).unwrap());
+        let replica = server.replica(&format!("{setting}\nwal_receiver_status_interval = 1"));
+
+        let copy = replica.copy(|| {
+            if setting.contains("feedback") {
+                server.wait_until("EXISTS (SELECT FROM pg_stat_replication WHERE backend_xmin IS NOT NULL)");
+            }
+            assert_eq!(held.export(&|_| true), Ok(true));
+            let once = AtomicBool::new(true);
+            if held.export(&|_| once.swap(false, Relaxed)).unwrap() {
+                replica.wait_until(
+                    "EXISTS (SELECT FROM catalog WHERE purged = 1)
+                     OR EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot')",
+                );
+            }
+        });
+        assert_eq!(answers(&world, &mut Books::at(copy.location(), &world), &ids).unwrap(), before);
+    }
+}
+
+/// So a restore need not bring them.
+#[test]
+fn no_answer_needs_the_first_partitions_rows_once_its_files_are_listed() {
+    let (server, folder) = (ridgeline_archive::fixtures::Postgres::start(), TempDir::new().unwrap());
+    let mut world = World::new();
+    let mut books = Books::at(server.location(), &world);
+    let ids = live(&mut world, &mut books);
+    export(&books, folder.path(), 1).unwrap();
+    world.deliver();
+    world.pass(3 * DAY);
+    books.catch_up(&world, SHARDS);
+    let before = answers(&world, &mut books, &ids).unwrap();
+    for table in ["transfers", "ids", "blocks", "movements", "streams"] {
+        server.execute(&format!("CREATE TABLE kept AS TABLE ONLY {table}; TRUNCATE ONLY {table}"));
+        assert_eq!(answers(&world, &mut books, &ids).unwrap(), before, "without {table}");
+        server.execute(&format!("INSERT INTO {table} TABLE kept; DROP TABLE kept"));
     }
 }

@@ -143,3 +143,16 @@ fn a_migration_that_fails_leaves_the_older_format() {
         assert_eq!(books.history(0, &ReadToken::default()).map(|it| it.len()), Ok(1));
     });
 }
+
+#[test]
+fn the_runbooks_way_back_is_refused_once_history_is_in_files() {
+    in_both_databases(|mut world, mut books| {
+        let folder = tempfile::TempDir::new().unwrap();
+        world.pay(0, 0, 1, "");
+        books.catch_up(&world, SHARDS);
+        crate::files::export(&books, folder.path(), 2).unwrap();
+        let gone_back = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| books.execute(&back_to_format_3())));
+        assert!(gone_back.unwrap_err().downcast_ref::<String>().unwrap().contains("history_has_moved_to_files"));
+        assert_eq!(books.history(0, &ReadToken::default()).map(|it| it.len()), Ok(2));
+    });
+}

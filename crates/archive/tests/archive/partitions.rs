@@ -56,6 +56,48 @@ fn a_partition_that_was_not_restored_gives_no_answer() {
     assert!(matches!(&answer, Err(Error::Database(why)) if why.contains("restore")), "{answer:?}");
 }
 
+#[test]
+fn nor_does_one_that_lacks_any_one_table_or_its_indexes() {
+    let (server, mut world) = (Postgres::start(), World::new());
+    let mut books = Books::at(server.location(), &world);
+    pay_in_partitions(&mut world, &mut books, 3);
+    let ask = || Archive::new(server.location(), world.genesis.clone()).progress().map(drop);
+    let write = || Database::for_writing(server.location(), world.genesis.network).map(drop);
+    let is_refused =
+        || [ask(), write()].iter().all(|it| matches!(it, Err(Error::Database(why)) if why.contains("restore")));
+    for table in ["transfers_1", "ids_1", "blocks_1", "movements_1", "streams_1"] {
+        server.execute(&format!("CREATE TABLE kept AS TABLE {table}; TRUNCATE {table}"));
+        assert!(is_refused(), "{table}");
+        server.execute(&format!("INSERT INTO {table} TABLE kept; DROP TABLE kept"));
+        assert_eq!(ask(), Ok(()));
+    }
+    server.execute("ALTER TABLE movements_3 DROP CONSTRAINT movements_3_pkey");
+    assert!(is_refused());
+}
+
+#[test]
+fn a_partition_that_never_had_movements_or_streams_is_whole() {
+    let (server, mut world) = (Postgres::start(), World::new());
+    let (mut books, rider) = (Books::at(server.location(), &world), world.wallet_in(SHARDS[0]));
+    for (amount, next_shard) in [(1, 1), (u64::MAX, 2), (1, 0)] {
+        world.pay(rider, rider, amount, "");
+        world.move_to(rider, SHARDS[next_shard]);
+        books.catch_up(&world, SHARDS);
+        assert_eq!(books.roll(), Ok(true));
+    }
+    Archive::new(server.location(), world.genesis.clone()).progress().unwrap();
+}
+
+#[test]
+fn a_connection_that_outlasts_a_restore_looks_at_the_partitions_again() {
+    let (server, mut world) = (Postgres::start(), World::new());
+    let mut books = Books::at(server.location(), &world);
+    pay_in_partitions(&mut world, &mut books, 3);
+    books.archive.progress().unwrap();
+    server.execute("ALTER TABLE archive RENAME TO old; CREATE TABLE archive AS TABLE old; TRUNCATE transfers_1, ids_1");
+    assert!(matches!(books.archive.progress(), Err(Error::Database(why)) if why.contains("restore")));
+}
+
 /// U6.
 #[test]
 fn the_runbooks_way_back_joins_the_partitions_and_they_can_begin_anew() {

@@ -1,4 +1,4 @@
-//! An archive that moves its partitions to files by itself, while it is killed now and then.
+//! An archive that is killed or stopped, also while it moves its partitions to files.
 
 use crate::archives::assert_archived;
 use crate::rig::{Rig, eventually};
@@ -31,4 +31,14 @@ fn history_that_has_moved_to_files_is_found_and_a_lost_file_is_named() {
     let elsewhere = rig.shell.path("elsewhere");
     rig.shell.env.push(("RIDGELINE_ARCHIVE_FILES", elsewhere.into()));
     assert_eq!(rig.shell.json(&lookup, 0)["outcome"], "paid");
+}
+
+#[test]
+fn an_archive_ends_well_only_if_its_database_has_taken_the_last_checkpoint() {
+    let (rig, server) = (Rig::start(2), Postgres::start());
+    let mut archive = Service::start(&rig, &format!("archive --database {}", server.url()));
+    assert_archived(&rig, &server.url(), &rig.pay(&rig.fares(200)));
+    server.crash();
+    archive.signal(rustix::process::Signal::TERM);
+    assert_eq!(archive.child.wait().unwrap().code(), Some(1));
 }

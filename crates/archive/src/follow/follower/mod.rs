@@ -8,7 +8,7 @@ use super::notice::Notice;
 use super::salvage::Salvage;
 use super::signing::{self, Signing};
 use super::source::Source;
-use super::{Shared, Stop};
+use super::{STOP_PATIENCE, Shared, Stop};
 use crate::{Error, IfMissing, Indexer, calendar};
 use chain::Chain;
 use protocol::wire::{Archived, FinalRun};
@@ -66,16 +66,19 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// Until it is told to stop. A database that fails is waited for.
+    /// Until it is told to stop. A database that fails is waited for. It ends well only if that has its last checkpoint.
     pub fn run(mut self) -> Result<(), Error> {
-        while !self.stop.is_asked() {
-            match self.follow() {
-                Err(error @ (Error::Database(_) | Error::Rewound(_))) => self.complain(&error),
+        loop {
+            let error = match self.follow() {
+                Err(error @ (Error::Database(_) | Error::Rewound(_))) => error,
                 ended => return ended,
-            }
+            };
+            self.complain(&error);
             self.stop.sleep(RETRY_PAUSE);
+            if self.stop.is_asked() {
+                return Err(error);
+            }
         }
-        Ok(())
     }
 
     fn follow(&mut self) -> Result<(), Error> {
@@ -91,7 +94,20 @@ impl<'a> Follower<'a> {
                 Err(error) => return Err(error),
             }
         }
-        scribe.filter(|_| self.checkpoint.bytes_since > 0).map_or(Ok(()), |mut scribe| scribe.checkpoint())
+        let Some(mut scribe) = scribe.filter(|_| !self.has_ended) else { return Ok(()) };
+        let stopped_at = Instant::now();
+        loop {
+            match self.checkpoint_unless_held(&mut scribe) {
+                Err(Error::Database(_)) if stopped_at.elapsed() < STOP_PATIENCE => std::thread::sleep(PACE),
+                ended => return ended,
+            }
+        }
+    }
+
+    /// The database is asked, since a failover may have lost the last one.
+    fn checkpoint_unless_held(&self, scribe: &mut Indexer) -> Result<(), Error> {
+        let held = Indexer::checkpoint_height(&self.shared.database, self.shard)?;
+        if held < scribe.height() { scribe.checkpoint() } else { Ok(()) }
     }
 
     fn resume(&mut self) -> Result<Option<Indexer>, Error> {

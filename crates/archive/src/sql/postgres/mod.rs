@@ -60,8 +60,8 @@ pub(super) struct Postgres {
     /// None behind a pooler.
     prepared: Option<HashMap<String, Statement>>,
     is_in_transaction: bool,
-    /// It is asked only once, since no connection outlasts the database that a restore replaces.
-    are_partitions_whole: bool,
+    /// Which tables those were whose partitions were found whole. A connection to a pooler outlasts a restore.
+    whole_tables: Option<[u64; 2]>,
     is_closed: Cell<bool>,
     tls: MakeRustlsConnect,
     driver: Driver,
@@ -103,7 +103,7 @@ impl Postgres {
             client,
             prepared: None,
             is_in_transaction: false,
-            are_partitions_whole: false,
+            whole_tables: None,
             is_closed: Cell::new(false),
             tls,
             driver,
@@ -224,7 +224,10 @@ impl Connection for Postgres {
     }
 
     fn is_partition_needed(&mut self, number: u64) -> Result<bool, Error> {
-        Ok(number == 0 && self.has_snapshot_without_files()?)
+        if number > 0 {
+            return Ok(false);
+        }
+        if self.has_snapshot_without_files()? { Ok(true) } else { self.fence_replicas().map(|()| false) }
     }
 
     fn drop_partition(&mut self, number: u64) -> Result<(), Error> {
@@ -243,10 +246,10 @@ impl Connection for Postgres {
     }
 
     fn require_whole(&mut self, format: Format) -> Result<(), Error> {
-        if !self.query(&is_whole(format), &[])?.is_empty() {
-            self.are_partitions_whole =
-                self.are_partitions_whole || format < Format::PARTITIONS || self.has_whole_partitions(format)?;
-            if self.are_partitions_whole {
+        if let Some(mut row) = self.query(&is_whole(format), &[])?.pop() {
+            let tables = Some([row.number()?, row.number()?]);
+            if self.whole_tables == tables || format < Format::PARTITIONS || self.has_whole_partitions(format)? {
+                self.whole_tables = tables;
                 return Ok(());
             }
         }
@@ -273,14 +276,15 @@ fn inherit_grants(table: &str) -> String {
     )
 }
 
-/// Gives a row if so. `pg_restore` makes a table's indexes only once it has tried to fill that table, and it fills a table
+/// Gives a row if so, which differs after any restore.
+/// `pg_restore` makes a table's indexes only once it has tried to fill that table, and it fills a table
 /// wholly or not at all. No table that has had rows is ever left empty. A restore over old tables doubles the row of `archive`.
 fn is_whole(format: Format) -> String {
     let indexes = format.indexes().map(|name| format!("to_regclass('{name}')")).collect::<Vec<_>>().join(", ");
     // A migration may have added tables since the format was read.
     let known = (1u64 << format.tables().count()) - 1;
     format!(
-        "SELECT filled FROM archive
+        "SELECT tableoid::bigint, extract(epoch FROM pg_postmaster_start_time())::bigint FROM archive
          WHERE (SELECT count(*) FROM archive) = 1 AND filled & {known} & (~({} | {})) = 0 AND num_nulls({indexes}) = 0",
         tables_with_rows(format),
         partitions::tables_in_files(format)

@@ -3,7 +3,7 @@
 
 use super::{Postgres, inherit_grants};
 use crate::Error;
-use crate::partitions::{TABLES, table_of};
+use crate::partitions::{Ends, TABLES, table_of};
 use crate::sql::{Connection, Format};
 
 /// An expression for the bits of `archive.filled` that mean nothing. A dump that began just before partition 0 was truncated
@@ -27,11 +27,21 @@ impl Postgres {
     }
 
     /// `TRUNCATE` empties a table for earlier snapshots too, and `pg_dump` takes its snapshot before its locks. Autovacuum has no user.
+    /// A replica with `hot_standby_feedback` shows its oldest snapshot in its slot, or in a session of no database.
     pub(super) fn has_snapshot_without_files(&mut self) -> Result<bool, Error> {
-        let query = "SELECT 1::bigint FROM pg_stat_activity, volumes
-                     WHERE first = 0 AND datname = current_database() AND pid <> pg_backend_pid() AND usesysid IS NOT NULL
-                       AND age(backend_xmin) >= age(volumes.xmin)";
+        let query = "SELECT 1::bigint FROM volumes, (
+                       SELECT backend_xmin AS oldest FROM pg_stat_activity
+                       WHERE coalesce(datname = current_database(), true) AND usesysid IS NOT NULL
+                       UNION ALL SELECT xmin FROM pg_replication_slots WHERE active
+                     ) snapshots WHERE first = 0 AND age(oldest) >= age(volumes.xmin)";
         Ok(!self.query(query, &[])?.is_empty())
+    }
+
+    /// Other replicas' snapshots are not seen. This removes the row of `catalog` that they saw before the files were listed. A
+    /// replica replays that, and so what follows it, only once it has waited for those snapshots or ended them with an error.
+    pub(super) fn fence_replicas(&mut self) -> Result<(), Error> {
+        self.leave()?;
+        self.execute("VACUUM (FREEZE, TRUNCATE false) catalog")
     }
 
     pub(super) fn remove_partition(&mut self, number: u64) -> Result<(), Error> {
@@ -53,19 +63,51 @@ impl Postgres {
         self.execute(&format!("SET LOCAL lock_timeout = '500ms'; LOCK TABLE ONLY {table} IN {mode} MODE"))
     }
 
-    /// A restore that has failed may have left one of their tables empty. Lost movements show by their balances.
+    /// A restore that has failed, or is not done, may have left one of their tables empty.
     pub(super) fn has_whole_partitions(&mut self, format: Format) -> Result<bool, Error> {
-        let mut conditions = String::new();
         let first = if format >= Format::FILES { "(SELECT max(exported) FROM catalog)" } else { "0" };
         let query = format!(
-            "SELECT DISTINCT number FROM partition_shards WHERE number > 0 AND number >= {first} AND transfers > 0"
+            "SELECT number, max(transfers) FROM partition_shards WHERE number > 0 AND number >= {first} GROUP BY number"
         );
         for mut row in self.query(&query, &[])? {
-            let number = row.number()?;
-            conditions.extend(
-                ["transfers", "ids", "blocks"].map(|it| format!(" AND EXISTS (TABLE {})", table_of(it, number))),
-            );
+            let (number, has_transfers) = (row.number()?, row.number()? > 0);
+            let columns = TABLES.map(|table| {
+                let part = table_of(table, number);
+                format!("(SELECT count(*) FROM pg_index WHERE indrelid = '{part}'::regclass), EXISTS (TABLE {part})::int::bigint")
+            });
+            let mut found = self.query(&format!("SELECT {}", columns.join(", ")), &[])?.remove(0);
+            for table in TABLES {
+                let (indexes, is_empty) = (found.number()?, found.number()? == 0);
+                if indexes == 0 || (is_empty && has_transfers && self.has_lost_rows(table, number)?) {
+                    return Ok(false);
+                }
+            }
         }
-        Ok(conditions.is_empty() || !self.query(&format!("SELECT 1::bigint WHERE true{conditions}"), &[])?.is_empty())
+        Ok(true)
+    }
+
+    /// Of a table that was found empty in a partition with transfers. It may have got its first rows since. A thief's rows may
+    /// have been deleted (G2). Where only credits are lost, the balances show it.
+    fn has_lost_rows(&mut self, table: &str, number: u64) -> Result<bool, Error> {
+        let [part, transfers, movements] = [table, "transfers", "movements"].map(|it| table_of(it, number));
+        let sign = match table {
+            "movements" => format!(
+                "SELECT FROM {transfers} t WHERE outcome = 'paid' AND NOT EXISTS (
+                   SELECT FROM gaps JOIN shards USING (shard) WHERE shard = t.shard AND retired = 1 AND from_height >= t.height)"
+            ),
+            // This spares a network of one shard the reading of all its movements.
+            "streams" if Ends::of(self, number)?.messages_sent() == Ends::of(self, number - 1)?.messages_sent() => {
+                return Ok(false);
+            }
+            // More debits than credits within their blocks.
+            "streams" => format!(
+                "SELECT FROM {movements} m WHERE entry IS NOT NULL
+                   AND NOT EXISTS (SELECT FROM gaps WHERE shard = m.shard AND from_height >= m.height)
+                 HAVING count(*) > 2 * sum(is_credit)"
+            ),
+            _ => return Ok(true),
+        };
+        let query = format!("SELECT 1::bigint WHERE NOT EXISTS (TABLE {part}) AND EXISTS ({sign})");
+        Ok(!self.query(&query, &[])?.is_empty())
     }
 }

@@ -16,6 +16,8 @@ use std::{ptr, slice};
 pub(super) const CHECKSUM_BYTES: usize = 4;
 const DEFAULT_PAGE_BYTES: usize = 4096;
 const HEADER_BYTES: usize = 100;
+/// The least that a disk loses at once.
+const SECTOR_BYTES: usize = 512;
 
 /// The name by which to open a database with this VFS.
 pub(super) static VFS: LazyLock<&CStr> = LazyLock::new(|| {
@@ -57,9 +59,29 @@ fn checksum(page: &[u8], offset: i64) -> [u8; CHECKSUM_BYTES] {
 
 /// Leaves zero in the checksum's place.
 fn check_and_clear(page: &mut [u8], offset: i64) -> bool {
-    let (expected, is_blank) = (checksum(page, offset), page.iter().all(|&byte| byte == 0));
+    let expected = checksum(page, offset);
     let found = std::mem::take(page.last_chunk_mut().expect("a page has at least 512 bytes"));
-    found == expected || (found == [0; CHECKSUM_BYTES] && !is_blank)
+    found == expected || (found == [0; CHECKSUM_BYTES] && !has_erased_end(page, offset))
+}
+
+/// Whether a page's checksum is zero because the disk has erased it, with the rows before it. SQLite fills a page of a table or
+/// an index from its end, and notes what it has freed there. Its other pages may well end in zeros: they list free pages, or
+/// hold the rest of a long value, which has a hash or a seal of its own.
+fn has_erased_end(page: &[u8], offset: i64) -> bool {
+    let Some(last_written) = page.iter().rposition(|&byte| byte != 0) else { return true };
+    let number = |at: usize| page.get(at..at + 2).map_or(0, |it| usize::from(u16::from_be_bytes([it[0], it[1]])));
+    // See "B-tree Pages" in SQLite's file format.
+    let header = if offset == 0 { HEADER_BYTES } else { 0 };
+    let pointers = match page[header] {
+        2 | 5 => header + 12,
+        10 | 13 => header + 8,
+        _ => return false,
+    };
+    let cells = number(header + 3);
+    let free_blocks = std::iter::successors(Some(header + 1), |&at| Some(number(at)).filter(|&next| next > at));
+    let is_end_free = free_blocks.skip(1).any(|at| at + number(at + 2) == page.len() - CHECKSUM_BYTES);
+    (0..cells).any(|cell| number(pointers + 2 * cell) > last_written)
+        || (cells > 0 && !is_end_free && last_written < page.len() - SECTOR_BYTES)
 }
 
 /// What a file's header says of its pages.
