@@ -6,6 +6,7 @@ use axum::body::to_bytes;
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::header::CONNECTION;
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use client::{ReadToken, Unknown};
 use serde::de::DeserializeOwned;
@@ -34,7 +35,13 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
-        let query = axum::extract::Query::try_from_uri(&parts.uri);
+        Self::of(&parts.uri)
+    }
+}
+
+impl<T: DeserializeOwned> Query<T> {
+    fn of(uri: &Uri) -> Result<Self, Problem> {
+        let query = axum::extract::Query::try_from_uri(uri);
         query.map(|query| Self(query.0)).map_err(|why| Problem::new(Kind::Malformed, why))
     }
 }
@@ -77,14 +84,19 @@ impl<S: Send + Sync> FromRequestParts<S> for Seen {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        Self::of(&parts.headers)
+    }
+}
+
+impl Seen {
+    pub fn of(headers: &HeaderMap) -> Result<Self, Problem> {
         const MISSING: &str = "this header is missing. Send the `read_token` of your last answer, or `Read-Token: none` if \
                                you have seen no transfer or balance yet";
-        if !parts.headers.contains_key("read-token") {
+        if !headers.contains_key("read-token") {
             return Err(Problem::malformed("Read-Token", MISSING));
         }
         // HTTP lets a header be repeated, and a proxy may join the values with commas. The caller has seen them all.
-        let values =
-            parts.headers.get_all("read-token").iter().flat_map(|it| it.to_str().unwrap_or_default().split(','));
+        let values = headers.get_all("read-token").iter().flat_map(|it| it.to_str().unwrap_or_default().split(','));
         let mut seen = ReadToken::default();
         for text in values.map(|it| it.trim().trim_matches('"')).filter(|it| !it.eq_ignore_ascii_case("none")) {
             seen.merge(&text.parse().map_err(|why| Problem::malformed("Read-Token", why))?);
@@ -116,6 +128,10 @@ pub(crate) struct Wait {
 pub(crate) struct Patience(pub Duration);
 
 impl Patience {
+    pub fn in_query(uri: &Uri) -> Result<Self, Problem> {
+        Self::of(Query::<Wait>::of(uri)?.0.wait_ms)
+    }
+
     pub fn of(wait_ms: Option<u32>) -> Result<Self, Problem> {
         match wait_ms.unwrap_or(5_000) {
             wait @ 0..=MAX_WAIT_MS => Ok(Self(Duration::from_millis(wait.into()))),
@@ -127,8 +143,8 @@ impl Patience {
 impl<S: Send + Sync> FromRequestParts<S> for Patience {
     type Rejection = Problem;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
-        Self::of(Query::<Wait>::from_request_parts(parts, state).await?.0.wait_ms)
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        Self::in_query(&parts.uri)
     }
 }
 

@@ -4,22 +4,28 @@
 
 use crate::access::{Caller, Refusal};
 use crate::credentials::{Verifier, now_s};
+use crate::extract::{Patience, Seen};
 use crate::grant::Scope;
+use axum::http::{HeaderMap, Uri};
 use client::{Client, ReadToken};
-use protocol::{Address, Authorization, AuthorizationKind, NetworkId, PublicKey, Transaction};
+use protocol::{Address, Authorization, AuthorizationKind, NetworkId, PublicKey, ShardId, Transaction};
 use serde::Deserialize;
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::{Mutex, Semaphore};
 
 const MAX_LIFETIME_S: u64 = 300;
-/// Requests whose signature or card is being checked.
+/// Requests whose signature is being checked; and for each shard, those whose card is being read.
 const MAX_CHECKS: usize = 1024;
-const READ_PATIENCE: Duration = Duration::from_secs(5);
+/// A request that is not to wait at all still needs its card read.
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Riders {
     network: NetworkId,
     checks: Semaphore,
+    /// Apart, so that a stalled shard's cardholders take nobody else's places.
+    reads: Mutex<HashMap<ShardId, Arc<Semaphore>>>,
     core: Arc<Mutex<()>>,
 }
 
@@ -42,6 +48,15 @@ impl Rider {
         (signed.account(), signed.signer().0) == (self.account, self.key)
     }
 
+    async fn is_card(&self, reader: &Client, mut seen: ReadToken, deadline: Instant) -> Result<bool, Refusal> {
+        let patience = deadline.saturating_duration_since(Instant::now());
+        let read = reader.balance(self.account, &mut seen, patience).await.map_err(Refusal::Unread)?;
+        let now = read.reading.at.header.time;
+        let is_its_card =
+            |it: &Authorization| it.key == self.key && it.kind() == AuthorizationKind::Card && now <= it.until;
+        Ok(read.authorizations().iter().any(is_its_card))
+    }
+
     fn of(jwt: &[u8], key: PublicKey, network: NetworkId) -> Result<Self, String> {
         if !key.is_usable() {
             return Err("its key is weak or off the curve".into());
@@ -61,7 +76,7 @@ fn refusal(why: &str) -> Refusal {
 
 impl Riders {
     pub fn new(network: NetworkId) -> Self {
-        Self { network, checks: Semaphore::new(MAX_CHECKS), core: Arc::default() }
+        Self { network, checks: Semaphore::new(MAX_CHECKS), reads: Mutex::default(), core: Arc::default() }
     }
 
     pub async fn verify(&self, jwt: Box<[u8]>, key: PublicKey) -> Result<Rider, Refusal> {
@@ -76,16 +91,31 @@ impl Riders {
     }
 
     /// Lets a rider read its account, if its key is the owner's or an open card's. Any other caller stays as it is.
-    pub async fn let_read(&self, mut caller: Caller, reader: &Client) -> Result<Caller, Refusal> {
-        let Some(&Rider { account, key }) = caller.rider.as_deref() else { return Ok(caller) };
+    pub async fn let_read(
+        &self,
+        mut caller: Caller,
+        reader: &Client,
+        uri: &Uri,
+        headers: &HeaderMap,
+    ) -> Result<Caller, Refusal> {
+        let Some(rider @ &Rider { account, key }) = caller.rider.as_deref() else { return Ok(caller) };
         if key != account.0 {
-            let _check = self.checks.try_acquire().map_err(|_| Refusal::Busy)?;
-            let read =
-                reader.balance(account, &mut ReadToken::default(), READ_PATIENCE).await.map_err(Refusal::Unread)?;
-            let now = read.reading.at.header.time;
-            let is_its_card =
-                |it: &Authorization| it.key == key && it.kind() == AuthorizationKind::Card && now <= it.until;
-            if !read.authorizations().iter().any(is_its_card) {
+            let shard = reader.directory().await.map_err(Refusal::Unread)?.shard_of(&account);
+            let places =
+                self.reads.lock().await.entry(shard).or_insert_with(|| Semaphore::new(MAX_CHECKS).into()).clone();
+            let _place = places.try_acquire().map_err(|_| Refusal::Busy)?;
+            // If `wait_ms` or the token is malformed, the route says so.
+            let deadline =
+                Instant::now() + Patience::in_query(uri).map_or(LEAST_PATIENCE, |it| it.0.max(LEAST_PATIENCE));
+            let mut is_card = rider.is_card(reader, ReadToken::default(), deadline).await?;
+            // Q2: that validator may lag. The token comes only now, since it can make a read wait for other shards.
+            if !is_card
+                && let Ok(Seen(seen)) = Seen::of(headers)
+                && seen != ReadToken::default()
+            {
+                is_card = rider.is_card(reader, seen, deadline).await?;
+            }
+            if !is_card {
                 return Err(refusal("its key is neither the account's own nor an open card's"));
             }
         }

@@ -155,7 +155,7 @@ impl Desk {
     pub async fn answer(&self, mut request: Request) -> Result<Response, Infallible> {
         let caller = match (self.gateway.access.identify(request.headers()).await, &self.gateway.access.riders) {
             (Ok(caller), Some(riders)) if request.method().is_safe() => {
-                Box::pin(riders.let_read(caller, &self.gateway.reader)).await
+                Box::pin(riders.let_read(caller, &self.gateway.reader, request.uri(), request.headers())).await
             }
             (caller, _) => caller,
         };

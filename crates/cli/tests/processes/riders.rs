@@ -1,7 +1,7 @@
 //! P23: riders at a gateway.
 
 use crate::credentials::both_paths;
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, SHARD, eventually, seats_of};
 use crate::service::{Caller, gateway};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use fleet::Derived::{self, Merchant, Wallet};
@@ -9,6 +9,8 @@ use gateway::credentials::{Signer, now_s};
 use protocol::fixtures::{card, debit};
 use protocol::{AccountAction, Authorize, NetworkId, PublicKey, SecretKey};
 use serde_json::json;
+use std::io::Write;
+use std::net::TcpStream;
 
 const RIDER: Derived = Wallet(0);
 
@@ -77,4 +79,52 @@ fn a_riders_jwt_must_be_short_lived_well_signed_and_wanted() {
         assert!(answer.status == 401 && answer.text.contains(phrase), "{phrase}: {answer:?}");
     }
     assert_eq!(status(&api.bearing(&good), RIDER, "history"), 501);
+}
+
+#[test]
+fn a_card_that_the_read_token_has_seen_is_not_refused_on_the_word_of_a_validator_that_lags() {
+    let (rig, key) = (Rig::start(1), SecretKey::derived("card", 0));
+    let ((_gateway, api), network) = (gateway(&rig, "--riders"), rig.network.genesis().network);
+    let [owner, phone] = [&RIDER.key(), &key].map(|key| api.bearing(&jwt(key, network, 290)));
+    assert_eq!(status(&owner, RIDER, "balance"), 200);
+    let seats = rig.leader_first(SHARD);
+    rig.wait_until_all_are_current(SHARD);
+    rig.kill([seats[6]]);
+    let made = owner.operate(&rig.operation(RIDER, &RIDER.key(), card(key.public(), 500)));
+    rig.kill(seats[..6].iter().copied());
+    rig.restart([seats[6]]);
+    rig.status(seats[6]);
+
+    let phone = phone.having_seen(&made);
+    assert_eq!(phone.get(&format!("/v1/accounts/{}/balance?wait_ms=3000", RIDER.address())).status, 504);
+    rig.restart(seats[..6].iter().copied());
+    assert_eq!(status(&phone, RIDER, "balance"), 200);
+}
+
+#[test]
+fn cardholders_of_a_shard_that_is_down_keep_no_other_rider_out() {
+    let (rig, key) = (Rig::start(2), SecretKey::derived("card", 0));
+    let ((_gateway, api), network) = (gateway(&rig, "--riders"), rig.network.genesis().network);
+    let [owner, phone] = [&RIDER.key(), &key].map(|key| api.bearing(&jwt(key, network, 290)));
+    let phone = phone.having_seen(&owner.operate(&rig.operation(RIDER, &RIDER.key(), card(key.public(), 500))));
+    let stranded = (1..).map(Wallet).find(|&it| rig.shard_of(it) != rig.shard_of(RIDER)).unwrap();
+    rig.kill(seats_of(rig.shard_of(stranded)));
+
+    let claims = json!({ "sub": stranded.address(), "exp": now_s() + 290 });
+    let bearer = Signer::new(&key.public().to_string(), &key, network).sign(&claims);
+    let path = format!("/v1/accounts/{}/balance", stranded.address());
+    fleet::allow_all_open_files().unwrap();
+    let mut waiting = Vec::new();
+    eventually("that shard's places are taken", || {
+        for _ in 0..256 {
+            let mut app = TcpStream::connect(api.url.trim_start_matches("http://")).unwrap();
+            let head =
+                format!("GET {path}?wait_ms=30000 HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {bearer}\r\n\r\n");
+            app.write_all(head.as_bytes()).unwrap();
+            waiting.push(app);
+        }
+        api.bearing(&bearer).get(&format!("{path}?wait_ms=0")).json["code"] == "busy"
+    });
+    assert_eq!(owner.pay(&rig.fare(RIDER, RIDER, 1)).status, 200);
+    assert_eq!(phone.get(&format!("/v1/accounts/{}/history?wait_ms=30000", RIDER.address())).status, 501);
 }
