@@ -99,8 +99,9 @@ impl Service {
         self.overload.iter_mut().for_each(|overload| overload.offered += 1);
     }
 
+    /// What followers said under the last one no longer counts: the new leader may have been one of them.
     pub fn record_new_leader(&mut self) {
-        self.overload = None;
+        (self.overload, self.said_busy_at) = Default::default();
     }
 
     /// A fare that was `started` then has its receipt, in a block of so many `records`.
@@ -216,6 +217,16 @@ mod tests {
         let proven = [0, 50, 75, 110].map(|served| ms_until_overload_is_proven(served, 0));
         assert_eq!(proven, [None, Some(1_000), Some(2_000), None]);
         assert_eq!(ms_until_overload_is_proven(50, 600), Some(1_600));
+    }
+
+    #[test]
+    fn a_new_leader_is_not_judged_by_what_was_said_under_the_last() {
+        let (mut service, now, patience) = (Service::default(), Moment(1_000_000), Duration::from_secs(1));
+        (1..=3).for_each(|seat| service.record_busy(Seat::new(seat), false, now));
+        assert_eq!(service.judge_busy(patience, now), Some(patience));
+        service.record_new_leader();
+        service.record_busy(Seat::new(1), true, now);
+        assert_eq!(service.judge_busy(patience, now), None);
     }
 
     #[test]
