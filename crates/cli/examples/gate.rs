@@ -290,7 +290,9 @@ impl Gateways {
 
     fn look_up(&self, url: &str, fare: &Transaction) -> Result<(u16, Value)> {
         let (path, id, expiry) = (path_of(fare), fare.id(), archive::calendar::show(fare.expiry()));
-        let request = self.http.get(format!("{url}{path}/{id}?expiry={expiry}&wait_ms={WAIT_MS}"));
+        // Any other network could say in truth that it never ran there.
+        let network = fare.network();
+        let request = self.http.get(format!("{url}{path}/{id}?expiry={expiry}&network={network}&wait_ms={WAIT_MS}"));
         // A receipt shows the rider's balance, so it is only for whoever has the signed fare.
         read(self.with_headers(request).header("Transfer-Signature", fare.signature().to_string()).call()?)
     }

@@ -68,6 +68,20 @@ impl ErrorCode {
         }
     }
 
+    /// Of an answer over HTTP that is no success. `body` is null unless it is JSON, as on a proxy's own page.
+    pub fn of_answer(status: u16, body: &serde_json::Value) -> Self {
+        Self::ALL.iter().copied().find(|code| body["code"] == code.word()).unwrap_or(match status {
+            400 | 422 => Self::Malformed,
+            401 => Self::Unauthorized,
+            403 => Self::Forbidden,
+            404 => Self::NoSuchRoute,
+            405 => Self::WrongMethod,
+            413 => Self::TooLarge,
+            _ if body.is_null() => Self::Unreachable,
+            _ => Self::Other,
+        })
+    }
+
     /// For a transfer with this expiry. If its shard has forgotten what is still live here, the clocks differ.
     pub fn given_expiry(self, expiry: Time) -> Self {
         if self == Self::PastGrace && now() <= expiry { Self::WrongClock } else { self }

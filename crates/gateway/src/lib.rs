@@ -4,6 +4,8 @@
 //! be trusted either: at worst it can withhold.
 
 mod access;
+#[cfg(test)]
+mod cases;
 pub mod credentials;
 mod express;
 mod extract;

@@ -12,6 +12,16 @@ from .errors import Error
 
 LONGEST_WAIT_S = 30
 SLACK_S = 10
+# What a status says by itself, as on a proxy's own page.
+REFUSALS = {
+    400: "malformed",
+    401: "unauthorized",
+    403: "forbidden",
+    404: "no-such-route",
+    405: "wrong-method",
+    413: "too-large",
+    422: "malformed",
+}
 
 
 def is_local(host: str) -> bool:
@@ -23,8 +33,10 @@ def is_local(host: str) -> bool:
 def problem_of(answer: HTTPResponse) -> Error:
     with suppress(ValueError, LookupError, TypeError):
         problem = json.load(answer)
-        return Error(problem["code"], problem["detail"])
-    return Error("unreachable", f"the answer {answer.status} is not from a Ridgeline gateway")
+        return Error(problem["code"], problem.get("detail", answer.reason))
+    return Error(
+        REFUSALS.get(answer.status, "unreachable"), f"the answer {answer.status} is not from a Ridgeline gateway"
+    )
 
 
 class Gateway:
@@ -51,7 +63,7 @@ class Gateway:
                     if answer.status != 200:
                         raise problem_of(answer)
                     yield answer
-        except (OSError, HTTPException) as why:
+        except (OSError, HTTPException, json.JSONDecodeError) as why:
             code = "timed-out" if isinstance(why, TimeoutError) else "unreachable"
             raise Error(code, f"no whole answer from {self._url.netloc}: {why}") from why
         except (ValueError, LookupError, TypeError, AttributeError) as why:

@@ -289,9 +289,11 @@ export class Client {
         return { outcome: "invalid", code: error.code, reason: error.verdict, detail: error.message };
       if (!(error instanceof Unknown)) throw error;
       isRefused ||= error.reason === "unauthorized";
+      // If its shard has forgotten what is still live here, the clocks differ.
+      const isClockWrong = error.code === "past-grace" && this.#now() <= millisOf(headOf(signed).expiry);
       return {
         outcome: "unknown",
-        code: error.code,
+        code: isClockWrong ? "wrong-clock" : error.code,
         reason: error.reason,
         detail: error.message,
         ...(isRefused && { isRefused }),

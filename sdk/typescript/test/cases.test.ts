@@ -1,6 +1,7 @@
 // The table of cases (docs/testing.md), played at both example gates: real processes, with a proxy before the gateway.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { renameSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
@@ -11,7 +12,7 @@ import { after, before, describe, type TestContext, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import * as sdk from "../src/index.js";
 import { BINARY, eventually, Network, PATIENT } from "./processes.js";
-import { CASES } from "./repository.js";
+import { CASES, ROOT } from "./repository.js";
 
 const GATES = {
   Rust: [join(dirname(BINARY), "examples/gate")],
@@ -137,9 +138,30 @@ function twoRiders({ name, refusal }: { name: string; refusal: boolean }): Ride 
   return { folder: [], steps: [{ answer: name }, ...taps], charged: [0, 0] };
 }
 
+/** In the folder that `writer` left: card 1 is owed a ride, card 2 was refused at 300, and card 3's fare is unsettled. */
+async function goOnFromStored(context: TestContext, [program = "", ...args]: string[], writer: string) {
+  const stored = new Network();
+  context.after(() => stored.close());
+  execFileSync("tar", ["-xf", join(ROOT, "crates/cli/tests/stored/gates-5.tar.xz"), "-C", stored.folder]);
+  const to = sdk.Wallet.demo(client.genesis, "merchant", 0).address;
+  const gate = stored.spawn(program, [...args, "http://127.0.0.1:1", "network/genesis.json", writer, to], {
+    RIDGELINE_TOKEN: "any",
+  });
+  const said: string[] = [];
+  for (const line of ["1 250", "1 250", "2 300", "3 250", "3 250"]) {
+    gate.type(line);
+    said.push((await gate.line()).replace("closed: ", ""));
+  }
+  assert.deepEqual(said, ["open", AGAIN, AGAIN, "open", AGAIN]);
+}
+
 for (const [language, program] of Object.entries(GATES)) {
   describe(`the ${language} example gate`, { concurrency: 4 }, () => {
     for (const ride of CASES.rides) test(ride.name, (context) => play(context, program, ride));
+    for (const writer of Object.keys(GATES)) {
+      test(`it goes on from the ${writer} gate's folder of format 5`, (context) =>
+        goOnFromStored(context, program, writer));
+    }
     for (const answer of CASES.answers) test(answer.name, (context) => play(context, program, twoRiders(answer)));
   });
 }

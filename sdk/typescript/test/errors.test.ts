@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { ERROR_CODES } from "../src/index.js";
-import { ROOT } from "./repository.js";
+import { CASES, ROOT } from "./repository.js";
 import { FARE, problem, stage } from "./stage.js";
 
 test("the SDK's codes are the catalogue's", () => {
@@ -25,5 +25,14 @@ test("a payment has the gateway's code, unless that claims an end which nothing 
   for (const [answer, code] of answers) {
     const payment = await stage(() => answer).client.pay(FARE, { patienceMs: 0 });
     assert.equal("code" in payment && payment.code, code);
+  }
+});
+
+test("each answer of the table of cases leaves a payment unknown, with that code", async () => {
+  for (const { name, status, body, code, refusal } of CASES.answers) {
+    const answer = new Response(typeof body === "string" ? body : JSON.stringify(body), { status });
+    const payment = await stage(() => answer).client.pay(FARE, { patienceMs: 0 });
+    assert.ok(payment.outcome === "unknown", name);
+    assert.deepEqual([name, payment.code, payment.isRefused === true], [name, code, refusal]);
   }
 });

@@ -94,7 +94,8 @@ impl Link {
         let limits = request.header("Read-Token", seen.to_string()).config();
         let limits = limits.timeout_global((!is_download).then_some(self.wait + SLACK));
         let answered = limits.timeout_recv_response(Some(DOWNLOAD_PATIENCE)).build().call();
-        let mut response = answered.with_context(|| format!("the gateway at {} has not answered", self.url))?;
+        let mut response =
+            answered.map_err(|why| broken(&format!("the gateway at {} has not answered", self.url), why))?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);
@@ -104,13 +105,22 @@ impl Link {
         let detail = body["detail"].as_str().unwrap_or("is that the address of a Ridgeline gateway?");
         let advice =
             if status == 401 { format!(". Put yours in {TOKEN_VARIABLE}, or use --token-file") } else { "".into() };
-        let code = ErrorCode::ALL.iter().copied().find(|it| body["code"] == it.word()).unwrap_or(ErrorCode::Other);
+        let code = ErrorCode::of_answer(status.as_u16(), &body);
         Err(Problem { name, code, text: format!("the gateway says {status}: {detail}{advice}") }.into())
     }
 }
 
 fn json_of<T: DeserializeOwned>(response: &mut Response<Body>) -> Result<T> {
-    serde_json::from_slice(&response.body_mut().read_to_vec()?).context("cannot understand the gateway's answer")
+    const UNREADABLE: &str = "cannot understand the gateway's answer";
+    let bytes = response.body_mut().read_to_vec().map_err(|why| broken("the gateway's answer broke off", why))?;
+    let json = serde_json::from_slice(&bytes).map_err(|why| broken(UNREADABLE, ureq::Error::Io(why.into())))?;
+    serde_json::from_value(json).context(UNREADABLE)
+}
+
+/// No whole answer has come from a gateway.
+fn broken(what: &str, why: ureq::Error) -> Problem {
+    let code = if let ureq::Error::Timeout(_) = why { ErrorCode::TimedOut } else { ErrorCode::Unreachable };
+    Problem { name: String::new(), code, text: format!("{what}: {why}") }
 }
 
 pub struct Remote {

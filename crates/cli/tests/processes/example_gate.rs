@@ -245,6 +245,20 @@ fn the_directory_of_the_network_before_a_recovery_is_ignored() {
 }
 
 #[test]
+fn a_trusted_gateway_of_another_network_settles_no_fare() {
+    let (ours, other) = (Rig::stopped(1, |_| ()), Rig::start(1));
+    let token = add_token(&other, "gate", "pay");
+    let _archive = Service::start(&other, "archive");
+    let (_gateway, api) = gateway(&other, "--archive network/archive.sqlite");
+    let fare = never_sent(&ours, 0);
+    let (id, expiry) = (fare.transfer.id(), archive::calendar::show(fare.transfer.expiry));
+    let look_up = || api.bearing(&token).get(&format!("/v1/transfers/{id}?expiry={expiry}"));
+    eventually("it never ran there", || look_up().status == 404);
+    leave(&ours, 0, &fare);
+    assert_eq!(Gate::strict(&ours, "http://127.0.0.1:1", &token, &api.url).tap(0, 250), BARRED);
+}
+
+#[test]
 fn a_gate_whose_access_key_is_not_listed_gives_no_ride_away() {
     let rig = Rig::start(1);
     let stranger = async { client::Client::new(rig.network.genesis(), Wallet(9).key(), Default::default()) };

@@ -2,8 +2,8 @@
 
 use crate::now;
 use protocol::{
-    AccountAction, Address, Amount, GRACE, MAX_LIFETIME, NetworkId, OperationId, PublicKey, SecretKey, Time,
-    Transaction, Zip215, codec,
+    AccountAction, Address, Amount, GRACE, MAX_LIFETIME, OperationId, PublicKey, SecretKey, Time, Transaction, Zip215,
+    codec,
 };
 use std::time::Duration;
 
@@ -36,16 +36,9 @@ pub(super) fn is_postdated(fare: &Transaction) -> bool {
     fare.expiry() > now() + MAX_LIFETIME
 }
 
-pub(super) fn network_of(fare: &Transaction) -> NetworkId {
-    match fare {
-        Transaction::Transfer(signed) => signed.transfer.network,
-        Transaction::Operation(signed) => signed.operation.network,
-    }
-}
-
 /// For the network that it names.
 pub(super) fn is_well_signed(fare: &Transaction) -> bool {
-    fare.verify(network_of(fare), &Zip215).is_ok()
+    fare.verify(fare.network(), &Zip215).is_ok()
 }
 
 pub(super) fn price_of(fare: &Transaction) -> Amount {

@@ -69,10 +69,10 @@ impl Ledger for Client {
 }
 
 /// As [`is_refusal`], for a validator's answer.
-fn blames_gate(why: Unknown, fare: &Transaction) -> bool {
+pub fn blames_gate(why: Unknown, fare: &Transaction) -> bool {
     match why {
         Unknown::Refused(Refusal::TooEarly | Refusal::PastGrace) => now() <= fare.expiry(),
-        why => why == Unknown::Refused(Refusal::NeedsUpgrade),
+        why => matches!(why, Unknown::Refused(Refusal::NeedsUpgrade) | Unknown::OtherNetwork),
     }
 }
 

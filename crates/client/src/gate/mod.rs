@@ -9,11 +9,11 @@ mod options;
 pub use charge::Charge;
 pub use fare::{Card, HoldTerms, is_past_grace};
 pub use folder::save_whole;
-pub use ledger::{Ledger, Verdict, is_refusal};
+pub use ledger::{Ledger, Verdict, blames_gate, is_refusal};
 pub use options::GateOptions;
 
 use crate::{AnyReceipt, SavedReceipt, now};
-use fare::{is_postdated, is_well_signed, network_of, penniless_key, price_of};
+use fare::{is_postdated, is_well_signed, penniless_key, price_of};
 use folder::{Credit, Folder};
 use protocol::{
     AccountOperation, Address, Amount, DEFAULT_LIFETIME, MAX_CARD_HOLD, OperationId, Outcome, SignedOperation,
@@ -116,7 +116,7 @@ impl<L: Ledger> Gate<L> {
 
     /// While its card is not there. Of a damaged fare, "never executed" would be the answer to another question.
     fn may_ask_after(&self, fare: &Transaction) -> io::Result<bool> {
-        let is_sound = network_of(fare) == self.options.network && is_well_signed(fare) && self.folder.keeps(fare);
+        let is_sound = fare.network() == self.options.network && is_well_signed(fare) && self.folder.keeps(fare);
         Ok(is_sound && (is_past_grace(fare) || !self.folder.is_withdrawn(fare)?))
     }
 
@@ -192,7 +192,7 @@ impl<L: Ledger> Gate<L> {
 
     async fn settle_earlier(&self, fare: &Transaction, probe: impl Fn(Amount) -> Transaction) -> io::Result<Charge> {
         // After a recovery, nobody is left to ask about a fare of the network before.
-        if network_of(fare) == self.options.network {
+        if fare.network() == self.options.network {
             let charge = self.settle(fare).await?;
             if !matches!(charge, Charge::Unknown | Charge::Refused) || !(is_past_grace(fare) || is_postdated(fare)) {
                 return Ok(charge);
