@@ -5,7 +5,7 @@ use crate::gate::{Gate, GateArgs};
 use crate::receipt::limits;
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::Result;
-use protocol::{Address, Time};
+use protocol::{Address, Amount, Time};
 use serde_json::json;
 
 /// List an account's open cards, mandates and holds, with a proof that is verified here
@@ -28,9 +28,12 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let mut lines = vec![format!("{count} open. Of {}, {} is available", grouped(balance.0), grouped(available.0))];
     let mut records = Vec::new();
     for it in read.authorizations() {
-        let (kind, key, remaining) = (it.kind().word(), Address(it.key), it.remaining(read.reading.at.header.time));
+        let (kind, key, now) = (it.kind().word(), Address(it.key), read.reading.at.header.time);
+        // P13: a hold can be debited until it is closed.
+        let has_lapsed = now > it.until && !it.reserve;
+        let remaining = if has_lapsed { Amount::ZERO } else { it.remaining(now) };
         lines.extend([
-            format!("{kind} {}", it.id),
+            format!("{kind} {}{}", it.id, if has_lapsed { "  (lapsed)" } else { "" }),
             format!("  key       {key}"),
             format!("  limit     {}", limits(it.limit, it.period_s, it.until)),
             format!("  left      {}  (debited in all: {})", grouped(remaining.0), grouped(it.total.0)),
@@ -42,6 +45,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             "limit": it.limit,
             "period_s": it.period_s,
             "remaining": remaining,
+            "lapsed": has_lapsed,
             "total": it.total,
             "until": (it.until != Time::NEVER).then_some(it.until),
             "card": it.card,

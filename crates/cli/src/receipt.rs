@@ -8,7 +8,6 @@ use protocol::{
     Strength, Time, Verified,
 };
 use serde::Serialize;
-use std::time::Duration;
 
 /// What `verify` went by, to judge whether the receipt's keys still sit.
 #[derive(Clone, Copy)]
@@ -133,9 +132,14 @@ impl Described for OperationReceipt {
             }
             AccountAction::Close(_) => ("close".into(), "done: the authorization is closed".into()),
         };
+        let is_capture = matches!(&self.operation.action, AccountAction::Debit(debit) if debit.close);
         let headline = match settlement.outcome {
             Outcome::Paid(_) | Outcome::Done => success,
             Outcome::Declined => format!("declined: too little is available for the {asked}. Nothing changed."),
+            Outcome::Denied(why @ protocol::Denial::NotAuthorized) if is_capture => format!(
+                "denied: {why}. This {asked} changed nothing, but an earlier capture may have been paid: \
+                 `ridgeline collect --owed 0` shows the hold's total."
+            ),
             Outcome::Denied(why) => format!("denied: {why}. The {asked} changed nothing."),
             Outcome::Expired => format!("expired: the {asked} came too late. Nothing changed, and nothing will."),
         };
@@ -147,9 +151,15 @@ fn purpose(reference: &Reference) -> Option<String> {
     Some(reference.as_str()).filter(|text| !text.is_empty()).map(|text| format!("  for       {text:?}"))
 }
 
+/// In no months or years, since a period does not follow the calendar (P13).
+fn period_in_words(seconds: u32) -> String {
+    let mut units = [(86_400, "day"), (3600, "hour"), (60, "minute")].into_iter();
+    let (length, unit) = units.find(|&(length, _)| seconds.is_multiple_of(length)).unwrap_or((1, "second"));
+    if seconds == length { unit.into() } else { format!("{} {unit}s", grouped(seconds / length)) }
+}
+
 pub fn limits(limit: Amount, period_s: u32, until: Time) -> String {
-    let period = humantime::format_duration(Duration::from_secs(period_s.into()));
-    let renewal = if period_s == 0 { "in all".into() } else { format!("per {period}") };
+    let renewal = if period_s == 0 { "in all".into() } else { format!("per {}", period_in_words(period_s)) };
     let end = if until == Time::NEVER { "it is closed".into() } else { calendar::show(until) };
     format!("{} {renewal}, until {end}", grouped(limit.0))
 }

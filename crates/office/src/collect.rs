@@ -1,5 +1,6 @@
 //! P16: charging for taps that were priced afterwards.
 
+use crate::desk::Desk;
 use crate::{Authority, Error, Office};
 use protocol::{Address, Amount, Denial, Leg, Reference};
 
@@ -24,22 +25,32 @@ impl Office {
         owed: Amount,
         reference: &Reference,
     ) -> Result<Collected, Error> {
+        let mut desk = Desk::with_deadline(self);
+        // Only a reading that follows a receipt of this call can say that something stays owed.
+        let (mut debited, mut is_fresh) = (Amount::ZERO, false);
         loop {
-            let standing = self.standing(under).await?;
-            let before = standing.record.total;
-            let debited = Amount(owed.0.saturating_sub(before.0)).min(standing.spendable);
-            if debited > Amount::ZERO {
-                let legs = vec![Leg { payee, amount: debited, reference: reference.clone() }];
-                match self.swap(self.debit_of(under, before, false, legs), under.key).await {
-                    Ok(true) => {}
+            let standing = desk.standing(under).await?;
+            standing.require_key(under.key)?;
+            let (before, is_open) = (standing.record.total, standing.is_open);
+            let amount = Amount(owed.0.saturating_sub(before.0)).min(standing.spendable);
+            let was_fresh = std::mem::replace(&mut is_fresh, true);
+            if amount > Amount::ZERO {
+                let legs = vec![Leg { payee, amount, reference: reference.clone() }];
+                match desk.swap(desk.debit_of(under, before, false, legs), under.key).await {
+                    Ok(true) => debited = Amount(debited.0 + amount.0),
                     // The reading was out of date.
                     Ok(false) | Err(Error::Declined | Error::Denied(Denial::OverLimit | Denial::Lapsed)) => continue,
                     Err(why) => return Err(why),
                 }
             }
-            let total = Amount(before.0 + debited.0);
+            let total = Amount(before.0 + amount.0);
             let outstanding = Amount(owed.0.saturating_sub(total.0));
-            return Ok(Collected { debited, total, outstanding, is_open: standing.is_open });
+            if outstanding == Amount::ZERO || !is_open || was_fresh {
+                return Ok(Collected { debited, total, outstanding, is_open });
+            }
+            if amount == Amount::ZERO {
+                desk.barrier(under.account, under.key).await?;
+            }
         }
     }
 }

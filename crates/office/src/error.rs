@@ -23,11 +23,24 @@ pub enum Error {
     Invalid(Invalid),
     #[error("the account has had no authorization {0}")]
     NoSuchAuthorization(OperationId),
+    /// D6: only open ones are carried over.
+    #[error(
+        "this network has never had the authorization {0}. The network before it may have closed it, or lost it with \
+         its last blocks"
+    )]
+    NotCarriedOver(OperationId),
     #[error("the authorization {0} is another key's")]
     WrongKey(OperationId),
 
     #[error("the archive has no fare {0}")]
     NoSuchFare(TransferId),
+    #[error(
+        "this network has no fare {0}, and cannot tell whether the network before it had one, or refunded it. Search \
+         the old archive for that reference, and send what is still due as a plain payment"
+    )]
+    MayBeOldFare(TransferId),
+    #[error("another refund of that fare is under way, with the hold {0}. If its till has died, that is soon overdue")]
+    Contended(OperationId),
     #[error("that fare paid nothing to {0}")]
     NotItsPayee(Address),
     #[error("that fare paid {paid} to this account, of which {refunded} was refunded already")]
@@ -42,20 +55,47 @@ pub enum Error {
     #[error("these are not the lines that were prepared: the file has been edited, or the plan is another's")]
     Edited,
     #[error(
-        "{paid} lines are paid. This network has never had the holds of {unknown} others. If it opened from an export, they \
-         were paid or released before that: see the account's history in the old archive, and do not prepare them again"
+        "this network opened from an export at {}, and cannot tell what the old one has paid. If these lines were \
+         prepared there, run that plan",
+        show(*.opened)
     )]
-    NotCarriedOver { paid: usize, unknown: usize },
+    MayBeOldPayout { opened: Time },
+    #[error("these lines were only partly prepared, so none was paid, and their hold {0} is closed")]
+    Abandoned(OperationId),
+    #[error(
+        "{cause}. No line is paid, and {reserved} stays reserved. Mend that and prepare again with this key, or close \
+         these holds and prepare under another name: {}",
+        Vec::from_iter(.holds.iter().map(ToString::to_string)).join(", ")
+    )]
+    PartlyPrepared { holds: Vec<OperationId>, reserved: Amount, cause: Box<Error> },
+    /// `unpaid` and `unknown` have the numbers of lines. The holds of the first were closed, and `cause` hides the others' fate.
+    #[error("{paid} lines are known to be paid, {} stay unpaid, and {} may or may not be paid: {cause}", .unpaid.len(), .unknown.len())]
+    Unfinished { paid: usize, unpaid: Vec<u64>, unknown: Vec<u64>, cause: Box<Error> },
+    #[error(
+        "their holds were lost with the old network, but each of their payees has kept a credit of that amount. Unless \
+         another payer's receipt claims it, the line is paid, and you owe it to the account that bore the shortfalls"
+    )]
+    MayBeAdvanced,
     #[error("the hold {0} does not fit its lines: something other than this payout has made or debited it")]
     Tampered(OperationId),
 }
 
 impl Error {
+    pub(crate) fn unlisted(hold: OperationId) -> Self {
+        archive::Error::Damaged(format!("it does not list the hold {hold} under its reference")).into()
+    }
+
     pub fn code(&self) -> ErrorCode {
         match self {
             Self::Unknown(why) => (*why).into(),
             Self::Archive(why) => why.code(),
-            Self::Gap(_) => ErrorCode::Gap,
+            Self::Gap(_)
+            | Self::MayBeAdvanced
+            | Self::NotCarriedOver(_)
+            | Self::MayBeOldFare(_)
+            | Self::MayBeOldPayout { .. } => ErrorCode::Gap,
+            Self::PartlyPrepared { cause, .. } | Self::Unfinished { cause, .. } => cause.code(),
+            Self::Contended(_) => ErrorCode::Busy,
             Self::Denied(_) | Self::Tampered(_) | Self::NoSuchAuthorization(_) => ErrorCode::Denied,
             Self::Declined => ErrorCode::Declined,
             Self::Expired => ErrorCode::Expired,

@@ -1,7 +1,8 @@
 //! P13: giving riders back the money of holds that nobody captured.
 
-use crate::{Authority, Error, Office, PAGE};
-use archive::Cursor;
+use crate::desk::{Desk, PAGE};
+use crate::{Authority, Error, Office};
+use archive::{Cursor, calendar};
 use futures_util::{StreamExt, stream};
 use protocol::SecretKey;
 use std::cell::RefCell;
@@ -10,14 +11,22 @@ use std::collections::BTreeMap;
 const AT_ONCE: usize = 64;
 
 impl Office {
-    /// Closes the holds that the archive lists as overdue, and returns how many. Any key may sign. A shard that does not
-    /// answer fails it, but only after the other shards' holds are closed.
+    /// Closes the holds that are overdue, and returns how many. Any key may sign. A shard that does not answer fails it, as
+    /// does an archive that is behind, but only after all the other holds are closed.
     pub async fn release_overdue_holds(&mut self, key: &SecretKey) -> Result<u64, Error> {
+        let began = calendar::now();
+        let released = self.release_listed(key).await?;
+        Desk::without_deadline(self).ask(move |archive, _| archive.require_blocks_until(began)).await?;
+        Ok(released + self.release_listed(key).await?)
+    }
+
+    async fn release_listed(&mut self, key: &SecretKey) -> Result<u64, Error> {
         let (mut released, mut next, failures) = (0, Some(Cursor::START), RefCell::new(BTreeMap::new()));
         // The list need not wait for what this run has closed.
-        let first = self.clone();
+        let mut first = self.clone();
         while let Some(after) = next {
-            let page = first.ask(move |archive, token| archive.overdue_holds(after, PAGE, token)).await?;
+            let desk = Desk::without_deadline(&mut first);
+            let page = desk.ask(move |archive, token| archive.overdue_holds(after, PAGE, token)).await?;
             let directory = self.client.directory().await?;
             let closing = page.items.iter().map(async |hold| {
                 let (account, id, mut office) = (hold.account, hold.record.id, first.clone());
@@ -25,7 +34,7 @@ impl Office {
                 if failures.borrow().contains_key(&shard) {
                     return None;
                 }
-                let closed = office.close(Authority { account, id, key }).await;
+                let closed = Desk::without_deadline(&mut office).close(Authority { account, id, key }).await;
                 closed.map_err(|why| failures.borrow_mut().insert(shard, why)).ok()?.then_some(office.token)
             });
             for seen in stream::iter(closing).buffer_unordered(AT_ONCE).collect::<Vec<_>>().await.iter().flatten() {

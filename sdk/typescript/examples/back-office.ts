@@ -3,7 +3,7 @@
 
 import { createHash } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { type Address, type Hex, type Office, type OperationSigner, Stopped } from "@ridgeline/sdk";
+import { type Address, type Hex, type Office, type OperationSigner, Stopped, Unknown } from "@ridgeline/sdk";
 
 const [FARE, DAILY_CAP, DAY_MS] = [250n, 750n, 86_400_000];
 
@@ -79,7 +79,12 @@ export class BackOffice {
         const { outstanding } = await office.collect({ account, authorization, signer }, { to, owed });
         if (outstanding > 0n) denied.add(account);
       } catch (error) {
-        if (!(error instanceof Stopped)) throw error;
+        // A gap or a recovery hides this mandate's total. That says nothing against its rider, and must not stop the others'.
+        if (error instanceof Unknown && error.code === "gap") {
+          console.warn(`${authorization} was not collected: ${error.message}`);
+          continue;
+        }
+        if (!(error instanceof Stopped) || error.reason === "expired") throw error;
         denied.add(account);
       }
     }

@@ -6,6 +6,8 @@ import { Hash } from "./hash.js";
 
 /** What each locks until it is closed. */
 export const DEPOSIT = 5n;
+export const MOST_AUTHORIZATIONS = 16;
+export const MOST_HOLDS_OF_A_CARD = 8;
 /** The `until` of one that never lapses. */
 export const NEVER = (1n << 64n) - 1n;
 
@@ -27,7 +29,7 @@ export const Authorization = struct({
 });
 export type Authorization = Value<typeof Authorization>;
 
-export const Authorizations = atMost(16, "authorizations", Authorization);
+export const Authorizations = atMost(MOST_AUTHORIZATIONS, "authorizations", Authorization);
 
 /** Of a record, or of the action that makes one. */
 export function kindOf({

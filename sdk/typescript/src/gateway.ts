@@ -34,7 +34,8 @@ export interface GatewayOptions {
   gateways: string | string[];
   /**
    * The URL of a gateway whose word is taken that a transfer was never executed, which nothing can prove. If it lies, a
-   * rider pays twice. There is none unless given. It is asked in turn with the others, and trusted for nothing else.
+   * rider pays twice. There is none unless given. It is asked in turn with the others. An `Office` takes the word
+   * of no other gateway on what was refunded or paid out.
    */
   trustedGateway?: string;
   /** From `ridgeline token add`, or `ridgeline credential issue`. A function, such as `asRider` gives, is called for each request but the genesis's. */
@@ -66,6 +67,8 @@ export class Gateways {
   readonly #urls: string[];
   readonly #options: Settings;
   readonly #forBatches: Settings;
+  /** The trusted one alone, if there are others. */
+  readonly #trusted: Gateways | undefined;
   /** The one that a call begins with. */
   #turn = 0;
   /** Those that hung at their last attempt, each with whether it is being checked on. */
@@ -77,13 +80,16 @@ export class Gateways {
     const bearer = () => (typeof options.bearer === "function" ? network && options.bearer(network) : options.bearer);
     this.#options = { ...options, bearer, transport: overFetch(options.fetch) };
     this.#forBatches = overNode && !options.fetch ? { ...this.#options, transport: overNode } : this.#options;
+    const own = this.#urls.length > 1 && options.trustedGateway;
+    this.#trusted = own ? new Gateways({ ...options, gateways: own }, network) : undefined;
   }
 
   /** Runs `attempt` with one gateway after another, until it succeeds. Throws `Unknown` when patience is over. */
   async persist<T>(
-    { patienceMs = 10_000, signal, isBatch }: Patience & { isBatch?: boolean },
+    { patienceMs = 10_000, signal, isBatch, needsTrust }: Patience & { isBatch?: boolean; needsTrust?: boolean },
     attempt: (gateway: Gateway) => Promise<T>,
   ): Promise<T> {
+    if (needsTrust && this.#trusted) return this.#trusted.persist({ patienceMs, ...(signal && { signal }) }, attempt);
     const deadline = performance.now() + patienceMs;
     const options = isBatch ? this.#forBatches : this.#options;
     const [first, count] = [this.#turn, this.#urls.length];

@@ -22,8 +22,9 @@ export { type Genesis, genesisFromBytes, genesisFromJson, genesisHash } from "./
 export { Proof } from "./hash.js";
 export { Stopped } from "./office/desk.js";
 export { type Collected, Office } from "./office/index.js";
-export type { Funding } from "./office/payout.js";
+export type { Unfinished } from "./office/payout.js";
 export type { Plan } from "./office/plan.js";
+export type { Funding } from "./office/prepare.js";
 export { Operation, operationId, SignedOperation, verifyOperation } from "./operation.js";
 export type { Payment, Submission } from "./outcome.js";
 export { Reading, verifyReading } from "./reading.js";

@@ -75,7 +75,8 @@ test("refunds are paid once for each key, and never exceed the merchant's leg", 
   const refund = (idempotencyKey: string, amount = 100n, by = office) =>
     by.refund(till, { fare, amount, idempotencyKey });
 
-  await assert.rejects(refund("é", 100n, killedAfter(1)), sdk.Unknown);
+  // After its hold, and then after its capture.
+  for (const _ of [1, 2]) await assert.rejects(refund("é", 100n, killedAfter(1)), sdk.Unknown);
   const { id } = await refund("é");
   assert.deepEqual(await refund("é"), { id, isNew: false });
   await assert.rejects(refund("é", 99n), { reason: "key-reused" });
@@ -115,7 +116,7 @@ test("a payout pays each line once, through kills and with two runners", async (
   }));
   const from = await issue(merchant(3), 50_000n);
   const funding = { from, until: inAnHour() };
-  await assert.rejects(killedAfter(2).preparePayout(lines, funding), sdk.Unknown);
+  await assert.rejects(killedAfter(3).preparePayout(lines, funding), sdk.Unknown);
   const plan = await office.preparePayout(lines, funding);
   for (const sent of [1, 20]) await assert.rejects(killedAfter(sent).runPayout(lines, plan, from.signer), sdk.Unknown);
   const run = (order: typeof lines) => office.runPayout(order, plan, from.signer);
@@ -211,24 +212,48 @@ test("a rider's own key or card reads and pays for that account alone, with no t
   }
 });
 
-test("a gateway that hides refunds gets one paid again, but only to that rider and within the till's limit", async () => {
+/** A refund of a whole fare that is paid, and a way to repeat it through a gateway that leaves out what `hides` picks. */
+async function hiddenRefund(payer: sdk.Wallet, hides: (item: { action?: string }) => boolean) {
   const shop = merchant(7);
   const till = await issue(shop, 600n);
-  const paid = await submit(rider(70), { kind: "debit", to: shop.address, amount: 250n });
+  const paid = await submit(payer, { kind: "debit", to: shop.address, amount: 250n });
   assert.ok(paid.outcome === "paid");
-  const hiding: typeof fetch = async (url, request) => {
-    const answer = await fetch(url, request);
-    if (!String(url).includes("reference=")) return answer;
-    const emptied = JSON.parse(await answer.text(), (_, value) => (Array.isArray(value) ? [] : value));
-    return Response.json(emptied, { status: answer.status });
+  const hiding: typeof fetch = async (asked, request) => {
+    const answer = await fetch(String(asked).replace("/liar/", "/"), request);
+    if (!/liar.*reference=/.test(String(asked))) return answer;
+    const thinned = JSON.parse(await answer.text(), (name, value) =>
+      name === "items" ? value.filter((it: object) => !hides(it)) : value,
+    );
+    return Response.json(thinned, { status: answer.status });
   };
-  const deceived = new sdk.Client(client.genesis, { ...access, readToken: client.readToken, fetch: hiding });
   const claim = { fare: sdk.settlementOf(paid.receipt).id, amount: 250n, idempotencyKey: "a" };
-  const refund = () => new sdk.Office(deceived, PATIENT).refund(till, claim);
+  await office.refund(till, claim);
+  return (options: { trustedGateway?: string } = {}) => {
+    const deceived = { ...access, ...options, gateways: `${url}/liar`, readToken: client.readToken, fetch: hiding };
+    return new sdk.Office(new sdk.Client(client.genesis, deceived), PATIENT).refund(till, claim);
+  };
+}
 
-  assert.deepEqual([(await refund()).isNew, (await refund()).isNew], [true, true]);
+test("a gateway whose lists are empty gets no refund paid again", async () => {
+  await assert.rejects((await hiddenRefund(rider(70), () => true))(), { reason: "bad-answer" });
+  assert.equal(await balance(rider(70)), 10_000n);
+});
+
+const isPayment = (item: { action?: string }) => item.action !== "authorize";
+
+test("beside a trusted gateway, one that hides a refund gets none paid again", async () => {
+  assert.equal((await (await hiddenRefund(rider(71), isPayment))({ trustedGateway: url })).isNew, false);
+  assert.equal(await balance(rider(71)), 10_000n);
+});
+
+test("expected to fail (K13): the only gateway, which hides a refund, gets none paid again", async () => {
+  const refund = await hiddenRefund(rider(72), isPayment);
+  await refund().catch((error) => assert.ok(error instanceof sdk.Unknown));
+  const mended = "K13 no longer shows: make this an ordinary test, and take it off docs/known-issues.md";
+  assert.equal(await balance(rider(72)), 10_250n, mended);
+  // It pays only that rider, and within the till's limit.
   await assert.rejects(refund(), { reason: "over-limit" });
-  assert.equal(await balance(rider(70)), 10_250n);
+  assert.equal(await balance(rider(72)), 10_250n);
 });
 
 test("the example back office caps each day, charges each tap once, and bars who cannot pay", async () => {

@@ -19,7 +19,7 @@ pub struct ArchivedAuthorization {
     pub record: Authorization,
     pub is_open: bool,
     pub account: Address,
-    /// The one that left it so. None if the network has opened with it so (D6).
+    /// The one that left it so. None if the network has opened with it so (D6), or if it was made in a gap.
     pub last: Option<ArchivedOperation>,
     pub freshness: Freshness,
 }
@@ -65,7 +65,10 @@ impl Archive {
                 account.coverage.require_whole(since..Time(u64::MAX), |shard| account.was_in(shard))?;
             }
             account.owner().require(found.is_some() || !account.freshness().is_behind())?;
-            Ok(found)
+            match account.coverage.continued_at {
+                Some(opened) if found.is_none() => Err(Error::Predates { opened }),
+                _ => Ok(found),
+            }
         })
     }
 
@@ -106,13 +109,15 @@ impl Archive {
         limit: u32,
         token: &ReadToken,
     ) -> Result<Page<ArchivedOperation>, Error> {
-        let once = |row: ArchivedTransfer| {
-            let whole = *row.part_of?;
-            let first = whole.operation.paying_legs().position(|leg| leg.reference == *reference);
-            (first.unwrap_or(0) == usize::from(whole.leg)).then_some(whole)
-        };
         self.account(payer, |account| {
             account.require(token)?;
+            // As with movements, a later owner's are shown only once the earlier one's are all written.
+            let latest = account.generation();
+            let once = |row: ArchivedTransfer| {
+                let whole = *row.part_of.filter(|it| it.settlement.generation <= latest)?;
+                let first = whole.operation.paying_legs().position(|leg| leg.reference == *reference);
+                (first.unwrap_or(0) == usize::from(whole.leg)).then_some(whole)
+            };
             let listing = Listing::Reference(payer, Direction::Debit, reference);
             let (items, next) = account.searcher().page(listing, before, limit, once)?;
             Ok(Page { items, next, freshness: account.freshness(), newest: None })
@@ -144,6 +149,16 @@ impl Archive {
             }
             Ok(Page { items, next: is_full.then_some(last), freshness: coverage.freshness(), newest: None })
         })
+    }
+
+    /// D8: when the network opened, if it continues another. It knows nothing of what ended before that.
+    pub fn continued_at(&self) -> Option<Time> {
+        (!self.genesis.continues.is_empty()).then_some(self.genesis.time)
+    }
+
+    /// Fails as behind until it has every shard's blocks from before `time`.
+    pub fn require_blocks_until(&self, time: Time) -> Result<(), Error> {
+        self.ask(|_, coverage| coverage.slowest().require(coverage.freshness().as_of >= time))
     }
 
     /// Q2: as if the reader had the receipt of each.
@@ -184,7 +199,7 @@ impl Account<'_> {
         Ok(state.map(|(record, is_open)| ArchivedAuthorization { record, is_open, account, last, freshness }))
     }
 
-    /// D6: as the network has opened with it.
+    /// D6: as the network has opened with it. Or a hold as it was made, if that was in a gap.
     fn carried_over(&mut self, id: OperationId) -> Result<Option<Authorization>, Error> {
         if self.coverage.format < Format::OPENING_AUTHORIZATIONS {
             return Ok(None);
@@ -221,7 +236,7 @@ impl Account<'_> {
             |it: &ArchivedOperation| it.operation.paying_legs().map(|leg| u128::from(leg.amount.0)).sum::<u128>();
         let at_first = self.carried_over(id)?.map_or(0, |record| record.total.0.into());
         let totals_before = items.iter().skip(1).map(total).chain(next.is_none().then_some(at_first));
-        if freshness.whole_since.is_none()
+        if freshness.whole_since == self.coverage.continued_at
             && items.iter().zip(totals_before).any(|(it, before)| before + spent(it) != total(it))
         {
             return Err(Error::Damaged(format!("the debits under the authorization {id} do not add up")));

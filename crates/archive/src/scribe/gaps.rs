@@ -4,7 +4,7 @@ use super::rows::{date_of, key_of_movement, passed_after, steady_time_of};
 use super::{Indexer, advance, checkpoint_rows, locked, replace_checkpoint};
 use crate::progress::{Coverage, Progress};
 use crate::sql::{Connection, Durability, Value, note_deletion, values};
-use crate::{Database, Error, calendar, subtrees};
+use crate::{Database, Error, calendar, holds, subtrees};
 use chain::Chain;
 use protocol::{
     Bucket, ClosedExpiries, Directory, Generation, Genesis, Height, Retirement, Route, ShardId, Time, codec,
@@ -40,6 +40,7 @@ impl Indexer {
                     widen_gaps(sql, shard)?;
                 }
                 delete_disproven(sql, &chain)?;
+                holds::list_those_of_gaps(sql, &chain)?;
                 subtrees::write_peaks(sql, shard, chain.history())?;
                 subtrees::write_block(sql, shard, chain.tip().id())?;
                 advance(sql, &written, &chain, passed_after(written.passed, steady_time_of(chain.tip())))?;

@@ -63,28 +63,48 @@ impl<'a> Desk<'a> {
             (Ok(()), Err(failure)) => failure,
             (Ok(()), Ok(result)) => return show(result),
         };
-        let (outcome, code, advice) = match error {
-            Error::Unknown(_) | Error::Archive(_) => ("unknown", Code::Unknown, "\nIt is safe to run this again."),
-            Error::Gap(_) => {
+        let cause = match &error {
+            Error::PartlyPrepared { cause, .. } | Error::Unfinished { cause, .. } => cause,
+            other => other,
+        };
+        // None of these says that nothing was paid: an earlier run, or an earlier step of this one, may have paid.
+        let (outcome, code, advice) = match cause {
+            Error::Gap(_) | Error::Archive(archive::Error::Gap { .. }) => {
                 ("unknown", Code::Unknown, "\nName a whole archive with --database, or give a payout --not-before.")
             }
+            Error::Unknown(_) | Error::Archive(_) | Error::Contended(_) | Error::Expired => {
+                ("unknown", Code::Unknown, "\nIt is safe to run this again.")
+            }
+            Error::NotCarriedOver(_) | Error::MayBeAdvanced | Error::MayBeOldFare(_) => (
+                "unknown",
+                Code::Unknown,
+                "\nBefore you pay or charge this anew, see \"After a recovery\" in docs/payments.md.",
+            ),
             Error::Declined => ("declined", Code::Declined, ""),
-            // A payout's other holds may have paid, so these must not exit as if nothing was sent.
             Error::Denied(_) | Error::Tampered(_) | Error::NoSuchAuthorization(_) => ("denied", Code::Declined, ""),
-            Error::NotCarriedOver { .. } => ("incomplete", Code::Declined, ""),
-            Error::Expired => ("expired", Code::Expired, ""),
             Error::Invalid(_) => ("invalid", Code::Invalid, ""),
             Error::NoSuchFare(_) => ("not-found", Code::NotFound, ""),
             Error::SeenBefore(_) => bail!(
                 "{reason}. To go on with that payout, run its plan, or get that back with --recover. To pay the same \
                  lines a second time, give another --name"
             ),
-            _ => bail!("{reason}. Nothing was paid"),
+            Error::NeverPrepared => bail!("{reason}. If you have its plan, run that"),
+            Error::Abandoned(_) => bail!("{reason}. Prepare them under another --name"),
+            Error::MayBeOldPayout { opened } => {
+                bail!("{reason}. If not, give --not-before {}", archive::calendar::show(*opened))
+            }
+            _ => bail!("{reason}"),
         };
-        self.terminal.result(
-            json!({ "outcome": outcome, "code": name, "reason": reason }),
-            format!("{outcome}: {reason}.{advice}"),
-        );
+        let mut json = json!({ "outcome": outcome, "code": name, "reason": reason });
+        let mut text = format!("{outcome}: {reason}.{advice}");
+        if let Error::Unfinished { paid, unpaid, unknown, .. } = &error {
+            json["paid"] = json!(paid);
+            for (fate, lines) in [("unpaid", unpaid), ("unknown", unknown)] {
+                json[format!("{fate}_lines")] = json!(lines);
+                text.extend(lines.iter().map(|number| format!("\n  line {number}: {fate}")));
+            }
+        }
+        self.terminal.result(json, text);
         Ok(code)
     }
 }
@@ -133,8 +153,8 @@ pub fn collect(args: CollectArgs, terminal: &Terminal) -> Result<Code> {
 
 /// Pay back all or part of a fare, once, and never more than it paid
 ///
-/// The money goes to the fare's account, with the fare's id as its reference. All of a merchant's refunds must use one card
-/// of its account. It believes the archive, so use your own.
+/// The money goes to the fare's account, with the fare's id as its reference. Any cards of the merchant's account may
+/// refund at the same time. It believes the archive, so use your own.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
@@ -144,7 +164,7 @@ pub struct RefundArgs {
     fare: TransferId,
     #[command(flatten)]
     party: Party,
-    /// The id of the merchant's card for refunds, whose key signs
+    /// The id of a card of the merchant's, whose key signs
     #[arg(long, value_name = "ID", requires = "account")]
     under: OperationId,
     /// Whole minor units

@@ -7,7 +7,8 @@ use crate::saving::{parse, write_whole};
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Context, Error, Result, ensure};
 use archive::calendar;
-use office::payout::{Funding, Line, Payout, Plan};
+use fleet::DebtKind::{CreditSpent, CreditWithoutDebit};
+use office::payout::{Funding, Line, Loss, Payout, Plan};
 use protocol::{Genesis, OperationId, Time};
 use serde_json::json;
 use std::cell::Cell;
@@ -111,18 +112,17 @@ fn prepare(args: Prepare, terminal: &Terminal) -> Result<Code> {
         path.display()
     );
     let (until, not_before) = (calendar::now() + args.valid_for, args.not_before.unwrap_or_default());
-    let opened = desk.gate.genesis().time;
-    ensure!(
-        args.recover || not_before >= opened || desk.gate.network.cut()?.is_none(),
-        "this network opened from an export at {0}, and cannot tell what the old one has paid. If these lines were \
-         prepared there, run that plan. If not, give --not-before {0}",
-        calendar::show(opened)
-    );
     let from = Funding { account, card: args.under, key: &key, until, not_before };
     desk.run(
-        async |office| match args.recover {
-            true => office.recover_plan(&payout, name, from).await,
-            false => office.prepare_payout(&payout, name, from).await,
+        async |office| {
+            if args.recover {
+                return office.recover_plan(&payout, name, from).await;
+            }
+            // A plan shows that the lines were prepared, whatever --not-before says, so their holds must be found.
+            if path.exists() {
+                office.recover_plan(&payout, name, from).await?;
+            }
+            office.prepare_payout(&payout, name, from).await
         },
         |plan| {
             let written = write_whole(path, 0o644, |file| Ok(serde_json::to_writer_pretty(file, &plan)?));
@@ -143,7 +143,7 @@ fn run(args: Run, terminal: &Terminal) -> Result<Code> {
         let mut text =
             format!("{} of {} lines are paid, by this run or an earlier one", grouped(paid.get()), grouped(count));
         if !unpaid.is_empty() {
-            text += ". The holds of these were closed first, so put them in a new file:";
+            text += ". The holds of these are gone, so put them in a new file:";
             text.extend(
                 unpaid.iter().map(|Line { number, leg }| format!("\n  line {number}: {} to {}", leg.amount, leg.payee)),
             );
@@ -154,7 +154,25 @@ fn run(args: Run, terminal: &Terminal) -> Result<Code> {
             .result(json!({ "outcome": outcome, "lines": count, "paid": paid.get(), "unpaid_lines": unpaid }), text);
         Ok(code)
     };
-    desk.run(async |office| office.run_payout(&payout, &plan, &key, progress).await, show)
+    let loss = loss(&desk.gate.network)?;
+    desk.run(
+        async |office| match (office.run_payout(&payout, &plan, &key, progress).await, loss) {
+            (Err(why), Some(loss)) => loss.resolve(why, &payout, &plan),
+            (ended, _) => ended,
+        },
+        show,
+    )
+}
+
+fn loss(network: &fleet::Network) -> Result<Option<Loss>> {
+    Ok(network.cut()?.zip(network.claims()?).map(|(cut, claims)| {
+        let kept = claims.debts.iter().filter(|it| matches!(it.kind, CreditWithoutDebit | CreditSpent));
+        Loss {
+            network: cut.genesis.network,
+            heights: cut.shards.iter().map(|end| end.height).collect(),
+            kept: kept.filter_map(|it| Some((it.payee?, it.amount))).collect(),
+        }
+    }))
 }
 
 fn read(path: &Path, genesis: &Genesis) -> Result<Payout> {

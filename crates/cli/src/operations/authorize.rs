@@ -62,7 +62,7 @@ struct Grant {
     #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
     limit: Amount,
     /// Renew the limit this often, such as 1day. Days begin at midnight UTC [default: never]
-    #[arg(long, value_name = "TIME", value_parser = span)]
+    #[arg(long, value_name = "TIME", value_parser = period)]
     per: Option<Duration>,
     /// [default: until it is closed]
     #[arg(long, value_name = "TIME", value_parser = span)]
@@ -108,6 +108,15 @@ pub struct HoldArgs {
     sending: Sending,
     #[command(flatten)]
     gate: GateArgs,
+}
+
+/// P13: periods are all of one length, so none follows the calendar.
+fn period(text: &str) -> Result<Duration, String> {
+    let is_of_the_calendar = |unit: &str| unit.starts_with(['M', 'y']) || unit.starts_with("month");
+    if text.split(|it: char| !it.is_alphabetic()).any(is_of_the_calendar) {
+        return Err("a limit is not renewed by the calendar's months or years. Give days, such as 30days".into());
+    }
+    span(text)
 }
 
 pub fn card(args: CardArgs, terminal: &Terminal) -> Result<Code> {

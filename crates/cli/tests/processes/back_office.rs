@@ -5,17 +5,16 @@ use crate::recipes::{id_of, keygen, run};
 use crate::recovery::await_archive;
 use crate::rig::{Rig, SHARD, eventually, now, seats_of};
 use crate::service::Service;
-use crate::shell::private_host;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::process::Stdio;
 use std::time::Duration;
 use std::{fs, thread};
 
-const PREPARE: &str = "payout prepare pay.csv --signer m0 --plan plan";
-const RUN: &str = "payout run pay.csv --signer m0 --plan plan";
+pub const PREPARE: &str = "payout prepare pay.csv --signer m0 --plan plan";
+pub const RUN: &str = "payout run pay.csv --signer m0 --plan plan";
 
-fn with_archive(shards: usize) -> (Service, Rig) {
+pub fn with_archive(shards: usize) -> (Service, Rig) {
     let rig = Rig::start(shards);
     let archive = Service::start(&rig, "archive");
     await_archive(&rig, "network/archive.sqlite", &[SHARD]);
@@ -23,7 +22,7 @@ fn with_archive(shards: usize) -> (Service, Rig) {
 }
 
 /// Their exit codes, lowest first. The usual folder then sees all that they did.
-fn at_once<const N: usize>(rig: &Rig, payer: &str, lines: [String; N]) -> [i32; N] {
+pub fn at_once<const N: usize>(rig: &Rig, payer: &str, lines: [String; N]) -> [i32; N] {
     let start = |line| {
         let line = format!("{line} --timeout 100 --state state-{}", fastrand::u64(..));
         rig.shell.command(&line).stdout(Stdio::null()).spawn().unwrap()
@@ -48,11 +47,11 @@ fn kill_until_done(rig: &Rig, line: &str) {
     }
 }
 
-fn rows(count: u64) -> Vec<String> {
+pub fn rows(count: u64) -> Vec<String> {
     (0..count).map(|line| format!("w{},{},line-{line}\n", line % 900, 1 + line % 7)).collect()
 }
 
-fn books(rig: &Rig, account: &str) -> Value {
+pub fn books(rig: &Rig, account: &str) -> Value {
     let read = run(rig, &format!("authorizations {account}"), 0);
     json!([read["balance"], read["authorizations"].as_array().unwrap().len()])
 }
@@ -104,29 +103,6 @@ fn lines_are_not_prepared_again_if_a_hold_that_seems_younger_has_paid_them() {
     let younger = String::from_utf8(rig.shell.command(&line).arg(reference).output().unwrap().stdout).unwrap();
     run(&rig, &format!("capture {} --account m0 --signer m0 --to w1=5", younger.trim()), 0);
     rig.shell.says(&format!("{PREPARE}2 --timeout 100"), 1, "were prepared before");
-}
-
-#[test]
-fn a_recovered_network_goes_on_with_an_old_plan_and_does_not_prepare_its_lines_again() {
-    let (_archive, rig) = with_archive(1);
-    rig.shell.write("pay.csv", &"w1,1,wage\n".repeat(300));
-    run(&rig, PREPARE, 0);
-    // As a run leaves them that is killed: the first hold has paid 8 lines, and the second all its 44.
-    let plan: office::payout::Plan = serde_json::from_str(&rig.shell.read("plan")).unwrap();
-    run(&rig, &format!("debit --account m0 --under {} --signer m0 --to w1=8", plan.holds[0]), 0);
-    run(&rig, &format!("capture {} --account m0 --signer m0 --to w1=44", plan.holds[1]), 0);
-    rig.shell.events("admin suspend", 0);
-    rig.wait_until_all_are_current(SHARD);
-    rig.shell.run("export last", 0);
-    rig.shell.run(&format!("init --dir new --balances last --shards 1 --host {}", private_host()), 0);
-    let _new = ["up", "archive"].map(|it| Service::start(&rig, &format!("{it} --dir new")));
-    eventually("its archive answers", || rig.shell.command("history m0 --dir new").output().unwrap().status.success());
-
-    rig.shell.says(&format!("{PREPARE} --dir new --timeout 100"), 1, "run that plan");
-    rig.shell.says(&format!("{RUN} --dir new --timeout 100"), 3, "256 lines are paid. This network has never had");
-    assert_eq!(run(&rig, "balance w1 --dir new", 0)["balance"], 10_300);
-    let opened = archive::calendar::show(fleet::Network::open(rig.shell.path("new")).unwrap().genesis().time);
-    run(&rig, &format!("{PREPARE}2 --name next --dir new --not-before {opened}"), 0);
 }
 
 #[test]
@@ -190,17 +166,17 @@ fn taps_are_charged_once_though_they_come_twice_or_late_or_after_a_new_card_or_a
     assert_eq!(books(&rig, "w0"), json!([4900, 1]));
 }
 
-fn till(rig: &Rig) -> impl Fn(&str, u64, &str) -> String {
-    let card = id_of(rig, &format!("card issue --owner m0 --key {} --limit 9000", keygen(rig, "till.key")));
+pub fn till(rig: &Rig, file: &str) -> impl Fn(&str, u64, &str) -> String {
+    let card = id_of(rig, &format!("card issue --owner m0 --key {} --limit 9000", keygen(rig, file)));
     move |fare, amount, key| {
-        format!("refund {fare} --account m0 --under {card} --signer till.key --amount {amount} --idempotency-key {key}")
+        format!("refund {fare} --account m0 --under {card} --signer {file} --amount {amount} --idempotency-key {key}")
     }
 }
 
 #[test]
 fn refunds_never_exceed_a_fare_or_a_leg_whatever_the_tills_and_the_archive_do() {
     let (archive, rig) = with_archive(2);
-    let (refund, fare) = (till(&rig), id_of(&rig, "pay --from w0 --to m0 --amount 250"));
+    let (refund, fare) = (till(&rig, "till.key"), id_of(&rig, "pay --from w0 --to m0 --amount 250"));
     let split = id_of(&rig, "debit --signer w0 --to m1=500 --to m0=50");
     kill_until_done(&rig, &refund(&fare, 10, "a"));
     assert_eq!(at_once(&rig, "m0", ["b"; 3].map(|key| refund(&fare, 20, key))), [0; 3]);
@@ -230,9 +206,10 @@ fn refunds_never_exceed_a_fare_or_a_leg_whatever_the_tills_and_the_archive_do() 
 }
 
 #[test]
-fn an_archive_with_a_gap_lets_nothing_be_paid_that_may_lie_in_it() {
+fn an_archive_with_a_gap_lets_nothing_be_paid_that_may_lie_in_it_and_no_hold_stay_locked() {
     let rig = Rig::tuned(1, short_log);
-    let (refund, old) = (till(&rig), id_of(&rig, "pay --from w0 --to m0 --amount 250"));
+    let (refund, old) = (till(&rig, "till.key"), id_of(&rig, "pay --from w0 --to m0 --amount 250"));
+    run(&rig, &format!("hold --signer m1 --key {} --amount 9 --valid-for 15s", keygen(&rig, "office.key")), 0);
     eventually("the first block is gone", || {
         drop(rig.pay(&rig.fares(200)));
         seats_of(SHARD).all(|id| !has_first_block(&rig, id))
@@ -247,4 +224,7 @@ fn an_archive_with_a_gap_lets_nothing_be_paid_that_may_lie_in_it() {
     rig.shell.says(&format!("{PREPARE} --timeout 100"), 6, "lacks");
     assert!(!fs::exists(rig.shell.path("plan")).unwrap());
     run(&rig, &format!("{PREPARE} --not-before {}", archive::calendar::show(now())), 0);
+
+    eventually("the hold that was made in the gap is released", || run(&rig, "holds release", 0)["released"] == 1);
+    assert_eq!(books(&rig, "m1")[1], 0);
 }

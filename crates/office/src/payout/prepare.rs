@@ -1,10 +1,15 @@
 //! Reserving a payout's money. Each part's hold bears the payout's hash, and the oldest that does is the part's for ever.
 
 use super::lines::sum;
-use super::{Payout, Plan};
-use crate::{Authority, Error, Office, PAGE};
+use super::{Origin, Payout, Plan, reference_of};
+use crate::desk::{Desk, Proven, Standing};
+use crate::{Authority, Error, Office};
+use archive::ArchivedOperation;
 use client::new_operation;
-use protocol::{Address, Amount, Authorize, DEPOSIT, Hash, OperationId, Reference, SecretKey, Time};
+use protocol::{
+    Address, Amount, Authorize, DEFAULT_LIFETIME, DEPOSIT, Denial, Hash, MAX_AUTHORIZATIONS, MAX_HOLDS_OF_A_CARD,
+    OperationId, SecretKey, Time,
+};
 
 /// Where a payout's money comes from.
 #[derive(Clone, Copy)]
@@ -16,87 +21,183 @@ pub struct Funding<'a> {
     pub key: &'a SecretKey,
     /// When the holds become overdue, and anyone may release what is left in them.
     pub until: Time,
-    /// The caller's word that the lines were not prepared before this time. The archive may then lack older blocks.
+    /// The caller's word that the lines were not prepared before this time. The archive may then lack older blocks,
+    /// and the network may have been recovered before it.
     pub not_before: Time,
 }
 
-fn reference_of(hash: Hash, part: usize) -> Reference {
-    format!("payout {hash:.48}/{part}").parse().expect("it is short enough")
+struct Part {
+    sum: Amount,
+    /// With the operation that made it.
+    hold: Option<(Standing, ArchivedOperation)>,
+}
+
+struct Preparation<'a> {
+    desk: Desk<'a>,
+    from: Funding<'a>,
+    hash: Hash,
+    parts: Vec<Part>,
 }
 
 impl Office {
     /// Makes the holds that an earlier call has not. It refuses lines of which any were paid under this `name`.
     pub async fn prepare_payout(&mut self, payout: &Payout, name: &str, from: Funding<'_>) -> Result<Plan, Error> {
-        let (Funding { account, card, key, until, .. }, hash) = (from, payout.hash(name));
-        let mut missing = Vec::new();
-        for (part, lines) in payout.parts().enumerate() {
-            match self.hold_of(reference_of(hash, part), from).await? {
-                Some(id) => self.require_unused(Authority { account, id, key }).await?,
-                None => missing.push((reference_of(hash, part), sum(lines))),
+        let mut preparation = Preparation::new(self, payout, name, from);
+        preparation.require_no_recovery()?;
+        preparation.desk.barrier(from.account, from.key).await?;
+        let mut made: Vec<(usize, OperationId)> = Vec::new();
+        loop {
+            let proven = preparation.survey().await?;
+            if let Some(&(_, id)) = made.iter().find(|(part, _)| preparation.parts[*part].hold.is_none()) {
+                return Err(Error::unlisted(id));
             }
-        }
-        // So that a payout which is too large locks nothing. One hold needs no such care.
-        if missing.len() > 1 {
-            let available = self.client.balance(account, &mut self.token, self.patience).await?.available();
-            let mut needed = 0;
-            for (reference, limit) in &missing {
-                if self.hold_of(reference.clone(), from).await?.is_none() {
-                    needed += u128::from(limit.0) + u128::from(DEPOSIT.0);
-                }
+            preparation.require_unused()?;
+            if let Some(plan) = preparation.plan(name) {
+                return Ok(plan);
             }
-            if needed > available.0.into() {
-                return Err(Error::Declined);
-            }
+            let has_made_first = made.first().is_some_and(|&(part, _)| part == 0);
+            made = preparation.make_holds(&proven, has_made_first).await.map_err(|why| preparation.stopped_by(why))?;
         }
-        for (reference, limit) in missing {
-            let (payees, wanted) = (Vec::new(), reference.clone());
-            let hold =
-                Authorize { card, key: key.public(), payees, limit, period_s: 0, until, reserve: true, reference };
-            match self.submit(new_operation(self.network, account, key.public(), hold.into()), key).await {
-                // Another call has made it meanwhile.
-                Err(Error::Declined | Error::Denied(_)) if self.hold_of(wanted.clone(), from).await?.is_some() => {}
-                made => made?,
-            }
-        }
-        // Only now is the archive known to have every hold that is older than ours.
-        let plan = self.recover_plan(payout, name, from).await?;
-        for &id in &plan.holds {
-            self.require_unused(Authority { account, id, key }).await?;
-        }
-        Ok(plan)
     }
 
     /// The plan of a payout that was prepared, however far it has come. It makes no hold.
     pub async fn recover_plan(&mut self, payout: &Payout, name: &str, from: Funding<'_>) -> Result<Plan, Error> {
-        let (hash, mut holds) = (payout.hash(name), Vec::new());
-        for part in 0..payout.parts().count() {
-            holds.push(self.hold_of(reference_of(hash, part), from).await?.ok_or(Error::NeverPrepared)?);
-        }
-        Ok(Plan::new(from.account, name, hash, holds))
+        let mut preparation = Preparation::new(self, payout, name, from);
+        preparation.desk.barrier(from.account, from.key).await?;
+        preparation.survey().await?;
+        preparation.plan(name).map_or_else(|| preparation.require_no_recovery().and(Err(Error::NeverPrepared)), Ok)
+    }
+}
+
+impl<'a> Preparation<'a> {
+    fn new(office: &'a mut Office, payout: &Payout, name: &str, from: Funding<'a>) -> Self {
+        let parts = payout.parts().map(|lines| Part { sum: sum(lines), hold: None }).collect();
+        Self { from, hash: payout.hash(name), parts, desk: Desk::with_deadline(office) }
     }
 
-    /// The oldest. It closes any other, which a call has made that did not know of that one yet.
-    async fn hold_of(&mut self, reference: Reference, from: Funding<'_>) -> Result<Option<OperationId>, Error> {
-        let Funding { account, key, not_before, .. } = from;
-        let listing = self.whole_list(not_before, move |archive, before, token| {
-            archive.operations_by_reference(account, &reference, before, PAGE, token)
-        });
-        let mut holds = Vec::from_iter(listing.await?.iter().filter(|it| it.left(it.id).is_some()).map(|it| it.id));
-        let oldest = holds.pop();
-        for id in holds {
-            self.close(Authority { account, id, key }).await?;
-            // Age goes by block time, so across a move a later hold may pass for older than one that has paid.
-            match self.standing(Authority { account, id, key }).await {
-                Ok(spare) if spare.record.total > Amount::ZERO => return Err(Error::SeenBefore(id)),
-                Ok(_) | Err(Error::WrongKey(_)) => {}
+    fn holds(&self) -> impl Iterator<Item = &Standing> {
+        self.parts.iter().filter_map(|part| Some(&part.hold.as_ref()?.0))
+    }
+
+    fn is_complete(&self) -> bool {
+        self.parts.iter().all(|part| part.hold.is_some())
+    }
+
+    fn plan(&self, name: &str) -> Option<Plan> {
+        let made = self.parts.iter().flat_map(|part| &part.hold).map(|(_, it)| (it.id, it.settlement.position));
+        let (holds, blocks): (Vec<_>, _) = made.map(|(id, at)| (id, (at.shard, at.height))).unzip();
+        let origin = Origin::new(self.desk.office.network, blocks, &holds);
+        self.is_complete().then(|| Plan::new(self.from.account, name, self.hash, holds, Some(origin)))
+    }
+
+    fn require_no_recovery(&self) -> Result<(), Error> {
+        let opened = self.desk.office.archive.continued_at().filter(|&opened| opened > self.from.not_before);
+        opened.map_or(Ok(()), |opened| Err(Error::MayBeOldPayout { opened }))
+    }
+
+    /// Finds each part's hold. It closes any other, which a call has made that did not know of that one yet, and returns a
+    /// reading from after that.
+    async fn survey(&mut self) -> Result<Proven, Error> {
+        let Funding { account, key, not_before, .. } = self.from;
+        let since = not_before.max(self.desk.office.archive.continued_at().unwrap_or_default());
+        loop {
+            let (proven, mut is_outdated) = (self.desk.read(account).await?, false);
+            for part in 0..self.parts.len() {
+                let mut listed = self.desk.authorized(&proven, reference_of(self.hash, part), since).await?;
+                let Some(oldest) = listed.pop() else { continue };
+                for spare in listed {
+                    self.close_spare(spare.id, oldest.id).await?;
+                    is_outdated |= proven.find(spare.id).is_some_and(|it| it.reserve && it.key == key.public());
+                }
+                let standing = self.desk.standing(Authority { account, id: oldest.id, key }).await?;
+                self.parts[part].hold = Some((standing, oldest));
+            }
+            if !is_outdated {
+                return Ok(proven);
+            }
+        }
+    }
+
+    /// A list goes by block time, so across a move the spare may be the older of the two, and be in a plan.
+    async fn close_spare(&mut self, id: OperationId, oldest: OperationId) -> Result<(), Error> {
+        let spare = Authority { account: self.from.account, id, key: self.from.key };
+        let mut standing = self.desk.standing(spare).await?;
+        if standing.is_open && standing.record.total == Amount::ZERO {
+            self.desk.close(spare).await?;
+            let proven = self.desk.read(spare.account).await?;
+            if proven.open().iter().skip_while(|it| it.id != id).any(|it| it.id == oldest) {
+                return Err(Error::WrongKey(id));
+            }
+            standing = self.desk.standing(spare).await?;
+        }
+        if standing.record.total == Amount::ZERO { Ok(()) } else { Err(Error::SeenBefore(id)) }
+    }
+
+    fn require_unused(&self) -> Result<(), Error> {
+        let used = self.holds().find(|it| it.record.total > Amount::ZERO);
+        match used.or_else(|| self.holds().find(|it| !it.is_open)) {
+            Some(closed) if used.is_none() && !self.is_complete() => Err(Error::Abandoned(closed.record.id)),
+            Some(hold) => Err(Error::SeenBefore(hold.record.id)),
+            None => self.holds().try_for_each(|it| it.require_key(self.from.key)),
+        }
+    }
+
+    /// Makes some of those that are missing, and returns them with their parts.
+    ///
+    /// The first part's comes alone. Calls that race for it take the others' nonce and times from the one that has won, so
+    /// they sign the same operations, which count once against the card's limit and its 8 holds.
+    async fn make_holds(&mut self, proven: &Proven, has_made_first: bool) -> Result<Vec<(usize, OperationId)>, Error> {
+        self.require_room(proven)?;
+        let (Funding { account, card, key, until, .. }, mut made) = (self.from, Vec::new());
+        let (first, soon) = (self.parts[0].hold.as_ref(), archive::calendar::now() + DEFAULT_LIFETIME / 2);
+        let model = first.filter(|(_, it)| has_made_first && it.operation.expiry > soon);
+        let until = model.map_or(until, |(it, _)| it.record.until);
+        let missing = self.parts.iter().enumerate().filter(|(_, it)| it.hold.is_none());
+        for (part, &Part { sum: limit, .. }) in missing.take(if first.is_some() { usize::MAX } else { 1 }) {
+            let (payees, reference) = (Vec::new(), reference_of(self.hash, part));
+            let terms =
+                Authorize { card, key: key.public(), payees, limit, period_s: 0, until, reserve: true, reference };
+            let mut hold = new_operation(self.desk.office.network, account, key.public(), terms.into());
+            if let Some((_, model)) = model {
+                (hold.nonce, hold.expiry) = (model.operation.nonce, model.operation.expiry);
+            }
+            let id = hold.id();
+            match self.desk.submit(hold, key).await {
+                Ok(()) => made.push((part, id)),
+                // The next survey finds those that were made, and whether there is room for more.
+                Err(Error::Denied(_)) if !made.is_empty() => break,
+                Err(Error::Declined | Error::Denied(Denial::OverLimit | Denial::TooMany)) => break,
+                Err(Error::Expired) if model.is_some() => break,
                 Err(why) => return Err(why),
             }
         }
-        Ok(oldest)
+        Ok(made)
     }
 
-    async fn require_unused(&mut self, hold: Authority<'_>) -> Result<(), Error> {
-        let standing = self.standing(hold).await?;
-        if standing.is_open && standing.record.total == Amount::ZERO { Ok(()) } else { Err(Error::SeenBefore(hold.id)) }
+    /// So that a payout which cannot be prepared whole locks nothing.
+    fn require_room(&self, proven: &Proven) -> Result<(), Error> {
+        let missing = self.parts.iter().filter(|part| part.hold.is_none());
+        let (count, sum) = (missing.clone().count(), Amount(missing.map(|part| part.sum.0).sum()));
+        let card = self.from.card.and_then(|id| proven.find(id));
+        let of_card = proven.open().iter().filter(|it| card.is_some() && it.card == self.from.card).count();
+        if card.is_some_and(|card| sum > card.remaining(proven.time())) {
+            Err(Error::Denied(Denial::OverLimit))
+        } else if proven.open().len() + count > MAX_AUTHORIZATIONS || of_card + count > MAX_HOLDS_OF_A_CARD {
+            Err(Error::Denied(Denial::TooMany))
+        } else if sum.checked_add(Amount(DEPOSIT.0 * count as u64)).is_none_or(|it| it > proven.available()) {
+            Err(Error::Declined)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// A refusal names the holds that stay.
+    fn stopped_by(&self, cause: Error) -> Error {
+        let holds = Vec::from_iter(self.holds().map(|it| it.record.id));
+        if holds.is_empty() || !matches!(cause, Error::Declined | Error::Denied(_)) {
+            return cause;
+        }
+        let reserved = Amount(self.holds().map(|it| it.record.limit.0).fold(0, u64::saturating_add));
+        Error::PartlyPrepared { holds, reserved, cause: Box::new(cause) }
     }
 }

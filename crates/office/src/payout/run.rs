@@ -1,7 +1,8 @@
 //! Paying a payout's lines from its holds.
 
 use super::lines::sum;
-use super::{Line, Payout, Plan};
+use super::{Line, Payout, Plan, reference_of};
+use crate::desk::Desk;
 use crate::{Authority, Error, Office};
 use futures_util::future::join_all;
 use protocol::{Amount, MAX_LEGS, SecretKey};
@@ -24,19 +25,51 @@ impl Office {
         let parts = offices.iter_mut().zip(holds).zip(payout.parts());
         let ended = join_all(parts.map(|((office, hold), lines)| office.run_part(hold, lines, &progress))).await;
         offices.iter().for_each(|office| self.token.merge(&office.token));
-        let (mut unpaid, mut unknown) = (Vec::new(), 0);
+        let (mut unpaid, mut unknown, mut cause) = (Vec::new(), Vec::new(), None);
         for (ended, lines) in ended.into_iter().zip(payout.parts()) {
             match ended {
-                // D6: only open holds are carried over.
-                Err(Error::NoSuchAuthorization(_)) => unknown += lines.len(),
+                // Running it again would end the same way, so these must not hide what became of the other holds.
+                Err(
+                    why @ (Error::NoSuchAuthorization(_)
+                    | Error::NotCarriedOver(_)
+                    | Error::Tampered(_)
+                    | Error::Archive(archive::Error::Gap { .. })),
+                ) => {
+                    unknown.extend(lines.iter().map(|line| line.number));
+                    cause = Some(Box::new(why));
+                }
                 left => unpaid.extend(left?),
             }
         }
-        if unknown > 0 {
-            return Err(Error::NotCarriedOver { paid: payout.lines().len() - unpaid.len() - unknown, unknown });
-        }
         unpaid.sort_by_key(|line| line.number);
+        unknown.sort_unstable();
+        if let Some(cause) = cause {
+            let paid = payout.lines().len() - unpaid.len() - unknown.len();
+            let unpaid = unpaid.iter().map(|line| line.number).collect();
+            return Err(Error::Unfinished { paid, unpaid, unknown, cause });
+        }
+        // The lines' fate is settled, and a spare that stays is released when it is overdue.
+        let _ = self.close_spares(payout, plan, key).await;
         Ok(unpaid)
+    }
+
+    /// A hold of a `prepare` that was killed in an outage can arrive after the plan is written.
+    async fn close_spares(&mut self, payout: &Payout, plan: &Plan, key: &SecretKey) -> Result<(), Error> {
+        let (mut desk, account) = (Desk::with_deadline(self), plan.account);
+        let proven = desk.read(account).await?;
+        for (part, lines) in payout.parts().enumerate() {
+            let terms = (key.public(), sum(lines), Amount::ZERO);
+            let alike = Vec::from_iter(proven.open().iter().filter(|it| (it.key, it.limit, it.total) == terms));
+            if alike.is_empty() {
+                continue;
+            }
+            for listed in desk.authorized(&proven, reference_of(plan.hash, part), proven.time()).await? {
+                if alike.iter().any(|it| it.id == listed.id) {
+                    desk.close(Authority { account, id: listed.id, key }).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn run_part<'a>(
@@ -45,7 +78,7 @@ impl Office {
         lines: &'a [Line],
         progress: &impl Fn(usize),
     ) -> Result<&'a [Line], Error> {
-        let (mut left, mut total) = (lines, Amount::ZERO);
+        let (mut desk, mut left, mut total) = (Desk::without_deadline(self), lines, Amount::ZERO);
         let next_of = |left: &'a [Line]| &left[..left.len().min(MAX_LEGS)];
         let advance = |left: &mut &'a [Line], total: &mut Amount| {
             let paid = next_of(left);
@@ -53,7 +86,8 @@ impl Office {
             progress(paid.len());
         };
         while !left.is_empty() {
-            let standing = self.standing(hold).await?;
+            let standing = desk.standing(hold).await?;
+            standing.require_key(hold.key)?;
             while total < standing.record.total && !left.is_empty() {
                 advance(&mut left, &mut total);
             }
@@ -65,7 +99,7 @@ impl Office {
             }
             while !left.is_empty() {
                 let legs = next_of(left).iter().map(|line| line.leg.clone()).collect();
-                if !self.swap(self.debit_of(hold, total, left.len() <= MAX_LEGS, legs), hold.key).await? {
+                if !desk.swap(desk.debit_of(hold, total, left.len() <= MAX_LEGS, legs), hold.key).await? {
                     break;
                 }
                 advance(&mut left, &mut total);

@@ -1,20 +1,26 @@
 // The steps that a back office's jobs share. None keeps a journal: each reads an authorization's `total`, and debits with
-// that as `expected` (P11).
+// that as `expected` (P11). An account's lists are given only for a `Proven` reading, and reach at least as far.
 
+import { type Address, parseAddress } from "../account.js";
 import type { Paging } from "../archive/index.js";
-import type { Page } from "../archive/shapes.js";
+import type { ArchivedTransfer, Page } from "../archive/shapes.js";
 import { type Authorization, remainingOf } from "../authorization.js";
+import type { Balance } from "../balance.js";
 import type { Hex } from "../borsh.js";
 import type { Client } from "../client.js";
 import { Invalid, Unknown } from "../errors.js";
 import type { Patience } from "../gateway.js";
 import { parseId } from "../hash.js";
+import type { Operation, SignedOperation } from "../operation.js";
 import type { Denial } from "../settlement.js";
 import type { Authority, Intent } from "../signing.js";
 import { idOf } from "../transaction.js";
 import type { OperationSigner } from "../wallet.js";
 
-type Why =
+const PAUSE_MS = 100;
+const DEFAULT_PATIENCE_MS = 10_000;
+
+export type Why =
   | Denial
   | "declined"
   | "expired"
@@ -25,6 +31,7 @@ type Why =
   | "key-reused"
   | "seen-before"
   | "never-prepared"
+  | "abandoned"
   | "edited"
   | "tampered";
 
@@ -45,11 +52,28 @@ export const OVERTAKEN: Why[] = ["unexpected-total", "not-authorized"];
 
 export const least = (a: bigint, b: bigint) => (a < b ? a : b);
 
-interface Standing extends Authorization {
+/** A reading of an account that the client's token has seen. */
+export interface Proven extends Balance {
+  account: Address;
+  time: bigint;
+}
+
+export interface Standing extends Authorization {
   isOpen: boolean;
   /** The most that one debit could take. */
   spendable: bigint;
 }
+
+/** Any key may learn what became of one that is closed. */
+export function requireKey({ id, key, isOpen }: Standing, { signer }: Pick<Authority, "signer">): void {
+  if (isOpen && key !== signer.address) throw new Stopped("wrong-key", `the authorization ${id} is another key's`);
+}
+
+/** A list that lacks a hold which this call has made may lack others. */
+export const unlisted = (hold: Hex): Unknown =>
+  new Unknown("bad-answer", `the archive does not list the hold ${hold} under its reference`);
+
+export const isGap = (error: unknown): error is Unknown => error instanceof Unknown && error.reason === "gap";
 
 export class Desk {
   constructor(
@@ -57,39 +81,78 @@ export class Desk {
     readonly patience: Patience,
   ) {}
 
-  /** It may be seconds old. A debit that expects an old total is denied, and its receipt makes the next reading newer. */
-  async standing({ account, authorization, signer }: Authority): Promise<Standing> {
-    const id = parseId(authorization);
-    const own = (standing: Standing) => {
-      if (standing.key !== signer.address) throw new Stopped("wrong-key", `the authorization ${id} is another key's`);
-      return standing;
+  /** For an answer that has no proof, and on which money moves. */
+  get #unproven(): Patience & { needsTrust: true } {
+    return { ...this.patience, needsTrust: true };
+  }
+
+  /** Gives what pauses before another look at an obstacle, and throws that once the patience from now on is over. */
+  waiter(): (obstacle: Error) => Promise<void> {
+    const { patienceMs = DEFAULT_PATIENCE_MS, signal } = this.patience;
+    const deadline = performance.now() + patienceMs;
+    return async (obstacle) => {
+      if (signal?.aborted || performance.now() + PAUSE_MS > deadline) throw obstacle;
+      await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
     };
-    // The first reading may be older than the authorization, and the second is not.
-    for (let readings = 0; readings < 2; readings++) {
-      const { authorizations, available, reading } = await this.client.balance(account, this.patience);
-      const [record, { time }] = [authorizations.find((it) => it.id === id), reading.at.header];
+  }
+
+  /** It may be seconds old, unless something was submitted before it. */
+  async read(account: Address): Promise<Proven> {
+    const balance = await this.client.balance(account, this.patience);
+    return { ...balance, account: parseAddress(account), time: balance.reading.at.header.time };
+  }
+
+  /**
+   * Later readings of the account include all that is final now, whatever the clocks show. It sends a debit under an id that
+   * nothing has, and the token takes the height at which that is denied. A credential must allow payments `to` that payee.
+   */
+  async barrier({ account, signer }: Omit<Authority, "authorization">, to: Address = account): Promise<void> {
+    await this.submit(
+      { account, signer, authorization: "00".repeat(32) },
+      { kind: "debit", to, amount: 1n },
+      OVERTAKEN,
+    );
+  }
+
+  /**
+   * An open one's may be seconds old. A debit that expects an old total is denied, and that makes the next reading newer.
+   * `payee` is for the barrier.
+   */
+  async standing(under: Authority, payee?: Address): Promise<Standing> {
+    const [{ account }, id] = [under, parseId(under.authorization)];
+    // Each of two readings may be older than the authorization: that before the barrier, and that before the archive's word.
+    for (const isAfterBarrier of [false, true, true]) {
+      const { authorizations, available, time } = await this.read(account);
+      const record = authorizations.find((it) => it.id === id);
       if (record) {
         const funds = time > record.until ? 0n : available;
         const remaining = remainingOf(record, time);
-        return own({ ...record, isOpen: true, spendable: record.reserve ? remaining : least(remaining, funds) });
+        return { ...record, isOpen: true, spendable: record.reserve ? remaining : least(remaining, funds) };
       }
-      const found = await this.client.archive.authorization(account, id, this.patience);
-      if (found === null) throw new Stopped("no-such-authorization", `${account} has had no authorization ${id}`);
-      if (!found.isOpen) return own({ ...found, spendable: 0n });
+      const found = await this.client.archive
+        .authorization(account, id, this.#unproven)
+        .catch((error) => (isGap(error) && !isAfterBarrier ? null : Promise.reject(error)));
+      if (found?.isOpen) continue;
+      if (found) return { ...found, spendable: 0n };
+      if (isAfterBarrier) throw new Stopped("no-such-authorization", `${account} has had no authorization ${id}`);
+      await this.barrier(under, payee);
     }
     throw new Unknown("stale", `the archive says that ${id} is open, and no balance shows it`);
   }
 
   /** Returns its id, or null if it failed in one of the ways that are `borne`. */
   async submit(by: Authority | OperationSigner, intent: Intent, borne: Why[] = []): Promise<Hex | null> {
-    const signed = await this.client.signOperation(by, intent);
+    return this.send(await this.client.signOperation(by, intent), borne);
+  }
+
+  async send(signed: SignedOperation, borne: Why[]): Promise<Hex | null> {
     const ended = await this.client.submit(signed, this.patience);
     if (ended.outcome === "paid" || ended.outcome === "done") return idOf(signed);
     if (ended.outcome === "invalid") throw new Invalid(ended.reason, ended.detail);
-    if (ended.outcome === "unknown") throw new Unknown(ended.reason, ended.detail);
+    if (ended.outcome === "unknown") throw new Unknown(ended.reason, ended.detail, ended.code);
     const why = ended.outcome === "denied" ? ended.denial : ended.outcome === "declined" ? "declined" : "expired";
     if (borne.includes(why)) return null;
-    throw new Stopped(why, `the ${intent.kind} ${idOf(signed)} changed nothing: ${why}`);
+    throw new Stopped(why, `the ${signed.operation.action.kind} ${idOf(signed)} changed nothing: ${why}`);
   }
 
   /** False if it was closed already, or is not overdue. */
@@ -102,14 +165,28 @@ export class Desk {
     );
   }
 
+  /** The account's paid debits, and the authorizations that it has made, with this reference. Newest first. */
+  operations({ account }: Proven, reference: string, since: bigint): Promise<Operation[]> {
+    return this.#wholeList(since, (it) => this.client.archive.operations(account, reference, it));
+  }
+
+  /** The transfers and legs that the account has sent with this reference, whatever their outcomes. */
+  sent({ account }: Proven, reference: string, since: bigint): Promise<ArchivedTransfer[]> {
+    return this.#wholeList(since, (it) => this.client.archive.search(account, reference, { ...it, outgoing: true }));
+  }
+
   /** Every page of a list that goes back in time. It fails if the archive may lack an item from after `since`. */
-  async wholeList<T>(since: bigint, list: (paging: Paging) => Promise<Page<T>>): Promise<T[]> {
+  async #wholeList<T>(since: bigint, list: (paging: Paging) => Promise<Page<T>>): Promise<T[]> {
     const items: T[] = [];
     let cursor: string | null = null;
     do {
-      const page = await list({ ...this.patience, cursor, limit: 1000 });
+      const page = await list({ ...this.#unproven, cursor, limit: 1000 });
       if (page.wholeSince !== null && page.wholeSince > since) {
-        throw new Unknown("gap", "the archive lacks blocks, so it cannot tell whether this was paid already");
+        const end = new Date(Math.ceil(Number(page.wholeSince) / 1000)).toISOString();
+        throw new Unknown(
+          "gap",
+          `a gap or a recovery hides the time before ${end}, when this may have been paid already`,
+        );
       }
       items.push(...page.items);
       cursor = page.next;

@@ -1,22 +1,20 @@
 // A back office's jobs: P13, and P16 to P18 of docs/payments.md.
 
-import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
-import { type Address, bucketOf, parseAddress } from "../account.js";
+import { type Address, bucketOf } from "../account.js";
 import { atLeastZero } from "../authorization.js";
 import { forEachAtOnce } from "../batch.js";
-import type { Hex } from "../borsh.js";
 import type { Client } from "../client.js";
 import { routeOf } from "../directory.js";
-import { ensure } from "../errors.js";
+import { Unknown } from "../errors.js";
 import type { Patience } from "../gateway.js";
-import { operationId, payingLegs, sumOf } from "../operation.js";
-import { accountOf, anchoredHeader, legsOf, settlementOf } from "../receipt.js";
 import { type Authority, legOf, type Share } from "../signing.js";
+import { millisOf } from "../transfer.js";
 import { type OperationSigner, Wallet } from "../wallet.js";
-import { Desk, least, OVERTAKEN, Stopped } from "./desk.js";
-import { type Funding, preparePayout, recoverPlan, runPayout } from "./payout.js";
+import { Desk, least, OVERTAKEN, requireKey } from "./desk.js";
+import { runPayout } from "./payout.js";
 import { Payout, type Plan } from "./plan.js";
+import { type Funding, preparePayout, recoverPlan } from "./prepare.js";
+import { type Refunded, type RefundOrder, refund } from "./refund.js";
 
 export interface Collected {
   /** By this call. */
@@ -45,67 +43,29 @@ export class Office {
     under: Authority,
     { to, owed, reference }: { to: Address; owed: bigint; reference?: string },
   ): Promise<Collected> {
-    for (;;) {
-      const { total: expected, spendable, isOpen } = await this.#desk.standing(under);
+    // Only a reading that follows a receipt of this call can say that something stays owed.
+    for (let [debited, isFresh] = [0n, false]; ; isFresh = true) {
+      const standing = await this.#desk.standing(under, to);
+      requireKey(standing, under);
+      const { total: expected, spendable, isOpen } = standing;
       const amount = least(atLeastZero(owed - expected), spendable);
       const debit = { kind: "debit", to, amount, reference, expected } as const;
       // Each of these says that the reading was out of date.
-      if (
-        amount === 0n ||
-        (await this.#desk.submit(under, debit, [...OVERTAKEN, "declined", "over-limit", "lapsed"]))
-      ) {
-        return {
-          debited: amount,
-          total: expected + amount,
-          outstanding: atLeastZero(owed - expected - amount),
-          isOpen,
-        };
-      }
+      if (amount > 0n && !(await this.#desk.submit(under, debit, [...OVERTAKEN, "declined", "over-limit", "lapsed"])))
+        continue;
+      debited += amount;
+      const outstanding = atLeastZero(owed - expected - amount);
+      if (outstanding === 0n || !isOpen || isFresh) return { debited, total: expected + amount, outstanding, isOpen };
+      if (amount === 0n) await this.#desk.barrier(under, to);
     }
   }
 
   /**
-   * P18: pays `amount` back to the account of `fare`, once for each `idempotencyKey`, and never more than the fare in all.
-   * Refunds that may run at once must all be `under` one card of the merchant's, whose total puts them in order.
+   * P18: pays `amount` back to the account of `fare`, once for each `idempotencyKey`, and never more than the fare in all,
+   * `under` any card of the merchant's.
    */
-  async refund(
-    under: Authority,
-    { fare, amount, idempotencyKey }: { fare: Hex; amount: bigint; idempotencyKey: string },
-  ): Promise<{ id: Hex; isNew: boolean }> {
-    ensure(amount > 0n, "ZeroAmount", "a refund's amount must be above zero");
-    const [desk, { client }, merchant] = [this.#desk, this.#desk, parseAddress(under.account)];
-    const receipt = await client.lookUp(fare, desk.patience);
-    if (receipt === null) throw new Stopped("no-such-fare", `the archive has no fare ${fare}`);
-    const [{ id: reference, outcome }, to, { time }] = [
-      settlementOf(receipt),
-      accountOf(receipt),
-      anchoredHeader(receipt),
-    ];
-    const paid = outcome.kind === "paid" ? sumOf(legsOf(receipt).filter((it) => it.payee === merchant)) : 0n;
-    const nonce = bytesToHex(sha256(utf8ToBytes(idempotencyKey)).subarray(0, 16));
-    for (;;) {
-      // In this order: each list includes every refund that the step before it does.
-      const { total: expected, isOpen } = await desk.standing(under);
-      const lines = await desk.wholeList(time, (it) =>
-        client.archive.search(merchant, reference, { ...it, outgoing: true }),
-      );
-      for (const earlier of await desk.wholeList(time, (it) => client.archive.operations(merchant, reference, it))) {
-        const sum = sumOf(payingLegs(earlier).filter((it) => it.payee === to && it.reference === reference));
-        if (earlier.nonce !== nonce || sum === 0n) continue;
-        if (sum === amount) return { id: operationId(earlier), isNew: false };
-        throw new Stopped("key-reused", `this key has refunded ${sum} of that fare. Another refund needs another key`);
-      }
-      const refunded = sumOf(lines.filter((it) => it.outcome === "paid" && it.payee === to));
-      if (refunded + amount > paid) {
-        throw new Stopped(
-          "exceeds-fare",
-          `that fare paid ${paid} to this account, of which ${refunded} was refunded already`,
-        );
-      }
-      if (!isOpen) throw new Stopped("not-authorized", `the authorization ${under.authorization} is closed`);
-      const id = await desk.submit(under, { kind: "debit", to, amount, reference, expected, nonce }, OVERTAKEN);
-      if (id !== null) return { id, isNew: true };
-    }
+  refund(under: Authority, order: RefundOrder): Promise<Refunded> {
+    return refund(this.#desk, under, order);
   }
 
   /** P17: reserves the money for these lines, in any order. Save the plan, as JSON. It refuses lines that were paid before under this `name`. */
@@ -120,14 +80,28 @@ export class Office {
     return recoverPlan(this.#desk, new Payout(lines, funding.name), funding);
   }
 
-  /** Pays the lines that are not paid yet. It returns those that never will be, since their hold was closed first. */
-  async runPayout<T extends Share>(lines: T[], plan: Plan, signer: OperationSigner): Promise<T[]> {
-    const unpaid = await runPayout(this.#desk, new Payout(lines, plan.name), plan, signer);
-    return lines.filter((_, index) => unpaid.has(index));
+  /**
+   * Pays the lines that are not paid yet. It returns those that never will be, since their hold was closed first. If the fate
+   * of some holds cannot be learned, it finishes the others, and throws an error that is `Unfinished`.
+   */
+  runPayout<T extends Share>(lines: T[], plan: Plan, signer: OperationSigner): Promise<T[]> {
+    return runPayout(this.#desk, lines, plan, signer);
   }
 
-  /** P13: closes the holds that are overdue, and says how many. A shard that is down fails it, once the others' are closed. */
+  /**
+   * P13: closes the holds that are overdue, and says how many. A shard that is down fails it, as does an archive that is
+   * behind, once all the other holds are closed.
+   */
   async releaseHolds(): Promise<number> {
+    const [{ client, patience }, began] = [this.#desk, Date.now()];
+    const [released, waitOut] = [await this.#releaseListed(), this.#desk.waiter()];
+    while (millisOf((await client.archive.overdueHolds({ ...patience, limit: 1 })).asOf) < began) {
+      await waitOut(new Unknown("behind", "the archive is behind, so more holds may be overdue"));
+    }
+    return released + (await this.#releaseListed());
+  }
+
+  async #releaseListed(): Promise<number> {
     const [{ client, patience }, signer] = [this.#desk, new Wallet(Wallet.newSeed())];
     const [directory, failures] = [await client.directory(patience), new Map<number, unknown>()];
     let [released, cursor]: [number, string | null] = [0, null];

@@ -4,6 +4,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { Address } from "../account.js";
+import { MOST_HOLDS_OF_A_CARD } from "../authorization.js";
 import { encode, type Hex, list, string, struct, u64 } from "../borsh.js";
 import { ensure, Invalid } from "../errors.js";
 import { Hash } from "../hash.js";
@@ -11,7 +12,6 @@ import { sumOf } from "../operation.js";
 import type { Share } from "../signing.js";
 import { Reference } from "../transfer.js";
 
-const MOST_PARTS = 8;
 const LEAST_LINES_OF_A_PART = 256;
 
 /** It holds no secret, and no progress. */
@@ -52,7 +52,7 @@ export class Payout {
     const hasher = sha256.create().update(encode(string, name.normalize()));
     for (const { encoded } of lines) hasher.update(hexToBytes(encoded));
     this.hash = bytesToHex(hasher.digest());
-    const size = Math.max(Math.ceil(lines.length / MOST_PARTS), LEAST_LINES_OF_A_PART);
+    const size = Math.max(Math.ceil(lines.length / MOST_HOLDS_OF_A_CARD), LEAST_LINES_OF_A_PART);
     this.parts = Array.from({ length: Math.ceil(lines.length / size) }, (_, part) => ({
       lines: lines.slice(part * size, (part + 1) * size),
       reference: `payout ${this.hash.slice(0, 48)}/${part}`,

@@ -1,0 +1,220 @@
+//! The steps that the jobs share. An account's lists are given only for a [`Proven`] reading, and reach at least as far.
+
+use crate::{Authority, Error, Office};
+use archive::{Absence, Archive, ArchivedOperation, ArchivedTransfer, Cursor, Direction, Page};
+use client::{Read, ReadToken, Submission, Unknown, fresh, new_operation};
+use protocol::{
+    AccountAction, AccountOperation, Address, Amount, Authorization, AuthorizationKind, Debit, Denial, Leg,
+    OperationId, Reference, SecretKey, Time, TransferId,
+};
+use std::time::{Duration, Instant};
+
+pub(crate) const PAGE: u32 = 1000;
+const PAUSE: Duration = Duration::from_millis(100);
+
+pub(crate) struct Desk<'a> {
+    pub office: &'a mut Office,
+    /// None if each answer gets the whole patience.
+    began: Option<Instant>,
+}
+
+/// A reading of an account that the office's token has seen.
+pub(crate) struct Proven {
+    account: Address,
+    read: Read,
+}
+
+impl Proven {
+    /// Oldest first.
+    pub fn open(&self) -> &[Authorization] {
+        self.read.authorizations()
+    }
+
+    pub fn find(&self, id: OperationId) -> Option<Authorization> {
+        self.open().iter().find(|it| it.id == id).copied()
+    }
+
+    pub fn available(&self) -> Amount {
+        self.read.available()
+    }
+
+    pub fn time(&self) -> Time {
+        self.read.reading.at.header.time
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Standing {
+    pub record: Authorization,
+    pub is_open: bool,
+    /// The most that one debit could take.
+    pub spendable: Amount,
+}
+
+impl Standing {
+    /// Any key may learn what became of one that is closed.
+    pub fn require_key(&self, key: &SecretKey) -> Result<(), Error> {
+        if self.is_open && self.record.key != key.public() { Err(Error::WrongKey(self.record.id)) } else { Ok(()) }
+    }
+}
+
+impl<'a> Desk<'a> {
+    pub fn with_deadline(office: &'a mut Office) -> Self {
+        Self { office, began: Some(Instant::now()) }
+    }
+
+    pub fn without_deadline(office: &'a mut Office) -> Self {
+        Self { office, began: None }
+    }
+
+    fn time_left(&self) -> Result<Duration, Unknown> {
+        let patience = self.office.patience;
+        match self.began {
+            None => Ok(patience),
+            Some(began) if began.elapsed() < patience => Ok(fresh::time_left(began, patience)),
+            Some(_) => Err(Unknown::TimedOut),
+        }
+    }
+
+    /// Before another look at what stands in the way. It fails with that if there is too little time for one.
+    pub async fn wait_out(&self, obstacle: Error) -> Result<(), Error> {
+        if self.began.is_some_and(|began| began.elapsed() + Duration::from_secs(1) > self.office.patience) {
+            return Err(obstacle);
+        }
+        tokio::time::sleep(PAUSE).await;
+        Ok(())
+    }
+
+    /// It may be seconds old, unless something was submitted before it.
+    pub async fn read(&mut self, account: Address) -> Result<Proven, Error> {
+        let patience = self.time_left()?;
+        Ok(Proven { account, read: self.office.client.balance(account, &mut self.office.token, patience).await? })
+    }
+
+    /// Later readings of the account include all that is final now, whatever the clocks show. It sends a debit under an id
+    /// that nothing has, and the token takes the height at which that is denied.
+    pub async fn barrier(&mut self, account: Address, key: &SecretKey) -> Result<(), Error> {
+        let nothing = Authority { account, id: TransferId([0; 32]), key };
+        let legs = vec![Leg { payee: account, amount: Amount(1), reference: Reference::default() }];
+        self.swap(self.debit_of(nothing, Amount::ZERO, false, legs), key).await.map(drop)
+    }
+
+    /// An open one's may be seconds old. A debit that expects an old total is denied, and that makes the next reading newer.
+    pub async fn standing(&mut self, Authority { account, id, key }: Authority<'_>) -> Result<Standing, Error> {
+        // Each of two readings may be older than the authorization: that before the barrier, and that before the archive's word.
+        for is_after_barrier in [false, true, true] {
+            let proven = self.read(account).await?;
+            if let Some(record) = proven.find(id) {
+                let now = proven.time();
+                let spendable = match record.kind() {
+                    AuthorizationKind::Hold => record.remaining(now),
+                    _ if now > record.until => Amount::ZERO,
+                    _ => record.remaining(now).min(proven.available()),
+                };
+                return Ok(Standing { record, is_open: true, spendable });
+            }
+            let asking = self.ask(move |archive, token| {
+                let found = Absence::of_own_network(archive.authorization(account, id, token))?;
+                Ok((archive.token_of_operations(found.iter().flat_map(|it| &it.last))?, found))
+            });
+            let (seen, found) = asking.await?;
+            self.office.token.merge(&seen);
+            match found {
+                Some(it) if it.is_open => {}
+                Some(it) => return Ok(Standing { record: it.record, is_open: false, spendable: Amount::ZERO }),
+                None if !is_after_barrier => self.barrier(account, key).await?,
+                None if self.office.archive.continued_at().is_some() => return Err(Error::NotCarriedOver(id)),
+                None => return Err(Error::NoSuchAuthorization(id)),
+            }
+        }
+        Err(Unknown::Stale.into())
+    }
+
+    pub fn debit_of(&self, under: Authority, expected: Amount, close: bool, legs: Vec<Leg>) -> AccountOperation {
+        let debit = Debit { authorization: Some(under.id), expected: Some(expected), close, legs };
+        new_operation(self.office.network, under.account, under.key.public(), debit.into())
+    }
+
+    /// False if the authorization has changed since it was read.
+    pub async fn swap(&mut self, debit: AccountOperation, key: &SecretKey) -> Result<bool, Error> {
+        match self.submit(debit, key).await {
+            Err(Error::Denied(Denial::UnexpectedTotal | Denial::NotAuthorized)) => Ok(false),
+            ended => ended.map(|()| true),
+        }
+    }
+
+    /// False if it was closed already, or is not overdue.
+    pub async fn close(&mut self, Authority { account, id, key }: Authority<'_>) -> Result<bool, Error> {
+        let closing = new_operation(self.office.network, account, key.public(), AccountAction::Close(id));
+        match self.submit(closing, key).await {
+            Err(Error::Denied(Denial::NotAuthorized | Denial::NotOverdue)) => Ok(false),
+            ended => ended.map(|()| true),
+        }
+    }
+
+    pub async fn submit(&mut self, operation: AccountOperation, key: &SecretKey) -> Result<(), Error> {
+        let patience = self.time_left()?;
+        match self.office.client.submit_after(operation.sign(key), &mut self.office.token, patience).await {
+            Submission::Paid(_) | Submission::Done(_) => Ok(()),
+            Submission::Denied(why, _) => Err(Error::Denied(why)),
+            Submission::Declined(_) => Err(Error::Declined),
+            Submission::Expired(_) => Err(Error::Expired),
+            Submission::Invalid(why) => Err(Error::Invalid(why)),
+            Submission::Unknown(why) => Err(why.into()),
+        }
+    }
+
+    /// Off the runtime's thread, and again while the archive is behind the token.
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        question: impl Fn(&Archive, &ReadToken) -> Result<T, archive::Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (archive, token, patience) = (self.office.archive.clone(), self.office.token.clone(), self.time_left()?);
+        let asking = tokio::task::spawn_blocking(move || archive::patiently(patience, || question(&archive, &token)));
+        Ok(asking.await.expect("a question does not panic")?)
+    }
+
+    /// The operations by which the account has made authorizations with this reference, newest first.
+    pub async fn authorized(
+        &self,
+        &Proven { account, .. }: &Proven,
+        reference: Reference,
+        since: Time,
+    ) -> Result<Vec<ArchivedOperation>, Error> {
+        let listing = self.whole_list(since, move |archive, before, token| {
+            archive.operations_by_reference(account, &reference, before, PAGE, token)
+        });
+        Ok(listing.await?.into_iter().filter(|it| it.left(it.id).is_some()).collect())
+    }
+
+    /// The transfers and legs that the account has sent with this reference, whatever their outcomes.
+    pub async fn sent(
+        &self,
+        &Proven { account, .. }: &Proven,
+        reference: Reference,
+        since: Time,
+    ) -> Result<Vec<ArchivedTransfer>, Error> {
+        let party = (account, Direction::Debit);
+        self.whole_list(since, move |archive, before, token| archive.search(party, &reference, before, PAGE, token))
+            .await
+    }
+
+    /// Every page of a list that goes back in time. It fails if the archive may lack an item from after `since`.
+    async fn whole_list<T: Send + 'static>(
+        &self,
+        since: Time,
+        list: impl Fn(&Archive, Cursor, &ReadToken) -> Result<Page<T>, archive::Error> + Clone + Send + 'static,
+    ) -> Result<Vec<T>, Error> {
+        let (mut items, mut next) = (Vec::new(), Some(Cursor::END));
+        while let Some(cursor) = next {
+            let list = list.clone();
+            let page = self.ask(move |archive, token| list(archive, cursor, token)).await?;
+            if let Some(end) = page.freshness.whole_since.filter(|&end| end > since) {
+                return Err(Error::Gap(end));
+            }
+            items.extend(page.items);
+            next = page.next;
+        }
+        Ok(items)
+    }
+}
