@@ -11,6 +11,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 const PREFIX: &str = "read-token-";
+/// Q6: far more than commands can pay while one credit is on its way.
+const MORE_CREDITS: usize = 1_000;
 
 pub struct TokenFile {
     folder: PathBuf,
@@ -54,7 +56,7 @@ impl TokenFile {
             token.merge(seen);
             token.forget_retired(directory);
             let next = self.path.with_extension("new");
-            write_synced(File::create(&next)?, &with_checksum(&token.to_string()))?;
+            write_synced(File::create(&next)?, &with_checksum(&token.long_text(MORE_CREDITS)))?;
             Ok(fs::rename(next, &self.path).and_then(|()| folder.sync_all())?)
         };
         merge().with_context(|| format!("cannot update the read token in {}", self.path.display()))

@@ -59,7 +59,7 @@ impl Shared {
         let invalid = |why| Ok(json!({ "code": ErrorCode::Invalid, "detail": format!("{why}") }));
         let (expiry, mut token) = (signed.expiry(), ReadToken::default());
         if self.token().awaited_by(signed.account()).is_some() {
-            token = self.token().clone();
+            token = self.token().for_account(signed.account());
         }
         let ended = match signed {
             Transaction::Transfer(it) => match self.client.pay_after(it, &mut token, patience).await {
@@ -229,7 +229,8 @@ impl Link {
     }
 
     fn balance(&self, py: Python, account: &str, patience: Duration) -> PyResult<String> {
-        let (account, mut token) = (account.parse().map_err(malformed)?, self.shared.token().clone());
+        let account = account.parse().map_err(malformed)?;
+        let mut token = self.shared.token().for_account(account);
         self.wait(py, |it| async move {
             let read = it.known(it.client.balance(account, &mut token, patience).await).await?;
             let directory = it.known(it.client.governances_directory().await).await?;

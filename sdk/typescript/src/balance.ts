@@ -9,7 +9,7 @@ import { retirementOf, routeOf } from "./directory.js";
 import { ensure, Unknown } from "./errors.js";
 import type { Gateway } from "./gateway.js";
 import { balanceIn, type Owners, type Reading } from "./reading.js";
-import { ReadToken } from "./token.js";
+import type { ReadToken } from "./token.js";
 import { millisOf } from "./transfer.js";
 import type { Trust } from "./trust.js";
 
@@ -53,7 +53,7 @@ export class BalanceRead {
     private readonly trust: Trust,
     private readonly isStale: (millis: number) => boolean,
   ) {
-    this.#token = new ReadToken().merge(seen);
+    this.#token = seen.forAccount(account);
   }
 
   async attempt(gateway: Gateway): Promise<Balance> {

@@ -38,6 +38,7 @@ export async function forEachAtOnce<T>(
   if (!(Number.isInteger(concurrency) && concurrency >= 1 && concurrency <= 4096)) {
     throw new RangeError("concurrency must be a whole number from 1 to 4,096");
   }
+  signal?.throwIfAborted();
   const errors: unknown[] = [];
   // A generator answers its callers in turn, whatever `items` does.
   const source = (async function* () {

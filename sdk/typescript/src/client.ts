@@ -21,6 +21,7 @@ import {
   headOf,
   idOf,
   isOfAnotherNetwork,
+  needsMoney,
   OPERATIONS,
   TRANSFERS,
   type Transaction,
@@ -261,7 +262,7 @@ export class Client {
       }
       verifyTransaction(signed, this.genesis.network);
       const { account, expiry } = headOf(signed);
-      const awaited = this.readToken.awaitedBy(account);
+      const awaited = needsMoney(signed) ? this.readToken.awaitedBy(account) : undefined;
       const receipt = await this.#persist(patience, (it) =>
         this.#settle(signed, awaited, it, () => (isRefused = true)),
       );

@@ -4,7 +4,10 @@ import { Address } from "./account.js";
 import { bool, struct, u64, type Value } from "./borsh.js";
 import { Shard } from "./certificate.js";
 
+/** In a token's text. */
 const MAX_CREDITS = 16;
+/** Beyond this many more, the half that were paid first are forgotten. */
+const MAX_OVERFLOW_PAYEES = 1 << 17;
 /** A gate's fares come to one merchant from every shard, and must not push out a rider's top-up. */
 const MAX_CREDITS_OF_A_PAYEE = 4;
 
@@ -15,13 +18,37 @@ export type Credit = Value<typeof Credit>;
 const newestFirst = (a: Credit, b: Credit) =>
   Number(b.time - a.time) || a.from - b.from || a.to - b.to || Number(a.position - b.position);
 
-/** Both lists are newest first. */
-export function withCredit(credits: Credit[], credit: Credit): Credit[] {
-  const { payee, from, to, position, hasLanded } = credit;
-  const known = credits.find((it) => it.payee === payee && it.from === from && it.to === to);
-  if (known && (known.position === position ? known.hasLanded || !hasLanded : known.position > position))
-    return credits;
-  const all = [...credits.filter((it) => it !== known), credit].sort(newestFirst);
-  const oldest = all.filter((it) => it.payee === payee)[MAX_CREDITS_OF_A_PAYEE];
-  return all.filter((it) => it !== oldest).slice(0, MAX_CREDITS);
+export class Credits {
+  /** Newest first. */
+  latest: Credit[] = [];
+  /** By payee: those that the text has no room for, and that are not known to have landed. */
+  #overflow = new Map<Address, Credit[]>();
+
+  add(credit: Credit): void {
+    const { payee, from, to, position, hasLanded } = credit;
+    const known = this.to(payee).find((it) => it.from === from && it.to === to);
+    if (known && (known.position === position ? known.hasLanded || !hasLanded : known.position > position)) return;
+    const others = this.#overflow.get(payee)?.filter((it) => it !== known) ?? [];
+    if (others.length > 0) this.#overflow.set(payee, others);
+    else this.#overflow.delete(payee);
+
+    const all = [...this.latest.filter((it) => it !== known), credit].sort(newestFirst);
+    const oldest = all.filter((it) => it.payee === payee)[MAX_CREDITS_OF_A_PAYEE] ?? all[MAX_CREDITS];
+    this.latest = all.filter((it) => it !== oldest);
+    if (oldest === undefined || oldest.hasLanded) return;
+    const before = this.#overflow.get(oldest.payee) ?? [];
+    this.#overflow.delete(oldest.payee);
+    this.#overflow.set(oldest.payee, [...before, oldest]);
+    if (this.#overflow.size > MAX_OVERFLOW_PAYEES) {
+      this.#overflow = new Map([...this.#overflow].slice(MAX_OVERFLOW_PAYEES / 2));
+    }
+  }
+
+  to(payee: Address): Credit[] {
+    return [...this.latest.filter((it) => it.payee === payee), ...(this.#overflow.get(payee) ?? [])];
+  }
+
+  all(): Credit[] {
+    return [this.latest, ...this.#overflow.values()].flat();
+  }
 }

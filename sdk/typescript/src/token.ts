@@ -4,7 +4,7 @@ import { base64urlnopad } from "@scure/base";
 import type { Address } from "./account.js";
 import { converted, decode, encode, list, pair, struct, u64, type Value } from "./borsh.js";
 import { type Header, Shard, shardAt, slotOf } from "./certificate.js";
-import { Credit, withCredit } from "./credits.js";
+import { Credit, Credits } from "./credits.js";
 import type { Directory } from "./directory.js";
 import { ensure, parsing } from "./errors.js";
 import type { Reading } from "./reading.js";
@@ -50,7 +50,7 @@ class Least extends Map<number, bigint> {
 export class ReadToken {
   readonly #least = { heights: new Least(), sent: new Least(), received: new Least() };
   #directoryVersion = 0n;
-  #credits: Credit[] = [];
+  readonly #credits = new Credits();
 
   static parse(text: string): ReadToken {
     const damaged = `not a read token, or only part of one: those start with ${PREFIX} or ${PREFIX_WITH_CREDITS} Copy it again from its source`;
@@ -73,9 +73,9 @@ export class ReadToken {
       received: received.sorted(),
       directoryVersion: this.#directoryVersion,
     };
-    return this.#credits.length === 0
+    return this.#credits.latest.length === 0
       ? PREFIX + base64urlnopad.encode(encode(Encoded, bounds))
-      : PREFIX_WITH_CREDITS + base64urlnopad.encode(encode(WithCredits, [bounds, this.#credits]));
+      : PREFIX_WITH_CREDITS + base64urlnopad.encode(encode(WithCredits, [bounds, this.#credits.latest]));
   }
 
   toJSON(): string {
@@ -85,7 +85,7 @@ export class ReadToken {
   /** Adds all that `other` has seen. */
   merge(other: ReadToken): this {
     this.#raiseAll(other.#least, other.#directoryVersion);
-    this.#addCredits(other.#credits);
+    this.#addCredits(other.#credits.all());
     return this;
   }
 
@@ -105,18 +105,26 @@ export class ReadToken {
 
   /** Q6: the token that goes with a fare of this payer's, or none if the fare need not wait. It names nobody else. */
   awaitedBy(payer: Address): ReadToken | undefined {
-    const credits = this.#credits.filter((it) => it.payee === payer && !it.hasLanded);
+    const credits = this.#credits.to(payer).filter((it) => !it.hasLanded);
     if (credits.length === 0) return undefined;
     const token = new ReadToken();
     const received = credits.map(({ from, to, position }): [number, bigint] => [link(to, from), position + 1n]);
     token.#raiseAll({ heights: this.#least.heights, sent: [], received }, this.#directoryVersion);
-    token.#credits = credits;
+    token.#addCredits(credits);
     return token;
+  }
+
+  /** A copy that demands as much of this account's fares and of any read, and stays small however many were paid. */
+  forAccount(account: Address): ReadToken {
+    const copy = new ReadToken();
+    copy.#raiseAll(this.#least, this.#directoryVersion);
+    copy.#addCredits([...this.#credits.latest, ...this.#credits.to(account)]);
+    return copy;
   }
 
   /** Q6: the account has received all the credits to it that `earlier` had seen. */
   markLanded(account: Address, earlier: ReadToken): void {
-    this.#addCredits(earlier.#credits.filter((it) => it.payee === account).map((it) => ({ ...it, hasLanded: true })));
+    this.#addCredits(earlier.#credits.to(account).map((it) => ({ ...it, hasLanded: true })));
   }
 
   /** It must be verified. From now on, reads show the other half of every debit and credit that it reflects. */
@@ -204,7 +212,7 @@ export class ReadToken {
   }
 
   #addCredits(credits: Credit[]): void {
-    this.#credits = credits.reduce(withCredit, this.#credits);
+    for (const credit of credits) this.#credits.add(credit);
   }
 
   #raiseAll(tables: Record<(typeof TABLES)[number], Iterable<[number, bigint]>>, directoryVersion: bigint): void {

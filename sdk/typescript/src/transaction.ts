@@ -23,6 +23,11 @@ export function headOf(signed: Transaction): { network: Hex; account: Address; s
   return { network, account: payer, signer: payer, expiry };
 }
 
+/** Q6: whether it can be declined. A lost card is closed without waiting for a top-up. */
+export function needsMoney(signed: Transaction): boolean {
+  return "transfer" in signed || signed.operation.action.kind !== "close";
+}
+
 export function verifyTransaction(signed: Transaction, network: Hex): void {
   if ("transfer" in signed) verifyTransfer(signed, network);
   else verifyOperation(signed, network);

@@ -22,6 +22,8 @@ import { millisOf } from "./transfer.js";
 const REFRESH_AFTER_MS = 60_000;
 /** One that has been idle, or starts from a checkpoint, gives governance a moment before it goes by so old a word. */
 const [OLD_AFTER_MS, MOMENT_MS] = [2 * REFRESH_AFTER_MS, 300];
+/** How long to wait for word of whether a shard has retired. */
+const RETIREMENT_MS = 1_000;
 /** What a false succession or a false copy makes of a true answer. */
 const DOUBTS: Verdict[] = ["UnknownCommittee", "OutsideEpoch", "RetiredKeys"];
 
@@ -378,8 +380,20 @@ export class Trust {
 
   /** As governance recorded it when the shard retired, or else as the shard's present keys sign it. */
   async #historyOf(shard: number, gateway: Gateway): Promise<Retirement["history"]> {
-    const retirement = retirementOf(this.#vouched.directory, shard);
-    if (retirement !== undefined) return retirement.history;
+    const recorded = () => retirementOf(this.#vouched.directory, shard)?.history;
+    const askGovernance = () =>
+      this.gateways.askAll({ patienceMs: RETIREMENT_MS }, (it) => this.#hear(it)).catch(() => {});
+    // A shard that has retired since governance was last heard answers no more.
+    if (!recorded() && !this.#isRecent(this.#heardAt ?? -Infinity)) await askGovernance();
+    try {
+      return recorded() ?? (await this.#presentHistoryOf(shard, gateway));
+    } catch (error) {
+      await askGovernance();
+      return recorded() ?? Promise.reject(error);
+    }
+  }
+
+  async #presentHistoryOf(shard: number, gateway: Gateway): Promise<Retirement["history"]> {
     const answer = await gateway.ask(`/v1/shards/${shardName(shard)}/reading`);
     const { header } = (await this.reading(answer.bytes("reading"), gateway)).at;
     ensure(header.shard === shard, "WrongSubject");

@@ -124,6 +124,18 @@ test("a tap right after a top-up from another shard is never declined", async ()
   assert.equal(client.readToken.awaitedBy(rider.address), undefined);
 });
 
+test("a close, for which no gateway waits, leaves a top-up awaited", async () => {
+  const [treasury, rider] = [walletOf(0), walletOf(1)];
+  await pay(treasury, rider.address, 250n);
+  const close = await client.signOperation(rider, {
+    kind: "close",
+    authorization: "00".repeat(32),
+    lifetimeMs: 110_000,
+  });
+  assert.equal((await client.submit(close, PATIENT)).outcome, "denied");
+  assert.notEqual(client.readToken.awaitedBy(rider.address), undefined);
+});
+
 test("fares and balances stay exact while a seat changes hands, a shard is founded and another retires", async () => {
   const [riders, merchant] = [[walletOf(0), walletOf(1)], walletOf(0).address];
   const early = await pay(walletOf(0), riders[0]?.address ?? "", 1n);

@@ -170,3 +170,22 @@ test("on a real network no demo account is handed out, and nothing is signed for
   }
   await real.sign(card, { to: new Wallet(Wallet.newSeed()).address, amount: 1n });
 });
+
+test("every top-up of a batch is awaited, though the token's text stays short", () => {
+  const [token, paid] = [new ReadToken(), receipt("7 votes")];
+  const riders = Array.from({ length: 100 }, (_, number) => Wallet.demo(GENESIS, "wallet", number).address);
+  for (const payee of riders) token.observeReceipt({ ...paid, transfer: { ...paid.transfer, payee } });
+  const awaiting = (it: ReadToken) => riders.filter((rider) => it.awaitedBy(rider)).length;
+  assert.deepEqual([token, new ReadToken().merge(token), ReadToken.parse(`${token}`)].map(awaiting), [100, 100, 16]);
+  for (const rider of riders) token.markLanded(rider, token.forAccount(rider));
+  assert.equal(awaiting(token), 0);
+});
+
+test("a batch whose signal has aborted already takes nothing", async () => {
+  const { client, calls } = stage(() => settled("7 votes"));
+  await assert.rejects(
+    client.payAll([FARE], () => {}, { signal: AbortSignal.abort() }),
+    { name: "AbortError" },
+  );
+  assert.deepEqual(calls, []);
+});

@@ -76,6 +76,20 @@ impl ReadToken {
         })
     }
 
+    /// A copy that demands as much of this account's fares and of any read, and stays small however many were paid.
+    pub fn for_account(&self, account: Address) -> Self {
+        Self { credits: self.credits.for_payee(account), ..self.clone() }
+    }
+
+    /// Its text, with the payees of up to so many `more` credits. It is too long for an HTTP header, and good for a file.
+    pub fn long_text(&self, more: usize) -> String {
+        if self.credits.is_empty() {
+            format!("{PREFIX}{}", BASE64.encode(codec::encode(self)))
+        } else {
+            format!("{PREFIX_WITH_CREDITS}{}", BASE64.encode(codec::encode(&(self, self.credits.with_overflow(more)))))
+        }
+    }
+
     /// Q6: a balance of the account has included all the credits to it that the token has seen.
     pub(crate) fn mark_landed(&mut self, account: Address) {
         self.credits.mark_landed(account);
@@ -256,11 +270,7 @@ pub struct BadToken;
 
 impl fmt::Display for ReadToken {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        if self.credits.is_empty() {
-            write!(f, "{PREFIX}{}", BASE64.encode(codec::encode(self)))
-        } else {
-            write!(f, "{PREFIX_WITH_CREDITS}{}", BASE64.encode(codec::encode(&(self, &self.credits))))
-        }
+        f.write_str(&self.long_text(0))
     }
 }
 

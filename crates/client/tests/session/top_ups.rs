@@ -39,13 +39,14 @@ fn a_balance_ends_the_waiting_until_the_next_credit() {
 }
 
 #[test]
-fn only_the_latest_credits_are_kept_and_one_payees_push_out_no_others() {
+fn the_text_keeps_only_the_latest_credits_and_one_payees_push_out_no_others() {
     let (mut token, rider, merchant) = (ReadToken::default(), fixtures::address(0), fixtures::address(1));
     see_credit(&mut token, rider, A, 1);
     (2..50).for_each(|shard| see_credit(&mut token, merchant, ShardId(shard), shard.into()));
-    assert!(token.awaited_by(rider).is_some());
+    assert!(token.to_string().parse::<ReadToken>().unwrap().awaited_by(rider).is_some());
 
     (100..200).for_each(|number| see_credit(&mut token, fixtures::address(number), A, number));
+    let token: ReadToken = token.to_string().parse().unwrap();
     let kept = (0..200).filter(|&number| token.awaited_by(fixtures::address(number)).is_some());
     assert!(kept.eq(184..200));
 }
@@ -56,4 +57,29 @@ fn a_token_without_credits_keeps_its_first_form() {
     let token: ReadToken = text.parse().unwrap();
     assert_eq!(token.floor(B).counts, [(A, StreamCounts { sent: 0, received: 5 })]);
     assert_eq!(token.to_string(), text);
+}
+
+fn after_500_top_ups() -> ReadToken {
+    let mut token = ReadToken::default();
+    (0..500).for_each(|number| see_credit(&mut token, fixtures::address(number), A, number));
+    token
+}
+
+fn awaiting(token: &ReadToken) -> usize {
+    (0..500).filter(|&number| token.awaited_by(fixtures::address(number)).is_some()).count()
+}
+
+#[test]
+fn every_top_up_of_a_batch_is_awaited_in_a_token_its_copies_and_its_file() {
+    let (token, mut merged, first) = (after_500_top_ups(), ReadToken::default(), fixtures::address(0));
+    merged.merge(&token);
+    assert_eq!([&token, &merged, &token.long_text(1_000).parse().unwrap()].map(awaiting), [500; 3]);
+    assert_eq!(token.for_account(first).awaited_by(first), token.awaited_by(first));
+    assert_eq!(token.awaited_by(fixtures::address(500)), None);
+}
+
+#[test]
+fn every_top_up_of_a_batch_is_awaited_in_a_token_that_was_handed_on_as_text() {
+    let count = awaiting(&after_500_top_ups().to_string().parse().unwrap());
+    fixtures::expected_failure("K19", "16 wait", || assert!(count == 500, "{count} wait"));
 }
