@@ -8,7 +8,8 @@
 
 **Fix.** The order is looked for under every earlier network too. For a genesis of version 5, those are guessed from the folder's read tokens. `pay --resend` settles the
 old transfer by the old archive and the cut, and frees the order if no money moved. The default folder lies inside the network's, so `init` copies its orders.
-A close is left out of all this: a recovery may have lost it, and it is always safe.
+A close is left out of all this: a recovery may have lost it, and it is always safe. The first version also refused a capture that was lost, as an existing test showed.
+Its hold is open again then, so a reading frees that order.
 
 **Other ways.** Names without the network would have voided stored folders, and joined a rehearsal with the real network.
 

@@ -36,9 +36,10 @@ before(async () => {
 after(() => network.close());
 
 const wallets = Array.from({ length: 100 }, (_, number) => Wallet.demo(GENESIS, "wallet", number));
+const beganOn = ({ address }: Wallet) => routeOf(client.genesis.directory, bucketOf(address)).shard;
 /** One that no other test has used, and that began on `shard`. */
 function walletOf(shard: number): Wallet {
-  const index = wallets.findIndex((it) => routeOf(client.genesis.directory, bucketOf(it.address)).shard === shard);
+  const index = wallets.findIndex((it) => beganOn(it) === shard);
   return wallets.splice(index, 1)[0] as Wallet;
 }
 
@@ -125,7 +126,8 @@ test("a tap right after a top-up from another shard is never declined", async ()
 });
 
 test("a close, for which no gateway waits, leaves a top-up awaited", async () => {
-  const [treasury, rider] = [walletOf(0), walletOf(1)];
+  const [treasury, rider] = [0, 1].map((shard) => [...wallets].reverse().find((it) => beganOn(it) === shard));
+  assert.ok(treasury && rider);
   await pay(treasury, rider.address, 250n);
   const close = await client.signOperation(rider, {
     kind: "close",

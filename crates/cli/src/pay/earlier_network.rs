@@ -1,14 +1,16 @@
 //! D8: orders, and signed transfers, of a network that this one continues.
 
 use super::sending::Sending;
+use super::unsettled;
+use crate::gate::Gate;
 use crate::receipt::{self, Basis, Described};
 use crate::saving::write_whole;
-use crate::terminal::Code;
+use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result, ensure};
 use archive::{Absence, Archive, Location};
 use client::{ErrorCode, ReadToken, SavedReceipt};
 use fleet::{Completeness, KeptCut, Network};
-use protocol::{Committees, Height, NetworkId, ShardId, Verified};
+use protocol::{AccountAction, Committees, Debit, Height, NetworkId, ShardId, Transaction, Verified};
 use serde_json::json;
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
@@ -75,7 +77,7 @@ fn show<R: Described>(
     let code = receipt::show(&receipt, balance, Some(basis), &kept.cut.genesis, sending.terminal);
     match code {
         // If this fails it stays unsettled, which stops a second payment just as well.
-        Code::Done => drop(super::unsettled::note_paid(sending.gate, &sending.signed)),
+        Code::Done => drop(unsettled::note_paid(sending.gate, &sending.signed)),
         Code::NotCarriedOver => release(sending, kept),
         _ => sending.forget(),
     }
@@ -91,6 +93,28 @@ fn release(sending: &Sending, kept: &KeptCut) {
         "the export lists debts. If this is a `credit-without-debit` among them, its payee has the money, and the payer owes \
          it to the account that bore that. If not, run its order with --allow-duplicate",
     );
+}
+
+/// A capture, or a debit with `expected`, shows in its authorization, and the ledger denies a second one. So if an earlier
+/// network's does not show there, the recovery has lost it, and its order is run anew.
+pub(super) fn forget_if_lost(signed: &Transaction, gate: &Gate, terminal: &Terminal) -> Result<()> {
+    let Transaction::Operation(it) = signed else { return Ok(()) };
+    let &AccountAction::Debit(Debit { authorization: Some(id), close, expected, .. }) = &it.operation.action else {
+        return Ok(());
+    };
+    if gate.genesis().is_first() || !close && expected.is_none() {
+        return Ok(());
+    }
+    let paid = unsettled::success_of(gate, signed)?.and_then(|file| unsettled::load(&file).ok());
+    let earlier = unsettled::earlier(gate, signed, terminal)?.map(|(it, _)| it).or(paid);
+    let Some(earlier) = earlier.filter(|it| it.network() != signed.network()) else { return Ok(()) };
+    let mut token = gate.token()?;
+    let read = gate.connected(async |client| client.balance(signed.account(), &mut token, gate.patience).await)?;
+    let mut open = read.iter().flat_map(|it| it.authorizations());
+    if open.any(|it| it.id == id && expected.is_none_or(|total| total == it.total)) {
+        unsettled::forget(gate, &earlier);
+    }
+    Ok(())
 }
 
 /// Copies the orders that the old network's default `--state` folder remembers into the new one's. The old folder is

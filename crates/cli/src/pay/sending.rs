@@ -65,8 +65,9 @@ impl<'a> Sender<'a> {
         if let Err(why) = signed.verify(self.gate.genesis().network, &Zip215) {
             return Ok(invalid(why, self.terminal));
         }
-        if !may_duplicate && let Some(archive) = &self.archive {
-            elsewhere::require_unpaid(&signed, archive, self.gate, self.terminal)?;
+        if !may_duplicate {
+            earlier_network::forget_if_lost(&signed, self.gate, self.terminal)?;
+            self.archive.iter().try_for_each(|it| elsewhere::require_unpaid(&signed, it, self.gate, self.terminal))?;
         }
         let (signed, file) = unsettled::record(self.gate, signed, copy, may_duplicate, self.terminal)?;
         self.send(signed, file)
