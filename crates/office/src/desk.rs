@@ -199,6 +199,18 @@ impl<'a> Desk<'a> {
             .await
     }
 
+    /// The same of those that were sent to it.
+    pub async fn received(
+        &self,
+        &Proven { account, .. }: &Proven,
+        reference: Reference,
+        since: Time,
+    ) -> Result<Vec<ArchivedTransfer>, Error> {
+        let party = (account, Direction::Credit);
+        self.whole_list(since, move |archive, before, token| archive.search(party, &reference, before, PAGE, token))
+            .await
+    }
+
     /// Every page of a list that goes back in time. It fails if the archive may lack an item from after `since`.
     async fn whole_list<T: Send + 'static>(
         &self,

@@ -229,6 +229,31 @@ fn operations_after_lost_ones_keep_their_records_and_a_card_that_a_backup_shows_
 }
 
 #[test]
+fn a_wage_that_was_spent_before_its_debit_was_lost_repays_the_bearer_and_only_once() {
+    let rig = Rig::start(2);
+    let (bosses, [worker, savings]) = (wallets::<2>(&rig, 0, 0), wallets(&rig, 1, WALLETS));
+    let [lagging, _other] = [0, 1].map(|shard| share(&rig, DATABASE, shard, 2));
+    rig.shell.write("wages.csv", &format!("{worker},1200,wage\n"));
+    let [first, second] = bosses.map(|boss| format!("wages.csv --signer {boss} --plan {boss}.plan"));
+    [&first, &second].iter().for_each(|it| drop(run(&rig, &format!("payout prepare {it}"), 0)));
+    await_archive(&rig, DATABASE, &BOTH);
+    drop(lagging);
+    run(&rig, &format!("payout run {first}"), 0);
+    run(&rig, &format!("balance {worker}"), 0);
+    run(&rig, &format!("pay --from {worker} --to {savings} --amount 700"), 0);
+    await_archive(&rig, DATABASE, &BOTH[1..]);
+    export(&rig, &format!("last {ARCHIVE}"));
+
+    let _new = open_anew(&rig, "last", "new");
+    let balance = |account| run(&rig, &format!("balance {account} --dir new"), 0)["balance"].clone();
+    for (payout, wages) in [(&first, 1200), (&first, 1200), (&second, 2400)] {
+        run(&rig, &format!("payout run {payout} --dir new"), 0);
+        assert_eq!([bosses[0], worker, savings, TREASURY].map(balance), [8_800, wages - 700, 700, 10_000]);
+    }
+    assert_eq!(debts(&rig, "last"), [format!("credit-spent 1200 {} {}", worker.address(), TREASURY.address())]);
+}
+
+#[test]
 fn a_credit_that_a_move_sent_on_is_counted_once_whichever_shard_loses_its_tail() {
     let rig = admin::start(3, 0);
     let (payers, payees) = (wallets::<100>(&rig, 0, 0), wallets::<100>(&rig, 1, WALLETS));

@@ -1,7 +1,7 @@
 //! Paying a payout's lines from its holds.
 
 use super::lines::sum;
-use super::{Line, Payout, Plan, reference_of};
+use super::{Line, Payout, Plan, SetOff, reference_of};
 use crate::desk::Desk;
 use crate::{Authority, Error, Office};
 use futures_util::future::join_all;
@@ -17,13 +17,26 @@ impl Office {
         key: &SecretKey,
         progress: impl Fn(usize),
     ) -> Result<Vec<&'a Line>, Error> {
+        self.run_payout_with(&SetOff::default(), payout, plan, key, progress).await
+    }
+
+    /// The same after a recovery, where some payees may have had their money already.
+    pub async fn run_payout_with<'a>(
+        &mut self,
+        set_off: &SetOff,
+        payout: &'a Payout,
+        plan: &Plan,
+        key: &SecretKey,
+        progress: impl Fn(usize),
+    ) -> Result<Vec<&'a Line>, Error> {
         if !plan.is_for(payout) {
             return Err(Error::Edited);
         }
         let mut offices = vec![self.clone(); plan.holds.len()];
         let holds = plan.holds.iter().map(|&id| Authority { account: plan.account, id, key });
         let parts = offices.iter_mut().zip(holds).zip(payout.parts());
-        let ended = join_all(parts.map(|((office, hold), lines)| office.run_part(hold, lines, &progress))).await;
+        let ended =
+            join_all(parts.map(|((office, hold), lines)| office.run_part(hold, lines, set_off, &progress))).await;
         offices.iter().for_each(|office| self.token.merge(&office.token));
         let (mut unpaid, mut unknown, mut cause) = (Vec::new(), Vec::new(), None);
         for (ended, lines) in ended.into_iter().zip(payout.parts()) {
@@ -76,6 +89,7 @@ impl Office {
         &mut self,
         hold: Authority<'_>,
         lines: &'a [Line],
+        set_off: &SetOff,
         progress: &impl Fn(usize),
     ) -> Result<&'a [Line], Error> {
         let (mut desk, mut left, mut total) = (Desk::without_deadline(self), lines, Amount::ZERO);
@@ -98,7 +112,7 @@ impl Office {
                 break;
             }
             while !left.is_empty() {
-                let legs = next_of(left).iter().map(|line| line.leg.clone()).collect();
+                let legs = set_off.legs_of(next_of(left), &mut desk).await?;
                 if !desk.swap(desk.debit_of(hold, total, left.len() <= MAX_LEGS, legs), hold.key).await? {
                     break;
                 }
