@@ -11,7 +11,7 @@ import { type Action, Operation, operationId, type SignedOperation } from "./ope
 import type { SignedTransfer } from "./transfer.js";
 import { knownDemoAddresses, type OperationSigner, type Signer } from "./wallet.js";
 
-const DEFAULT_LIFETIME_MS = 30_000;
+export const DEFAULT_LIFETIME_MS = 30_000;
 export const MAX_LIFETIME_MS = 120_000;
 
 export interface Share {

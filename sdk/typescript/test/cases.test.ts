@@ -28,7 +28,7 @@ interface Kept {
   damaged?: boolean;
   earlier_network?: boolean;
 }
-type Fault = { answer: string | null; passes_on?: boolean };
+type Fault = { answer: string | null; passes_on?: boolean; only_above?: number };
 type Tap = { tap: number; price: number; told: string };
 type Step = Fault | Tap | { idle: true } | { restart: true; disk_is_full?: boolean };
 type Ride = { folder: Kept[]; steps: Step[]; charged: number[] };
@@ -47,12 +47,15 @@ before(async () => {
 });
 after(() => network.close());
 
-/** While there is a fault, it gives that answer to every request. */
+/** While there is a fault, it gives that answer to every request, or to each fare above an amount. */
 async function proxy(context: TestContext, fault: () => Fault): Promise<string> {
   const server = createServer(async (request, reply) => {
-    const { answer, passes_on } = fault();
+    const [{ passes_on, only_above = 0, ...given }, sent] = [fault(), await text(request).catch(() => "")];
+    const amount =
+      sent && sdk.decode(sdk.SignedTransfer, Buffer.from(JSON.parse(sent).bytes, "base64")).transfer.amount;
+    const answer = only_above > 0 && Number(amount) <= only_above ? null : given.answer;
     const passOn = async () => {
-      const [body, headers] = [(await text(request)) || undefined, request.headers as Record<string, string>];
+      const [body, headers] = [sent || undefined, request.headers as Record<string, string>];
       const passed = await fetch(url + request.url, { method: request.method, headers, body });
       return { status: passed.status, body: await passed.text() };
     };

@@ -205,6 +205,21 @@ test("where only cards are refused, paid transfers get no card a free ride", asy
   assert.deepEqual([await tap(card, 250n), world.opened.length], ["refused", 1]);
 });
 
+test("an owed hold opens only while it is fresh, and only for its own account", async () => {
+  const { gate, ride, world } = gateIn("stale", { hold: { key: newKey().address, lastsMs: 160_000 } });
+  const card = await issue(rider(25));
+  const jam = (id: string) => Promise.reject(id);
+  let owed = "";
+  await eventually("it jams", async () => {
+    owed = await gate.tap(card, 900n, jam).then(() => "", String);
+    return owed !== "";
+  });
+  assert.equal(await ride({ ...card, account: rider(26).address }, 900n), "denied");
+  world.aheadMs = 80_001;
+  assert.equal(await ride(card, 900n), "paid");
+  assert.notEqual(world.opened[0], owed);
+});
+
 test("a gate that cannot lock its folder does not start", (context) => {
   const { PATH } = process.env;
   context.after(() => Object.assign(process.env, { PATH }));

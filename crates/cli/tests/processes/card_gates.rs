@@ -49,7 +49,7 @@ fn a_card_signs_once_for_a_ride_through_an_outage_and_a_restart_and_is_denied_on
 }
 
 #[test]
-fn an_owed_hold_opens_nothing_once_it_is_overdue() {
+fn an_owed_hold_opens_nothing_for_another_account_or_once_half_of_its_time_is_over() {
     let (rig, key, lasts) = (Rig::start(1), SecretKey::derived("card", 0), Duration::from_secs(6));
     let id = id_of(&rig, &format!("card issue --owner w0 --key {} --limit 5000", key.public()));
     let card = Card { account: Wallet(0).address(), authorization: id.parse().unwrap(), key: key.public() };
@@ -66,6 +66,8 @@ fn an_owed_hold_opens_nothing_once_it_is_overdue() {
         hold.get().unwrap()
     };
     let first = hold_at_a_jammed_barrier();
-    std::thread::sleep(lasts);
+    let other = Card { account: Wallet(1).address(), ..card };
+    rig.block_on(gate.tap_card(other, Amount(9), |it| Ok(it.sign(&key)), |_| panic!("it opened"))).unwrap();
+    std::thread::sleep(lasts / 2);
     assert_ne!(hold_at_a_jammed_barrier(), first);
 }

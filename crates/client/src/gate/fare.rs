@@ -2,10 +2,12 @@
 
 use crate::now;
 use protocol::{
-    AccountAction, Address, Amount, GRACE, MAX_LIFETIME, OperationId, PublicKey, SecretKey, Time, Transaction, Zip215,
-    codec,
+    AccountAction, Address, Amount, DEFAULT_LIFETIME, GRACE, MAX_LIFETIME, OperationId, PublicKey, SecretKey, Time,
+    Transaction, Zip215, codec,
 };
 use std::time::Duration;
+
+const MAX_HOLD_AGE: Duration = Duration::from_secs(600);
 
 /// P9: a card that debits another key's account, as it presents itself.
 #[derive(Clone, Copy, Debug)]
@@ -52,10 +54,16 @@ pub(super) fn price_of(fare: &Transaction) -> Amount {
     }
 }
 
-/// P13: if it is a hold, the time from which anyone may release it. It then pays for no ride.
+/// P13: if it is a hold, the time from which anyone may release it.
 pub(super) fn held_until(fare: &Transaction) -> Option<Time> {
     let Transaction::Operation(signed) = fare else { return None };
     if let AccountAction::Authorize(hold) = &signed.operation.action { Some(hold.until) } else { None }
+}
+
+/// Whether it is a hold that could be released in mid-journey. That pays for no ride.
+pub(super) fn is_stale(fare: &Transaction) -> bool {
+    let signed = fare.expiry() - DEFAULT_LIFETIME;
+    held_until(fare).is_some_and(|until| now().since(signed) > MAX_HOLD_AGE.min(until.since(signed) / 2))
 }
 
 /// Of an account that nobody has ever paid.

@@ -9,8 +9,8 @@
 //! receipts/ID           every receipt, as `ridgeline verify` reads it
 //! ```
 
-use super::fare::{self, held_until, price_of};
-use crate::{AnyReceipt, SavedReceipt, lock_folder, now};
+use super::fare::{self, held_until, is_stale};
+use crate::{AnyReceipt, SavedReceipt, lock_folder};
 use protocol::{Address, Amount, Transaction, TransferId};
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -100,8 +100,8 @@ impl Folder {
         set_mark(&self.withdrawal_of(fare), false)
     }
 
-    pub fn owe(&self, fare: &Transaction) -> io::Result<()> {
-        let owed = Owed { card: fare.signer(), amount: price_of(fare).0, id: fare.id() };
+    pub fn owe(&self, fare: &Transaction, amount: Amount) -> io::Result<()> {
+        let owed = Owed { card: fare.signer(), amount: amount.0, id: fare.id() };
         fs::rename(self.file_of(fare.signer()), self.path_of(&owed))?;
         sync(&self.owed).and_then(|()| sync(&self.unsettled))?;
         set_mark(&self.withdrawal_of(fare), false)
@@ -119,9 +119,9 @@ impl Folder {
         self.withdrawn.join(fare.id().to_string())
     }
 
-    pub fn honour(&self, fare: &Transaction) -> io::Result<()> {
+    pub fn honour(&self, fare: &Transaction, amount: Amount) -> io::Result<()> {
         save_whole(&self.honoured.join(fare.id().to_string()), &fare.to_bytes())?;
-        self.owe(fare)
+        self.owe(fare, amount)
     }
 
     pub fn honoured_in_a_day(&self) -> io::Result<usize> {
@@ -139,14 +139,15 @@ impl Folder {
         set_mark(&self.refused.join(price.0.to_string()), is_refused)
     }
 
-    /// Rule 2: a fare of just that price, or else, if they `may_add_up`, as many as it takes. Holds never add up, and it
-    /// drops those that are overdue.
-    pub fn credit(&self, card: Address, price: Amount, may_add_up: bool) -> io::Result<Credit> {
+    /// Rule 2: a fare of just that price, or else as many as it takes. Where the ride takes a hold on the account `held`,
+    /// nothing adds up. It drops holds that are stale.
+    pub fn credit(&self, card: Address, price: Amount, held: Option<Address>) -> io::Result<Credit> {
         let mut usable = Vec::new();
         for owed in self.owed_to(card)? {
-            match load(&self.path_of(&owed)).as_ref().and_then(held_until) {
-                Some(until) if until < now() => remove(&self.path_of(&owed))?,
-                until if owed.amount == price.0 || (may_add_up && until.is_none()) => usable.push(owed),
+            match load(&self.path_of(&owed)).filter(|fare| held_until(fare).is_some()) {
+                Some(hold) if is_stale(&hold) => remove(&self.path_of(&owed))?,
+                Some(hold) if held.is_some_and(|account| account != hold.account()) => {}
+                hold if owed.amount == price.0 || (held.is_none() && hold.is_none()) => usable.push(owed),
                 _ => {}
             }
         }

@@ -13,7 +13,7 @@ pub use ledger::{Ledger, Verdict, blames_gate, is_refusal};
 pub use options::GateOptions;
 
 use crate::{AnyReceipt, SavedReceipt, now};
-use fare::{is_postdated, is_well_signed, penniless_key, price_of};
+use fare::{is_postdated, is_stale, is_well_signed, penniless_key, price_of};
 use folder::{Credit, Folder};
 use protocol::{
     AccountOperation, Address, Amount, DEFAULT_LIFETIME, MAX_CARD_HOLD, OperationId, Outcome, SignedOperation,
@@ -67,7 +67,7 @@ impl<L: Ledger> Gate<L> {
             let key = penniless_key();
             self.options.transfer(Address(key.public()), amount, now() + DEFAULT_LIFETIME).sign(&key).into()
         };
-        self.ride(card, price, fare, probe, |_| open()).await
+        self.ride(card, None, price, fare, probe, |_| open()).await
     }
 
     /// As [`Self::tap`], for a card that signs a debit, or else the options' hold. `open` is given the operation's id. The
@@ -88,7 +88,7 @@ impl<L: Ledger> Gate<L> {
             let card = Card { account: Address(key.public()), key: key.public(), ..card };
             self.options.operation(card, amount, now() + DEFAULT_LIFETIME).sign(&key).into()
         };
-        self.ride(Address(card.key), price, fare, probe, open).await
+        self.ride(Address(card.key), self.options.hold.as_ref().map(|_| card.account), price, fare, probe, open).await
     }
 
     /// Rule 7: what to tell the rider whose tap has just ended so. `card` is the address of the key that signs.
@@ -120,17 +120,19 @@ impl<L: Ledger> Gate<L> {
         Ok(is_sound && (is_past_grace(fare) || !self.folder.is_withdrawn(fare)?))
     }
 
-    /// `sign` has the card sign a fare of that amount and expiry. `probe` makes one like it that nobody pays.
+    /// `held` is the account, if the fare is a hold. `sign` has the card sign a fare of that amount and expiry. `probe` makes
+    /// one like it that nobody pays.
     async fn ride(
         &self,
         card: Address,
+        held: Option<Address>,
         price: Amount,
         sign: impl FnOnce(Amount, Time) -> io::Result<Transaction>,
         probe: impl Fn(Amount) -> Transaction,
         open: impl FnOnce(OperationId) -> io::Result<()>,
     ) -> io::Result<Charge> {
         let _turn = self.turn.lock().await;
-        let credit = || self.folder.credit(card, price, self.options.hold.is_none());
+        let credit = || self.folder.credit(card, price, held);
         let (mut charge, due) = (Charge::Paid, credit()?.lacking);
         // Rule 3: nothing new is signed until the card's earlier fare is settled.
         if due > Amount::ZERO && self.folder.file_of(card).try_exists()? {
@@ -139,7 +141,7 @@ impl<L: Ledger> Gate<L> {
                 tracing::warn!("{} is damaged", self.folder.file_of(card).display());
                 return Ok(Charge::Barred);
             };
-            charge = self.settle_earlier(&earlier, &probe).await?;
+            charge = self.settle_earlier(&earlier, due, &probe).await?;
             if matches!(charge, Charge::Unknown | Charge::Barred | Charge::Refused) {
                 return self.leave(&earlier, charge);
             }
@@ -190,7 +192,12 @@ impl<L: Ledger> Gate<L> {
         Ok(charge)
     }
 
-    async fn settle_earlier(&self, fare: &Transaction, probe: impl Fn(Amount) -> Transaction) -> io::Result<Charge> {
+    async fn settle_earlier(
+        &self,
+        fare: &Transaction,
+        due: Amount,
+        probe: impl Fn(Amount) -> Transaction,
+    ) -> io::Result<Charge> {
         // After a recovery, nobody is left to ask about a fare of the network before.
         if fare.network() == self.options.network {
             let charge = self.settle(fare).await?;
@@ -198,12 +205,18 @@ impl<L: Ledger> Gate<L> {
                 return Ok(charge);
             }
         }
-        if (self.folder.is_refused(price_of(fare))? || self.folder.is_withdrawn(fare)?)
-            && let Some(obstacle) = self.obstacle_to(&probe(price_of(fare))).await?
-        {
-            return Ok(obstacle);
+        if is_stale(fare) {
+            return self.folder.forget(fare).map(|()| Charge::Expired);
         }
-        self.honour(fare)
+        let (mut amount, mut obstacle) = (price_of(fare), None);
+        if self.folder.is_refused(amount)? || self.folder.is_withdrawn(fare)? {
+            obstacle = self.obstacle_to(&probe(amount)).await?;
+        }
+        // A price that this gate may never take must not keep the card from those that it may.
+        if obstacle == Some(Charge::Refused) && due < amount {
+            (amount, obstacle) = (due, self.obstacle_to(&probe(due)).await?);
+        }
+        obstacle.map_or_else(|| self.honour(fare, amount), Ok)
     }
 
     /// Rule 6: none if the probe gets a receipt. No rider's money is staked on finding that out.
@@ -241,7 +254,8 @@ impl<L: Ledger> Gate<L> {
         if !self.folder.keeps(fare) {
             return Ok(None);
         }
-        if charge == Charge::Paid { self.folder.owe(fare) } else { self.folder.forget(fare) }.map(|()| Some(charge))
+        if charge == Charge::Paid { self.folder.owe(fare, price_of(fare)) } else { self.folder.forget(fare) }
+            .map(|()| Some(charge))
     }
 
     /// None if it is another fare's.
@@ -271,11 +285,11 @@ impl<L: Ledger> Gate<L> {
     }
 
     /// Rule 5: paid or lost, one signed fare gets one ride, so nobody's word is needed.
-    fn honour(&self, fare: &Transaction) -> io::Result<Charge> {
+    fn honour(&self, fare: &Transaction, amount: Amount) -> io::Result<Charge> {
         if self.folder.honoured_in_a_day()? >= self.options.honours_a_day {
             return Ok(Charge::Barred);
         }
         tracing::warn!("the fare {} gets its ride without a receipt", fare.id());
-        self.folder.honour(fare).map(|()| Charge::Honoured)
+        self.folder.honour(fare, amount).map(|()| Charge::Honoured)
     }
 }

@@ -1,9 +1,11 @@
 // What a card signs at a gate: a transfer, a debit, or a hold.
 
 import { sumOf } from "../operation.js";
-import { MAX_LIFETIME_MS } from "../signing.js";
+import { DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS } from "../signing.js";
 import { headOf, type Transaction, verifyTransaction } from "../transaction.js";
 import { millisOf } from "../transfer.js";
+
+const MAX_HOLD_AGE_MS = 600_000;
 
 /** A gate knows a card by its key. */
 export const cardOf = (fare: Transaction) => headOf(fare).signer;
@@ -32,8 +34,14 @@ export function isPostdated(fare: Transaction, now: number): boolean {
   return millisOf(headOf(fare).expiry) > now + MAX_LIFETIME_MS;
 }
 
-/** P13: if it is a hold, the time from which anyone may release it. It then pays for no ride. */
+/** P13: if it is a hold, the time from which anyone may release it. */
 export function heldUntil(fare: Transaction): number | undefined {
   const action = "operation" in fare ? fare.operation.action : undefined;
   return action?.kind === "authorize" ? millisOf(action.until) : undefined;
+}
+
+/** Whether it is a hold that could be released in mid-journey. That pays for no ride. */
+export function isStale(fare: Transaction, now: number): boolean {
+  const [signed, until] = [millisOf(headOf(fare).expiry) - DEFAULT_LIFETIME_MS, heldUntil(fare)];
+  return until !== undefined && now - signed > Math.min(MAX_HOLD_AGE_MS, (until - signed) / 2);
 }

@@ -11,7 +11,7 @@ import type { Payment, Submission } from "../outcome.js";
 import { headOf, idOf, type Transaction } from "../transaction.js";
 import { expiryOf, isPastGrace } from "../transfer.js";
 import { ADVICE, type Charge } from "./charge.js";
-import { cardOf, heldUntil, isPostdated, isWellSigned, networkOf, priceOf } from "./fare.js";
+import { cardOf, heldUntil, isPostdated, isStale, isWellSigned, networkOf, priceOf } from "./fare.js";
 import { type Credit, GateState, type GateStore, pathOf } from "./state.js";
 import { type GateTerms, MAX_HOLD_MS, type Payer, penniless, pinned, signFare } from "./terms.js";
 
@@ -49,8 +49,9 @@ export class BaseGate {
       }
       // It names a file, and the card chooses it.
       const key = parseAddress(("authorization" in card ? card.signer : card).address);
-      const charge = await this.#charge(pinned(card, key), key, price);
-      const credit = charge === "paid" || charge === "honoured" ? await this.#credit(key, price) : undefined;
+      const payer = pinned(card, key);
+      const charge = await this.#charge(payer, key, price);
+      const credit = charge === "paid" || charge === "honoured" ? await this.#credit(payer, key, price) : undefined;
       if (credit?.id) {
         // Rule 2: in this order, a kill may give a ride away, and never charges twice.
         await open(credit.id);
@@ -93,7 +94,7 @@ export class BaseGate {
       const owed = await this.#state.owedTo(key, this.#terms.now());
       if (!fare) return owed[0]?.amount;
       // It was signed for what these left of the price.
-      const counted = owed.filter((it) => !it.isHold && heldUntil(fare) === undefined);
+      const counted = owed.filter((it) => !it.held && heldUntil(fare) === undefined);
       return counted.reduce((sum, it) => sum + it.amount, priceOf(fare));
     });
   }
@@ -130,13 +131,14 @@ export class BaseGate {
     return isSound && (this.#isPastGrace(fare) || !(await this.#state.isWithdrawn(fare)));
   }
 
-  #credit(card: Address, price: bigint): Promise<Credit> {
-    return this.#state.credit(card, price, !this.#terms.hold, this.#terms.now());
+  #credit(payer: Payer, card: Address, price: bigint): Promise<Credit> {
+    const held = this.#terms.hold && "account" in payer ? parseAddress(payer.account) : undefined;
+    return this.#state.credit(card, price, held, this.#terms.now());
   }
 
   async #charge(payer: Payer, card: Address, price: bigint): Promise<Charge> {
     let charge: Charge = "paid";
-    let credit = await this.#credit(card, price);
+    let credit = await this.#credit(payer, card, price);
     // Rule 3: nothing new is signed until the card's earlier fare is settled.
     const earlier = credit.id ? undefined : await this.#state.fareOf(card);
     if (earlier !== undefined) {
@@ -145,10 +147,10 @@ export class BaseGate {
         this.#terms.warn(`${pathOf(card)} is damaged`);
         return "barred";
       }
-      charge = await this.#settleEarlier(earlier, payer);
+      charge = await this.#settleEarlier(earlier, payer, credit.lacking);
       if (["unknown", "barred", "refused"].includes(charge)) return this.#leave(earlier, charge);
       const isOfThisRide = priceOf(earlier) === credit.lacking;
-      credit = await this.#credit(card, price);
+      credit = await this.#credit(payer, card, price);
       if (isOfThisRide && !credit.id) return charge;
     }
     if (credit.id) {
@@ -170,15 +172,20 @@ export class BaseGate {
     return charge;
   }
 
-  async #settleEarlier(fare: Transaction, payer: Payer): Promise<Charge> {
+  async #settleEarlier(fare: Transaction, payer: Payer, due: bigint): Promise<Charge> {
     // After a recovery, nobody is left to ask about a fare of the network before.
     if (this.#isOfThisNetwork(fare)) {
       const charge = await this.#record(fare, await this.ask(fare));
       const isOutOfReach = this.#isPastGrace(fare) || isPostdated(fare, this.#terms.now());
       if (!(isOutOfReach && (charge === "unknown" || charge === "refused"))) return charge;
     }
-    const wasRefused = (await this.#state.isRefused(priceOf(fare))) || (await this.#state.isWithdrawn(fare));
-    return (wasRefused && (await this.#probe(payer, priceOf(fare)))) || this.#honour(fare);
+    if (isStale(fare, this.#terms.now())) return this.#state.forget(cardOf(fare)).then(() => "expired");
+    const price = priceOf(fare);
+    const wasRefused = (await this.#state.isRefused(price)) || (await this.#state.isWithdrawn(fare));
+    const obstacle = wasRefused ? await this.#probe(payer, price) : undefined;
+    // A price that this gate may never take must not keep the card from those that it may.
+    if (obstacle === "refused" && due < price) return (await this.#probe(payer, due)) ?? this.#honour(fare, due);
+    return obstacle ?? this.#honour(fare, price);
   }
 
   /** Rule 6: what keeps such a fare from its receipt, if anything. No rider's money is staked on finding that out. */
@@ -222,15 +229,15 @@ export class BaseGate {
     // A tap or the operator may have settled it while the answer was on its way.
     if (!(await this.#state.keeps(fare))) return "unknown";
     const charge = answer.outcome === "done" ? "paid" : answer.outcome;
-    await (charge === "paid" ? this.#state.owe(fare) : this.#state.forget(cardOf(fare)));
+    await (charge === "paid" ? this.#state.owe(fare, priceOf(fare)) : this.#state.forget(cardOf(fare)));
     return charge;
   }
 
   /** Rule 5: paid or lost, one signed fare gets one ride, so nobody's word is needed. */
-  async #honour(fare: Transaction): Promise<Charge> {
+  async #honour(fare: Transaction, amount: bigint): Promise<Charge> {
     if ((await this.#state.honouredInADay()) >= this.#terms.honoursADay) return "barred";
     this.#terms.warn(`the fare ${idOf(fare)} gets its ride without a receipt`);
-    await this.#state.honour(fare);
+    await this.#state.honour(fare, amount);
     return "honoured";
   }
 

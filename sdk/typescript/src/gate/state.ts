@@ -9,8 +9,8 @@
 
 import type { Address } from "../account.js";
 import type { Hex } from "../borsh.js";
-import { decodeTransaction, encodeTransaction, idOf, type Transaction } from "../transaction.js";
-import { cardOf, heldUntil, priceOf } from "./fare.js";
+import { decodeTransaction, encodeTransaction, headOf, idOf, type Transaction } from "../transaction.js";
+import { cardOf, heldUntil, isStale } from "./fare.js";
 
 const DAY_MS = 86_400_000;
 export const PARTS = ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts"];
@@ -34,7 +34,8 @@ interface Owed {
   card: Address;
   amount: bigint;
   id: Hex;
-  isHold?: boolean;
+  /** Its account, if it is a hold. */
+  held?: Address | undefined;
 }
 
 /** What a card has paid already toward one ride. */
@@ -89,9 +90,9 @@ export class GateState {
     if (fare) await this.#setMark(withdrawalOf(fare), false);
   }
 
-  async owe(fare: Transaction): Promise<void> {
+  async owe(fare: Transaction, amount: bigint): Promise<void> {
     const card = cardOf(fare);
-    await this.store.rename(pathOf(card), owedPath({ card, amount: priceOf(fare), id: idOf(fare) }));
+    await this.store.rename(pathOf(card), owedPath({ card, amount, id: idOf(fare) }));
     await this.#setMark(withdrawalOf(fare), false);
   }
 
@@ -103,9 +104,9 @@ export class GateState {
     return this.#has(withdrawalOf(fare));
   }
 
-  async honour(fare: Transaction): Promise<void> {
+  async honour(fare: Transaction, amount: bigint): Promise<void> {
     await this.store.write(`honoured/${idOf(fare)}`, encodeTransaction(fare));
-    await this.owe(fare);
+    await this.owe(fare, amount);
   }
 
   async honouredInADay(): Promise<number> {
@@ -121,27 +122,27 @@ export class GateState {
     return this.#setMark(`refused/${price}`, isRefused);
   }
 
-  /** It drops those that are overdue holds. */
+  /** It drops holds that are stale. */
   async owedTo(card: Address, now: number): Promise<Owed[]> {
     const all: Owed[] = [];
     for (const path of await this.store.list("owed")) {
       const [, owner, amount = "", id = ""] = /^owed\/(\w+)-(\d+)-(\w+)$/.exec(path) ?? [];
       if (owner !== card) continue;
       const fare = await this.#load(path);
-      const until = fare ? heldUntil(fare) : undefined;
-      if (until !== undefined && until < now) await this.store.remove(path);
-      else all.push({ card, amount: BigInt(amount), id, isHold: until !== undefined });
+      const held = fare && heldUntil(fare) !== undefined ? headOf(fare).account : undefined;
+      if (fare && isStale(fare, now)) await this.store.remove(path);
+      else all.push({ card, amount: BigInt(amount), id, held });
     }
     return all;
   }
 
-  /** Rule 2: a fare of just that price, or else, if they `mayAddUp`, as many as it takes. Holds never add up. */
-  async credit(card: Address, price: bigint, mayAddUp: boolean, now: number): Promise<Credit> {
+  /** Rule 2: a fare of just that price, or else as many as it takes. Where it takes a hold on `held`, nothing adds up. */
+  async credit(card: Address, price: bigint, held: Address | undefined, now: number): Promise<Credit> {
     const all = (await this.owedTo(card, now)).sort((a, b) => Number(b.amount - a.amount));
-    const exact = all.find((it) => it.amount === price);
+    const exact = all.find((it) => it.amount === price && !(held && it.held && it.held !== held));
     const parts: Owed[] = [];
     let lacking = price;
-    for (const owed of exact ? [exact] : all.filter((it) => mayAddUp && !it.isHold)) {
+    for (const owed of exact ? [exact] : all.filter((it) => !held && !it.held)) {
       if (lacking <= 0n) break;
       parts.push(owed);
       lacking -= owed.amount;
