@@ -91,3 +91,19 @@ test("an archive that is behind is not taken to have no movements", NEEDS_CHROMI
   const history = page.getByRole("region", { name: "History" }).filter({ hasText: "no debit or credit" });
   assert.match(await history.innerText(), /The archive is behind. It may lack anything after . Jan 2027/);
 });
+
+test("a look-up demands all that an earlier one has shown, also after a reload", NEEDS_CHROMIUM, async (context) => {
+  const { page } = await gatePage(context);
+  await page.getByRole("link", { name: "Look up" }).click();
+  const tokenSentFor = async (account: string) => {
+    await page.getByLabel("Account or transfer").fill(account);
+    const asked = page.waitForRequest("**/balance*");
+    await page.getByRole("button", { name: "Look up" }).click();
+    const token = await (await asked).headerValue("read-token");
+    await page.getByText("Verified in this browser").waitFor();
+    return token;
+  };
+  const first = await tokenSentFor("w5");
+  await page.reload();
+  assert.notEqual(await tokenSentFor("w6"), first);
+});

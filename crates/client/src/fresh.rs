@@ -55,21 +55,55 @@ pub async fn history_for(
     client: &Client,
     patience: Duration,
 ) -> Result<Option<HistoryRoot>, NoHistory> {
-    let (shard, began) = (signed.shard, Instant::now());
+    let began = Instant::now();
+    match governance_after(Time::from(SystemTime::now()) - leeway, client, patience).await {
+        Ok(state) => {
+            history_by(
+                state.directory(),
+                signed,
+                leeway + began.elapsed(),
+                client,
+                patience.saturating_sub(began.elapsed()),
+            )
+            .await
+        }
+        Err(why) => Err(NoHistory::Unheard("governance", why)),
+    }
+}
+
+/// The same, but while governance is silent it goes by its last word, as a fare or a balance does.
+pub async fn history_by_last_word(
+    signed: &Header,
+    leeway: Duration,
+    client: &Client,
+    patience: Duration,
+) -> Result<Option<HistoryRoot>, NoHistory> {
+    let began = Instant::now();
+    let directory =
+        match governance_after(Time::from(SystemTime::now()) - leeway, client, MAX_WAIT.min(patience / 2)).await {
+            Ok(state) => state.directory().clone(),
+            Err(_) => client.governances_directory().await.map_err(|why| NoHistory::Unheard("governance", why))?,
+        };
+    history_by(&directory, signed, leeway + began.elapsed(), client, patience.saturating_sub(began.elapsed())).await
+}
+
+async fn history_by(
+    directory: &Directory,
+    signed: &Header,
+    leeway: Duration,
+    client: &Client,
+    patience: Duration,
+) -> Result<Option<HistoryRoot>, NoHistory> {
     // Only a header that is younger than this call shows which keys sit. If our clock is behind, it must also be
     // younger than the receipt, or its history could end before a true block.
     let now = Time::from(SystemTime::now());
     let since = now - leeway;
     let after = if signed.time.is_in_future(now) { since } else { since.max(signed.time) };
-    let directory = match governance_after(since, client, patience).await {
-        Ok(state) => state.directory().clone(),
-        Err(why) => return Err(NoHistory::Unheard("governance", why)),
-    };
-    if let Some(notice) = directory.retirement(shard) {
+    if let Some(notice) = directory.retirement(signed.shard) {
         return Ok(Some(notice.history));
     }
     // The directory may still list these keys, since governance hears of a change only after the shard has made it.
-    let present = match header_after(after, client, shard, patience.saturating_sub(began.elapsed())).await {
+    let present = match header_after(after, client, signed.shard, patience).await {
         Ok(header) => header,
         Err(why) => return Err(NoHistory::Unheard("its shard", why)),
     };

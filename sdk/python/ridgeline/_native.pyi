@@ -35,6 +35,7 @@ class Link:
         data: bytes,
         committees: Callable[[str, int], list[bytes]],
         prove: Callable[[str, int, int], bytes],
+        is_from_archive: bool,
         patience: timedelta,
     ) -> str: ...
     def read_token(self) -> str: ...

@@ -169,8 +169,11 @@ class Client:
 
     def verify(self, file: str | bytes) -> Receipt:
         """A receipt's file from anywhere, or its bare bytes. See for yourself what it proves."""
-        data = file.encode() if isinstance(file, str) else file
-        return receipt_of(self._link.verify(data, self._later_committees, self._prove_block, self._patience))
+        return self._verify(file.encode() if isinstance(file, str) else file, is_from_archive=False)
+
+    def _verify(self, data: bytes, *, is_from_archive: bool) -> Receipt:
+        text = self._link.verify(data, self._later_committees, self._prove_block, is_from_archive, self._patience)
+        return receipt_of(text)
 
     def look_up(self, id: str) -> Receipt | None:
         """The verified receipt of a transfer or an operation of any age. None is only the gateway's word."""
@@ -190,7 +193,7 @@ class Client:
                     raise
         if not data:
             raise Error("forbidden", "a receipt of rules 4 shows its payer's balance, so it takes the payer's history")
-        receipt = self.verify(data)
+        receipt = self._verify(data, is_from_archive=True)
         if receipt.id != id.lower():
             raise Error("bad-answer", "the gateway's receipt is of something else")
         return receipt

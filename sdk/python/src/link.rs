@@ -161,6 +161,7 @@ impl Link {
         &self,
         saved: SavedReceipt<R>,
         [later, prove]: [&Bound<PyAny>; 2],
+        is_from_archive: bool,
         patience: Duration,
     ) -> PyResult<String> {
         let mut committees = self.committees_for(&saved, later, patience)?;
@@ -181,7 +182,11 @@ impl Link {
             let header = &receipt.anchor().certified.header;
             let has_left = committees.lineage(header.shard).is_some_and(|it| it.has_superseded(header));
             let leeway = if has_left { Duration::ZERO } else { Options::default().max_header_age };
-            let history = match fresh::history_for(header, leeway, &it.client, patience).await {
+            let history = match is_from_archive {
+                true => fresh::history_by_last_word(header, leeway, &it.client, patience).await,
+                false => fresh::history_for(header, leeway, &it.client, patience).await,
+            };
+            let history = match history {
                 Ok(history) => history,
                 Err(NoHistory::Unheard(_, why)) => it.known(Err(why)).await?,
                 Err(why @ NoHistory::DatedAhead) => return Err(error(ErrorCode::WrongClock, why)),
@@ -245,22 +250,28 @@ impl Link {
         data: &[u8],
         later: &Bound<'py, PyAny>,
         prove: &Bound<'py, PyAny>,
+        is_from_archive: bool,
         patience: Duration,
     ) -> PyResult<String> {
         let (known, archive) = (|| self.committees(prove.py()), [later, prove]);
         if let Ok(bare) = decode::<Receipt>(data) {
-            return self.check(SavedReceipt::of_bare(bare, &known()?), archive, patience);
+            return self.check(SavedReceipt::of_bare(bare, &known()?), archive, is_from_archive, patience);
         }
         if let Ok(bare) = decode::<OperationReceipt>(data) {
-            return self.check(SavedReceipt::of_bare(bare, &known()?), archive, patience);
+            return self.check(SavedReceipt::of_bare(bare, &known()?), archive, is_from_archive, patience);
         }
         let not_a_receipt =
             |why: &dyn std::fmt::Display| error(ErrorCode::Invalid, format!("it is not a receipt: {why}"));
         let text = input::text(data).map_err(|why| not_a_receipt(&why))?;
         if let Ok(saved) = serde_json::from_str(&text) {
-            return self.check::<OperationReceipt>(saved, archive, patience);
+            return self.check::<OperationReceipt>(saved, archive, is_from_archive, patience);
         }
-        self.check::<Receipt>(serde_json::from_str(&text).map_err(|why| not_a_receipt(&why))?, archive, patience)
+        self.check::<Receipt>(
+            serde_json::from_str(&text).map_err(|why| not_a_receipt(&why))?,
+            archive,
+            is_from_archive,
+            patience,
+        )
     }
 
     fn read_token(&self, py: Python) -> PyResult<String> {

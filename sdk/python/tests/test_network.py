@@ -12,7 +12,7 @@ import tempfile
 import threading
 import time
 import unittest
-from contextlib import chdir
+from contextlib import ExitStack, chdir
 from datetime import UTC, datetime, timedelta
 from itertools import islice
 from pathlib import Path
@@ -168,6 +168,26 @@ class Network(unittest.TestCase):
             shutil.copy(f"retiring/{name}", "newcomer")
         newcomer = Client("newcomer", gateway=url, token=token, timeout=PATIENCE)
         self.assertEqual(newcomer.look_up(fare["id"]).outcome, "paid")
+
+    def test_a_look_up_needs_no_governance_and_a_recovered_network_denies_no_earlier_payment(self):
+        run(f"init --dir old --shards 1 --host {private_host()} --wallets 3 --ignore-size")
+        with ExitStack() as governance:
+            for seat in range(7):
+                start(f"node old/validators/shard-gov-seat-{seat}", None, governance.callback)
+                start(f"node old/validators/shard-0-seat-{seat}", None, self.addCleanup)
+            start("archive --dir old", None, self.addCleanup)
+            run(f"status --dir old --wait {PATIENCE}")
+            line = "gateway --dir old --listen 127.0.0.1:0 --archive old/archive.sqlite --anonymous history:all"
+            old = Client("old", gateway=start(line, "listening", self.addCleanup)["url"], timeout=PATIENCE)
+            paid = old.pay(old.sign(old.demo_key("w0"), old.demo_key("m0").address, 250))
+        self.assertEqual(old.look_up(paid.signed.id).outcome, "paid")
+
+        run("export last --dir old --archive old/archive.sqlite")
+        run(f"init --dir new --balances last --shards 1 --host {private_host()} --ignore-size")
+        new = Client("new", timeout=PATIENCE)
+        again = new.pay(paid.signed)
+        self.assertEqual((again.outcome, again.code), ("unknown", "other-network"))
+        self.fails("other-network", new.verify, paid.receipt.file)
 
     def test_a_card_taps_in_and_out_until_it_is_closed(self):
         (owner, metro), chip, office = keys("w3", "m3"), Key.generate(), Key.generate()

@@ -4,15 +4,19 @@ import { Asked, type Desk, Link, PATIENCE } from "./asked.js";
 
 const LINES = 20;
 
-export function Account({ account, client, genesis, access, lookUp }: Desk & { account: string }) {
-  const history = () => client.archive.history(account, { ...PATIENCE, limit: LINES });
+export function Account({ account, client, genesis, access, lookUp, remember }: Desk & { account: string }) {
+  const history = () => client.archive.history(account, { ...PATIENCE, limit: LINES }).finally(remember);
   return (
     <>
       <section class="panel" aria-label="Account">
         <h2>
           Account <code>{account}</code>
         </h2>
-        <Asked ask={() => client.balance(account, PATIENCE)} scopes={`balance:${account}`} access={access}>
+        <Asked
+          ask={() => client.balance(account, PATIENCE).finally(remember)}
+          scopes={`balance:${account}`}
+          access={access}
+        >
           {({ balance, available, authorizations, reading }) => (
             <>
               <dl>

@@ -13,6 +13,8 @@ export interface Desk {
   genesis: string;
   access: Access;
   lookUp(text: string): void;
+  /** Q2: keeps what the client has seen for every later look-up. Call it before an answer is shown. */
+  remember(): Promise<void>;
 }
 
 interface Props<T> {

@@ -1,8 +1,9 @@
 // An account or a transfer. It asks the public API with the caller's own token, so the gateway decides what it shows.
 
-import { type Client, parseAddress, Wallet } from "@ridgeline/sdk";
+import { type Client, parseAddress, ReadToken, Wallet } from "@ridgeline/sdk";
 import { useState } from "preact/hooks";
 import { connect } from "../connection.js";
+import { Kept } from "../gate/kept.js";
 import type { Access } from "../token.js";
 import { Account } from "./account.js";
 import { Asked, PATIENCE } from "./asked.js";
@@ -13,6 +14,20 @@ function accountNamed(text: string, { genesis }: Client): string {
   if (kind) return Wallet.demo(genesis, kind === "w" ? "wallet" : "merchant", Number(number)).address;
   if (!/^toll1/i.test(text)) throw new Error("expected an address (toll1…), or an id of 64 hexadecimal digits");
   return parseAddress(text);
+}
+
+/** By network. Over plain HTTP the console keeps nothing on disk, so this is all that it has seen. */
+const seen = new Map<string, ReadToken>();
+
+/** Q2: tells the client all that the console has seen. The function passes on what it has seen since. */
+async function sharingReadToken({ genesis: { network }, readToken }: Client): Promise<() => Promise<void>> {
+  const kept = isSecureContext ? await Kept.open(network) : undefined;
+  const share = async () => {
+    seen.set(network, readToken.merge(seen.get(network) ?? new ReadToken()));
+    await kept?.share(readToken);
+  };
+  await share();
+  return share;
 }
 
 export function LookUpPage(access: Access) {
@@ -28,7 +43,12 @@ export function LookUpPage(access: Access) {
   };
   const start = async () => {
     const connection = await connect(access.bearer, PATIENCE);
-    return { ...connection, account: /^[0-9a-f]{64}$/i.test(text) ? null : accountNamed(text, connection.client) };
+    const remember = await sharingReadToken(connection.client);
+    return {
+      ...connection,
+      remember,
+      account: /^[0-9a-f]{64}$/i.test(text) ? null : accountNamed(text, connection.client),
+    };
   };
   return (
     <div class="column look-up">

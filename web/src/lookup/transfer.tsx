@@ -10,7 +10,11 @@ export function Transfer({ id, ...desk }: Desk & { id: string }) {
       <h2>
         Transfer <code>{id}</code>
       </h2>
-      <Asked ask={() => desk.client.lookUp(id, PATIENCE)} scopes="history:ADDRESS" access={desk.access}>
+      <Asked
+        ask={() => desk.client.lookUp(id, PATIENCE).finally(desk.remember)}
+        scopes="history:ADDRESS"
+        access={desk.access}
+      >
         {(receipt) => (receipt ? <Facts receipt={receipt} {...desk} /> : <p>The archive has nothing with this id.</p>)}
       </Asked>
     </section>
