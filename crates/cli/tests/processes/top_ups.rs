@@ -81,3 +81,18 @@ fn while_a_top_up_is_on_its_way_only_its_payees_fares_are_held_back() {
     assert_eq!(rig.block_on(rig.client.pay_after(dear, &mut token, DEADLINE)).word(), "paid");
     assert_eq!(token.awaited_by(by_client.address()), None, "the next fare would wait again");
 }
+
+#[test]
+fn a_fare_is_not_declined_at_a_gate_that_has_not_seen_its_final_top_up() {
+    let rig = Rig::start(2);
+    let (treasury, mut riders) = cast(&rig);
+    let rider = riders.next().unwrap();
+    rig.kill(seats_of(RIDERS_SHARD));
+    assert_eq!(rig.pay(&[rig.fare(treasury, rider, 250)])[0].word(), "paid");
+    rig.kill(seats_of(SHARD));
+    rig.restart(seats_of(RIDERS_SHARD));
+    rig.wait_ready();
+
+    let word = rig.pay(&[rig.fare(rider, treasury, DEAR)])[0].word();
+    protocol::fixtures::expected_failure("known-10", "it is declined", || assert!(word != "declined", "it is {word}"));
+}
