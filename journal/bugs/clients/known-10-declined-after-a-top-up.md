@@ -31,3 +31,22 @@ right after a top-up was 72 ms, and of 60 plain ones between them 61 ms.
 **An independent review** found nothing wrong, and no test of the wait across a move. There is one now, in `governed/top_ups.rs`: the rider
 moves while the credit is on its way, each of the credit's two legs is held up in turn, and the old shard then retires. The two tests that
 the fix changed are as strict: an expected failure became an assertion, and a token's length is still pinned exactly.
+
+## An attempt for cards
+
+An independent tester showed the rest on real processes: 45 of 60 taps right after the top-up's receipt were declined.
+
+We had every validator's pool hold back a transfer whose payer cannot pay, for one second. That is one line at the end of `Mempool::next_turn`:
+
+    if payer.is_none() { Turn::At(turn + Duration::from_secs(1)) } else if is_rider { Turn::Rider } else { Turn::At(turn) }
+
+None of the tester's 60 taps was declined then. We did not keep it:
+
+- 3 of the 207 stories and sieges of the validator failed: `a_fare_survives_a_power_cut_with_four_old_disks`, and two of `straggling`. We did not trace why.
+- Every decline and denial takes a second more, of a gate's two.
+- A flood of unfunded fares would stay in the pool for that second, in the room of busy payers. That was not measured.
+- A credit that is later than a second is still missed, so the expected failure below still failed.
+
+A next try could wait only where there are other shards, release the fare when a credit lands, and give such fares a small queue of their own.
+
+The expected failure is `top_ups::a_fare_is_not_declined_at_a_gate_that_has_not_seen_its_final_top_up`.

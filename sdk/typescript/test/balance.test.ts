@@ -2,6 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { bucketOf } from "../src/account.js";
+import { routeOf } from "../src/directory.js";
 import { type Directory, GOVERNANCE, Reading, ReadToken, Wallet } from "../src/index.js";
 import {
   attested,
@@ -10,6 +12,7 @@ import {
   GENESIS,
   json,
   listed,
+  NOW,
   reading,
   receipt,
   type Scene,
@@ -250,4 +253,30 @@ test("nor does it hide a flush or a move that governance's directory lists", asy
     assert.equal((await client.directory()).version, 99n);
     await assert.rejects(client.balance(PAYEE, { patienceMs: 0 }), { reason: "stale" });
   }
+});
+
+test("expected to fail (K66): a list's false read token holds up no later balance", async () => {
+  const address = Wallet.demo(GENESIS, "wallet", 0).address;
+  const shard = routeOf(GENESIS.directory, bucketOf(address)).shard;
+  const boast = new ReadToken();
+  boast.observeReading(reading({ shard, height: 1n << 40n }));
+  const page = {
+    items: [],
+    next: null,
+    as_of: new Date(NOW).toISOString(),
+    behind: false,
+    whole_since: null,
+    unchecked: false,
+    read_token: `${boast}`,
+  };
+  const proven = shown({ shard, account: { address, balance: 7n, owners: [shard] } });
+  const { client } = stage(({ path }) => (path.endsWith("/history") ? page : proven));
+  const read = () => client.balance(address, { patienceMs: 0 });
+  assert.equal((await read()).balance, 7n);
+  await client.archive.history(address, { patienceMs: 0 });
+  await assert.rejects(
+    read(),
+    /lacks what the read token has seen/,
+    "K66 no longer shows: take it off the known issues",
+  );
 });
