@@ -220,6 +220,7 @@ fn stream_entries() -> Vec<StreamEntry> {
     ];
     let orders = [
         Order::HandOver { run, to: shard },
+        Order::HandOverInBatches { run, to: shard, batch: 8 },
         Order::Seat { sitting: Box::new(committee.keys()), seat: Seat::new(1), member, rejoin: Some([7; 16]) },
         Order::Flush { round: 1 },
         Order::SetAside { shard, keys, decision: 1, attempt: 1 },

@@ -2,7 +2,7 @@
 
 use protocol::codec::encoded_len;
 use protocol::merkle::{Frontier, Log, Proof};
-use protocol::{Hash, MAX_SLICE_BYTES, MAX_SLICE_ENTRIES, StreamEntry, prefetch};
+use protocol::{Credit, Hash, MAX_SLICE_BYTES, MAX_SLICE_ENTRIES, StreamEntry, prefetch};
 use std::collections::vec_deque::{Iter, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -119,6 +119,13 @@ impl Backlog {
         let count = |entries: Iter<Unusual>| entries.filter(|entry| entry.urgent).count();
         let split = self.unusual_before(position);
         (count(self.unusual.range(..split)), count(self.unusual.range(split..)))
+    }
+
+    /// The size of the entries that are kept, up to a position.
+    pub fn bytes_before(&self, position: u64) -> usize {
+        let unusual = self.unusual.range(..self.unusual_before(position));
+        let credits = position.min(self.kept().end).saturating_sub(self.kept().start) as usize - unusual.len();
+        credits * size_of::<Credit>() + unusual.map(|entry| entry.bytes).sum::<usize>()
     }
 
     /// As much as one slice holds, from a position that is kept. Credits alone are bounded by their number.

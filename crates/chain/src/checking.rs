@@ -51,8 +51,7 @@ impl Chain {
             return Err(BadBlock::Overflow);
         }
 
-        let effects = execution.effects.take().unwrap_or_default();
-        let (header, executed) = execution.finish(body.proposer, claimed.body);
+        let (header, executed, effects) = execution.finish(body.proposer, claimed.body);
         compare(claimed, header)?;
         Ok((executed.with_block(block), effects))
     }

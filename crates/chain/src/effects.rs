@@ -4,7 +4,7 @@ use crate::execution::Execution;
 use crate::operations::Step;
 use ledger::{Account, Allowed};
 use protocol::{
-    Address, Amount, Authorization, Bucket, Credit, Generation, Order, Record, Route, Settlement, ShardId, StreamEntry,
+    Address, Amount, Authorization, Bucket, Credit, Generation, Record, Route, Settlement, ShardId, StreamEntry,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,23 +60,15 @@ impl Execution<'_> {
     /// Right after an entry of a stream was applied.
     pub(crate) fn note_received(&mut self, sender: ShardId, position: u64, entry: &StreamEntry) {
         let (Some(effects), Some(ledger)) = (&mut self.effects, self.state.machine.ledger()) else { return };
-        let route = |bucket| self.state.duties.route(&self.state.directory, bucket);
-        match entry {
-            &StreamEntry::Credit(credit) => {
-                let payee = Account::new(credit.payee);
-                effects.push(match ledger.generation(payee.bucket()).zip(ledger.balance(&payee)) {
-                    Some((generation, balance)) => Effect::Landed { sender, position, credit, generation, balance },
-                    None => {
-                        let to = route(payee.bucket()).shard;
-                        let onward = self.state.streams.counts(to).sent - 1;
-                        Effect::Forwarded { sender, position, credit, to, onward }
-                    }
-                });
+        let &StreamEntry::Credit(credit) = entry else { return };
+        let payee = Account::new(credit.payee);
+        effects.push(match ledger.generation(payee.bucket()).zip(ledger.balance(&payee)) {
+            Some((generation, balance)) => Effect::Landed { sender, position, credit, generation, balance },
+            None => {
+                let to = self.state.duties.route(&self.state.directory, payee.bucket()).shard;
+                let onward = self.state.streams.counts(to).sent - 1;
+                Effect::Forwarded { sender, position, credit, to, onward }
             }
-            StreamEntry::Order(order) if let Order::HandOver { run, .. } = **order => {
-                effects.extend(run.buckets().map(|bucket| Effect::HandedOver { bucket, route: route(bucket) }));
-            }
-            _ => {}
-        }
+        });
     }
 }

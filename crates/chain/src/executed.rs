@@ -101,6 +101,11 @@ impl Executed {
         self.state.horizon.clock.time()
     }
 
+    /// G2: whether a move waits for its child, even if that is empty.
+    pub fn has_batch_due(&self) -> bool {
+        self.state.has_batch_due()
+    }
+
     pub fn ends_epoch(&self) -> bool {
         self.minutes.as_ref().is_some_and(|minutes| minutes.header.successor.is_some())
     }

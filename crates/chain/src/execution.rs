@@ -435,7 +435,7 @@ impl<'a> Execution<'a> {
     }
 
     /// Returns the header apart, for the caller to make or to check the block.
-    pub fn finish(mut self, proposer: Seat, body: Hash) -> (Header, Executed) {
+    pub fn finish(mut self, proposer: Seat, body: Hash) -> (Header, Executed, Vec<Effect>) {
         if let Machine::Governance(governance) = &mut self.state.machine {
             Arc::make_mut(governance).set_leader(proposer);
         }
@@ -467,12 +467,14 @@ impl<'a> Execution<'a> {
             dependencies: state.duties.dependencies.iter().map(|(&shard, &height)| (shard, height)).collect(),
             successor: ends_epoch.then(|| state.committee.hash()),
         });
-        (minutes.header.clone(), self.into_executed(minutes, Some(roots)))
+        let effects = self.effects.take().unwrap_or_default();
+        (minutes.header.clone(), self.into_executed(minutes, Some(roots)), effects)
     }
 
     /// After the last entry.
     pub fn close(&mut self) {
         self.seal_balances();
+        self.advance_departures();
         self.close_duties();
         self.mark();
         self.forget();

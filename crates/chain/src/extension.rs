@@ -1,5 +1,6 @@
 //! U2: a shard's rules, and all its state that came after rules 4.
 
+use crate::departure::Departures;
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Genesis, Operators, RoleTable};
 
@@ -17,6 +18,8 @@ pub(crate) struct Added {
     pub is_suspended: bool,
     /// R8. None while they are those of the genesis.
     pub operators: Option<Operators>,
+    /// G2, from rules 6 on.
+    pub departures: Departures,
 }
 
 pub(crate) fn at_genesis(genesis: &Genesis) -> Extension {

@@ -1,6 +1,7 @@
 //! G2: ownership is handed over, never assumed. The old owner stops serving some buckets and sends them in one block.
 //! The new owner serves them from the block that applies their title.
 
+use crate::Effect;
 use crate::execution::Execution;
 use ledger::Account;
 use protocol::{Bucket, Confirmation, Height, Owners, Parcel, Record, Route, Run, Settlement, ShardId, StreamEntry};
@@ -8,7 +9,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 impl Execution<'_> {
-    pub(crate) fn hand_over(&mut self, run: Run, to: ShardId) {
+    /// `memory` is all that the new owner must remember, and has not been sent yet.
+    pub(crate) fn hand_over(&mut self, run: Run, to: ShardId, memory: &[Settlement]) {
         let (mut accounts, mut records, mut buckets) = (Vec::new(), Vec::new(), Vec::new());
         for bucket in run.buckets() {
             let (mut owners, balances, authorized) =
@@ -16,27 +18,40 @@ impl Execution<'_> {
             owners.hand_to(to);
             let route = Route { shard: to, generation: owners.generation };
             Arc::make_mut(&mut self.state.duties).departed.insert(bucket, route);
+            self.effects.iter_mut().for_each(|effects| effects.push(Effect::HandedOver { bucket, route }));
             accounts.extend(balances);
             records.extend(authorized);
             buckets.push((bucket, owners));
         }
         Arc::make_mut(&mut self.state.duties).is_passing_on = true;
-        let memory = self.remembered(run);
         let (closed, steady_time) = (self.state.horizon.closed.clone(), self.state.horizon.elapsed_until(self.time));
-        let accounts = accounts.chunks(Parcel::MAX_ACCOUNTS).map(|some| Parcel::Accounts(some.to_vec()));
-        let records =
-            pack(records.chunks(1), |it| it[0].1.len(), Parcel::MAX_AUTHORIZATIONS).map(Parcel::Authorizations);
-        // P10: one block must attest all the legs of a debit, since a receipt has one anchor.
-        let memory = pack(memory.chunk_by(Settlement::is_sibling_of), <[_]>::len, Parcel::MAX_SETTLEMENTS);
-        let title = Parcel::Title { closed, steady_time, buckets };
-        for parcel in accounts.chain(records).chain(memory.map(Parcel::Memory)).chain([title]) {
-            self.state.streams.send(to, StreamEntry::Parcel(Box::new(parcel)));
+        let accounts = accounts.chunks(self.capacity(Parcel::MAX_ACCOUNTS)).map(|some| Parcel::Accounts(some.to_vec()));
+        let records = pack(records.chunks(1), |it| it[0].1.len(), self.capacity(Parcel::MAX_AUTHORIZATIONS))
+            .map(Parcel::Authorizations);
+        accounts.chain(records).for_each(|parcel| self.send_parcel(to, parcel));
+        self.send_memory(to, memory);
+        self.send_parcel(to, Parcel::Title { closed, steady_time, buckets });
+    }
+
+    /// P10: one block must attest all the legs of a debit, since a receipt has one anchor.
+    pub(crate) fn send_memory(&mut self, to: ShardId, memory: &[Settlement]) {
+        for some in pack(memory.chunk_by(Settlement::is_sibling_of), <[_]>::len, self.capacity(Parcel::MAX_SETTLEMENTS))
+        {
+            self.send_parcel(to, Parcel::Memory(some));
         }
+    }
+
+    fn capacity(&self, most: usize) -> usize {
+        Parcel::capacity(most, self.state.extension.rules())
+    }
+
+    fn send_parcel(&mut self, to: ShardId, parcel: Parcel) {
+        self.state.streams.send(to, StreamEntry::Parcel(Box::new(parcel)));
     }
 
     /// M3: the buckets' remembered settlements that are within their grace, oldest first. The expiries of the rest are
     /// closed. A bucket that has been here before has brought some of them a second time.
-    fn remembered(&mut self, run: Run) -> Vec<Settlement> {
+    pub(crate) fn remembered(&mut self, run: Run) -> Vec<Settlement> {
         self.seal_balances();
         let blocks =
             (self.state.horizon.first_remembered.0..).map_while(|height| self.remembered_block(Height(height)));

@@ -11,6 +11,7 @@ mod backlog;
 mod chain;
 mod charters;
 mod checking;
+mod departure;
 mod dependencies;
 mod draft;
 mod duties;
@@ -39,6 +40,7 @@ mod streams;
 
 pub use admission::{Admission, Candidate};
 pub use chain::{Chain, Finalized};
+pub use departure::READ_PER_SENT;
 pub use draft::Draft;
 pub use effects::Effect;
 pub use epoch::{KeyChanges, MAX_OPTIONAL_REJOINS, REJOIN_INTERVAL, Rejoined, TOO_MANY_REJOINS};

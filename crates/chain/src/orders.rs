@@ -108,7 +108,11 @@ impl Execution<'_> {
 
     fn obey(&mut self, order: &Order) {
         match order {
-            Order::HandOver { run, to } => self.hand_over(*run, *to),
+            &Order::HandOver { run, to } => {
+                let memory = self.remembered(run);
+                self.hand_over(run, to, &memory);
+            }
+            &Order::HandOverInBatches { run, to, batch } => self.begin_departure(run, to, batch),
             Order::Seat { sitting, seat, member, rejoin } if **sitting == self.state.committee.keys() => {
                 self.seating = Some((*seat, member.clone()));
                 self.newcomers_rejoin = rejoin.filter(|_| !sitting.contains(&member.key)).map(|nonce| (*seat, nonce));

@@ -3,11 +3,12 @@
 //! Such a branch can never become final, but executing it must not stop the process. On the true one, all of this holds.
 
 use crate::Rejected;
+use crate::departure::Departures;
 use crate::machine::Machine;
 use crate::state::State;
 use governance::{Governance, Move};
 use ledger::Version;
-use protocol::{Bucket, Change, Confirmation, Generation, Order, Parcel, Rules, ShardId, Slice, StreamEntry};
+use protocol::{Bucket, Change, Confirmation, Generation, Parcel, Rules, ShardId, Slice, StreamEntry};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl State {
@@ -21,7 +22,8 @@ impl State {
         }
         let is_ready = match &self.machine {
             Machine::Ledger(ledger) => {
-                let mut holdings = Holdings { shard: self.committee.shard(), ledger, changed: BTreeMap::new() };
+                let (shard, departures) = (self.committee.shard(), &self.extension.departures);
+                let mut holdings = Holdings { shard, ledger, departures, changed: BTreeMap::new() };
                 fresh.all(|entry| holdings.follow(entry))
             }
             // U4: governance is the first to switch.
@@ -39,6 +41,7 @@ impl State {
 struct Holdings<'a> {
     shard: ShardId,
     ledger: &'a Version,
+    departures: &'a Departures,
     changed: BTreeMap<Bucket, Option<Generation>>,
 }
 
@@ -65,8 +68,8 @@ impl Holdings<'_> {
                     buckets.iter().all(|(bucket, owners)| !self.change(*bucket, Some(owners.generation)))
                 }
             },
-            StreamEntry::Order(order) if let Order::HandOver { run, .. } = **order => {
-                run.buckets().all(|bucket| self.change(bucket, None))
+            StreamEntry::Order(order) if let Some((run, _)) = order.step() => {
+                run.buckets().all(|bucket| self.change(bucket, None) && !self.departures.contain(bucket))
             }
             StreamEntry::Change(change) if let Change::Routes(routes) = &**change => {
                 let mut ours = routes.iter().filter(|(_, route)| route.shard == self.shard);

@@ -33,7 +33,7 @@ impl Chain {
 
     pub fn skim_prepared(&self, parent: &Executed, prepared: Skimmable) -> Result<Executed, BadBlock> {
         let Skimmable { block, ids, places } = prepared;
-        if !only_moves_money(&block) {
+        if !only_moves_money(&block) || !parent.state.extension.departures.is_empty() {
             return self.execute(parent, block, &AlreadyChecked);
         }
         let Block { header, body } = &*block;

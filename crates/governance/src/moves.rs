@@ -2,7 +2,7 @@
 
 use crate::{Governance, Role, Verdict};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Bucket, Change, DEFAULT_LIFETIME, GRACE, Generation, Order, Route, Run, ShardId};
+use protocol::{Bucket, Change, DEFAULT_LIFETIME, GRACE, Generation, MAX_LEGS, Order, Route, Run, ShardId};
 
 const ACCOUNT_BYTES: u64 = 40;
 const SETTLEMENT_BYTES: u64 = 90;
@@ -86,7 +86,9 @@ impl Governance {
             }
             let most = self.buckets_per_step(from);
             if let Some(run) = self.moves[index].take_step(most) {
-                self.order(from, Order::HandOver { run, to });
+                let batch = u32::try_from(self.step_bytes(from) / SETTLEMENT_BYTES).unwrap_or(u32::MAX);
+                let order = Order::HandOverInBatches { run, to, batch: batch.max(MAX_LEGS as u32) };
+                self.order(from, if order.rules() <= self.rules() { order } else { Order::HandOver { run, to } });
             }
         }
     }
@@ -105,14 +107,18 @@ impl Governance {
         self.shard(from).role == Role::Resting || self.shard(from).verdict == Verdict::Slow
     }
 
+    fn step_bytes(&self, from: ShardId) -> u64 {
+        u64::from(self.policy.step_bytes) * if self.is_hurried(from) { HURRIED_STEP_FACTOR } else { 1 }
+    }
+
+    /// As if all buckets were alike. A step with more settlements than that takes several batches.
     fn buckets_per_step(&self, from: ShardId) -> u16 {
         let (assessment, held) = (self.assess(from), self.directory.placement.count_of(from) as u64);
         let remembered = u64::from(assessment.transfers_per_s) * (DEFAULT_LIFETIME + GRACE).as_secs();
         let bytes = assessment.accounts * ACCOUNT_BYTES + remembered * SETTLEMENT_BYTES;
-        let step = u64::from(self.policy.step_bytes) * if self.is_hurried(from) { HURRIED_STEP_FACTOR } else { 1 };
         // Of a shard that does not report, nothing is known: its buckets may be large.
         let most = if assessment.reporting < protocol::WEAK_QUORUM { 1 } else { MAX_BUCKETS_PER_STEP };
-        (step * held / bytes.max(1)).clamp(1, most) as u16
+        (self.step_bytes(from) * held / bytes.max(1)).clamp(1, most) as u16
     }
 
     /// G2: the directory names the new owner only now.

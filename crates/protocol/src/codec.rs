@@ -87,7 +87,7 @@ pub(crate) fn read_marked<T: BorshDeserialize + Default + PartialEq, Next: Borsh
     if both.0 == T::default() { refuse("a marked field is empty") } else { Ok(both) }
 }
 
-pub(crate) fn refuse<T>(why: &str) -> std::io::Result<T> {
+pub fn refuse<T>(why: &str) -> std::io::Result<T> {
     Err(std::io::Error::new(std::io::ErrorKind::InvalidData, why))
 }
 

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// From governance to one shard.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Order {
-    /// G2: stop serving these buckets, and send them to their new owner, all in one block.
+    /// G2: stop serving these buckets, and send them to their new owner, all in one block. Only rules 4 and 5 give this order.
     HandOver { run: Run, to: ShardId },
     /// G3: end the epoch, with `member` in `seat`. It lapses if a rescue has changed who is `sitting`.
     /// R6: with a nonce, it is the newcomer's `rejoin` too.
@@ -30,6 +30,8 @@ pub enum Order {
     Suspend { is_suspended: bool, decision: u64 },
     /// R8: these may allow a short muster from now on.
     Operators(Operators),
+    /// G2: send these buckets' settlements to their new owner, about `batch` in a block, and then hand the buckets over.
+    HandOverInBatches { run: Run, to: ShardId, batch: u32 },
 }
 
 impl Order {
@@ -39,7 +41,16 @@ impl Order {
             Self::HandOver { .. } | Self::Seat { .. } | Self::Flush { .. } => Rules::V4,
             Self::SetAside { .. } | Self::CountAgain { .. } => Rules::V4,
             Self::Roles(_) | Self::Suspend { .. } | Self::Operators(_) => Rules::V5,
+            Self::HandOverInBatches { .. } => Rules::V6,
             Self::Rules(rules) => Rules::V5.max(*rules),
+        }
+    }
+
+    /// G2: the buckets that it moves, and their new owner.
+    pub fn step(&self) -> Option<(Run, ShardId)> {
+        match *self {
+            Self::HandOver { run, to } | Self::HandOverInBatches { run, to, .. } => Some((run, to)),
+            _ => None,
         }
     }
 }
@@ -111,6 +122,12 @@ impl Parcel {
     pub const MAX_ACCOUNTS: usize = 2048;
     pub const MAX_SETTLEMENTS: usize = 1024;
     pub const MAX_AUTHORIZATIONS: usize = 384;
+
+    /// How much of such a `most` a parcel holds under these rules. A block cannot take part of a parcel, and its leader
+    /// must get six copies out before it is found silent (L3).
+    pub fn capacity(most: usize, rules: Rules) -> usize {
+        if rules < Rules::V6 { most } else { most / 8 }
+    }
 
     /// U4: the first that have all that it holds.
     pub fn rules(&self) -> Rules {

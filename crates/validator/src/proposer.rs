@@ -41,10 +41,9 @@ impl Proposer {
 
     /// When the next block is due.
     pub fn deadline(&self, replica: &Replica, blocks: &BlockTree, clients: &ClientService, relay: &Relay) -> Moment {
-        if replica.next_parent(blocks).is_none() {
-            return Moment::NEVER;
-        }
-        let others_wait = relay.has_arrivals() || self.rejoins.iter().any(Option::is_some);
+        let Some(parent) = replica.next_parent(blocks) else { return Moment::NEVER };
+        let move_waits = blocks.chain().get(&parent.hash).is_some_and(|parent| parent.has_batch_due());
+        let others_wait = move_waits || relay.has_arrivals() || self.rejoins.iter().any(Option::is_some);
         let work_at = if others_wait { Moment(0) } else { clients.pool.ready_at().min(clients.docket.ready_at()) };
         let turn = self.pacer.next_turn(clients.pool.queued(), replica.rounds());
         let turn = if replica.voting().is_open() { turn } else { self.early_turn };
@@ -69,7 +68,8 @@ impl Proposer {
         clients.pool.limit.full_block = self.pacer.full_block();
         let (Some(parent), Some(seat)) = (replica.next_parent(blocks), replica.seat()) else { return };
         let chain = blocks.chain();
-        let mut draft = chain.draft(chain.get(&parent.hash).expect("the next parent is held"), now.time, seat);
+        let parent = chain.get(&parent.hash).expect("the next parent is held");
+        let mut draft = chain.draft(parent, now.time, seat);
         let collector = HintCollector::new(verifier);
         let (bringers, attestations) = relay.arrivals.attestations(chain, now.moment);
         let verifier = &WithAttestations::new(&collector, attestations);
@@ -100,7 +100,7 @@ impl Proposer {
             draft.add(Entry::Rejoin(rejoin), &AlreadyChecked).ok();
         }
 
-        if !draft.is_empty() || now.moment >= replica.idle_block_due() {
+        if !draft.is_empty() || parent.has_batch_due() || now.moment >= replica.idle_block_due() {
             let executed = draft.finish();
             let most = self.pacer.max_subscribers(replica.rounds());
             let subscribers = clients.subscribers.name(&executed, |id| clients.pool.waiters(id), most);

@@ -80,6 +80,7 @@ impl Memory {
         self.index.warm(ids);
     }
 
+    /// Its latest record.
     pub fn recall(&self, id: &TransferId) -> Option<Recalled> {
         self.index.candidates(id).find_map(|number| {
             let (first, minutes) = &self.blocks[self.blocks.partition_point(|&(first, _)| first <= number) - 1];

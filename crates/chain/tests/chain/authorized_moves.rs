@@ -15,6 +15,7 @@ fn move_rider(all: &mut Parties, stride: usize) -> usize {
     all.a = through_a_snapshot(&all.a);
     let mut slices = 0;
     while all.b.balance(&address(RIDER)).is_none() {
+        all.acknowledge_batches();
         assert!(codec::encoded_len(&all.a.slice_for(&all.b)) < 2 * MAX_SLICE_BYTES);
         deliver(&all.a, &mut all.b, START);
         slices += 1;

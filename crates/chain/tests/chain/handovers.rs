@@ -50,6 +50,13 @@ impl Parties {
         self.governance.commit_at(time, [Entry::Command(Box::new(fixtures::endorse(command)))]);
     }
 
+    /// Once all that the first shard has sent has landed, it hears so, and sends more.
+    pub fn acknowledge_batches(&mut self) {
+        if self.b.tip().counts(A).received == self.a.tip().counts(B).sent {
+            deliver(&self.b, &mut self.a, START);
+        }
+    }
+
     pub fn money(&self) -> u128 {
         let in_flight =
             |from: &Chain, to: &Chain| from.stream_value(to.shard(), to.tip().counts(from.shard()).received);
@@ -194,10 +201,11 @@ fn a_large_handover_goes_in_bounded_slices_and_may_be_restored_from_a_snapshot_h
     all.order(B, START);
     deliver(&all.governance, &mut all.a, START);
     all.a = restore(A, &parts(&all.a)).unwrap();
-    assert_eq!(all.a.read(Some(&address(RIDER))), Err(wire::Refusal::Moved(B)));
 
     let (mut slices, mut remembered) = (0, 0);
     while all.b.balance(&address(RIDER)).is_none() {
+        all.acknowledge_batches();
+        all.a = restore(A, &parts(&all.a)).unwrap();
         assert!(codec::encoded_len(&all.a.slice_for(&all.b)) < 2 * MAX_SLICE_BYTES);
         assert!(slices == 0 || all.b.read(Some(&address(RIDER))).is_err(), "it is not served before its title");
         remembered += deliver(&all.a, &mut all.b, START + Duration::from_millis(slices)).len();
@@ -205,6 +213,7 @@ fn a_large_handover_goes_in_bounded_slices_and_may_be_restored_from_a_snapshot_h
         assert_eq!(all.money(), u128::from(genesis().supply().0));
         slices += 1;
     }
+    assert_eq!(all.a.read(Some(&address(RIDER))), Err(wire::Refusal::Moved(B)));
     assert!(slices > 2);
     assert_eq!((remembered, all.b.holds(RIDER)), (12_000, OPENING));
 }

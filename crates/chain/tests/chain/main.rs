@@ -6,6 +6,7 @@ mod backlog;
 mod blocks;
 mod branches;
 mod clocks;
+mod departures;
 mod epochs;
 mod forgeries;
 mod handovers;

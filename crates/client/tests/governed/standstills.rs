@@ -1203,7 +1203,7 @@ fn show_a_false_order(thief_waits_until_done: bool) -> Network {
     branch.order(Action::Move { from: A, to: Some(B), buckets: 1 });
     branch.wait(secs(3));
     let slice = slices.try_iter().max_by_key(|it| it.entries.len()).unwrap();
-    let hands_over = |it: &StreamEntry| matches!(it, StreamEntry::Order(it) if matches!(**it, Order::HandOver { .. }));
+    let hands_over = |it: &StreamEntry| matches!(it, StreamEntry::Order(it) if it.step().is_some());
     assert!(slice.entries.iter().any(hands_over));
     show_to_a(&mut network, slice, first[6]);
     network

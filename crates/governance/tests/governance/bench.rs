@@ -93,7 +93,7 @@ impl Bench {
                 self.settled.extend(settled);
             }
             let StreamEntry::Order(order) = entry else { continue };
-            if let Order::HandOver { run, to } = *order {
+            if let Some((run, to)) = order.step() {
                 let placement = &self.state.directory().placement;
                 assert!(run.buckets().all(|bucket| placement.route(bucket).shard == shard), "{run} are not its own");
                 let held = run.buckets().map(|bucket| (bucket, placement.route(bucket).generation.next()));

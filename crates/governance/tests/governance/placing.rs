@@ -62,7 +62,9 @@ fn a_step_is_about_as_large_as_the_policy_says() {
     bench.command(Action::Move { from: A, to: Some(B), buckets: 85 });
     bench.run(1, rush_hour);
     let mut steps = bench.orders.iter().filter(|(_, order)| !matches!(order, Order::Flush { .. }));
-    assert!(steps.all(|(_, order)| matches!(order, Order::HandOver { run, .. } if run.len <= 4)));
+    assert!(
+        steps.all(|(_, order)| matches!(order, Order::HandOverInBatches { run, batch: 4_444, .. } if run.len <= 4))
+    );
     assert_eq!((bench.share(A), bench.state.directory().placement.runs().count()), (341 - 85, 49));
 }
 

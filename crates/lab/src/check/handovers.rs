@@ -22,6 +22,11 @@ impl Arrivals {
         }
     }
 
+    /// The settlements that went ahead of their buckets, at these positions.
+    pub fn ahead<'a>(&'a self, from: ShardId, positions: &[u64]) -> impl Iterator<Item = &'a Parcel> {
+        positions.iter().filter_map(move |&at| self.0.get(&(from, at))).filter(|it| matches!(it, Parcel::Memory(_)))
+    }
+
     /// The parcels from a position on, up to the first title, or up to whatever is no parcel.
     pub fn handover(&self, from: ShardId, position: u64) -> Vec<&Parcel> {
         let mut parcels = Vec::new();

@@ -18,6 +18,17 @@ pub struct Memory<T> {
     pub tally: Tally,
 }
 
+/// A remembered result.
+pub struct Remembered<T> {
+    pub result: T,
+    /// How many records the shard had before it.
+    pub number: usize,
+    /// Its block's place among the remembered ones.
+    pub block: usize,
+    /// Whether its grace is not over.
+    pub is_needed: bool,
+}
+
 /// What has happened so far: to block time, and to results.
 #[derive(Default)]
 pub struct Tally {
@@ -97,8 +108,17 @@ impl<T: Copy> Memory<T> {
 
     /// The remembered results whose grace is not over. One may come several times.
     pub fn needed(&self) -> impl Iterator<Item = T> {
-        let (results, (earlier, _)) = (self.blocks.iter().flat_map(|(_, results)| results), self.times());
-        results.filter(move |&&(expiry, _)| earlier <= expiry + GRACE).map(|&(_, result)| result)
+        self.records_from(0).filter(|it| it.is_needed).map(|it| it.result)
+    }
+
+    /// All that are remembered, from the one of that number on.
+    pub fn records_from(&self, number: usize) -> impl Iterator<Item = Remembered<T>> {
+        let (gone, (earlier, _)) = (self.tally.forgotten + self.tally.renewed, self.times());
+        let all =
+            self.blocks.iter().enumerate().flat_map(|(block, (_, results))| results.iter().map(move |it| (block, it)));
+        (gone..).zip(all).skip(number.saturating_sub(gone)).map(move |(number, (block, &(expiry, result)))| {
+            Remembered { result, number, block, is_needed: earlier <= expiry + GRACE }
+        })
     }
 
     /// The time of the block in hand and that of the steady clock, the earlier first.

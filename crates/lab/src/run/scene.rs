@@ -3,8 +3,8 @@
 use crate::report::{Newcomer, Return, ShardFindings};
 use protocol::wire::{Status, ValidatorState};
 use protocol::{
-    Bucket, Certificate, Committee, Height, Order, Parcel, PublicKey, SEATS, Seat, ShardId, Slice, StreamEntry,
-    Strength, Time, View,
+    Bucket, Certificate, Committee, Height, Parcel, PublicKey, SEATS, Seat, ShardId, Slice, StreamEntry, Strength,
+    Time, View,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -133,7 +133,7 @@ impl Scene {
         let cursor = self.cursors.entry(slice.sender()).or_default();
         for (_, entry) in slice.span().zip(&slice.entries).filter(|(position, _)| position >= cursor) {
             match entry {
-                StreamEntry::Order(order) if let Order::HandOver { run, .. } = **order => {
+                StreamEntry::Order(order) if let Some((run, _)) = order.step() => {
                     self.handed_over += 1;
                     self.departed.extend(run.buckets());
                 }

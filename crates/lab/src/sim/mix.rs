@@ -13,6 +13,8 @@ use std::time::Duration;
 pub const FIRST_TO_KEEP_ACQUAINTANCES: u64 = 5_810_000;
 /// Lower seeds play as they did when bugs were found by them.
 pub const FIRST_WITH_OPERATIONS: u64 = 7_000_000;
+/// From this seed on, moves take several batches.
+const FIRST_WITH_BATCHES: u64 = 200_000_000;
 
 #[derive(Clone)]
 pub struct Mix {
@@ -150,6 +152,10 @@ impl Mix {
         if rng.u8(..4) == 0 {
             self.government.rules = Rules::V4;
             self.government.upgrade = (rng.u8(..5) > 0).then(|| self.storm * rng.u32(..90) / 100);
+        }
+        // G2: a storm has few settlements, so only small steps take several batches.
+        if self.seed >= FIRST_WITH_BATCHES {
+            self.government.policy.step_bytes = pick(&mut rng, &[700, 700, 3_000, 400_000]);
         }
         self
     }

@@ -10,6 +10,7 @@ pub use payments::malformed;
 
 use super::certificates::Judge;
 use super::claims::{Claim, Replayed, Source};
+use super::departures::Departures;
 use super::executions::Execution;
 use super::handovers::Owed;
 use super::holdings::Holdings;
@@ -98,6 +99,7 @@ pub fn all(
             arriving_records: HashMap::new(),
             memories: Vec::new(),
             memory: Memory::default(),
+            departures: Departures::default(),
             governance_cursors: HashMap::new(),
             height: Height(0),
             time: genesis.time,
@@ -127,6 +129,7 @@ struct Books<'a> {
     /// The results that came with buckets.
     memories: Vec<Settlement>,
     memory: Memory<Settlement>,
+    departures: Departures,
     /// By sender, for the streams to and from governance.
     governance_cursors: HashMap<ShardId, u64>,
     // Of the block in hand.
@@ -162,6 +165,7 @@ impl Books<'_> {
                 }
             }
         }
+        self.advance_departures();
         for settlement in self.memory.end_block() {
             self.records.push(protocol::Record::Settlement(settlement).hash());
             self.replay.inherited.insert((settlement.id, self.height));
@@ -200,6 +204,7 @@ impl Books<'_> {
     /// X2: only what follows the cursor counts.
     fn slice(&mut self, slice: &Slice) {
         let (from, to, span) = (slice.sender(), self.replay.shard, slice.span());
+        self.departures.note(slice);
         let is_governance = from == ShardId::GOVERNANCE || to == ShardId::GOVERNANCE;
         let cursor = match self.replay.landed.get(from.slot()) {
             Some(_) if is_governance => self.governance_cursors.get(&from).copied().unwrap_or(0),
@@ -273,18 +278,33 @@ impl Books<'_> {
                 Change::Flushed { settled, .. } => settled.iter().for_each(|&run| self.holdings.settle(run)),
                 _ => {}
             },
-            StreamEntry::Order(order) if is_word_of_governance => {
-                if let Order::HandOver { run, to } = **order {
-                    self.hand_over(run, to);
-                }
-            }
+            StreamEntry::Order(order) if is_word_of_governance => match **order {
+                Order::HandOver { run, to } => self.hand_over(run, to, &[]),
+                Order::HandOverInBatches { run, to, batch } => self.departures.begin(run, to, batch),
+                _ => {}
+            },
             StreamEntry::Confirmation(_) if self.replay.shard == ShardId::GOVERNANCE => {}
             _ => self.violation(Promise::Money, format!("it takes from shard {from} what that shard may not send")),
         }
     }
 
-    /// G2.
-    fn hand_over(&mut self, run: Run, to: ShardId) {
+    fn advance_departures(&mut self) {
+        for mut departure in std::mem::take(&mut self.departures.pending) {
+            if !self.departures.must_wait(&departure) {
+                let batch = departure.next_batch(&self.memory, |it| (it.id, it.bucket, it.position));
+                if batch.is_last {
+                    self.hand_over(departure.run, departure.to, &departure.positions);
+                    continue;
+                }
+                let parcel = Crossing { height: self.height, amount: Amount::ZERO, payee: None };
+                departure.sent_at(batch.parcels.iter().map(|_| self.append(departure.to, parcel)).collect());
+            }
+            self.departures.pending.push(departure);
+        }
+    }
+
+    /// G2. Settlements have gone `ahead` at those positions.
+    fn hand_over(&mut self, run: Run, to: ShardId, ahead: &[u64]) {
         let (from, buckets) = (self.replay.shard, self.holdings.release(run, to));
         let (Some(receiver), false) = (self.logs.get(to.slot()), buckets.is_empty()) else {
             return self.violation(Promise::Money, format!("it is to hand {run} over to shard {to}, and cannot"));
@@ -293,7 +313,8 @@ impl Books<'_> {
         let settlements = known.filter(|it| buckets.contains_key(&it.bucket)).map(|it| (it.id, *it)).collect();
         let position = self.replay.sent[to.slot()].len() as u64;
         let parcels = receiver.arrivals.handover(from, position);
-        for fault in (Owed { buckets, settlements }).faults(&parcels) {
+        let all = Vec::from_iter(receiver.arrivals.ahead(from, ahead).chain(parcels.iter().copied()));
+        for fault in (Owed { buckets, settlements }).faults(&all) {
             let seen = format!("block {} hands over {run}, and {fault}", self.height);
             self.findings.violation(Promise::Money, About::Stream { from, to, position }, seen);
         }

@@ -192,7 +192,7 @@ fn an_order_that_governance_never_gave() {
     for entry in entries {
         if let Entry::Slice(slice) = entry
             && let Some(StreamEntry::Order(order)) = slice.entries.first_mut()
-            && let Order::HandOver { run, .. } = &mut **order
+            && let Order::HandOverInBatches { run, .. } = &mut **order
         {
             run.len += 1;
         }

@@ -7,7 +7,7 @@ use crate::sim::mix::{ms, pick, span};
 use crate::sim::network::{Class, Effect, Obstacle, Packet, Parties};
 use crate::sim::world::World;
 use protocol::wire::{ConsensusMessage, PeerMessage, Relay};
-use protocol::{Change, Entry, Order, ShardId, Slice, StreamEntry};
+use protocol::{Change, Entry, ShardId, Slice, StreamEntry};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
@@ -101,7 +101,7 @@ impl World {
     fn watch_slice(&mut self, slice: &Slice, in_block: bool) {
         for entry in &slice.entries {
             if let StreamEntry::Order(order) = entry {
-                let to = if let Order::HandOver { to, .. } = **order { to } else { slice.link.peer };
+                let to = order.step().map_or(slice.link.peer, |(_, to)| to);
                 self.storm.last_order = Some((slice.link.peer, to));
             }
             let is_due = |it: &OrderAmbush| (Some(it.step), it.in_block) == (Step::of(entry), in_block);

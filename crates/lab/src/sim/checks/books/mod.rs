@@ -2,13 +2,15 @@
 //! once, a credit lands once and an account has one owner by construction; the checkers hold validators and clients to
 //! these books. Only what governance has ordered is taken on its word.
 
+mod moves;
 mod payments;
 
 use super::{Verdict, ensure};
+use crate::check::departures::Departures;
 use crate::check::memory::Memory;
 use crate::sim::cast::Cast;
 use crate::sim::memo::Memo;
-use protocol::{Address, Amount, Block, Change, Credit, Entry, Generation, Genesis, Header, Height, Order};
+use protocol::{Address, Amount, Block, Change, Credit, Entry, Genesis, Header, Height, Order};
 use protocol::{Authorization, Outcome, PayerBalance, Rules};
 use protocol::{Parcel, Position, Route, Run, ShardId, Slice, StreamEntry, Time, TransferId, Verifier};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +26,7 @@ pub struct Books {
     rules: BTreeMap<ShardId, Rules>,
     fates: BTreeMap<TransferId, Fate>,
     memories: BTreeMap<ShardId, Memory<TransferId>>,
+    departures: BTreeMap<ShardId, Departures>,
     /// By sender and receiver.
     streams: BTreeMap<(ShardId, ShardId), Stream>,
 }
@@ -74,7 +77,6 @@ pub struct Stream {
 #[derive(Clone, Debug)]
 pub enum Item {
     Credit(Credit, TransferId),
-    /// The cast is small enough for one parcel.
     Accounts(BTreeMap<Address, Amount>),
     Authorizations(Vec<(Address, Vec<Authorization>)>),
     /// So many of these.
@@ -101,9 +103,9 @@ impl Books {
             let records = cast.card(number).into_iter().collect();
             (address, Account { owners: vec![shard], life: vec![Holding { shard, from: Height(0), balance, records }] })
         };
-        let (accounts, (hearsay, rules, fates, memories, streams)) =
+        let (accounts, (hearsay, rules, fates, memories, departures, streams)) =
             ((0..cast.accounts.len()).map(open).collect(), Default::default());
-        Self { genesis: cast.genesis.clone(), verifier, accounts, hearsay, rules, fates, memories, streams }
+        Self { genesis: cast.genesis.clone(), verifier, accounts, hearsay, rules, fates, memories, departures, streams }
     }
 
     /// Oldest first. The last holds the account, or is about to.
@@ -189,6 +191,7 @@ impl Books {
                 Ok(())
             }
         })?;
+        self.advance_departures(&block.header)?;
         self.memory(&block.header).end_block();
         Ok(())
     }
@@ -247,6 +250,7 @@ impl Books {
 
     fn land(&mut self, slice: &Slice, header: &Header) -> Verdict {
         let from = slice.sender();
+        self.departures.entry(header.shard).or_default().note(slice);
         let is_governed = [from, header.shard].contains(&ShardId::GOVERNANCE);
         ensure(!is_governed || slice.link.sent_value == 0, || "money passes through governance".into())?;
         for (position, entry) in slice.span().zip(&slice.entries) {
@@ -313,7 +317,10 @@ impl Books {
     fn obey(&mut self, entry: &StreamEntry, header: &Header) -> Verdict {
         match entry {
             StreamEntry::Order(order) if let Order::HandOver { run, to } = **order => {
-                self.hand_over(run, to, header)?
+                self.hand_over_at_once(run, to, header)?
+            }
+            StreamEntry::Order(order) if let Order::HandOverInBatches { run, to, batch } = **order => {
+                self.departures.entry(header.shard).or_default().begin(run, to, batch)
             }
             StreamEntry::Change(change) if let Change::Routes(routes) = &**change => {
                 routes.iter().for_each(|&(run, route)| self.tell(header.shard, run, route));
@@ -326,56 +333,6 @@ impl Books {
         }
         Ok(())
     }
-
-    /// G2.
-    fn hand_over(&mut self, run: Run, to: ShardId, header: &Header) -> Verdict {
-        let (&Header { shard, height, .. }, mut balances) = (header, BTreeMap::new());
-        for account in self.accounts().copied().filter(|it| run.contains(it.bucket())).collect::<Vec<_>>() {
-            let held = self.holding(&account, shard, height).ok_or(format!("{run} is handed over, and is not held"))?;
-            balances.insert(account, held.1);
-            self.set(&account, shard, height, None);
-            let owners = &mut self.accounts.get_mut(&account).expect("it was listed").owners;
-            owners.push(to);
-            self.hearsay.insert((shard, account), Route { shard: to, generation: Generation(owners.len() as u32) });
-        }
-        let funded: BTreeMap<_, _> = balances.clone().into_iter().filter(|it| it.1 > Amount::ZERO).collect();
-        let moves = |id: &TransferId| balances.contains_key(&self.fates[id].payer);
-        let mut memory = BTreeSet::new();
-        let in_order = Vec::from_iter(self.memories[&shard].needed().filter(|id| moves(id) && memory.insert(*id)));
-        let memory = Arc::new(memory);
-        let left_out = self.fates.iter().filter(|(id, _)| moves(id) && !memory.contains(id));
-        let forgotten = left_out.map(|(_, fate)| fate.expiry).collect();
-        let entries = in_order.chunk_by(|a, b| self.fates[a].position == self.fates[b].position);
-        let memories = parcels(entries, |legs| legs.len(), Parcel::MAX_SETTLEMENTS);
-        let memories = memories.into_iter().map(|some| Item::Memory(some.concat().len(), memory.clone()));
-        let mut records = Vec::from_iter(balances.keys().map(|it| (*it, self.records(it, usize::MAX).to_vec())));
-        records.retain(|(_, records)| !records.is_empty());
-        records.sort_by_cached_key(|(account, _)| account.place());
-        let records =
-            parcels(records, |it| it.1.len(), Parcel::MAX_AUTHORIZATIONS).into_iter().map(Item::Authorizations);
-        let accounts = (!funded.is_empty()).then_some(Item::Accounts(funded));
-        let title = Item::Title(run, forgotten, self.memories[&shard].steady_time(), balances);
-        for item in accounts.into_iter().chain(records).chain(memories).chain([title]) {
-            self.send(item, header, to);
-        }
-        Ok(())
-    }
-}
-
-/// Each is filled as far as the next item fits.
-fn parcels<T>(items: impl IntoIterator<Item = T>, size: impl Fn(&T) -> usize, most: usize) -> Vec<Vec<T>> {
-    let (mut parcels, mut filled) = (Vec::<Vec<T>>::new(), most);
-    for item in items {
-        filled += size(&item);
-        match parcels.last_mut().filter(|_| filled <= most) {
-            Some(last) => last.push(item),
-            None => {
-                filled = size(&item);
-                parcels.push(vec![item]);
-            }
-        }
-    }
-    parcels
 }
 
 fn word(outcome: Outcome) -> &'static str {

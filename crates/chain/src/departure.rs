@@ -1,0 +1,138 @@
+//! G2: a bucket's payers may have millions of remembered settlements. So these go ahead, a bounded batch in each block, while
+//! the old owner still serves the bucket. The block whose batch reaches its own last record hands the bucket over.
+
+use crate::execution::Execution;
+use crate::state::State;
+use borsh::{BorshDeserialize, BorshSerialize};
+use protocol::codec::refuse;
+use protocol::{Bucket, Height, MAX_BLOCK_ENTRIES, Record, Run, Settlement, ShardId, TransferId};
+use std::collections::BTreeSet;
+use std::io::{self, Read};
+
+/// Passing over a record of another bucket costs about this many times less than sending one.
+pub const READ_PER_SENT: usize = 128;
+
+/// Buckets that are ordered away, and still served.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Departure {
+    run: Run,
+    to: ShardId,
+    /// A batch ends with the transfer or debit that brings it to this many settlements.
+    batch: u32,
+    ordered_at: Height,
+    /// The block and the record with which the next batch begins.
+    next: (Height, u32),
+    /// The length of the stream after each of the last two batches. The next waits until the earlier one is acknowledged,
+    /// so that credits to the same shard never queue behind more.
+    sent_until: [u64; 2],
+}
+
+/// U2: they take no bytes while there are none, as under rules 5. So they must end the extension.
+#[derive(Clone, Default)]
+pub(crate) struct Departures(Vec<Departure>);
+
+impl Departures {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn contain(&self, bucket: Bucket) -> bool {
+        self.0.iter().any(|it| it.run.contains(bucket))
+    }
+
+    /// Once all that was settled before the order has gone, the bucket's payers wait. They could otherwise keep it here for ever.
+    pub fn hold_back(&self, bucket: Bucket) -> bool {
+        self.0.iter().any(|it| it.run.contains(bucket) && it.next.0 > it.ordered_at)
+    }
+}
+
+impl BorshSerialize for Departures {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.is_empty() { Ok(()) } else { self.0.serialize(writer) }
+    }
+}
+
+impl BorshDeserialize for Departures {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut first = [0];
+        if reader.read(&mut first)? == 0 {
+            return Ok(Self::default());
+        }
+        let all = Vec::deserialize_reader(&mut first.chain(reader))?;
+        if all.is_empty() { refuse("an empty list of departures has no bytes") } else { Ok(Self(all)) }
+    }
+}
+
+impl State {
+    fn may_send(&self, departure: &Departure) -> bool {
+        self.streams.peer(departure.to).is_some_and(|peer| peer.acknowledged.entries >= departure.sent_until[0])
+    }
+
+    /// Whether even an empty child would take a departure further.
+    pub(crate) fn has_batch_due(&self) -> bool {
+        self.extension.departures.0.iter().any(|it| self.may_send(it))
+    }
+}
+
+impl Execution<'_> {
+    pub(crate) fn begin_departure(&mut self, run: Run, to: ShardId, batch: u32) {
+        let (batch, ordered_at) = (batch.clamp(1, MAX_BLOCK_ENTRIES as u32), self.height());
+        let departure = Departure { run, to, batch, ordered_at, next: (Height(0), 0), sent_until: [0; 2] };
+        self.state.extension.departures.0.push(departure);
+    }
+
+    /// After the last entry, once the balances are sealed, and before the block forgets anything.
+    pub(crate) fn advance_departures(&mut self) {
+        if self.state.has_batch_due() {
+            let mut all = std::mem::take(&mut self.state.extension.departures);
+            all.0.retain_mut(|departure| !(self.state.may_send(departure) && self.send_batch(departure)));
+            self.state.extension.departures = all;
+        }
+    }
+
+    /// Says whether it was the last.
+    fn send_batch(&mut self, departure: &mut Departure) -> bool {
+        let mut batch = self.read_batch(departure);
+        batch.retain(|settlement| !self.state.horizon.release(settlement, self.time));
+        let is_last = departure.next.0 > self.height();
+        if is_last {
+            self.hand_over(departure.run, departure.to, &batch);
+        } else if !batch.is_empty() {
+            self.send_memory(departure.to, &batch);
+            departure.sent_until = [departure.sent_until[1], self.state.streams.counts(departure.to).sent];
+        }
+        is_last
+    }
+
+    /// M3: whatever was forgotten before its turn came has a closed expiry, or is among the records of a later block.
+    fn read_batch(&self, departure: &mut Departure) -> Vec<Settlement> {
+        let (mut batch, mut seen, mut read, most) = (Vec::new(), BTreeSet::new(), 0, departure.batch as usize);
+        let (height, record) = departure.next.max((self.state.horizon.first_remembered, 0));
+        departure.next = (height, record);
+        for height in (height.0..=self.height().0).map(Height) {
+            let records = self.remembered_block(height).map_or(&self.records[..], |minutes| &minutes.records);
+            let unread = &records[departure.next.1 as usize..];
+            for legs in unread.chunk_by(|Record::Settlement(a), Record::Settlement(b)| a.position == b.position) {
+                if batch.len() >= most || read >= most * READ_PER_SENT {
+                    return batch;
+                }
+                let Record::Settlement(first) = &legs[0];
+                if departure.run.contains(first.bucket) && !self.is_attested_after(height, &first.id) {
+                    batch.extend(legs.iter().map(|Record::Settlement(it)| *it).filter(|it| seen.insert(it.id)));
+                }
+                read += legs.len();
+                departure.next.1 += legs.len() as u32;
+            }
+            departure.next = (height.next(), 0);
+        }
+        batch
+    }
+
+    /// A bucket that has been here before has brought some settlements a second time. Only the last copy goes, since every
+    /// validator remembers that one, whatever its tip.
+    fn is_attested_after(&self, height: Height, id: &TransferId) -> bool {
+        height < self.height() && self.transfers.contains(id)
+            || self.branch.iter().any(|trace| trace.height() > height && trace.transfers.contains(id))
+            || self.chain.recall(id).is_some_and(|latest| latest.height > height)
+    }
+}

@@ -1,0 +1,135 @@
+//! G2: the settlements of a busy payer go ahead of its bucket, in batches.
+
+use crate::handovers::{Parties, RIDER, deliver};
+use crate::network::*;
+use crate::upgrades::ordered;
+use protocol::fixtures::START;
+use protocol::wire::Refusal;
+use protocol::*;
+use ridgeline_chain::{Chain, Effect, Rejected};
+use std::ops::Range;
+
+/// By the default policy.
+const BATCH: usize = 4_444;
+
+fn fare(nonce: u64) -> Transfer {
+    transfer(RIDER, (A, 1), OPENING + 1, nonce)
+}
+
+fn settle(shard: &mut Chain, nonces: Range<u64>) {
+    for some in Vec::from_iter(nonces).chunks(5_000) {
+        shard.commit_unsigned(some.iter().copied().map(fare));
+    }
+}
+
+/// The rider's shard has applied the order.
+fn departing(mut all: Parties, settled: u64) -> Parties {
+    settle(&mut all.a, 0..settled);
+    all.order(B, START);
+    deliver(&all.governance, &mut all.a, START);
+    all
+}
+
+fn on_their_way(from: &Chain, to: ShardId) -> usize {
+    let count = |entry: &StreamEntry| match entry {
+        StreamEntry::Parcel(parcel) if let Parcel::Memory(settlements) = &**parcel => settlements.len(),
+        _ => 0,
+    };
+    from.unacknowledged(to).map(count).sum()
+}
+
+/// All that is on its way lands, and is acknowledged. Returns how many settlements that was.
+fn round_trip(from: &mut Chain, to: &mut Chain, time: Time) -> usize {
+    let mut landed = 0;
+    while to.tip().counts(from.shard()).received < from.tip().counts(to.shard()).sent {
+        landed += deliver(from, to, time).len();
+    }
+    deliver(to, from, time);
+    landed
+}
+
+fn finish_move(from: &mut Chain, to: &mut Chain, time: Time) -> usize {
+    std::iter::from_fn(|| to.balance(&address(RIDER)).is_none().then(|| round_trip(from, to, time))).sum()
+}
+
+#[test]
+fn no_block_sends_more_than_a_batch_of_one_payers_settlements_and_none_is_left_out() {
+    let mut all = departing(Parties::new(), 30_000);
+    assert_eq!(on_their_way(&all.a, B), BATCH);
+    assert_eq!(all.a.commit([pay(RIDER, (B, 1), 7, 0)])[0].outcome.word(), "paid", "it is served meanwhile");
+    all.a.commit([pay((A, 1), RIDER, 3, 0)]);
+    assert_eq!((on_their_way(&all.a, B), all.a.tip().has_batch_due()), (2 * BATCH, false));
+
+    let mut landed = 0;
+    while all.b.balance(&address(RIDER)).is_none() {
+        all.a = restore(A, &parts(&all.a)).unwrap();
+        landed += round_trip(&mut all.a, &mut all.b, START);
+        assert!(on_their_way(&all.a, B) <= BATCH);
+        assert_eq!(all.money(), u128::from(genesis().supply().0));
+    }
+    assert_eq!((landed, all.b.holds(RIDER)), (30_001, OPENING - 4));
+    assert!((0..30_000).all(|nonce| all.b.recall(&fare(nonce).id()).is_some()));
+    assert_eq!(all.b.rejection(pay(RIDER, (B, 1), 7, 0)), Rejected::Duplicate);
+}
+
+#[test]
+fn rules_5_still_send_all_in_the_block_of_the_order() {
+    let all = departing(ordered(), 10_000);
+    assert_eq!((on_their_way(&all.a, B), all.a.balance(&address(RIDER))), (10_000, None));
+}
+
+#[test]
+fn a_payer_who_outruns_the_batches_must_wait_and_its_neighbours_need_not() {
+    let mut all = departing(Parties::new(), 10_000);
+    settle(&mut all.a, 10_000..30_000);
+    round_trip(&mut all.a, &mut all.b, START);
+    assert_eq!(all.a.rejection(pay(RIDER, (A, 1), 1, 0)), Rejected::Refused(Refusal::Busy));
+    assert_eq!(all.a.commit([pay((A, 1), RIDER, 3, 0)])[0].outcome.word(), "paid");
+    finish_move(&mut all.a, &mut all.b, START);
+    assert_eq!((all.b.memory_size().1, all.b.holds(RIDER)), (30_000, OPENING + 3));
+}
+
+#[test]
+fn what_is_forgotten_before_its_batch_is_refused_by_the_new_owner() {
+    let (mut all, later) = (departing(Parties::new(), 20_000), fare(0).expiry + GRACE + TICK);
+    all.a.run_until(later);
+    while all.b.balance(&address(RIDER)).is_none() {
+        deliver(&all.a, &mut all.b, START);
+        deliver(&all.b, &mut all.a, later);
+    }
+    assert_eq!(all.b.memory_size().1, 2 * BATCH);
+    assert_eq!(all.b.rejection(signed(&fare(19_999))), Rejected::Refused(Refusal::PastGrace));
+}
+
+#[test]
+fn a_bucket_that_goes_to_and_fro_takes_each_settlement_once() {
+    let mut all = departing(Parties::new(), 10_000);
+    for (time, to) in [(START, B), (seconds(1), A), (seconds(2), B), (seconds(3), A)] {
+        if time > START {
+            all.order(to, time);
+        }
+        let (old, new) = if to == A { (&mut all.b, &mut all.a) } else { (&mut all.a, &mut all.b) };
+        if time > START {
+            deliver(&all.governance, old, time);
+        }
+        assert_eq!(finish_move(old, new, time), 10_000);
+        deliver(new, &mut all.governance, time);
+    }
+}
+
+#[test]
+fn whoever_skims_or_has_an_older_tip_agrees_and_an_archive_learns_of_the_block_that_hands_over() {
+    let mut all = departing(Parties::new(), 6_000);
+    let (lagging, mut parent) = (all.a.clone(), all.a.tip().as_ref().clone());
+    let mut handed_over = Vec::new();
+    for nonce in 0..2 {
+        all.a.commit([pay((A, 1), RIDER, 1, nonce)]);
+        let mut skimmer = lagging.clone();
+        skimmer.insert(parent.clone());
+        skimmer.adopt(skimmer.skim(&parent, block(all.a.tip())).unwrap());
+        let (executed, effects) = lagging.execute_with_effects(&parent, block(all.a.tip()), &Zip215).unwrap();
+        handed_over.push(effects.iter().filter(|it| matches!(it, Effect::HandedOver { .. })).count());
+        parent = executed;
+    }
+    assert_eq!(handed_over, [1, 0]);
+}

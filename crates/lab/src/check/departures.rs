@@ -1,0 +1,100 @@
+//! G2, done again by hand: which results each block sends ahead of their buckets, and which block hands those over.
+
+use super::memory::Memory;
+use chain::READ_PER_SENT;
+use protocol::{Bucket, MAX_BLOCK_ENTRIES, Parcel, Position, Rules, Run, ShardId, Slice, TransferId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Of one shard.
+#[derive(Default)]
+pub struct Departures {
+    /// Oldest first.
+    pub pending: Vec<Departure>,
+    /// How much of its stream each peer has shown that it has.
+    acknowledged: BTreeMap<ShardId, u64>,
+}
+
+pub struct Departure {
+    pub run: Run,
+    pub to: ShardId,
+    most: usize,
+    /// How many of all the shard's records it has passed.
+    passed: usize,
+    /// The length of the stream after each batch.
+    lengths: Vec<u64>,
+    /// The position in the stream of each parcel that has gone ahead.
+    pub positions: Vec<u64>,
+    /// All that its batches have held.
+    pub carried: BTreeSet<TransferId>,
+}
+
+pub struct Batch {
+    /// What each of its parcels holds.
+    pub parcels: Vec<Vec<TransferId>>,
+    pub is_last: bool,
+}
+
+impl Departures {
+    pub fn begin(&mut self, run: Run, to: ShardId, batch: u32) {
+        let (most, (lengths, positions, carried)) = ((batch as usize).clamp(1, MAX_BLOCK_ENTRIES), Default::default());
+        self.pending.push(Departure { run, to, most, passed: 0, lengths, positions, carried });
+    }
+
+    pub fn note(&mut self, slice: &Slice) {
+        let known = self.acknowledged.entry(slice.sender()).or_default();
+        *known = slice.link.counts.received.max(*known);
+    }
+
+    /// Whether two of its batches are not acknowledged.
+    pub fn must_wait(&self, departure: &Departure) -> bool {
+        let acknowledged = self.acknowledged.get(&departure.to).copied().unwrap_or(0);
+        departure.lengths.iter().filter(|&&length| length > acknowledged).count() >= 2
+    }
+}
+
+impl Departure {
+    /// That of the block in hand, after its last entry.
+    pub fn next_batch<T: Copy>(
+        &mut self,
+        memory: &Memory<T>,
+        describe: impl Fn(T) -> (TransferId, Bucket, Position),
+    ) -> Batch {
+        let unread = Vec::from_iter(memory.records_from(self.passed).map(|it| (describe(it.result), it)));
+        let moving = unread.iter().filter(|((_, bucket, _), _)| self.run.contains(*bucket));
+        let last_block: BTreeMap<_, _> = moving.map(|((id, ..), record)| (*id, record.block)).collect();
+        let mut entries = unread.chunk_by(|a, b| (a.0.2, a.1.block) == (b.0.2, b.1.block)).peekable();
+        let (mut taken, mut needed, mut read) = (BTreeSet::new(), Vec::new(), 0);
+        while let Some(legs) = entries.next_if(|_| taken.len() < self.most && read < self.most * READ_PER_SENT) {
+            let fresh = legs.iter().filter(|((id, ..), it)| last_block.get(id) == Some(&it.block) && taken.insert(*id));
+            let ids = Vec::from_iter(fresh.filter(|(_, record)| record.is_needed).map(|((id, ..), _)| *id));
+            self.carried.extend(&ids);
+            needed.extend((!ids.is_empty()).then_some(ids));
+            (read, self.passed) = (read + legs.len(), legs[0].1.number + legs.len());
+        }
+        let most = Parcel::capacity(Parcel::MAX_SETTLEMENTS, Rules::V6);
+        let parcels = parcels(needed, Vec::len, most).iter().map(|it| it.concat()).collect();
+        Batch { parcels, is_last: entries.peek().is_none() }
+    }
+
+    /// A batch that was not the last has gone, in parcels at these positions.
+    pub fn sent_at(&mut self, positions: Vec<u64>) {
+        self.lengths.extend(positions.last().map(|last| last + 1));
+        self.positions.extend(positions);
+    }
+}
+
+/// Each is filled as far as the next item fits.
+pub fn parcels<T>(items: impl IntoIterator<Item = T>, size: impl Fn(&T) -> usize, most: usize) -> Vec<Vec<T>> {
+    let (mut parcels, mut filled) = (Vec::<Vec<T>>::new(), most);
+    for item in items {
+        filled += size(&item);
+        match parcels.last_mut().filter(|_| filled <= most) {
+            Some(last) => last.push(item),
+            None => {
+                filled = size(&item);
+                parcels.push(vec![item]);
+            }
+        }
+    }
+    parcels
+}

@@ -1,0 +1,85 @@
+//! G2: what a handover must send, and in which blocks.
+
+use super::{Books, Item};
+use crate::check::departures::parcels;
+use crate::sim::checks::Verdict;
+use protocol::{Amount, Generation, Header, Parcel, Route, Run, ShardId, TransferId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+impl Books {
+    /// After a block's last entry.
+    pub(super) fn advance_departures(&mut self, header: &Header) -> Verdict {
+        let Some(mut departures) = self.departures.remove(&header.shard) else { return Ok(()) };
+        for mut departure in std::mem::take(&mut departures.pending) {
+            if !departures.must_wait(&departure) {
+                let describe = |id| (id, self.fates[&id].payer.bucket(), self.fates[&id].position);
+                let batch = departure.next_batch(&self.memories[&header.shard], describe);
+                let items =
+                    batch.parcels.into_iter().map(|it| Item::Memory(it.len(), Arc::new(BTreeSet::from_iter(it))));
+                if batch.is_last {
+                    self.hand_over(departure.run, departure.to, items.collect(), &departure.carried, header)?;
+                    continue;
+                }
+                departure.sent_at(items.map(|item| self.send(item, header, departure.to)).collect());
+            }
+            departures.pending.push(departure);
+        }
+        self.departures.insert(header.shard, departures);
+        Ok(())
+    }
+
+    /// As rules 4 and 5 order it.
+    pub(super) fn hand_over_at_once(&mut self, run: Run, to: ShardId, header: &Header) -> Verdict {
+        let moves = |id: &TransferId| run.contains(self.fates[id].payer.bucket());
+        let mut memory = BTreeSet::new();
+        let in_order =
+            Vec::from_iter(self.memories[&header.shard].needed().filter(|id| moves(id) && memory.insert(*id)));
+        let memory = Arc::new(memory);
+        let entries = in_order.chunk_by(|a, b| self.fates[a].position == self.fates[b].position);
+        let memories =
+            parcels(entries, |legs| legs.len(), Parcel::capacity(Parcel::MAX_SETTLEMENTS, self.rules(header.shard)));
+        let memories = memories.into_iter().map(|some| Item::Memory(some.concat().len(), memory.clone()));
+        self.hand_over(run, to, memories.collect(), &memory, header)
+    }
+
+    /// `memories` go with the buckets. `carried` is all that they hold, and all that went ahead.
+    fn hand_over(
+        &mut self,
+        run: Run,
+        to: ShardId,
+        memories: Vec<Item>,
+        carried: &BTreeSet<TransferId>,
+        header: &Header,
+    ) -> Verdict {
+        let (&Header { shard, height, .. }, mut balances) = (header, BTreeMap::new());
+        for account in self.accounts().copied().filter(|it| run.contains(it.bucket())).collect::<Vec<_>>() {
+            let held = self.holding(&account, shard, height).ok_or(format!("{run} is handed over, and is not held"))?;
+            balances.insert(account, held.1);
+            self.set(&account, shard, height, None);
+            let owners = &mut self.accounts.get_mut(&account).expect("it was listed").owners;
+            owners.push(to);
+            self.hearsay.insert((shard, account), Route { shard: to, generation: Generation(owners.len() as u32) });
+        }
+        let mut funded = Vec::from_iter(balances.clone().into_iter().filter(|it| it.1 > Amount::ZERO));
+        funded.sort_by_cached_key(|(account, _)| account.place());
+        let rules = self.rules(shard);
+        let capacity = |most| Parcel::capacity(most, rules);
+        let moves = |id: &TransferId| balances.contains_key(&self.fates[id].payer);
+        let left_out = self.fates.iter().filter(|(id, _)| moves(id) && !carried.contains(id));
+        let forgotten = left_out.map(|(_, fate)| fate.expiry).collect();
+        let mut records = Vec::from_iter(balances.keys().map(|it| (*it, self.records(it, usize::MAX).to_vec())));
+        records.retain(|(_, records)| !records.is_empty());
+        records.sort_by_cached_key(|(account, _)| account.place());
+        let records = parcels(records, |it| it.1.len(), capacity(Parcel::MAX_AUTHORIZATIONS))
+            .into_iter()
+            .map(Item::Authorizations);
+        let accounts =
+            funded.chunks(capacity(Parcel::MAX_ACCOUNTS)).map(|some| Item::Accounts(some.iter().copied().collect()));
+        let title = Item::Title(run, forgotten, self.memories[&shard].steady_time(), balances);
+        for item in accounts.chain(records).chain(memories).chain([title]) {
+            self.send(item, header, to);
+        }
+        Ok(())
+    }
+}
