@@ -40,6 +40,8 @@ pub enum Error {
     TooManyPrefixes(usize),
     #[error("the archive's database has failed: {0}")]
     Database(String),
+    #[error("too many questions wait for the archive. Ask again shortly")]
+    Busy,
     #[error("cannot use this database: {0}")]
     Unfit(String),
     #[error("the archive's database is damaged: {0}. Restore it from a backup")]
@@ -71,6 +73,7 @@ impl Error {
                 ErrorCode::Malformed
             }
             Self::Gap { .. } | Self::Predates { .. } => ErrorCode::Gap,
+            Self::Busy => ErrorCode::Busy,
             _ => ErrorCode::ArchiveDown,
         }
     }

@@ -159,6 +159,7 @@ impl From<archive::Error> for Problem {
     fn from(error: archive::Error) -> Self {
         match error {
             _ if error.code() == ErrorCode::Behind => Self::new(Kind::Behind, error),
+            archive::Error::Busy => Unknown::Overloaded.into(),
             archive::Error::NoSuchDay(_) => Self::malformed("day", error),
             archive::Error::TooManyPrefixes(_) => Self::malformed("delimiter", error),
             archive::Error::IsOperation(id) => Self::malformed("id", format!("{error}. Ask /v1/operations/{id}")),

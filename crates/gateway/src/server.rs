@@ -1,13 +1,14 @@
 //! The socket, TLS, and the life of connections.
 
 use crate::places::{Place, Places, Weighed};
+use crate::problem::Problem;
 use crate::routes::Routes;
 use crate::stop::{DRAIN_PATIENCE, LAST_ANSWER_PATIENCE};
 use crate::{Gateway, Origin, express};
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::HeaderValue;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::{Resource, getrlimit};
@@ -16,7 +17,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -143,6 +144,9 @@ impl Listener {
     }
 }
 
+/// A read that has waited, such as a long poll, may show what happened after its caller's access ended.
+const JUDGE_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
 /// What serves one connection.
 pub(crate) struct Desk {
     pub gateway: Arc<Gateway>,
@@ -153,15 +157,23 @@ pub(crate) struct Desk {
 impl Desk {
     /// Any request but a plain fare. A route that needs no caller overlooks a refusal.
     pub async fn answer(&self, mut request: Request) -> Result<Response, Infallible> {
-        let caller = match (self.gateway.access.identify(request.headers()).await, &self.gateway.access.riders) {
-            (Ok(caller), Some(riders)) if request.method().is_safe() => {
-                Box::pin(riders.let_read(caller, &self.gateway.reader, request.uri(), request.headers())).await
+        let (began, is_read) = (Instant::now(), request.method().is_safe());
+        let (uri, headers) = (request.uri().clone(), request.headers().clone());
+        let identify = async || match (self.gateway.access.identify(&headers).await, &self.gateway.access.riders) {
+            (Ok(caller), Some(riders)) if is_read => {
+                Box::pin(riders.let_read(caller, &self.gateway.reader, &uri, &headers)).await
             }
             (caller, _) => caller,
         };
+        let caller = identify().await;
         self.place.begin_request(caller.as_ref().ok().and_then(|it| it.holder.clone()));
-        request.extensions_mut().insert(caller);
-        self.routes.answer(request).await
+        request.extensions_mut().insert(caller.clone());
+        let response = self.routes.answer(request).await?;
+        let is_late = is_read && response.status().is_success() && began.elapsed() > JUDGE_AGAIN_AFTER;
+        let Some(then) = caller.ok().filter(|_| is_late) else { return Ok(response) };
+        let now = identify().await.map_err(Problem::from);
+        let allowed = now.and_then(|now| then.grant.scopes.iter().try_for_each(|&scope| now.require(scope)));
+        Ok(allowed.map(|()| response).into_response())
     }
 }
 

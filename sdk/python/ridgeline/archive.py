@@ -4,7 +4,7 @@ import json
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta
 from typing import Any, Generic, Literal, TypeVar
 
 from ._native import Link
@@ -62,6 +62,10 @@ class StatementLine:
     unchecked: bool
 
 
+def moment(microseconds: int) -> datetime:
+    return datetime.fromtimestamp(0, UTC) + timedelta(microseconds=microseconds)
+
+
 def record(kind: type[T], sent: dict[str, Any]) -> T:
     def typed(name: str, value: Any) -> Any:
         if value is None:
@@ -87,10 +91,18 @@ class Archive:
         """Debits and credits, newest first. A page's `next` is the next cursor."""
         return self._page(Movement, account, "history", start, cursor=cursor, limit=limit)
 
-    def feed(self, account: str, *, cursor: str | None = None, start: datetime | None = None) -> Iterator[Movement]:
-        """Each debit and credit once, oldest first, without end. Store each one's `cursor` as you handle it."""
+    def feed(
+        self, account: str, *, cursor: str | None = None, start: datetime | None = None, accept_gaps: bool = False
+    ) -> Iterator[Movement]:
+        """Each debit and credit once, oldest first, without end. Store each one's `cursor` as you handle it.
+
+        It raises `gap` if the archive may lack some of them. Ask another then, or go on without those: `accept_gaps`.
+        """
         while True:
             page = self._page(Movement, account, "feed", start, cursor=cursor, limit=1000)
+            since = moment(int(cursor.split("-")[0])) if cursor else start or moment(self._link.opened_at())
+            if page.whole_since and since.astimezone(UTC) < page.whole_since and not accept_gaps:
+                raise Error("gap", f"this archive may lack movements before {page.whole_since}; ask another")
             yield from page.items
             cursor = page.next or cursor
             if not page.items:

@@ -274,6 +274,11 @@ impl Link {
         )
     }
 
+    /// In microseconds since 1970.
+    fn opened_at(&self) -> u64 {
+        self.shared.genesis.time.0
+    }
+
     fn read_token(&self, py: Python) -> PyResult<String> {
         let mut token = self.shared.token().clone();
         self.wait(py, |it| async move {

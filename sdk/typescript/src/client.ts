@@ -73,7 +73,11 @@ export class Client {
     options: Options,
   ) {
     this.readToken = options.readToken ?? new ReadToken();
-    this.archive = new Archive((patience, attempt) => this.#askArchive(patience, attempt), this.readToken);
+    this.archive = new Archive(
+      (patience, attempt) => this.#askArchive(patience, attempt),
+      this.readToken,
+      genesis.time,
+    );
     this.#gateways = new Gateways(options, genesis.network);
     this.#now = options.now ?? Date.now;
     this.#maxHeaderAgeMs = options.maxHeaderAgeMs ?? 10_000;

@@ -163,3 +163,34 @@ test("an archive that cannot tell says why, and a statement that breaks off is n
   );
   await assert.rejects(statement(line("opening") + line("closing").slice(0, -5)), /broke off/);
 });
+
+test("a statement is unchecked unless the gateway says otherwise", async () => {
+  for (const [said, unchecked] of [
+    [{}, true],
+    [{ unchecked: "false" }, false],
+  ] as const) {
+    const headers = { "read-token": `${new sdk.ReadToken()}`, ...said };
+    const answer = new Response('{"time":"2027-01-01T00:00:00.000001Z","kind":"closing"}\n', { headers });
+    const [last] = await all(stage(() => answer).client.archive.statement(merchant(0).address, "2027-01-01"));
+    assert.equal(last?.unchecked, unchecked);
+  }
+});
+
+test("a feed passes no gap unless it is told to", async () => {
+  const opened = stage(() => null).client.genesis.time;
+  const [before, ended] = [opened + 1_000_000n, opened + 2_000_000n];
+  const dateOf = (time: bigint) => new Date(Number(time / 1000n));
+  const first = (wholeSince: bigint, paging: object) => {
+    const time = dateOf(wholeSince).toISOString().replace("Z", "000Z");
+    const items = [{ cursor: `${ended}-1-9-1`, time, kind: "credit", amount: "5", balance: "5", transfer: null }];
+    const freshness = { as_of: time, whole_since: time, behind: false, unchecked: false };
+    const page = { items, next: null, read_token: `${new sdk.ReadToken()}`, ...freshness };
+    return all(stage(() => page).client.archive.feed(merchant(0).address, paging), 1);
+  };
+  for (const paging of [{}, { cursor: `${before}-1-9-0` }, { from: dateOf(before) }]) {
+    await assert.rejects(first(ended, paging), { reason: "gap" });
+    assert.equal((await first(ended, { ...paging, acceptGaps: true })).length, 1);
+    assert.equal((await first(opened, paging)).length, 1, "a recovered network is whole from its opening");
+  }
+  assert.equal((await first(ended, { cursor: `${ended}-1-9-0` })).length, 1);
+});

@@ -98,6 +98,8 @@ impl Archive {
     ) -> Result<Page<Movement>, Error> {
         self.account(account, |account| {
             account.require(token)?;
+            let before = account.in_this_network(before);
+            account.require_reached(before)?;
             let (items, newest) = account.page(Walk::Before(before), limit)?;
             let next = items.last().map(|last| last.cursor).filter(|_| items.len() == limit as usize);
             Ok(Page { items, next, freshness: account.freshness(), newest })
@@ -109,7 +111,7 @@ impl Archive {
     pub fn feed(&self, account: Address, after: Cursor, limit: u32) -> Result<Page<Movement>, Error> {
         self.account(account, |account| {
             let ((mut items, mut newest), mut freshness) =
-                (account.page(Walk::After(after), limit)?, account.freshness());
+                (account.page(Walk::After(account.in_this_network(after)), limit)?, account.freshness());
             // G2: what a shard in doubt did after its mark may be shown later, so no later owner's movement may pass it.
             let must_wait = |it: &Movement| matches!(it.origin, Origin::Awaited(_)) || account.may_follow_doubt(it);
             if let Some(awaited) = items.iter().position(must_wait) {
@@ -186,6 +188,17 @@ impl Account<'_> {
         Ok(())
     }
 
+    /// D8: the position in a cursor of the network before this one means nothing here.
+    fn in_this_network(&self, cursor: Cursor) -> Cursor {
+        if self.coverage.continued_at.is_some_and(|opened| cursor.time() < opened) { Cursor::START } else { cursor }
+    }
+
+    /// A cursor may come from an archive that has more. Going back from it would skip what this one lacks.
+    fn require_reached(&self, cursor: Cursor) -> Result<(), Error> {
+        let (owner, [generation, height, _]) = (self.owner(), cursor.position());
+        owner.require(cursor == Cursor::END || [generation, height] <= [self.generation().0.into(), owner.height.0])
+    }
+
     pub fn movements(&mut self, walk: Walk, limit: u32) -> Result<Vec<Movement>, Error> {
         Ok(self.page(walk, limit)?.0)
     }
@@ -218,15 +231,22 @@ impl Account<'_> {
         let split = if matches!(walk, Walk::Before(_)) && given.has_position() { cursor } else { cursor.next() };
         let (most_older, most_newer) = if let Walk::After(_) = walk { (1, limit) } else { (limit, 1) };
         // The newer first: whatever comes before a row that is written is written too.
-        let newer = self.rows(Scan::from(split, most_newer))?;
+        let mut newer = self.rows(Scan::from(split, most_newer))?;
         let older = self.rows(Scan::before(split, most_older))?;
         self.check_balances(older.iter().rev().chain(&newer))?;
         let reaches_oldest = older.len() < most_older as usize;
         let opening = if reaches_oldest { self.check_oldest(older.last().or(newer.first()))? } else { None };
+        let lacks_opening = reaches_oldest && opening.is_none();
         let last = newer.last().or(older.first()).map(|it| (it.cursor, it.balance));
-        let last =
-            last.or(opening.map(|balance| (Cursor::START, balance))).filter(|_| newer.len() < most_newer as usize);
-        let newest = last.map(|(cursor, balance)| self.newest(cursor, balance));
+        let (last, balance) = last.unwrap_or((Cursor::START, opening.unwrap_or_default()));
+        let began_with_money = older.last().or(newer.first()).is_some_and(|it| it.balance_before() > Amount::ZERO);
+        let newest = (newer.len() < most_newer as usize || (lacks_opening && began_with_money))
+            .then(|| self.newest(last, balance, lacks_opening && (began_with_money || last == Cursor::START)));
+        // Movements from before that time may have been written since its position was looked up.
+        if !given.has_position() && newer.iter().any(|it| it.time() < given.time()) {
+            let earlier = self.last_before(given.time())?;
+            newer.retain(|it| it.cursor.position() > earlier.position());
+        }
         Ok((if let Walk::After(_) = walk { newer } else { older }, newest))
     }
 }

@@ -4,6 +4,7 @@
 //! balance, and the newest is held against one that the validators prove. If that has moved on, the writer's state bears it out.
 
 use super::account::{Account, Walk, does_not_add_up};
+use super::statement_pieces::Span;
 use super::{Archive, Cursor, Direction, Movement};
 use crate::sql::Format;
 use crate::{Error, busy, calendar};
@@ -23,10 +24,12 @@ pub const PROOF_PATIENCE: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Newest {
     account: Address,
-    cursor: Cursor,
+    pub cursor: Cursor,
     balance: Amount,
     /// How far the archive had the account's shard.
     written: (ShardId, Height),
+    /// The answer takes some movement for the first, or finds none, and no opening balance bears that out.
+    lacks_opening: bool,
 }
 
 /// An account's balance after a final block.
@@ -38,6 +41,16 @@ pub struct ProvenBalance {
 }
 
 impl Newest {
+    /// If so, [`Archive::check_newest`] has nothing to look for.
+    pub fn agrees_with(&self, proven: &ProvenBalance) -> bool {
+        proven.balance == self.balance
+    }
+
+    /// Whether no movement can be lost before the answer's oldest. An account without movements or money needs no opening.
+    pub fn is_start_checked(&self, proven: &ProvenBalance) -> bool {
+        !self.lacks_opening || (self.cursor == Cursor::START && self.agrees_with(proven))
+    }
+
     /// The balance after a block that is no older than the answer. None if the validators do not give one in time.
     pub async fn ask_validators(&self, client: &Client, patience: Duration) -> Option<ProvenBalance> {
         let mut floor = ReadToken::default();
@@ -51,7 +64,7 @@ impl Newest {
 impl Archive {
     /// Fails as damaged if a movement after the newest is lost, and as behind until the archive can tell.
     pub fn check_newest(&self, newest: &Newest, proven: &ProvenBalance) -> Result<(), Error> {
-        if proven.balance == newest.balance {
+        if newest.agrees_with(proven) || (newest.lacks_opening && newest.cursor == Cursor::START) {
             return Ok(());
         }
         self.account(newest.account, |account| {
@@ -82,13 +95,20 @@ impl Archive {
 }
 
 impl Account<'_> {
-    pub fn newest(&self, cursor: Cursor, balance: Amount) -> Newest {
+    /// What is left to check at the two ends of a statement.
+    pub fn newest_of(&mut self, span: Span) -> Result<Option<Newest>, Error> {
+        let unopened = self.page(Walk::After(span.after), 1)?.1.filter(|it| it.lacks_opening);
+        let newest = self.page(Walk::After(span.last), 1)?.1;
+        Ok(newest.map(|it| Newest { lacks_opening: unopened.is_some(), ..it }).or(unopened))
+    }
+
+    pub fn newest(&self, cursor: Cursor, balance: Amount, lacks_opening: bool) -> Newest {
         let owner = self.owner();
         // It may have been written since the shard's progress was read.
         let [generation, height, _] = cursor.position();
         let height =
             if generation == u64::from(self.generation().0) { owner.height.max(Height(height)) } else { owner.height };
-        Newest { account: self.address, cursor, balance, written: (owner.shard, height) }
+        Newest { account: self.address, cursor, balance, written: (owner.shard, height), lacks_opening }
     }
 
     /// Returns the opening balance, if the file of those is at hand.

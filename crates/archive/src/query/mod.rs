@@ -6,6 +6,7 @@ mod checks;
 mod cursor;
 mod dates;
 mod filed_credits;
+mod news;
 mod operations;
 mod origins;
 mod owners;
@@ -59,6 +60,7 @@ pub struct Archive {
     /// The files of opening balances, by shard. They need not exist.
     openings: Arc<[PathBuf]>,
     catalog: Arc<KnownCatalog>,
+    accepts_lag: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -93,6 +95,7 @@ impl Archive {
             genesis,
             openings: Arc::default(),
             catalog: Arc::default(),
+            accepts_lag: false,
         }
     }
 
@@ -100,6 +103,12 @@ impl Archive {
     pub fn with_openings(self, file: impl Fn(ShardId) -> PathBuf) -> Self {
         let shards = (1..=self.genesis.openings.len()).map(ShardId::from_slot);
         Self { openings: shards.map(file).collect(), ..self }
+    }
+
+    /// If so, a statement that would fail as behind ends with `so far`, at the last block that is written. That is for the last
+    /// day of a network that has stopped.
+    pub fn accepting_lag(self, accepts_lag: bool) -> Self {
+        Self { accepts_lag, ..self }
     }
 
     /// Of each ledger shard.

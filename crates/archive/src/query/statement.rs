@@ -24,7 +24,9 @@ pub struct Statement {
     account: Address,
     start: Time,
     /// The day's end, or as much of it as there is so far.
-    pub(super) end: Time,
+    end: Time,
+    /// Whether it stops at the day's end, so that the next day has the later movements.
+    pub(super) has_next_day: bool,
     pub(super) last_line: &'static str,
     pub(super) opening: Option<Amount>,
     /// Of the lines so far.
@@ -45,20 +47,24 @@ impl Archive {
             account.require(token)?;
             let (owner, now) = (account.owner(), calendar::now());
             let is_over = owner.time.min(now) >= day.end + CLOSES_AFTER;
-            owner.require(is_over || (now < day.end && now.since(owner.time) <= BEHIND_AFTER))?;
+            owner.require(is_over || self.accepts_lag || (now < day.end && now.since(owner.time) <= BEHIND_AFTER))?;
+            // The opening balance is not known before then.
+            owner.require(now < day.start || owner.time >= day.start)?;
             // Until the steady clock is there too, clocks that go back could still date a movement in this day (M3).
             let is_closed = is_over && owner.passed >= day.end + CLOSES_AFTER;
             let end = if is_over { day.end } else { Time(owner.time.0 + 1).min(day.end) };
             let start = day.start.min(end);
-            let last = account.last_before(if is_over { end } else { Time::NEVER })?;
-            let rest = Span { after: account.last_before(start)?, last };
-            let newest = account.page(Walk::After(last), 1)?.1;
-            let opening = opening_balance(account, start..end)?;
+            // By our clock only one day is under way, and that has all that is dated later.
+            let last = account.last_before(if now < day.end { Time::NEVER } else { day.end })?;
+            let rest = Span { after: if now < day.start { last } else { account.last_before(day.start)? }, last };
+            let newest = account.newest_of(rest)?;
+            let opening = opening_balance(account, rest.after, start..end)?;
             Ok(Statement {
                 archive: self.clone(),
                 account: address,
                 start,
                 end,
+                has_next_day: owner.time.min(now) >= day.end,
                 last_line: if is_closed { "closing" } else { "so far" },
                 opening,
                 tally: Tally { rest, sum: Sum::default(), balance: opening },
@@ -84,9 +90,9 @@ impl Archive {
 }
 
 /// From the nearest movement on either side that no gap lies before.
-fn opening_balance(account: &mut Account, span: Range<Time>) -> Result<Option<Amount>, Error> {
-    let start = Cursor::before(span.start);
-    let (before, after) = (account.movements(Walk::Before(start), 1)?, account.movements(Walk::After(start), 1)?);
+fn opening_balance(account: &mut Account, previous: Cursor, span: Range<Time>) -> Result<Option<Amount>, Error> {
+    let before = account.movements(Walk::Before(previous.next()), 1)?;
+    let after = account.movements(Walk::After(previous), 1)?;
     let whole = |span| account.coverage.require_whole(span, |shard| account.was_in(shard));
     whole(span.clone())?;
     let before = before.first().filter(|last| whole(last.time()..span.start).is_ok());
@@ -102,7 +108,7 @@ impl Statement {
         &self.token
     }
 
-    /// If no movement follows the statement's last: what [`Archive::check_newest`] has yet to check.
+    /// If it reaches either end of the account's movements: what [`Archive::check_newest`] has yet to check.
     pub fn newest(&self) -> Option<Newest> {
         self.newest
     }

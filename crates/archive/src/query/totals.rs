@@ -145,7 +145,7 @@ impl Totals {
             ..Total::of(day, statement.last_line, None, statement.tally.sum)
         });
         (self.last, self.newest) = (statement.tally.rest.last, statement.newest());
-        let done = if statement.end < day.span.end { self.days.len() } else { 1 };
+        let done = if statement.has_next_day { 1 } else { self.days.len() };
         self.days.drain(..done);
         self.begun = None;
         Ok(false)

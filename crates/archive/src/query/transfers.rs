@@ -7,8 +7,8 @@ use crate::{ArchivedTransfer, Error, Inquiry, Progress};
 use client::ReadToken;
 use protocol::merkle::{Log, Proof};
 use protocol::{
-    Address, Amount, Anchor, Committees, GRACE, Genesis, Hash, Introduction, Invalid, MAX_LIFETIME, Outcome, Position,
-    QUORUM, Receipt, Record, Reference, Settlement, Time, TransferId, Verified, Zip215, codec,
+    Address, Amount, Anchor, Committees, Epoch, GRACE, Genesis, Hash, Introduction, Invalid, MAX_LIFETIME, Outcome,
+    Position, QUORUM, Receipt, Record, Reference, Settlement, Time, TransferId, Verified, Zip215, codec,
 };
 
 /// What it must mean if a transfer is not found.
@@ -67,10 +67,15 @@ impl Archive {
     /// Five of those who sign the shard's next block had not signed as high as its last written one, when they were asked.
     fn require_later(&self, sql: &mut dyn Connection, written: &Progress, inquiry: &Inquiry) -> Result<(), Error> {
         let Progress { shard, epoch, height, .. } = *written;
-        let query = "SELECT introduction FROM committees WHERE shard = $1 AND epoch <= $2 ORDER BY epoch DESC LIMIT 1";
-        let keys = match sql.query(query, &values![shard, epoch.0])?.pop() {
-            Some(mut row) => Some(codec::decode::<Introduction>(&row.bytes()?)?.committee().keys()),
-            None => self.genesis.directory.committee(shard).map(|committee| committee.keys()),
+        // The epoch is sealed. Its row goes only once a later one has come.
+        let query = "SELECT introduction FROM committees WHERE shard = $1 AND epoch >= $2 ORDER BY epoch LIMIT 1";
+        let keys = if epoch == Epoch(0) {
+            self.genesis.directory.committee(shard).map(|committee| committee.keys())
+        } else {
+            let lost = || Error::Damaged(format!("it has lost the committee of shard {shard}"));
+            let mut row = sql.query(query, &values![shard, epoch.0])?.pop().ok_or_else(lost)?;
+            let introduction = codec::decode::<Introduction>(&row.bytes()?)?;
+            (introduction.committee().epoch == epoch).then(|| introduction.committee().keys())
         };
         let Some(keys) = keys.filter(|_| height.0 > 0) else { return written.require(false) };
         let signed = inquiry.heights(shard, &keys);

@@ -210,3 +210,49 @@ fn a_busy_account_is_checked_without_waiting_for_the_next_write_and_no_loss_pass
         assert!(matches!(shop.history(9), Err(Error::Damaged(_))), "{harm}");
     }
 }
+
+#[test]
+fn a_reader_without_the_openings_does_not_vouch_for_the_first_movements() {
+    for harm in ["DELETE FROM movements WHERE amount = 11", "DELETE FROM movements"] {
+        let shop = Shop::new(None);
+        shop.harm(harm);
+        let archive = Archive::new(shop.books.location.clone(), shop.world.genesis.clone());
+        let (account, none) = (fixtures::address(shop.wallet), ReadToken::default());
+        let proven =
+            ProvenBalance { shard: SHARDS[1], height: Default::default(), balance: shop.world.balance(shop.wallet) };
+        let history = archive.history(account, Cursor::END, 9, &none).unwrap().newest;
+        let feed = archive.feed(account, Cursor::START, 1).unwrap().newest;
+        for newest in [history, feed, archive.statement(account, day(FIRST_DAY), &none).unwrap().newest()] {
+            assert!(newest.is_some_and(|it| !it.is_start_checked(&proven)), "{harm}");
+        }
+    }
+}
+
+#[test]
+fn nothing_is_denied_on_the_word_of_a_committee_whose_successor_is_lost() {
+    in_both_databases(|mut world, mut books| {
+        world.end_epoch(SHARDS[0]);
+        let inquiry = world.inquire();
+        world.deliver();
+        books.catch_up(&world, SHARDS);
+        let absence = ridgeline_archive::Absence::AsOf(inquiry);
+        let look_up = || books.archive.transfer(protocol::TransferId([7; 32]), absence.clone(), &ReadToken::default());
+        assert_eq!(look_up(), Ok(None));
+        books.execute("UPDATE committees SET shard = 9");
+        assert!(matches!(look_up(), Err(Error::Damaged(_))), "{:?}", look_up());
+    });
+}
+
+#[test]
+fn a_lost_handover_or_block_gives_no_list_that_passes_for_whole() {
+    for table in ["owners", "blocks"] {
+        let mut shop = Shop::new(None);
+        shop.world.move_to(shop.wallet, SHARDS[2]);
+        shop.world.pay(shop.wallet, WALLETS, 1, "");
+        shop.books.catch_up(&shop.world, SHARDS);
+        let list = || shop.archive().token_of_movements(fixtures::address(shop.wallet), &shop.history(9)?);
+        list().unwrap();
+        shop.harm(&format!("DELETE FROM {table}"));
+        assert!(list().is_err(), "{table}");
+    }
+}

@@ -170,3 +170,60 @@ fn postgres_without_checksums_keeps_its_archive_and_gets_no_new_one() {
     server.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
     assert!(matches!(open(), Err(Error::Unfit(why)) if why.contains("initdb --data-checksums")));
 }
+
+#[test]
+fn a_flipped_bit_in_the_log_is_noticed() {
+    use std::os::unix::fs::FileExt;
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    [5, 7].into_iter().for_each(|amount| drop(world.pay(0, 1, amount, "fare")));
+    world.deliver();
+    books.catch_up(&world, SHARDS);
+    let (truth, path) = (lists(&world, books.location.clone()).unwrap(), format!("{}-wal", books.location));
+    let (sound, log) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(path).unwrap());
+    let ends = (32..=sound.len()).step_by(24 + PAGE_BYTES).skip(1);
+    for place in ends.flat_map(|end| (end - 40..end - 4).step_by(5)) {
+        log.write_all_at(&[sound[place] ^ 1], place as u64).unwrap();
+        let answer = lists(&world, books.location.clone());
+        assert!(answer.as_ref() == Ok(&truth) || matches!(answer, Err(Error::Damaged(_))), "{answer:?} at {place}");
+        log.write_all_at(&[sound[place]], place as u64).unwrap();
+    }
+}
+
+#[test]
+fn a_transaction_that_outgrows_its_cache_is_not_taken_for_damage() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    ridgeline_archive::fixtures::shrink_cache(&books.database);
+    let shop = crate::large_accounts::trade(&mut world, &mut books);
+    books.statement(shop, FIRST_DAY).unwrap();
+}
+
+#[test]
+fn a_write_that_the_disk_has_lost_hides_no_order() {
+    let folder = TempDir::new().unwrap();
+    let file = folder.path().join("archive.sqlite");
+    let ((mut world, _), older) = (write(sqlite(&file)), fs::read(&file).unwrap());
+    world.pay(0, 1, 9, "order");
+    Books::at(sqlite(&file), &world).catch_up(&world, SHARDS);
+    let query = "SELECT rootpage FROM sqlite_schema WHERE name = 'transfers_by_reference'";
+    let page: u32 = rusqlite::Connection::open(&file).unwrap().query_row(query, [], |row| row.get(0)).unwrap();
+    let (mut bytes, end) = (fs::read(&file).unwrap(), page as usize * PAGE_BYTES);
+    bytes[end - PAGE_BYTES..end].copy_from_slice(&older[end - PAGE_BYTES..end]);
+    fs::write(&file, bytes).unwrap();
+
+    let (archive, order) = (Archive::new(sqlite(&file), world.genesis.clone()), "order".parse().unwrap());
+    let found = archive.by_reference(fixtures::address(1), &order, Cursor::END, 9, &ReadToken::default());
+    fixtures::expected_failure("K20", "the order is hidden", || {
+        assert!(!found.is_ok_and(|page| page.items.is_empty()), "the order is hidden");
+    });
+}
+
+#[test]
+fn a_file_that_sqlite3_has_analyzed_is_sound() {
+    let folder = TempDir::new().unwrap();
+    let file = folder.path().join("archive.sqlite");
+    let (world, _) = write(sqlite(&file));
+    rusqlite::Connection::open(&file).unwrap().execute_batch("ANALYZE").unwrap();
+    fixtures::expected_failure("K24", "differs from its checksum", || drop(lists(&world, sqlite(&file)).unwrap()));
+}

@@ -128,3 +128,13 @@ fn a_password_can_be_bound_to_the_channel() {
         &format!("password=hunter2&channel_binding=require&{}", authority.trusted()),
     ));
 }
+
+#[test]
+fn its_files_may_begin_with_a_byte_order_mark() {
+    let authority = Authority::new();
+    let (server, [certificate, key]) =
+        (authority.serve("hostssl all all 127.0.0.1/32 cert"), authority.issue("ridgeline"));
+    let files = [("sslrootcert", authority.issuer.pem()), ("sslcert", certificate), ("sslkey", key)];
+    let options = files.map(|(name, text)| authority.option(name, &format!("\u{feff}{text}")));
+    assert_works(at(&server, "db.example", &options.join("&")));
+}

@@ -6,6 +6,7 @@ mod checksums;
 mod clocks;
 mod damage;
 mod denials;
+mod edges;
 mod encryption;
 mod files;
 mod folders;

@@ -77,3 +77,16 @@ fn commits_are_synced_and_a_stricter_setting_stays() {
         assert!(pay_and_count(&mut world, &mut books) > 0);
     }
 }
+
+#[test]
+fn a_question_that_a_replica_cancels_for_its_replay_is_put_again() {
+    let (server, world) = (Postgres::start(), World::new());
+    let books = Books::at(server.location(), &world);
+    server.execute(
+        "CREATE SEQUENCE tries; CREATE SCHEMA ridgeline;
+         CREATE FUNCTION once() RETURNS SETOF owners LANGUAGE plpgsql AS
+           $$ BEGIN IF nextval('tries') = 1 THEN RAISE serialization_failure; END IF; END $$;
+         CREATE VIEW ridgeline.owners AS SELECT * FROM once()",
+    );
+    assert_eq!(books.history(0, &ReadToken::default()), Ok(Vec::new()));
+}

@@ -24,6 +24,9 @@ struct Period {
     /// When the business day starts there. It is named by the date on which it starts
     #[arg(long, value_name = "HH:MM", default_value = "00:00")]
     day_starts: String,
+    /// If the archive is behind, end with `so far` at its last block. Use it for the last day of a network that has stopped
+    #[arg(long)]
+    so_far: bool,
 }
 
 impl Period {
@@ -38,6 +41,7 @@ impl Period {
             ("zone", Some(self.zone)),
             ("day_starts", Some(self.day_starts)),
             ("format", format),
+            ("so_far", self.so_far.then(|| "true".into())),
         ]
     }
 }
@@ -80,8 +84,8 @@ pub fn statement(args: StatementArgs, terminal: &Terminal) -> Result<Code> {
                     .map(|()| Code::Done);
             }
         };
-        let token = reader.gate.token()?;
-        let mut statement = reader.patiently(|| reader.archive.statement(account, calendar::span_of(&days), &token))?;
+        let (archive, token) = (reader.archive.clone().accepting_lag(args.period.so_far), reader.gate.token()?);
+        let mut statement = reader.patiently(|| archive.statement(account, calendar::span_of(&days), &token))?;
         check_end(reader, statement.newest(), terminal)?;
         let mut piece = reader.patiently(|| statement.next_as(layout))?;
         reader.remember(statement.token())?;
@@ -129,7 +133,8 @@ pub fn totals(args: TotalsArgs, terminal: &Terminal) -> Result<Code> {
             }
             Source::Database(reader) => {
                 let grouping = Grouping::of(args.prefix, args.delimiter);
-                let mut totals = reader.archive.totals(account, days, grouping, &reader.gate.token()?);
+                let archive = reader.archive.clone().accepting_lag(args.period.so_far);
+                let mut totals = archive.totals(account, days, grouping, &reader.gate.token()?);
                 while !reader.patiently(|| totals.advance())? {}
                 check_end(reader, totals.newest(), terminal)?;
                 reader.remember(totals.token())?;

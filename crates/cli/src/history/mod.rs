@@ -161,11 +161,12 @@ pub struct FeedArgs {
 pub fn feed(args: FeedArgs, terminal: &Terminal) -> Result<Code> {
     Source::run(args.source, args.account, terminal, |source, account| {
         let mut cursor = args.cursor.or(args.from.map(Cursor::before)).unwrap_or(Cursor::START);
-        let (mut left, mut was_behind) = (args.count.unwrap_or(u64::MAX), None);
+        let (mut left, mut warned_of) = (args.count.unwrap_or(u64::MAX), None);
         let mut next_check = Instant::now();
         while left > 0 {
             let page = source.feed(account, cursor, left.min(LARGEST_PAGE.into()) as u32, &mut next_check)?;
-            if was_behind.replace(page.behind) != Some(page.behind) {
+            let state = (page.behind, page.whole_since.clone());
+            if warned_of.replace(state.clone()) != Some(state) {
                 page.warn(terminal);
             }
             for movement in &page.items {

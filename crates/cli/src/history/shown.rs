@@ -7,14 +7,14 @@ use serde::{Deserialize, Deserializer, Serialize};
 use std::fmt::{self, Display};
 
 pub const UNCHECKED: &str = "the newest movement was not checked against a proven balance, since the validators did \
-                             not answer, or the archive lags";
+                             not answer, or the archive lags; or the oldest was not, since the reader lacks openings/";
 
 #[derive(Serialize, Deserialize)]
 pub struct ShownPage<T> {
     pub items: Vec<T>,
     next: Option<String>,
     as_of: String,
-    whole_since: Option<String>,
+    pub whole_since: Option<String>,
     pub behind: bool,
     unchecked: bool,
 }

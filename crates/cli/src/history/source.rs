@@ -178,7 +178,7 @@ impl Reader {
         let Ok(Some(proven)) = proof else { return Ok(false) };
         match patiently(patience, || self.archive.check_newest(&newest, &proven)) {
             Err(why) if why.is_too_soon() => Ok(false),
-            checked => checked.map(|()| true),
+            checked => checked.map(|()| newest.is_start_checked(&proven)),
         }
     }
 

@@ -48,7 +48,7 @@ fn a_payee_reads_the_mandate_that_is_bound_to_it_and_nothing_else_of_the_rider()
         office,
         AccountAction::Debit(Debit { authorization: Some(mandate), expected: None, close: false, legs }),
     );
-    operate(rider, AccountAction::Close(mandate));
+    let close = operate(rider, AccountAction::Close(mandate));
 
     let tokens = [("office", shop.to_string()), ("rival", Merchant(1).address().to_string()), ("issuer", "all".into())];
     let tokens = tokens.map(|(name, whose)| add_token(&rig, name, &format!("history:{whose}")));
@@ -68,6 +68,8 @@ fn a_payee_reads_the_mandate_that_is_bound_to_it_and_nothing_else_of_the_rider()
     );
     assert_eq!(json!([found["outcome"], found["legs"][1]["amount"], found["total"]]), json!(["paid", "4", "34"]));
     assert_eq!(paths.map(|path| rival.get_patiently(&path).status), [403; 3]);
+    let [closed, hidden] = [&office, &rival].map(|it| it.get_patiently(&format!("/v1/operations/{close}")));
+    assert_eq!((&closed.json["total"], hidden.status), (&json!("34"), 403));
     let totals = [&office, &issuer].map(|it| it.get_patiently(&format!("/v1/operations/{by_card}")).json);
     assert_eq!(json!(totals.map(|it| json!([it["outcome"], it["total"]]))), json!([["paid", null], ["paid", "5"]]));
     let [own, all] = [&office, &issuer]
@@ -86,4 +88,15 @@ fn a_payee_reads_the_mandate_that_is_bound_to_it_and_nothing_else_of_the_rider()
     rig.shell.json(&format!("lookup {debit} --receipt debit.json"), 0);
     let saved: SavedReceipt<OperationReceipt> = serde_json::from_str(&rig.shell.read("debit.json")).unwrap();
     assert_eq!(*saved.verify(rig.network.genesis()).unwrap(), decode(&json!({ "bytes": found["receipt"] })));
+}
+
+#[test]
+fn a_payee_is_not_forbidden_an_authorization_that_the_archive_has_not_reached() {
+    let rig = Rig::start(1);
+    let empty = archive::Location::Sqlite(rig.shell.path("empty.sqlite"));
+    archive::Database::for_writing(empty, rig.transfer(Wallet(0), Wallet(0), 1).network).unwrap();
+    let token = add_token(&rig, "office", &format!("history:{}", Merchant(0).address()));
+    let (_gateway, api) = gateway(&rig, "--archive empty.sqlite");
+    let path = format!("/v1/accounts/{}/authorizations/{}", Wallet(0).address(), "0".repeat(64));
+    assert_eq!(api.bearing(&token).get(&path).kind(), (503, "behind"));
 }

@@ -36,6 +36,7 @@ mod history;
 mod hostile_peers;
 mod hosts;
 mod interrupted;
+mod long_polls;
 mod lost_tails;
 mod maintenance;
 mod monitoring;

@@ -117,12 +117,17 @@ pub async fn look_up_operation(
     });
     let (receipt, archived) =
         found.await?.ok_or_else(|| Problem::new(Kind::NotFound, format!("no shard has executed {id}")))?;
-    if !is_gate && !is_party(&caller, &archived) {
-        return Err(caller.lacks(OF_A_PARTY));
+    let is_bound_payee = !is_gate && !is_party(&caller, &archived);
+    if is_bound_payee {
+        // A close names no payee, so it goes by the authorization's.
+        let closed =
+            archived.operation.authorization().filter(|_| matches!(archived.operation.action, AccountAction::Close(_)));
+        let closed = closed.ok_or_else(|| caller.lacks(OF_A_PARTY))?;
+        require_party(&gateway, &caller, (archived.operation.account, closed), (&token, patience)).await?;
     }
     token.observe_operation(&receipt);
     let mut operation = ArchivedOperation::from(&archived);
-    operation.total.take_if(|_| !may_see_total(&caller, &archived));
+    operation.total.take_if(|_| !is_bound_payee && !may_see_total(&caller, &archived));
     Ok(Json(FoundOperation { operation, receipt: Bytes::of(&*receipt), read_token: gateway.token_text(token).await }))
 }
 
@@ -153,9 +158,18 @@ async fn require_party(
     }
     caller.require_any_history()?;
     let floor = token.clone();
-    let opening =
-        ask_archive(gateway, Queue::Lists, patience, move |archive| archive.opening_of(account, id, &floor)).await?;
-    if opening.is_some_and(|it| is_party(caller, &it)) { Ok(()) } else { Err(caller.lacks(OF_A_PARTY)) }
+    let question = move |archive: &Archive| match archive.opening_of(account, id, &floor)? {
+        Some(opening) => Ok((Some(opening), None)),
+        // This fails if the archive may lack it only for a lag or a gap.
+        None => Ok((None, archive.authorization(account, id, &floor)?)),
+    };
+    match ask_archive(gateway, Queue::Lists, patience, question).await? {
+        (Some(opening), _) if is_party(caller, &opening) => Ok(()),
+        (None, Some(found)) if found.freshness.whole_since > Some(gateway.genesis.time) => {
+            Err(Problem::new(Kind::Gap, "the archive lacks the operation that made it, which names its payees"))
+        }
+        _ => Err(caller.lacks(OF_A_PARTY)),
+    }
 }
 
 /// An authorization, on the archive's word.

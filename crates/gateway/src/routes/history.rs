@@ -1,6 +1,7 @@
 //! What a merchant asks of the archive. All of it needs the scope `history` of that account.
 
-use super::asking::{Queue, ask_archive, patiently};
+use super::asking::{Queue, archive_of, ask_archive, patiently};
+use super::waiting_feeds::wait_for_news;
 use crate::Gateway;
 use crate::access::Caller;
 use crate::extract::{Path, Patience, Query, Seen, SeenHeader, Wait};
@@ -14,12 +15,10 @@ use client::ReadToken;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
 const LARGEST_PAGE: u32 = 1000;
-/// An archive writes each shard four times a second.
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Whether the end of an answer is known to lack nothing. It is not if the validators are silent, or the archive lags.
 pub(super) async fn check_end(gateway: &Gateway, newest: Option<Newest>, patience: Duration) -> Result<bool, Problem> {
@@ -27,10 +26,13 @@ pub(super) async fn check_end(gateway: &Gateway, newest: Option<Newest>, patienc
     let patience = patience.min(PROOF_PATIENCE);
     let proof = newest.ask_validators(&gateway.reader, patience.max(archive::MIN_PATIENCE));
     let Some(proven) = proof.await else { return Ok(false) };
-    match patiently(gateway, Queue::Lists, patience, archive, move |it| it.check_newest(&newest, &proven)).await {
-        Err(why) if why.is_too_soon() => Ok(false),
-        checked => Ok(checked.map(|_| true)?),
+    if !newest.agrees_with(&proven) {
+        match patiently(gateway, Queue::Lists, patience, archive, move |it| it.check_newest(&newest, &proven)).await {
+            Err(why) if why.is_too_soon() || why == archive::Error::Busy => return Ok(false),
+            checked => drop(checked?),
+        }
     }
+    Ok(newest.is_start_checked(&proven))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -108,7 +110,7 @@ pub struct List<T> {
     /// Whether `as_of` is more than ten seconds ago.
     behind: bool,
     /// Whether this page reaches the account's newest movement, and that could not be held against a balance which the
-    /// validators prove. Only then could a damaged archive lack later ones unnoticed.
+    /// validators prove; or its oldest, and the gateway lacks the opening balances. A damaged archive could then lack some unnoticed.
     unchecked: bool,
     /// The request's token, and this page.
     read_token: String,
@@ -177,24 +179,30 @@ pub async fn feed(
 ) -> Result<Json<List<Movement>>, Problem> {
     caller.require(Scope::History(Some(account)))?;
     let ((cursor, limit), deadline) = (paging.parse(Cursor::START)?, Instant::now() + patience);
-    loop {
-        let left = deadline.saturating_duration_since(Instant::now());
-        let question = move |archive: &Archive| {
-            let page = archive.feed(account, cursor, limit)?;
-            archive.token_of_movements(account, &page.items).map(|seen| (page, seen))
-        };
-        let (page, seen) = ask_archive(&gateway, Queue::Lists, left, question).await?;
-        // News is not held up for the validators: whoever goes on from it would meet any movement that is lost after it.
-        if !page.items.is_empty() {
-            let is_checked = page.newest.is_none();
-            return Ok(list(&gateway, (page, seen), &token, is_checked).await);
+    let archive = archive_of(&gateway)?;
+    let question = move |archive: &mut Archive| {
+        let page = archive.feed(account, cursor, limit)?;
+        archive.token_of_movements(account, &page.items).map(|seen| (page, seen))
+    };
+    let left = || deadline.saturating_duration_since(Instant::now());
+    let ask = || patiently(&gateway, Queue::Feeds, left(), archive.clone(), question);
+    let ((mut page, mut seen), _) = ask().await?;
+    while page.items.is_empty() && !left().is_zero() && !gateway.stop.has_begun() {
+        let last = page.newest.map_or(cursor, |newest| newest.cursor);
+        let _ = timeout_at(deadline, wait_for_news(&gateway, &archive, (account, last))).await;
+        match ask().await {
+            // The empty page is still true as of its time.
+            Err(archive::Error::Busy) => break,
+            answer => ((page, seen), _) = answer?,
         }
-        if Instant::now() + POLL_INTERVAL > deadline || gateway.stop.has_begun() {
-            let is_checked = check_end(&gateway, page.newest, Duration::ZERO).await?;
-            return Ok(list(&gateway, (page, seen), &token, is_checked).await);
-        }
-        sleep(POLL_INTERVAL).await;
     }
+    // News is not held up for the validators: whoever goes on from it would meet any movement that is lost after it.
+    let is_checked = if page.items.is_empty() {
+        check_end(&gateway, page.newest, Duration::ZERO).await?
+    } else {
+        page.newest.is_none()
+    };
+    Ok(list(&gateway, (page, seen), &token, is_checked).await)
 }
 
 #[derive(Deserialize, IntoParams)]

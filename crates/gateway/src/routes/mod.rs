@@ -11,6 +11,7 @@ mod parameters;
 mod statements;
 mod submissions;
 mod transfers;
+pub(crate) mod waiting_feeds;
 
 pub(crate) use submissions::{Submitted, settle};
 

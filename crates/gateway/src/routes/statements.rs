@@ -36,6 +36,9 @@ pub struct Period {
     /// With `jsonl`, each line is an object whose keys are the columns. Its amounts are numbers, and may exceed 2^53.
     #[param(nullable = false, default = "csv", pattern = "^(csv|jsonl)$")]
     format: Option<String>,
+    /// If the archive is behind, end with `so far` at its last block. Use it for the last day of a network that has stopped.
+    #[param(nullable = false, default = false)]
+    so_far: Option<bool>,
 }
 
 impl Period {
@@ -84,7 +87,7 @@ pub async fn statement(
     let (days, layout) = period.parse(&date)?;
     let (started, floor) = (Instant::now(), token.clone());
     let statement = ask_archive(&gateway, Queue::Statements, patience, move |it| {
-        it.statement(account, calendar::span_of(&days), &floor)
+        it.clone().accepting_lag(period.so_far == Some(true)).statement(account, calendar::span_of(&days), &floor)
     })
     .await?;
     // The first piece is all that most statements have, so their failures still get a status.
@@ -146,7 +149,8 @@ pub async fn totals(
 ) -> Result<impl IntoResponse, Problem> {
     caller.require(Scope::History(Some(account)))?;
     let ((days, layout), grouping) = (period.parse(&date)?, Grouping::of(prefix, delimiter));
-    let mut totals = archive_of(&gateway)?.totals(account, days, grouping, &token);
+    let mut totals =
+        archive_of(&gateway)?.accepting_lag(period.so_far == Some(true)).totals(account, days, grouping, &token);
     let (queue, mut is_done) = (if totals.reads_lines() { Queue::Downloads } else { Queue::Statements }, false);
     while !is_done {
         (is_done, totals) = patiently(&gateway, queue, patience, totals, Totals::advance).await?;

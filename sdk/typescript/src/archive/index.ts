@@ -55,6 +55,8 @@ const authorizationIn: Shape<ArchivedAuthorization> = (json) => {
 
 const under = (account: Address, rest: string) => `/v1/accounts/${parseAddress(account)}/${rest}`;
 
+const timeOf = (cursor: string) => BigInt(cursor.slice(0, cursor.indexOf("-")));
+
 function withQuery(path: string, query: Query): string {
   const given = Object.entries(query).filter(([, value]) => value !== undefined && value !== null);
   return given.length > 0
@@ -70,6 +72,7 @@ export class Archive {
   constructor(
     private readonly persist: Persist,
     private readonly token: ReadToken,
+    private readonly openedAt: bigint,
   ) {}
 
   /** Debits and credits, newest first. */
@@ -77,12 +80,19 @@ export class Archive {
     return this.#page(Movement, under(account, "history"), {}, paging);
   }
 
-  /** Each debit and credit once, oldest first, until `signal` aborts. Store each one's `cursor` as you handle it. */
-  async *feed(account: Address, paging: Paging = {}): AsyncGenerator<Movement> {
+  /**
+   * Each debit and credit once, oldest first, until `signal` aborts. Store each one's `cursor` as you handle it. It throws
+   * `gap` if the archive may lack some of them. Ask another then, or go on without those with `acceptGaps`.
+   */
+  async *feed(account: Address, paging: Paging & { acceptGaps?: boolean } = {}): AsyncGenerator<Movement> {
     for (let { cursor } = paging; !paging.signal?.aborted; ) {
       const asked = this.#page(Movement, under(account, "feed"), {}, { limit: 1000, ...paging, cursor });
       const page = await asked.catch((error) => (paging.signal?.aborted ? null : Promise.reject(error)));
       if (page === null) return;
+      const start = cursor ? timeOf(cursor) : paging.from ? BigInt(paging.from.getTime()) * 1000n : this.openedAt;
+      if (page.wholeSince !== null && start < page.wholeSince && !paging.acceptGaps) {
+        throw new Unknown("gap", "this archive may lack some of the next movements. Ask another, or set `acceptGaps`");
+      }
       yield* page.items;
       cursor = page.next ?? cursor;
       if (page.items.length === 0) await new Promise((resolve) => setTimeout(resolve, IDLE_PAUSE_MS));
@@ -166,7 +176,7 @@ export class Archive {
       for await (const text of lines) {
         const line = shape(parsing("a line is not JSON", () => parseExactly(text)));
         isWhole = line.kind === "closing" || line.kind === "so far";
-        yield isWhole ? { ...line, unchecked: header("unchecked") === "true" } : line;
+        yield isWhole ? { ...line, unchecked: header("unchecked") !== "false" } : line;
       }
     } catch (error) {
       throw asUnknown(error);

@@ -21,7 +21,7 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
-use tokio_postgres::error::Severity;
+use tokio_postgres::error::{Severity, SqlState};
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, RowStream, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -308,7 +308,11 @@ fn ends_session(error: &tokio_postgres::Error) -> bool {
     // A pooler gives only the severity's text.
     let is_fatal =
         error.as_db_error().is_some_and(|it| it.parsed_severity() == Some(Severity::Fatal) || it.severity() == "FATAL");
-    is_fatal || error.is_closed()
+    // A replica cancels a question that holds up its replay. That is put again too.
+    let is_conflict = error
+        .code()
+        .is_some_and(|it| [SqlState::T_R_SERIALIZATION_FAILURE, SqlState::T_R_DEADLOCK_DETECTED].contains(it));
+    is_fatal || is_conflict || error.is_closed()
 }
 
 fn convert(row: &tokio_postgres::Row) -> Result<Row, Error> {

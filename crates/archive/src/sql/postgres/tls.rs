@@ -26,9 +26,15 @@ pub(super) fn connector(files: Option<Files>) -> Result<MakeRustlsConnect, Error
         builder.with_safe_default_protocol_versions().expect("the provider has them").with_root_certificates(roots);
     let mut config = match files.unwrap_or_default() {
         Files { certificate: Some(certificate), key: Some(path), .. } => {
-            let key = PrivateKeyDer::from_pem_file(path).map_err(|why| unusable("sslkey", path, why))?;
+            let key = PrivateKeyDer::from_pem_slice(read("sslkey", path)?.as_bytes())
+                .map_err(|why| unusable("sslkey", path, why))?;
             let chain = certificates("sslcert", certificate)?;
-            builder.with_client_auth_cert(chain, key).map_err(|why| unusable("sslkey", path, why))?
+            builder.with_client_auth_cert(chain, key).map_err(|why| match why {
+                tokio_rustls::rustls::Error::InvalidCertificate(why) => {
+                    unusable("sslcert", certificate, format!("it must be an X.509 certificate of version 3 ({why})"))
+                }
+                why => unusable("sslkey", path, why),
+            })?
         }
         Files { certificate: None, key: None, .. } => builder.with_no_client_auth(),
         _ => return Err(Error::Unfit("its address needs both `sslcert` and `sslkey`, or neither".into())),
@@ -51,9 +57,13 @@ fn roots(path: Option<&str>) -> Result<RootCertStore, Error> {
 }
 
 fn certificates(option: &str, path: &str) -> Result<Vec<CertificateDer<'static>>, Error> {
-    let found = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let found = CertificateDer::pem_slice_iter(read(option, path)?.as_bytes()).collect::<Result<Vec<_>, _>>();
     let found = found.map_err(|why| unusable(option, path, why))?;
     if found.is_empty() { Err(unusable(option, path, "it holds no certificate in PEM")) } else { Ok(found) }
+}
+
+fn read(option: &str, path: &str) -> Result<String, Error> {
+    input::read_text(path).map_err(|why| unusable(option, path, why))
 }
 
 fn unusable(option: &str, path: &str, why: impl Display) -> Error {

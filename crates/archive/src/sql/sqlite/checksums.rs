@@ -7,6 +7,8 @@
 
 #![allow(unsafe_code, reason = "SQLite's VFS is an interface in C")]
 
+mod log;
+
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_filename, sqlite3_io_methods, sqlite3_vfs};
 use std::ffi::{CStr, c_int, c_void};
 use std::sync::LazyLock;
@@ -105,7 +107,7 @@ impl Layout {
     }
 }
 
-/// Our state of an open main file. It lies behind the default VFS's, in the memory that SQLite gives each file.
+/// Our state of an open main file or log. It lies behind the default VFS's, in the memory that SQLite gives each file.
 #[repr(C)]
 struct Layer {
     /// First, so that the file's pointer to its methods points to the whole.
@@ -113,6 +115,8 @@ struct Layer {
     base: sqlite3_io_methods,
     /// None while the file is empty.
     layout: Option<Layout>,
+    /// Of a log: whether this connection has written frames that it has not committed.
+    has_open_frames: bool,
 }
 
 fn default_vfs() -> *mut sqlite3_vfs {
@@ -136,18 +140,18 @@ unsafe extern "C" fn open(
     unsafe {
         let vfs = default_vfs();
         let code = (*vfs).xOpen.expect("a VFS opens files")(vfs, name, file, flags, opened_as);
-        if code == ffi::SQLITE_OK && flags & ffi::SQLITE_OPEN_MAIN_DB != 0 {
-            let base = *(*file).pMethods;
+        if code == ffi::SQLITE_OK && flags & (ffi::SQLITE_OPEN_MAIN_DB | ffi::SQLITE_OPEN_WAL) != 0 {
+            let (base, is_log) = (*(*file).pMethods, flags & ffi::SQLITE_OPEN_WAL != 0);
             let methods = sqlite3_io_methods {
                 // Version 3 adds mapping to memory, which would pass us by.
                 iVersion: base.iVersion.min(2),
-                xRead: Some(read),
-                xWrite: Some(write),
+                xRead: Some(if is_log { log::read } else { read }),
+                xWrite: Some(if is_log { log::write } else { write }),
                 xDeviceCharacteristics: Some(characteristics),
                 ..base
             };
             let layer = file.byte_add(layer_offset()).cast::<Layer>();
-            layer.write(Layer { methods, base, layout: None });
+            layer.write(Layer { methods, base, layout: None, has_open_frames: false });
             (*file).pMethods = layer.cast();
         }
         code
@@ -155,7 +159,7 @@ unsafe extern "C" fn open(
 }
 
 /// # Safety
-/// `file` is a main file that [`open`] has opened. SQLite makes one call at a time on it.
+/// `file` is a main file or a log that [`open`] has opened. SQLite makes one call at a time on it.
 unsafe fn layer(file: *mut sqlite3_file) -> *mut Layer {
     unsafe { (*file).pMethods.cast_mut().cast() }
 }
