@@ -47,3 +47,5 @@ D5 let every payee keep a credit whose debit was lost. But that debit is missing
 **Several payees.** At first only unbound holds, and those for the credit's payee alone, were matched. An independent review repeated a lost capture of 160 and 140, and both payees had it twice.
 The ledger keeps only a hash of the list, and the operation that had it may be older than the export's base. So the export hashes each account that it knows, and takes any other list to name anyone.
 The price: where such holds are always open, small credits are all undone. That is what happens to a lost fare whose credit had not landed, too.
+
+That price proved too high. [K6](../bugs/export/K6-a-strangers-mandate.md) narrows the rule, and every undone credit is now listed.

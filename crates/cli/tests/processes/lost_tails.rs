@@ -68,6 +68,17 @@ fn debts(rig: &Rig, export: &str) -> Vec<String> {
     rows.map(|it| ["kind", "amount", "debtor", "creditor"].map(|column| &*it[column]).join(" ")).collect()
 }
 
+/// It keeps no claims, and takes an archive's word that those shards have retired.
+fn rewrite_in_layout_5(rig: &Rig, export: &str, retired: &[usize]) {
+    let file = format!("{export}/cut.json");
+    let mut cut: serde_json::Value = serde_json::from_str(&rig.shell.read(&file)).unwrap();
+    cut["version"] = 5.into();
+    cut.as_object_mut().unwrap().remove("claims");
+    retired.iter().for_each(|&shard| cut["shards"][shard]["retired"] = true.into());
+    rig.shell.write(&file, &cut.to_string());
+    fs::remove_file(rig.shell.path(export).join("claims.bin")).unwrap();
+}
+
 fn await_gone(rig: &Rig, shard: ShardId, height: Height) {
     let [payer, payee] = wallets(rig, shard.0, 500);
     eventually("that block is gone", || {
@@ -131,6 +142,11 @@ fn a_retired_shard_whose_last_blocks_no_source_has_is_a_gap_unless_backups_hold_
     back_up(&rig, 0, "backup");
     assert_eq!(export(&rig, "whole --from monday --backups backup")["completeness"], "whole");
     assert_eq!([payer, payee].map(balances(&rig, "whole")), [9_300, 700]);
+
+    rewrite_in_layout_5(&rig, "monday", &[1]);
+    shell.says(&format!("export tuesday --from monday {ARCHIVE}"), 1, "no source goes on from height");
+    assert_eq!(shell.json("export alone --from monday", 0)["completeness"], "base-only");
+    shell.says("init --dir new --balances monday", 0, "It may lack the last payments of retired shard 1");
 }
 
 #[test]
@@ -186,6 +202,44 @@ fn only_an_authorization_that_could_have_paid_a_credit_undoes_it_and_each_is_lis
         10,
         "line 4 of the export's debts.csv lists it, as `credit-undone`",
     );
+}
+
+#[test]
+fn a_base_of_layout_5_hands_on_its_credits_without_debits_until_those_are_counted() {
+    let rig = Rig::start(2);
+    let ([payer], [payee]) = (wallets(&rig, 0, 0), wallets(&rig, 1, WALLETS));
+    let [lagging, _other] = [0, 1].map(|shard| share(&rig, DATABASE, shard, 2));
+    drop(lagging);
+    run(&rig, &format!("pay --from {payer} --to {payee} --amount 700"), 0);
+    run(&rig, &format!("balance {payee}"), 0);
+    await_archive(&rig, DATABASE, &BOTH[1..]);
+    (0..2).for_each(|shard| back_up(&rig, shard, &format!("b{shard}")));
+    rig.shell.run(&format!("export old {ARCHIVE}"), 0);
+    rewrite_in_layout_5(&rig, "old", &[]);
+    rig.shell.run("export next --from old", 0);
+    for (name, (sources, borne)) in
+        [("next", 700), ("old --backups b1", 700), ("next --backups b0", 0)].iter().enumerate()
+    {
+        assert_eq!(export(&rig, &format!("{name} --from {sources}"))["shortfall"], *borne, "{sources}");
+        assert_eq!(balances(&rig, &name.to_string())(payee), 700, "{sources}");
+    }
+}
+
+#[test]
+fn blocks_that_a_newcomer_fetched_for_the_archives_are_counted() {
+    let rig = admin::start_planned(2, 1, |plan| plan.government.archives.push(Wallet(WALLETS).address().0));
+    let ([payer], [payee]) = (wallets(&rig, 0, 0), wallets(&rig, 0, WALLETS + 1));
+    (0..30).for_each(|_| assert_eq!(rig.pay(&[rig.fare(payer, payee, 10)])[0].word(), "paid"));
+    admin(&rig, "replace 0/2");
+    let line = format!("export last --backups backup --shortfalls-from {}", TREASURY.address());
+    let succeeds = |line: &str| rig.shell.command(line).output().unwrap().status.success();
+    eventually("a backup of it gives them all", || {
+        ["backup", "last"].iter().for_each(|it| drop(fs::remove_dir_all(rig.shell.path(it))));
+        succeeds("backup network/validators/standby-0 backup")
+            && succeeds(&line)
+            && balances(&rig, "last")(payee) == 300
+    });
+    assert!(keep_only_the_newest_snapshot(&rig, "backup") > 0);
 }
 
 #[test]

@@ -1,0 +1,8 @@
+# A closed card was open again, though a source showed its close (K10)
+
+- **Found by:** a review of the documents.
+- **How it showed:** a card was closed after an accepted gap, or in lost blocks before its account moved to a shard that survived.
+- **Cause:** nothing beyond the cut was read.
+- **Fix:** a card or a mandate is closed if a `Close` follows the gap, or a later state of its account lacks it. A hold stays open, since the debit that closed it is not counted.
+- **Cost:** a close that no source shows is still lost.
+- **Test:** `lost_tails::operations_after_lost_ones_keep_their_records_and_a_card_that_a_backup_shows_closed_stays_so`, and `lost_tails::all_that_follows_an_accepted_gap_is_listed_even_from_history_files`.
