@@ -2,6 +2,7 @@
 
 use crate::archived::Archived;
 use crate::backed_up::BackedUp;
+use crate::books::Base;
 use crate::rolling::Source;
 use anyhow::Result;
 use chain::Chain;
@@ -19,6 +20,24 @@ pub(crate) fn of_state(chain: &Chain) -> KeptHistory {
         blocks: (first.0..=tip.0).filter_map(|it| Some((Height(it), chain.final_hash(Height(it))?))).collect(),
         introductions: chain.lineage().since(Epoch(0)).to_vec(),
     }
+}
+
+/// For a base of states. Of a retired shard those have only the notice, which no archive may reach.
+pub(crate) fn inherit(base: &mut Base, earlier: Vec<KeptHistory>, archives: &[Archived]) -> Result<()> {
+    for (kept, earlier) in base.histories.iter_mut().zip(earlier) {
+        kept.roots.extend(earlier.roots);
+        kept.blocks.extend(earlier.blocks);
+        if kept.introductions.is_empty() {
+            kept.introductions = earlier.introductions;
+        }
+    }
+    for ((shard, kept), end) in (0..).map(ShardId).zip(&mut base.histories).zip(&base.ends) {
+        for archive in archives.iter().filter(|_| end.retired) {
+            let short = archive.reach(shard, Height(0))?.filter(|it| it.height < end.height);
+            kept.roots.extend(short.and_then(|it| Some((it.height, it.history?))));
+        }
+    }
+    Ok(())
 }
 
 /// Adds the blocks of each backup as far as the roots in `kept` vouch for them, and leaves out those that an archive proves.

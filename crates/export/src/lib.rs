@@ -86,7 +86,8 @@ pub fn from_remains(network: &Network, remains: &Remains, scratch: &Path, progre
         Some(earlier) if sources.bridge(&earlier.ends)? => earlier,
         earlier => match (sources.fitted(), earlier) {
             (Ok(fitted), Some(earlier)) if fitted.ends.iter().zip(&earlier.ends).any(is_behind) => earlier,
-            (Ok(fitted), _) => {
+            (Ok(mut fitted), earlier) => {
+                histories::inherit(&mut fitted, earlier.map(|it| it.histories).unwrap_or_default(), &archives)?;
                 // D7: only for the hashes of the blocks that no archive has.
                 sources.read_from(&Vec::from_iter(archives.iter().flat_map(Archived::last_blocks)))?;
                 fitted

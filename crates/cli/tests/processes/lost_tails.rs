@@ -124,6 +124,7 @@ fn a_retired_shard_whose_last_blocks_no_source_has_is_a_gap_unless_backups_hold_
     let rig = admin::start(2, 0);
     let (shell, archive) = (&rig.shell, Service::start(&rig, "archive"));
     let ([payer], [payee]) = (wallets(&rig, 1, 0), wallets(&rig, 0, WALLETS));
+    run(&rig, &format!("pay --from {} --to m0 --amount 9 --receipt early.json", wallets::<1>(&rig, 1, 500)[0]), 0);
     await_archive(&rig, DATABASE, &BOTH);
     archive.stop();
     shell.run(&format!("export monday {ARCHIVE}"), 0);
@@ -142,6 +143,8 @@ fn a_retired_shard_whose_last_blocks_no_source_has_is_a_gap_unless_backups_hold_
     back_up(&rig, 0, "backup");
     assert_eq!(export(&rig, "whole --from monday --backups backup")["completeness"], "whole");
     assert_eq!([payer, payee].map(balances(&rig, "whole")), [9_300, 700]);
+    shell.run("init --dir next --balances whole", 0);
+    shell.says(&format!("verify early.json --dir next --database {DATABASE}"), 0, "\ncarried over");
 
     rewrite_in_layout_5(&rig, "monday", &[1]);
     shell.says(&format!("export tuesday --from monday {ARCHIVE}"), 1, "no source goes on from height");
