@@ -80,8 +80,8 @@ fn a_suspended_network_takes_no_new_payment_and_keeps_its_leaders_until_it_is_re
     let [before, during] = [1, 2].map(|amount| rig.fare(wallet_in(&rig, 0), wallet_in(&rig, 1), amount));
     let first = rig.block_on(rig.client.pay(before.clone(), DEADLINE));
     rig.shell.events("admin suspend", 0);
-    rig.shell.says("status", 0, "SUSPENDED");
     rig.wait_until_all_are_current(SHARDS[0]);
+    rig.shell.says("status", 7, "SUSPENDED");
 
     let refused = rig.block_on(rig.client.pay(during.clone(), Duration::from_secs(4)));
     assert_eq!(refused, Payment::Unknown(Unknown::Refused(Refusal::Suspended)));
