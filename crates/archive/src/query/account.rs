@@ -98,7 +98,7 @@ impl Archive {
     ) -> Result<Page<Movement>, Error> {
         self.account(account, |account| {
             account.require(token)?;
-            let before = account.in_this_network(before);
+            let before = account.in_this_network(before)?;
             account.require_reached(before)?;
             let (items, newest) = account.page(Walk::Before(before), limit)?;
             let next = items.last().map(|last| last.cursor).filter(|_| items.len() == limit as usize);
@@ -110,8 +110,9 @@ impl Archive {
     /// movement once. It has no last page.
     pub fn feed(&self, account: Address, after: Cursor, limit: u32) -> Result<Page<Movement>, Error> {
         self.account(account, |account| {
+            let start = account.in_this_network(after)?;
             let ((mut items, mut newest), mut freshness) =
-                (account.page(Walk::After(account.in_this_network(after)), limit)?, account.freshness());
+                (account.page(Walk::After(start), limit)?, account.freshness());
             // G2: what a shard in doubt did after its mark may be shown later, so no later owner's movement may pass it.
             let must_wait = |it: &Movement| matches!(it.origin, Origin::Awaited(_)) || account.may_follow_doubt(it);
             if let Some(awaited) = items.iter().position(must_wait) {
@@ -188,9 +189,15 @@ impl Account<'_> {
         Ok(())
     }
 
-    /// D8: the position in a cursor of the network before this one means nothing here.
-    fn in_this_network(&self, cursor: Cursor) -> Cursor {
-        if self.coverage.continued_at.is_some_and(|opened| cursor.time() < opened) { Cursor::START } else { cursor }
+    /// D8: the position in a cursor of the network before this one means nothing here. But wrong clocks may have dated this
+    /// network's own movements before its opening.
+    fn in_this_network(&mut self, cursor: Cursor) -> Result<Cursor, Error> {
+        let is_early = self.coverage.continued_at.is_some_and(|opened| cursor.time() < opened);
+        Ok(if is_early && self.last_before(Time(cursor.time().0 + 1))? == Cursor::START {
+            Cursor::START
+        } else {
+            cursor
+        })
     }
 
     /// A cursor may come from an archive that has more. Going back from it would skip what this one lacks.

@@ -124,6 +124,10 @@ fn a_feed_goes_on_from_a_cursor_of_the_network_before() {
     books.catch_up(&world, SHARDS);
     let old = format!("{}-1-5000-0", (world.genesis.time - DAY).0).parse().unwrap();
     assert_eq!(books.archive.feed(address(0), old, 9).unwrap().items.len(), 1);
+
+    books.execute("UPDATE movements SET time = time - 3600000000");
+    let early = books.archive.feed(address(0), Cursor::START, 9).unwrap().next.unwrap();
+    assert_eq!(books.archive.feed(address(0), early, 9).unwrap().items, [], "one that is dated early is given once");
 }
 
 #[test]
