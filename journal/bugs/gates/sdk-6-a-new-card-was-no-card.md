@@ -11,3 +11,4 @@
 **Cost.** A second read for a key that is no card.
 
 **Test.** In `crates/cli/tests/processes/riders.rs`, `a_card_that_the_read_token_has_seen_is_not_refused_on_the_word_of_a_validator_that_lags`.
+Its first form restarted one validator from before the card, and passed without the fix too. It now uses a token that is ahead of all seven.

@@ -241,7 +241,7 @@ fn the_directory_of_the_network_before_a_recovery_is_ignored() {
     let directory = protocol::Directory { version: 9, ..earlier.network.genesis().directory.clone() };
     fs::create_dir_all(rig.shell.path("gate")).unwrap();
     fs::write(rig.shell.path("gate/directory"), codec::encode(&(now(), directory))).unwrap();
-    assert_eq!((Gate::start(&rig, &api.url, &token).ride(0, 250), debited(&rig, 0)), ("open".into(), 250));
+    assert_eq!((Gate::strict(&rig, &api.url, &token, "").ride(0, 250), debited(&rig, 0)), ("open".into(), 250));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use std::process::{Command, Stdio};
 
 const SHARD: ShardId = ShardId(0);
 
-fn header(committee: &Committee, height: u64) -> Header {
+pub fn header(committee: &Committee, height: u64) -> Header {
     let zero = Hash::ZERO;
     Header {
         shard: SHARD,
@@ -37,7 +37,7 @@ fn commit(header: Header) -> FinalHeader {
     FinalHeader { header, certificate: fixtures::certify(SHARD, statement, 0..QUORUM) }
 }
 
-fn receipt(transfer: Transfer, outcome: Outcome, header: Header) -> Receipt {
+pub fn receipt(transfer: Transfer, outcome: Outcome, header: Header) -> Receipt {
     let settlement = Settlement {
         id: transfer.id(),
         expiry: transfer.expiry,
@@ -66,7 +66,7 @@ fn proven(directory: &Directory) -> Value {
     json!({ "bytes": shown(directory)["bytes"], "reading": shown(&reading) })
 }
 
-fn genesis() -> Genesis {
+pub fn genesis() -> Genesis {
     fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }])
 }
 

@@ -1,13 +1,14 @@
 //! P23: riders at a gateway.
 
 use crate::credentials::both_paths;
-use crate::rig::{Rig, SHARD, eventually, seats_of};
+use crate::old_keys_at_the_gate::{genesis, header, receipt};
+use crate::rig::{Rig, eventually, seats_of};
 use crate::service::{Caller, gateway};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use fleet::Derived::{self, Merchant, Wallet};
 use gateway::credentials::{Signer, now_s};
-use protocol::fixtures::{card, debit};
-use protocol::{AccountAction, Authorize, NetworkId, PublicKey, SecretKey};
+use protocol::fixtures::{card, committee, debit};
+use protocol::{AccountAction, Authorize, Committees, NetworkId, Outcome, PublicKey, SecretKey, Zip215};
 use serde_json::json;
 use std::io::Write;
 use std::net::TcpStream;
@@ -85,20 +86,16 @@ fn a_riders_jwt_must_be_short_lived_well_signed_and_wanted() {
 fn a_card_that_the_read_token_has_seen_is_not_refused_on_the_word_of_a_validator_that_lags() {
     let (rig, key) = (Rig::start(1), SecretKey::derived("card", 0));
     let ((_gateway, api), network) = (gateway(&rig, "--riders"), rig.network.genesis().network);
-    let [owner, phone] = [&RIDER.key(), &key].map(|key| api.bearing(&jwt(key, network, 290)));
-    assert_eq!(status(&owner, RIDER, "balance"), 200);
-    let seats = rig.leader_first(SHARD);
-    rig.wait_until_all_are_current(SHARD);
-    rig.kill([seats[6]]);
-    let made = owner.operate(&rig.operation(RIDER, &RIDER.key(), card(key.public(), 500)));
-    rig.kill(seats[..6].iter().copied());
-    rig.restart([seats[6]]);
-    rig.status(seats[6]);
+    let phone = api.bearing(&jwt(&key, network, 290));
+    assert_eq!(status(&phone, RIDER, "balance"), 401);
 
-    let phone = phone.having_seen(&made);
-    assert_eq!(phone.get(&format!("/v1/accounts/{}/balance?wait_ms=3000", RIDER.address())).status, 504);
-    rig.restart(seats[..6].iter().copied());
-    assert_eq!(status(&phone, RIDER, "balance"), 200);
+    // Every validator lags behind the block that this token has seen, in which the card may have been made.
+    let ahead = header(&committee(rig.shard_of(RIDER)), 1 << 30);
+    let seen = receipt(protocol::fixtures::transfer(0, 1, 5, 0).transfer, Outcome::Declined, ahead);
+    let mut token = client::ReadToken::default();
+    token.observe_receipt(&seen.verify(&Committees::new(&genesis()), &Zip215).unwrap());
+    let path = format!("/v1/accounts/{}/balance?wait_ms=1000", RIDER.address());
+    assert_eq!(phone.with("Read-Token", token).get(&path).status, 504);
 }
 
 #[test]
@@ -125,6 +122,6 @@ fn cardholders_of_a_shard_that_is_down_keep_no_other_rider_out() {
         }
         api.bearing(&bearer).get(&format!("{path}?wait_ms=0")).json["code"] == "busy"
     });
-    assert_eq!(owner.pay(&rig.fare(RIDER, RIDER, 1)).status, 200);
+    assert_eq!(owner.submit(&rig.fare(RIDER, RIDER, 1), 30_000).status, 200);
     assert_eq!(phone.get(&format!("/v1/accounts/{}/history?wait_ms=30000", RIDER.address())).status, 501);
 }
