@@ -72,6 +72,34 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A restore that lost one table said "never executed" of a paid fare (waits-x5)](archive/waits-x5-a-table-that-was-not-restored.md)
 - [A merge deleted files that a backup needed, and a shop saw a card's total (files-1)](archive/files-1-a-review-of-files-and-operations.md)
 - [A dump that began as the first partition moved did not restore (files-2)](archive/files-2-a-dump-as-the-first-partition-moves.md)
+- [After a restore, old history files were renamed over new ones (books-1)](archive/books-1-old-files-over-new-ones.md)
+- [An archive without its last checkpoint exited with 0 (books-2)](archive/books-2-exit-0-without-a-checkpoint.md)
+- [A feed from a later time gave the present's fares (books-3)](archive/books-3-a-feed-that-began-early.md)
+- [A replica's readers lost the files that a merge had moved (books-4)](archive/books-4-a-replica-after-a-merge.md)
+- [A zeroed sector switched its page's checksum off (books-5)](archive/books-5-a-zeroed-sector.md)
+- [Two archives shared a folder (books-6)](archive/books-6-a-shared-folder.md)
+- [Totals counted fares in two days (books-7)](archive/books-7-a-fare-in-two-days.md)
+- [After a failover, rows were dropped that no listed file held (deps-1)](archive/deps-1-rows-dropped-after-a-failover.md)
+- [The manual gave `tcp_user_timeout` in seconds (deps-3)](archive/deps-3-tcp-user-timeout.md)
+- [A restore that lacked a partition's movements passed for whole (deps-5)](archive/deps-5-a-half-restored-partition.md)
+- [Two archives that are not apart (K11)](archive/K11-archives-that-are-not-apart.md)
+- [A lost write hides a transfer from the search by reference (K20)](archive/K20-a-lost-write.md)
+- [A list could lack an account's first movements, and pass for checked (K21)](archive/K21-first-movements.md)
+- [A flipped bit in SQLite's log went unnoticed (K22)](archive/K22-a-flipped-bit-in-the-log.md)
+- [A lost row of `committees` let keys that had left deny a transfer (K23)](archive/K23-a-lost-committee.md)
+- [`ANALYZE` in `sqlite3` makes a sound archive count as damaged (K24)](archive/K24-analyze-in-sqlite3.md)
+- [Going back to format 4 hid the history in files (K25)](archive/K25-going-back-after-files.md)
+- [The manual's queries counted merged rows twice (K26)](archive/K26-rows-counted-twice-in-files.md)
+- [Five tables were not checked for emptiness until the first purge (N3)](archive/N3-empty-tables-before-the-first-purge.md)
+- [After a move, a new day held the day before's fares (record-1)](archive/record-1-a-new-day-with-old-fares.md)
+- [An open poll showed a removed token or a closed card the next fare (sdk-5)](archive/sdk-5-a-poll-outlived-its-token.md)
+- [Merchants who waited for their feeds made a sound archive `archive-down` (stress-3)](archive/stress-3-idle-feeds.md)
+- [Both SDKs' feeds passed a gap in silence (tills-1)](archive/tills-1-feeds-passed-a-gap.md)
+- [A lagging archive forbade a payee its mandate (tills-3)](archive/tills-3-a-lagging-archive-forbade-a-payee.md)
+- [A back office could not look up its own close of a hold (tills-4)](archive/tills-4-a-payee-could-not-look-up-a-close.md)
+- [The link to PostgreSQL refused good PEM files (tills-8)](archive/tills-8-pem-files-for-postgres.md)
+- [Behind PgBouncer, a gateway believed a half-restored database (tills-9)](archive/tills-9-a-half-restore-behind-a-pooler.md)
+- [No statement of a stopped network's last day (tools-3)](archive/tools-3-the-last-day.md)
 
 ## Clients
 
@@ -108,6 +136,18 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [Silent damage to an archive's database dropped a line from a list (clients-x35)](clients/clients-x35-a-list-can-lack-a-damaged-line.md)
 - [Declined with a top-up's receipt in hand (known-10)](clients/known-10-declined-after-a-top-up.md)
 - [A false checkpoint made a true receipt invalid (second-x1)](clients/second-x1-a-short-receipt-and-a-false-checkpoint.md)
+- [`card replace` closed the card and issued none (cards-5)](clients/cards-5-replace-left-no-card.md)
+- [A `card replace` that was cut short never ended after 90 s (cards-8)](clients/cards-8-replace-could-not-be-run-again.md)
+- [The printed `pay --resend` worked only once (cards-11)](clients/cards-11-a-resend-worked-once.md)
+- [A folder that had resent a copy paid its order again (cards-x1)](clients/cards-x1-a-resent-copy-was-forgotten.md)
+- [A mandate was passed off as one that lasts longer (cards-x2)](clients/cards-x2-a-longer-valid-for.md)
+- [The same order from a second folder pays again (K1)](clients/k1-an-order-from-a-second-folder.md)
+- [A fare was declined after a top-up that its client saw final (K19)](clients/k19-the-17th-top-up.md)
+- [A gateway's false read token holds up later reads (K66)](clients/k66-a-false-read-token.md)
+- [After a close, the TypeScript SDK awaited no top-up (sdk-1)](clients/sdk-1-a-close-ended-the-wait.md)
+- [A running client could not look up a retired shard's receipts (sdk-7)](clients/sdk-7-a-retired-shard-was-asked.md)
+- [`payAll` paid its first item after an abort (sdk-9)](clients/sdk-9-paid-after-an-abort.md)
+- [Python looked up nothing while governance was down (tills-5)](clients/tills-5-look-ups-needed-governance.md)
 
 ## Clocks
 
@@ -119,6 +159,25 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A leap of block time left governance without a spare standby (clocks-x6)](clocks/clocks-x6-a-leap-left-no-spare-standby.md)
 - [Leaps of the clocks gave governance's liars the longest timeout (clocks-x7)](clocks/clocks-x7-leaps-lengthened-the-timeout.md)
 - [Wrong clocks in governance can keep a dead seat empty (clocks-x8)](clocks/clocks-x8-answers-that-seem-early.md)
+
+## Console
+
+- [A second tab made "tap again" pay twice (console-1)](console/console-1-two-tabs.md)
+- [A paid tap out was shown as denied (console-2)](console/console-2-a-capture-signed-anew.md)
+- [A double-click paid two fares (console-3)](console/console-3-a-double-click.md)
+- [A refused fare was paid in silence (console-4)](console/console-4-paid-in-silence.md)
+- [Old outcomes and balances stayed on the page (console-5)](console/console-5-old-outcomes-and-balances.md)
+- [An archive that was behind had "no debit or credit" (console-6)](console/console-6-an-archive-that-is-behind.md)
+- [A shard without a quorum was "still finalizing" (console-7)](console/console-7-still-finalizing.md)
+- [Another shard's Pause came under the pointer (console-8)](console/console-8-a-table-under-the-pointer.md)
+- [A verified balance lacked the transfer just verified (tills-7)](console/tills-7-a-balance-without-the-transfer.md)
+
+## Continuity
+
+- [The SDKs called a paid transfer of the old network invalid (gate-9)](continuity/gate-9-a-paid-transfer-was-invalid.md)
+- [The same order was paid again after a recovery (ops-3)](continuity/ops-3-an-order-was-paid-again.md)
+- [A recovered network called a paid fare never executed (ops-9)](continuity/ops-9-a-carried-fare-was-never-executed.md)
+- [A client of the old network was told "never executed", and paid again (sdk-4)](continuity/sdk-4-a-running-client-paid-again.md)
 
 ## Disks
 
@@ -136,6 +195,51 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [Blocks that waited for room on a full disk counted as held (disks-x9)](disks/disks-x9-blocks-in-memory-counted-as-held.md)
 - [Tests of backups took a block that is known for one that is written (disks-x30)](disks/disks-x30-tests-took-a-known-block-for-a-written-one.md)
 - [One flipped bit in the newest batch could still cost a rejoin (disks-x31)](disks/disks-x31-a-copy-that-was-not-used.md)
+
+## Export
+
+- [A stranger's mandate undid other people's credits (K6)](export/K6-a-strangers-mandate.md)
+- [A payee who had spent an undone credit was paid again (K7)](export/K7-a-spent-wage.md)
+- [A credit that a move sent on was counted twice, or missed (K8)](export/K8-credits-that-were-sent-on.md)
+- [Debits that followed a lost one were made again (K9)](export/K9-debits-after-a-lost-one.md)
+- [A closed card was open again, though a source showed its close (K10)](export/K10-a-closed-card.md)
+- [No old receipt could be checked if a backup was ahead of the archive (ops-1)](export/ops-1-receipts-beyond-the-archive.md)
+- [An export gave up fares that its backups held (ops-2)](export/ops-2-blocks-below-the-snapshot.md)
+- [An export panicked on a spare standby's backup (ops-5)](export/ops-5-a-standbys-backup.md)
+- [A nightly export passed over a retired shard's gap (ops-6)](export/ops-6-a-retired-shards-gap.md)
+- [The last export forgot the credits without debits that its base listed (ops-8)](export/ops-8-a-bases-credits.md)
+- [A retired shard's true receipts were called forgeries (tools-1)](export/tools-1-a-retired-shards-receipts.md)
+- [An export dropped a retired shard's last fares, which its backups held (tools-2)](export/tools-2-a-retired-shards-day.md)
+- [An export missed the credits that had moved to history files (tools-5)](export/tools-5-credits-in-files.md)
+- [After a second recovery, the first network's receipts were invalid (tools-6)](export/tools-6-a-second-recovery.md)
+
+## Gates
+
+- [A gate said "use another gate", and charged the rider who did (gate-1)](gates/gate-1-use-another-gate.md)
+- [A Rust gate had a card sign before it had heard governance (gate-2)](gates/gate-2-signed-before-governance.md)
+- [After a recovery, the Rust example gate charged and did not open (gate-3)](gates/gate-3-the-old-directory.md)
+- [One old fare and one hung gateway turned half of the riders away (gate-4)](gates/gate-4-a-hung-spare-gateway.md)
+- [Gates gave free rides on `needs-upgrade` (gate-5)](gates/gate-5-needs-upgrade.md)
+- [After a recovery, every card that tapped in the outage was barred (gate-6)](gates/gate-6-barred-after-a-recovery.md)
+- [One validator's `NotListed` put a Rust gate out of service (gate-7)](gates/gate-7-one-validator-shut-the-gate.md)
+- [A hold of 48 hours denied every card (gate-8)](gates/gate-8-a-hold-of-48-hours.md)
+- [A proxy's 403 was no refusal (gate-10)](gates/gate-10-a-proxys-403.md)
+- [With no room for a receipt, a gate charged and stayed shut (gate-11)](gates/gate-11-no-room-for-the-receipt.md)
+- [Rust's `tap` charged the whole hold (gate-12)](gates/gate-12-tap-charged-a-hold.md)
+- [A signature in upper case was paid, and the gate said `unknown` (gate-14)](gates/gate-14-upper-case.md)
+- [An owed ride went to whoever showed the card's address (gate-x1)](gates/gate-x1-an-owed-ride-for-anybody.md)
+- [A change of price charged both prices (gate-x2)](gates/gate-x2-a-change-of-price.md)
+- [A new gate's folder was not synced into its parent (gate-x3)](gates/gate-x3-an-unsynced-parent.md)
+- [A rider who walks to another gate after `unknown` can pay at both (K2)](gates/K2-a-rider-who-walks-away.md)
+- [Without `flock`, two TypeScript gates shared a folder (K4)](gates/K4-two-gates-on-one-folder.md)
+- [A stale verdict of overload could end a fare as `busy` (N2)](gates/N2-a-stale-verdict-of-overload.md)
+- [One damaged fare killed the TypeScript gate (sdk-2)](gates/sdk-2-a-damaged-expiry.md)
+- [One tap under a clock that was ahead kept a gate out of service (sdk-3)](gates/sdk-3-a-clock-that-was-ahead.md)
+- [A card that the read token had seen was told that it is no card (sdk-6)](gates/sdk-6-a-new-card-was-no-card.md)
+- [One gateway's lasting refusal ended a TypeScript call (sdk-8)](gates/sdk-8-a-lasting-refusal.md)
+- [Cardholders of one stalled shard locked out all riders (stress-1)](gates/stress-1-a-stalled-shards-cardholders.md)
+- [One tap above a credential's limit shut that card out at every price (tills-2)](gates/tills-2-a-refused-price.md)
+- [A gate opened on an owed hold that had seconds left (tills-11)](gates/tills-11-a-hold-that-ends-in-mid-journey.md)
 
 ## History
 
@@ -251,6 +355,39 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [The last two validators that saw many power cuts were replaced (muster-x33)](muster/muster-x33-the-last-two-that-saw-the-power-cuts.md)
 - [Power cuts that were dated ahead counted against two seats (muster-x34)](muster/muster-x34-power-cuts-dated-ahead.md)
 
+## Office
+
+- [A lagging list has a payout paid twice (cards-1)](office/cards-1-a-lagging-list.md)
+- [A paid payout is "Nothing was paid" (cards-4)](office/cards-4-nothing-was-paid.md)
+- [A denied `prepare` locks money and blocks its lines (cards-7)](office/cards-7-a-denied-prepare.md)
+- [A refund ignores its timeout, and starves (cards-9)](office/cards-9-a-refund-that-starves.md)
+- [`collect` denies a mandate that is final (cards-10)](office/cards-10-a-final-mandate-is-denied.md)
+- [`holds release` succeeds with a dead archive (cards-12)](office/cards-12-release-with-a-dead-archive.md)
+- [Two tills refund one fare twice (K3)](office/K3-two-tills-refund-twice.md)
+- [The libraries pay a payout again in a recovered network (K5)](office/K5-a-payout-after-a-recovery.md)
+- [A gateway hides a refund, and it is paid again (K13)](office/K13-a-gateway-hides-a-refund.md)
+- [A killed `prepare` leaves a spare hold (K56)](office/K56-a-spare-hold.md)
+- [A payout that was lost with its holds is called paid (ops-4)](office/ops-4-a-lost-payout.md)
+- ["Per 1month" is no calendar month (small-2)](office/small-2-a-month-of-30-days.md)
+- [A lapsed card has "left 100" (small-3)](office/small-3-a-lapsed-card.md)
+- [Holds that were made in a gap stay locked (tools-4)](office/tools-4-holds-of-a-gap.md)
+
+## Operators
+
+- [A suspended network looked well (admin-1)](operators/admin-1-a-suspended-network-looked-well.md)
+- [A restored issuer's folder brought a revoked credential back (admin-2)](operators/admin-2-a-restored-issuer-unrevoked.md)
+- [`up` tended nothing until every validator was ready (admin-3)](operators/admin-3-up-tended-nothing-until-ready.md)
+- [`roll` went on past validators that never came back (admin-5)](operators/admin-5-roll-went-past-the-replaced.md)
+- [Ctrl-C left a command unsaved, so it was done twice (admin-6)](operators/admin-6-ctrl-c-left-a-command-unsaved.md)
+- [Validators that were cut off counted as ready (admin-7)](operators/admin-7-cut-off-validators-were-ready.md)
+- [`roll` missed a shard that was added meanwhile (admin-8)](operators/admin-8-roll-missed-a-new-shard.md)
+- [A gateway whose token file was gone refused every gate, and was ready (admin-9)](operators/admin-9-a-missing-token-file.md)
+- [`add-shard` said done, and the shard got no bucket (admin-11)](operators/admin-11-a-new-shard-without-buckets.md)
+- [A `suspend` that `reopen` overtook said done (admin-12)](operators/admin-12-an-overtaken-suspend.md)
+- [A stuck order dropped out of its metric (admin-13)](operators/admin-13-a-stuck-order-left-its-metric.md)
+- [An archive's pod could not read its contacts (deps-4)](operators/deps-4-an-archives-pod-lacked-its-contacts.md)
+- [One site in three spellings was three sites (small-1)](operators/small-1-one-site-three-spellings.md)
+
 ## Promises
 
 - [A read without a token left out the fare just paid (promises-6)](promises/promises-6-a-read-without-a-token.md)
@@ -261,6 +398,14 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A shard without a quorum keeps its load (promises-11)](promises/promises-11-a-stalled-shard-keeps-its-load.md)
 - [A validator that missed its shard's retirement kept its key (promises-12)](promises/promises-12-a-missed-retirement.md)
 - [The archive let a retired shard go too soon, and told it too seldom (promises-13, promises-12)](promises/promises-13-the-archive-signed-too-soon.md)
+
+## Python
+
+- [A signal made the Python SDK lose an outcome, and wait for ever (deps-2)](python/deps-2-a-signal-lost-an-outcome.md)
+- [Python could not settle a payment that lapsed unsent (gate-13)](python/gate-13-a-lapsed-payment.md)
+- [Python failed a retired shard's true receipt (K27)](python/k27-a-retired-shards-receipt.md)
+- [`pay_all` dropped its outcomes when the callback raised (N1)](python/n1-pay-all-dropped-outcomes.md)
+- [A mandate with no payees was a card, and a cut statement a bad answer (sdk-x1)](python/sdk-x1-an-empty-mandate.md)
 
 ## Rescue
 
@@ -323,6 +468,16 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A change of governance's keys that a shard had missed was not counted (stops-x12)](stops/stops-x12-a-change-that-nobody-counted.md)
 - [Old keys of governance ended a standby's doubt (stops-x20)](stops/stops-x20-old-keys-ended-a-standbys-doubt.md)
 - [A shard that was being added heeded no preview, once two keys had left governance (stops-x30)](stops/stops-x30-an-added-shard-heeds-no-preview.md)
+- [Moving a busy payer's bucket stops its whole shard (stress-2)](stops/stress-2-moving-a-busy-payer-stops-its-shard.md)
+
+## Tables
+
+- [`credential revoke` skipped the rows above a heading (admin-4)](tables/admin-4-revoke-skipped-rows.md)
+- [A row that was put out of use was paid (cards-2)](tables/cards-2-a-row-put-out-of-use-was-paid.md)
+- [A payout dropped good rows in silence (cards-3)](tables/cards-3-rows-were-dropped-in-silence.md)
+- [A typed `1,200` was paid as 1 (cards-6)](tables/cards-6-a-typed-thousands-comma.md)
+- [`# old, 7` was taken for a comment (K28)](tables/k28-a-comment-with-an-amount.md)
+- [An unknown heading was called a bad address (small-4)](tables/small-4-an-unknown-heading.md)
 
 ## Tests
 
