@@ -69,6 +69,13 @@ pub static UNSIGNED: LazyLock<Vec<PeerMessage>> = LazyLock::new(|| {
         Membership::Health(health()),
         Membership::Heard(leadership),
         Membership::Probe,
+        Membership::WantRights,
+        Membership::Rights(Box::new(protocol::wire::Rights {
+            directory_version: 1,
+            access_keys: vec![protocol::fixtures::access_key().public()],
+            roles: [(protocol::fixtures::access_key().public(), protocol::Roles::READ)].into_iter().collect(),
+            operators: protocol::Operators { keys: Vec::new(), threshold: 1 },
+        })),
         Membership::AmSpare([7; 16]),
         Membership::StillSpare([7; 16]),
         Membership::WantBulletin { version: 0, known: [epoch; 2] },

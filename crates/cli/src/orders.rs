@@ -87,7 +87,7 @@ pub fn pending(state: &Governance) -> Vec<Order> {
             role if role.is_draining() && is_empty && !state.is_archived(shard) => {
                 let what = format!("{} shard {shard}", if role == Role::Retiring { "retire" } else { "drain" });
                 let waits_for =
-                    "the archives to sign for its last blocks, which takes them and its validators running".into();
+                    "the archives to sign for its last blocks, which takes enough of them listed, and them and its validators running".into();
                 return Some(Order { waits_for, ..order(None, vec![shard], what, String::new()) });
             }
             _ => return None,

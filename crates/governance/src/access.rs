@@ -1,7 +1,8 @@
 //! V4: access keys and their roles. Governance holds the original of the table, and sends it whole at every change.
 
 use crate::Governance;
-use protocol::{Change, Order, PublicKey, RoleTable, Roles, ShardId};
+use protocol::wire::Rights;
+use protocol::{Change, Order, PublicKey, RoleTable, Roles, Rules, ShardId};
 
 impl Governance {
     /// Every listed key, with its roles.
@@ -39,6 +40,24 @@ impl Governance {
             let shards: Vec<_> = self.directory.shards().collect();
             shards.into_iter().for_each(|shard| self.order(shard, Order::Roles(table.clone())));
             self.extension.roles = table;
+            self.date_rights();
+        }
+    }
+
+    /// For a validator that no stream reaches.
+    pub fn rights(&self) -> Option<Rights> {
+        (self.rules() >= Rules::V6).then(|| Rights {
+            directory_version: self.directory.version,
+            access_keys: self.directory.access_keys.clone(),
+            roles: self.extension.roles.clone(),
+            operators: self.operators.clone(),
+        })
+    }
+
+    /// After the orders that change them, so that a shard which has this directory has obeyed those.
+    pub(crate) fn date_rights(&mut self) {
+        if self.rules() >= Rules::V6 {
+            self.change(Change::Challenge);
         }
     }
 }

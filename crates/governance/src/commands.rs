@@ -98,6 +98,7 @@ impl Governance {
         if self.rules() >= Rules::V5 {
             self.extension.has_published_operators = true;
             Vec::from_iter(self.ledger_shards()).into_iter().for_each(|shard| self.tell_shard_of_operators(shard));
+            self.date_rights();
         }
     }
 

@@ -4,7 +4,10 @@ use crate::planner::Planner;
 use crate::policy::STALLS_TOO_MANY;
 use crate::{Act, Cause, Governance, Verdict};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Change, Charter, Committee, Height, Member, PublicKey, SEATS, Scope, Seat, ShardId, StreamEntry, Time};
+use protocol::archives::{MIN_ARCHIVES, WAIVER};
+use protocol::{
+    Change, Charter, Committee, Height, Member, PublicKey, Rules, SEATS, Scope, Seat, ShardId, StreamEntry, Time,
+};
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -136,14 +139,24 @@ impl Governance {
         !self.is_moving(shard) && !self.may_carry_credits(shard)
     }
 
-    /// N3: whether the archives have every block of an emptied shard that its retirement notice would cover.
+    /// N3: whether the archives have every block of an emptied shard that its retirement notice would cover. Its validators
+    /// say so, since only they know whether the network may do without archives. Before rules 6, an empty list was enough.
     pub fn is_archived(&self, shard: ShardId) -> bool {
-        self.directory.archives.is_empty() || self.shard(shard).archived >= self.settling.flush(shard).history.height
+        self.rules() < Rules::V6 && self.directory.archives.is_empty()
+            || self.shard(shard).archived >= self.settling.flush(shard).history.height
     }
 
-    /// N3: what validators have said so far is not about a new archive.
+    /// N3: what validators have said so far is not about a new archive, nor about those that are missing once history is kept.
     pub(crate) fn set_archives(&mut self, keys: Vec<PublicKey>) {
-        if keys.iter().any(|key| !self.directory.archives.contains(key)) {
+        let listed = &self.directory.archives;
+        let mut added = keys.iter().filter(|key| !listed.contains(key));
+        let now_lacks_some = listed.contains(&WAIVER) && !keys.contains(&WAIVER) && keys.len() < MIN_ARCHIVES;
+        let asks_for_more = if self.rules() < Rules::V6 {
+            added.next().is_some()
+        } else {
+            now_lacks_some || added.any(|key| *key != *WAIVER)
+        };
+        if asks_for_more {
             self.archive_added_at = self.time;
             for shard in self.ledger_shards().collect::<Vec<_>>() {
                 self.shard_mut(shard).archived = Height(0);

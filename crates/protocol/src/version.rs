@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// In the hello of every link. It rises when the messages change, and with new rules, by one in a release. A build
-/// speaks the last release's too (U6). Versions 5 and 6 have the same messages.
+/// speaks the last release's too (U6). What version 6 adds is sent only under rules 6.
 pub const LINK_VERSION: u16 = 6;
 
 /// The rules by which a shard's blocks execute. A genesis's `version` names those of height 0, and operators raise

@@ -1,5 +1,6 @@
 //! `ridgeline admin`: what operators tell governance (G1), and what it has decided.
 
+mod access;
 mod actions;
 mod decisions;
 mod files;
@@ -70,7 +71,11 @@ enum Verb {
     Submit(send::SubmitArgs),
     Decisions(decisions::Args),
     /// Follow all pending orders until they are done
-    Watch,
+    Watch {
+        /// Instead, wait until every validator has the present access keys, roles and operators
+        #[arg(long)]
+        access: bool,
+    },
     /// Show the policy, the operators and the access keys
     Settings,
 }
@@ -96,7 +101,16 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             Verb::ShortMuster(args) => admin.short_muster(&args).await,
             Verb::Decisions(args) => decisions::list(&args, &admin.state().await?, terminal),
             Verb::Settings => decisions::settings(&admin.state().await?, terminal),
-            Verb::Watch => {
+            Verb::Watch { access: true } => {
+                let state = admin.state().await?;
+                if let Err(code) = admin.confirm_rights(&state).await.and_then(|()| admin.confirm_operators(&state)) {
+                    return Ok(code);
+                }
+                let words = "Every validator has the present access keys, roles and operators.";
+                terminal.result(serde_json::json!({ "event": "done" }), words);
+                Ok(Code::Done)
+            }
+            Verb::Watch { access: false } => {
                 admin.state().await?;
                 if admin.follow(None).await.is_none() {
                     return Ok(admin.leave_unfinished("orders are still pending, or governance does not answer"));

@@ -1,6 +1,6 @@
 //! What becomes of a command once it is sent, however this process ends.
 
-use super::{Admin, decisions};
+use super::{Admin, access, decisions};
 use crate::saving::save_new;
 use crate::terminal::Code;
 use anyhow::Result;
@@ -72,10 +72,11 @@ impl Admin<'_> {
         let json = json!({ "event": "decided", "decision": decisions::Entry::of(decision) });
         self.terminal.result(json, decisions::Entry::of(decision).outline());
         if !no_wait {
-            let began = Instant::now();
-            let followed = tokio::select! { state = self.follow(Some(number)) => state, () = stop => None };
+            let (began, mut stop) = (Instant::now(), pin!(stop));
+            let unfinished = || self.leave_unfinished(&format!("decision {number} was made, so do not give it anew"));
+            let followed = tokio::select! { state = self.follow(Some(number)) => state, () = &mut stop => None };
             let Some(state) = followed else {
-                return self.leave_unfinished(&format!("decision {number} was made, so do not give it anew"));
+                return unfinished();
             };
             let is_overtaken =
                 decision.outcome.iter().flatten().any(|it| *it == Act::SetSuspended(!state.is_suspended()));
@@ -86,6 +87,16 @@ impl Admin<'_> {
                 );
                 self.terminal.result(json!({ "event": "called-off", "decision": number }), words);
                 return Code::Failed;
+            }
+            if access::may_take_rights(decision) {
+                let confirmed =
+                    tokio::select! { it = self.confirm_rights(&state) => it, () = stop => Err(unfinished()) };
+                let sets_operators = decision.outcome.iter().flatten().any(|it| matches!(it, Act::SetOperators(_)));
+                if let Err(code) =
+                    confirmed.and_then(|()| if sets_operators { self.confirm_operators(&state) } else { Ok(()) })
+                {
+                    return code;
+                }
             }
             let seconds = began.elapsed().as_secs_f64();
             let json = json!({ "event": "done", "decision": number, "seconds": seconds });

@@ -147,7 +147,7 @@ impl Admin<'_> {
     }
 
     async fn show_plan(&self, action: &Action, state: &Governance) -> Code {
-        let of_history = match history::judge(action, self.network.genesis(), &state.directory().archives) {
+        let of_history = match history::judge(action, self.network.genesis(), state) {
             Ok(warning) => warning.map(String::from),
             Err(why) => return self.refuse(why),
         };

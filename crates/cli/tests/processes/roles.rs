@@ -1,8 +1,11 @@
 //! V4: the access keys that `init` makes, and the commands that change their roles.
 
 use crate::admin::{admin, start_planned};
-use crate::rig::eventually;
+use crate::rig::{eventually, seat};
 use crate::service::Service;
+use client::{Question, Unknown};
+use protocol::wire::Refusal;
+use protocol::{AccessRole, Height};
 use serde_json::json;
 
 #[test]
@@ -41,4 +44,21 @@ fn each_key_sees_only_what_its_roles_allow_and_is_told_which_it_lacks() {
         admin(&rig, &format!("set-roles {key} read,follow"));
     }
     assert!(warns());
+}
+
+#[test]
+fn a_stalled_shard_hears_that_a_role_is_gone_and_the_command_names_those_who_cannot_show_it() {
+    let rig = start_planned(1, 0, |_| ());
+    rig.kill((4..7).map(seat));
+    let take = format!("admin set-roles {} read", rig.network.access_key().unwrap().public());
+    let unconfirmed = &rig.shell.events(&take, 6).pop().unwrap()["validators"];
+    let names = |doubt: &str, name: &str| unconfirmed[doubt].as_array().unwrap().contains(&json!(name));
+    assert!(names("behind", "0/0") && names("silent", "0/6"), "{unconfirmed}");
+    let lacks = Err(Unknown::Refused(Refusal::Lacks(AccessRole::Follow)));
+    let refuses = |index| rig.ask(seat(index), Question::Blocks(Height(1))) == lacks;
+    eventually("those who run refuse it", || (0..4).all(refuses));
+
+    rig.restart((4..7).map(seat));
+    rig.shell.says("admin watch --access --timeout 100", 0, "Every validator");
+    eventually("all refuse it", || (0..7).all(refuses));
 }

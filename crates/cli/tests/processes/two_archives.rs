@@ -3,26 +3,30 @@
 use crate::admin::{self, admin};
 use crate::archives::{assert_archived, has_first_block, short_log};
 use crate::history::{DATABASE, key, pay_until_first_block_is_gone, replace_database, wait_for_archive};
-use crate::rig::{MERCHANTS, Rig, SHARD, WALLETS, eventually, seat, seats_of};
+use crate::rig::{DEADLINE, MERCHANTS, Rig, SHARD, WALLETS, eventually, seat, seats_of};
 use crate::service::Service;
 use crate::shell::Shell;
 use archive::fixtures::Postgres;
 use client::{Payment, Question, Unknown};
 use fleet::{Accounts, Derived};
 use node::NodeConfig;
-use protocol::Height;
 use protocol::archives::WAIVER;
 use protocol::wire::Refusal;
+use protocol::{Height, ShardId};
 use rustix::process::Signal;
 use serde_json::json;
 use std::fs;
 
 /// A real network, whose genesis lists that many archives. `0.key` to `2.key` hold archives' keys.
 fn start(archives: u64) -> Rig {
+    start_shards(1, archives)
+}
+
+fn start_shards(shards: usize, archives: u64) -> Rig {
     let desk = Shell::new();
     let accounts = (0..WALLETS).map(Derived::Wallet).chain((0..MERCHANTS).map(Derived::Merchant));
     desk.write("balances.csv", &accounts.map(|it| format!("{},100000\n", it.address())).collect::<String>());
-    let rig = admin::start_planned(1, 0, |plan| {
+    let rig = admin::start_planned(shards, 0, |plan| {
         plan.accounts = Accounts::Csv(desk.path("balances.csv"));
         plan.government.archives = (0..archives).map(|number| key(number).public()).collect();
         short_log(&mut plan.config);
@@ -241,4 +245,35 @@ fn init_lists_two_archives_for_a_real_network_unless_it_is_told_to_lose_history(
         assert_eq!((listed.len(), listed.contains(&WAIVER), run.len(), has_own), expected, "{options}");
         assert!(run.iter().all(|it| listed.contains(&node::key_file::read(&it.key_file).unwrap().public())));
     }
+}
+
+#[test]
+fn a_shard_keeps_its_history_for_archives_that_are_listed_and_get_their_access_key_after_its_retirement() {
+    let (rig, shard) = (start_shards(2, 0), ShardId(1));
+    let state = || rig.block_on(rig.client.governance(DEADLINE)).unwrap().state;
+    let payments = rig.pay(&rig.fares(50));
+    rig.shell.says("admin drain 1 --no-wait --timeout 100", 0, "keep their folders");
+    eventually("its buckets have settled", || state().is_unneeded(shard));
+    assert_eq!(state().role_in_words(shard).unwrap(), "draining");
+    rig.kill(seats_of(shard));
+    eventually("it is marked stalled", || state().directory().is_stalled(shard));
+    rig.shell.says("admin retire 1 --timeout 100", 8, "add-archive");
+
+    rig.restart(seats_of(shard));
+    admin(&rig, "retire 1");
+    fs::remove_file(rig.shell.path("network/archives-access.key")).unwrap();
+    let granted = rig.shell.json("keygen network/archives-access.key", 0)["key"].as_str().unwrap().to_owned();
+    admin(&rig, &format!("grant-access {granted} --roles read,follow"));
+
+    // They hear of a role that is taken away too, but nobody can show that.
+    let take = format!("admin set-roles {} read", rig.network.access_key().unwrap().public());
+    rig.shell.says(&take, 6, "retired and waiting for the archives: 1/0");
+    let lacks = Err(Unknown::Refused(Refusal::Lacks(protocol::AccessRole::Follow)));
+    eventually("all refuse it", || seats_of(shard).all(|id| rig.ask(id, Question::Blocks(Height(1))) == lacks));
+
+    (0..2).for_each(|number| drop(admin(&rig, &format!("add-archive {}", key(number).public()))));
+    let _archives = [archive(0, DATABASE), archive(1, "second.sqlite")].map(|line| Service::start(&rig, &line));
+    eventually("its validators have left", || seats_of(shard).all(|id| !rig.network.can_run(id)));
+    assert_archived(&rig, DATABASE, &payments);
+    rig.shell.says("admin watch --access --timeout 100", 0, "Every validator");
 }

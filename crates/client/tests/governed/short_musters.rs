@@ -373,3 +373,18 @@ fn one_command_is_enough_when_the_adopted_block_ends_the_epoch() {
     assert!(assert_goes_on(&mut network, &back) < secs(2));
     pay(&mut network, A, B);
 }
+
+#[test]
+fn a_shard_that_was_down_while_the_operators_changed_learns_of_them_from_governance() {
+    let mut network = Network::start_with(Rules::V6, Setting::paused(1, 0));
+    network.is_quiet = true;
+    let back = cut_power(&mut network);
+    let heir = SecretKey::derived("heir", 0);
+    network.carry_out(Action::SetOperators { operators: Operators { keys: vec![heir.public()], threshold: 1 } });
+    network.wait(secs(10));
+    let mut signed = SignedCommand::unsigned(draft(&network));
+    assert_eq!(send(&mut network, &fixtures::endorse(signed.command.clone())), invalid(Invalid::NoQuorum));
+    signed.sign(&heir);
+    assert_eq!(send(&mut network, &signed), Ok(()));
+    assert_goes_on(&mut network, &back);
+}

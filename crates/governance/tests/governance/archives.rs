@@ -260,3 +260,33 @@ fn a_dead_seat_that_a_stalled_shard_held_up_does_not_wait_for_the_backfill_after
     assert_eq!(run(&mut bench, 30, Some(60_000)), (1, false));
     assert_eq!(run(&mut bench, 60, None), (1, true));
 }
+
+fn bench_listing(rules: Rules, listed: &[PublicKey]) -> Bench {
+    Bench::new(2, |genesis| {
+        (genesis.version, genesis.directory.archives) = (rules.0, listed.into());
+        genesis.constitution.policy.paused = true;
+    })
+}
+
+#[test]
+fn an_empty_list_of_archives_gives_no_history_up_except_under_the_released_rules() {
+    for (rules, refusal) in [(Rules::V5, None), (Rules::V6, Some(Refused::Unarchived(B)))] {
+        let mut bench = bench_listing(rules, &[]);
+        empty(&mut bench, Action::Drain { shard: B }, |_| ());
+        bench.run(9, |_, _, seen| stall_b(seen));
+        assert_eq!(bench.state.is_done(1), refusal.is_none());
+        assert_eq!(bench.state.plan(&Action::Retire { shard: B }).err(), refusal);
+    }
+}
+
+#[test]
+fn keeping_history_voids_what_validators_have_said_and_losing_it_does_not() {
+    let waiver = *archives::WAIVER;
+    let mut bench = bench_listing(Rules::V6, &[SecretKey::derived("archive", 0).public()]);
+    empty(&mut bench, Action::Drain { shard: B }, |_| ());
+    bench.run(1, |_, _, seen| seen.archived = LAST);
+    bench.command(Action::AddArchive { key: waiver });
+    assert!(bench.state.is_archived(B));
+    bench.command(Action::RemoveArchive { key: waiver });
+    assert!(!bench.state.is_archived(B));
+}

@@ -1,7 +1,7 @@
 //! Between governance and single validators, beside the streams.
 
 use super::Leadership;
-use crate::{Bulletin, Epoch, Introduction, ShardId, SignedHealth};
+use crate::{Bulletin, Epoch, Introduction, Operators, PublicKey, RoleTable, ShardId, SignedHealth};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,4 +25,17 @@ pub enum Membership {
     AmSpare([u8; 16]),
     /// The answer, only if the sender's final state holds that report and has given the asker no shard.
     StillSpare([u8; 16]),
+    /// V4: to governance, from a validator of rules 6 or later to which no stream brings the directory that it knows.
+    WantRights,
+    /// The answer, from the sender's final state.
+    Rights(Box<Rights>),
+}
+
+/// V4, R8: who may do what. From rules 6 on, each change makes a new directory, so the version tells which is newer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rights {
+    pub directory_version: u64,
+    pub access_keys: Vec<PublicKey>,
+    pub roles: RoleTable,
+    pub operators: Operators,
 }

@@ -9,7 +9,7 @@ mod peer;
 pub use archived::Archived;
 pub use client::{Leadership, Refusal, Reply, Request, Status, ValidatorState};
 pub use floor::{FloorCheck, FloorMessage, Outsider, Witnessed};
-pub use governance::Membership;
+pub use governance::{Membership, Rights};
 pub use peer::{
     Audience, CatchUp, ConsensusMessage, Heartbeat, MusterAnswer, PeerMessage, Proposal, Relay, RollAnswer, Subscriber,
     Word,

@@ -1,29 +1,47 @@
-//! V4: who may see what. Roles are those of the last final block, so a validator that lags has nothing to show from
-//! after a role was taken away.
+//! V4: who may see what. Roles are those of the last final block, unless governance has told of newer ones. So a validator
+//! that lags has nothing to show from after a role was taken away.
 
 use crate::{ClientId, Output};
 use chain::Chain;
-use protocol::wire::{Refusal, Reply, Request};
+use protocol::wire::{Refusal, Reply, Request, Rights};
 use protocol::{AccessRole, PublicKey, Reading};
 use std::collections::BTreeMap;
 
-/// The access key of each connection.
 #[derive(Default)]
-pub struct Access(BTreeMap<ClientId, PublicKey>);
+pub struct Access {
+    /// The access key of each connection.
+    keys: BTreeMap<ClientId, PublicKey>,
+    /// By governance's own word, beside the stream.
+    told: Option<Rights>,
+}
 
 impl Access {
     pub fn connect(&mut self, client: ClientId, key: PublicKey) {
-        self.0.insert(client, key);
+        self.keys.insert(client, key);
     }
 
     pub fn forget(&mut self, client: ClientId) {
-        self.0.remove(&client);
+        self.keys.remove(&client);
+    }
+
+    pub fn learn(&mut self, rights: Rights) {
+        if self.told.as_ref().is_none_or(|told| told.directory_version < rights.directory_version) {
+            self.told = Some(rights);
+        }
+    }
+
+    pub fn newer_than(&self, chain: &Chain) -> Option<&Rights> {
+        self.told.as_ref().filter(|told| told.directory_version > chain.directory().version)
     }
 
     pub fn require(&self, client: ClientId, role: AccessRole, chain: &Chain) -> Result<(), Refusal> {
+        let (listed, table) = match self.newer_than(chain) {
+            Some(told) => (&told.access_keys, &told.roles),
+            None => (&chain.directory().access_keys, chain.tip().roles()),
+        };
         // A bulletin can let a new key in before the stream has brought its roles.
-        let key = self.0.get(&client).filter(|key| chain.directory().access_keys.contains(key));
-        let roles = chain.tip().roles().of(key.ok_or(Refusal::NotReady)?);
+        let key = self.keys.get(&client).filter(|key| listed.contains(key));
+        let roles = table.of(key.ok_or(Refusal::NotReady)?);
         if roles.has(role) { Ok(()) } else { Err(Refusal::Lacks(role)) }
     }
 

@@ -51,6 +51,7 @@ pub struct Bulletins {
     /// The retired keys that are connected and wait for an answer, each once, with what it last asked.
     line: VecDeque<(PublicKey, (u64, [Epoch; 2]))>,
     line_due: Moment,
+    pub rights: super::RightsTally,
 }
 
 impl Bulletins {

@@ -5,12 +5,14 @@ mod leaps;
 mod load;
 mod lookout;
 mod reporter;
+mod rights;
 pub mod roster;
 
 pub use bulletins::Bulletins;
 pub use leaps::Leaps;
 pub use lookout::Lookout;
 pub use reporter::Reporter;
+pub use rights::RightsTally;
 
 use protocol::Moment;
 

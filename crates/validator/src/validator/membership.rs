@@ -1,6 +1,7 @@
 //! What this validator tells governance, and how it follows governance's word.
 
 use super::Validator;
+use crate::membership::RightsTally;
 use crate::{Event, Output};
 use protocol::wire::{Membership, PeerMessage};
 use protocol::{
@@ -43,6 +44,16 @@ impl Validator {
                 }
             }
             (Membership::StillSpare(nonce), Some(_)) => self.on_still_spare(from, nonce, &governance),
+            (Membership::WantRights, _) => {
+                if let Some(rights) = self.blocks.chain().governance().and_then(|state| state.rights()) {
+                    self.out.send(from, PeerMessage::Membership(Membership::Rights(Box::new(rights))));
+                }
+            }
+            (Membership::Rights(rights), seat) => {
+                if seat.is_some() && self.bulletins.rights.add(from, &rights, &governance) {
+                    self.clients.access.learn(*rights);
+                }
+            }
             (Membership::Health(_) | Membership::Heard(_) | Membership::Probe | Membership::StillSpare(_), _) => {}
         }
     }
@@ -121,6 +132,15 @@ impl Validator {
             if self.needs_bulletins(now.moment) {
                 let governance = self.governance_committee().clone();
                 let target = self.reporter.target_in(&governance);
+                if !self.is_standby() {
+                    let chain = self.blocks.chain();
+                    let in_force = self
+                        .clients
+                        .access
+                        .newer_than(chain)
+                        .map_or(chain.directory().version, |it| it.directory_version);
+                    RightsTally::ask(in_force, (chain, self.bulletins.directory(chain)), &governance, &mut self.out);
+                }
                 self.bulletins.ask(self.blocks.chain(), (&governance, target), &self.setup.config, &mut self.out);
             }
         }

@@ -43,7 +43,8 @@ impl Validator {
 
     fn operators(&self) -> &Operators {
         let chain = self.chain();
-        let latest = chain.governance().map(|state| state.operators()).or(chain.tip().later_operators());
+        let told = self.clients.access.newer_than(chain).map(|rights| &rights.operators);
+        let latest = told.or(chain.governance().map(|state| state.operators())).or(chain.tip().later_operators());
         latest.unwrap_or(&chain.genesis().constitution.operators)
     }
 }

@@ -380,7 +380,8 @@ impl<'a> Follower<'a> {
         if self.is_retired && self.source.is_exhausted() && !self.source.has_dropped_them() {
             self.complain(
                 &"it has retired, and none of its validators gives its last blocks. Start them if their folders are \
-                  left. If not, restore the database from an archive that has those blocks, or start with --accept-gaps",
+                  left, and if they run, try an access key that could follow when it retired. If they are gone, restore the \
+                  database from an archive that has those blocks, or start with --accept-gaps",
             );
         } else if self.source.has_dropped_them() && !self.shared.settings.accept_gaps {
             self.complain(
