@@ -33,7 +33,7 @@ pub fn replay_backup(
 ) -> Result<Option<Chain>, Error> {
     let (backup, disk) = copy_of(from, scratch)?;
     let begin = |shard: Option<ShardId>, top| -> Result<Replay, Error> {
-        Ok(match (newest_snapshot(&disk, genesis, None, ..=top, &|| ())?, shard) {
+        Ok(match (newest_snapshot(&disk, genesis, None, ..=top, &|| (), &mut Vec::new())?, shard) {
             (Some(snapshot), _) => Replay::new(snapshot),
             (None, None) => Replay::standby(genesis.clone()),
             (None, Some(shard)) => Replay::new(at_genesis(genesis, shard, &opening(shard))?),

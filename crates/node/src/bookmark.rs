@@ -125,6 +125,17 @@ impl BookmarkFile {
         open().map_err(Error::file("keep a bookmark in", &bookmark_path(key)))
     }
 
+    /// A validator can do without one. But one that is left standing would later vouch for the folder as it is now.
+    pub fn open_or_remove(key: PublicKey, folder: &Path) -> Result<Option<Self>, Error> {
+        Self::open(key, folder).map(Some).or_else(|why| {
+            if !remove(&bookmark_path(key)) {
+                return Err(Error::StaleBookmark(Box::new(why)));
+            }
+            tracing::warn!("{why}");
+            Ok(None)
+        })
+    }
+
     pub fn change<T>(&mut self, change: impl FnOnce(&mut Bookmark) -> T) -> Result<T, store::Error> {
         let result = change(&mut self.noted);
         let failed = |cause| store::Error::Io { action: "write", file: "the bookmark".into(), cause };
@@ -139,6 +150,17 @@ impl BookmarkFile {
 /// Where this user keeps the bookmark of that key.
 pub fn bookmark_path(key: PublicKey) -> PathBuf {
     shelf_path().join(key.to_string())
+}
+
+/// Says whether no bookmark is left there. Another user's file or folder never passes for ours.
+fn remove(path: &Path) -> bool {
+    let is_ours = |found: &fs::Metadata| found.uid() == user();
+    fs::remove_file(path).is_ok()
+        || match fs::symlink_metadata(path) {
+            Ok(found) => !(found.is_file() && is_ours(&found)),
+            Err(why) if why.kind() == io::ErrorKind::NotFound => true,
+            Err(_) => !fs::metadata(path.with_file_name("")).is_ok_and(|shelf| shelf.is_dir() && is_ours(&shelf)),
+        }
 }
 
 fn user() -> u32 {
@@ -185,6 +207,14 @@ pub(crate) fn sweep() -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_of_ours_that_cannot_be_removed_is_not_taken_for_gone() {
+        assert!(!remove(Path::new("/proc/self/status")));
+        let shelf = tempfile::tempdir().unwrap();
+        fs::write(shelf.path().join("key"), "").unwrap();
+        assert!(["key/below", "key", "key", ""].iter().all(|name| remove(&shelf.path().join(name))));
+    }
 
     #[test]
     fn the_newest_disk_can_take_the_place_of_one_that_has_written_more_in_doubt() {

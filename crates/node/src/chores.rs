@@ -5,6 +5,7 @@ use crate::shell::Waker;
 use chain::Snapshot;
 use protocol::Height;
 use protocol::wire::PartId;
+use std::cell::Cell;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -36,7 +37,12 @@ pub(crate) struct Chores<D: Disk> {
 impl<D: Disk<File: Send> + Send + 'static> Chores<D> {
     pub fn new(disk: D, waker: Waker) -> Self {
         let ((tasks, queue), (segment_done, segments_done)) = (mpsc::channel(), mpsc::channel());
-        Self { tasks, segments_done, unstarted: Some(Worker { disk, queue, segment_done, waker }), thread: None }
+        Self {
+            tasks,
+            segments_done,
+            unstarted: Some(Worker { disk, queue, segment_done, waker, last_failure: Cell::default() }),
+            thread: None,
+        }
     }
 
     pub fn give(&mut self, task: Task<D>) {
@@ -64,6 +70,7 @@ struct Worker<D: Disk> {
     queue: Receiver<Task<D>>,
     segment_done: Sender<ChoreDone<D>>,
     waker: Waker,
+    last_failure: Cell<String>,
 }
 
 struct Saving<D: Disk> {
@@ -89,13 +96,15 @@ impl<D: Disk> Worker<D> {
             match task {
                 Ok(Task::Segment(chore)) => drop(self.segment_done.send(chore.run())),
                 Ok(Task::Read(id, read)) => {
-                    let records = read.run().inspect_err(|error| tracing::debug!("{error}"));
+                    let mut failure = None;
+                    let records = read.run_noting(&mut failure);
+                    self.tell_of_failure(id, records.as_ref().err().or(failure.as_ref()));
                     self.waker.input(Input::LogRead(id, records.unwrap_or_default()));
                 }
                 Ok(Task::ReadSnapshot(id, PartId { height, index })) => {
                     let part = store::snapshot_part(&self.disk, height, index);
-                    self.waker
-                        .input(Input::SnapshotRead(id, part.inspect_err(|error| tracing::debug!("{error}")).ok()));
+                    self.tell_of_failure(id, part.as_ref().err());
+                    self.waker.input(Input::SnapshotRead(id, part.ok()));
                 }
                 Ok(Task::PruneSnapshots(kept)) => {
                     if let Err(error) = store::prune_snapshots(&self.disk, kept) {
@@ -112,6 +121,17 @@ impl<D: Disk> Worker<D> {
             if let Some(rested) = saving.take_if(|saving| saving.rests_until <= Instant::now()) {
                 saving = self.go_on(rested);
             }
+        }
+    }
+
+    /// A file that has been recycled or pruned meanwhile is no failure.
+    fn tell_of_failure(&self, id: ReadId, error: Option<&store::Error>) {
+        if let Some(error) = error.filter(|it| it.unreadable_file().is_some()) {
+            let words = error.to_string();
+            if self.last_failure.replace(words.clone()) != words {
+                tracing::warn!("a peer or an archive may go unserved: {words}");
+            }
+            self.waker.input(Input::ReadFailed(id));
         }
     }
 

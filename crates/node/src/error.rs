@@ -41,6 +41,12 @@ pub enum Error {
     Store(store::Error),
     #[error("the validator has stopped, since its disk failed: {cause} (in {}); mend it and start again", path.display())]
     DiskFailed { path: PathBuf, cause: store::Error },
+    #[error("the validator has stopped, since {0} could not be read at its start, and now can; start it again")]
+    ReadableAgain(String),
+    #[error(
+        "{0}. Nor can it be removed, so it could later vouch for an old copy of this data; remove it, and start again"
+    )]
+    StaleBookmark(Box<Self>),
     #[error("cannot set up the validator's threads, timer or signals: {0}; check this process's limits")]
     Resources(io::Error),
 }

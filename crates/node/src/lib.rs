@@ -34,6 +34,7 @@ pub mod key_file;
 mod loader;
 mod process;
 mod recovery;
+mod rereader;
 mod shell;
 mod sockets;
 mod syncer;
@@ -52,6 +53,7 @@ pub use folder::{CONFIG_FILE, DATA_FOLDER, KEY_FILE, RETIRED_FILE, create, is_ru
 pub use monitor::log_to_stderr;
 pub use process::{Options, run, run_with};
 pub use recovery::{Recovered, format, recover};
+pub use rereader::Unread;
 pub use shell::Waker;
 pub use store::Config as StoreConfig;
 pub use syncer::{SLOW_SYNC, SyncTimes};

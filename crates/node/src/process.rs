@@ -4,6 +4,7 @@ use crate::bookmark::{Age, Bookmark, BookmarkFile};
 use crate::clock::Clock;
 use crate::folder::{OLD_COPY_FILE, RETIRED_FILE, erase_key, lock_data, read_opening, retire};
 use crate::loader::Loader;
+use crate::rereader::Rereader;
 use crate::shell::{Ending, Shell, news_channel};
 use crate::sockets::{SocketThread, Sockets};
 use crate::syncer::Syncer;
@@ -88,16 +89,12 @@ pub fn run_with<C: Core>(
     // Log rotation and closed terminals send SIGHUP. The handler outlasts its listener, and so the signal is ignored.
     drop(runtime.block_on(async { signal(SignalKind::hangup()) }).map_err(Error::Resources)?);
     let mut found = load(folder, &config, &genesis, &disk)?;
-    let mut bookmark = BookmarkFile::open(key.public(), folder).inspect_err(|why| tracing::warn!("{why}")).ok();
-    if bookmark.is_none() {
-        // R5: one that is left standing would later vouch for the folder as it is now.
-        let _ = std::fs::remove_file(crate::bookmark_path(key.public()));
-    }
+    let mut bookmark = BookmarkFile::open_or_remove(key.public(), folder)?;
     let age = match &mut bookmark {
         Some(file) => file.change(|it| found.judge(it))?,
         None => found.judge(&mut Bookmark::default()),
     };
-    let Recovered { log, mut replay, damage, .. } = found;
+    let Recovered { log, mut replay, damage, unread, .. } = found;
     #[cfg(target_os = "linux")]
     crate::huge_pages::take_the_last();
     if let Some(damage) = damage {
@@ -131,6 +128,7 @@ pub fn run_with<C: Core>(
 
     let (waker, news) = news_channel();
     let core = wrap(validator, waker.clone());
+    let rereader = Rereader::start(unread, disk.clone(), waker.clone()).map_err(Error::Resources)?;
     let mut writer = Writer::new(log, disk, waker.clone());
     (writer.bookmark, writer.marked) = (bookmark, marked);
     let has_spare_cores = config.verify_threads >= MANY_THREADS;
@@ -140,20 +138,22 @@ pub fn run_with<C: Core>(
     let ending = runtime.block_on(async {
         waker.stop_on_signals()?;
         io::Result::Ok(if has_spare_cores {
-            Shell::new(core, folder, SocketThread::start(open).await?, &mut syncer, news, clock)?.run().await
+            Shell::new(core, folder, SocketThread::start(open).await?, &mut syncer, news, clock)?.run(rereader).await
         } else {
-            Shell::new(core, folder, open()?, &mut syncer, news, clock)?.run().await
+            Shell::new(core, folder, open()?, &mut syncer, news, clock)?.run(rereader).await
         })
     });
     runtime.shutdown_background();
     let last_sync = syncer.finish();
 
     let disk_failed = |cause| Error::DiskFailed { path: folder.join(DATA_FOLDER), cause };
-    if ending.map_err(Error::Resources)?.and_then(|ending| last_sync.map(|()| ending)).map_err(disk_failed)?
-        == Ending::Retired
-    {
-        retire(folder, key.public())?;
-        let _ = std::fs::remove_file(crate::bookmark_path(key.public()));
+    match ending.map_err(Error::Resources)?.and_then(|ending| last_sync.map(|()| ending)).map_err(disk_failed)? {
+        Ending::Stopped => {}
+        Ending::Readable(file) => return Err(Error::ReadableAgain(file)),
+        Ending::Retired => {
+            retire(folder, key.public())?;
+            let _ = std::fs::remove_file(crate::bookmark_path(key.public()));
+        }
     }
     tracing::info!("stopped");
     Ok(())

@@ -1,6 +1,6 @@
 //! R2, R3: from a disk to a validator. It has no sockets, threads or clocks, so the simulator starts up the same way.
 
-use crate::{Age, Bookmark, Error, LogEnd};
+use crate::{Age, Bookmark, Error, LogEnd, Unread};
 use chain::{Chain, Pipeline, Restore, Unpacked};
 use protocol::{Address, Amount, Genesis, Height, ShardId, Zip215};
 use std::ops::RangeBounds;
@@ -17,6 +17,7 @@ pub struct Recovered<D: Disk> {
     pub damage: Option<Damage>,
     /// R5: for the bookmark to judge.
     pub end: LogEnd,
+    pub unread: Vec<Unread>,
 }
 
 impl<D: Disk> Recovered<D> {
@@ -70,7 +71,8 @@ fn replay_disk<D: Disk>(
     skims: bool,
 ) -> Result<Recovered<D>, Error> {
     let has_log = || disk.list().is_ok_and(|names| names.iter().any(|it| FileKind::of(it) == Some(FileKind::Segment)));
-    let (mut replay, bad_opening) = match (newest_snapshot(&disk, genesis, shard, .., pipeline)?, shard) {
+    let mut unread = Vec::new();
+    let (mut replay, bad_opening) = match (newest_snapshot(&disk, genesis, shard, .., pipeline, &mut unread)?, shard) {
         (Some(snapshot), _) => (Replay::new(snapshot), None),
         (None, None) => (Replay::standby(genesis.clone()), None),
         (None, Some(shard)) => match opening() {
@@ -102,6 +104,12 @@ fn replay_disk<D: Disk>(
     let decode =
         |records: Vec<Vec<u8>>| Vec::from_iter(records.iter().map(|it| Decoded::new(it, skims.then_some(base))));
     let (log, damage) = pipeline.run(bytes, read, decode, |all| all.into_iter().for_each(|it| replay.take(it)))?;
+    unread.extend(log.unreadable_files().iter().cloned().map(Unread::Data));
+    if let Some(Error::File { path, cause, .. }) = &bad_opening
+        && cause.raw_os_error().is_some()
+    {
+        unread.push(Unread::Opening(path.clone()));
+    }
     // Peers have the state too. But at a first start it is a slip, which they probably share.
     match bad_opening {
         Some(why) if replay.has_run() => tracing::warn!("starting without the opening balances: {why}"),
@@ -112,7 +120,7 @@ fn replay_disk<D: Disk>(
     if damage.as_ref().is_some_and(|damage| !damage.spares_the_newest) {
         replay.distrust();
     }
-    Ok(Recovered { end: LogEnd::new(log.batches(), &last_record), log, replay, damage })
+    Ok(Recovered { end: LogEnd::new(log.batches(), &last_record), log, replay, damage, unread })
 }
 
 /// Peers have all that a snapshot holds, so a bad one costs only time.
@@ -122,13 +130,17 @@ pub(crate) fn newest_snapshot(
     shard: Option<ShardId>,
     among: impl RangeBounds<Height>,
     pipeline: &impl Pipeline,
+    unread: &mut Vec<Unread>,
 ) -> Result<Option<Chain>, Error> {
     for height in store::snapshots(disk)?.into_iter().filter(|it| among.contains(it)) {
         match restore(disk, height, genesis, shard, pipeline) {
             Ok(chain) => return Ok(Some(chain)),
             Err(why) => match why.downcast::<store::Error>() {
                 Ok(why) if matches!(*why, store::Error::Version { .. }) => return Err(Error::Store(*why)),
-                Ok(why) => tracing::warn!("passing over a snapshot: {why}"),
+                Ok(why) => {
+                    unread.extend(why.unreadable_file().map(|name| Unread::Data(name.into())));
+                    tracing::warn!("passing over a snapshot: {why}");
+                }
                 Err(why) => tracing::warn!("passing over the snapshot of height {height}: {why}"),
             },
         }

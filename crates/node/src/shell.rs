@@ -2,10 +2,11 @@
 
 use crate::acquaintances::Keeper;
 use crate::clock::{Alarm, Clock};
+use crate::rereader::Rereader;
 use crate::sockets::Network;
 use crate::syncer::Syncer;
 use crate::writer::Job;
-use protocol::wire::PeerMessage;
+use protocol::wire::{ConsensusMessage, PeerMessage};
 use std::io;
 use std::path::Path;
 use std::time::Duration;
@@ -22,6 +23,8 @@ const MAX_REST: Duration = Duration::from_millis(12);
 pub(crate) enum News {
     Input(Box<Input>),
     Wake,
+    /// A file that the start could not read.
+    Readable(String),
     Stop,
 }
 
@@ -29,6 +32,8 @@ pub(crate) enum News {
 pub(crate) enum Ending {
     Stopped,
     Retired,
+    /// To start anew with this file.
+    Readable(String),
 }
 
 /// Reaches the loop from another thread.
@@ -56,7 +61,7 @@ impl Waker {
         self.tell(News::Input(Box::new(input)));
     }
 
-    fn tell(&self, news: News) {
+    pub(crate) fn tell(&self, news: News) {
         // Once the loop has ended, nothing is news.
         let _ = self.0.blocking_send(news);
     }
@@ -85,6 +90,8 @@ pub(crate) struct Shell<'a, C, N> {
     clock: Clock,
     alarm: Alarm,
     retired: bool,
+    /// Until the validator votes.
+    rereader: Option<Rereader>,
 }
 
 impl<'a, C: Core, N: Network> Shell<'a, C, N> {
@@ -97,10 +104,22 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
         clock: Clock,
     ) -> io::Result<Self> {
         let (alarm, acquaintances) = (Alarm::new()?, Keeper::new(folder));
-        Ok(Self { network, core, acquaintances, synced: None, syncer, news, clock, alarm, retired: false })
+        Ok(Self {
+            network,
+            core,
+            acquaintances,
+            synced: None,
+            syncer,
+            news,
+            clock,
+            alarm,
+            retired: false,
+            rereader: None,
+        })
     }
 
-    pub async fn run(mut self) -> Result<Ending, store::Error> {
+    pub async fn run(mut self, rereader: Option<Rereader>) -> Result<Ending, store::Error> {
+        self.rereader = rereader;
         loop {
             self.acquaintances.try_again()?;
             let ended = self.syncer.collect()?;
@@ -119,7 +138,8 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
             while let Some(news) = first.take().or_else(|| self.news.try_recv().ok()) {
                 match news {
                     News::Input(input) => self.core.handle(*input, now),
-                    News::Wake => {}
+                    News::Readable(file) if self.rereader.is_some() => return Ok(Ending::Readable(file)),
+                    News::Wake | News::Readable(_) => {}
                     News::Stop => return Ok(Ending::Stopped),
                 }
             }
@@ -174,6 +194,9 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
     }
 
     fn carry_out(&mut self, output: Output) -> Result<(), store::Error> {
+        use ConsensusMessage::{Proposal, SignedStatement};
+        self.rereader
+            .take_if(|_| matches!(output, Output::Send(_, PeerMessage::Consensus(Proposal(_) | SignedStatement(_)))));
         match output {
             // X5: attestations wait for no sync.
             Output::Send(_, PeerMessage::Relay(_)) if self.acquaintances.waits() => {}

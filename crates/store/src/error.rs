@@ -17,6 +17,14 @@ pub enum Error {
 }
 
 impl Error {
+    /// The file, if it is there and the disk would not give it. Unlike damage, that may pass.
+    pub fn unreadable_file(&self) -> Option<&str> {
+        match self {
+            Self::Io { file, cause, .. } if cause.kind() != io::ErrorKind::NotFound => Some(file),
+            _ => None,
+        }
+    }
+
     pub(crate) fn is_full_disk(&self) -> bool {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
         matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))

@@ -120,6 +120,11 @@ impl<F: DiskFile> Scan<F> {
         &self.gathered
     }
 
+    /// Why something is missing: a read's error, if there was one, and otherwise this damage.
+    pub fn explain(&mut self, damage: Error) -> Error {
+        self.unreadable.pop().map_or(damage, |(_, why)| why)
+    }
+
     /// One bad sector fails a whole read, and must not cost the pages around it.
     fn read_singly(&mut self, first: u64) {
         for (at, page) in (first..).zip(&mut self.buffer) {

@@ -39,7 +39,8 @@ pub fn snapshot_part<D: Disk>(disk: &D, height: Height, index: u32) -> Result<Ve
     let (mut low, mut high) = (0, pages);
     while low < high {
         let middle = low.midpoint(high);
-        let found = Scan::new(open()?, name.clone(), home(height), middle..middle + 1).next()?.ok_or_else(damaged)?;
+        let mut scan = Scan::new(open()?, name.clone(), home(height), middle..middle + 1);
+        let found = scan.next()?.ok_or_else(|| scan.explain(damaged()))?;
         (low, high) = if found.label.batch < part { (middle + 1, high) } else { (low, middle) };
     }
     let scan = Scan::new(open()?, name.clone(), home(height), low..pages);
@@ -146,6 +147,6 @@ impl<D: Disk> SnapshotReader<D> {
                 return Ok(Some(part));
             }
         }
-        Err(Error::DamagedSnapshot { file: self.name.clone(), part: self.parts_read })
+        Err(self.scan.explain(Error::DamagedSnapshot { file: self.name.clone(), part: self.parts_read }))
     }
 }

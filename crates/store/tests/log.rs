@@ -751,3 +751,20 @@ fn a_real_folder_keeps_a_log_and_a_snapshot_for_one_process_at_a_time() {
     assert_eq!(load_snapshot(&folder, 8).unwrap(), [b"new".to_vec(), vec![9; 10_000]]);
     assert!(folder.free_bytes().unwrap() > 0);
 }
+
+#[test]
+fn a_start_waits_for_room_and_sheds_though_no_free_space_is_asked_for() {
+    let disk = MemoryDisk::default();
+    let (mut log, ..) = open(&disk);
+    append(&mut log, 0..8);
+    (8..12).for_each(|height| log.append([(Height(height), &record(height)[..])]).unwrap());
+    disk.fill_up();
+
+    let (mut log, _) = Log::open(disk.clone(), Config { min_free_bytes: 0, ..config() }, |_, _| {}).unwrap();
+    assert!(!log.find_room([(Height(12), &record(12)[..])]).unwrap());
+    assert!(log.disk_is_low().unwrap());
+    log.prune(Height(4));
+    assert!(log.find_room([(Height(12), &record(12)[..])]).unwrap());
+    log.append([(Height(12), &record(12)[..])]).unwrap();
+    assert_eq!(found(&disk), ((4..13).collect(), false));
+}

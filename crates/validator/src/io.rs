@@ -71,6 +71,8 @@ pub enum Input {
     LogRead(ReadId, Vec<Vec<u8>>),
     /// None if that part is gone or cannot be read.
     SnapshotRead(ReadId, Option<Vec<u8>>),
+    /// Before the result of a read that the disk failed, in whole or in part. What that lacks may still be there.
+    ReadFailed(ReadId),
     /// N3: while true, new transfers are refused.
     DiskLow(bool),
     /// N3: how many more bytes the disk takes before it is low. About once a second, if the shell can measure it.

@@ -45,6 +45,7 @@ mod old_keys_at_the_gate;
 mod paying_once;
 mod privacy;
 mod questions;
+mod read_errors;
 mod read_tokens;
 mod reboots;
 mod recipes;

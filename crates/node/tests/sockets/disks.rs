@@ -6,7 +6,7 @@ use protocol::{AlreadyChecked, Amount, Genesis, Hash, Height, Moment, Now, Openi
 use ridgeline_node::{Error, Recovered, format, recover};
 use std::io;
 use std::sync::Arc;
-use store::{Config, Disk, DiskFile, Log, MemoryDisk, MemoryFile, PAGE_BYTES, Page, SnapshotWriter};
+use store::{Config, Disk, DiskFile, Log, MemoryDisk, PAGE_BYTES, Page, SnapshotWriter};
 use validator::{ClientId, Core, Input, Output, Replay, Setup, Validator};
 
 const SHARD: ShardId = ShardId::GOVERNANCE;
@@ -109,19 +109,47 @@ fn nor_does_one_where_no_batch_can_have_been_written_yet() {
 
 #[test]
 fn control_a_bad_sector_in_the_newest_batch_does_not_pass_for_a_torn_write() {
-    // The last two are where a newer one would begin.
-    for (file, page) in [(NEWEST, 6), (NEWEST, 7), (SPARE, 0)] {
-        let refusal = standing(BadSector { inner: used_disk(), file, page }).unwrap_err();
+    let refuses = |file, found: Result<_, String>| {
+        let refusal = found.unwrap_err();
         assert!(refusal.contains(&format!("cannot read {file}")), "{refusal}");
+    };
+    // The last two are where a newer one would begin. Only the whole end mark can show that there is none.
+    for (file, page) in [(NEWEST, 6), (NEWEST, 7), (SPARE, 0)] {
+        let unmarked = used_disk();
+        unmarked.remove("end-mark").unwrap();
+        refuses(file, standing(BadSector { inner: unmarked, file, page }));
+        for of_mark in [0, 2, 34] {
+            let inner = BadSector { inner: used_disk(), file: "end-mark", page: of_mark };
+            refuses(file, standing(BadSector { inner, file, page }));
+        }
+    }
+    // The mark only counts a batch that is this large, and has no copy of it.
+    let disk = used_disk();
+    start(disk.clone()).unwrap().1.append([(Height(1), &[0; 200_000][..])]).unwrap();
+    refuses(SPARE, standing(BadSector { inner: disk, file: SPARE, page: 0 }));
+}
+
+#[test]
+fn a_bad_sector_where_the_next_batch_would_begin_does_not_keep_a_validator_from_starting() {
+    for (file, page) in [(NEWEST, 7), (SPARE, 0)] {
+        assert_eq!(standing(BadSector { inner: used_disk(), file, page }), Ok(ValidatorState::Asking));
     }
 }
 
-/// Nothing has been written there. But nobody can tell without reading it.
+/// The sector stays bad, though it takes writes.
 #[test]
-fn a_bad_sector_where_the_next_batch_would_begin_does_not_keep_a_validator_from_starting() {
-    fixtures::expected_failure("disks-7", "cannot read log-000000000003", || {
-        standing(BadSector { inner: used_disk(), file: SPARE, page: 0 }).unwrap();
-    });
+fn the_newest_batch_comes_back_from_its_copy_wherever_a_bad_sector_lies() {
+    for (file, page) in [(NEWEST, 6), (NEWEST, 7), (SPARE, 0)] {
+        let disk = BadSector { inner: used_disk(), file, page };
+        for number in 0..4 {
+            let (validator, mut log) = start(disk.clone()).unwrap();
+            let mut voting = validator.replica().voting().clone();
+            assert_eq!((voting.halted().unwrap_or(0), voting.is_recovering()), (number, false), "{file} {page}");
+            voting.halt(number + 1);
+            let newest = validator::Stored::Voting(Box::new(voting)).to_record();
+            log.append([(newest.height, &newest.bytes[..])]).unwrap();
+        }
+    }
 }
 
 #[test]
@@ -215,14 +243,14 @@ struct BadSector<T> {
     page: u64,
 }
 
-impl BadSector<MemoryDisk> {
-    fn wrap(&self, name: &str, inner: MemoryFile) -> BadSector<MemoryFile> {
+impl<D: Disk> BadSector<D> {
+    fn wrap(&self, name: &str, inner: D::File) -> BadSector<D::File> {
         BadSector { inner, file: self.file, page: if name == self.file { self.page } else { u64::MAX } }
     }
 }
 
-impl Disk for BadSector<MemoryDisk> {
-    type File = BadSector<MemoryFile>;
+impl<D: Disk> Disk for BadSector<D> {
+    type File = BadSector<D::File>;
 
     fn list(&self) -> io::Result<Vec<String>> {
         self.inner.list()
@@ -253,7 +281,7 @@ impl Disk for BadSector<MemoryDisk> {
     }
 }
 
-impl DiskFile for BadSector<MemoryFile> {
+impl<F: DiskFile> DiskFile for BadSector<F> {
     fn pages(&self) -> io::Result<u64> {
         self.inner.pages()
     }

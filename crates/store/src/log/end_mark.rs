@@ -61,11 +61,18 @@ pub(super) struct Evidence {
     pub batches: u64,
     /// The copy of the last of them.
     pub copy: Option<Batch>,
+    /// Whether there is a mark, and all of it could be read. No later batch has then been reported as durable.
+    pub is_complete: bool,
 }
 
 impl Evidence {
-    fn gather<F: DiskFile>(count: u64, mut counted: Scan<F>, mut copies: Scan<F>) -> Result<Self, Error> {
-        let mut evidence = Self { batches: count, copy: None };
+    fn gather<F: DiskFile>(
+        count: u64,
+        is_complete: bool,
+        mut counted: Scan<F>,
+        mut copies: Scan<F>,
+    ) -> Result<Self, Error> {
+        let mut evidence = Self { batches: count, copy: None, is_complete };
         while let Some(Found { label, whole, .. }) = counted.next()? {
             if let Some(bytes) = whole.filter(|_| label.batch + 1 == count) {
                 evidence.copy = Some(Batch { label, bytes });
@@ -75,9 +82,10 @@ impl Evidence {
             // Even one page of a copy proves that all batches before it had been synced.
             let batches = label.batch + u64::from(whole.is_some());
             if label.batch >= evidence.batches {
-                evidence = Self { batches, copy: whole.map(|bytes| Batch { label, bytes }) };
+                evidence = Self { batches, copy: whole.map(|bytes| Batch { label, bytes }), is_complete };
             }
         }
+        evidence.is_complete &= counted.unreadable.is_empty() && copies.unreadable.is_empty();
         Ok(evidence)
     }
 }
@@ -108,7 +116,8 @@ impl<D: Disk> EndMark<D> {
             }
         }
         let copies = |home| open().map(|file| Scan::new(file, NAME.into(), home, COUNT_PAGES..length.min(FILE_PAGES)));
-        let evidence = Evidence::gather(highest, copies(COUNTED_COPY)?, copies(COPIES)?)?;
+        let is_complete = highest > 0 && counts.unreadable.is_empty();
+        let evidence = Evidence::gather(highest, is_complete, copies(COUNTED_COPY)?, copies(COPIES)?)?;
         mark.file = (length >= COUNT_PAGES).then_some(file);
         Ok((mark, evidence))
     }

@@ -84,6 +84,9 @@ pub struct Log<D: Disk> {
     is_low: bool,
     room: u64,
     stopped: bool,
+    /// Since the start. A quota, or a `min_free_bytes` of 0, hides that from the measure of free space.
+    was_full: bool,
+    unreadable_files: Vec<String>,
 }
 
 impl<D: Disk> Log<D> {
@@ -127,11 +130,19 @@ impl<D: Disk> Log<D> {
     /// end the process before anybody could release a segment. It takes the pages by writing zeros, which may fail
     /// without leaving anything in doubt.
     pub fn find_room<'a>(&mut self, records: impl IntoIterator<Item = (Height, &'a [u8])>) -> Result<bool, Error> {
-        if self.stopped || !self.starts_low() {
+        if self.stopped || self.last_batch_pages > 0 {
             return Ok(true);
         }
-        self.make_room()?;
         let pages = page::pages_for(segment::join_records(records).len());
+        if !self.starts_low() && self.try_pages(pages)? {
+            return Ok(true);
+        }
+        self.was_full = true;
+        self.make_room()?;
+        self.try_pages(pages)
+    }
+
+    fn try_pages(&mut self, pages: u64) -> Result<bool, Error> {
         match self.finish_start().and_then(|()| self.take_pages(pages)) {
             Err(error) if error.is_full_disk() => Ok(false),
             written => written.map(|()| true),
@@ -145,7 +156,13 @@ impl<D: Disk> Log<D> {
     }
 
     fn starts_low(&self) -> bool {
-        self.last_batch_pages == 0 && self.disk.free_bytes().is_ok_and(|free| free < self.config.min_free_bytes)
+        self.last_batch_pages == 0
+            && (self.was_full || self.disk.free_bytes().is_ok_and(|free| free < self.config.min_free_bytes))
+    }
+
+    /// The segments of which the start could not read every page.
+    pub fn unreadable_files(&self) -> &[String] {
+        &self.unreadable_files
     }
 
     /// How many appends there have been since the log was made.
@@ -165,7 +182,9 @@ impl<D: Disk> Log<D> {
     /// N3: whether new transfers should be refused.
     pub fn disk_is_low(&mut self) -> Result<bool, Error> {
         let free = self.disk.free_bytes().doing("measure", "the free space")?;
-        (self.is_low, self.room) = (free < self.config.min_free_bytes, free.saturating_sub(self.config.min_free_bytes));
+        let waits = self.was_full && self.last_batch_pages == 0;
+        (self.is_low, self.room) =
+            (free < self.config.min_free_bytes || waits, free.saturating_sub(self.config.min_free_bytes));
         Ok(self.is_low)
     }
 

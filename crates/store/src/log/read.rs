@@ -43,8 +43,13 @@ impl<D: Disk> Log<D> {
 
 impl<D: Disk> LogRead<D> {
     pub fn run(self) -> Result<Vec<Vec<u8>>, Error> {
+        self.run_noting(&mut None)
+    }
+
+    /// Pages that cannot be read are passed over. `unreadable` then says why the records may not be all.
+    pub fn run_noting(self, unreadable: &mut Option<Error>) -> Result<Vec<Vec<u8>>, Error> {
         if self.wanted.start().is_apart() {
-            return self.lowest_first();
+            return self.lowest_first(unreadable);
         }
         let (mut records, mut bytes) = (Vec::new(), 0);
         for (_, number, pages) in &self.places {
@@ -55,7 +60,7 @@ impl<D: Disk> LogRead<D> {
             };
             let searched = (Some(*number) <= self.last_unread)
                 .then(|| released::search(&self.disk, *number, pages, *self.wanted.start()));
-            if self.scan_until(*number, searched.transpose()?.as_ref().unwrap_or(pages), fills)? {
+            if self.scan_until(*number, searched.transpose()?.as_ref().unwrap_or(pages), unreadable, fills)? {
                 break;
             }
         }
@@ -64,7 +69,7 @@ impl<D: Disk> LogRead<D> {
 
     /// A batch may hold hundreds of records, and is not read again for each. Of what has been read, only the lowest
     /// `max_bytes` are held.
-    fn lowest_first(&self) -> Result<Vec<Vec<u8>>, Error> {
+    fn lowest_first(&self, unreadable: &mut Option<Error>) -> Result<Vec<Vec<u8>>, Error> {
         let (mut lowest, mut bytes, mut read) = (BTreeMap::<_, Vec<u8>>::new(), 0, BTreeSet::new());
         for (next, number, pages) in &self.places {
             let (batch, mut index) = ((*number, pages.start), 0);
@@ -74,7 +79,7 @@ impl<D: Disk> LogRead<D> {
             if !read.insert(batch) {
                 continue;
             }
-            self.scan_until(*number, pages, |height, record| {
+            self.scan_until(*number, pages, unreadable, |height, record| {
                 (bytes, index) = (bytes + record.len(), index + 1);
                 lowest.insert((height, batch, index), record);
                 while lowest.len() > 1
@@ -93,16 +98,17 @@ impl<D: Disk> LogRead<D> {
         &self,
         number: u64,
         pages: &Range<u64>,
+        unreadable: &mut Option<Error>,
         mut is_last: impl FnMut(Height, Vec<u8>) -> bool,
     ) -> Result<bool, Error> {
         let mut scan = segment::scan(&self.disk, number, pages.clone())?;
-        while let Some(found) = scan.next()? {
+        let mut has_ended = false;
+        while !has_ended && let Some(found) = scan.next()? {
             let Some(batch) = found.whole else { continue };
             let mut wanted = segment::split_records(&batch).filter(|(height, _)| self.wanted.contains(height));
-            if wanted.any(|(height, record)| is_last(height, record.to_vec())) {
-                return Ok(true);
-            }
+            has_ended = wanted.any(|(height, record)| is_last(height, record.to_vec()));
         }
-        Ok(false)
+        *unreadable = unreadable.take().or(scan.unreadable.pop().map(|(_, why)| why));
+        Ok(has_ended)
     }
 }

@@ -48,6 +48,7 @@ struct Survey {
     is_mixed: bool,
     /// Why a page that may belong to the newest batch cannot be read.
     unreadable: Option<Error>,
+    unreadable_files: Vec<String>,
 }
 
 impl<D: Disk> Log<D> {
@@ -66,8 +67,15 @@ impl<D: Disk> Log<D> {
         mut replay: impl FnMut(Height, &[u8]),
     ) -> Result<(Self, Option<Damage>), Error> {
         let next = Label { batch: 0, claim: 0, layout: FIRST_LAYOUT };
-        let mut survey =
-            Survey { segments: VecDeque::new(), next, newest: None, last_gap: None, is_mixed: false, unreadable: None };
+        let mut survey = Survey {
+            segments: VecDeque::new(),
+            next,
+            newest: None,
+            last_gap: None,
+            is_mixed: false,
+            unreadable: None,
+            unreadable_files: Vec::new(),
+        };
         let numbers = numbers(&disk, segment::PREFIX)?;
         if let Some(covered) = covered {
             survey.segments.extend(released::find(&disk, &numbers, covered)?);
@@ -75,17 +83,19 @@ impl<D: Disk> Log<D> {
         for &number in &numbers[survey.segments.len()..] {
             survey.read_segment(&disk, number, &mut replay)?;
         }
-        // Such a batch must not pass for a torn one. Nor is it damage yet: the disk may give it next time.
-        survey.unreadable.take().map_or(Ok(()), Err)?;
-        let (end_mark, Evidence { batches, copy }) = EndMark::read(&disk)?;
+        let unreadable = survey.unreadable.take();
+        let (end_mark, Evidence { batches, copy, is_complete }) = EndMark::read(&disk)?;
         let copy = copy.filter(|copy| survey.lacks_only(copy.label));
         let is_unmended = copy.is_some();
         let spare = survey.take_spare(is_unmended);
         copy.into_iter().for_each(|batch| survey.take_whole(batch, &mut replay));
+        // Such a batch must not pass for a torn one. Nor is it damage yet: the disk may give it next time. But if the
+        // mark shows that we have every durable batch, the page holds nothing that counts.
+        unreadable.filter(|_| !(is_complete && batches == survey.next.batch)).map_or(Ok(()), Err)?;
         if batches > survey.next.batch {
             survey.expect_batch(batches, survey.segments.back().map_or(0, |last| last.number));
         }
-        let Survey { mut segments, mut next, newest, last_gap, .. } = survey;
+        let Survey { mut segments, mut next, newest, last_gap, unreadable_files, .. } = survey;
         let damage = last_gap.filter(|gap| gap.batch > next.claim);
         if damage.is_some() {
             next.claim = next.batch;
@@ -129,6 +139,8 @@ impl<D: Disk> Log<D> {
             is_low: false,
             room: 0,
             stopped: false,
+            was_full: false,
+            unreadable_files,
         };
         // A full disk must still start, and does this when it has found room.
         log.finish_start().or_else(|error| if error.is_full_disk() { Ok(()) } else { Err(error) })?;
@@ -178,7 +190,7 @@ impl Survey {
         let file = disk.open(&name).doing("open", &name)?;
         let length = file.pages().doing("read", &name)?;
         let mut segment = Segment::new(number, length, self.next.batch);
-        let mut scan = Scan::new(file, name, segment::home(number), 0..length);
+        let mut scan = Scan::new(file, name.clone(), segment::home(number), 0..length);
         let mut whole_below = 0;
 
         while let Some(found) = scan.next()? {
@@ -193,6 +205,7 @@ impl Survey {
                 (whole_below, self.unreadable) = (segment.used, None);
             }
         }
+        self.unreadable_files.extend((!scan.unreadable.is_empty()).then_some(name));
         // A batch begins right after the last intact page, or else on the first page of the next segment.
         let suspect = scan.unreadable.into_iter().find(|(at, _)| (whole_below..=segment.used).contains(at));
         self.unreadable = self.unreadable.take().or(suspect.map(|(_, why)| why));

@@ -72,6 +72,8 @@ pub struct Server {
     turn: usize,
     reading: BTreeMap<ReadId, Reading>,
     reading_parts: BTreeMap<ReadId, (Asker, PartId)>,
+    /// Its asker must not be told that anything is gone: an archive might then give those blocks up.
+    pub failed_read: Option<ReadId>,
     reads_issued: u64,
     rested_at: Moment,
 }
@@ -235,7 +237,7 @@ impl Server {
             if let (Asker::Peer { key, is_member: true }, Some(certificate)) = (asker, newest) {
                 out.send(key, PeerMessage::Consensus(ConsensusMessage::Certificate(certificate.clone())));
             }
-            asker.refuse(Refusal::Gone, out);
+            asker.refuse(if self.failed_read == Some(id) { Refusal::NotReady } else { Refusal::Gone }, out);
         }
     }
 
@@ -285,8 +287,10 @@ impl Server {
     }
 
     pub fn on_snapshot_read(&mut self, read: ReadId, bytes: Option<Vec<u8>>, out: &mut Outbox) {
-        if let Some((asker, id)) = self.reading_parts.remove(&read) {
-            asker.give_part(bytes.map(|bytes| SnapshotPart { id, bytes }), out);
+        match self.reading_parts.remove(&read) {
+            Some((asker, _)) if self.failed_read == Some(read) => asker.refuse(Refusal::NotReady, out),
+            Some((asker, id)) => asker.give_part(bytes.map(|bytes| SnapshotPart { id, bytes }), out),
+            None => {}
         }
     }
 

@@ -133,6 +133,7 @@ impl Core for Validator {
             Input::LogRead(read, records) => {
                 self.server.on_log_read(read, &records, self.blocks.tip_certificate(), &mut self.out)
             }
+            Input::ReadFailed(read) => self.server.failed_read = Some(read),
             Input::SnapshotRead(read, bytes) => self.server.on_snapshot_read(read, bytes, &mut self.out),
             Input::DiskLow(low) => {
                 if std::mem::replace(&mut self.clients.disk_low, low) != low {
