@@ -13,10 +13,15 @@ would begin. Such a batch must not pass for a torn one, and the disk may give it
 
 **Cost.** None.
 
-**Still open.** The first page of the spare segment is such a place, though nothing may have been written there. A batch of one page
+**Left open at first.** The first page of the spare segment is such a place, though nothing may have been written there. A batch of one page
 can be the only thing in a segment, and then no other page shows it. So the log looks the same as one whose last vote is unreadable, and
 the validator must not vote. It could rejoin unasked, but a passing error that three disks share would then stop their shard for good.
-`a_bad_sector_where_the_next_batch_would_begin_…` is expected to fail.
+`a_bad_sector_where_the_next_batch_would_begin_…` was expected to fail.
 
-The [end mark](disks-10-the-end-of-the-log.md) could tell the two apart, if both of its pages can be read. That has not been built. The log would
+The [end mark](disks-10-the-end-of-the-log.md) could tell the two apart, if both of its pages can be read. That had not been built. The log would
 also have to step over the bad page, since its next batch goes there, and to pass over a batch that the page gives up later.
+
+**The second fix.** The validator starts if every page of the end mark can be read, and the mark vouches for exactly the batches that were found or copied.
+The bad page then holds nothing that was reported as durable. The log does not step over it: a write usually mends a sector, and if it does not, the batch comes back
+from its copy. A batch that the page gives up later repeats a number, so the validator rejoins, which is safe. The control test now refuses those three pages
+without the mark, with each part of the mark unreadable, and for a batch that is too large to have a copy.

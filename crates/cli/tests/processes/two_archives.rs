@@ -277,3 +277,17 @@ fn a_shard_keeps_its_history_for_archives_that_are_listed_and_get_their_access_k
     assert_archived(&rig, DATABASE, &payments);
     rig.shell.says("admin watch --access --timeout 100", 0, "Every validator");
 }
+
+#[test]
+fn the_runbooks_command_for_a_gap_runs_under_the_key_of_its_own_archive() {
+    let runbooks = include_str!("../../../../docs/runbooks.md");
+    let step =
+        runbooks.split('`').find_map(|it| it.strip_prefix("ridgeline archive --accept-gaps --database")).unwrap();
+    let rig = start(2);
+    fs::copy(rig.shell.path("0.key"), rig.shell.path("network/archive.key")).unwrap();
+    let step = step.replace("DATABASE", "second.sqlite").replace("FILE", "1.key");
+    let second = format!("archive --checkpoint-every 50000 --sign-after 0 --accept-gaps --database{step}");
+    let _archives = [archive(0, DATABASE), second].map(|line| Service::start(&rig, &line));
+    // That takes both keys' signatures.
+    pay_until_first_block_is_gone(&rig, &mut Vec::new());
+}
