@@ -12,7 +12,9 @@ import urllib.parse
 import urllib.request
 
 import tools
-from stage import eventually
+from stage import DEPLOY, eventually
+
+CUT_OFF = ["shard-0-seat-5", "shard-0-seat-6"]
 
 
 def get(url):
@@ -52,6 +54,8 @@ def start_target(stage, units, host):
         for there, here in ("/usr/local/bin/ridgeline", stage.binary), ("/var/lib/ridgeline", "."), ("0.0.0.0", host):
             command = command.replace(there, shlex.quote(str(here)))
         env = {**os.environ, **dict(re.findall("^Environment=(.*?)=(.*)", text, re.MULTILINE))}
+        if instance in CUT_OFF:
+            env |= {"LD_PRELOAD": str(stage.folder / "cut_off.so"), "CUT_WHILE": str(stage.folder / "cut")}
         started[instance] = stage.start(unit + instance, *shlex.split(command), cwd=stage.folder / host, env=env)
     return started
 
@@ -66,6 +70,7 @@ def rehearsal(stage, home):
     stage.run(*openssl, *certify.split(), cwd=stage.folder / front)
     out = write_topology(stage, hosts, front)
     found(stage, hosts, front)
+    stage.run("cc", "-shared", "-fPIC", DEPLOY / "check/cut_off.c", "-o", "cut_off.so")
     running = {}
     for host in *hosts, front:
         running |= start_target(stage, out / "systemd" / host, host)
@@ -85,6 +90,18 @@ def rehearsal(stage, home):
         stage.run(*promtool, "check", "metrics", input=get(f"http://{target}/metrics"))
     stage.ridgeline("pay", "--from", "w0", "--to", "m0", "--amount", 250, "--timeout", 100, "--dir", front)
     eventually("Prometheus has all 16, and nothing to page about", lambda: len(query("up == 1")) == 16 and not alerts(".*"))
+
+    as_operator = ["--key", "operator.key", "--timeout", 100, "--dir", front]
+    stage.ridgeline("admin", "suspend", *as_operator)
+    (stage.folder / "cut").touch()
+    (stage.folder / front / "tokens.json").write_text("{")
+    troubles = {"ShardRefusesTransfers", "ShardOneFailureFromStopping", "TokensUnreadable"}
+    eventually("a suspension, two cut-off validators and unreadable tokens are paged about", lambda: troubles <= alerts("firing"))
+    eventually("all 16 answer meanwhile", lambda: len(query("up == 1")) == 16)
+    (stage.folder / "cut").unlink()
+    (stage.folder / front / "tokens.json").write_text("{}")
+    stage.ridgeline("admin", "reopen", *as_operator)
+    eventually("those pages end", lambda: not troubles & alerts(".*"))
 
     for seat in range(3):
         running[f"shard-0-seat-{seat}"].kill()

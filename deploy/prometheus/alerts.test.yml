@@ -523,3 +523,16 @@ tests:
             exp_annotations:
               summary: No archive has a pod
               runbook: docs/runbooks.md#an-archive-is-behind
+
+  - interval: 1m
+    input_series:
+      - { series: 'ridgeline_gateway_tokens_unreadable{instance="front"}', values: 0x9 1x9 }
+    alert_rule_test:
+      - { alertname: TokensUnreadable, eval_time: 9m }
+      - alertname: TokensUnreadable
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: front }
+            exp_annotations:
+              summary: The gateway front cannot read its tokens or issuers, so removed ones still work there
+              runbook: docs/runbooks.md#a-gateway-cannot-read-its-tokens

@@ -100,6 +100,13 @@ groups:
         annotations:
           summary: "The gateway {{ $labels.instance }} does not answer"
           runbook: docs/runbooks.md#a-gateway-is-down
+      - alert: TokensUnreadable
+        expr: ridgeline_gateway_tokens_unreadable == 1
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "The gateway {{ $labels.instance }} cannot read its tokens or issuers, so removed ones still work there"
+          runbook: docs/runbooks.md#a-gateway-cannot-read-its-tokens
       - alert: RevocationsStale
         expr: ridgeline_gateway_revocations_age_seconds > 60
         labels: { severity: page }

@@ -15,6 +15,7 @@ mod deploy;
 mod export;
 mod gate;
 mod gateway;
+mod gateway_check;
 mod history;
 mod init;
 mod jobs;

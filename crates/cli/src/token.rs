@@ -1,6 +1,7 @@
 //! `ridgeline token`.
 
 use crate::NetworkDir;
+use crate::gateway_check::Gateways;
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result, ensure};
 use gateway::{Scope, Tokens};
@@ -52,6 +53,13 @@ enum Verb {
         #[command(flatten)]
         place: Place,
     },
+    /// Wait until these gateways take exactly the file's tokens. Exits with 6, and names them, if some do not
+    Check {
+        #[command(flatten)]
+        gateways: Gateways,
+        #[command(flatten)]
+        place: Place,
+    },
 }
 
 #[derive(clap::Args)]
@@ -96,12 +104,17 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
                 terminal.answer(json!({ "name": name, "scopes": scopes }), format!("{name:20} {}", words.join(" ")))?;
             }
         }
+        Verb::Check { gateways, place } => {
+            let path = place.path();
+            let (checksum, what) = (Tokens::load(&path)?.checksum(), format!("the tokens of {}", path.display()));
+            return Ok(gateways.confirm("ridgeline_gateway_tokens_checksum", checksum.into(), &what, terminal));
+        }
         Verb::Remove { name, place } => {
             let path = place.path();
             ensure!(Tokens::edit(&path, |tokens| tokens.remove(&name))?, "there is no token named {name}");
             let text = format!(
                 "removed the token of {name} from {}\nIt goes on working at a gateway that has a copy of that file, or \
-                 cannot read it.",
+                 cannot read it. `ridgeline token check` finds those.",
                 path.display()
             );
             terminal.result(json!({ "removed": name }), text);

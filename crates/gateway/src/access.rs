@@ -14,12 +14,14 @@ use client::Unknown;
 use protocol::{Hash, NetworkId, PublicKey, Transaction};
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU32, Ordering::Release};
 use std::sync::{Arc, Mutex, RwLock};
 
 pub struct Access {
     file: PathBuf,
     anonymous: Arc<Grant>,
     tokens: RwLock<HashMap<Hash, Caller>>,
+    pub(crate) tokens_checksum: Arc<AtomicU32>,
     pub(crate) credentials: Option<Arc<Credentials>>,
     pub(crate) riders: Option<Riders>,
     /// Why a file could not be read last time. A token or an issuer that it no longer lists may then still work.
@@ -67,13 +69,20 @@ impl Access {
     /// Everybody has the `anonymous` scopes, with a token or without.
     pub fn new(file: PathBuf, anonymous: Vec<Scope>) -> Result<Self, BadListing> {
         let anonymous = Grant::of(anonymous).into();
-        let access =
-            Self { file, anonymous, tokens: RwLock::default(), credentials: None, riders: None, flaw: Arc::default() };
+        let access = Self {
+            file,
+            anonymous,
+            tokens: RwLock::default(),
+            tokens_checksum: Arc::default(),
+            credentials: None,
+            riders: None,
+            flaw: Arc::default(),
+        };
         access.reload().map(|()| access)
     }
 
     /// Also admits the devices of the issuers in `file`, and keeps their revocation lists in the folder `lists`. It
-    /// waits for one attempt to fetch each list that is not there yet.
+    /// waits for one attempt to fetch each list, since the one that it has kept may be old.
     pub fn with_issuers(self, file: PathBuf, lists: PathBuf, network: NetworkId) -> Result<Self, BadListing> {
         let credentials = Credentials::start(file, lists, network, self.anonymous.scopes.clone())?;
         Ok(Self { credentials: Some(credentials), ..self })
@@ -104,8 +113,10 @@ impl Access {
             (token.sha256, Caller { grant, holder: Some(name.into()), rider: None })
         };
         let had_tokens = !self.tokens.read().expect("nothing panics under this lock").is_empty();
-        let tokens = Tokens::reload(&self.file, had_tokens)?.0.into_iter().map(granted).collect();
+        let tokens = Tokens::reload(&self.file, had_tokens)?;
+        let (checksum, tokens) = (tokens.checksum(), tokens.0.into_iter().map(granted).collect());
         let old = std::mem::replace(&mut *self.tokens.write().expect("nothing panics under this lock"), tokens);
+        self.tokens_checksum.store(checksum, Release);
         // Only now, so that no request waits for it.
         drop(old);
         Ok(())

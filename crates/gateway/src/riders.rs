@@ -39,6 +39,7 @@ pub(crate) struct Rider {
 #[derive(Deserialize)]
 struct Claims {
     sub: Address,
+    #[serde(deserialize_with = "crate::credentials::whole_seconds")]
     exp: u64,
 }
 

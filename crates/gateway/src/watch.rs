@@ -7,7 +7,7 @@ use client::{Client, ReadToken};
 use futures_util::future::select_ok;
 use monitor::{Histogram, Sheet, Subject};
 use protocol::ShardId;
-use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
@@ -69,6 +69,7 @@ struct Watch {
     threads: Vec<Handle>,
     last_answered: AtomicU16,
     tokens_flaw: Arc<Mutex<Option<String>>>,
+    tokens_checksum: Arc<AtomicU32>,
     credentials: Option<Arc<Credentials>>,
 }
 
@@ -81,6 +82,7 @@ impl Gateway {
             threads: [&self.threads.http[..], &self.threads.paying].concat(),
             last_answered: AtomicU16::new(0),
             tokens_flaw: self.access.flaw.clone(),
+            tokens_checksum: self.access.tokens_checksum.clone(),
             credentials: self.access.credentials.clone(),
         }
     }
@@ -110,6 +112,11 @@ impl Subject for Watch {
         let outcomes = OUTCOMES.into_iter().zip(self.counters.outcomes.iter().map(|count| count.load(Relaxed)));
         sheet.counters("ridgeline_gateway_transfers_total", "Submitted transfers", "outcome", outcomes);
         sheet.histogram(&self.counters.waits);
+        let is_flawed = self.tokens_flaw.lock().expect("nothing panics under this lock").is_some();
+        let help = "Whether it cannot use its file of tokens or of issuers";
+        sheet.gauge("ridgeline_gateway_tokens_unreadable", help, is_flawed.into());
+        let checksum = self.tokens_checksum.load(Relaxed);
+        sheet.gauge("ridgeline_gateway_tokens_checksum", "Of the tokens that it takes", checksum.into());
         self.credentials.iter().for_each(|it| it.metrics(sheet));
         Ok(())
     }

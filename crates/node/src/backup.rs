@@ -17,8 +17,10 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
-use store::Folder;
+use store::{Disk, Folder};
 
+/// In the data folder, while a backup is being copied there.
+const UNFINISHED_RESTORE_FILE: &str = "restore-unfinished";
 const MANIFEST_FILE: &str = "backup.json";
 /// One sync at the end would flush a whole snapshot at once, ahead of a vote's write to the same disk.
 const SYNC_EVERY_BYTES: u64 = 1 << 20;
@@ -94,6 +96,11 @@ pub fn restore(from: &Path, folder: &Path) -> Result<Backup, Error> {
         return Err(Error::AnothersBackup { path: from.to_owned(), owner: backup.validator });
     }
     let (disk, data) = (lock_data(folder, key)?, folder.join(DATA_FOLDER));
+    // A validator that has run on the copy since has removed the second mark.
+    let unfinished = data.join(UNFINISHED_RESTORE_FILE);
+    if unfinished.exists() && data.join(OLD_COPY_FILE).exists() {
+        remove_copy(&data)?;
+    }
     if !names(&data)?.iter().all(|name| store::FileKind::of(name).is_none()) {
         return Err(Error::HasData(data));
     }
@@ -101,7 +108,10 @@ pub fn restore(from: &Path, folder: &Path) -> Result<Backup, Error> {
         copy_disk(&from.join(DATA_FOLDER), &data)?;
         backup.require_height(reach(folder, &config, disk.clone())?.height, from).map(|()| backup)
     };
-    fill().inspect_err(|_| drop(remove_copy(&data)))
+    let marked = disk.create(UNFINISHED_RESTORE_FILE).and_then(|_| disk.sync_names());
+    marked.map_err(Error::file("make", &unfinished))?;
+    let restored = fill().inspect_err(|_| drop(remove_copy(&data)))?;
+    fs::remove_file(&unfinished).map(|()| restored).map_err(Error::file("remove", &unfinished))
 }
 
 fn remove_copy(data: &Path) -> Result<(), Error> {

@@ -19,6 +19,11 @@ pub enum Error {
     Listen { address: String, cause: io::Error },
     #[error("{} was written under another key, {owner}; put that key back, or empty the folder to rejoin", path.display())]
     AnothersData { path: PathBuf, owner: PublicKey },
+    #[error(
+        "the genesis is of the network {network}, and {} shows that this data is of another; put the first genesis back. \
+         To found a network anew, make new keys in new folders", mark.display()
+    )]
+    AnotherNetwork { mark: PathBuf, network: protocol::NetworkId },
     #[error("{} is a backup of another validator, {owner}; restore it in that one's folder", path.display())]
     AnothersBackup { path: PathBuf, owner: PublicKey },
     #[error("{} holds a log, which is likely newer than any backup; if it is of no use, move it away first", .0.display())]

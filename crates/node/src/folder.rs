@@ -4,7 +4,7 @@ use crate::bookmark::{self, BookmarkFile};
 use crate::{Error, NodeConfig, key_file};
 use chain::{Chain, Pipeline};
 use protocol::version::{self, Rules};
-use protocol::{Genesis, PublicKey, ShardId};
+use protocol::{Genesis, NetworkId, PublicKey, ShardId};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::fs::{self, File};
 use std::io::Write;
@@ -22,6 +22,8 @@ pub const RETIRED_FILE: &str = "retired";
 pub const DATA_FOLDER: &str = "data";
 /// An empty file in the data folder, whose name goes on with the validator's public key.
 pub(crate) const OWNER_PREFIX: &str = "owner-";
+/// Another, whose name goes on with the network that the validator has run in.
+const NETWORK_PREFIX: &str = "network-";
 /// R3: in the data folder of every backup, and so of every validator that is restored from one, by whatever means.
 pub(crate) const OLD_COPY_FILE: &str = "old-copy";
 
@@ -98,6 +100,21 @@ pub(crate) fn lock_data(folder: &Path, key: PublicKey) -> Result<Folder, Error> 
         disk.create(&format!("{OWNER_PREFIX}{key}")).map_err(Error::file("write in", &path))?;
     }
     Ok(disk)
+}
+
+/// Refuses data that another genesis has been run on. Its votes would hold the validator to blocks of that network.
+pub fn require_network(folder: &Path, network: NetworkId) -> Result<(), Error> {
+    let names = fs::read_dir(folder.join(DATA_FOLDER)).into_iter().flatten().flatten();
+    let is_other = |name: &str| name.strip_prefix(NETWORK_PREFIX).is_some_and(|noted| noted != network.to_string());
+    let mut others = names.filter(|entry| entry.file_name().to_str().is_some_and(is_other));
+    others.next().map_or(Ok(()), |mark| Err(Error::AnotherNetwork { mark: mark.path(), network }))
+}
+
+/// A full disk must still start, so it may go without.
+pub(crate) fn note_network(disk: &Folder, network: NetworkId) {
+    if let Err(why) = disk.create(&format!("{NETWORK_PREFIX}{network}")) {
+        tracing::warn!("cannot note the network in the data folder: {why}");
+    }
 }
 
 pub fn read_genesis(path: &Path) -> Result<Genesis, Error> {

@@ -49,7 +49,9 @@ pub use backup_replay::{ReplayStart, replay_backup};
 pub use bookmark::{Age, Bookmark, LogEnd, MEMORY_VARIABLE, bookmark_path};
 pub use config::NodeConfig;
 pub use error::Error;
-pub use folder::{CONFIG_FILE, DATA_FOLDER, KEY_FILE, RETIRED_FILE, create, is_running, read_genesis, read_json};
+pub use folder::{
+    CONFIG_FILE, DATA_FOLDER, KEY_FILE, RETIRED_FILE, create, is_running, read_genesis, read_json, require_network,
+};
 pub use monitor::log_to_stderr;
 pub use process::{Options, run, run_with};
 pub use recovery::{Recovered, format, recover};

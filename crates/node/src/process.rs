@@ -2,7 +2,9 @@
 
 use crate::bookmark::{Age, Bookmark, BookmarkFile};
 use crate::clock::Clock;
-use crate::folder::{OLD_COPY_FILE, RETIRED_FILE, erase_key, lock_data, read_opening, retire};
+use crate::folder::{
+    OLD_COPY_FILE, RETIRED_FILE, erase_key, lock_data, note_network, read_opening, require_network, retire,
+};
 use crate::loader::Loader;
 use crate::rereader::Rereader;
 use crate::shell::{Ending, Shell, news_channel};
@@ -78,6 +80,7 @@ pub fn run_with<C: Core>(
     // Nothing has been changed so far, and nothing is unless both of these are ours.
     let listener = listen(folder, &config.listen)?;
     let disk = lock_data(folder, key.public())?;
+    require_network(folder, genesis.network)?;
     allow_open_files();
     // R3: the flag is given once, and this process may end before it has written anything.
     let mark = folder.join(DATA_FOLDER).join(OLD_COPY_FILE);
@@ -90,6 +93,7 @@ pub fn run_with<C: Core>(
     drop(runtime.block_on(async { signal(SignalKind::hangup()) }).map_err(Error::Resources)?);
     let mut found = load(folder, &config, &genesis, &disk)?;
     let mut bookmark = BookmarkFile::open_or_remove(key.public(), folder)?;
+    note_network(&disk, genesis.network);
     let age = match &mut bookmark {
         Some(file) => file.change(|it| found.judge(it))?,
         None => found.judge(&mut Bookmark::default()),

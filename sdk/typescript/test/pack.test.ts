@@ -34,6 +34,13 @@ test("npm pack in a fresh clone gives a package that pays and verifies a fare", 
   const filter = (path: string) => !["dist", "node_modules"].includes(basename(path));
   for (const source of SOURCES) cpSync(join(ROOT, source), join(clone, source), { recursive: true, filter });
 
+  const [plain] = JSON.parse(await run(clone, "npm", "pack", "--dry-run", "--json", "--workspace", "sdk/typescript"));
+  assert.throws(
+    () => assert.ok(JSON.stringify(plain.files).includes("dist/src/index.js"), "a plain pack has no code"),
+    /has no code/,
+    "small-5 no longer shows: make this an ordinary assertion, and take it off docs/known-issues.md",
+  );
+
   const pack = ["pack", "--ignore-scripts=false", "--workspace", "sdk/typescript"];
   const packed = await run(clone, "npm", ...pack, "--silent", "--prefer-offline");
   assert.equal(await run(clone, "npm", "config", "get", "ignore-scripts"), "true");

@@ -107,6 +107,11 @@ impl Admin<'_> {
         let Draft { signed, validators } = files::read(&args.files)?;
         if let Action::ShortMuster { waiting } = &signed.command.action {
             self.learn_seats().await?;
+            if args.dry_run
+                && let Err(code) = self.judge_leave(&signed).await
+            {
+                return Ok(code);
+            }
             return self.give_leave(&signed, waiting, args.dry_run, args.no_wait).await;
         }
         let state = &match self.state().await {

@@ -7,7 +7,9 @@ use anyhow::Result;
 use client::{Question, Unknown};
 use futures_util::future::join_all;
 use protocol::wire::{Refusal, Status};
-use protocol::{Action, Command, Directory, Invalid, ProcessId, QUORUM, Seat, ShardId, SignedCommand, Time};
+use protocol::{
+    Action, Command, Directory, Invalid, ProcessId, QUORUM, Seat, ShardId, SignedCommand, Time, Verifier, Zip215,
+};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -68,6 +70,29 @@ impl Admin<'_> {
     pub(super) async fn learn_seats(&self) -> Result<Arc<Directory>> {
         let _ = self.client.governance(DIRECTORY_PATIENCE.min(self.patience())).await;
         Ok(self.client.directory().await?)
+    }
+
+    /// For a dry run: what validators would say of its signatures and its expiry.
+    pub(super) async fn judge_leave(&self, signed: &SignedCommand) -> Result<(), Code> {
+        let state = self.client.governance(DIRECTORY_PATIENCE.min(self.patience())).await.ok();
+        let genesis = self.network.genesis();
+        let operators = state.as_ref().map_or(&genesis.constitution.operators, |it| it.state.operators());
+        let mut checks = signed.checks().map_err(|why| self.refuse(why))?;
+        let signers = checks.len();
+        checks.retain(|check| operators.keys.contains(&check.key));
+        Zip215.require(&checks).map_err(|why| self.refuse(why))?;
+        if signed.command.network != genesis.network || Time::from(SystemTime::now()) > signed.command.expiry {
+            Err(self.refuse("the command has expired, or is for another network. Draft it anew"))
+        } else if checks.len() >= operators.threshold as usize {
+            Ok(())
+        } else if state.is_some() || signers == 0 {
+            Err(self.refuse(format!("too few operators have signed: {} of {}", checks.len(), operators.threshold)))
+        } else {
+            let why =
+                "too few operators of the genesis have signed, and governance does not say whether they have changed";
+            self.terminal.result(json!({ "event": "unknown", "reason": why }), format!("unknown: {why}."));
+            Err(Code::Unknown)
+        }
     }
 
     pub(super) async fn give_leave(

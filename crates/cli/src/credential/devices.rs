@@ -2,7 +2,7 @@
 
 use super::folder::{Folder, is_id};
 use crate::accounts::Account;
-use anyhow::{Context, Error, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use gateway::credentials::MAX_NAME_BYTES;
 use gateway::{Grant, Scope};
 use input::{Layout, Table};
@@ -47,6 +47,15 @@ pub fn names(file: &Path, folder: &Folder) -> Result<Vec<String>> {
     each_row(file, Layout { columns: ["device"], numbers: &[], is_data: &is_data }, |_, [name]| {
         check_name(name).map(|()| names.push(name.into()))
     })?;
+    // The file that `issue` writes has both, and a device's name also reaches the credential that has replaced this one.
+    let text = input::read_text(file)?;
+    let ids = text.split(|it: char| !it.is_ascii_alphanumeric()).filter(|word| is_id(word)).collect();
+    if let Some(device) = folder.renewed(&names, &ids)? {
+        bail!(
+            "it lists both devices and ids, and {device} has a working credential besides the one listed. Keep only the ids, \
+             without a heading, to revoke just those, or only the devices to revoke all of theirs"
+        );
+    }
     Ok(names)
 }
 

@@ -5,6 +5,7 @@
 //! issuer.json          its entry of the gateways' issuers.json
 //! genesis.json         of the network that it issues for
 //! issued/*.csv         each credential's device, id and expiry, so that a device can be revoked by its name
+//! lapsed.jwt           the revoked ids that have left the list. They return if the clock proves to have been ahead
 //! public/revoked.jwt   its latest revocation list, in a folder of its own so that a web server is given nothing else
 //! ```
 
@@ -27,9 +28,12 @@ const MAX_SCOPES_AND_PAYEES: usize = 20;
 const SIGNED_AT_ONCE: usize = 16_384;
 /// A credential stays on the list for this long after its expiry, for gateways whose clocks are behind.
 const CLOCK_SLACK_S: u64 = 86_400;
+/// A list that is no longer keeps its expired ids, and so owes nothing to this machine's clock.
+const SHORT_LIST: usize = 1000;
 
 pub struct Folder {
     path: PathBuf,
+    pub name: String,
     pub issuer: Issuer,
     pub genesis: Genesis,
     signer: Signer,
@@ -62,7 +66,7 @@ impl Folder {
         let genesis = fs::read(path.join("genesis.json")).map_err(Error::from).and_then(|json| parse::<Genesis>(&json));
         let genesis = genesis.with_context(|| format!("cannot use genesis.json in {}", path.display()))?;
         let signer = Signer::new(&name, &key, genesis.network);
-        Ok(Self { verifier: Verifier::new(&name, issuer.key, genesis.network), signer, path, issuer, genesis })
+        Ok(Self { verifier: Verifier::new(&name, issuer.key, genesis.network), signer, path, name, issuer, genesis })
     }
 
     pub fn list_file(&self) -> PathBuf {
@@ -112,15 +116,44 @@ impl Folder {
         self.verifier.open(input::read_text(file)?.trim().as_bytes()).map_err(Error::msg)
     }
 
+    pub fn latest_list(&self) -> Result<RevocationList> {
+        self.open_list(&self.list_file()).with_context(|| {
+            format!("cannot use {}. Put back the latest, of which each gateway has a copy", self.list_file().display())
+        })
+    }
+
+    fn set_expired_aside(&self, list: &mut RevocationList) -> Result<()> {
+        let (file, oldest_s) = (self.path.join("lapsed.jwt"), now_s() - CLOCK_SLACK_S);
+        let kept = file.try_exists()?.then(|| self.open_list(&file)).transpose();
+        let mut lapsed = kept.with_context(|| format!("cannot use {}", file.display()))?.unwrap_or_default();
+        list.revoked.extend(lapsed.revoked.clone().into_iter().filter(|&(_, expiry_s)| expiry_s > oldest_s));
+        if list.revoked.len() <= SHORT_LIST {
+            return Ok(());
+        }
+        lapsed.revoked.extend(list.revoked.extract_if(.., |_, expiry_s| *expiry_s <= oldest_s));
+        write_whole(&file, 0o600, |mut file| Ok(writeln!(file, "{}", self.signer.sign(&lapsed))?))
+    }
+
+    /// One of these devices that has a credential among `ids`, and also a working one that is not.
+    pub fn renewed(&self, devices: &[String], ids: &HashSet<&str>) -> Result<Option<String>> {
+        let (mut listed, mut others, revoked, now_s) =
+            (HashSet::new(), HashSet::new(), self.latest_list()?.revoked, now_s());
+        self.each_issued(|device, id, expiry_s| {
+            if ids.contains(&*id) {
+                listed.insert(device);
+            } else if expiry_s > now_s && !revoked.contains_key(&id) {
+                others.insert(device);
+            }
+        })?;
+        Ok(devices.iter().find(|&device| listed.contains(device) && others.contains(device)).cloned())
+    }
+
     /// Returns how many more are revoked, and the new list's number. With `unrecorded_s`, an id that is not known here
     /// is listed until then.
     pub fn revoke(&self, names: &BTreeSet<String>, lists: &[PathBuf], unrecorded_s: Option<u64>) -> Result<(u64, u64)> {
         let _lock = client::lock_folder(&self.path, LOCK_PATIENCE)?;
-        let mut list = self.open_list(&self.list_file()).with_context(|| {
-            format!("cannot use {}. Put back the latest, of which each gateway has a copy", self.list_file().display())
-        })?;
-        let oldest_s = now_s() - CLOCK_SLACK_S;
-        list.revoked.retain(|_, expiry_s| *expiry_s > oldest_s);
+        let mut list = self.latest_list()?;
+        self.set_expired_aside(&mut list)?;
         let before = list.revoked.len();
         list.revoked.extend(self.issued_to(names, unrecorded_s)?);
         for file in lists {

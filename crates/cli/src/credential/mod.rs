@@ -5,6 +5,7 @@ mod folder;
 
 use crate::NetworkDir;
 use crate::accounts::Account;
+use crate::gateway_check::Gateways;
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Context, Error, Result, ensure};
 use fleet::Network;
@@ -27,7 +28,7 @@ Examples:
 
 /// Issue and revoke device credentials, which gateways take like tokens
 ///
-/// Gateways know only the issuer, so nothing is copied to them for a device. All of this works offline.
+/// Gateways know only the issuer, so nothing is copied to them for a device. All but `check` works offline.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -43,6 +44,8 @@ enum Verb {
     NewIssuer(NewIssuer),
     Issue(Issue),
     Revoke(Revoke),
+    /// Wait until these gateways have the issuer's latest revocation list. Exits with 6, and names them, if some do not
+    Check(Gateways),
 }
 
 /// Make an issuer's folder, and list the issuer in the gateways' issuers.json
@@ -107,6 +110,12 @@ pub fn run(Args { verb, issuer }: Args, terminal: &Terminal) -> Result<Code> {
         Verb::NewIssuer(args) => new_issuer(args, issuer, terminal)?,
         Verb::Issue(args) => issue(args, &Folder::open(issuer)?, terminal)?,
         Verb::Revoke(args) => revoke(args, &Folder::open(issuer)?, terminal)?,
+        Verb::Check(gateways) => {
+            let folder = Folder::open(issuer)?;
+            let series = format!("ridgeline_gateway_revocations_number{{issuer=\"{}\"}}", folder.name);
+            let number = folder.latest_list()?.number;
+            return Ok(gateways.confirm(&series, number as f64, &format!("list {number}"), terminal));
+        }
     }
     Ok(Code::Done)
 }
@@ -157,7 +166,7 @@ fn revoke(args: Revoke, folder: &Folder, terminal: &Terminal) -> Result<()> {
     let (revoked, number) = folder.revoke(&names, &args.from_list, unrecorded_s).context("nothing was revoked")?;
     let (list, url) = (folder.list_file(), &folder.issuer.revocations);
     let text = format!(
-        "list {number} revokes {} more: {}\nGateways refuse them within 15 s of when {url} serves it.",
+        "list {number} revokes {} more: {}\nGateways refuse them within 15 s of when {url} serves it. `ridgeline credential check` finds those that do not.",
         grouped(revoked),
         list.display()
     );

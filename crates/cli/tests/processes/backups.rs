@@ -206,3 +206,21 @@ fn following_the_guide_to_the_letter_does_not_get_the_validator_replaced() {
     assert_eq!(rig.status(seat(3)).key, key);
     assert!(rig.status(seat(3)).leadership.epoch > Epoch(0), "it did not start from the backup");
 }
+
+#[test]
+fn a_restore_that_was_killed_can_be_run_again() {
+    let rig = Rig::start(1);
+    Books::open().pay_until_all_seven_sign(&rig);
+    rig.kill([seat(3)]);
+    let (height, data) = (back_up(&rig, "backup"), rig.network.data(seat(3)));
+    fs::remove_dir_all(&data).unwrap();
+    // It waits for ever to open this one.
+    let pipe = rig.shell.path("backup/data/log-000000009999");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let mut first = rig.shell.command(&format!("restore backup {FOLDER}")).spawn().unwrap();
+    eventually("it has begun to copy", || data.join("log-000000000000").exists());
+    first.kill().and_then(|()| first.wait()).and_then(|_| fs::remove_file(pipe)).unwrap();
+
+    assert_eq!(rig.shell.json(&format!("restore backup {FOLDER}"), 0)["height"], height);
+    rig.shell.says(&format!("restore backup {FOLDER}"), 1, "holds a log");
+}

@@ -214,3 +214,71 @@ fn a_spreadsheets_file_is_read_and_a_wrong_one_changes_nothing() {
         rig.shell.refuses(&format!("credential {line}"), 1, phrase);
     }
 }
+
+#[test]
+fn an_old_file_of_credentials_does_not_revoke_the_new_ones() {
+    let rig = Rig::stopped(1, |_| ());
+    new_issuer(&rig);
+    rig.shell.write("gates.csv", GATES);
+    ["old", "new"].iter().for_each(|it| drop(rig.shell.run(&format!("credential issue gates.csv --out {it}.csv"), 0)));
+    rig.shell.refuses("credential revoke --from-file old.csv", 1, "Keep only the ids");
+    let old = rig.shell.read("old.csv");
+    rig.shell.write("ids.csv", &Vec::from_iter(old.lines().skip(1).map(|it| it.split(',').nth(1).unwrap())).join("\n"));
+    for file in ["ids.csv", "new.csv"] {
+        assert_eq!(rig.shell.json(&format!("credential revoke --from-file {file}"), 0)["revoked"], 2);
+    }
+}
+
+#[test]
+fn a_clock_that_was_years_ahead_takes_no_id_off_the_list_for_good() {
+    for count in [1, 1001] {
+        let rig = Rig::stopped(1, |_| ());
+        new_issuer(&rig);
+        issue(&rig, GATES);
+        issue(&rig, &String::from_iter((0..count).map(|number| format!("stolen-{number},m0,any\n"))));
+        let revoke_the_stolen = || rig.shell.json("credential revoke --from-file gates.csv", 0)["revoked"].clone();
+        assert_eq!(revoke_the_stolen(), count);
+
+        let (source, library) =
+            (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/elsewhere.c"), rig.shell.path("skew.so"));
+        let built = std::process::Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+        assert!(built.unwrap().success());
+        let mut ahead = rig.shell.command("credential revoke gate-17");
+        assert!(ahead.env("LD_PRELOAD", library).env("STORED_SKEW_S", "100000000").status().unwrap().success());
+        assert_eq!(revoke_the_stolen(), 0);
+    }
+}
+
+#[test]
+fn a_gateway_that_starts_with_an_old_list_waits_for_its_first_fetch() {
+    let (rig, server) = (Rig::start(1), TcpListener::bind("127.0.0.1:0").unwrap());
+    rig.shell.run(&format!("credential new-issuer metro --revocations http://{}", server.local_addr().unwrap()), 0);
+    let key = node::key_file::read(&rig.shell.path("issuer/issuer.key")).unwrap().public();
+    fs::create_dir(rig.shell.path("network/revocations")).unwrap();
+    rig.shell.write(&format!("network/revocations/metro-{key:.16}.jwt"), &rig.shell.read(LIST));
+    // The server never answers, so that takes all of the gateway's patience.
+    let (began, _gateway) = (Instant::now(), gateway(&rig, ""));
+    assert!(began.elapsed() >= Duration::from_secs(4));
+}
+
+#[test]
+fn a_check_names_the_gateway_that_has_not_been_served_the_latest_list() {
+    let (rig, front, web) = (Rig::start(1), Monitored::anywhere(), Shell::new());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    rig.shell.run(&format!("credential new-issuer metro --revocations http://{}", listener.local_addr().unwrap()), 0);
+    fs::create_dir_all(web.path("issuer/public")).unwrap();
+    let publish = || web.write(LIST, &rig.shell.read(LIST));
+    publish();
+    serve_list(listener, &web);
+    let (issued, (_gateway, api)) = (issue(&rig, GATES), gateway(&rig, &format!("--monitor {}", front.0)));
+    let gate = api.bearing(&issued["gate-17"].1);
+
+    let is_done = rig.shell.command("credential revoke gate-17").status().unwrap().success();
+    assert!(rig.shell.json(&format!("credential check {} --timeout 1", front.0), 6)["gateways"][&front.0].is_string());
+    protocol::fixtures::expected_failure("K32", "still pays", || {
+        assert!(!is_done || status(&rig, &gate) == 401, "the command has succeeded, and the device still pays");
+    });
+    publish();
+    rig.shell.run(&format!("credential check {} --timeout 100", front.0), 0);
+    assert_eq!(status(&rig, &gate), 401);
+}

@@ -113,3 +113,18 @@ fn all_seven_restart_from_their_snapshots() {
     books.pay_until_all_seven_sign(&rig);
     books.check(&rig);
 }
+
+#[test]
+fn a_disk_that_has_run_is_refused_under_another_genesis_of_the_same_keys() {
+    let rig = Rig::start(1);
+    rig.kill([seat(0)]);
+    let (first, network) = (rig.shell.read("network/genesis.json"), protocol::NetworkId([7; 16]));
+    let second = first.replace(&rig.network.genesis().network.to_string(), &network.to_string());
+    rig.shell.write("network/genesis.json", &second);
+    rig.restart([seat(0)]);
+    eventually("it exits", || !rig.validators.exits().is_empty());
+    assert_eq!(seats_that_logged(&rig, "put the first genesis back"), [0]);
+    rig.shell.write("network/genesis.json", &first);
+    rig.restart([seat(0)]);
+    Books::open().pay_until_all_seven_sign(&rig);
+}

@@ -187,6 +187,7 @@ fn one_command_resumes_a_network_that_has_lost_machines_in_a_power_cut_and_serve
     rig.restart(back.clone());
     await_advice();
     rig.shell.says("admin short-muster --draft muster.json", 0, "nobody yet");
+    rig.shell.says("admin submit muster.json --dry-run", 8, "too few operators");
     rig.shell.says(
         "admin sign muster.json --key network/operators/operator-0.key",
         0,
@@ -194,6 +195,7 @@ fn one_command_resumes_a_network_that_has_lost_machines_in_a_power_cut_and_serve
     );
     rig.shell.says("admin submit muster.json", 8, "too few operators");
     rig.shell.says("admin sign muster.json --key network/operators/operator-1.key", 0, "put back from copies");
+    rig.shell.run("admin submit muster.json --dry-run", 0);
     rig.shell.says("admin submit muster.json", 0, "has a quorum again");
     books.pay(&rig, &rig.fares(100));
     books.check(&rig);

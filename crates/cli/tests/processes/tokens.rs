@@ -42,8 +42,10 @@ fn a_gateway_that_cannot_read_its_tokens_is_not_ready() {
     let entry = good.trim().strip_prefix('{').and_then(|it| it.strip_suffix('}')).unwrap();
     rig.shell.write("network/tokens.json", &format!("{{{entry},{entry}}}"));
     front.says("/ready", 503, "\"gate\" is listed twice at line");
+    assert_eq!(front.figure("ridgeline_gateway_tokens_unreadable"), 1.0);
     rig.shell.write("network/tokens.json", &good);
     front.says("/ready", 200, "ready");
+    assert_eq!(front.figure("ridgeline_gateway_tokens_unreadable"), 0.0);
 }
 
 #[test]
@@ -54,4 +56,23 @@ fn a_gateway_whose_token_file_has_gone_keeps_its_gates_and_is_not_ready() {
     fs::remove_file(rig.shell.path("network/tokens.json")).unwrap();
     front.says("/ready", 503, "No such file");
     assert_eq!(api.bearing(&token).pay(&rig.fares(1)[0]).status, 200);
+}
+
+#[test]
+fn a_check_names_the_gateway_that_has_an_older_copy_of_the_file() {
+    let (rig, front) = (Rig::start(1), Monitored::anywhere());
+    let token = add_token(&rig, "gate", "pay");
+    let copy = || rig.shell.write("copy.json", &rig.shell.read("network/tokens.json"));
+    copy();
+    let (_gateway, api) = gateway(&rig, &format!("--tokens copy.json --monitor {}", front.0));
+    let status = || api.bearing(&token).pay(&rig.fares(1)[0]).status;
+
+    let is_done = rig.shell.command("token remove gate").status().unwrap().success();
+    assert!(rig.shell.json(&format!("token check {} --timeout 3", front.0), 6)["gateways"][&front.0].is_string());
+    protocol::fixtures::expected_failure("K33", "still pays", || {
+        assert!(!is_done || status() == 401, "the command has succeeded, and the token still pays");
+    });
+    copy();
+    rig.shell.run(&format!("token check {} --timeout 100", front.0), 0);
+    assert_eq!(status(), 401);
 }

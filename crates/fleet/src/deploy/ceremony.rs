@@ -165,6 +165,7 @@ pub fn check(topology: &Topology, part: &Part, dir: &Path) -> Result<Network> {
             network.member(id).key == ours,
             "the genesis gives {id} another key than the one made here. Do not start it"
         );
+        node::require_network(&network.folder(id), network.genesis().network)?;
         if let ValidatorId::Seated(shard, _) = id
             && shard != ShardId::GOVERNANCE
         {

@@ -6,7 +6,7 @@ use jsonwebtoken::errors::{Error, ErrorKind};
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use protocol::{Address, Amount, NetworkId, PublicKey, SecretKey};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// It has room for 20 payees, and leaves a fare a plain request.
@@ -21,6 +21,7 @@ pub const MAX_LIST_BYTES: usize = 16 << 20;
 pub struct Claims {
     pub(super) sub: String,
     pub(super) jti: String,
+    #[serde(deserialize_with = "whole_seconds")]
     pub(super) exp: u64,
     /// Separated by spaces (RFC 8693).
     scope: String,
@@ -48,7 +49,19 @@ pub struct RevocationList {
     /// A gateway never goes back to a lower one.
     pub number: u64,
     /// Each `jti`, with its credential's `exp`.
+    #[serde(deserialize_with = "expiries")]
     pub revoked: BTreeMap<String, u64>,
+}
+
+/// A time may have a fraction (RFC 7519), which is dropped.
+pub(crate) fn whole_seconds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    f64::deserialize(deserializer).map(|seconds| seconds as u64)
+}
+
+fn expiries<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeMap<String, u64>, D::Error> {
+    #[derive(Deserialize)]
+    struct Expiry(#[serde(deserialize_with = "whole_seconds")] u64);
+    Ok(BTreeMap::<String, Expiry>::deserialize(deserializer)?.into_iter().map(|(id, expiry)| (id, expiry.0)).collect())
 }
 
 #[derive(Serialize)]

@@ -11,8 +11,8 @@ mod tests;
 
 pub use issuers::{Issuer, Issuers};
 pub use jsonwebtoken::get_current_timestamp as now_s;
-pub(crate) use jwt::alleged_issuer;
 pub use jwt::{Claims, MAX_CREDENTIAL_BYTES, MAX_LIST_BYTES, MAX_NAME_BYTES, RevocationList, Signer, Verifier};
+pub(crate) use jwt::{alleged_issuer, whole_seconds};
 
 use crate::access::{Caller, Refusal};
 use crate::listing::BadListing;
@@ -129,7 +129,7 @@ impl Credentials {
         self.issuers().contains_key(issuer)
     }
 
-    /// The channel closes once each list that is missing has been asked for.
+    /// The channel closes once the list of each new or changed issuer has been asked for.
     pub fn reload(&self) -> Result<mpsc::Receiver<()>, BadListing> {
         let (old, (asking, asked)) = (self.issuers().clone(), mpsc::channel());
         let list = |(name, issuer): (String, Issuer)| match old.get(&name) {
@@ -151,7 +151,7 @@ impl Credentials {
             let file = self.lists.join(format!("{name}-{:.16}.jwt", issuer.key));
             Revocations::load(Verifier::new(&name, issuer.key, self.network), file).into()
         });
-        let asking = (!revocations.has_list()).then(|| asking.clone());
+        let asking = Some(asking.clone());
         let listed = Arc::new(Listed { name, issuer, revocations, is_superseded: false.into() });
         let weak = Arc::downgrade(&listed);
         spawn("revocations", move || follow_revocations(&weak, asking));
@@ -198,6 +198,14 @@ impl Credentials {
         let age = self.issuers().values().map(|it| it.revocations.age()).max().unwrap_or_default();
         let help = "The longest time since an issuer's revocation list was fetched and kept";
         sheet.gauge("ridgeline_gateway_revocations_age_seconds", help, age.as_secs_f64());
+        let numbers =
+            Vec::from_iter(self.issuers().values().map(|it| (it.name.clone(), it.revocations.number() as f64)));
+        sheet.gauges(
+            "ridgeline_gateway_revocations_number",
+            "The highest revocation list that it has had",
+            "issuer",
+            numbers,
+        );
         let verdicts = [("accepted", &self.accepted), ("refused", &self.refused), ("busy", &self.busy)];
         let verdicts = verdicts.map(|(verdict, count)| (verdict, count.load(Relaxed)));
         let help = "Credentials that were not in the cache";

@@ -11,6 +11,7 @@ use protocol::Hash;
 use std::collections::HashMap;
 use std::error::Error;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{LazyLock, Mutex, RwLock};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -31,6 +32,8 @@ pub(super) struct Revocations {
     file: PathBuf,
     /// Each id with its expiry. None until it has had a list.
     revoked: RwLock<Option<HashMap<String, u64>>>,
+    /// The highest of the lists that it has taken.
+    number: AtomicU64,
     /// The hash of the last list that was fetched and found whole. The lock is held through a refresh.
     whole: Mutex<Option<Hash>>,
     /// When a whole list was last fetched and on disk, or else when the gateway began to try.
@@ -39,8 +42,8 @@ pub(super) struct Revocations {
 
 impl Revocations {
     pub fn load(verifier: Verifier, file: PathBuf) -> Self {
-        let (revoked, whole) = Default::default();
-        let this = Self { verifier, file, revoked, whole, refreshed: Mutex::new(Instant::now()) };
+        let (revoked, number, whole) = Default::default();
+        let this = Self { verifier, file, revoked, number, whole, refreshed: Mutex::new(Instant::now()) };
         let is_ours = |path: &PathBuf| {
             let stem = path.with_extension("");
             *path == this.file || path.extension() == this.file.extension() && stem.with_extension("jwt") == this.file
@@ -57,6 +60,10 @@ impl Revocations {
 
     pub fn has_list(&self) -> bool {
         self.held(|_| ()).is_some()
+    }
+
+    pub fn number(&self) -> u64 {
+        self.number.load(Ordering::Acquire)
     }
 
     pub fn age(&self) -> Duration {
@@ -102,6 +109,7 @@ impl Revocations {
         all.retain(|_, expiry_s| *expiry_s > now_s);
         all.extend(list.revoked.clone());
         let old = self.revoked.write().expect("nothing panics under this lock").replace(all);
+        self.number.fetch_max(list.number, Ordering::Release);
         // Only now, so that no fare waits while it is freed.
         drop(old);
     }

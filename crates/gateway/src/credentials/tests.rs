@@ -118,6 +118,15 @@ async fn a_credential_has_all_its_claims_and_no_more_than_its_issuer_may_grant()
 }
 
 #[tokio::test]
+async fn an_expiry_may_have_a_fraction() {
+    let stage = Stage::new();
+    stage.admit(&stage.signer.sign(&claims_with("exp", json!(now_s() as f64 + 3600.5)))).await.unwrap();
+    stage.refuses(&stage.signer.sign(&claims_with("exp", json!(now_s() as f64 - 0.5))), "expired").await;
+    let list: RevocationList = serde_json::from_value(json!({ "number": 1, "revoked": { "id": 7.5 } })).unwrap();
+    assert_eq!(list.revoked["id"], 7);
+}
+
+#[tokio::test]
 async fn a_cached_credential_expires() {
     let stage = Stage::new();
     let brief = stage.signer.sign(&claims_with("exp", json!(now_s() + 5)));

@@ -1,0 +1,13 @@
+# A revoked credential or a removed token works at a gateway that lacks the new file (K32, K33)
+
+**How it showed.** A review listed both. Nothing showed a gateway with an old copy of the tokens, or one whose issuer's server had an old list. One that could not read its tokens raised no alert.
+
+**Cause.** Both commands edit a file, and know no gateway.
+
+**Fix.** Gateways show their tokens' checksum and each list's number. `token check` and `credential check` compare those with the files, and fail by naming each gateway that differs or is silent. `TokensUnreadable` pages.
+
+**Still open.** `token remove` and `credential revoke` themselves exit with 0. The file is copied or published only after they end, so they would have to fail every time. A gateway could refuse all devices once its list is old, but an issuer's web server would then close every gate, and an old copy looks like a current one.
+
+**Cost.** None.
+
+**Test.** `tokens::a_check_names_…` and `credentials::a_check_names_…`, each with an expected failure, and the rehearsal in `deploy/check`.

@@ -1,0 +1,11 @@
+# A plain `npm pack` in a fresh clone packs no code (small-5)
+
+**How it showed.** An independent tester left out the flag that the guide gives.
+
+**Cause.** `.npmrc` turns off all scripts, so that no dependency's runs. That includes our own `prepack`.
+
+**Fix.** None yet. A link from `.npmignore` to a built file was tried: the pack then fails, but only with ENOENT, and every fresh clone has a dangling link. Turning scripts on would run those of dependencies.
+
+**Cost.** None.
+
+**Test.** An expected failure in `sdk/typescript/test/pack.test.ts`.
