@@ -6,6 +6,8 @@
 
 **Fix.** Every start tries the pages of its first write. If that finds no room, it sheds what it may, waits, and counts as low.
 
+**A slip.** At first another error of that try left the log open for writes. The test of S7 caught it.
+
 **Cost.** One more write and sync at a start.
 
 **Test.** `a_start_waits_for_room_and_sheds_though_no_free_space_is_asked_for` in `store/tests/log.rs`.

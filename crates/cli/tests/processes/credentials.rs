@@ -235,7 +235,8 @@ fn a_clock_that_was_years_ahead_takes_no_id_off_the_list_for_good() {
         let rig = Rig::stopped(1, |_| ());
         new_issuer(&rig);
         issue(&rig, GATES);
-        issue(&rig, &String::from_iter((0..count).map(|number| format!("stolen-{number},m0,any\n"))));
+        let rows = String::from_iter((0..count).map(|number| format!("stolen-{number},m0,any\n")));
+        issue(&rig, &format!("device,payees,max_amount\n{rows}"));
         let revoke_the_stolen = || rig.shell.json("credential revoke --from-file gates.csv", 0)["revoked"].clone();
         assert_eq!(revoke_the_stolen(), count);
 

@@ -75,6 +75,7 @@ fn real_processes_show_what_they_do_under_the_names_that_the_alerts_and_the_manu
     let seats: Vec<_> = (0..7).map(|index| Monitored::validator(&rig, seat(index))).collect();
     let [governor, standby] = [GOVERNOR, ValidatorId::Standby(0)].map(|id| Monitored::validator(&rig, id));
     let [front, archive] = [(); 2].map(|()| Monitored::anywhere());
+    crate::credentials::new_issuer(&rig);
     let (_gateway, api) = gateway(&rig, &format!("--anonymous pay --monitor {}", front.0));
     let _archive = Service::start(&rig, &format!("archive --monitor {}", archive.0));
     front.says("/ready", 503, "no shard");

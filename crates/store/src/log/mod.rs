@@ -145,7 +145,7 @@ impl<D: Disk> Log<D> {
     fn try_pages(&mut self, pages: u64) -> Result<bool, Error> {
         match self.finish_start().and_then(|()| self.take_pages(pages)) {
             Err(error) if error.is_full_disk() => Ok(false),
-            written => written.map(|()| true),
+            written => written.map(|()| true).inspect_err(|_| self.stopped = true),
         }
     }
 
