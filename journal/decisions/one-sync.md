@@ -130,4 +130,10 @@ The seven changed tests are as strict as they were. Four lacked nothing. `a_flip
 
 After this and the other changes of timing, none of the 30 seeds of `governed_seeds_pass_while_the_policy_gives_up_standbys` gave a standby up, though no invariant failed. The first mend played on
 until one did. An independent review refused that, since it would hide the case becoming ten times rarer, and asked for counts. Of the first 300 governed seeds, 30 reached it before and 25 do now, so it was
-chance. The test still plays its 30, and now requires each of four pinned seeds to give a standby up.
+chance. The test then still played its 30, and required each of four pinned seeds to give a standby up.
+
+**That did not last.** Since `b01edbf7` no seed is pinned: the test plays up to 150, thirty at a time, until four have given a standby up. That is a search of the kind that the review had refused, and
+this page did not say so until a later review noticed. Every seed that is played must pass, and 4 of 150 is near the 1 of 30 that was first asked. But from 25 in 300, the case can become about three times rarer unnoticed.
+
+The same commit loosened `no_leader_is_blamed_for_a_report_that_is_final_…`. Its one seed had to give the standby up, and now 4 of up to 90 timings suffice.
+Only the old form was seen to fail without the fixes of [leaders-x15](../bugs/leaders/leaders-x15-blamed-for-a-final-report.md) and leaders-x16.

@@ -2,6 +2,7 @@
 
 use super::Figures;
 use super::tests::{figures, try_to_play};
+use protocol::fixtures::expected_failure;
 use std::fmt::Write;
 
 /// Of an upgraded network, which the busy payers below fill, and of a new one.
@@ -26,15 +27,24 @@ fn an_overloaded_shard_keeps_its_rate_and_its_leader_and_soon_answers_everyone()
     }
 }
 
-/// The aims are 90% and 200 ms. These bounds hold what has been reached: see `journal/decisions/overload.md`.
+/// The aim is 200 ms, and 280 holds what has been reached: see `journal/decisions/overload.md`.
 #[test]
 fn an_overloaded_machine_keeps_its_rate_and_its_leaders() {
     let [twice, five_times] =
         [12_000, 30_000].map(|rate| overloaded(&format!("--shards 1 --cores 1 --gateways 2 --rate {rate}")));
-    assert!(five_times.final_per_s >= 0.85 * twice.final_per_s, "{twice}\n{five_times}");
+    assert!(five_times.final_per_s >= 0.9 * twice.final_per_s, "{twice}\n{five_times}");
     for served in [twice.served_wait_ms, five_times.served_wait_ms] {
         assert!(served.p99.ms().unwrap() <= 280.0, "{served}");
+        expected_failure("timed-3", "those served wait", || {
+            assert!(served.p99.ms().unwrap() <= 200.0, "those served wait {served}");
+        });
     }
+}
+
+#[track_caller]
+fn assert_a_block_takes_under(bound: f64, name: &str, figures: &Figures, shards: f64) {
+    let count = figures.per_fare[name] * figures.final_per_s / shards * figures.block_interval_ms / 1000.0;
+    assert!(count < bound, "a block takes {count:.1} {name}\n{figures}");
 }
 
 /// Uneven syncs and trips stand for a full machine's queues. With votes that go to all, a block takes 14 syncs and 104 packets.
@@ -43,9 +53,32 @@ fn a_shard_whose_syncs_queue_sends_its_locks_with_its_proposals() {
     let options =
         "--shards 1 --sync-ms 30 --jitter-ms 20 --gateways 1 --wallets 10000 --seconds 8 --from-ms 4000 --rtt-ms 20";
     let figures = figures(options, "1000,pause,all,4,");
-    let per_block = |name| figures.per_fare[name] * figures.final_per_s * figures.block_interval_ms / 1000.0;
-    assert!(per_block("syncs") < 12.0 && per_block("packets_between_validators") < 85.0, "{figures}");
-    assert!(figures.wait_ms.max.ms().unwrap() < 1_000.0, "{figures}");
+    assert!(figures.view_changes == 0 && figures.wait_ms.max.ms().unwrap() < 1_000.0, "{figures}");
+    assert_a_block_takes_under(12.0, "syncs", &figures, 1.0);
+    assert_a_block_takes_under(85.0, "packets_between_validators", &figures, 1.0);
+}
+
+#[test]
+fn a_shard_whose_syncs_are_slower_and_more_even_sends_its_locks_with_its_proposals() {
+    let options =
+        "--shards 1 --sync-ms 40 --jitter-ms 12 --gateways 1 --wallets 10000 --seconds 6 --from-ms 3000 --rtt-ms 20";
+    let figures = figures(options, "1000,pause,all,4,");
+    assert!(figures.view_changes == 0 && figures.wait_ms.max.ms().unwrap() < 600.0, "{figures}");
+    for (name, bound) in [("syncs", 8.5), ("packets_between_validators", 45.0)] {
+        expected_failure("timed-1", "a block takes", || assert_a_block_takes_under(bound, name, &figures, 1.0));
+    }
+}
+
+/// With votes that go to all, a block takes twelve syncs and over forty packets.
+#[test]
+fn a_silent_follower_costs_a_full_machine_no_syncs_and_no_packets() {
+    let options =
+        "--shards 3 --cores 1 --rate 4500 --gateways 1 --wallets 10000 --seconds 4 --from-ms 1500 --rtt-ms 20";
+    let figures = figures(options, "1000,pause,all,4,");
+    assert!(figures.view_changes == 0 && figures.wait_ms.max.ms().unwrap() < 250.0, "{figures}");
+    for (name, bound) in [("syncs", 7.5), ("packets_between_validators", 25.0)] {
+        expected_failure("timed-1", "a block takes", || assert_a_block_takes_under(bound, name, &figures, 3.0));
+    }
 }
 
 /// On so slow a machine it takes over a second to depose a liar, and longer to pay the fares that have waited meanwhile.
@@ -83,6 +116,7 @@ fn followers_that_return_to_a_full_machine_together_depose_nobody_and_it_soon_re
     assert!(figures.wait_ms_by_second.iter().all(|it| it.p99.ms().unwrap() <= 180.0), "{figures}");
     // One fare in fifty is followed by a read.
     assert!(figures.per_fare["packets_from_gateways"] < 1.04, "{figures}");
+    assert!(figures.wait_ms.p99.ms().unwrap() <= 130.0, "{figures}");
 }
 
 /// For 3 s, 1,250 riders a second pay, and each of `payers` does every so many µs. Returns the riders' p99, and how many
