@@ -117,6 +117,26 @@ fn a_gateway_needs_a_list_and_never_goes_back_to_an_older_one() {
 }
 
 #[test]
+fn an_issuer_from_a_backup_does_not_call_a_device_revoked_whose_newer_credential_still_pays() {
+    let rig = Rig::start(1);
+    new_issuer(&rig);
+    let old = issue(&rig, GATES);
+    let [folder, backup] = ["issuer", "backup"].map(|it| rig.shell.path(it));
+    assert!(std::process::Command::new("cp").arg("-a").args([&folder, &backup]).status().unwrap().success());
+    let new = issue(&rig, GATES);
+    fs::remove_dir_all(&folder).and_then(|()| fs::rename(backup, folder)).unwrap();
+
+    let says_revoked = rig.shell.command("credential revoke gate-17").output().unwrap().status.success();
+    let (_gateway, api) = gateway(&rig, "");
+    eventually("the gateway knows the issuer", || status(&rig, &api.bearing(&new["gate-18"].1)) == 200);
+    eventually("it has the list", || !says_revoked || status(&rig, &api.bearing(&old["gate-17"].1)) == 401);
+    let answer = status(&rig, &api.bearing(&new["gate-17"].1));
+    protocol::fixtures::expected_failure("admin-x1", "a revoked device got 200", || {
+        assert!(!says_revoked || answer == 401, "a revoked device got {answer}");
+    });
+}
+
+#[test]
 fn a_credential_stays_revoked_when_its_issuer_is_put_back_from_a_backup() {
     let (rig, front) = (Rig::start(1), Monitored::anywhere());
     new_issuer(&rig);

@@ -311,6 +311,39 @@ fn a_wage_that_was_spent_before_its_debit_was_lost_repays_the_bearer_and_only_on
 }
 
 #[test]
+fn what_was_collected_or_captured_and_then_spent_before_its_debit_was_lost_reaches_its_payee_once() {
+    let rig = Rig::start(2);
+    let ([rider, guest], [bus, hotel, savings]) = (wallets(&rig, 0, 0), wallets(&rig, 1, WALLETS));
+    let [lagging, _other] = [0, 1].map(|shard| share(&rig, DATABASE, shard, 2));
+    let key = Derived::Merchant(2).address();
+    let mandate = id_of(&rig, &format!("mandate --owner {rider} --key {key} --to {bus} --limit 3000"));
+    let hold = id_of(&rig, &format!("hold --signer {guest} --key {key} --to {hotel} --amount 1200 --valid-for 1h"));
+    let jobs = [
+        (bus, format!("collect {mandate} --account {rider} --signer m2 --to {bus} --owed 1200")),
+        (hotel, format!("capture {hold} --account {guest} --signer m2 --to {hotel}=1200")),
+    ];
+    await_archive(&rig, DATABASE, &BOTH);
+    drop(lagging);
+    for (payee, job) in &jobs {
+        run(&rig, job, 0);
+        run(&rig, &format!("balance {payee}"), 0);
+        run(&rig, &format!("pay --from {payee} --to {savings} --amount 700"), 0);
+    }
+    await_archive(&rig, DATABASE, &BOTH[1..]);
+    export(&rig, &format!("last {ARCHIVE}"));
+
+    let _new = open_anew(&rig, "last", "new");
+    let balance = |account| run(&rig, &format!("balance {account} --dir new"), 0)["balance"].clone();
+    for (payee, job) in jobs {
+        assert!(debts(&rig, "last").contains(&format!("credit-spent 1200 {} {}", payee.address(), TREASURY.address())));
+        run(&rig, &format!("{job} --dir new --timeout 100"), 0);
+        let got = balance(payee).as_u64().unwrap() + 700;
+        protocol::fixtures::expected_failure("K7", "has got 2400", || assert!(got == 1200, "{payee} has got {got}"));
+    }
+    assert_eq!([rider, guest].map(balance), [8_800; 2]);
+}
+
+#[test]
 fn a_credit_that_a_move_sent_on_is_counted_once_whichever_shard_loses_its_tail() {
     let rig = admin::start(3, 0);
     let (payers, payees) = (wallets::<100>(&rig, 0, 0), wallets::<100>(&rig, 1, WALLETS));

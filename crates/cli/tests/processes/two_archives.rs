@@ -108,6 +108,24 @@ fn a_lone_archive_that_loses_its_database_can_fetch_its_history_again() {
     assert_archived(&rig, "second.sqlite", &payments);
 }
 
+#[test]
+fn one_key_on_two_databases_is_noticed() {
+    let rig = start(2);
+    let databases = ["first.sqlite", "twin.sqlite"];
+    let mut twins = databases.map(|database| Service::start(&rig, &archive(0, database)));
+    let mut payments = pay_for_several_snapshots(&rig);
+    databases.iter().for_each(|database| wait_for_archive(&rig, database));
+    // A block goes only once the validators have the word of both keys.
+    let _second = Service::start(&rig, &archive(1, "second.sqlite"));
+    pay_until_first_block_is_gone(&rig, &mut payments);
+
+    let is_well = rig.shell.command("status --wait 100").output().unwrap().status.success();
+    let both_run = twins.iter_mut().all(|it| it.child.try_wait().unwrap().is_none());
+    protocol::fixtures::expected_failure("K11", "both run", || {
+        assert!(!(both_run && is_well), "both run, and `status` says that all is well");
+    });
+}
+
 fn final_height(rig: &Rig) -> Height {
     seats_of(SHARD).map(|id| rig.status(id).final_height).max().unwrap()
 }

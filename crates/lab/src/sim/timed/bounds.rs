@@ -135,3 +135,15 @@ fn attestations_share_the_packets_of_blocks() {
     let fares_a_block = figures.final_per_s / 2.0 * figures.block_interval_ms / 1000.0;
     assert!(figures.per_fare["packets_between_validators"] * fares_a_block < 24.0, "{figures}");
 }
+
+/// Only all seven make a fast receipt, so those show that the standby has the seat.
+#[test]
+fn a_validator_that_sends_heartbeats_and_never_votes_is_replaced_like_a_dead_one() {
+    let options =
+        "--shards 1 --standbys 1 --policy dead_after_ms=10000 --rate 20 --seconds 90 --from-ms 80000 --rtt-ms 20";
+    let [dead, mute] = ["3000,kill,0,4,", "3000,lie,0,4,mute"].map(|fault| figures(options, fault));
+    assert!(dead.fast_share > 0.9, "{dead}");
+    protocol::fixtures::expected_failure("K65", "only 0% are fast", || {
+        assert!(mute.fast_share > 0.9, "only {}% are fast", 100.0 * mute.fast_share);
+    });
+}
