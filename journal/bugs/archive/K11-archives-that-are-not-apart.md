@@ -10,3 +10,5 @@
 | Two databases on one server or disk | Not noticed. One fault then loses both. A process cannot see what lies under a volume, and `up` does this on purpose |
 
 To notice the third, an archive's word would have to name its database, and validators would have to tell a second database from a restored one. That was not built.
+
+**Test.** `one_key_on_two_databases_is_noticed`, in `processes/two_archives.rs`, is an expected failure: after blocks have been released, both archives of one key still run, and `status` exits with 0. The fourth case has no test.

@@ -4,7 +4,7 @@ use crate::admin::{self, admin};
 use crate::archives::short_log;
 use crate::recipes::{id_of, run};
 use crate::recovery::{ARCHIVE, TREASURY, await_archive, back_up, keep_only_the_newest_snapshot, pay};
-use crate::rig::{Rig, WALLETS, eventually, seats_of};
+use crate::rig::{DEADLINE, Rig, WALLETS, eventually, seats_of};
 use crate::service::Service;
 use crate::shell::private_host;
 use client::{Question, Unknown};
@@ -336,11 +336,43 @@ fn what_was_collected_or_captured_and_then_spent_before_its_debit_was_lost_reach
     let balance = |account| run(&rig, &format!("balance {account} --dir new"), 0)["balance"].clone();
     for (payee, job) in jobs {
         assert!(debts(&rig, "last").contains(&format!("credit-spent 1200 {} {}", payee.address(), TREASURY.address())));
-        run(&rig, &format!("{job} --dir new --timeout 100"), 0);
+        run(&rig, &format!("{job} --dir new"), 0);
         let got = balance(payee).as_u64().unwrap() + 700;
         protocol::fixtures::expected_failure("K7", "has got 2400", || assert!(got == 1200, "{payee} has got {got}"));
     }
     assert_eq!([rider, guest].map(balance), [8_800; 2]);
+}
+
+#[test]
+fn a_wage_that_was_spent_before_its_debit_was_lost_is_not_paid_again_by_the_library() {
+    let rig = Rig::start(2);
+    let ([boss], [worker, savings]) = (wallets(&rig, 0, 0), wallets(&rig, 1, WALLETS));
+    let [lagging, _other] = [0, 1].map(|shard| share(&rig, DATABASE, shard, 2));
+    let (wages, job) = (format!("{worker},1200,wage\n"), format!("wages.csv --signer {boss} --plan plan"));
+    rig.shell.write("wages.csv", &wages);
+    run(&rig, &format!("payout prepare {job}"), 0);
+    await_archive(&rig, DATABASE, &BOTH);
+    drop(lagging);
+    run(&rig, &format!("payout run {job}"), 0);
+    run(&rig, &format!("balance {worker}"), 0);
+    run(&rig, &format!("pay --from {worker} --to {savings} --amount 700"), 0);
+    await_archive(&rig, DATABASE, &BOTH[1..]);
+    export(&rig, &format!("last {ARCHIVE}"));
+
+    let _new = open_anew(&rig, "last", "new");
+    let new = fleet::Network::open(rig.shell.path("new")).unwrap();
+    let (genesis, database) = (new.genesis(), archive::Location::Sqlite(rig.shell.path("new/archive.sqlite")));
+    let payout = office::payout::Payout::read(wages.as_bytes(), |_| Ok(worker.address())).unwrap();
+    let plan = serde_json::from_str(&rig.shell.read("plan")).unwrap();
+    rig.block_on(async {
+        let options = client::Options { busy_patience: DEADLINE, stalled_patience: DEADLINE, ..Default::default() };
+        let client = client::Client::new(genesis, new.access_key().unwrap(), options);
+        let (archive, network) = (archive::Archive::new(database, genesis.clone()), genesis.network);
+        let mut office = office::Office { client, archive, network, patience: DEADLINE, token: Default::default() };
+        assert!(office.run_payout(&payout, &plan, &boss.key(), drop).await.unwrap().is_empty());
+    });
+    let got = run(&rig, &format!("balance {worker} --dir new"), 0)["balance"].as_u64().unwrap() + 700;
+    protocol::fixtures::expected_failure("K7", "has got 2400", || assert!(got == 1200, "{worker} has got {got}"));
 }
 
 #[test]
