@@ -65,11 +65,11 @@ impl<R: Read> Records<R> {
         !self.record.as_slice().iter().any(u8::is_ascii_alphanumeric) && self.cells().all(|cell| cell.is_empty())
     }
 
-    /// What would be its cells under any separator, since a joined file may have another. Without quotes or a `#`.
+    /// Its cells, and what they would be under any separator, since a joined file may have another. Without quotes or a `#`.
     pub fn any_piece(&self, test: impl Fn(&str) -> bool) -> bool {
         let is_break = |it: char| it == '\n' || u8::try_from(it).is_ok_and(|it| SEPARATORS.contains(&it));
         let is_padding = |it: char| it.is_whitespace() || matches!(it, '"' | '#');
-        self.cells().any(|cell| cell.split(is_break).any(|piece| test(piece.trim_matches(is_padding))))
+        self.cells().any(|cell| cell.split(is_break).chain([&*cell]).any(|piece| test(piece.trim_matches(is_padding))))
     }
 
     /// The rest of the first cell, if that begins with `#`.

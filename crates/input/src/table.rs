@@ -114,7 +114,9 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
 
     fn is_title(&self) -> bool {
         let is_full = || self.has_a_number() && self.places.iter().all(|&place| !self.records.cell(place).is_empty());
-        let is_on_top = !self.has_given_a_row && self.is_above_the_heading();
+        // In a list of one column, nothing tells a title from a mistyped entry.
+        let is_a_list = self.heading.as_ref().is_some_and(|heading| heading.width == 1);
+        let is_on_top = !self.has_given_a_row && self.is_above_the_heading() && !is_a_list;
         is_on_top && self.records.after_hash().is_none() && !self.has_data() && !is_full()
     }
 
@@ -129,7 +131,9 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
         let is_alone = self.records.cells().skip(1).all(|cell| cell.is_empty());
         let names_a_column = self.records.any_piece(|piece| is_named(piece, self.layout.columns[0]));
         let is_remark = rest.contains(char::is_whitespace) || is_alone && !is_in_capitals || names_a_column;
-        is_out_of_use || is_remark && !self.has_data() && !self.has_a_number()
+        let is_error_at = |place| place > 0 && self.records.cell(place).starts_with('#');
+        is_out_of_use
+            || is_remark && !self.has_data() && !self.has_a_number() && !self.places.into_iter().any(is_error_at)
     }
 
     fn check_row(&mut self) -> Result<(), String> {

@@ -55,6 +55,7 @@ fn no_row_is_dropped_in_silence() {
         ("address,balance\n# old, 7\n", "2: # old=7"),
         ("Account,Balance\n", "1: expected a row, or a heading with the columns `address,balance`"),
         ("toll1a,10,7\naddress,branch,balance\n", "1: this may be a row, and it stands above the heading"),
+        ("address;balance\n#VALEUR !;#VALEUR !\n", "2: #VALEUR !=#VALEUR !"),
         ("address,balance\n#,700\n", "2: #=700"),
         ("address,balance,limit\naddress,limit,balance\n", "2: this heading has its columns in other places"),
         ("#NV;700\naddress;balance\n", "1: #NV=700"),
@@ -73,6 +74,15 @@ fn no_row_is_dropped_in_silence() {
     ] {
         let rows = rows(file.as_bytes());
         assert!(rows.len() == 1 && rows[0].starts_with(expected), "{file:?}: {rows:?}");
+    }
+}
+
+#[test]
+fn a_name_above_its_heading_is_no_title_though_it_has_a_comma_or_a_typo() {
+    let layout = Layout { columns: ["device"], numbers: &[], is_data: &|cell| cell == "Bank, gate 3" };
+    for (file, first) in [("\"Bank, gate 3\",north\ndevice,where\n", "Bank, gate 3"), ("Bus-2\ndevice\n", "Bus-2")] {
+        let mut table = Table::new(file.as_bytes(), layout).unwrap();
+        assert_eq!(table.next_row().unwrap().map(|row| row.cells), Some(Ok([first.into()])), "{file}");
     }
 }
 
