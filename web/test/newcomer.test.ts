@@ -75,13 +75,14 @@ describe("the demo from nothing", NEEDS_CHROMIUM, () => {
     }
   });
 
-  test("another gateway has no buttons, and shows a token only what its scopes allow", async () => {
+  test("another gateway has no buttons, and shows a token only what its scopes allow", async (context) => {
     const { address } = ready.accounts[2];
     const token = await network.token(`shop --dir ${ready.dir}`, `operate,balance:${address},history:${address}`);
-    const { url } = await network.gateway(
-      `--dir ${ready.dir} --archive ${ready.dir}/archive.sqlite --console`,
-      CONSOLE,
-    );
+    const line = `gateway --listen 127.0.0.1:0 --dir ${ready.dir} --archive ${ready.dir}/archive.sqlite --console`;
+    const gateway = network.start(line, CONSOLE);
+    // Left running, it would save a checkpoint, and so make the demo's folder again.
+    context.after(() => gateway.stop());
+    const { url } = await gateway.event<{ url: string }>("listening");
     await page.goto(`${url}/#look-up`);
     await lookUp(address);
     await useToken("Account", token);

@@ -2,7 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { eventually } from "../../sdk/typescript/test/processes.js";
+import { Client, Wallet } from "@ridgeline/sdk";
+import { eventually, PATIENT } from "../../sdk/typescript/test/processes.js";
 import { NEEDS_CHROMIUM } from "./browser.js";
 import { gatePage } from "./gate-page.js";
 
@@ -93,17 +94,23 @@ test("an archive that is behind is not taken to have no movements", NEEDS_CHROMI
 });
 
 test("a look-up demands all that an earlier one has shown, also after a reload", NEEDS_CHROMIUM, async (context) => {
-  const { page } = await gatePage(context);
+  const { url, genesis, page } = await gatePage(context);
+  const account = Wallet.demo((await Client.connect(genesis, { gateways: url }, PATIENT)).genesis, "wallet", 5).address;
+  // The gate page reads balances too, out of sight, and shares its token.
+  await page.route("**/balance*", (it) => (it.request().url().includes(account) ? it.continue() : it.abort()));
+  await page.reload();
   await page.getByRole("link", { name: "Look up" }).click();
-  const tokenSentFor = async (account: string) => {
+  const tokenSent = async () => {
     await page.getByLabel("Account or transfer").fill(account);
-    const asked = page.waitForRequest("**/balance*");
+    const asked = page.waitForRequest(`**/${account}/balance*`);
     await page.getByRole("button", { name: "Look up" }).click();
     const token = await (await asked).headerValue("read-token");
     await page.getByText("Verified in this browser").waitFor();
     return token;
   };
-  const first = await tokenSentFor("w5");
-  await page.reload();
-  assert.notEqual(await tokenSentFor("w6"), first);
+  const first = await tokenSent();
+  await eventually("the token follows the look-ups", async () => {
+    await page.reload();
+    return (await tokenSent()) !== first;
+  });
 });
