@@ -68,6 +68,7 @@ fn no_row_is_dropped_in_silence() {
         ("address,balance,\ntoll1a,1,500\n", "2: there are more than 2 fields"),
         ("address,balance,name\ntoll1a,1,000\n", "2: `1,000` may be one number or two"),
         ("address,balance,name\ntoll1a,1,500,\n", "2: `1,500` may be one number or two"),
+        ("address,balance,name\ntoll1a,1,200 EUR,\n", "2: `1,200 EUR` may be one number or two"),
         ("address,balance,Balance\ntoll1a,1,2\n", "line 1: the heading has `balance` twice"),
         ("Title\naddress,debit,credit\ntoll1a,1,2\n", "line 2: the heading has no column `balance`"),
         ("PK\u{3}\u{4}\0\0", "line 1: this is not UTF-8 text"),

@@ -9,6 +9,7 @@ The payout's own check is deleted.
 
 **What the drawn files found.** The first form read `12,000,43` as 12, with the reference `000` and the name `43`, in a file of numbered references where that row alone lacked its last cell. A second cell of `000` is now always refused.
 `1,200` in such a row cannot be told from an amount of 1 with the reference 200, by any reader: the bytes are those of an ordinary file. The test was narrowed to leave that one case out.
+An independent tester of the change then had `1,200 EUR` read as 1, so a currency after the digits no longer hides them.
 
 **Cost.** A file with commas and one short number among references of text is refused, and must be saved with semicolons.
 
