@@ -95,3 +95,14 @@ test("a tap out whose receipt is withheld ends as paid, and not as denied", NEED
   await page.getByText("The back office took 420").waitFor();
   await shows({ Held: "0", Balance: "9,580" });
 });
+
+test("a hold that grew too old for its ride is not said to have had one", NEEDS_CHROMIUM, async (context) => {
+  const { page, once } = await journeyPage(context);
+  await page.route("**/v1/operations?*", (route) => route.fulfill({ status: 504, json: {} }));
+  assert.equal(await once("Tap in"), "Closed: unknown");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.getByText("Paid: tap again").waitFor();
+  await page.clock.setFixedTime(Date.now() + 11 * 60_000);
+  const status = page.getByRole("status").filter({ hasNotText: "Paid: tap again" });
+  assert.match(await status.innerText(), /^Held, and too old/);
+});

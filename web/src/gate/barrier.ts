@@ -20,6 +20,7 @@ const PAID_LATE: Words = [
   "The receipt has come. The next tap gives the ride, and pays nothing more.",
 ];
 const PAID_ELSEWHERE: Words = ["Paid, in another tab", "That tab gave the ride for this fare."];
+const TOO_OLD: Words = ["Held, and too old for a ride", "The hold came late, and no tap used it. Tap out closes it."];
 
 /** What every gate on the page stands on. */
 export interface Station extends Access {
@@ -62,27 +63,30 @@ export class PageGate extends sdk.BaseGate {
   /** The card's latest fare, whichever tab it was tapped in. `pending` is its price, until it has had its ride or failed. */
   async latestOf(card: string) {
     const pending = await this.pendingPrice(card);
-    const id = await this.#latestId(card);
+    const id = await this.#idAt(`latest/${card}`);
     const file = id && (await this.receiptOf(id));
     const receipt = file ? sdk.parseAnyReceipt(file).receipt : undefined;
     if (receipt) this.client.readToken.observeReceipt(receipt);
     const kind = receipt && sdk.settlementOf(receipt).outcome.kind;
     const unproven = (await this.#kept.read(`honoured/${id}`)) ? "honoured" : "unknown";
     const charge: sdk.Charge = kind === "done" ? "paid" : (kind ?? unproven);
-    return { id, pending, receipt, charge };
+    const ended = kind !== "done" || id === (await this.#idAt(`ridden/${card}`)) ? PAID_ELSEWHERE : TOO_OLD;
+    const words = charge === "paid" ? (pending === undefined ? ended : PAID_LATE) : undefined;
+    return { id, pending, receipt, charge, words };
   }
 
   protected override async ask(fare: sdk.Transaction): Promise<Answer> {
     const card = "transfer" in fare ? fare.transfer.payer : fare.operation.signer;
     const id = sdk.idOf(fare);
-    if (id !== (await this.#latestId(card))) await this.#kept.write(`latest/${card}`, new TextEncoder().encode(id));
+    if (id !== (await this.#idAt(`latest/${card}`)))
+      await this.#kept.write(`latest/${card}`, new TextEncoder().encode(id));
     const answer = await super.ask(fare);
     this.answers.set(card, answer);
     return answer;
   }
 
-  async #latestId(card: string): Promise<string> {
-    return new TextDecoder().decode(await this.#kept.read(`latest/${card}`));
+  async #idAt(path: string): Promise<string> {
+    return new TextDecoder().decode(await this.#kept.read(path));
   }
 }
 
@@ -112,10 +116,9 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
     return latest.id === told.ended.get(card) ? undefined : latest;
   };
 
-  const tell = (card: string, { id, pending, receipt, charge }: Latest) => {
+  const tell = (card: string, { id, pending, receipt, charge, words }: Latest) => {
     if (pending === undefined && (id !== told.unknown || !["paid", "honoured"].includes(charge)))
       told.ended.set(card, id);
-    const words = charge === "paid" ? (pending === undefined ? PAID_ELSEWHERE : PAID_LATE) : undefined;
     // A barred card keeps its button.
     if (receipt) setShown((shown) => (shown?.charge === "barred" ? shown : { charge, words, receipt }));
     else if (pending !== undefined && id !== told.unknown) setShown({ charge, words: UNSETTLED });
@@ -161,12 +164,13 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
       const earlier = await untold(address);
       if (earlier && earlier.pending === undefined && ["paid", "honoured"].includes(earlier.charge)) {
         told.ended.set(address, earlier.id);
-        return show({ charge: earlier.charge, words: earlier.receipt && PAID_ELSEWHERE, receipt: earlier.receipt });
+        return show({ charge: earlier.charge, words: earlier.words, receipt: earlier.receipt });
       }
       gate.answers.delete(address);
       // Rule 2: the ride stays owed until "Open" has been drawn.
       const charge = await gate.tap(card, earlier?.pending ?? price, async (id) => {
         told.ended.set(address, id);
+        await kept.write(`ridden/${address}`, new TextEncoder().encode(id)).catch(console.warn);
         const file = await gate.receiptOf(id);
         if (!file && !(await kept.read(`honoured/${id}`))) {
           return show({ charge: "paid", words: words.paid, detail: "it was verified, and could not be kept" });
