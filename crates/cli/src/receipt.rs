@@ -85,9 +85,15 @@ pub fn show<R: Described>(
 pub trait Described: AnyReceipt {
     /// What was asked, and what became of it. `after` follows the account.
     fn describe(&self, settlement: &Settlement, after: &str) -> Vec<String>;
+    /// The payee, the amount and the outcome of each payment in it.
+    fn payments(&self) -> Vec<(Address, Amount, Outcome)>;
 }
 
 impl Described for Receipt {
+    fn payments(&self) -> Vec<(Address, Amount, Outcome)> {
+        vec![(self.transfer.payee, self.transfer.amount, self.settlement.outcome)]
+    }
+
     fn describe(&self, settlement: &Settlement, after: &str) -> Vec<String> {
         let transfer = &self.transfer;
         let amount = grouped(transfer.amount.0);
@@ -111,6 +117,11 @@ impl Described for Receipt {
 }
 
 impl Described for OperationReceipt {
+    fn payments(&self) -> Vec<(Address, Amount, Outcome)> {
+        let legs = self.operation.paying_legs().zip(&self.settlements);
+        legs.map(|(leg, (settlement, _))| (leg.payee, leg.amount, settlement.outcome)).collect()
+    }
+
     fn describe(&self, settlement: &Settlement, after: &str) -> Vec<String> {
         let mut lines = vec![format!("  account   {}{after}", self.operation.account)];
         lines.extend(self.operation.authorization().map(|id| format!("  under     {id}")));

@@ -209,19 +209,29 @@ fn judge_carried<R: Described>(
         }
     }
     let (at, id) = (R::settled(&receipt).position, R::settled(&receipt).id);
-    if let Outcome::Paid(CreditRoute { shard, position: Some(position), .. }) = R::settled(&receipt).outcome
-        && let Some(row) =
-            claims.debts.iter().position(|it| it.shard.zip(it.sent_to) == Some((at.shard, (shard, position))))
-    {
-        terminal.warn(format!(
-            "line {} of the export's {DEBTS_FILE} lists it, as `{}`",
-            row + 2,
-            claims.debts[row].kind.word()
-        ));
-    }
-    let basis =
-        Basis::Cut { is_carried_over: cut.history_with(at.shard, at.height).is_some() && !claims.has_undone(id) };
+    let is_carried_over = cut.history_with(at.shard, at.height).is_some() && !claims.has_undone(id);
+    name_debts(&receipt, claims, is_carried_over, terminal);
+    let basis = Basis::Cut { is_carried_over };
     Ok(receipt::show(&receipt, R::settled(&receipt).balance.plain(), Some(basis), &cut.genesis, terminal))
+}
+
+/// D5: each leg has a credit of its own, so each may be owed to another account.
+fn name_debts<R: Described>(receipt: &Verified<R>, claims: &Claims, is_carried_over: bool, terminal: &Terminal) {
+    let (from, payments) = (R::settled(receipt).position.shard, receipt.payments());
+    for &(payee, amount, outcome) in &payments {
+        let Outcome::Paid(CreditRoute { shard, position, .. }) = outcome else { continue };
+        let row = position.and_then(|position| {
+            claims.debts.iter().position(|it| it.shard.zip(it.sent_to) == Some((from, (shard, position))))
+        });
+        let is_split = payments.len() > 1;
+        let what = if is_split { format!("its leg of {} to {payee}", amount.0) } else { "it".into() };
+        if let Some(row) = row {
+            let kind = claims.debts[row].kind.word();
+            terminal.warn(format!("line {} of the export's {DEBTS_FILE} lists {what}, as `{kind}`", row + 2));
+        } else if is_split && !is_carried_over && !claims.debts.is_empty() {
+            terminal.warn(format!("the export's {DEBTS_FILE} lists no credit for {what}"));
+        }
+    }
 }
 
 fn show_doubt(doubt: Doubt, file: &Path, terminal: &Terminal) -> Code {

@@ -36,7 +36,8 @@ pub enum Error {
     NoSuchFare(TransferId),
     #[error(
         "this network has no fare {0}, and cannot tell whether the network before it had one, or refunded it. Search \
-         the old archive for that reference, and send what is still due as a plain payment"
+         the old archive for that reference, and the export's shortfalls.csv for a credit that the rider has kept. Send \
+         only what is still due after both, as a plain payment"
     )]
     MayBeOldFare(TransferId),
     #[error("another refund of that fare is under way, with the hold {0}. If its till has died, that is soon overdue")]

@@ -124,6 +124,11 @@ impl Archive {
         })
     }
 
+    /// Of the shards that have had this account. Others may be further behind.
+    pub fn freshness_of(&self, address: Address) -> Result<Freshness, Error> {
+        self.account(address, |it| Ok(it.freshness()))
+    }
+
     pub(super) fn account<T>(
         &self,
         address: Address,

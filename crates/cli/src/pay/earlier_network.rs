@@ -9,8 +9,10 @@ use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result, ensure};
 use archive::{Absence, Archive, Location};
 use client::{ErrorCode, ReadToken, SavedReceipt};
-use fleet::{Completeness, KeptCut, Network};
-use protocol::{AccountAction, Committees, Debit, Height, NetworkId, ShardId, Transaction, Verified};
+use fleet::{Completeness, Debt, DebtKind, KeptCut, Network};
+use protocol::{
+    AccountAction, AuthorizationKind, Committees, Debit, Height, NetworkId, ShardId, Transaction, Verified,
+};
 use serde_json::json;
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
@@ -96,10 +98,11 @@ fn release(sending: &Sending, kept: &KeptCut) {
 }
 
 /// A capture, or a debit with `expected`, shows in its authorization, and the ledger denies a second one. So if an earlier
-/// network's does not show there, the recovery has lost it, and its order is run anew.
+/// network's does not show there, and that network's cut leaves no doubt, the recovery has lost it, and its order is run anew.
 pub(super) fn forget_if_lost(signed: &Transaction, gate: &Gate, terminal: &Terminal) -> Result<()> {
     let Transaction::Operation(it) = signed else { return Ok(()) };
-    let &AccountAction::Debit(Debit { authorization: Some(id), close, expected, .. }) = &it.operation.action else {
+    let AccountAction::Debit(ref debit @ Debit { authorization: Some(id), close, expected, .. }) = it.operation.action
+    else {
         return Ok(());
     };
     if gate.genesis().is_first() || !close && expected.is_none() {
@@ -108,13 +111,30 @@ pub(super) fn forget_if_lost(signed: &Transaction, gate: &Gate, terminal: &Termi
     let paid = unsettled::success_of(gate, signed)?.and_then(|file| unsettled::load(&file).ok());
     let earlier = unsettled::earlier(gate, signed, terminal)?.map(|(it, _)| it).or(paid);
     let Some(earlier) = earlier.filter(|it| it.network() != signed.network()) else { return Ok(()) };
+    let Some(kept) = cut_of(earlier.network(), &gate.network)? else { return Ok(()) };
     let mut token = gate.token()?;
     let read = gate.connected(async |client| client.balance(signed.account(), &mut token, gate.patience).await)?;
     let mut open = read.iter().flat_map(|it| it.authorizations());
-    if open.any(|it| it.id == id && expected.is_none_or(|total| total == it.total)) {
+    if let Some(record) = open.find(|it| it.id == id && expected.is_none_or(|total| total == it.total))
+        && leaves_no_doubt(&kept, debit, record.kind())?
+    {
         unsettled::forget(gate, &earlier);
     }
     Ok(())
+}
+
+/// Whether a debit that does not show in its authorization is certainly due to its payees.
+fn leaves_no_doubt(kept: &KeptCut, debit: &Debit, under: AuthorizationKind) -> Result<bool> {
+    let is_whole = kept.cut.completeness == Completeness::Whole;
+    // D5.2 undoes no credit for a card's sake, and layout 5 has no claims to go by.
+    let Some(claims) = kept.claims()?.filter(|_| under != AuthorizationKind::Card) else { return Ok(is_whole) };
+    if debit.close && under == AuthorizationKind::Hold {
+        return Ok(true);
+    }
+    // D5.4: the total then lacks another debit, so it may be the expected one although this one is counted.
+    let lowers_total = |it: &Debt| it.kind == DebtKind::DebitLost && it.authorization == debit.authorization;
+    let is_its_credit = |it: &Debt| debit.legs.iter().any(|leg| it.payee == Some(leg.payee) && it.amount == leg.amount);
+    Ok(!claims.debts.iter().any(lowers_total) && !claims.shortfalls().any(is_its_credit))
 }
 
 /// Copies the orders that the old network's default `--state` folder remembers into the new one's. The old folder is
@@ -128,7 +148,7 @@ pub fn inherit_orders(network: &Network, export: &Path) -> Result<bool> {
     let is_earlier = |old: &Network| network.genesis().continues.first() == Some(&old.genesis().network);
     let old = folders.iter().filter_map(|it| Network::open(it).ok()).filter(is_earlier);
     let states = Vec::from_iter(old.map(|it| it.client_folder()));
-    for (state, kind) in states.iter().flat_map(|it| [(it, "paid"), (it, "unsettled")]) {
+    for (state, kind) in states.iter().flat_map(|it| [(it, "paid"), (it, "unsettled"), (it, unsettled::VOID_FOLDER)]) {
         let (from, to) = (state.join(kind), network.client_folder().join(kind));
         if !from.try_exists()? {
             continue;

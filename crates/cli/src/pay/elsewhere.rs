@@ -3,16 +3,16 @@
 use super::{order, unsettled};
 use crate::gate::Gate;
 use crate::terminal::Terminal;
-use anyhow::{Result, bail};
-use archive::{Archive, ArchivedTransfer, Cursor, Direction, patiently};
+use anyhow::{Result, bail, ensure};
+use archive::{Archive, ArchivedTransfer, Cursor, Direction, Freshness, calendar, patiently};
 use client::ReadToken;
-use protocol::{Reference, Transaction, TransferId};
-use std::time::Duration;
+use protocol::{Address, Reference, Time, Transaction, TransferId};
+use std::time::{Duration, Instant};
 
 /// For the payer's shard, and then for the archive to have come as far. A payment needs no archive, so it is short.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// Of the payer's newest transfers with the same reference.
-const SEARCHED: u32 = 1_000;
+const PAUSE: Duration = Duration::from_millis(20);
+const PAGE: u32 = 1_000;
 
 /// Fails if the archive shows that this order was paid, unknown to this folder. Without a reference, the same payment
 /// from elsewhere is another order.
@@ -42,17 +42,47 @@ fn reference_of(signed: &Transaction) -> Option<&Reference> {
     Some(reference).filter(|it| !it.as_str().is_empty())
 }
 
+/// None only if the archive is whole, and has all that the payer's shard had made final when this began.
 fn find(signed: &Transaction, reference: &Reference, archive: &Archive, gate: &Gate) -> Result<Option<TransferId>> {
-    let (payer, patience, mut token) = (signed.account(), gate.patience.min(PATIENCE), ReadToken::default());
-    // If the shard is silent, the archive is taken as it is.
-    gate.connected(async |client| drop(client.balance(payer, &mut token, patience).await))?;
-    let search = || archive.search((payer, Direction::Debit), reference, Cursor::END, SEARCHED, &token);
-    let pays_it = |row: &ArchivedTransfer| {
+    let (payer, patience, token) = (signed.account(), gate.patience.min(PATIENCE), ReadToken::default());
+    let began = calendar::now();
+    // A reading may be a block behind the last receipt, and this machine's clock may be slow. So the later one counts.
+    let read = gate.connected(async |client| client.balance(payer, &mut token.clone(), patience).await)?;
+    let until = read.map_or(began, |it| began.max(it.reading.at.header.time));
+    let freshness = await_blocks(archive, payer, until, patience)?;
+
+    let wanted = order::order_of(signed);
+    let pays_it = |row: &&ArchivedTransfer| {
         let order = match &row.part_of {
             Some(whole) => order::of_operation(signed.network(), &whole.operation),
             None => order::of_transfer(signed.network(), &row.transfer),
         };
-        row.settlement.outcome.is_success() && order == order::order_of(signed)
+        row.settlement.outcome.is_success() && order == wanted
     };
-    Ok(patiently(patience, search)?.items.into_iter().find(pays_it).map(|row| row.id()))
+    let mut next = Some(Cursor::END);
+    while let Some(before) = next {
+        let page = patiently(patience, || archive.search((payer, Direction::Debit), reference, before, PAGE, &token))?;
+        if let Some(row) = page.items.iter().find(pays_it) {
+            return Ok(Some(row.id()));
+        }
+        next = page.next;
+    }
+    if let Some(end) = freshness.whole_since.filter(|&it| it > gate.genesis().time) {
+        bail!("the archive has a gap before {}", calendar::show(end));
+    }
+    ensure!(freshness.as_of >= until, "the archive has come only as far as {}", calendar::show(freshness.as_of));
+    Ok(None)
+}
+
+/// Waits for the archive to have the payer's blocks `until` then, and says how far it has come.
+fn await_blocks(archive: &Archive, payer: Address, until: Time, patience: Duration) -> Result<Freshness> {
+    let began = Instant::now();
+    loop {
+        let left = patience.saturating_sub(began.elapsed());
+        let freshness = patiently(patience, || archive.freshness_of(payer))?;
+        if freshness.as_of >= until || left.is_zero() {
+            return Ok(freshness);
+        }
+        std::thread::sleep(PAUSE.min(left));
+    }
 }

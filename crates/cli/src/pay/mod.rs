@@ -14,7 +14,7 @@ use crate::archive::DatabaseArg;
 use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result};
-use protocol::{Address, Amount, DEFAULT_LIFETIME, MAX_LIFETIME, Reference, SignedTransfer, Time, Transfer};
+use protocol::{Address, Amount, DEFAULT_LIFETIME, MAX_LIFETIME, Reference, SecretKey, SignedTransfer, Time, Transfer};
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -85,8 +85,8 @@ pub fn units(text: &str) -> Result<Amount, String> {
 }
 
 impl Order {
-    fn sign(&self, gate: &Gate) -> Result<SignedTransfer> {
-        let (key, payee) = (self.from.key(gate.genesis())?, self.to.payee(gate.genesis())?);
+    fn sign(&self, key: &SecretKey, gate: &Gate) -> Result<SignedTransfer> {
+        let payee = self.to.payee(gate.genesis())?;
         let now = Time(0) + UNIX_EPOCH.elapsed().context("this machine's clock is set before 1970")?;
         let transfer = Transfer {
             network: gate.genesis().network,
@@ -97,7 +97,7 @@ impl Order {
             reference: self.reference.clone().unwrap_or_default(),
             expiry: now + self.expires_in.map_or(DEFAULT_LIFETIME, Duration::from_secs),
         };
-        Ok(transfer.sign(&key))
+        Ok(transfer.sign(key))
     }
 }
 
@@ -105,7 +105,9 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let gate = Gate::open(args.gate)?;
     let sender = Sender::new(&gate, args.receipt, &args.database, terminal)?;
     if let Some(order) = &args.order {
-        return sender.send_new(order.sign(&gate)?.into(), order.save_transfer.as_deref(), order.allow_duplicate);
+        let key = order.from.key(gate.genesis())?;
+        let sign = || Ok(order.sign(&key, &gate)?.into());
+        return sender.sign_and_send(sign, order.save_transfer.as_deref(), order.allow_duplicate);
     }
     let file = args.resend.context("name a payment, or --resend")?;
     sender.resend(unsettled::load_or_follow(&file)?, file)

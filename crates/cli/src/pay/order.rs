@@ -27,11 +27,13 @@ pub fn of_operation(network: NetworkId, operation: &AccountOperation) -> Transfe
     order.id()
 }
 
-/// What tells one `--valid-for` from another. None if there was none.
+/// What tells one `--valid-for` from another. None if there was none. It is rounded to seconds, since a stored order
+/// of format 5 counts its two times from different instants.
 pub fn validity(signed: &Transaction) -> Option<i128> {
     let Transaction::Operation(it) = signed else { return None };
     let AccountAction::Authorize(terms) = &it.operation.action else { return None };
-    (terms.until != Time::NEVER).then(|| i128::from(terms.until.0) - i128::from(it.operation.expiry.0))
+    let micros = i128::from(terms.until.0) - i128::from(it.operation.expiry.0);
+    (terms.until != Time::NEVER).then_some((micros + 500_000).div_euclid(1_000_000))
 }
 
 /// Whether the same again can only be meant as the same order.

@@ -62,6 +62,17 @@ impl<'a> Sender<'a> {
 
     /// See [`unsettled::record`].
     pub fn send_new(&self, signed: Transaction, copy: Option<&Path>, may_duplicate: bool) -> Result<Code> {
+        self.sign_and_send(|| Ok(signed.clone()), copy, may_duplicate)
+    }
+
+    /// The same for one that may be short-lived. What is sent is signed only after the checks, which may wait.
+    pub fn sign_and_send(
+        &self,
+        sign: impl Fn() -> Result<Transaction>,
+        copy: Option<&Path>,
+        may_duplicate: bool,
+    ) -> Result<Code> {
+        let signed = sign()?;
         if let Err(why) = signed.verify(self.gate.genesis().network, &Zip215) {
             return Ok(invalid(why, self.terminal));
         }
@@ -69,7 +80,7 @@ impl<'a> Sender<'a> {
             earlier_network::forget_if_lost(&signed, self.gate, self.terminal)?;
             self.archive.iter().try_for_each(|it| elsewhere::require_unpaid(&signed, it, self.gate, self.terminal))?;
         }
-        let (signed, file) = unsettled::record(self.gate, signed, copy, may_duplicate, self.terminal)?;
+        let (signed, file) = unsettled::record(self.gate, sign()?, copy, may_duplicate, self.terminal)?;
         self.send(signed, file)
     }
 

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
+/// Has an empty file for each transfer of an earlier network that does not count in a later one. Its name says both.
+pub(super) const VOID_FOLDER: &str = "void";
+
 /// Only `signed` is sent; the rest is for people, and must agree with it.
 #[derive(PartialEq, Serialize, Deserialize)]
 struct SavedTransfer {
@@ -88,7 +91,7 @@ pub fn success_of(gate: &Gate, signed: &Transaction) -> Result<Option<PathBuf>> 
     let earlier = if counts_across_networks(gate, signed) { earlier_networks(gate) } else { Vec::new() };
     for network in [signed.network()].into_iter().chain(earlier) {
         let file = gate.paid_file(order_in(network, signed));
-        if file.try_exists()? {
+        if file.try_exists()? && !load(&file).is_ok_and(|paid| is_void(gate, &paid)) {
             return Ok(Some(file));
         }
     }
@@ -224,12 +227,24 @@ pub fn note_paid(gate: &Gate, signed: &Transaction) -> std::io::Result<()> {
 
 /// For one that has moved no money in this network, and never will. Its order can be made anew.
 pub fn forget(gate: &Gate, signed: &Transaction) {
+    // Its files stay. It may count in its own network, which a rehearsal leaves running, or in another recovery of that.
+    if signed.network() != gate.genesis().network {
+        let mark = void_file(gate, gate.genesis().network, signed);
+        return drop(fs::create_dir_all(mark.with_file_name("")).and_then(|()| File::create(mark)));
+    }
     let file = gate.unsettled_file(signed.id());
     keep_as_settled(&file);
     drop(fs::remove_file(file));
-    if signed.network() != gate.genesis().network && is_noted_as_paid(gate, signed) {
-        drop(fs::remove_file(gate.paid_file(order_of(signed))));
-    }
+}
+
+fn void_file(gate: &Gate, network: NetworkId, signed: &Transaction) -> PathBuf {
+    gate.paid_folder().with_file_name(VOID_FOLDER).join(format!("{}-in-{network}", signed.id()))
+}
+
+/// What does not count in one network counts in none that continues it.
+fn is_void(gate: &Gate, signed: &Transaction) -> bool {
+    let genesis = gate.genesis();
+    genesis.continues.iter().chain([&genesis.network]).any(|&network| void_file(gate, network, signed).exists())
 }
 
 fn is_noted_as_paid(gate: &Gate, signed: &Transaction) -> bool {
@@ -248,7 +263,8 @@ fn find_duplicate(
     new: &Transaction,
     terminal: &Terminal,
 ) -> Result<Option<(Transaction, PathBuf)>> {
-    let counts = |old: &Transaction| old.network() == new.network() || counts_across_networks(gate, new);
+    let counts =
+        |old: &Transaction| old.network() == new.network() || counts_across_networks(gate, new) && !is_void(gate, old);
     for entry in fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))? {
         let path = entry?.path();
         match load(&path) {

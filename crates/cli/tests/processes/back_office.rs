@@ -219,6 +219,7 @@ fn an_archive_with_a_gap_lets_nothing_be_paid_that_may_lie_in_it_and_no_hold_sta
     run(&rig, &format!("lookup {new}"), 0);
     rig.shell.says(&format!("{} --timeout 100", refund(&old, 1, "a")), 6, "lacks");
     run(&rig, &refund(&new, 1, "a"), 0);
+    rig.shell.says("pay --from w999 --to w998 --amount 1 --reference a --timeout 100", 0, "has a gap");
 
     rig.shell.write("pay.csv", &rows(3).concat());
     rig.shell.says(&format!("{PREPARE} --timeout 100"), 6, "lacks");

@@ -53,12 +53,12 @@ pub fn open_anew(rig: &Rig, export: &str, dir: &str) -> [Service; 2] {
 }
 
 /// Those from `first` on that open in that shard. From `WALLETS` on they open with nothing.
-fn wallets<const N: usize>(rig: &Rig, shard: u16, first: u64) -> [Derived; N] {
+pub fn wallets<const N: usize>(rig: &Rig, shard: u16, first: u64) -> [Derived; N] {
     let mut all = (first..).map(Wallet).filter(|&it| rig.shard_of(it) == ShardId(shard));
     [(); N].map(|()| all.next().unwrap())
 }
 
-fn export(rig: &Rig, line: &str) -> serde_json::Value {
+pub fn export(rig: &Rig, line: &str) -> serde_json::Value {
     rig.shell.json(&format!("export {line} --shortfalls-from {}", TREASURY.address()), 0)
 }
 

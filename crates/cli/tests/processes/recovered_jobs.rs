@@ -54,6 +54,7 @@ fn through_two_recoveries_old_jobs_go_on_and_pay_nothing_again() {
         let fates = json!([ended["paid"], ended["unpaid_lines"], ended["unknown_lines"]]);
         assert_eq!(fates, json!([paid, [], Vec::from_iter(paid + 1..=300)]));
         says(&refund, 6, "cannot tell whether the network before it");
+        says(&refund, 6, "shortfalls.csv for a credit that the rider has kept");
         says(&collect, 0, "collected 0");
         assert_eq!(run(&rig, &format!("balance w1 --dir {dir}"), 0)["balance"], 10_200);
         says(&format!("{PREPARE}-{dir} --name {dir} {not_before}"), 0, "prepared");

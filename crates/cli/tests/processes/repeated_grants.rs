@@ -62,3 +62,19 @@ fn a_mandate_is_not_passed_off_as_one_that_lasts_longer() {
     assert_eq!(first, again);
     rig.shell.says(&format!("{mandate} 2h"), 1, "another --valid-for");
 }
+
+/// Format 5 read the clock once for each of the two times.
+#[test]
+fn a_stored_order_whose_times_are_a_moment_apart_has_the_same_validity() {
+    let rig = Rig::start(1);
+    let key = printed(&rig, "keygen office.key");
+    let hold = format!("hold -q --signer w0 --key {key} --to m0 --amount 9 --reference a --valid-for 4h --timeout 100");
+    printed(&rig, &format!("{hold} --state other --save-operation hold.json"));
+    let saved: serde_json::Value = serde_json::from_str(&rig.shell.read("hold.json")).unwrap();
+    let bytes = hex::decode(saved["signed"].as_str().unwrap()).unwrap();
+    let mut old = codec::decode::<protocol::SignedOperation>(&bytes).unwrap().operation;
+    old.expiry.0 += 300;
+    std::fs::write(rig.shell.path("old.bin"), codec::encode(&old.clone().sign(&Wallet(0).key()))).unwrap();
+    printed(&rig, "pay --resend old.bin --timeout 100");
+    assert_eq!(printed(&rig, &hold), old.id().to_string());
+}

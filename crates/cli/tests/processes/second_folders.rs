@@ -1,0 +1,54 @@
+//! M2: how far the archive keeps a second folder from paying an order again.
+
+use crate::recovery::await_archive;
+use crate::rig::{Rig, SHARD};
+use crate::service::Service;
+use fleet::Derived::{Merchant, Wallet};
+use protocol::{SignedTransfer, Transfer, codec};
+use std::time::Duration;
+
+const DATABASE: &str = "network/archive.sqlite";
+const PAY: &str = "pay --from w0 --to w1 --amount 70 --timeout 100 --reference wages";
+
+fn archived() -> (Service, Rig) {
+    let rig = Rig::start(1);
+    let archive = Service::start(&rig, "archive");
+    await_archive(&rig, DATABASE, &[SHARD]);
+    (archive, rig)
+}
+
+#[test]
+fn an_order_is_found_behind_a_thousand_others_with_its_reference() {
+    let (_archive, rig) = archived();
+    let first = rig.shell.json(PAY, 0);
+    let wage = || Transfer { reference: "wages".parse().unwrap(), ..rig.transfer(Wallet(0), Merchant(0), 1) };
+    for _ in 0..20 {
+        let wages = Vec::from_iter((0..50).map(|_| wage().sign(&Wallet(0).key())));
+        assert!(rig.pay(&wages).iter().all(|it| it.word() == "paid"));
+    }
+    await_archive(&rig, DATABASE, &[SHARD]);
+    rig.shell.says(&format!("{PAY} --state second"), 1, first["id"].as_str().unwrap());
+}
+
+#[test]
+fn an_order_that_has_just_been_paid_is_never_paid_again_in_silence() {
+    let (_archive, rig) = archived();
+    for number in 0..8 {
+        rig.shell.run(&format!("{PAY}-{number}"), 0);
+        let again = rig.shell.command(&format!("{PAY}-{number} --state second")).output().unwrap();
+        let said = String::from_utf8(again.stderr).unwrap();
+        // On a busy machine the archive may be seconds behind.
+        assert!(said.contains(if again.status.success() { "cannot check" } else { "paid before" }), "{said}");
+    }
+}
+
+#[test]
+fn the_wait_for_a_stopped_archive_is_not_taken_from_a_transfers_life() {
+    let (archive, rig) = archived();
+    archive.stop();
+    let began = crate::rig::now();
+    rig.shell.says(&format!("{PAY} --expires-in 100 --save-transfer fare.json"), 0, "has come only as far as");
+    let saved: serde_json::Value = serde_json::from_str(&rig.shell.read("fare.json")).unwrap();
+    let sent: SignedTransfer = codec::decode(&hex::decode(saved["signed"].as_str().unwrap()).unwrap()).unwrap();
+    assert!(sent.transfer.expiry >= began + Duration::from_secs(102));
+}
