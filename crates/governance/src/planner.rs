@@ -95,11 +95,12 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// If `shard` would still be short of its share: one that has buckets to spare, and makes no blocks just now.
+    /// If `shard` would still be short of its share: one that will have buckets to spare, and cannot give them yet, since
+    /// it makes no blocks or they are on their way to it.
     pub fn awaited_donor(&self, shard: ShardId) -> Option<ShardId> {
         let is_short = self.state.rules() >= protocol::Rules::V6 && self.projected(shard) < self.share();
-        let is_silent = |donor| self.state.shard(donor).role == Role::Serving && !self.state.is_beating(donor);
-        self.state.ledger_shards().find(|&donor| is_short && is_silent(donor) && self.projected(donor) > self.share())
+        let is_serving = |donor| self.state.shard(donor).role == Role::Serving;
+        self.state.ledger_shards().find(|&donor| is_short && is_serving(donor) && self.projected(donor) > self.share())
     }
 
     /// Of each shard that serves, or is about to.

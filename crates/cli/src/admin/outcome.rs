@@ -8,7 +8,7 @@ use client::CommandError;
 use governance::{Act, Decision};
 use protocol::SignedCommand;
 use serde_json::json;
-use std::path::Path;
+use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Instant;
 
@@ -36,11 +36,11 @@ impl Admin<'_> {
             }
         };
         let saved = saved.inspect_err(|why| self.terminal.warn(format!("{why:#}")));
-        Ok(self.leave_unknown(why, saved.is_ok().then_some(&file), &signed))
+        Ok(self.leave_unknown(why, saved.is_ok().then_some(file).as_slice(), &signed))
     }
 
-    pub(super) fn leave_unknown(&self, why: String, file: Option<&Path>, signed: &SignedCommand) -> Code {
-        let Some(file) = file else {
+    pub(super) fn leave_unknown(&self, why: String, files: &[PathBuf], signed: &SignedCommand) -> Code {
+        let Some(file) = files.first() else {
             let expiry = decisions::date(signed.command.expiry);
             self.terminal.result(
                 json!({ "event": "unknown", "reason": why, "file": null, "expiry": expiry }),
@@ -53,7 +53,7 @@ impl Admin<'_> {
         };
         let again = format!(
             "ridgeline admin submit {} --dir {}",
-            input::shell_word(file),
+            Vec::from_iter(files.iter().map(input::shell_word)).join(" "),
             input::shell_word(self.network.dir())
         );
         self.terminal.result(

@@ -116,8 +116,9 @@ impl Admin<'_> {
         }
         let state = &match self.state().await {
             Ok(state) => state,
+            Err(why) if args.dry_run => return Err(why),
             Err(why) => {
-                return Ok(self.leave_unknown(format!("{why:#}"), args.files.first().map(PathBuf::as_path), &signed));
+                return Ok(self.leave_unknown(format!("{why:#}"), &args.files, &signed));
             }
         };
         if let Some(decision) = state.decision_on(&signed.command) {

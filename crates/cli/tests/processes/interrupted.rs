@@ -32,6 +32,10 @@ fn a_command_that_is_interrupted_before_its_answer_is_saved_and_can_be_finished(
     rig.shell.says(&format!("{again} --timeout 1"), 6, "do not give it anew");
     three.iter().for_each(|&id| rig.validators.resume(id).unwrap());
     assert_eq!(rig.shell.events(&format!("{again} --timeout 100"), 0).pop().unwrap()["event"], "done");
+
+    rig.kill(seats_of(ShardId::GOVERNANCE));
+    rig.shell.says(&format!("{again} --timeout 1"), 6, "do not give it anew");
+    rig.shell.says(&format!("{again} --dry-run --timeout 1"), 1, "governance");
 }
 
 #[test]
@@ -73,4 +77,19 @@ fn a_shard_that_is_added_while_its_donor_stands_still_is_done_only_once_it_has_i
         assert!(!state.is_done(decision) || state.directory().placement.count_of(ShardId(1)) == 8192);
         state.is_done(decision)
     });
+}
+
+#[test]
+fn a_shard_that_is_added_while_another_fills_is_done_only_once_it_has_its_share() {
+    let rig = admin::start_planned(1, 14, |plan| {
+        overlook_standstills(plan);
+        plan.government.policy.step_bytes = 60;
+    });
+    admin(&rig, "add-shard --no-wait");
+    let directory = || rig.block_on(rig.client.governance(crate::rig::DEADLINE)).unwrap().state.directory().clone();
+    eventually("the first has begun to fill", || directory().placement.count_of(ShardId(1)) > 0);
+    admin(&rig, "add-shard --no-wait");
+    rig.shell.run("admin watch --timeout 600", 0);
+    rig.wait_until_all_are_current(ShardId::GOVERNANCE);
+    assert!(directory().placement.count_of(ShardId(2)) >= 5461, "{}", directory().placement.count_of(ShardId(2)));
 }
