@@ -4,7 +4,7 @@
 //! unsettled/CARD        the card's signed fare, from before it is sent until it is settled
 //! owed/CARD-AMOUNT-ID   a fare of which that amount is good for a ride, until the barrier has opened for it
 //! honoured/ID           a fare that got its ride without a receipt, for the operator's books
-//! refused/PRICE         a fare of this price was refused, and none has been executed since
+//! refused/AMOUNT        a fare of this amount was refused, and none as large has been executed since
 //! withdrawn/ID          an unsettled fare that is sent again only at its card's tap
 //! receipts/ID           every receipt, as `ridgeline verify` reads it
 //! ```
@@ -131,12 +131,21 @@ impl Folder {
         Ok(files_in(&self.honoured)?.iter().filter(|file| !is_old(file)).count())
     }
 
+    /// Rule 6: a card with change signs for less than the price, so a refusal of any amount up to that counts.
     pub fn is_refused(&self, price: Amount) -> io::Result<bool> {
-        self.refused.join(price.0.to_string()).try_exists()
+        Ok(!self.refusals_up_to(price)?.is_empty())
     }
 
-    pub fn set_refused(&self, price: Amount, is_refused: bool) -> io::Result<()> {
-        set_mark(&self.refused.join(price.0.to_string()), is_refused)
+    pub fn set_refused(&self, amount: Amount, is_refused: bool) -> io::Result<()> {
+        if is_refused {
+            return set_mark(&self.refused.join(amount.0.to_string()), true);
+        }
+        self.refusals_up_to(amount)?.iter().try_for_each(|mark| remove(mark))
+    }
+
+    fn refusals_up_to(&self, most: Amount) -> io::Result<Vec<PathBuf>> {
+        let amount_of = |mark: &PathBuf| mark.file_name()?.to_str()?.parse().ok().map(Amount);
+        Ok(files_in(&self.refused)?.into_iter().filter(|mark| amount_of(mark).is_some_and(|it| it <= most)).collect())
     }
 
     /// Rule 2: a fare of just that price, or else as many as it takes. Where the ride takes a hold on the account `held`,

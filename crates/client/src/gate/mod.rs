@@ -141,7 +141,7 @@ impl<L: Ledger> Gate<L> {
                 tracing::warn!("{} is damaged", self.folder.file_of(card).display());
                 return Ok(Charge::Barred);
             };
-            charge = self.settle_earlier(&earlier, due, &probe).await?;
+            charge = self.settle_earlier(&earlier, price, due, &probe).await?;
             if matches!(charge, Charge::Unknown | Charge::Barred | Charge::Refused) {
                 return self.leave(&earlier, charge);
             }
@@ -154,7 +154,7 @@ impl<L: Ledger> Gate<L> {
             let has_key = is_well_signed(&sign(price, LONG_EXPIRED)?);
             return if has_key { self.admit(owed, charge, open) } else { Ok(Charge::Invalid) };
         }
-        if (self.folder.is_refused(owed.lacking)? || !self.ledger.can_verify().await)
+        if (self.folder.is_refused(price)? || !self.ledger.can_verify().await)
             && let Some(obstacle) = self.obstacle_to(&probe(owed.lacking)).await?
         {
             return Ok(obstacle);
@@ -195,6 +195,7 @@ impl<L: Ledger> Gate<L> {
     async fn settle_earlier(
         &self,
         fare: &Transaction,
+        price: Amount,
         due: Amount,
         probe: impl Fn(Amount) -> Transaction,
     ) -> io::Result<Charge> {
@@ -209,7 +210,7 @@ impl<L: Ledger> Gate<L> {
             return self.folder.forget(fare).map(|()| Charge::Expired);
         }
         let (mut amount, mut obstacle) = (price_of(fare), None);
-        if self.folder.is_refused(amount)? || self.folder.is_withdrawn(fare)? {
+        if self.folder.is_refused(amount.max(price))? || self.folder.is_withdrawn(fare)? {
             obstacle = self.obstacle_to(&probe(amount)).await?;
         }
         // A price that this gate may never take must not keep the card from those that it may.

@@ -147,7 +147,7 @@ export class BaseGate {
         this.#terms.warn(`${pathOf(card)} is damaged`);
         return "barred";
       }
-      charge = await this.#settleEarlier(earlier, payer, credit.lacking);
+      charge = await this.#settleEarlier(earlier, payer, price, credit.lacking);
       if (["unknown", "barred", "refused"].includes(charge)) return this.#leave(earlier, charge);
       const isOfThisRide = priceOf(earlier) === credit.lacking;
       credit = await this.#credit(payer, card, price);
@@ -158,7 +158,7 @@ export class BaseGate {
       return isWellSigned(await signFare(this.client, this.#terms, payer, challenge)) ? charge : "invalid";
     }
     const amount = credit.lacking;
-    const obstacle = await ((await this.#state.isRefused(amount)) ? this.#probe(payer, amount) : this.#prepare());
+    const obstacle = await ((await this.#state.isRefused(price)) ? this.#probe(payer, amount) : this.#prepare());
     if (obstacle) return obstacle;
     const fare = await signFare(this.client, this.#terms, payer, { amount });
     if (!isWellSigned(fare)) return "invalid";
@@ -172,7 +172,7 @@ export class BaseGate {
     return charge;
   }
 
-  async #settleEarlier(fare: Transaction, payer: Payer, due: bigint): Promise<Charge> {
+  async #settleEarlier(fare: Transaction, payer: Payer, price: bigint, due: bigint): Promise<Charge> {
     // After a recovery, nobody is left to ask about a fare of the network before.
     if (this.#isOfThisNetwork(fare)) {
       const charge = await this.#record(fare, await this.ask(fare));
@@ -180,12 +180,13 @@ export class BaseGate {
       if (!(isOutOfReach && (charge === "unknown" || charge === "refused"))) return charge;
     }
     if (isStale(fare, this.#terms.now())) return this.#state.forget(cardOf(fare)).then(() => "expired");
-    const price = priceOf(fare);
-    const wasRefused = (await this.#state.isRefused(price)) || (await this.#state.isWithdrawn(fare));
-    const obstacle = wasRefused ? await this.#probe(payer, price) : undefined;
+    const amount = priceOf(fare);
+    const most = amount > price ? amount : price;
+    const wasRefused = (await this.#state.isRefused(most)) || (await this.#state.isWithdrawn(fare));
+    const obstacle = wasRefused ? await this.#probe(payer, amount) : undefined;
     // A price that this gate may never take must not keep the card from those that it may.
-    if (obstacle === "refused" && due < price) return (await this.#probe(payer, due)) ?? this.#honour(fare, due);
-    return obstacle ?? this.#honour(fare, price);
+    if (obstacle === "refused" && due < amount) return (await this.#probe(payer, due)) ?? this.#honour(fare, due);
+    return obstacle ?? this.#honour(fare, amount);
   }
 
   /** Rule 6: what keeps such a fare from its receipt, if anything. No rider's money is staked on finding that out. */

@@ -3,7 +3,7 @@
 //     unsettled/CARD        the card's signed fare, from before it is sent until it is settled
 //     owed/CARD-AMOUNT-ID   a fare of which that amount is good for a ride, until the barrier has opened for it
 //     honoured/ID           a fare that got its ride without a receipt, for the operator's books
-//     refused/PRICE         a fare of this price was refused, and none has been executed since
+//     refused/AMOUNT        a fare of this amount was refused, and none as large has been executed since
 //     withdrawn/ID          an unsettled fare that is sent again only at its card's tap
 //     receipts/ID           every receipt, as `ridgeline verify` and `client.verifyAny` read it
 
@@ -114,12 +114,21 @@ export class GateState {
     return times.filter((time) => Date.now() - time <= DAY_MS).length;
   }
 
-  isRefused(price: bigint): Promise<boolean> {
-    return this.#has(`refused/${price}`);
+  /** Rule 6: a card with change signs for less than the price, so a refusal of any amount up to that counts. */
+  async isRefused(price: bigint): Promise<boolean> {
+    return (await this.#refusalsUpTo(price)).length > 0;
   }
 
-  setRefused(price: bigint, isRefused: boolean): Promise<void> {
-    return this.#setMark(`refused/${price}`, isRefused);
+  async setRefused(amount: bigint, isRefused: boolean): Promise<void> {
+    if (isRefused) return this.#setMark(`refused/${amount}`, true);
+    for (const mark of await this.#refusalsUpTo(amount)) await this.store.remove(mark);
+  }
+
+  async #refusalsUpTo(most: bigint): Promise<string[]> {
+    return (await this.store.list("refused")).filter((mark) => {
+      const [, amount] = /^refused\/(\d+)$/.exec(mark) ?? [];
+      return amount !== undefined && BigInt(amount) <= most;
+    });
   }
 
   /** It drops holds that are stale. */
