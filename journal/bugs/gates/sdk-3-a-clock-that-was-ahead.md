@@ -10,4 +10,4 @@
 
 **Cost.** That one ride.
 
-**Test.** In `crates/client/tests/cases.json`, which both example gates play: "a fare that was signed an hour ahead…", and its twin in `client_gates.rs`. `a_gate_whose_clock_is_an_hour_ahead_gives_no_ride_away` had a right clock and a postdated fare, so it pinned this bug. The case "after a validator's TooEarly, nothing is honoured…" takes its place.
+**Test.** In `crates/client/tests/cases.json`, which both example gates play: "a fare that was signed an hour ahead…", and its twin in `client_gates.rs`. `a_gate_whose_clock_is_an_hour_ahead_gives_no_ride_away` had a right clock and a postdated fare, so it pinned this bug. The case "after a validator's TooEarly, nothing is honoured…" took its place. An independent tester of the gates found that weaker, since its answer is mocked. So a test of the old name is back, in `client_gates.rs`: real validators refuse every live fare and probe of a gate, each dated an hour ahead on its way.

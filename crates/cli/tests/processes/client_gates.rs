@@ -3,11 +3,14 @@
 use crate::example_gate::{debited, leave};
 use crate::recipes::id_of;
 use crate::rig::{DEADLINE, Rig, SHARD, eventually, now, seats_of};
-use client::gate::{Card, Charge, Gate, GateOptions, HoldTerms};
+use crate::service::gateway;
+use client::gate::{Card, Charge, Gate, GateOptions, HoldTerms, Ledger, Verdict, is_refusal};
 use client::{Client, ErrorCode, Unknown};
 use fleet::Derived::{Merchant, Wallet};
 use protocol::fixtures::expected_failure;
-use protocol::{AccountAction, AccountOperation, Amount, MAX_CARD_HOLD, MAX_LIFETIME, SecretKey, ShardId, Transfer};
+use protocol::{
+    AccountAction, AccountOperation, Amount, MAX_CARD_HOLD, MAX_LIFETIME, SecretKey, ShardId, Transaction, Transfer,
+};
 use std::io;
 use std::time::Duration;
 
@@ -79,6 +82,48 @@ fn a_fare_that_was_signed_an_hour_ahead_is_withdrawn_and_keeps_nobody_out() {
     });
     assert!(rig.shell.path(&format!("gate/withdrawn/{}", early.id())).exists());
     assert_eq!((ride(|| tap(&rig, &gate, 0)), debited(&rig, 0)), (Charge::Paid, 250));
+}
+
+/// Sends the validators, in place of each live fare, one that is dated by a clock an hour ahead.
+struct HourAhead<'a>(&'a Rig);
+
+impl Ledger for HourAhead<'_> {
+    async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
+        let early = Transfer { expiry: fare.expiry() + HOUR, ..self.0.transfer(Wallet(1), Merchant(0), 250) };
+        let early = early.sign(&Wallet(1).key()).into();
+        Ledger::ask(&self.0.client, if now() <= fare.expiry() { &early } else { fare }).await
+    }
+
+    async fn can_verify(&self) -> bool {
+        Ledger::can_verify(&self.0.client).await
+    }
+}
+
+#[test]
+fn a_gate_whose_clock_is_an_hour_ahead_gives_no_ride_away() {
+    let rig = Rig::start(1);
+    let dated = |expiry| Transfer { expiry, ..rig.transfer(Wallet(0), Merchant(0), 250) }.sign(&Wallet(0).key());
+    let ((_gateway, api), early) = (gateway(&rig, "--anonymous pay"), dated(now() + HOUR));
+    eventually("a gateway's answer is a refusal", || {
+        let answer = api.submit(&early, 1000);
+        answer.json["reason"] == "too-early" && is_refusal(&early.clone().into(), answer.status, &answer.json)
+    });
+
+    // So that the client has heard governance, and only the clock is wrong.
+    rig.pay(&rig.fares(1));
+    leave(&rig, 0, &dated(now() - HOUR));
+    let gate = Gate::open(&rig.shell.path("gate"), HourAhead(&rig), options(&rig)).unwrap();
+    let tap = |wallet, may_sign: bool| {
+        let sign = |fare: Transfer| {
+            assert!(may_sign, "it signed anew");
+            Ok(fare.sign(&Wallet(wallet).key()))
+        };
+        rig.block_on(gate.tap(Wallet(wallet).address(), Amount(250), sign, || panic!("it opened"))).unwrap()
+    };
+    tap(1, true);
+    for wallet in [1, 0, 2] {
+        assert_eq!(ride(|| tap(wallet, false)), Charge::Refused);
+    }
 }
 
 #[test]
