@@ -4,8 +4,8 @@ use crate::example_gate::{debited, leave};
 use crate::recipes::id_of;
 use crate::rig::{DEADLINE, Rig, SHARD, eventually, now, seats_of};
 use crate::service::gateway;
-use client::gate::{Card, Charge, Gate, GateOptions, HoldTerms, Ledger, Verdict, is_refusal};
-use client::{Client, ErrorCode, Unknown};
+use client::gate::{Card, Charge, Gate, GateOptions, HoldTerms, Ledger, Verdict, is_past_grace, is_refusal};
+use client::{Client, ErrorCode, Payment, Unknown};
 use fleet::Derived::{Merchant, Wallet};
 use protocol::fixtures::expected_failure;
 use protocol::{
@@ -187,4 +187,40 @@ fn a_rider_who_walks_to_another_gate_after_unknown_pays_once() {
         is_settled
     });
     expected_failure("K2", "paid at both gates", || assert_eq!(debited(&rig, 0), 250, "paid at both gates"));
+}
+
+/// As under a credential whose limit is 500.
+struct Limited(Client);
+
+impl Ledger for Limited {
+    async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
+        let is_above = matches!(fare, Transaction::Transfer(it) if it.transfer.amount > Amount(500));
+        if is_above && !is_past_grace(fare) { Some(Verdict::Refused) } else { Ledger::ask(&self.0, fare).await }
+    }
+
+    async fn can_verify(&self) -> bool {
+        Ledger::can_verify(&self.0).await
+    }
+}
+
+#[test]
+fn a_fare_that_was_paid_unseen_keeps_its_change_though_the_gate_may_no_longer_take_as_much() {
+    let rig = Rig::start(1);
+    let mut paid = None;
+    eventually("a fare that expires soon is paid", || {
+        let fare = Transfer { expiry: now() + Duration::from_secs(3), ..rig.transfer(Wallet(0), Merchant(0), 600) };
+        matches!(rig.pay(&[paid.insert(fare.sign(&Wallet(0).key())).clone()])[..], [Payment::Paid(_)])
+    });
+    let paid = paid.unwrap();
+    leave(&rig, 0, &paid);
+    eventually("its grace is over", || is_past_grace(&paid.clone().into()));
+    eventually("its shard has forgotten it", || rig.pay(std::slice::from_ref(&paid))[0].receipt().is_none());
+    let gate = Gate::open(&rig.shell.path("gate"), Limited(rig.client.clone()), options(&rig)).unwrap();
+    let tap = |wallet, price| {
+        let sign = |fare: Transfer| Ok(fare.sign(&Wallet(wallet).key()));
+        ride(|| rig.block_on(gate.tap(Wallet(wallet).address(), Amount(price), sign, || Ok(()))).unwrap())
+    };
+    assert_eq!([tap(1, 600), tap(0, 250), tap(0, 250)], [Charge::Refused, Charge::Honoured, Charge::Paid]);
+    let debited = debited(&rig, 0);
+    expected_failure("taps-x1", "left: 850", || assert_eq!(debited, 600));
 }
