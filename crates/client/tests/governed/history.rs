@@ -1,5 +1,6 @@
 //! N3: blocks that no archive has outlast replacements and rescues. G3: a key that has left is erased.
 
+use crate::maintenance::stay_away;
 use crate::network::{A, GATE, Network, Setting, millis, secs, standby};
 use protocol::wire::{Archived, CatchUp, ConsensusMessage, FinalRun, Membership, PeerMessage, Request};
 use protocol::{Action, Block, Condition, Epoch, Height, PublicKey, SecretKey, codec, fixtures};
@@ -704,6 +705,42 @@ fn assert_has_base(network: &Network, key: PublicKey, signed: Height) {
     let base = disk.oldest_snapshot().filter(|&base| base <= signed).expect("it has no base");
     let held = BTreeSet::from_iter(disk.blocks().map(|block| block.header.height.0));
     assert!((base.0 + 1..=signed.0 + 1).all(|height| held.contains(&height)), "the log does not go on from it");
+}
+
+/// The archive tells only the seats what it has, as a real one does.
+#[test]
+fn a_reserve_drops_the_blocks_and_snapshots_that_the_archive_has_passed() {
+    let (mut network, _) = unarchived(Setting::unpaused(1, 2));
+    let committee = network.committee(A);
+    let late = committee.keys()[1];
+    stay_away(&mut network, late);
+    let reserve = network.state().seatings()[0].incoming.key;
+    network.boot([late]);
+    network.until("it keeps its seat", |network| network.state().seatings().is_empty());
+    network.meddle(|_, _, _| true);
+    network.open_gates();
+    network.until("the reserve has four snapshots", |network| network.machines[&reserve].disk.snapshots().count() >= 4);
+    network.close_gates();
+    network.wait(secs(3));
+
+    let old = network.machines[&reserve].disk.snapshots().nth(1).unwrap().height();
+    let assert_pruned = |network: &Network, key: PublicKey| {
+        let disk = &network.machines[&key].disk;
+        let (snapshots, bytes) = (disk.snapshots().count(), disk.log_bytes());
+        let is_pruned = disk.oldest_snapshot() > Some(old) && !disk.holds(old);
+        assert!(is_pruned, "it still keeps {snapshots} snapshots and {bytes} bytes of log");
+    };
+    let signed = network.foremost(A).status().final_height;
+    let word = Archived::sign(&committee.scope, signed, &SecretKey::derived("archive", 0));
+    for key in committee.keys() {
+        network.give(key, Input::Request(GATE, Request::Archived { ticket: 0, word }), millis(1));
+    }
+    network.open_gates();
+    network.until("it saves another", |network| network.machines[&reserve].disk.newest_snapshot() > Some(signed));
+    network.close_gates();
+    network.wait(secs(30));
+    committee.keys().into_iter().for_each(|key| assert_pruned(&network, key));
+    fixtures::expected_failure("surge-3", "it still keeps", || assert_pruned(&network, reserve));
 }
 
 /// Each answers just in time, and keeps the last part back.

@@ -31,7 +31,7 @@ fn a_new_network_outlasts_five_minutes_without_a_host_and_reboots_in_turn_and_st
 }
 
 /// Returns once its replacement is decided. No standby can catch up, until the caller meddles otherwise.
-fn stay_away(network: &mut Network, key: PublicKey) {
+pub fn stay_away(network: &mut Network, key: PublicKey) {
     let standbys = [0, 1].map(|number| standby(number).1.key);
     network.is_quiet = true;
     network.meddle(move |_, to, message| !(standbys.contains(&to) && matches!(message, PeerMessage::CatchUp(_))));

@@ -27,6 +27,23 @@ fn an_overloaded_shard_keeps_its_rate_and_its_leader_and_soon_answers_everyone()
     }
 }
 
+/// One gateway, which waits 5 s for each fare.
+#[test]
+fn an_overloaded_shard_with_a_low_rate_gives_receipts_at_that_rate() {
+    let shard = "--shards 1 --set shard_rate=400 --wallets 10000 --merchants 500 --rtt-ms 20";
+    let common = format!("{shard} --gateways 1 --busy-patience-ms 0 --patience-ms 5000 --seconds 14 --from-ms 10000");
+    let calm = figures(&format!("{common} --rate 240"), "");
+    assert!(calm.wait_ms.p99.ms().unwrap() <= 200.0, "{calm}");
+
+    let figures = try_to_play(&format!("{common} --rate 2000"), "").unwrap();
+    assert!(figures.violations.is_empty(), "{figures}");
+    expected_failure("surge-1", "receipts a second", || {
+        assert!(figures.final_per_s >= 360.0, "only {} receipts a second", figures.final_per_s);
+        assert!(figures.served_wait_ms.p99.ms().unwrap() <= 200.0, "those served wait {}", figures.served_wait_ms);
+        assert!(figures.given_up_ms.p99.ms().unwrap() <= 100.0, "the others wait {}", figures.given_up_ms);
+    });
+}
+
 /// The aim is 200 ms, and 280 holds what has been reached: see `journal/decisions/overload.md`.
 #[test]
 fn an_overloaded_machine_keeps_its_rate_and_its_leaders() {
