@@ -31,4 +31,4 @@ A fix needs such a bound too, and must not rest on one peer, who may lie.
 and has 30 s more, and that it prunes is the expected failure. It keeps all five snapshots, and 1.26 MB of log.
 
 **A wrong guess.** A draft of the test then handed the same word to the reserve, as a client's `Request::Archived`. A second later it had pruned nothing, and why was not traced.
-So it may not be enough for the archive to tell reserves too.
+Most likely the draft was at fault: it gave the reserve no `Input::Connected`, and an unknown client is refused as `NotReady`.
