@@ -100,7 +100,9 @@ class Archive:
         """
         while True:
             page = self._page(Movement, account, "feed", start, cursor=cursor, limit=1000)
-            since = moment(int(cursor.split("-")[0])) if cursor else start or moment(self._link.opened_at())
+            # The cursor of a feed that has given nothing yet has the time 0, which stands for the opening.
+            micros = int(cursor.split("-")[0]) if cursor else 0
+            since = start if start and not cursor else moment(micros or self._link.opened_at())
             if page.whole_since and since.astimezone(UTC) < page.whole_since and not accept_gaps:
                 raise Error("gap", f"this archive may lack movements before {page.whole_since}; ask another")
             yield from page.items

@@ -30,6 +30,9 @@ class Feed(unittest.TestCase):
             self.assertEqual(raised.exception.code, "gap")
             self.assertEqual(first(GAP_ENDED, accept_gaps=True, **options).amount, 5)
 
+    def test_an_idle_feed_of_a_recovered_network_goes_on(self):
+        self.assertEqual(first(OPENED, cursor="0-0-0-0").amount, 5)
+
     def test_it_goes_on_after_a_gap_and_from_the_opening_of_a_recovered_network(self):
         for movement in first(GAP_ENDED, cursor=cursor_at(GAP_ENDED)), first(GAP_ENDED, start=GAP_ENDED), first(OPENED):
             self.assertEqual(movement.amount, 5)

@@ -187,7 +187,7 @@ test("a feed passes no gap unless it is told to", async () => {
     const page = { items, next: null, read_token: `${new sdk.ReadToken()}`, ...freshness };
     return all(stage(() => page).client.archive.feed(merchant(0).address, paging), 1);
   };
-  for (const paging of [{}, { cursor: `${before}-1-9-0` }, { from: dateOf(before) }]) {
+  for (const paging of [{}, { cursor: "0-0-0-0" }, { cursor: `${before}-1-9-0` }, { from: dateOf(before) }]) {
     await assert.rejects(first(ended, paging), { reason: "gap" });
     assert.equal((await first(ended, { ...paging, acceptGaps: true })).length, 1);
     assert.equal((await first(opened, paging)).length, 1, "a recovered network is whole from its opening");

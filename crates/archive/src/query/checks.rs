@@ -51,6 +51,12 @@ impl Newest {
         !self.lacks_opening || (self.cursor == Cursor::START && self.agrees_with(proven))
     }
 
+    /// Of an answer whose `earlier` part goes on with a `later` one.
+    pub(super) fn of_both(earlier: Option<Self>, later: Option<Self>) -> Option<Self> {
+        let unopened = earlier.filter(|it| it.lacks_opening);
+        later.map(|it| Self { lacks_opening: it.lacks_opening || unopened.is_some(), ..it }).or(unopened)
+    }
+
     /// The balance after a block that is no older than the answer. None if the validators do not give one in time.
     pub async fn ask_validators(&self, client: &Client, patience: Duration) -> Option<ProvenBalance> {
         let mut floor = ReadToken::default();

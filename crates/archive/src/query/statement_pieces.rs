@@ -97,7 +97,10 @@ impl Account<'_> {
         }
         let mut balance = None;
         for movement in &movements {
-            if let Origin::Awaited(shard) = movement.origin {
+            // The debit of a network that has stopped may never come. Its credit is then shown without it.
+            if let Origin::Awaited(shard) = movement.origin
+                && !self.archive.accepts_lag
+            {
                 self.coverage.of(shard).require(false)?;
             }
             if balance.replace(movement.balance).is_some_and(|it| it != movement.balance_before()) {

@@ -144,7 +144,7 @@ impl Totals {
             balance,
             ..Total::of(day, statement.last_line, None, statement.tally.sum)
         });
-        (self.last, self.newest) = (statement.tally.rest.last, statement.newest());
+        (self.last, self.newest) = (statement.tally.rest.last, Newest::of_both(self.newest, statement.newest()));
         let done = if statement.has_next_day { 1 } else { self.days.len() };
         self.days.drain(..done);
         self.begun = None;

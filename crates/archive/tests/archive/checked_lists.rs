@@ -256,3 +256,16 @@ fn a_lost_handover_or_block_gives_no_list_that_passes_for_whole() {
         assert!(list().is_err(), "{table}");
     }
 }
+
+#[test]
+fn nor_do_totals_of_several_days_vouch_for_a_first_movement_without_the_openings() {
+    let shop = Shop::new(None);
+    shop.harm("DELETE FROM movements WHERE amount = 11");
+    let archive = Archive::new(shop.books.location.clone(), shop.world.genesis.clone());
+    let days = [FIRST_DAY, SECOND_DAY].map(|it| ridgeline_archive::calendar::Day { date: it.into(), span: day(it) });
+    let mut totals = archive.totals(fixtures::address(shop.wallet), days.into(), None, &ReadToken::default());
+    while !totals.advance().unwrap() {}
+    let proven =
+        ProvenBalance { shard: SHARDS[1], height: Default::default(), balance: shop.world.balance(shop.wallet) };
+    assert!(totals.newest().is_some_and(|it| !it.is_start_checked(&proven)));
+}

@@ -145,3 +145,16 @@ fn of_many_feeds_only_those_with_a_later_movement_have_news() {
         assert_eq!(Vec::from_iter((0..300).filter(|&it| news[it])), [3, 299]);
     });
 }
+
+#[test]
+fn the_last_day_has_a_credit_whose_debit_the_archive_never_got() {
+    let mut world = World::new();
+    let (mut books, shop) = (Books::in_sqlite(&world), world.wallet_in(SHARDS[1]));
+    world.deliver();
+    books.catch_up(&world, SHARDS);
+    world.pay(world.wallet_in(SHARDS[0]), shop, 5, "");
+    world.deliver();
+    books.catch_up(&world, [SHARDS[1]]);
+    books.archive = books.archive.accepting_lag(true);
+    assert_eq!(books.money(shop, FIRST_DAY).unwrap(), ["opening,,,1000", "credit,,5,1005", "so far,0,5,1005"]);
+}

@@ -89,7 +89,8 @@ export class Archive {
       const asked = this.#page(Movement, under(account, "feed"), {}, { limit: 1000, ...paging, cursor });
       const page = await asked.catch((error) => (paging.signal?.aborted ? null : Promise.reject(error)));
       if (page === null) return;
-      const start = cursor ? timeOf(cursor) : paging.from ? BigInt(paging.from.getTime()) * 1000n : this.openedAt;
+      // The cursor of a feed that has given nothing yet has the time 0, which stands for the opening.
+      const start = (cursor ? timeOf(cursor) : BigInt(paging.from?.getTime() ?? 0) * 1000n) || this.openedAt;
       if (page.wholeSince !== null && start < page.wholeSince && !paging.acceptGaps) {
         throw new Unknown("gap", "this archive may lack some of the next movements. Ask another, or set `acceptGaps`");
       }
