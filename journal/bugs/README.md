@@ -19,6 +19,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A leader fills disks with a slice for each credit (agreement-x1)](agreement/agreement-x1-a-slice-for-each-credit.md)
 - [Old credits and old successions fill an honest leader's blocks (proofs-1, proofs-2)](agreement/proofs-1-old-news-fills-blocks.md)
 - [A padded page of successions filled an honest leader's block (proofs-2)](agreement/proofs-2-a-padded-page.md)
+- [A validator that sends heartbeats and never votes keeps its seat (K65)](agreement/K65-a-validator-that-never-votes.md)
 
 ## Archive
 
@@ -100,6 +101,9 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [The link to PostgreSQL refused good PEM files (tills-8)](archive/tills-8-pem-files-for-postgres.md)
 - [Behind PgBouncer, a gateway believed a half-restored database (tills-9)](archive/tills-9-a-half-restore-behind-a-pooler.md)
 - [No statement of a stopped network's last day (tools-3)](archive/tools-3-the-last-day.md)
+- [A recovered network's idle feed ended with `gap` (shelves-1)](archive/shelves-1-an-idle-feed-after-a-recovery.md)
+- [Totals of several days vouched for an unchecked first movement (shelves-3)](archive/shelves-3-totals-vouched-for-the-first-day.md)
+- [`statement --so-far` was `behind` for ever (shelves-4)](archive/shelves-4-so-far-was-behind-for-ever.md)
 
 ## Clients
 
@@ -148,6 +152,11 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A running client could not look up a retired shard's receipts (sdk-7)](clients/sdk-7-a-retired-shard-was-asked.md)
 - [`payAll` paid its first item after an abort (sdk-9)](clients/sdk-9-paid-after-an-abort.md)
 - [Python looked up nothing while governance was down (tills-5)](clients/tills-5-look-ups-needed-governance.md)
+- [A second folder missed an order behind 1,000 others (after-3)](clients/after-3-an-order-behind-1000-others.md)
+- [A second folder paid an order that had just become final (after-4)](clients/after-4-a-second-folder-paid-a-final-order.md)
+- [Beside a stopped archive, a short-lived payment expired (after-6)](clients/after-6-a-stopped-archive-expired-a-payment.md)
+- [A stored order was said to have another `--valid-for` (after-7)](clients/after-7-an-old-order-had-another-valid-for.md)
+- [An overloaded shard with a low `shard_rate` charges riders, and tells nearly all of them `busy` (surge-1)](clients/surge-1-an-overload-at-a-low-rate.md)
 
 ## Clocks
 
@@ -171,6 +180,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A shard without a quorum was "still finalizing" (console-7)](console/console-7-still-finalizing.md)
 - [Another shard's Pause came under the pointer (console-8)](console/console-8-a-table-under-the-pointer.md)
 - [A verified balance lacked the transfer just verified (tills-7)](console/tills-7-a-balance-without-the-transfer.md)
+- [The only tab said that another had given the ride (taps-4)](console/taps-4-a-hold-too-old.md)
 
 ## Continuity
 
@@ -178,6 +188,11 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [The same order was paid again after a recovery (ops-3)](continuity/ops-3-an-order-was-paid-again.md)
 - [A recovered network called a paid fare never executed (ops-9)](continuity/ops-9-a-carried-fare-was-never-executed.md)
 - [A client of the old network was told "never executed", and paid again (sdk-4)](continuity/sdk-4-a-running-client-paid-again.md)
+- [A card's lost debit paid a payee who had kept its credit (after-1)](continuity/after-1-a-lost-card-debit-paid-twice.md)
+- [`verify` looked for a split fare's debt by its first leg (after-2)](continuity/after-2-verify-named-only-the-first-leg.md)
+- [A debit that was carried over was taken for lost (after-5)](continuity/after-5-a-carried-debit-was-taken-for-lost.md)
+- [The advice for a lost refund or collection paid it twice (after-8)](continuity/after-8-the-advice-repeated-a-lost-job.md)
+- [A rehearsed recovery freed an order of the live network (after-9)](continuity/after-9-a-rehearsal-freed-a-live-order.md)
 
 ## Disks
 
@@ -195,6 +210,10 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [Blocks that waited for room on a full disk counted as held (disks-x9)](disks/disks-x9-blocks-in-memory-counted-as-held.md)
 - [Tests of backups took a block that is known for one that is written (disks-x30)](disks/disks-x30-tests-took-a-known-block-for-a-written-one.md)
 - [One flipped bit in the newest batch could still cost a rejoin (disks-x31)](disks/disks-x31-a-copy-that-was-not-used.md)
+- [With `min_free_bytes = 0`, a start on a full disk exited (core-2)](disks/core-2-a-full-disk-that-was-not-low.md)
+- [A read error that had passed left a shard stopped (links-1)](disks/links-1-a-read-error-that-had-passed.md)
+- [Blocks that could not be read were said to be gone (review-1)](disks/review-1-a-failed-read-was-called-gone.md)
+- [A validator went on beside a bookmark that it could neither open nor remove (review-2)](disks/review-2-a-bookmark-that-could-not-be-removed.md)
 
 ## Export
 
@@ -240,6 +259,8 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [Cardholders of one stalled shard locked out all riders (stress-1)](gates/stress-1-a-stalled-shards-cardholders.md)
 - [One tap above a credential's limit shut that card out at every price (tills-2)](gates/tills-2-a-refused-price.md)
 - [A gate opened on an owed hold that had seconds left (tills-11)](gates/tills-11-a-hold-that-ends-in-mid-journey.md)
+- [A refused gate had a card with change sign, and then gave the ride away (taps-2)](gates/taps-2-a-refused-gate-and-a-card-with-change.md)
+- [A fare that was paid unseen can lose its change (taps-x1)](gates/taps-x1-the-change-of-a-refused-fare.md)
 
 ## History
 
@@ -250,6 +271,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A dead seat stayed empty after a restart of all while an archive was down (history-x5)](history/history-x5-an-empty-seat-after-a-restart-of-all.md)
 - [One silent peer kept the blocks below a gap from being copied (history-x6)](history/history-x6-a-silent-peer-above-a-gap.md)
 - [A standby was ready with blocks that it had only in memory (history-x7)](history/history-x7-ready-before-the-sync.md)
+- [A reserve never drops its log or its snapshots, and fills its disk (surge-3)](history/surge-3-a-reserve-never-drops-its-log.md)
 
 ## Leaders
 
@@ -387,6 +409,18 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A stuck order dropped out of its metric (admin-13)](operators/admin-13-a-stuck-order-left-its-metric.md)
 - [An archive's pod could not read its contacts (deps-4)](operators/deps-4-an-archives-pod-lacked-its-contacts.md)
 - [One site in three spellings was three sites (small-1)](operators/small-1-one-site-three-spellings.md)
+- [A killed restore, a second genesis, and a dry run that checked nothing (admin-leads)](operators/admin-leads-restore-genesis-dry-run.md)
+- [An issuer's folder from a backup revokes only some of a device's credentials (admin-x1)](operators/admin-x1-a-restored-issuer-misses-a-credential.md)
+- [A revoked credential or a removed token works at a gateway that lacks the new file (K32, K33)](operators/k32-a-gateway-without-the-new-file.md)
+- [A stalled or retired shard kept old roles and operators, and the command said done (K34, K35, tools-8)](operators/k34-rights-that-no-stream-brings.md)
+- [The guide to deploying left steps out (N8)](operators/n8-gaps-in-the-guide.md)
+- [After `lose-history` and going back to format 4, validators dropped no log (ops-7)](operators/ops-7-the-waiver-outlived-going-back.md)
+- [A dry run advised sending the command (shelves-2)](operators/shelves-2-a-dry-run-advised-sending.md)
+- [A plain `npm pack` in a fresh clone packs no code (small-5)](operators/small-5-a-package-without-code.md)
+- [A second new shard was done without its share (surge-2)](operators/surge-2-a-second-new-shard.md)
+- [Four faults of credentials (tills-leads)](operators/tills-leads-credentials.md)
+- [With no archive listed, a drain and a retirement gave a shard's history up (tools-7)](operators/tools-7-a-retirement-gave-history-up.md)
+- [The runbook's `archive --accept-gaps` took the other archive's key (tools-9)](operators/tools-9-accept-gaps-took-the-other-key.md)
 
 ## Promises
 
@@ -469,6 +503,11 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [Old keys of governance ended a standby's doubt (stops-x20)](stops/stops-x20-old-keys-ended-a-standbys-doubt.md)
 - [A shard that was being added heeded no preview, once two keys had left governance (stops-x30)](stops/stops-x30-an-added-shard-heeds-no-preview.md)
 - [Moving a busy payer's bucket stops its whole shard (stress-2)](stops/stress-2-moving-a-busy-payer-stops-its-shard.md)
+- [Three disks that take 4 s a sync stop a shard (core-1)](stops/core-1-three-crawling-disks-stop-a-shard.md)
+- [A move over a slow link floods it with copies (links-2)](stops/links-2-a-move-floods-a-slow-link.md)
+- [A move deposes one honest leader after another (links-3)](stops/links-3-a-move-deposes-honest-leaders.md)
+- [An archive on a slow link never catches up (links-4)](stops/links-4-an-archive-on-a-slow-link-never-catches-up.md)
+- [A connection that a relay black-holes is never given up (links-5)](stops/links-5-a-black-holed-connection-is-kept.md)
 
 ## Tables
 
@@ -478,6 +517,8 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A typed `1,200` was paid as 1 (cards-6)](tables/cards-6-a-typed-thousands-comma.md)
 - [`# old, 7` was taken for a comment (K28)](tables/k28-a-comment-with-an-amount.md)
 - [An unknown heading was called a bad address (small-4)](tables/small-4-an-unknown-heading.md)
+- [The mended reader took a device with a comma in its name for a title (taps-1)](tables/taps-1-a-name-with-a-comma.md)
+- [A row of a French spreadsheet's errors was a comment (taps-3)](tables/taps-3-errors-with-a-space.md)
 
 ## Tests
 
@@ -490,3 +531,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A test of the gate page let the receipt through before it wrote the fare off (tests-x5)](tests/tests-x5-a-receipt-before-the-write-off.md)
 - [Six tests had become less strict (tests-x6)](tests/tests-x6-tests-that-had-become-less-strict.md)
 - [The kill at a rollover came late when the log's writer changed threads (tests-x7)](tests/tests-x7-writes-counted-by-thread.md)
+- [Two tests of the console failed on a busy machine](tests/tests-x-two-console-tests.md)
+- [With a silent follower, a full machine saves fewer syncs and packets than its test asked (timed-1)](tests/timed-1-rounds-that-are-not-chained.md)
+- [After a leader falls silent among 16 shards, the slowest credit takes a second (timed-2)](tests/timed-2-credits-after-a-silent-leader.md)
+- [On an overloaded machine, those served wait over 200 ms (timed-3)](tests/timed-3-waits-on-an-overloaded-machine.md)
