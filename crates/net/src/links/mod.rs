@@ -4,7 +4,6 @@ mod admitting;
 mod dialling;
 mod receiving;
 mod sending;
-mod silence;
 
 use crate::LinkError;
 use crate::handshake::Identity;

@@ -1,8 +1,7 @@
 //! M7: reading in turns. Validators go first, each link gets a bounded share, and clients have a bounded share between
 //! them. What is not read stays in the kernel, where TCP slows its sender down.
 
-use super::silence::Silence;
-use super::{Event, Links, Open, Remote};
+use super::{Event, Links, Open};
 use crate::LinkError;
 use crate::wakeups::Source;
 use protocol::codec::Malformed;
@@ -83,12 +82,6 @@ impl Links {
         open.in_line = false;
         match open.take_turn(&mut self.scratch, handle) {
             Ok(Turn { bytes, more }) => {
-                if bytes > 0
-                    && let Remote::Validator(key) = open.remote
-                    && let Some(peer) = self.peers.get_mut(&key)
-                {
-                    peer.silence = Silence::default();
-                }
                 if more {
                     self.line_up(id);
                 }

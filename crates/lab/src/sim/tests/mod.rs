@@ -7,7 +7,6 @@ mod planted;
 mod rescues;
 mod rollbacks;
 mod rushes;
-mod slow_links;
 mod story;
 mod upgrades;
 

@@ -11,8 +11,6 @@ mod loads;
 mod options;
 mod processors;
 mod script;
-#[cfg(test)]
-mod slowness;
 mod taps;
 #[cfg(test)]
 mod tests;
