@@ -536,3 +536,4 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [With a silent follower, a full machine saves fewer syncs and packets than its test asked (timed-1)](tests/timed-1-rounds-that-are-not-chained.md)
 - [After a leader falls silent among 16 shards, the slowest credit takes a second (timed-2)](tests/timed-2-credits-after-a-silent-leader.md)
 - [On an overloaded machine, those served wait over 200 ms (timed-3)](tests/timed-3-waits-on-an-overloaded-machine.md)
+- [Leads that nobody has followed yet](tests/leads.md)

@@ -1,0 +1,19 @@
+# Leads that nobody has followed yet
+
+From independent testers, and from reading while other bugs were mended. Each was only read, unless it says otherwise.
+
+| Where | Lead |
+|---|---|
+| Recovery | `Loss::resolve` counts a `credit-spent` as kept, so both payer and payee may owe it to the bearer |
+| Recovery | `backup` may miss a log that has lost its end. A lost tail that no source shows still gives `whole` |
+| Recovery | A credit that two lost shards sent on is listed as a debt, though it is counted. Two payouts at once can repay one debt |
+| `pay` | A clock that is behind the shard's leaves a part of after-4's window |
+| Archive | A `COMMIT` that waits for a synchronous standby is cancelled, and then shown |
+| Archive | Seen once: after `keep-history` with one archive, a dead seat was not replaced in 150 s |
+| Gateway | `wait_ms` begins only after the payers' queue. An idle gateway may not read a retired shard's accounts while governance is down |
+| Gates | Whoever shows a card's address can have its withdrawn fare sent again. The ride is then owed to the true card |
+| Moves | A step's balances and authorizations still go in one block. A payer that is held back stays `busy` while the receiver is stalled, and `cancel-moves` refuses |
+| Validators | After a long outage, shards may keep ten times the settlements that `sizing.md` assumes. Seen once: governance's disks still grew after 26 minutes |
+| Validators | A snapshot that is larger than the room left may never be saved again |
+| Tables | Seen once: `,500,bob` above a payout's heading passes for a title |
+| Console | Look-ups fail if IndexedDB is blocked |
