@@ -508,7 +508,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A move deposes one honest leader after another (links-3)](stops/links-3-a-move-deposes-honest-leaders.md)
 - [An archive on a slow link never catches up (links-4)](stops/links-4-an-archive-on-a-slow-link-never-catches-up.md)
 - [A connection that a relay black-holes is never given up (links-5)](stops/links-5-a-black-holed-connection-is-kept.md)
-- [The growing timers were taken out again (links-2 to links-5, core-1)](stops/timers-taken-out.md)
+- [The growing timers were taken out again, on a wrong guess (links-2 to links-5, core-1)](stops/timers-taken-out.md)
 
 ## Tables
 
