@@ -8,7 +8,7 @@ its rehearsal, with no crash, ended at 10.36 s, and its storm has 10. No promise
 **The cause** was `199c66a9`: 9.56 s before it, and 10.36 s with it. Validators of a shard without any final block asked all of governance for rights, again and again.
 That shard was marked as stalled 0.6 s later, probably only because those messages shift the simulator's draws.
 
-**The fix.** A validator asks for rights only once it has a final block. Until then it has nothing to show. The test is unchanged, and passes; its margin was small before, too.
+**The fix.** A validator of an added shard asks for rights only once it has a final block. Until then it has nothing to show. Holding the genesis's shards back too broke a test of short musters. The test is unchanged, and passes; its margin was small before, too.
 
 **What is left.** The timers are still out, since the suites have not been run with them and this fix together. Nobody independent has tried them, and their tests were not seen to fail without them.
 To go on, revert `9c9380be`.

@@ -12,10 +12,10 @@ use std::collections::BTreeMap;
 pub struct RightsTally(BTreeMap<PublicKey, Hash>);
 
 impl RightsTally {
-    /// If a bulletin has shown a newer directory than the one whose rights are in force. A shard without a final
-    /// block has nothing to show, and its stream begins with its rights.
+    /// If a bulletin has shown a newer directory than the one whose rights are in force. An added shard without a
+    /// final block has nothing to show, and its stream begins with its rights.
     pub fn ask(in_force: u64, (chain, newest): (&Chain, &Directory), governance: &Committee, out: &mut Outbox) {
-        let has_begun = chain.final_header().is_some();
+        let has_begun = chain.final_header().is_some() || chain.directory().committee(chain.shard()).is_some();
         if has_begun && newest.version > in_force && chain.governance().is_none() && chain.tip().rules() >= Rules::V6 {
             out.push(Output::Send(governance.keys().into(), PeerMessage::Membership(Membership::WantRights)));
         }
