@@ -4,7 +4,9 @@
 use crate::Effect;
 use crate::execution::Execution;
 use ledger::Account;
-use protocol::{Bucket, Confirmation, Height, Owners, Parcel, Record, Route, Run, Settlement, ShardId, StreamEntry};
+use protocol::{
+    Bucket, Confirmation, Height, Owners, Parcel, Record, Route, Rules, Run, Settlement, ShardId, StreamEntry,
+};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -13,12 +15,16 @@ impl Execution<'_> {
     pub(crate) fn hand_over(&mut self, run: Run, to: ShardId, memory: &[Settlement]) {
         let (mut accounts, mut records, mut buckets) = (Vec::new(), Vec::new(), Vec::new());
         for bucket in run.buckets() {
-            let (mut owners, balances, authorized) =
+            let (mut owners, mut balances, authorized) =
                 self.state.machine.ledger_mut().rearrange(|ledger| ledger.give_up(bucket));
             owners.hand_to(to);
             let route = Route { shard: to, generation: owners.generation };
             Arc::make_mut(&mut self.state.duties).departed.insert(bucket, route);
             self.effects.iter_mut().for_each(|effects| effects.push(Effect::HandedOver { bucket, route }));
+            // So that a checker can tell what each parcel holds without the ledger's pages.
+            if self.state.extension.rules() >= Rules::V6 {
+                balances.sort_unstable();
+            }
             accounts.extend(balances);
             records.extend(authorized);
             buckets.push((bucket, owners));

@@ -8,6 +8,9 @@ use std::time::Duration;
 /// Everyone tells everyone where it stands this often. The leader is heard much more often than that.
 pub(crate) const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
 
+/// L3: a heartbeat's `ballot_ms` while its sender's disk crawls. No other is over [`flow::tuning::MAX_DELAY`].
+pub(crate) const CRAWLING_BALLOT_MS: u8 = u8::MAX;
+
 /// Several round trips in a row that are this much longer than the least mean that the network itself has changed.
 const LONGER_PATH: Duration = Duration::from_millis(80);
 
@@ -103,6 +106,13 @@ impl Peers {
         self.0[seat.index()].ballot_time
     }
 
+    /// How many say that their disks crawl.
+    pub(crate) fn crawling(&self, now: Moment) -> usize {
+        let crawls = |peer: &&Peer| peer.ballot_time == Duration::from_millis(CRAWLING_BALLOT_MS.into());
+        let is_there = |peer: &&Peer| !peer.link_down && now.since(peer.heard_at) < flow::tuning::CRAWLING_TIMEOUT;
+        self.0.iter().filter(crawls).filter(is_there).count()
+    }
+
     /// The most by which recent round trips to two peers, the leader apart, have exceeded the network's share.
     /// One that is gone is the slowest of all: with two gone, any leader needs every other vote.
     pub(crate) fn second_worst_delay(&self, leader: Seat, now: Moment) -> Duration {
@@ -117,7 +127,7 @@ impl Peers {
         delays[SEATS - 2]
     }
 
-    pub(crate) fn heard_at(&self, seat: Seat) -> Moment {
+    pub fn heard_at(&self, seat: Seat) -> Moment {
         self.0[seat.index()].heard_at
     }
 

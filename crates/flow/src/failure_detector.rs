@@ -45,6 +45,10 @@ pub struct FailureDetector {
     ballot_times: [Duration; 3],
     /// The delay of the second slowest other follower. If the leader lies, at most one of those does.
     followers_delay: Duration,
+    /// How many of our last syncs in a row have crawled.
+    crawling_syncs: u32,
+    /// Whether every quorum needs a disk that crawls. No other leader would then be quicker.
+    quorum_crawls: bool,
     loaded: Tempo,
     busy: Tempo,
     brisk: Tempo,
@@ -71,6 +75,8 @@ impl FailureDetector {
             signed_at: None,
             ballot_times: Default::default(),
             followers_delay: Duration::ZERO,
+            crawling_syncs: 0,
+            quorum_crawls: false,
             loaded: Tempo::new(LOADED_BLOCK_INTERVAL),
             busy: Tempo::new(BUSY_BLOCK_INTERVAL),
             brisk: Tempo::new(BRISK_BLOCK_INTERVAL),
@@ -172,6 +178,32 @@ impl FailureDetector {
         self.followers_delay = second_worst.min(MAX_DELAY);
     }
 
+    pub fn synced(&mut self, took: Duration) {
+        self.crawling_syncs = if took < CRAWLING_SYNC { 0 } else { self.crawling_syncs.saturating_add(1) };
+    }
+
+    pub fn disk_crawls(&self) -> bool {
+        self.crawling_syncs >= 2
+    }
+
+    /// So many peers say that their disks crawl. Of three, one is honest.
+    pub fn set_crawling_peers(&mut self, count: usize) {
+        self.quorum_crawls = count + usize::from(self.disk_crawls()) >= protocol::WEAK_QUORUM;
+    }
+
+    pub fn quorum_crawls(&self) -> bool {
+        self.quorum_crawls
+    }
+
+    /// Those whose disks are quick may replace a leader that crawls. If they are too few for that, its successor would crawl too.
+    pub fn bears_with_crawling_leader(&self) -> bool {
+        self.quorum_crawls && self.disk_crawls()
+    }
+
+    fn for_disks(&self, timeout: Duration) -> Duration {
+        if self.quorum_crawls { timeout.max(CRAWLING_TIMEOUT) } else { timeout }
+    }
+
     /// We run `late` after we meant to. If we were paused, the leader may have been paused with us.
     pub fn woke(&mut self, late: Duration, now: Moment) {
         let timeout = self.timeout();
@@ -270,12 +302,13 @@ impl FailureDetector {
 
     /// When a fare that we forwarded at `since` must be final.
     pub fn fare_deadline(&self, since: Moment) -> Moment {
-        (since + self.inclusion.apply(self.for_a_quorum(self.short_timeout()) * 2)).max(self.excused_until)
+        (since + self.for_disks(self.inclusion.apply(self.for_a_quorum(self.short_timeout()))) * 2)
+            .max(self.excused_until)
     }
 
     /// The same for any other entry.
     pub fn entry_deadline(&self, since: Moment) -> Moment {
-        (since + self.inclusion.apply(self.long_timeout() * 3)).max(self.excused_until)
+        (since + self.for_disks(self.inclusion.apply(self.long_timeout())) * 3).max(self.excused_until)
     }
 
     /// The duty that the leader is failing, of those that are timed here.
@@ -283,7 +316,7 @@ impl FailureDetector {
         let overdue = self.deadlines(leading).into_iter().find(|&(_, due)| due <= now).map(|(duty, _)| duty);
         let is_bypassed = self.detours.are_too_many(now)
             || self.loaded.is_reached() && self.detours.are_the_rule(self.timeout(), now);
-        overdue.or((!leading && is_bypassed).then_some(Duty::Service))
+        overdue.or((!leading && is_bypassed && !self.quorum_crawls).then_some(Duty::Service))
     }
 
     /// When there will be a verdict, if nothing happens.
@@ -295,12 +328,14 @@ impl FailureDetector {
         // A leader's own suspicion deposes it at once, so it leaves the first word to its followers.
         let (timeout, long) = (self.timeout(), self.long_timeout() * if leading { 3 } else { 1 });
         let patience = self.for_a_quorum(if leading { long } else { timeout });
+        let (patience, long) = (self.for_disks(patience), self.for_disks(long));
         let finality = match self.unfinished.front() {
             _ if self.is_opening => self.view_began + (patience * 3).min(long * 2),
             Some(&(_, since)) => since + patience * 2,
             None => self.progress_at + IDLE_BLOCK_INTERVAL + long * 2,
         };
-        let heartbeat = if leading { Moment::NEVER } else { self.heard_at + self.silence_timeout() };
+        let for_its_disk = if self.bears_with_crawling_leader() { CRAWLING_TIMEOUT } else { Duration::ZERO };
+        let heartbeat = if leading { Moment::NEVER } else { self.heard_at + self.silence_timeout() + for_its_disk };
         [(Duty::Heartbeat, heartbeat), (Duty::Finality, finality)]
             .map(|(duty, due)| (duty, (due + self.backlog_margin()).max(self.excused_until)))
     }

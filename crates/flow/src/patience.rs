@@ -11,6 +11,10 @@ pub struct Patience<const FREE: u32 = 0> {
 }
 
 impl<const FREE: u32> Patience<FREE> {
+    pub fn after(failures: u32) -> Self {
+        Self { failures: failures.min(FREE + MAX_PATIENCE.as_millis().ilog2()) }
+    }
+
     /// It grows no further than `bytes` take on the slowest link. So what is small and was lost soon goes again.
     pub fn wait(self, least: Duration, bytes: usize) -> Duration {
         let longest = SLOWEST_PACE_PER_BYTE.mul_f64(bytes as f64).min(MAX_PATIENCE);
@@ -18,7 +22,7 @@ impl<const FREE: u32> Patience<FREE> {
     }
 
     pub fn ran_out(&mut self) {
-        self.failures = (self.failures + 1).min(FREE + MAX_PATIENCE.as_millis().ilog2());
+        *self = Self::after(self.failures + 1);
     }
 
     /// It keeps twice what the answer `took`, and never grows by it: a liar gains nothing by answering slowly.

@@ -11,6 +11,17 @@ pub const PEER_MESSAGE_COST: Duration = Duration::from_millis(5);
 /// M2: a client's pause between two attempts grows no further, so it soon finds a shard that is back.
 pub const MAX_RETRY_PAUSE: Duration = Duration::from_secs(2);
 
+/// L4: patience grows until a link of 128 kbit/s would have carried what is awaited...
+pub const SLOWEST_PACE_PER_BYTE: Duration = Duration::from_nanos(62_500);
+/// ...and no further than this.
+pub const MAX_PATIENCE: Duration = Duration::from_secs(60);
+
+/// L4: a message this large may well be still on its way when its answer is due, so it is not simply sent again.
+pub const BULKY_BYTES: usize = 8 << 10;
+
+/// G2: what a move may add to a block's round, unless rounds take longer than that anyway.
+pub const MAX_DELAY_BY_PARCELS: Duration = Duration::from_millis(40);
+
 /// R7: a validator in doubt calls for floors once nothing has become final for this long. An idle shard takes half of it.
 pub const FLOOR_CALL_WHEN_STILL_FOR: Duration = Duration::from_secs(2);
 
@@ -97,5 +108,12 @@ pub const FREE_FAILURES: u32 = protocol::FAULTS as u32;
 
 /// L3: up to about four seconds by default.
 pub const MAX_DOUBLINGS: u32 = 6;
+
+/// L3: a disk crawls if two syncs in a row have taken this long.
+pub const CRAWLING_SYNC: Duration = Duration::from_millis(750);
+
+/// L3: the timeout for a quorum's ballots while three disks crawl, so that no quorum does without one. A block gets two, which
+/// covers two rounds of two syncs each at [`protocol::CLOCK_TOLERANCE`]. With slower syncs, proposals are too old for a vote (L6).
+pub const CRAWLING_TIMEOUT: Duration = Duration::from_secs(15);
 
 const _: () = assert!(BUSY_AFTER.as_micros() >= protocol::WINDOW as u128 * BUSY_BLOCK_INTERVAL.as_micros());

@@ -106,6 +106,7 @@ impl Proposer {
             let subscribers = clients.subscribers.name(&executed, |id| clients.pool.waiters(id), most);
             let block = blocks.hold(executed);
             blocks.intake.proposed(&block);
+            relay.proposed(&block, now.moment);
             self.pacer.proposed(block.header.height, block.body.weight(), now.moment);
             let lock_waits_until = self.pacer.lock_waits_until(replica.rounds());
             replica.propose(block, collector.finish(), subscribers, lock_waits_until, now.moment);

@@ -1,7 +1,5 @@
 # Three disks that take 4 s a sync stop a shard (core-1)
 
-**Open.** The fix and the tests below are those of `7eff1483`, which [was taken out again](timers-taken-out.md).
-
 **Found by** an independent tester of the core, on `4eb78bfe`.
 
 **How it showed.** No block became final in 75 s, and the view changed 13 times, though all seven ran.

@@ -1,7 +1,5 @@
 # A move over a slow link floods it with copies (links-2)
 
-**Open.** The fix and the tests below are those of `7eff1483`, which [was taken out again](timers-taken-out.md).
-
 **Found by** an independent tester of the links, on `4eb78bfe`.
 
 **How it showed.** A move of 6 MB over 5 Mbit/s was not done after 90 s and 70 MB. Credits waited behind it.

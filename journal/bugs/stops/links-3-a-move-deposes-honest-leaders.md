@@ -1,7 +1,5 @@
 # A move deposes one honest leader after another (links-3)
 
-**Open.** The fix and the tests below are those of `7eff1483`, which [was taken out again](timers-taken-out.md).
-
 **Found by** an independent tester of the links, on `4eb78bfe`.
 
 **How it showed.** With 20 Mbit/s from each validator to its peers, a move of 6 MB cost 25 leaders and 227 MB, and fares waited 2.7 s.

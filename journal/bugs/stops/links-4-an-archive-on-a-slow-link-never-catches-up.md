@@ -1,7 +1,5 @@
 # An archive on a slow link never catches up (links-4)
 
-**Open.** The fix and the tests below are those of `7eff1483`, which [was taken out again](timers-taken-out.md).
-
 **Found by** an independent tester of the links, on `4eb78bfe`.
 
 **How it showed.** Eight shards behind one link of 4 Mbit/s: after 100 s and 51 MB, the archive still lacked 6 MB of blocks.

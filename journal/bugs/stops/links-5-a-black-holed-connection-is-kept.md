@@ -1,7 +1,5 @@
 # A connection that a relay black-holes is never given up (links-5)
 
-**Open.** The fix and the tests below are those of `7eff1483`, which [was taken out again](timers-taken-out.md).
-
 **Found by** an independent tester of the links, on `4eb78bfe`.
 
 **How it showed.** Three of seven were behind a relay that acknowledged its open connections and passed nothing on. Nothing was final for 90 s, and nobody dialled.

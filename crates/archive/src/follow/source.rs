@@ -1,17 +1,22 @@
 //! One shard's validators, asked in turn. What they say is for the caller to verify.
 
+use super::Stop;
 use super::turns::Turns;
 use crate::calendar;
 use chain::{Chain, Restore};
 use client::{Client, Question, ReadToken, Subject, Unknown};
-use protocol::wire::{Archived, FinalRun, PartId, Refusal};
+use flow::Patience;
+use flow::tuning::MAX_PATIENCE;
+use protocol::wire::{Archived, FinalRun, MAX_RUN_BYTES, PartId, Refusal};
 use protocol::{
-    BlockId, CLOCK_TOLERANCE, Committees, Directory, Genesis, Hash, Header, Height, SEATS, Seat, ShardId, Time,
+    BlockId, CLOCK_TOLERANCE, Committees, Directory, FAULTS, Genesis, Hash, Header, Height, SEATS, Seat, ShardId, Time,
     WEAK_QUORUM, Zip215,
 };
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 /// Longer than an idle shard takes to make a block.
 pub(super) const PATIENCE: Duration = Duration::from_secs(3);
@@ -19,7 +24,11 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 const SHUNNED_FOR: Duration = Duration::from_secs(30);
 const ROUNDS_BEFORE_GIVING_UP: usize = 3;
 
-pub(super) struct Source {
+/// With the seat that gave it, and how long it took.
+type Answer = (Seat, Duration, Result<FinalRun, Unknown>);
+
+pub(super) struct Source<'a> {
+    stop: &'a Stop,
     client: Client,
     runtime: Handle,
     shard: ShardId,
@@ -34,13 +43,18 @@ pub(super) struct Source {
     said_busy: [bool; SEATS],
     /// The order in which seats are asked to back a block. One that does not goes last.
     backers: Vec<Seat>,
+    /// Two liars may keep silent, and that says nothing about the link.
+    patience: Patience<{ FAULTS as u32 }>,
+    /// The height that was last asked for, and the answers that are still awaited.
+    awaited: (Height, JoinSet<Answer>),
 }
 
-impl Source {
-    pub fn new(client: Client, runtime: Handle, shard: ShardId) -> Self {
+impl<'a> Source<'a> {
+    pub fn new(client: Client, runtime: Handle, stop: &'a Stop, shard: ShardId) -> Self {
         let (turns, failed_at, failures, said_gone, said_busy, searches_cut_short) = Default::default();
         let (turn_began, backers) = (Instant::now(), Seat::all().collect());
         Self {
+            stop,
             client,
             runtime,
             shard,
@@ -52,13 +66,48 @@ impl Source {
             searches_cut_short,
             said_busy,
             backers,
+            patience: Patience::default(),
+            awaited: Default::default(),
         }
     }
 
+    /// The late answer of a seat that was asked before counts too, and makes it that seat's turn.
     pub fn blocks(&mut self, from: Height) -> Result<FinalRun, Unknown> {
         self.next_seat();
-        let answer = self.ask(self.client.blocks(self.shard, self.turns.seat, from, PATIENCE));
+        if self.awaited.0 != from {
+            self.awaited = (from, JoinSet::new());
+        }
+        let (client, shard, seat, began) = (self.client.clone(), self.shard, self.turns.seat, Instant::now());
+        let asking = async move {
+            let answer = client.unless_disputed(shard, client.blocks(shard, seat, from, MAX_PATIENCE)).await;
+            (seat, began.elapsed(), answer)
+        };
+        let (wait, answers) = (self.wait(), &mut self.awaited.1);
+        let latest = answers.spawn_on(asking, &self.runtime).id();
+        let first = async {
+            loop {
+                match answers.join_next_with_id().await? {
+                    Ok((id, given)) if id == latest || given.2.is_ok() => return Some(given),
+                    _ => {}
+                }
+            }
+        };
+        let Ok(Some((seat, took, answer))) = self
+            .runtime
+            .block_on(unless_stopping(self.stop, async { timeout(wait, first).await.or(Err(Unknown::TimedOut)) }))
+        else {
+            return self.note(Err(Unknown::TimedOut));
+        };
+        if matches!(answer, Ok(_) | Err(Unknown::Refused(_))) {
+            self.patience.answered(took, PATIENCE);
+        }
+        self.turns.seat = seat;
         self.note(answer)
+    }
+
+    /// All shards may share one slow link, so even a short run may take the longest wait.
+    fn wait(&self) -> Duration {
+        self.patience.wait(PATIENCE, MAX_RUN_BYTES)
     }
 
     /// The hash of the shard's keys, if the directory shows that some of those who signed this header have left.
@@ -72,7 +121,7 @@ impl Source {
     pub fn is_backed(&mut self, block: BlockId) -> bool {
         let mut count = 0;
         for seat in self.backers.clone() {
-            let answer = self.ask(self.client.blocks(self.shard, seat, block.height, PATIENCE));
+            let answer = self.ask(self.client.blocks(self.shard, seat, block.height, self.wait()));
             if answer.is_ok_and(|run| run.blocks.iter().any(|given| given.header.id() == block)) {
                 count += 1;
                 if count == WEAK_QUORUM {
@@ -91,7 +140,7 @@ impl Source {
         let shard = self.shard;
         let known = self.runtime.block_on(self.client.governances_directory()).map_err(|why| why.to_string())?;
         let mut part = |height, index| {
-            let asked = self.client.snapshot_part(shard, self.turns.seat, PartId { height, index }, PATIENCE);
+            let asked = self.client.snapshot_part(shard, self.turns.seat, PartId { height, index }, self.wait());
             let answer = self.ask(asked);
             self.note(answer).map_err(|why| why.to_string())
         };
@@ -217,13 +266,28 @@ impl Source {
     }
 
     fn ask<T>(&self, asking: impl Future<Output = Result<T, Unknown>>) -> Result<T, Unknown> {
-        self.runtime.block_on(self.client.unless_disputed(self.shard, asking))
+        self.runtime.block_on(unless_stopping(self.stop, self.client.unless_disputed(self.shard, asking)))
     }
 
     fn note<T>(&mut self, answer: Result<T, Unknown>) -> Result<T, Unknown> {
         self.said_gone[self.turns.seat.index()] |= matches!(answer, Err(Unknown::Refused(Refusal::Gone)));
+        if matches!(answer, Err(Unknown::TimedOut)) {
+            self.patience.ran_out();
+        }
         self.said_busy[self.turns.seat.index()] = is_busy(answer.as_ref().err());
         answer
+    }
+}
+
+/// An archive that is stopping waits no longer than its first patience.
+async fn unless_stopping<T>(stop: &Stop, asking: impl Future<Output = Result<T, Unknown>>) -> Result<T, Unknown> {
+    let mut asking = std::pin::pin!(asking);
+    loop {
+        match timeout(PATIENCE, &mut asking).await {
+            Ok(answer) => return answer,
+            Err(_) if stop.is_asked() => return Err(Unknown::TimedOut),
+            Err(_) => {}
+        }
     }
 }
 

@@ -221,6 +221,13 @@ async fn validators_that_are_all_busy_for_a_while_do_not_widen_the_gap() {
     assert_found(&world, listeners, &books, |_| &saved, all_busy_for(3), &paid).await;
 }
 
+#[tokio::test]
+async fn an_archive_catches_up_though_every_answer_takes_longer_than_its_first_patience() {
+    let (world, listeners, books, paid, saved) = pay_ahead_of_the_archive();
+    let slow = |_| Busy { drip: Some(Duration::from_millis(3_500)), ..Busy::default() };
+    assert_found(&world, listeners, &books, |_| &saved, slow, &paid).await;
+}
+
 /// The archive's clock is too far behind for 20 s, which is longer than three tries take. One seat has the base.
 #[tokio::test]
 async fn an_archive_whose_clock_is_behind_for_a_while_does_not_widen_the_gap() {

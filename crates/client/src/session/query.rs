@@ -4,8 +4,8 @@ use super::read::Reader;
 use super::shard::Link;
 use super::{Output, Sender, Session, Timer};
 use crate::{Done, OpId, Question, Unknown};
-use flow::Backoff;
-use protocol::wire::{MAX_REQUEST_BYTES, Refusal, Reply, Request};
+use flow::{Backoff, Patience};
+use protocol::wire::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Refusal, Reply, Request};
 use protocol::{Invalid, Moment, Now, SEATS, Seat, ShardId, SignedCommand, WEAK_QUORUM, codec};
 use std::time::Duration;
 
@@ -205,6 +205,10 @@ impl Session {
         let query = self.queries.get_mut(&op).expect("the query is pending");
         let state = &self.shards[query.shard.slot()];
         let (seat, wait) = match query.purpose {
+            Purpose::Question(seat, Question::Blocks(_) | Question::Snapshot(_) | Question::SavedSnapshot(_)) => {
+                let wait = <Patience>::after(query.asked).wait(ASK_AGAIN_AFTER, MAX_FRAME_BYTES);
+                (state.is_up(seat).then_some(seat), wait)
+            }
             Purpose::Question(seat, _) => (state.is_up(seat).then_some(seat), ASK_AGAIN_AFTER),
             _ => {
                 let usual = state.service.usual_wait().max(Duration::from_millis(1));

@@ -157,6 +157,7 @@ impl Driver {
                 }
                 Output::Disconnect(key) => roster_changed |= self.wanted.remove(&key).is_some(),
                 Output::Send(key, request) => {
+                    self.links.expect_word(key);
                     // The session sends again whatever a full queue drops.
                     self.links.send_to_each([Remote::Validator(key)], |frame| codec::encode_onto(frame, &request));
                 }

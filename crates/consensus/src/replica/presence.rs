@@ -1,7 +1,7 @@
 //! Whether we may take part at all (R1 to R3), and the heartbeats by which everyone knows where the others stand.
 
 use super::Replica;
-use crate::peers::GOSSIP_INTERVAL;
+use crate::peers::{CRAWLING_BALLOT_MS, GOSSIP_INTERVAL};
 use crate::restart::RollCall;
 use crate::voting::Token;
 use crate::{Blocks, Note, VotingState};
@@ -238,7 +238,11 @@ impl Replica {
             proposal: self.follow.shown,
             sent_at: now,
             echo: self.peers.echo(seat, self.is_leader(), now),
-            ballot_ms: self.detector.ballot_time().as_millis().try_into().unwrap_or(u8::MAX),
+            ballot_ms: if self.detector.disk_crawls() {
+                CRAWLING_BALLOT_MS
+            } else {
+                self.detector.ballot_time().as_millis() as u8
+            },
         };
         self.send([seat], ConsensusMessage::Heartbeat(heartbeat));
     }

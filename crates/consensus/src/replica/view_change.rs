@@ -64,6 +64,7 @@ impl Replica {
             self.change.conviction.get_or_insert(self.change.suspecting.unwrap_or(Reason::Joined));
         }
         self.detector.set_followers_delay(self.peers.second_worst_delay(leader, now));
+        self.detector.set_crawling_peers(self.peers.crawling(now));
         let overdue = self.detector.verdict(leading, now).map(Reason::from);
         // Just after our own start, a leader that is missing may only be starting too.
         let judge_presence = !leading && now >= self.presence.active_since + self.detector.grace();
@@ -78,6 +79,7 @@ impl Replica {
             let gone = self.peers.is_link_down(leader) || self.peers.is_quiet(leader, now) && !self.voting.is_open();
             let slow = self.peers.is_slower_than(leader, self.detector.max_round_trip())
                 || self.peers.ballot_time(leader) > self.detector.max_lateness();
+            let slow = slow && !self.detector.bears_with_crawling_leader();
             gone.then_some(Reason::Unreachable).or(slow.then_some(Reason::Slow)).filter(|_| judge_presence)
         };
         self.change.conviction.or(evident).or(overdue).or(self.change.grievance)

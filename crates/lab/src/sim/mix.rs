@@ -1,7 +1,7 @@
 //! All that a seed decides before it starts. Each seed leaves most kinds of fault out and leans on a few, which reaches
 //! deeper than a little of everything would.
 
-use super::faults::{FAULTS, Fault, Milestone};
+use super::faults::{FAULTS, Fault, Milestone, SLOW_FAULTS};
 use super::government::{BRISK_REPORTS_MS, Government};
 use crate::workload::Lie;
 use clap::ValueEnum;
@@ -13,8 +13,8 @@ use std::time::Duration;
 pub const FIRST_TO_KEEP_ACQUAINTANCES: u64 = 5_810_000;
 /// Lower seeds play as they did when bugs were found by them.
 pub const FIRST_WITH_OPERATIONS: u64 = 7_000_000;
-/// From this seed on, moves take several batches.
-const FIRST_WITH_BATCHES: u64 = 200_000_000;
+/// From this seed on, moves take several batches, links are narrow and disks crawl.
+const FIRST_WITH_SLOW_WORK: u64 = 200_000_000;
 
 #[derive(Clone)]
 pub struct Mix {
@@ -124,6 +124,7 @@ impl Mix {
             None => mix,
         }
         .with_drawn_rules()
+        .with_slow_work()
     }
 
     /// L1, L3: a storm's load is too light to make a shard brisk. So one seed in 32 plays its faults and liars once more,
@@ -153,9 +154,16 @@ impl Mix {
             self.government.rules = Rules::V4;
             self.government.upgrade = (rng.u8(..5) > 0).then(|| self.storm * rng.u32(..90) / 100);
         }
-        // G2: a storm has few settlements, so only small steps take several batches.
-        if self.seed >= FIRST_WITH_BATCHES {
-            self.government.policy.step_bytes = pick(&mut rng, &[700, 700, 3_000, 400_000]);
+        self
+    }
+
+    fn with_slow_work(mut self) -> Self {
+        let mut rng = Rng::with_seed(self.seed ^ u64::from_le_bytes(*b"slowwork")).fork();
+        if self.seed >= FIRST_WITH_SLOW_WORK {
+            // G2: a storm has few settlements, so only small steps take several batches.
+            let least = 100 * self.largest_burst as u32;
+            self.government.policy.step_bytes = pick(&mut rng, &[700, 700, 3_000, 400_000]).max(least);
+            self.faults.extend(SLOW_FAULTS.iter().filter(|_| rng.u8(..3) == 0).take(self.faults.len()));
         }
         self
     }

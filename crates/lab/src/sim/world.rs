@@ -181,7 +181,7 @@ impl World {
         if self.timed.is_some() {
             return self.transmit_exactly(from, to, packet);
         }
-        let [first, echo] = self.network.arrivals(from, to, class, self.agenda.now(), &mut self.rng);
+        let [first, echo] = self.network.arrivals(from, to, &packet, self.agenda.now(), &mut self.rng);
         if let Some(at) = echo {
             self.agenda.plan(at, Event::Arrival { from, to, packet: packet.clone() });
         }

@@ -1,6 +1,7 @@
 //! Dialling validators: only when there is something to send (N2), and never in a tight loop.
 
 use super::admitting::Visit;
+use super::silence::Silence;
 use super::{Event, Links, Remote};
 use crate::hello::Role;
 use protocol::{Member, PublicKey};
@@ -25,6 +26,7 @@ pub(super) struct Peer {
     pub links: Vec<u64>,
     /// Frames that wait for the dial.
     pub waiting: Vec<u8>,
+    pub silence: Silence,
     dialling: bool,
     pause: Duration,
     not_before: Option<Instant>,
@@ -35,7 +37,7 @@ impl Peer {
     pub fn gain_link(&mut self, id: u64) -> Vec<u64> {
         let earlier = self.links.clone();
         self.links.push(id);
-        self.pause = Duration::ZERO;
+        (self.pause, self.silence) = Default::default();
         earlier
     }
 

@@ -4,6 +4,7 @@ mod admitting;
 mod dialling;
 mod receiving;
 mod sending;
+mod silence;
 
 use crate::LinkError;
 use crate::handshake::Identity;

@@ -1,7 +1,8 @@
 //! M7: reading in turns. Validators go first, each link gets a bounded share, and clients have a bounded share between
 //! them. What is not read stays in the kernel, where TCP slows its sender down.
 
-use super::{Event, Links, Open};
+use super::silence::Silence;
+use super::{Event, Links, Open, Remote};
 use crate::LinkError;
 use crate::wakeups::Source;
 use protocol::codec::Malformed;
@@ -82,6 +83,12 @@ impl Links {
         open.in_line = false;
         match open.take_turn(&mut self.scratch, handle) {
             Ok(Turn { bytes, more }) => {
+                if bytes > 0
+                    && let Remote::Validator(key) = open.remote
+                    && let Some(peer) = self.peers.get_mut(&key)
+                {
+                    peer.silence = Silence::default();
+                }
                 if more {
                     self.line_up(id);
                 }

@@ -5,6 +5,7 @@ mod thread;
 use crate::clock::Clock;
 use crate::floor_links::FloorLinks;
 use net::{Event, LinkError, Links, Remote};
+use protocol::wire::{CatchUp, ConsensusMessage, PeerMessage, Relay};
 use protocol::{Moment, PublicKey, codec};
 use std::collections::HashSet;
 use validator::{ClientId, Input, Output};
@@ -77,12 +78,25 @@ impl Sockets {
     }
 }
 
+/// Whether its receiver soon sends something too, if it runs: its own heartbeat, an acknowledgement, or what was asked for.
+fn expects_word(message: &PeerMessage) -> bool {
+    match message {
+        PeerMessage::Consensus(message) => matches!(message, ConsensusMessage::Heartbeat(_)),
+        PeerMessage::Relay(Relay::Slice(slice)) => !slice.entries.is_empty(),
+        PeerMessage::CatchUp(CatchUp::WantFinal { .. } | CatchUp::WantPart(_) | CatchUp::WantPast { .. }) => true,
+        _ => false,
+    }
+}
+
 impl Network for Sockets {
     /// L4: a frame that the links drop is sent again by whoever still needs it.
     fn send(&mut self, output: Output) {
         match output {
             Output::Send(validators, message) => {
                 for &key in &validators {
+                    if expects_word(&message) {
+                        self.links.expect_word(key);
+                    }
                     self.floor_links.sending(key, &message, || self.links.is_up(key), || self.clock.moment());
                 }
                 let to = validators.into_iter().map(Remote::Validator);

@@ -32,6 +32,11 @@ fn now() -> Time {
 impl Shard {
     /// Its segments and the gaps between its snapshots are small, so that a few fares go through many of each.
     pub fn create() -> Self {
+        Self::reached_through(|address| address)
+    }
+
+    /// Others dial the address that `proxy` gives for the one on which a validator listens.
+    pub fn reached_through(proxy: impl Fn(String) -> String) -> Self {
         let home = tempfile::tempdir().unwrap();
         let balances = [(address(0), Amount(OPENING_BALANCE))];
         let (accounts, opening) = ledger::opening::write(&Placement::even(1), SHARD, &balances).unwrap();
@@ -48,6 +53,7 @@ impl Shard {
             (config.store.segment_bytes, config.store.retain_bytes, config.store.min_free_bytes) = (64 << 10, 0, 0);
             config.validator.snapshot_every_bytes = 50_000;
             member.key = ridgeline_node::create(&home.path().join(seat.to_string()), &config).unwrap();
+            member.endpoint = proxy(member.endpoint.clone());
         }
         std::fs::write(home.path().join("opening"), accounts).unwrap();
         std::fs::write(home.path().join("genesis.json"), serde_json::to_vec(&genesis).unwrap()).unwrap();
@@ -108,7 +114,10 @@ impl Shard {
 
     /// One after another, so each is in a block of its own.
     pub async fn pay(&mut self, fares: u64) {
-        let client = self.client();
+        self.pay_with(&self.client(), fares).await;
+    }
+
+    pub async fn pay_with(&mut self, client: &Client, fares: u64) {
         for _ in 0..fares {
             let mut transfer = fixtures::transfer(0, 1, 1, self.fares_paid).transfer;
             transfer.expiry = now() + PATIENCE;

@@ -1,10 +1,12 @@
 //! L4, R3: fetching what we lack from any peer: a branch by its hash, final blocks by height, or a whole snapshot.
 //! Everything is verified against certificates, so a liar can only waste some time. Those by keys that have left need more (M5).
 
+mod errand;
 mod inquiry;
 mod straggling;
 mod waking;
 
+pub use errand::USUAL_ANSWER_BYTES;
 pub use inquiry::{Doubted, word_on};
 
 use crate::Event;
@@ -12,6 +14,8 @@ use crate::outbox::Outbox;
 use crate::storage::block_tree::BlockTree;
 use chain::{BadSnapshot, Chain, Restore};
 use consensus::{Blocks, Replica};
+use errand::Errand;
+use flow::Patience;
 use inquiry::Inquiry;
 use protocol::wire::{self, FinalRun, PartId, PeerMessage, SnapshotPart};
 use protocol::{
@@ -68,6 +72,8 @@ pub struct CatchUp {
     offers: [Option<(PublicKey, BlockId)>; SEATS],
     /// How many snapshots in a row have come too slowly. Each halves the pace that we ask of the next.
     slowdowns: u32,
+    /// For the next part of a snapshot.
+    between_parts: Patience,
     deadline: Moment,
 }
 
@@ -89,67 +95,6 @@ impl Contacts<'_> {
 enum Fetch {
     Manifest,
     Parts { restore: Box<Restore>, asked_until: u32, bytes: usize },
-}
-
-/// One question at a time, put to one peer after another.
-#[derive(Default)]
-struct Errand {
-    seat: Seat,
-    asked: Option<PublicKey>,
-    asked_at: Moment,
-    /// How many peers have been asked since one answered well.
-    tries: usize,
-    due: Moment,
-}
-
-impl Errand {
-    /// Whom to ask now, if the last has failed to answer: the next seat that suits, or failing that the next at all.
-    fn next(
-        &mut self,
-        (replica, contacts): (&Replica, &Contacts),
-        suits: impl Fn(Seat) -> bool,
-        patience: Duration,
-        now: Moment,
-    ) -> Option<PublicKey> {
-        if now < self.due {
-            return None;
-        }
-        let first = self.seat.after(self.asked.is_some().into());
-        let others = first.round().filter(|&seat| contacts.committee.key(seat) != contacts.us);
-        let reachable = others
-            .clone()
-            .filter(|&seat| contacts.is_newcomer(seat, replica) || !replica.peers().is_link_down(seat) && suits(seat));
-        self.seat = reachable.chain(others).next()?;
-        (self.asked, self.asked_at, self.due) = (Some(contacts.committee.key(self.seat)), now, now + patience);
-        self.tries += 1;
-        self.asked
-    }
-
-    /// The next of those that claim to be ahead. The leader has other work, and is spared at first; but not for long,
-    /// since it may be the only one whose claim is true.
-    fn next_ahead(
-        &mut self,
-        (replica, contacts): (&Replica, &Contacts),
-        tip: Height,
-        now: Moment,
-    ) -> Option<PublicKey> {
-        let peers = replica.peers();
-        let nobody_is = Seat::all().all(|seat| peers.final_height(seat) <= tip);
-        let is_ahead = |seat| nobody_is || peers.final_height(seat) > tip && !peers.is_quiet(seat, now);
-        let leader = replica.leadership().leader;
-        let spares_leader = self.tries < FAULTS && Seat::all().any(|seat| seat != leader && is_ahead(seat));
-        let suits = |seat| is_ahead(seat) && !(spares_leader && seat == leader);
-        self.next((replica, contacts), suits, BULK_PATIENCE + peers.round_trip() * 4, now)
-    }
-
-    /// The same peer is asked the next question, at once.
-    fn succeeded(&mut self) {
-        (self.asked, self.tries, self.due) = (None, 0, Moment(0));
-    }
-
-    fn failed(&mut self, now: Moment) {
-        self.due = self.due.min(now + Duration::from_millis(5));
-    }
 }
 
 impl CatchUp {
@@ -180,6 +125,9 @@ impl CatchUp {
         if now < self.straggling.rests_until() {
             return self.deadline = self.straggling.rests_until();
         }
+        [&mut self.branch, &mut self.runs, &mut self.parts]
+            .into_iter()
+            .for_each(|it| it.notice_idle_link(replica, now));
         if let Some(wanted) = self.wanted {
             if let Some(peer) = self.branch.next((replica, contacts), |_| true, replica.resend_interval(), now) {
                 ask(peer, wire::CatchUp::WantBranch { tip: wanted, above: tip }, out);
@@ -238,6 +186,7 @@ impl CatchUp {
         }
         if let Some(Fetch::Parts { .. }) = self.snapshot.take() {
             self.slowdowns = MAX_SLOWDOWNS.min(self.slowdowns + 1);
+            self.between_parts.ran_out();
         }
         // One peer's word could be a lie that costs us a whole snapshot. But in a stalled shard, fewer than three may
         // be left who are ahead of us (G5), as in a muster (R6). And nobody marks governance, or any shard while governance is down.
@@ -275,9 +224,12 @@ impl CatchUp {
 
     pub fn on_branch(&mut self, from: PublicKey, branch: Vec<Arc<Block>>, blocks: &mut BlockTree, now: Moment) {
         if self.wanted.is_some_and(|wanted| blocks.keep_branch(wanted, branch)) {
+            self.branch.answered(now);
             self.branch.succeeded();
         } else if self.branch.asked == Some(from) {
             self.branch.failed(now);
+        } else {
+            self.branch.was_late = true;
         }
     }
 
@@ -292,6 +244,7 @@ impl CatchUp {
     ) -> bool {
         let Some(question) = self.unanswered.iter().position(|&asked| asked == from) else { return false };
         self.unanswered.remove(question);
+        self.runs.was_late |= self.runs.asked != Some(from);
         if blocks.doubts(&run.certificate) {
             self.inquiry.open(Doubted::Run(from, run.clone()), clocks.moment);
             return false;
@@ -319,6 +272,7 @@ impl CatchUp {
             let (bytes, made_at) = (news.map(codec::encoded_len).sum(), last.header.time);
             let ages = (made_at.since(tip.time()), clocks.time.since(made_at));
             self.straggling.rest_after_blocks(bytes, ages, self.runs.asked_at, now);
+            self.runs.answered(now);
             if now <= self.runs.asked_at + fair_time(bytes) {
                 self.runs.succeeded();
             } else {
@@ -345,7 +299,7 @@ impl CatchUp {
     pub fn link_down(&mut self, peer: PublicKey, now: Moment) {
         for errand in [&mut self.branch, &mut self.runs, &mut self.parts] {
             if errand.asked == Some(peer) {
-                errand.due = errand.due.min(now + UNREACHABLE_PAUSE);
+                errand.give_up_at(now + UNREACHABLE_PAUSE);
             }
         }
     }
@@ -366,6 +320,7 @@ impl CatchUp {
         out: &mut Outbox,
     ) -> Option<Chain> {
         if self.parts.asked != Some(from) {
+            self.parts.was_late = true;
             return None;
         }
         self.add_part(from, part, known, verifier, now, out).unwrap_or_else(|why| {
@@ -402,6 +357,7 @@ impl CatchUp {
                 return Ok(None);
             }
         };
+        self.parts.answered(now);
         if ours.has_state() && restore.height() <= ours.tip().id().height {
             self.give_up_snapshot(now);
             return Ok(None);
@@ -417,14 +373,16 @@ impl CatchUp {
             }
             self.straggling.jumped();
             // The next snapshot comes from the next peer: this one may have been too old to go on from.
-            (self.gone_until, self.slowdowns, self.parts.tries, self.parts.due) = Default::default();
+            (self.gone_until, self.slowdowns, self.between_parts, self.parts.tries, self.parts.due) =
+                Default::default();
             self.runs.succeeded();
             return Ok(Some(chain));
         }
         // Our own rests are not held against the peer.
         self.parts.asked_at += self.straggling.rest_after_part(part.bytes.len(), restore.parts(), now);
         let at_fair_pace = self.parts.asked_at + (BULK_PATIENCE * 2 + fair_time(bytes)) * (1 << self.slowdowns);
-        self.parts.due = at_fair_pace.min(now.max(self.straggling.rests_until()) + BULK_PATIENCE * 2);
+        let for_one_part = self.between_parts.wait(BULK_PATIENCE * 2, USUAL_ANSWER_BYTES);
+        self.parts.due = at_fair_pace.min(now.max(self.straggling.rests_until()) + for_one_part);
         self.snapshot = Some(Fetch::Parts { restore, asked_until, bytes });
         Ok(None)
     }

@@ -7,10 +7,11 @@
 //! hash we have from the blocks above. Below a block that is lost no hash leads on. There a run by keys that have
 //! left counts once three peers have given its last block, since one of them is honest.
 
-use crate::catch_up::Contacts;
+use crate::catch_up::{Contacts, USUAL_ANSWER_BYTES};
 use crate::outbox::Outbox;
 use crate::storage::holdings::Holdings;
 use chain::Chain;
+use flow::Patience;
 use protocol::wire::{CatchUp, FinalRun, MAX_RUN_BLOCKS, MAX_RUN_BYTES, PeerMessage};
 use protocol::{
     Block, BlockId, Epoch, FAULTS, FinalHeader, Height, Introduction, Lineage, Moment, PublicKey, WEAK_QUORUM,
@@ -37,6 +38,8 @@ pub struct Backfill {
     peers: BTreeMap<PublicKey, Peer>,
     asked: Option<Question>,
     due: Moment,
+    /// That two peers never answer says nothing about the links.
+    patience: Patience<{ FAULTS as u32 * MAX_MISSES }>,
     is_waiting: bool,
     /// A pass has shown that what we still lack is not to be had.
     is_in_vain: bool,
@@ -63,6 +66,8 @@ struct Peer {
     /// Where its offers began that too few have borne out.
     unproven: Vec<Height>,
     misses: u32,
+    /// The last question that it did not answer in time. A late answer still counts.
+    overdue: Option<Question>,
     /// Whoever has kept us waiting the least is asked next, so that a slow liar wastes only its share of the time.
     waited: Duration,
 }
@@ -118,8 +123,9 @@ impl Backfill {
         if !self.is_waiting || now < self.due {
             return;
         }
-        if let Some(peer) = self.close(now) {
-            peer.misses += 1;
+        if let Some((peer, asked)) = self.close(now) {
+            (peer.misses, peer.overdue) = (peer.misses + 1, Some(asked));
+            self.patience.ran_out();
         }
         let keys = contacts.committee.keys();
         self.peers.retain(|key, _| keys.contains(key));
@@ -138,7 +144,8 @@ impl Backfill {
         let upward = willing.filter(|(_, peer)| peer.offer.is_none() && silent <= FAULTS);
         let upward = upward.filter_map(|(&key, peer)| Some((peer.waited, key, missing(peer.from)?, None)));
         if let Some((_, peer, from, top)) = downward.min().or_else(|| upward.min()) {
-            (self.asked, self.due) = (Some(Question { peer, from, top, at: now, has_words: false }), now + PATIENCE);
+            self.asked = Some(Question { peer, from, top, at: now, has_words: false });
+            self.due = now + self.patience.wait(PATIENCE, USUAL_ANSWER_BYTES);
             out.send(peer, PeerMessage::CatchUp(CatchUp::WantPast { from, top }));
         } else if !self.pass_over_lowest_offer(lineage) {
             // Whoever has not answered may hold the last copy, and so may one whom nobody bears out.
@@ -148,7 +155,7 @@ impl Backfill {
                 self.lost = holdings.hole_tops(needed).collect();
             }
             if silent <= FAULTS {
-                self.tried = holdings.hole_tops(needed).collect();
+                (self.tried, self.patience) = (holdings.hole_tops(needed).collect(), Patience::default());
             }
             self.peers.clear();
             self.passes += 1;
@@ -217,7 +224,7 @@ impl Backfill {
             (peer.run_length, peer.short, peer.misses) = (Some(length), 0, 0);
             *(if is_ours.is_some() { &mut kept } else { &mut peer.offer }) = Some(run);
         }
-        self.due = now + pause;
+        self.go_on_at(now + pause);
         kept.or_else(|| self.take_backed_offer())
     }
 
@@ -234,7 +241,14 @@ impl Backfill {
             Some(top) => (_, peer.short, peer.misses) = (peer.lacks.insert(top), 0, 0),
             None => (peer.from, peer.holes, peer.misses) = (next, peer.holes + 1, 0),
         }
-        self.due = now;
+        self.go_on_at(now);
+    }
+
+    /// After a late answer, another peer's may still be on its way.
+    fn go_on_at(&mut self, moment: Moment) {
+        if self.asked.is_none() {
+            self.due = moment;
+        }
     }
 
     fn answered(
@@ -243,15 +257,20 @@ impl Backfill {
         fits: impl Fn(&Question) -> bool,
         now: Moment,
     ) -> Option<(&mut Peer, Option<Height>)> {
-        let top = self.asked.as_ref().filter(|asked| asked.peer == peer && fits(asked))?.top;
-        Some((self.close(now)?, top))
+        if let Some(asked) = self.asked.as_ref().filter(|asked| asked.peer == peer && fits(asked)) {
+            self.patience.answered(now.since(asked.at), PATIENCE);
+            return self.close(now).map(|(peer, asked)| (peer, asked.top));
+        }
+        let peer = self.peers.get_mut(&peer)?;
+        let top = peer.overdue.take_if(|asked| fits(asked))?.top;
+        Some((peer, top))
     }
 
-    fn close(&mut self, now: Moment) -> Option<&mut Peer> {
+    fn close(&mut self, now: Moment) -> Option<(&mut Peer, Question)> {
         let asked = self.asked.take()?;
         let peer = self.peers.get_mut(&asked.peer)?;
         peer.waited += now.since(asked.at) + Duration::from_millis(1);
-        Some(peer)
+        Some((peer, asked))
     }
 
     pub fn deadline(&self) -> Moment {

@@ -128,16 +128,19 @@ impl Durability {
         self.held.extend(waiting.into_iter().take(room).map(|message| (self.issued, message)));
     }
 
-    pub fn on_synced(&mut self, write: WriteId, now: Moment) {
+    /// Says how long a write has taken, if one was timed.
+    pub fn on_synced(&mut self, write: WriteId, now: Moment) -> Option<Duration> {
         self.synced = self.synced.max(write);
+        let took = self.timed.take_if(|&mut (timed, _)| timed <= write).map(|(_, issued_at)| now.since(issued_at));
         // It rises slowly, so that one pause does not pass for a slow disk.
-        if let Some((_, issued_at)) = self.timed.take_if(|&mut (timed, _)| timed <= write) {
-            let sample = now.since(issued_at).min(self.sync_time * 2 + Duration::from_millis(20));
+        if let Some(took) = took {
+            let sample = took.min(self.sync_time * 2 + Duration::from_millis(20));
             self.sync_time = (self.sync_time * 3 + sample) / 4;
         }
         while let Some(synced) = self.unsynced.pop_front_if(|unsynced| unsynced.write <= write) {
             self.synced_final = synced.tip;
         }
+        took
     }
 
     /// Up to here, a read of the log finds every block that this process has made final, and a certificate for it.

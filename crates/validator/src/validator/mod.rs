@@ -122,7 +122,7 @@ impl Core for Validator {
                 self.server.forget(client);
             }
             Input::Synced(write) => {
-                self.durability.on_synced(write, now.moment);
+                self.durability.on_synced(write, now.moment).inspect(|&took| self.replica.detector_mut().synced(took));
                 self.server.on_synced(self.durability.synced_final());
             }
             Input::SnapshotSaved(height) => {

@@ -329,3 +329,15 @@ fn blocks_that_are_lost_do_not_keep_a_validator_from_being_ready_while_two_seats
     (0..2).for_each(|_| shard.wait(Duration::from_secs(20)));
     assert!(shard.status(6).takes_part() && !shard.status(6).is_ready(), "an honest peer may have them");
 }
+
+#[test]
+fn blocks_that_come_late_are_kept() {
+    let mut shard = busy_shard();
+    let tip = shard.status(0).final_height;
+    lose_disk(&mut shard, 3, |_, message| !matches!(message, CatchUp::Past(..)));
+    shard.tamper(|_, _, message| {
+        Some(Duration::from_secs(if matches!(message, PeerMessage::CatchUp(CatchUp::Past(..))) { 3 } else { 0 }))
+    });
+    (0..3).for_each(|_| shard.wait(Duration::from_secs(20)));
+    assert_eq!(served(&mut shard, 3, Height(1), tip).len() as u64, tip.0);
+}

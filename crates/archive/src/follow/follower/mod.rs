@@ -30,8 +30,8 @@ pub(super) struct Follower<'a> {
     shared: &'a Shared,
     stop: &'a Stop,
     shard: ShardId,
-    source: Source,
-    governance: Source,
+    source: Source<'a>,
+    governance: Source<'a>,
     salvage: Salvage,
     notice: Notice,
     checkpoint: Checkpoint,
@@ -47,13 +47,13 @@ pub(super) struct Follower<'a> {
 
 impl<'a> Follower<'a> {
     pub fn new(shared: &'a Shared, stop: &'a Stop, shard: ShardId) -> Self {
-        let source = Source::new(shared.client.clone(), shared.runtime.clone(), shard);
+        let source = Source::new(shared.client.clone(), shared.runtime.clone(), stop, shard);
         Self {
             shared,
             stop,
             shard,
             source,
-            governance: Source::new(shared.client.clone(), shared.runtime.clone(), ShardId::GOVERNANCE),
+            governance: Source::new(shared.client.clone(), shared.runtime.clone(), stop, ShardId::GOVERNANCE),
             salvage: Salvage::new(shared.client.clone(), shared.runtime.clone(), shared.genesis.clone(), shard),
             notice: Notice::new(shared.client.clone(), shared.runtime.clone(), shard),
             checkpoint: Checkpoint::at(Height(0)),
@@ -255,7 +255,7 @@ impl<'a> Follower<'a> {
     /// that held those might not be readable. So warrants are made anew from governance's state, which covers its successions.
     fn warrants(&self, is_wanted: impl Fn(&Charter) -> bool) -> Vec<Verified<Warrant>> {
         let Shared { client, runtime, genesis, .. } = self.shared;
-        let mut governance = Source::new(client.clone(), runtime.clone(), ShardId::GOVERNANCE);
+        let mut governance = Source::new(client.clone(), runtime.clone(), self.stop, ShardId::GOVERNANCE);
         let mut tries = (0..SEATS).take_while(|_| !self.stop.is_asked()).map(|_| {
             let bulletin = governance.state(genesis).ok().and_then(|state| state.bulletin());
             governance.failed();

@@ -4,7 +4,7 @@ use super::Taint;
 use super::processes::{cut_power, restart_later};
 use crate::sim::checks::Seen;
 use crate::sim::machine::Role;
-use crate::sim::mix::{pick, span};
+use crate::sim::mix::{ms, pick, span};
 use crate::sim::network::{Effect, Obstacle, Parties};
 use crate::sim::world::World;
 use protocol::{FAULTS, QUORUM};
@@ -122,6 +122,17 @@ pub fn fail(world: &mut World, victim: usize) {
 
 pub fn slow_down(world: &mut World, victim: usize) {
     let (times, length) = (pick(&mut world.rng, &[10, 100]), world.a_while());
+    slow_for(world, victim, times, length);
+}
+
+/// L3: syncs take about a second, on so many disks that every quorum has one.
+pub fn crawl(world: &mut World, victim: usize) {
+    let (more, length) = (pick(&mut world.rng, &[2, 2, usize::MAX]), world.a_while() + ms(4_000));
+    let times = ms(1_200).div_duration_f64(world.mix.disk_sync) as u32;
+    world.with_others(victim, more).into_iter().for_each(|victim| slow_for(world, victim, times, length));
+}
+
+fn slow_for(world: &mut World, victim: usize, times: u32, length: std::time::Duration) {
     world.tell_of(&[victim], format_args!("its disk is {times} times slower for {length:?}"));
     let set = move |world: &mut World, times| {
         world.machines[victim].process.iter_mut().for_each(|process| process.storage.slowness = times);

@@ -71,6 +71,14 @@ pub fn delay(world: &mut World, victim: usize) {
     cut(world, &victims, Parties::ALL, None, Effect::Delay(delay), "everyone");
 }
 
+/// From 200 kbit/s to 20 Mbit/s: for one member, or between its shard and the outside.
+pub fn narrow(world: &mut World, victim: usize) {
+    let effect = Effect::Narrow(Duration::from_nanos(pick(&mut world.rng, &[400, 4_000, 40_000])));
+    let more = pick(&mut world.rng, &[0, usize::MAX]);
+    let victims = world.with_others(victim, more);
+    cut(world, &victims, Parties::machines(victims.iter().copied()).others(), None, effect, "all others");
+}
+
 /// Loss, reordering or duplication, all over a shard.
 pub fn bad_weather(world: &mut World, victim: usize) {
     let (most, percent) = (span(&mut world.rng, ms(1), ms(2000)), pick(&mut world.rng, &[2, 10, 30]));

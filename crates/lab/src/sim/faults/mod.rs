@@ -66,6 +66,9 @@ pub static FAULTS: &[Fault] = faults![
     disks::fill_up,
 ];
 
+/// Only later seeds draw these, so that earlier ones play as they did.
+pub static SLOW_FAULTS: &[Fault] = faults![links::narrow, disks::crawl];
+
 #[derive(Default)]
 pub struct Storm {
     pub faults: u64,

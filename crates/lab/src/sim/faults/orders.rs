@@ -1,6 +1,6 @@
 //! Faults that wait for one step of an order (G2, G3), and then hit one of the shards that have a part in it.
 
-use super::{FAULTS, Fault};
+use super::{FAULTS, Fault, SLOW_FAULTS};
 use crate::sim::checks::Seen;
 use crate::sim::marks::Mark;
 use crate::sim::mix::{ms, pick, span};
@@ -55,7 +55,7 @@ impl Part {
 
 impl Fault {
     pub fn named(name: &str) -> &'static Self {
-        FAULTS.iter().find(|fault| fault.name == name).expect("it is listed")
+        FAULTS.iter().chain(SLOW_FAULTS).find(|fault| fault.name == name).expect("it is listed")
     }
 }
 

@@ -7,6 +7,7 @@ mod planted;
 mod rescues;
 mod rollbacks;
 mod rushes;
+mod slow_links;
 mod story;
 mod upgrades;
 

@@ -11,6 +11,8 @@ mod loads;
 mod options;
 mod processors;
 mod script;
+#[cfg(test)]
+mod slowness;
 mod taps;
 #[cfg(test)]
 mod tests;

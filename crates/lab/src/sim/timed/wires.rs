@@ -4,7 +4,7 @@ use crate::sim::agenda::Event;
 use crate::sim::network::{Packet, Party};
 use crate::sim::world::World;
 use crate::workload::{self, Sites};
-use protocol::{Moment, SEATS, codec};
+use protocol::{Moment, SEATS};
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
@@ -45,12 +45,7 @@ impl Conditions {
     }
 
     fn time_to_send(&self, packet: &Packet) -> Duration {
-        let bytes = match packet {
-            Packet::Peer { message, .. } => codec::encoded_len(message),
-            Packet::Reply(_, reply) => codec::encoded_len(reply),
-            _ => 0,
-        };
-        Duration::from_micros((bytes as u64 * 8000).checked_div(self.kbit_per_s).unwrap_or(0))
+        Duration::from_micros((packet.bytes() as u64 * 8000).checked_div(self.kbit_per_s).unwrap_or(0))
     }
 }
 

@@ -62,7 +62,7 @@ impl Books {
             self.hearsay.insert((shard, account), Route { shard: to, generation: Generation(owners.len() as u32) });
         }
         let mut funded = Vec::from_iter(balances.clone().into_iter().filter(|it| it.1 > Amount::ZERO));
-        funded.sort_by_cached_key(|(account, _)| account.place());
+        funded.sort_by_cached_key(|(account, _)| account.bucket());
         let rules = self.rules(shard);
         let capacity = |most| Parcel::capacity(most, rules);
         let moves = |id: &TransferId| balances.contains_key(&self.fates[id].payer);

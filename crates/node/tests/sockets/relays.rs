@@ -1,0 +1,45 @@
+//! N2: links through a proxy that loses them, and goes on acknowledging what it is sent.
+
+use crate::shard::Shard;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
+/// Returns its own address. Once it `has_failed`, it passes on nothing of the connections that were open then.
+fn proxy_to(target: String, has_failed: Arc<AtomicBool>) -> String {
+    let door = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = door.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        for near in door.incoming().flatten() {
+            let (Ok(far), is_new) = (TcpStream::connect(&target), has_failed.load(Relaxed)) else { continue };
+            for (mut from, mut to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
+                let (has_failed, mut buffer) = (has_failed.clone(), [0; 4096]);
+                thread::spawn(move || {
+                    while let Ok(count @ 1..) = from.read(&mut buffer) {
+                        if is_new || !has_failed.load(Relaxed) {
+                            to.write_all(&buffer[..count]).ok();
+                        }
+                    }
+                    to.shutdown(Shutdown::Both).ok();
+                });
+            }
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn validators_and_clients_give_up_links_that_carry_nothing_and_make_new_ones() {
+    let has_failed = Arc::<AtomicBool>::default();
+    let mut shard = Shard::reached_through(|address| proxy_to(address, has_failed.clone()));
+    (0..protocol::SEATS).for_each(|seat| shard.start(seat));
+    let client = shard.client();
+    shard.pay_with(&client, 1).await;
+    for seat in 0..protocol::SEATS {
+        shard.epoch_when_active(seat).await;
+    }
+    has_failed.store(true, Relaxed);
+    shard.pay_with(&client, 1).await;
+}
