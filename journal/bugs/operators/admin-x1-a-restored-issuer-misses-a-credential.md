@@ -6,6 +6,12 @@
 
 **Cause.** A list of revocations names ids. The command finds a device's ids in the folder's record, which cannot tell that it is old.
 
-**Fix.** None was tried. `--unrecorded` reaches the credential if its id is known. A fix could let a list name a device and a time, and so cover all that it was issued before then. That changes the list's format.
+**Fix.** A list also names each revoked device, with a time, and a credential has an `iat`. A gateway refuses all that the device was issued until then, and one without a date.
+`issue` dates a credential after its device's revocation, so a clock that was ahead, or the same second, bars no new one. Ids are still listed, since they owe nothing to a clock.
 
-**Test.** `an_issuer_from_a_backup_does_not_call_a_device_revoked_…`, in `processes/credentials.rs`, is an expected failure.
+Counting by the list's number was weighed, and fails in just this case: the number goes back with the folder.
+What is left takes two faults: a credential that was issued by a clock that was ahead, and whose record is lost. Its id reaches it.
+
+**Cost.** A device stays on the list for good, so the limit is 32 MiB, and was 16. A request with a credential makes two look-ups in ordered maps, where it made one in a hash map.
+
+**Test.** `an_issuer_from_a_backup_revokes_the_credentials_that_it_has_no_record_of`, which was an expected failure, and `a_revoked_device_needs_a_credential_that_is_dated_after_that`.

@@ -86,9 +86,10 @@ impl Folder {
 
     /// All or none appear in `out`. They are recorded before they are signed, so none exists that cannot be revoked.
     pub fn issue(&self, devices: &[Device], expiry_s: u64, out: &Path, progress: impl Fn(u64)) -> Result<()> {
+        let list = self.latest_list()?;
         let named = Vec::from_iter(devices.iter().map(|device| (device, random_id())));
         let sign = |(Device { name, grant }, id): &(&Device, String)| {
-            self.signer.sign(&Claims::new(name, id, expiry_s, Grant::clone(grant)))
+            self.signer.sign(&Claims::new(name, id, expiry_s, Grant::clone(grant)).after(&list))
         };
         write_whole(out, 0o600, |out| {
             let record = self.path.join(format!("issued/{}-{:.8}.csv", now_s(), random_id()));
@@ -148,22 +149,20 @@ impl Folder {
         Ok(devices.iter().find(|&device| listed.contains(device) && others.contains(device)).cloned())
     }
 
-    /// Returns how many more are revoked, and the new list's number. With `unrecorded_s`, an id that is not known here
-    /// is listed until then.
+    /// Returns how many more are revoked, and the new list's number. With `unrecorded_s`, it takes names that are not
+    /// known here, and lists such an id until then.
     pub fn revoke(&self, names: &BTreeSet<String>, lists: &[PathBuf], unrecorded_s: Option<u64>) -> Result<(u64, u64)> {
         let _lock = client::lock_folder(&self.path, LOCK_PATIENCE)?;
         let mut list = self.latest_list()?;
         self.set_expired_aside(&mut list)?;
         let before = list.revoked.len();
-        list.revoked.extend(self.issued_to(names, unrecorded_s)?);
         for file in lists {
-            let earlier = self.open_list(file).with_context(|| format!("cannot use {}", file.display()))?;
-            list.number = list.number.max(earlier.number);
-            list.revoked.extend(earlier.revoked);
+            list.merge(self.open_list(file).with_context(|| format!("cannot use {}", file.display()))?);
         }
+        let strangers = self.add_to(&mut list, names, unrecorded_s)?;
         list.number += 1;
         self.publish(&list)?;
-        Ok(((list.revoked.len() - before) as u64, list.number))
+        Ok(((list.revoked.len() - before + strangers) as u64, list.number))
     }
 
     /// Hands `take` the device, id and expiry of each credential that was issued.
@@ -185,24 +184,35 @@ impl Folder {
         self.each_issued(|device, id, _| names.extend([device, id])).map(|()| names)
     }
 
-    /// The id and expiry of each credential that is named, by itself or by its device.
-    fn issued_to(&self, names: &BTreeSet<String>, unrecorded_s: Option<u64>) -> Result<Vec<(String, u64)>> {
-        let (mut found, mut unknown) = (Vec::new(), names.clone());
+    /// Lists each credential that is named, by itself or by its device. Returns how many of the devices are not known here.
+    fn add_to(&self, list: &mut RevocationList, names: &BTreeSet<String>, unrecorded_s: Option<u64>) -> Result<usize> {
+        let (mut devices, mut unknown) = (BTreeSet::new(), names.clone());
         self.each_issued(|device, id, expiry_s| {
             if names.contains(&device) || names.contains(&id) {
                 unknown.remove(&device);
                 unknown.remove(&id);
-                found.push((id, expiry_s));
+                devices.extend(names.get(&device).cloned());
+                list.revoked.insert(id, expiry_s);
             }
         })?;
+        let strangers = unknown.iter().filter(|name| !is_id(name)).count();
         for name in unknown {
-            let advice = if is_id(&name) { ". If its folder is from a backup, add --unrecorded" } else { "" };
-            let Some(expiry_s) = unrecorded_s.filter(|_| is_id(&name)) else {
-                bail!("this issuer has no device or credential named {name}{advice}");
+            let Some(expiry_s) = unrecorded_s else {
+                bail!(
+                    "this issuer has no device or credential named {name}. If its folder is from a backup, add --unrecorded"
+                );
             };
-            found.push((name.to_ascii_lowercase(), expiry_s));
+            if is_id(&name) {
+                list.revoked.insert(name.to_ascii_lowercase(), expiry_s);
+            }
+            // A device's name may look like an id.
+            devices.insert(name);
         }
-        Ok(found)
+        for device in devices {
+            let revoked_s = now_s().max(list.allows_from_s(&device));
+            list.devices.insert(device, revoked_s);
+        }
+        Ok(strangers)
     }
 
     fn publish(&self, list: &RevocationList) -> Result<()> {

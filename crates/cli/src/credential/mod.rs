@@ -100,7 +100,7 @@ struct Revoke {
     /// Earlier lists of this issuer's, as gateways keep them in revocations/, if its folder has lost what they revoke
     #[arg(long, value_name = "FILE", num_args = 1..)]
     from_list: Vec<PathBuf>,
-    /// Also take ids that the folder has no record of, such as those issued after the backup that it is from
+    /// Also take devices and ids that the folder has no record of, such as those issued after the backup that it is from
     #[arg(long)]
     unrecorded: bool,
 }

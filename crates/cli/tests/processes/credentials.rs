@@ -117,23 +117,22 @@ fn a_gateway_needs_a_list_and_never_goes_back_to_an_older_one() {
 }
 
 #[test]
-fn an_issuer_from_a_backup_does_not_call_a_device_revoked_whose_newer_credential_still_pays() {
+fn an_issuer_from_a_backup_revokes_the_credentials_that_it_has_no_record_of() {
     let rig = Rig::start(1);
     new_issuer(&rig);
     let old = issue(&rig, GATES);
     let [folder, backup] = ["issuer", "backup"].map(|it| rig.shell.path(it));
     assert!(std::process::Command::new("cp").arg("-a").args([&folder, &backup]).status().unwrap().success());
-    let new = issue(&rig, GATES);
+    let new = issue(&rig, &format!("{GATES}bus-4,m0,any\n"));
     fs::remove_dir_all(&folder).and_then(|()| fs::rename(backup, folder)).unwrap();
 
-    let says_revoked = rig.shell.command("credential revoke gate-17").output().unwrap().status.success();
-    let (_gateway, api) = gateway(&rig, "");
-    eventually("the gateway knows the issuer", || status(&rig, &api.bearing(&new["gate-18"].1)) == 200);
-    eventually("it has the list", || !says_revoked || status(&rig, &api.bearing(&old["gate-17"].1)) == 401);
-    let answer = status(&rig, &api.bearing(&new["gate-17"].1));
-    protocol::fixtures::expected_failure("admin-x1", "a revoked device got 200", || {
-        assert!(!says_revoked || answer == 401, "a revoked device got {answer}");
-    });
+    rig.shell.run("credential revoke gate-17", 0);
+    rig.shell.says("credential revoke bus-4", 1, "--unrecorded");
+    assert_eq!(rig.shell.json("credential revoke bus-4 --unrecorded", 0)["revoked"], 1);
+    let (anew, (_gateway, api)) = (issue(&rig, GATES), gateway(&rig, ""));
+    eventually("the gateway has the list", || status(&rig, &api.bearing(&new["gate-18"].1)) == 200);
+    let credentials = [&old["gate-17"], &new["gate-17"], &new["bus-4"], &anew["gate-17"]];
+    assert_eq!(credentials.map(|it| status(&rig, &api.bearing(&it.1))), [401, 401, 401, 200]);
 }
 
 #[test]

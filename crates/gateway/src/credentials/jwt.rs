@@ -13,8 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub const MAX_CREDENTIAL_BYTES: usize = 3072;
 /// Of `iss`, `sub` and `jti`. The cache keeps the last two.
 pub const MAX_NAME_BYTES: usize = 128;
-/// About 270,000 of our ids. Every gateway fetches it whole.
-pub const MAX_LIST_BYTES: usize = 16 << 20;
+/// About 300,000 devices with an id each. Every gateway fetches it whole.
+pub const MAX_LIST_BYTES: usize = 32 << 20;
 
 /// P20, without `iss` and `aud`. Times are seconds since 1970.
 #[derive(Clone, Serialize, Deserialize)]
@@ -23,6 +23,9 @@ pub struct Claims {
     pub(super) jti: String,
     #[serde(deserialize_with = "whole_seconds")]
     pub(super) exp: u64,
+    /// One that does not say is older than every revocation of its device.
+    #[serde(default, deserialize_with = "whole_seconds")]
+    pub(super) iat: u64,
     /// Separated by spaces (RFC 8693).
     scope: String,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -34,7 +37,12 @@ pub struct Claims {
 impl Claims {
     pub fn new(device: &str, id: &str, exp: u64, Grant { scopes, payees, max_amount }: Grant) -> Self {
         let scope = Vec::from_iter(scopes.iter().map(Scope::to_string)).join(" ");
-        Self { sub: device.into(), jti: id.into(), exp, scope, payees, max_amount }
+        Self { sub: device.into(), jti: id.into(), exp, iat: super::now_s(), scope, payees, max_amount }
+    }
+
+    /// Dates it after its device's revocation, whatever the clock says.
+    pub fn after(self, list: &RevocationList) -> Self {
+        Self { iat: self.iat.max(list.allows_from_s(&self.sub)), ..self }
     }
 
     pub(super) fn grant(&self) -> Result<Grant, String> {
@@ -44,13 +52,38 @@ impl Claims {
 }
 
 /// P21, without `iss` and `aud`.
-#[derive(Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RevocationList {
     /// A gateway never goes back to a lower one.
     pub number: u64,
     /// Each `jti`, with its credential's `exp`.
-    #[serde(deserialize_with = "expiries")]
+    #[serde(deserialize_with = "times")]
     pub revoked: BTreeMap<String, u64>,
+    /// Each `sub`, with the last `iat` that is revoked. That reaches credentials of which the issuer has lost its record.
+    #[serde(default, deserialize_with = "times")]
+    pub devices: BTreeMap<String, u64>,
+}
+
+impl RevocationList {
+    /// The first `iat` of this device's that is not revoked.
+    pub fn allows_from_s(&self, device: &str) -> u64 {
+        self.devices.get(device).map_or(0, |revoked_s| revoked_s.saturating_add(1))
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.number = self.number.max(other.number);
+        self.revoked.extend(other.revoked);
+        for (device, revoked_s) in other.devices {
+            self.devices.entry(device).and_modify(|it| *it = revoked_s.max(*it)).or_insert(revoked_s);
+        }
+    }
+
+    /// Whether it lets a credential work that `other` revokes.
+    pub(super) fn lacks_any_of(&self, other: &Self) -> bool {
+        let now_s = super::now_s();
+        other.revoked.iter().any(|(id, &expiry_s)| expiry_s > now_s && !self.revoked.contains_key(id))
+            || other.devices.iter().any(|(device, revoked_s)| self.devices.get(device) < Some(revoked_s))
+    }
 }
 
 /// A time may have a fraction (RFC 7519), which is dropped.
@@ -58,10 +91,10 @@ pub(crate) fn whole_seconds<'de, D: Deserializer<'de>>(deserializer: D) -> Resul
     f64::deserialize(deserializer).map(|seconds| seconds as u64)
 }
 
-fn expiries<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeMap<String, u64>, D::Error> {
+fn times<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeMap<String, u64>, D::Error> {
     #[derive(Deserialize)]
-    struct Expiry(#[serde(deserialize_with = "whole_seconds")] u64);
-    Ok(BTreeMap::<String, Expiry>::deserialize(deserializer)?.into_iter().map(|(id, expiry)| (id, expiry.0)).collect())
+    struct Seconds(#[serde(deserialize_with = "whole_seconds")] u64);
+    Ok(BTreeMap::<String, Seconds>::deserialize(deserializer)?.into_iter().map(|(name, time)| (name, time.0)).collect())
 }
 
 #[derive(Serialize)]

@@ -69,13 +69,15 @@ struct Listed {
 struct Device {
     caller: Caller,
     issuer: Arc<Listed>,
+    name: Arc<str>,
     id: Arc<str>,
+    issued_s: u64,
     expiry_s: u64,
 }
 
 impl Device {
     fn admit(self) -> Result<Caller, String> {
-        match self.issuer.revocations.lists(&self.id) {
+        match self.issuer.revocations.lists(&self.id, &self.name, self.issued_s) {
             _ if now_s() >= self.expiry_s => Err("it has expired. Ask its issuer for a new one".into()),
             Some(false) => Ok(self.caller),
             Some(true) => Err("it has been revoked".into()),
@@ -189,7 +191,8 @@ impl Credentials {
         grant.scopes.extend(&self.anonymous);
         let grant = self.grants.get_or_insert_with(&grant, || Ok::<_, String>(grant.clone().into()))?;
         let caller = Caller { grant, holder: Some(format!("{}@{}", claims.sub, issuer.name).into()), rider: None };
-        let device = Device { caller, issuer, id: claims.jti.into(), expiry_s: claims.exp };
+        let (name, id) = (claims.sub.into(), claims.jti.into());
+        let device = Device { caller, issuer, name, id, issued_s: claims.iat, expiry_s: claims.exp };
         self.cache.insert(hash, device.clone());
         device.admit()
     }

@@ -1,6 +1,6 @@
 //! P21: one issuer's revocation list, as a gateway fetches and keeps it.
 //!
-//! An id on any list that the issuer has signed stays revoked until it expires, whatever later lists leave out: an issuer
+//! What any list of the issuer's has revoked stays so until it expires, whatever later lists leave out: an issuer
 //! that was put back from a backup has forgotten some.
 
 use super::jwt::{MAX_LIST_BYTES, RevocationList, Verifier};
@@ -8,10 +8,8 @@ use super::now_s;
 use crate::listing::replace;
 use crate::tokens::digest;
 use protocol::Hash;
-use std::collections::HashMap;
 use std::error::Error;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{LazyLock, Mutex, RwLock};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -30,10 +28,8 @@ pub(super) struct Revocations {
     pub verifier: Verifier,
     /// Of the highest list. Those with ids that it lacks lie beside it, with their hashes in their names.
     file: PathBuf,
-    /// Each id with its expiry. None until it has had a list.
-    revoked: RwLock<Option<HashMap<String, u64>>>,
-    /// The highest of the lists that it has taken.
-    number: AtomicU64,
+    /// All the lists that it has had, merged.
+    revoked: RwLock<Option<RevocationList>>,
     /// The hash of the last list that was fetched and found whole. The lock is held through a refresh.
     whole: Mutex<Option<Hash>>,
     /// When a whole list was last fetched and on disk, or else when the gateway began to try.
@@ -42,8 +38,8 @@ pub(super) struct Revocations {
 
 impl Revocations {
     pub fn load(verifier: Verifier, file: PathBuf) -> Self {
-        let (revoked, number, whole) = Default::default();
-        let this = Self { verifier, file, revoked, number, whole, refreshed: Mutex::new(Instant::now()) };
+        let (revoked, whole) = Default::default();
+        let this = Self { verifier, file, revoked, whole, refreshed: Mutex::new(Instant::now()) };
         let is_ours = |path: &PathBuf| {
             let stem = path.with_extension("");
             *path == this.file || path.extension() == this.file.extension() && stem.with_extension("jwt") == this.file
@@ -54,8 +50,8 @@ impl Revocations {
     }
 
     /// None if it has never had a list.
-    pub fn lists(&self, id: &str) -> Option<bool> {
-        self.held(|revoked| revoked.contains_key(id))
+    pub fn lists(&self, id: &str, device: &str, issued_s: u64) -> Option<bool> {
+        self.held(|all| all.revoked.contains_key(id) || issued_s < all.allows_from_s(device))
     }
 
     pub fn has_list(&self) -> bool {
@@ -63,7 +59,7 @@ impl Revocations {
     }
 
     pub fn number(&self) -> u64 {
-        self.number.load(Ordering::Acquire)
+        self.held(|all| all.number).unwrap_or_default()
     }
 
     pub fn age(&self) -> Duration {
@@ -91,7 +87,7 @@ impl Revocations {
                 )
                 .into());
             }
-            if self.held(|revoked| lacks_any(&list, revoked)) == Some(true) {
+            if self.held(|all| list.lacks_any_of(all)) == Some(true) {
                 return Err("it leaves out credentials that an earlier list has revoked".into());
             }
         }
@@ -100,16 +96,15 @@ impl Revocations {
         Ok(())
     }
 
-    fn held<T>(&self, look: impl FnOnce(&HashMap<String, u64>) -> T) -> Option<T> {
+    fn held<T>(&self, look: impl FnOnce(&RevocationList) -> T) -> Option<T> {
         self.revoked.read().expect("nothing panics under this lock").as_ref().map(look)
     }
 
     fn take(&self, list: &RevocationList) {
-        let (mut all, now_s) = (self.held(HashMap::clone).unwrap_or_default(), now_s());
-        all.retain(|_, expiry_s| *expiry_s > now_s);
-        all.extend(list.revoked.clone());
+        let (mut all, now_s) = (self.held(RevocationList::clone).unwrap_or_default(), now_s());
+        all.revoked.retain(|_, expiry_s| *expiry_s > now_s);
+        all.merge(list.clone());
         let old = self.revoked.write().expect("nothing panics under this lock").replace(all);
-        self.number.fetch_max(list.number, Ordering::Release);
         // Only now, so that no fare waits while it is freed.
         drop(old);
     }
@@ -134,15 +129,9 @@ impl Revocations {
         let mut both = [(&*kept_jwt, &kept), (jwt, list)];
         both.sort_by_key(|(_, list)| list.number);
         let [(lower_jwt, lower), (higher_jwt, higher)] = both;
-        if lacks_any(higher, &lower.revoked) {
+        if higher.lacks_any_of(lower) {
             write(&self.file.with_extension(format!("{:.16}.jwt", digest(lower_jwt.as_bytes()))), lower_jwt)?;
         }
         write(&self.file, higher_jwt).map(|()| higher.number)
     }
-}
-
-/// Of those that have not expired.
-fn lacks_any<'a>(list: &RevocationList, revoked: impl IntoIterator<Item = (&'a String, &'a u64)>) -> bool {
-    let now_s = now_s();
-    revoked.into_iter().any(|(id, &expiry_s)| expiry_s > now_s && !list.revoked.contains_key(id))
 }

@@ -45,7 +45,7 @@ impl Stage {
         let revocations = format!("http://{}", server.local_addr().unwrap());
         let issuer = Issuer { key: key().public(), may_grant: grant(), revocations };
         Issuers::edit(&file, |all| all.add("metro", issuer)).unwrap().unwrap();
-        let list = signer.sign(&RevocationList { number: 1, revoked: [("stolen".into(), u64::MAX)].into() });
+        let list = signer.sign(&json!({ "number": 1, "revoked": { "stolen": u64::MAX }, "devices": { "lost": 100 } }));
         fs::write(folder.path().join(format!("metro-{:.16}.jwt", key().public())), list).unwrap();
         let access = Access::new(folder.path().join("tokens.json"), Vec::new()).unwrap();
         let access = access.with_issuers(file, folder.path().into(), NETWORK).unwrap();
@@ -191,4 +191,15 @@ async fn a_cold_gateway_verifies_each_of_a_whole_fleet_once() {
         (began.elapsed() - cold) / count,
         resident()
     );
+}
+
+#[tokio::test]
+async fn a_revoked_device_needs_a_credential_that_is_dated_after_that() {
+    let (stage, mut claims) = (Stage::new(), claims_with("sub", "lost".into()));
+    claims["iat"] = 101.into();
+    assert!(stage.admit(&stage.signer.sign(&claims)).await.is_ok());
+    claims["iat"] = 100.9.into();
+    stage.refuses(&stage.signer.sign(&claims), "revoked").await;
+    claims.as_object_mut().unwrap().remove("iat");
+    stage.refuses(&stage.signer.sign(&claims), "revoked").await;
 }
