@@ -1,6 +1,7 @@
 """One run: load, rounds of faults and of operators' commands, a power cut of everything, and the closing questions."""
 
 import asyncio
+import contextlib
 import random
 import shutil
 from datetime import timedelta
@@ -46,6 +47,10 @@ class Run:
                 self.record.add("end")
         except TimeoutError:
             self.record.add("out-of-time")
+            # That fails the run. Without the latest committees, its last proofs would seem false as well.
+            if self.traffic:
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self.fetch_committees(closing=False), 60)
         finally:
             self.network.stop()
             if self.traffic:

@@ -24,9 +24,10 @@ async def evict(traffic, seed, paused):
     await episode.hold(forgers)
     while not any(forger.has_retired() for forger in forgers) and now() < began + PATIENCE_S * SECOND:
         await asyncio.sleep(0.5)
-    await network.recorded(
-        "forgers", "admin", "decisions", shard=episode.shard, forgers=[forger.key for forger in forgers]
-    )
+    for _ in range(5):  # a reading that fails says nothing of what was decided
+        if (decisions := await network.command("admin", "decisions"))["code"] == 0:
+            break
+    traffic.record.add("forgers", **decisions, shard=episode.shard, forgers=[forger.key for forger in forgers])
     for forger in forgers:
         forger.steer()
     if paused:

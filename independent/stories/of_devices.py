@@ -150,6 +150,8 @@ def rides_in_doubt(network: Network) -> tuple[bool, str]:
         raise Unfit("the SDK is not built: run `make console`")
     network.start(1, archive=True)
     token = network.must("token add gate --scope pay")["token"]
+    # The gateway that runs already has two seconds to see the token.
+    time.sleep(2.5)
     guard(network)
 
     def gate(name: str, port: int, bearer: str, honours: int) -> Process:

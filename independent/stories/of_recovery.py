@@ -2,6 +2,7 @@
 
 import csv
 import pathlib
+import shutil
 import time
 
 from harness import RIDGELINE, Network, Process, kill_at_once
@@ -121,3 +122,30 @@ def exported_in_part(network: Network) -> tuple[bool, str]:
     holds = fares[:3] == [carried] * 3 and fares[6:] == [lost] * 2 and set(fares) <= {carried, lost, shortfall}
     made = sum(after.values())
     return holds and not made, f"the supply changed by {made}; exit codes, and the gains of payer and payee: {fares}"
+
+
+@story
+def exported_in_a_move(network: Network) -> tuple[bool, str]:
+    """The archive has a moved account's new shard, and lacks its old one. That is refused, or adds up with a bearer."""
+    network.start(2, archive=True)
+    payer, payee = network.wallet_in(0), network.wallet_in(1)
+    until("the archive has begun", lambda: network.run(f"history {payer}")[0] == 0)
+    network.archive.kill()
+    network.must(f"admin place {KEYS[payer].address} --to 1")
+    network.must(f"card issue --owner {payer} --key {KEYS['w101'].address} --limit 900 --per 1day")
+    Client(network, None).pay(payer, payee, 7)
+    kill_at_once(network.seats("0"))
+    network.archive.start()
+
+    def is_refused() -> bool:
+        shutil.rmtree(pathlib.Path(network.folder, "monday"), ignore_errors=True)
+        return not exports_monday(network)
+
+    was_refused = bool(wait_for(is_refused, 60))
+    time.sleep(3)  # for the archive to take the fare as well as the card
+    kill_at_once(network.processes())
+    network.must(f"export last --archive network/archive.sqlite --shortfalls-from {KEYS['m5'].address}")
+    after = open_anew(network, "last")
+    gains = {name: gain for name, (balance, _) in after.items() if (gain := balance - OPENING[name[0]])}
+    holds = was_refused and gains == {payer: -7, payee: 7} and len(after[payer][1]) == 1
+    return holds, f"refused at first: {was_refused}; gains {gains}; the payer has {len(after[payer][1])} cards"

@@ -2,6 +2,15 @@
 
 What [the check](../../independent/README.md) found apart from [its last whole results](../../independent/results.md), and every change to it. The newest come first.
 
+## Mending its false alarms
+
+An independent tester played the run of abb4ee88 again, on 4eb78bfe. Seeds 14102 and 14103 passed, and so did all stories but one.
+
+- **A run that was cut off had thousands of false `proofs`** (K72, K74), since it lacked the last committees. It now fetches them once more. It still fails, for its time.
+- **"No forger was replaced"** (K73) was also said when `admin decisions` failed. That reading is now tried five times. It would still be said if the lead passed on twice between `status` and the steering; nobody has seen that.
+- **`rides-in-doubt`** tapped before the gateway's two seconds for a new token had passed. It now waits for them.
+- **No story held an export from the middle of a move,** since the two that had met one retry. `exported-in-a-move` stages it, and requires the refusal, and then the exact balances with `--shortfalls-from`.
+
 ## On abb4ee88: not finished, and not passed
 
 An independent review began to repeat the check on a release build of `abb4ee88`, on 2027-01-09. It ran up to 13 networks at once on 8 cores of a busy machine, which was too many:
