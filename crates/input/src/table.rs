@@ -113,7 +113,8 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
     }
 
     fn is_title(&self) -> bool {
-        let is_full = || self.has_a_number() && self.places.iter().all(|&place| !self.records.cell(place).is_empty());
+        let is_full =
+            || self.has_a_number() && self.places[1..].iter().all(|&place| !self.records.cell(place).is_empty());
         // In a list of one column, nothing tells a title from a mistyped entry.
         let is_a_list = self.heading.as_ref().is_some_and(|heading| heading.width == 1);
         let is_on_top = !self.has_given_a_row && self.is_above_the_heading() && !is_a_list;

@@ -118,3 +118,10 @@ fn numbers_are_read_only_where_they_have_one_meaning() {
         assert!(whole_number(text).unwrap_err().contains("not a whole number"), "{text}");
     }
 }
+
+#[test]
+fn a_row_that_lacks_only_its_payee_is_no_title() {
+    let layout = Layout { columns: ["payee", "amount", "reference"], numbers: &["amount"], is_data: &|_| false };
+    let mut table = Table::new(&b"Wages,2027\n,500,bob\npayee,amount,reference\n"[..], layout).unwrap();
+    assert_eq!(table.next_row().unwrap().map(|row| row.line), Some(2));
+}
