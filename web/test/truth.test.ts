@@ -93,6 +93,17 @@ test("an archive that is behind is not taken to have no movements", NEEDS_CHROMI
   assert.match(await history.innerText(), /The archive is behind. It may lack anything after . Jan 2027/);
 });
 
+test("a look-up works in a browser that keeps no site's data", NEEDS_CHROMIUM, async (context) => {
+  const { url, genesis, page } = await gatePage(context);
+  const account = Wallet.demo((await Client.connect(genesis, { gateways: url }, PATIENT)).genesis, "wallet", 5).address;
+  await page.addInitScript(`indexedDB.open = () => { throw new DOMException("denied", "SecurityError"); }`);
+  await page.reload();
+  await page.getByRole("link", { name: "Look up" }).click();
+  await page.getByLabel("Account or transfer").fill(account);
+  await page.getByRole("button", { name: "Look up" }).click();
+  await page.getByText("Verified in this browser").waitFor();
+});
+
 test("a look-up demands all that an earlier one has shown, also after a reload", NEEDS_CHROMIUM, async (context) => {
   const { url, genesis, page } = await gatePage(context);
   const account = Wallet.demo((await Client.connect(genesis, { gateways: url }, PATIENT)).genesis, "wallet", 5).address;

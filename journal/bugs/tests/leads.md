@@ -15,5 +15,3 @@ From independent testers, and from reading while other bugs were mended. Each wa
 | Moves | A step's balances and authorizations still go in one block. A payer that is held back stays `busy` while the receiver is stalled, and `cancel-moves` refuses |
 | Validators | After a long outage, shards may keep ten times the settlements that `sizing.md` assumes. Seen once: governance's disks still grew after 26 minutes |
 | Validators | A snapshot that is larger than the room left may never be saved again |
-| Tables | Seen once: `,500,bob` above a payout's heading passes for a title |
-| Console | Look-ups fail if IndexedDB is blocked |

@@ -16,12 +16,12 @@ function accountNamed(text: string, { genesis }: Client): string {
   return parseAddress(text);
 }
 
-/** By network. Over plain HTTP the console keeps nothing on disk, so this is all that it has seen. */
+/** By network. Over plain HTTP, or in a browser that keeps no data, this is all that the console has seen. */
 const seen = new Map<string, ReadToken>();
 
 /** Q2: tells the client all that the console has seen. The function passes on what it has seen since. */
 async function sharingReadToken({ genesis: { network }, readToken }: Client): Promise<() => Promise<void>> {
-  const kept = isSecureContext ? await Kept.open(network) : undefined;
+  const kept = await Kept.open(network).catch(() => undefined);
   const share = async () => {
     seen.set(network, readToken.merge(seen.get(network) ?? new ReadToken()));
     await kept?.share(readToken);
