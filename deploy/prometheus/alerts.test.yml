@@ -472,6 +472,28 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'ridgeline_archive_not_apart{instance="a"}', values: 0x9 1x50 }
+      - { series: 'ridgeline_archive_damaged_files{instance="a"}', values: 0x9 2x50 }
+    alert_rule_test:
+      - { alertname: ArchiveNotApart, eval_time: 14m }
+      - alertname: ArchiveNotApart
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: "a" }
+            exp_annotations:
+              summary: The archive a is not known to be a separate copy, so validators keep every block
+              runbook: docs/runbooks.md#archives-are-not-apart
+      - { alertname: HistoryFileDamaged, eval_time: 9m }
+      - alertname: HistoryFileDamaged
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: "a" }
+            exp_annotations:
+              summary: The archive a has history files that are damaged or missing
+              runbook: docs/runbooks.md#a-history-file-is-damaged
+
+  - interval: 1m
+    input_series:
       - { series: 'ridgeline_rolled_back{shard="1", instance="1-0"}', values: 1x60 }
       - { series: 'ridgeline_rolled_back{shard="1", instance="1-1"}', values: 1x60 }
       - { series: 'ridgeline_rolled_back{shard="1", instance="1-2"}', values: 0x9 1x50 }

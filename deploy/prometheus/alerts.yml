@@ -243,6 +243,19 @@ groups:
         annotations:
           summary: "The archive {{ $labels.instance }} is behind, and validators keep their logs for it"
           runbook: docs/runbooks.md#an-archive-is-behind
+      - alert: ArchiveNotApart
+        expr: ridgeline_archive_not_apart > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The archive {{ $labels.instance }} is not known to be a separate copy, so validators keep every block"
+          runbook: docs/runbooks.md#archives-are-not-apart
+      - alert: HistoryFileDamaged
+        expr: ridgeline_archive_damaged_files > 0
+        labels: { severity: page }
+        annotations:
+          summary: "The archive {{ $labels.instance }} has history files that are damaged or missing"
+          runbook: docs/runbooks.md#a-history-file-is-damaged
       - alert: TooFewArchives
         expr: max(ridgeline_missing_archives) > 0
         for: 5m

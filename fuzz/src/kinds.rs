@@ -261,7 +261,12 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         .map(PeerMessage::CatchUp);
     let (ticket, reading) = (1, Box::new(SAMPLES.readings[0].clone()));
     let FinalHeader { header, certificate } = reading.at.clone();
+    let storage = wire::Storage { database: header.hash(), failure_domains: [Some(header.hash()), None, None] };
+    let (archive, time) = (archive_key().public(), header.time);
+    let report = wire::ArchiveReport { archive, time, since: time, storage, has_damaged_files: false };
+    let report = report.sign(fixtures::NETWORK, &archive_key());
     let requests = [
+        Request::ArchiveReports { ticket, own: Some(Box::new(report)) },
         Request::Subscribe { name: 1 },
         Request::Submit(operations()[1].clone()),
         Request::Governance { ticket, command: Some(command()) },
@@ -279,6 +284,7 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         Reply::NotTaken { id: SAMPLES.fares[0].transfer.id(), why: wire::Refusal::Moved(NEIGHBOUR) },
         Reply::Governance { ticket, reading, state: vec![1] },
         Reply::Archived { ticket },
+        Reply::ArchiveReports { ticket, reports: vec![report] },
         Reply::Reading { ticket, reading: reading_with_records() },
         Reply::BalanceAttested { ticket, signature: SAMPLES.fares[0].signature },
     ];

@@ -40,7 +40,7 @@ pub use query::{
 pub use query::{Effective, FiledCredit, Forward, Landed, Reach, Replay, Signed, Stretch, follows};
 pub use scribe::{IfMissing, Indexer};
 pub use sql::{Database, Location, MAX_READERS, MIN_PATIENCE, restore, within};
-pub use watch::Watch;
+pub use watch::{Findings, Watch};
 
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().expect("nothing panics under this lock")

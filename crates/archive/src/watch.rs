@@ -1,21 +1,38 @@
 //! An archive's metrics, health and readiness. They are read from its database, so they tell what is really written.
 
-use crate::{Archive, Freshness, Progress, Settings, Share, calendar, within};
+use crate::{Archive, Freshness, Progress, Settings, Share, calendar, lock, within};
 use monitor::{Sheet, Subject};
 use protocol::Genesis;
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
+/// What the process has found out, and its database does not say.
+#[derive(Default)]
+pub struct Findings {
+    /// N3: whether it is a copy of the history that validators may count.
+    pub(crate) may_sign: Mutex<bool>,
+    pub(crate) damaged_files: Mutex<BTreeSet<PathBuf>>,
+}
+
 pub struct Watch {
+    findings: Arc<Findings>,
+    has_key: bool,
     archive: Archive,
     share: Share,
 }
 
 impl Watch {
     pub fn new(genesis: Arc<Genesis>, settings: &Settings) -> Self {
-        Self { archive: Archive::new(settings.database.clone(), genesis), share: settings.share }
+        Self {
+            archive: Archive::new(settings.database.clone(), genesis),
+            share: settings.share,
+            findings: settings.findings.clone(),
+            has_key: settings.key.is_some(),
+        }
     }
 
     /// Of the shards that it should be following.
@@ -48,6 +65,10 @@ impl Subject for Watch {
         sheet.gauges("ridgeline_archive_height", "Of the last block written", "shard", heights);
         let lags = shards.iter().map(|progress| (progress.shard, now.since(progress.time).as_secs_f64()));
         sheet.gauges("ridgeline_archive_lag_seconds", "The age of the last block written", "shard", lags);
+        let help = "1 while it signs for nothing, since it is not known to be a separate copy";
+        sheet.gauge("ridgeline_archive_not_apart", help, f64::from(self.has_key && !*lock(&self.findings.may_sign)));
+        let damaged = lock(&self.findings.damaged_files).len();
+        sheet.gauge("ridgeline_archive_damaged_files", "History files that are damaged or missing", damaged as f64);
         Ok(())
     }
 }

@@ -106,6 +106,8 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         database: args.database.location(&network),
         share: args.share,
         key: key.map(|path| node::key_file::read(&path)).transpose()?,
+        validators_folder: network.validators().into_iter().map(|id| network.folder(id)).find(|it| it.exists()),
+        findings: Default::default(),
         opening: Box::new(move |shard| network.opening(shard)),
         checkpoint_every_bytes: args.checkpoint_every,
         keeping: Keeping { partition_size: args.partition_size, files: args.files, keep: args.keep.into() },

@@ -2,7 +2,7 @@
 
 use crate::{ReadToken, Submission};
 use governance::{BadCommand, Decision, Governance};
-use protocol::wire::{Archived, PartId, Refusal, Reply, Witnessed};
+use protocol::wire::{Archived, PartId, Refusal, Reply, SignedArchiveReport, Witnessed};
 use protocol::{
     AccountProof, Address, Amount, Authorization, BalanceProof, FinalHeader, Height, Invalid, Outcome, Reading,
     Receipt, Seat, ShardId, SignedCommand, SignedOperation, SignedTransfer, Transaction, Verified, Zip215,
@@ -45,6 +45,7 @@ pub enum Question {
     Snapshot(PartId),
     SavedSnapshot(PartId),
     Archived(Archived),
+    ArchiveReports(Option<Box<SignedArchiveReport>>),
     AttestBalance(Box<BalanceProof>),
     Witnessed(Witnessed),
     ShortMuster(Box<SignedCommand>),

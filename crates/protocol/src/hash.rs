@@ -61,6 +61,7 @@ pub enum Domain {
     Balance = 41,
     Witnessed = 42,
     Operation = 43,
+    ArchiveReport = 45,
     // Never sent or stored.
     Derived = 64,
 }

@@ -63,9 +63,14 @@ impl CheckedFile {
         self.get_bytes(self.len() - length as u64, length).is_ok()
     }
 
-    pub fn verify(&self) -> Result<(), Error> {
+    /// `go_on` is asked before each read.
+    pub fn verify(&self, mut go_on: impl FnMut() -> bool) -> Result<(), Error> {
         let read = |start| self.get_bytes(start, BYTES_PER_READ.min((self.len() - start) as usize)).map(drop);
-        (0..self.len()).step_by(BYTES_PER_READ).try_for_each(read).map_err(failed(&self.path))
+        (0..self.len()).step_by(BYTES_PER_READ).take_while(|_| go_on()).try_for_each(read).map_err(failed(&self.path))
+    }
+
+    pub fn drop_from_cache(&self) -> Result<(), Error> {
+        rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed).map_err(failed(&self.path))
     }
 }
 

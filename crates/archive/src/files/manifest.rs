@@ -62,7 +62,13 @@ impl Manifest {
 
     /// Reads every byte of its files.
     pub fn verify(&self, folder: &Path) -> Result<(), Error> {
-        Kind::ALL.into_iter().try_for_each(|kind| self.find(folder, kind)?.verify())
+        Kind::ALL.into_iter().try_for_each(|kind| self.find(folder, kind)?.verify(|| true))
+    }
+
+    /// The same for one of them, past the kernel's cache, for as long as `go_on` says so.
+    pub fn scrub(&self, folder: &Path, kind: Kind, go_on: impl FnMut() -> bool) -> Result<(), Error> {
+        let file = self.find(folder, kind)?;
+        file.drop_from_cache().and_then(|()| file.verify(go_on))
     }
 
     /// Puts those of its files that lie elsewhere in their places.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
 
 const INTERVAL: Duration = Duration::from_millis(500);
+const BETWEEN_SCRUBS: Duration = Duration::from_secs(30);
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(300);
 /// Another process of this archive may be just starting, with a folder of its own.
 const FOLDER_PATIENCE: Duration = Duration::from_secs(10);
@@ -55,6 +56,10 @@ fn keep_files(
                 let folder = Arc::new(folder);
                 detach(&folder, stop, "move a partition to files", Folder::export);
                 detach(&folder, stop, "merge files", Folder::merge);
+                let findings = settings.findings.clone();
+                detach(&folder, stop, "check the files", move |folder, pause| {
+                    folder.scrub(&findings, pause).map(|()| pause(BETWEEN_SCRUBS))
+                });
                 break;
             }
             Err(why) => return Err(why),
@@ -68,7 +73,7 @@ fn detach(
     folder: &Arc<Folder>,
     stop: &Arc<Stop>,
     name: &'static str,
-    chore: fn(&Folder, Pause) -> Result<bool, Error>,
+    chore: impl Fn(&Folder, Pause) -> Result<bool, Error> + Send + 'static,
 ) {
     let (folder, stop) = (folder.clone(), stop.clone());
     std::thread::spawn(move || {

@@ -4,13 +4,15 @@ mod checkpoints;
 mod chores;
 mod follower;
 mod notice;
+mod reporting;
 mod salvage;
 mod signing;
 mod source;
+mod storage;
 mod turns;
 mod witness;
 
-use crate::{Database, Error, Keeping, Location};
+use crate::{Database, Error, Findings, Keeping, Location};
 use client::{Client, Connector, Options, ReadToken, Subject};
 use follower::Follower;
 use protocol::{Genesis, NetworkId, SecretKey, ShardId};
@@ -42,6 +44,9 @@ pub struct Settings {
     pub keeping: Keeping,
     /// Go on from the present when the blocks that come next cannot be had, rather than wait for an operator.
     pub accept_gaps: bool,
+    /// A validator's folder, if this machine has one.
+    pub validators_folder: Option<PathBuf>,
+    pub findings: Arc<Findings>,
 }
 
 /// Every `of`th shard, written `2/3`. Shards that are added later fall to the shares in the same way.
@@ -122,6 +127,11 @@ pub async fn follow(connector: Connector, settings: Settings, until: impl Future
 
     let (stop, mut followers) = (StopOnDrop::default(), JoinSet::new());
     chores::start(&shared, &stop.0, &mut followers);
+    *crate::lock(&shared.settings.findings.may_sign) = shared.genesis.derived_keys;
+    followers.spawn_blocking({
+        let (shared, stop) = (shared.clone(), stop.0.clone());
+        move || shared.settings.key.as_ref().map_or(Ok(()), |key| reporting::Reporter::new(&shared, key).run(&stop))
+    });
     let mut ended = tokio::select! {
         () = until => Ok(()),
         () = witness::tell_heights(shared.clone()) => Ok(()),

@@ -2,15 +2,17 @@
 //! until the database has held those blocks for a while, and a restore or a failover that goes back by less loses nothing.
 //! And only one key signs for a database, or validators would count one copy as two.
 
-use crate::sql::{Connection, Durability, values};
+use super::storage::place;
+use crate::sql::{Durability, values};
 use crate::{Database, Error, Location};
 use protocol::{Height, PublicKey};
 use std::collections::VecDeque;
-use std::os::unix::fs::MetadataExt;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 /// A validator that has restarted, or was down, must hear it again.
 const REMINDER_INTERVAL: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_secs(3);
+pub(super) const UPSERT: &str = "INSERT INTO signers VALUES ($1, $2) ON CONFLICT (place) DO UPDATE SET signer = $2";
 
 /// It starts afresh whenever the database may have gone back.
 #[derive(Default)]
@@ -18,7 +20,7 @@ pub(super) struct Signing {
     /// Heights that the database will not need again, each with since when. Oldest first.
     fresh: VecDeque<(Height, Instant)>,
     settled: Height,
-    told_at: Option<Instant>,
+    due_at: Option<Instant>,
 }
 
 impl Signing {
@@ -31,12 +33,17 @@ impl Signing {
     /// The height to tell the validators now, if any.
     pub fn due(&mut self, sign_after: Duration) -> Option<Height> {
         while let Some((height, _)) = self.fresh.pop_front_if(|(_, since)| since.elapsed() >= sign_after) {
-            (self.settled, self.told_at) = (height, None);
+            (self.settled, self.due_at) = (height, None);
         }
-        self.told_at.is_none_or(|at| at.elapsed() > REMINDER_INTERVAL).then(|| {
-            self.told_at = Some(Instant::now());
+        self.due_at.is_none_or(|at| at < Instant::now()).then(|| {
+            self.due_at = Some(Instant::now() + REMINDER_INTERVAL);
             self.settled
         })
+    }
+
+    /// The height that was due has not been told.
+    pub fn put_off(&mut self) {
+        self.due_at = Some(Instant::now() + RETRY_INTERVAL);
     }
 }
 
@@ -49,7 +56,7 @@ pub(super) fn claim(database: &Database, at: &Location, key: PublicKey, listed: 
         if let Location::Postgres(_) = at {
             sql.query("SELECT 1::bigint FROM pg_advisory_xact_lock(hashtext('ridgeline signers'))", &[])?;
         }
-        let place = place(sql, at)?;
+        let place = place(sql, at)?.into_bytes();
         let claimed = sql.query("SELECT signer FROM signers WHERE place = $1", &values![place.clone()])?.pop();
         match claimed.map(|mut row| row.array().map(PublicKey)).transpose()? {
             Some(signer) if signer == key => Ok(()),
@@ -58,30 +65,7 @@ pub(super) fn claim(database: &Database, at: &Location, key: PublicKey, listed: 
                  the archive {key} a database of its own, which may begin as a copy of this one. To change this \
                  archive's key instead, first `ridgeline admin add-archive` the new key and `remove-archive` the old"
             ))),
-            _ => {
-                let upsert = "INSERT INTO signers VALUES ($1, $2) ON CONFLICT (place) DO UPDATE SET signer = $2";
-                sql.query(upsert, &values![place, key.0]).map(drop)
-            }
+            _ => sql.query(UPSERT, &values![place, key.0]).map(drop),
         }
     })
-}
-
-/// What is the same under every name of a database, and differs in a copy of it.
-fn place(sql: &mut dyn Connection, at: &Location) -> Result<Vec<u8>, Error> {
-    let place = match at {
-        Location::Sqlite(path) => {
-            let file = std::fs::metadata(path).map_err(|why| Error::Database(format!("{}: {why}", path.display())))?;
-            // Another machine may use the same inode. The device's number can change with a reboot.
-            let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-            format!("inode {}, made at {}", file.ino(), born.as_nanos())
-        }
-        Location::Postgres(_) => {
-            let query = "SELECT system_identifier, oid::bigint FROM pg_control_system(), pg_database
-                         WHERE datname = current_database()";
-            let row = sql.query(query, &[])?.pop();
-            let mut row = row.ok_or_else(|| Error::Database("PostgreSQL does not list it".into()))?;
-            format!("cluster {}, database {}", row.number()?, row.number()?)
-        }
-    };
-    Ok(place.into_bytes())
 }

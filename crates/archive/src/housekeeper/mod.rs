@@ -4,6 +4,7 @@ mod exporting;
 mod folder;
 mod merging;
 mod owner;
+mod scrubbing;
 mod tidying;
 
 pub use folder::{Folder, Pause};

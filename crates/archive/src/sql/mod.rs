@@ -34,6 +34,14 @@ pub enum Location {
 }
 
 impl Location {
+    /// As far as its name shows.
+    pub(crate) fn is_on_this_machine(&self) -> bool {
+        match self {
+            Self::Sqlite(_) => true,
+            Self::Postgres(url) => postgres::Address::parse(url).is_ok_and(|it| it.is_on_this_machine()),
+        }
+    }
+
     /// Refuses a name or an address that can never work. The database itself need not be there yet.
     pub fn check(&self) -> Result<(), Error> {
         match self {

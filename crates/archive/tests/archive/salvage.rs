@@ -1061,6 +1061,8 @@ fn settings(books: &Books, key: Option<SecretKey>) -> Settings {
         checkpoint_every_bytes: Some(u64::MAX),
         keeping: Default::default(),
         accept_gaps: true,
+        validators_folder: None,
+        findings: Arc::default(),
     }
 }
 

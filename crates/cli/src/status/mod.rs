@@ -94,6 +94,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         lines.push(CONTACTS_HINT.into());
     }
     lines.extend((survey.missing_archives > 0).then(|| format!("HISTORY: {}.", protocol::archives::TOO_FEW)));
+    lines.extend(survey.archive_faults.iter().flatten().map(|fault| format!("HISTORY: {fault}.")));
     lines.extend(survey.all_keys_have_all_roles.then(|| ALL_ROLES.to_owned()));
     let is_empty = |it: &&survey::Shard| it.shard != ShardId::GOVERNANCE && it.buckets == 0 && !it.takes_transfers();
     lines.extend(survey.shards.iter().filter(is_empty).map(|it| crate::orders::way_past_empty_shard(it.shard)));

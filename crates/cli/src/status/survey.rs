@@ -20,6 +20,8 @@ pub struct Survey {
     pub derived_keys: bool,
     /// N3: how many more must be listed before validators drop any block.
     pub missing_archives: usize,
+    /// N3: why the listed ones are fewer copies than they seem. None if governance's validators do not say.
+    pub archive_faults: Option<Vec<String>>,
     /// V4. False while governance does not answer.
     pub all_keys_have_all_roles: bool,
     pub shards: Vec<Shard>,
@@ -106,7 +108,12 @@ impl Survey {
         let committees: Vec<_> = directory.sitting().filter(|it| only.is_none_or(|only| only == it.shard())).collect();
         let seats = committees.iter().flat_map(|committee| Seat::all().map(|seat| (committee.shard(), seat)));
         let asked_at = Time::from(SystemTime::now());
-        let mut statuses = client.statuses(seats, patience).await.into_iter();
+        let reports = async {
+            state.as_ref().filter(|it| it.rules() >= Rules::V6)?;
+            client.archive_reports(network.genesis().network, None, patience).await
+        };
+        let (statuses, reports) = tokio::join!(client.statuses(seats, patience), reports);
+        let mut statuses = statuses.into_iter();
         let shards = committees.iter().map(|committee| {
             let (shard, validators) = (committee.shard(), statuses.by_ref().take(Seat::COUNT).collect::<Vec<_>>());
             let shard = Shard {
@@ -122,7 +129,10 @@ impl Survey {
             };
             Shard { health: Health::of(&shard), ..shard }
         });
+        let faults =
+            reports.map(|it| protocol::archives::faults(network.genesis(), &directory.archives, &it, asked_at));
         Ok(Self {
+            archive_faults: faults.map(|all| all.iter().map(ToString::to_string).collect()),
             network: network.genesis().network,
             derived_keys: network.genesis().derived_keys,
             missing_archives: protocol::archives::missing(network.genesis(), &directory.archives),

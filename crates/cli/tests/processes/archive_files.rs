@@ -1,9 +1,12 @@
 //! An archive that is killed or stopped, also while it moves its partitions to files.
 
 use crate::archives::assert_archived;
+use crate::monitoring::Monitored;
 use crate::rig::{Rig, eventually};
 use crate::service::Service;
+use crate::two_archives::{self, status_says};
 use archive::fixtures::Postgres;
+use std::fs;
 
 #[test]
 fn history_that_has_moved_to_files_is_found_and_a_lost_file_is_named() {
@@ -25,7 +28,7 @@ fn history_that_has_moved_to_files_is_found_and_a_lost_file_is_named() {
 
     let lookup = format!("lookup {} --database {database}", payments[0].receipt().unwrap().settlement.id);
     assert_eq!(rig.shell.json(&lookup, 0)["outcome"], "paid");
-    std::fs::rename(rig.shell.path("old"), rig.shell.path("elsewhere")).unwrap();
+    fs::rename(rig.shell.path("old"), rig.shell.path("elsewhere")).unwrap();
     rig.shell.says(&lookup, 1, "old/keys/0000");
     rig.shell.says(&line, 1, "old/debits/0000");
     let elsewhere = rig.shell.path("elsewhere");
@@ -41,4 +44,30 @@ fn an_archive_ends_well_only_if_its_database_has_taken_the_last_checkpoint() {
     server.crash();
     archive.signal(rustix::process::Signal::TERM);
     assert_eq!(archive.child.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn damage_to_files_that_nobody_reads_is_shown_until_it_is_mended() {
+    let (rig, monitored) = (two_archives::start(2), Monitored::anywhere());
+    let line = format!("archive --key 0.key --partition-size 100 --files old --keep 0s --monitor {}", monitored.0);
+    let _archive = Service::start(&rig, &line);
+    rig.pay(&rig.fares(150));
+    monitored.says("/ready", 200, "");
+    let database = rusqlite::Connection::open(rig.shell.path("network/archive.sqlite")).unwrap();
+    eventually("the rows are only in files", || {
+        database.query_row("SELECT purged > 0 FROM catalog", [], |row| row.get(0)).unwrap()
+    });
+    assert_eq!(monitored.figure("ridgeline_archive_damaged_files"), 0.0);
+    let files = ["blocks", "debits"].map(|kind| rig.shell.path(&format!("old/{kind}/000000-000000.parquet")));
+    let sound = files.each_ref().map(|file| fs::read(file).unwrap());
+    let mut flipped = sound[0].clone();
+    flipped[100] ^= 1;
+    fs::write(&files[0], flipped).and_then(|()| fs::remove_file(&files[1])).unwrap();
+
+    monitored.says("/metrics", 200, "ridgeline_archive_damaged_files 2\n");
+    eventually("status says so", || status_says(&rig, "history files that are damaged"));
+
+    files.iter().zip(sound).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    monitored.says("/metrics", 200, "ridgeline_archive_damaged_files 0\n");
+    eventually("status is content", || !status_says(&rig, "HISTORY"));
 }

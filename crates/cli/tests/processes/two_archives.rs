@@ -18,7 +18,7 @@ use serde_json::json;
 use std::fs;
 
 /// A real network, whose genesis lists that many archives. `0.key` to `2.key` hold archives' keys.
-fn start(archives: u64) -> Rig {
+pub fn start(archives: u64) -> Rig {
     start_shards(1, archives)
 }
 
@@ -108,22 +108,58 @@ fn a_lone_archive_that_loses_its_database_can_fetch_its_history_again() {
     assert_archived(&rig, "second.sqlite", &payments);
 }
 
+pub fn status_says(rig: &Rig, phrase: &str) -> bool {
+    String::from_utf8(rig.shell.command("status").output().unwrap().stdout).unwrap().contains(phrase)
+}
+
 #[test]
 fn one_key_on_two_databases_is_noticed() {
     let rig = start(2);
-    let databases = ["first.sqlite", "twin.sqlite"];
-    let mut twins = databases.map(|database| Service::start(&rig, &archive(0, database)));
-    let mut payments = pay_for_several_snapshots(&rig);
-    databases.iter().for_each(|database| wait_for_archive(&rig, database));
-    // A block goes only once the validators have the word of both keys.
+    let mut first = Service::start(&rig, &archive(0, "first.sqlite"));
     let _second = Service::start(&rig, &archive(1, "second.sqlite"));
+    let mut payments = Vec::new();
     pay_until_first_block_is_gone(&rig, &mut payments);
 
-    let is_well = rig.shell.command("status --wait 100").output().unwrap().status.success();
-    let both_run = twins.iter_mut().all(|it| it.child.try_wait().unwrap().is_none());
-    protocol::fixtures::expected_failure("K11", "both run", || {
-        assert!(!(both_run && is_well), "both run, and `status` says that all is well");
-    });
+    // Its share has no shard in common with the first's.
+    let mut twin = Service::start(&rig, &format!("{} --share 2/2", archive(0, "twin.sqlite")));
+    eventually("status says so", || status_says(&rig, "is in use on two databases"));
+    eventually("the later one stops", || twin.child.try_wait().unwrap().is_some_and(|it| it.code() == Some(1)));
+    pay_until_the_log_has_turned_over(&rig, &mut payments);
+    assert!(first.child.try_wait().unwrap().is_none());
+    assert_archived(&rig, "first.sqlite", &payments);
+}
+
+fn start_together(rig: &Rig, databases: [&str; 2]) -> ([Service; 2], Vec<Payment>) {
+    let archives = [0, 1].map(|number| Service::start(rig, &archive(number, databases[number as usize])));
+    let mut payments = pay_for_several_snapshots(rig);
+    databases.iter().for_each(|database| wait_for_archive(rig, database));
+    payments.extend(pay_for_several_snapshots(rig));
+    assert_nothing_is_dropped(rig);
+    eventually("status says so", || status_says(rig, "share a machine, a database server or a disk"));
+    (archives, payments)
+}
+
+#[test]
+fn two_databases_on_one_disk_release_no_block_until_one_has_moved() {
+    let (rig, disk) = (start(2), tempfile::tempdir_in("/dev/shm").unwrap());
+    let [one, two] = ["one", "two"].map(|name| disk.path().join(name).display().to_string());
+    let ([_first, second], mut payments) = start_together(&rig, [&one, &two]);
+
+    second.stop();
+    rig.shell.run(&format!("restore-archive {two} --database moved.sqlite"), 0);
+    let _second = Service::start(&rig, &archive(1, "moved.sqlite"));
+    eventually("status is content", || !status_says(&rig, "HISTORY"));
+    pay_until_first_block_is_gone(&rig, &mut payments);
+    assert_archived(&rig, "moved.sqlite", &payments);
+}
+
+#[test]
+fn two_databases_on_one_server_release_no_block_until_the_operators_accept_that() {
+    let (rig, server) = (start(2), Postgres::start());
+    server.execute("CREATE DATABASE two");
+    let (_archives, mut payments) = start_together(&rig, [&server.url(), &server.url().replace("@/postgres", "@/two")]);
+    admin(&rig, "lose-history");
+    pay_until_first_block_is_gone(&rig, &mut payments);
 }
 
 fn final_height(rig: &Rig) -> Height {
@@ -239,6 +275,8 @@ fn two_keys_cannot_share_a_postgres_database_but_a_copy_is_separate_and_a_key_ca
     let url = |user, name| server.url().replace("ridgeline@/postgres", &format!("{user}@/{name}"));
     one_key_signs_for_a_database(&rig, &url("archive", "one"), &url("ridgeline", "one"), || {
         server.execute("CREATE DATABASE two OWNER archive TEMPLATE one");
+        // They share a server. Validators still wait for both.
+        admin(&rig, "lose-history");
         url("archive", "two")
     });
 }

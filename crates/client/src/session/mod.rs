@@ -291,6 +291,7 @@ impl Session {
             | Reply::Status { ticket, .. }
             | Reply::Blocks { ticket, .. }
             | Reply::Hashes { ticket, .. }
+            | Reply::ArchiveReports { ticket, .. }
             | Reply::Snapshot { ticket, .. }
             | Reply::Governance { ticket, .. }
             | Reply::Archived { ticket }

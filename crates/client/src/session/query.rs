@@ -244,6 +244,7 @@ fn request(ticket: u64, question: &Question) -> Request {
         Question::Snapshot(part) => Request::Snapshot { ticket, part },
         Question::SavedSnapshot(part) => Request::SavedSnapshot { ticket, part },
         Question::Archived(word) => Request::Archived { ticket, word },
+        Question::ArchiveReports(own) => Request::ArchiveReports { ticket, own },
         Question::AttestBalance(proof) => Request::AttestBalance { ticket, proof },
         Question::ShortMuster(command) => Request::ShortMuster { ticket, command },
         Question::Witnessed(word) => Request::Witnessed { ticket, word },
@@ -256,6 +257,7 @@ fn answers(reply: &Reply, question: &Question) -> bool {
         (Question::Status | Question::ShortMuster(_), Reply::Status { .. })
             | (Question::Directory, Reply::Directory { .. })
             | (Question::Blocks(_), Reply::Blocks { .. })
+            | (Question::ArchiveReports(_), Reply::ArchiveReports { .. })
             | (Question::Hashes(_), Reply::Hashes { .. })
             | (Question::Snapshot(_) | Question::SavedSnapshot(_), Reply::Snapshot { .. })
             | (Question::Archived(_) | Question::Witnessed(_), Reply::Archived { .. })

@@ -1,5 +1,6 @@
 //! The async face of a [`Session`].
 
+mod archive_reports;
 mod attesting;
 mod connector;
 mod contact;

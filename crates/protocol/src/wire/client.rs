@@ -1,6 +1,6 @@
 //! Between a client and one validator. Only proofs are believed; all else is advice.
 
-use super::{Archived, FinalRun, FloorCheck, PartId, SnapshotPart, Witnessed};
+use super::{Archived, FinalRun, FloorCheck, PartId, SignedArchiveReport, SnapshotPart, Witnessed};
 use crate::merkle::Proof;
 use crate::{
     AccessRole, Address, Anchor, BalanceProof, Directory, Epoch, Floor, Hash, Header, Height, Introduction, Invalid,
@@ -86,6 +86,12 @@ pub enum Request {
         ticket: u64,
         command: Box<SignedCommand>,
     },
+    /// N3, to governance, under rules 6: the archives' reports. An archive hands in its own, which is refused as invalid
+    /// unless it is listed, and as gone unless it is recent.
+    ArchiveReports {
+        ticket: u64,
+        own: Option<Box<SignedArchiveReport>>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -158,6 +164,10 @@ pub enum Reply {
     },
     /// L1: to a subscriber: this validator's vote or commit.
     Ballot(SignedStatement),
+    ArchiveReports {
+        ticket: u64,
+        reports: Vec<SignedArchiveReport>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

@@ -1,11 +1,13 @@
 //! Every message that crosses a link. The link itself says who sent it (N1).
 
+mod archive_report;
 mod archived;
 mod client;
 mod floor;
 mod governance;
 mod peer;
 
+pub use archive_report::{ArchiveReport, SignedArchiveReport, Storage};
 pub use archived::Archived;
 pub use client::{Leadership, Refusal, Reply, Request, Status, ValidatorState};
 pub use floor::{FloorCheck, FloorMessage, Outsider, Witnessed};

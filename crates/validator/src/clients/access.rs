@@ -93,6 +93,7 @@ fn needed_to_ask(request: &Request) -> Option<(u64, AccessRole)> {
         | Request::Hashes { .. }
         | Request::Governance { .. }
         | Request::Archived { .. }
+        | Request::ArchiveReports { .. }
         | Request::ShortMuster { .. }
         | Request::Witnessed { .. } => None,
     }
@@ -114,6 +115,7 @@ fn needed_to_see(reply: &Reply) -> Option<(u64, AccessRole)> {
         | Reply::Hashes { .. }
         | Reply::Governance { .. }
         | Reply::Archived { .. }
+        | Reply::ArchiveReports { .. }
         | Reply::Refused { .. } => None,
     }
 }

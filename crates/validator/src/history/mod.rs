@@ -2,4 +2,5 @@
 
 pub mod backfill;
 pub mod base;
+pub mod reports;
 pub mod retention;

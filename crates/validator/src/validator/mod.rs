@@ -17,6 +17,7 @@ use crate::config::millis;
 use crate::forwarder::Forwarder;
 use crate::history::backfill::Backfill;
 use crate::history::base::{self, Base};
+use crate::history::reports::ArchiveReports;
 use crate::history::retention::Retention;
 use crate::membership::roster::Known;
 use crate::membership::{Bulletins, Lookout, Reporter};
@@ -59,6 +60,7 @@ pub struct Validator {
     blocks: BlockTree,
     durability: Durability,
     retention: Retention,
+    archive_reports: ArchiveReports,
     clients: ClientService,
     /// The transfers among the latest inputs, until they are admitted together.
     arrived: Vec<(ClientId, Transaction)>,
@@ -219,6 +221,7 @@ impl Validator {
             floor_calls: None,
             durability: Durability::new(config.snapshot_every_bytes, logged_bytes, entropy[0]),
             retention,
+            archive_reports: ArchiveReports::default(),
             clients: ClientService::new(config.payer_rate, config.shard_rate),
             arrived: Vec::new(),
             proposer: Proposer::new(config),

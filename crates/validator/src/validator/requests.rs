@@ -5,7 +5,7 @@ use crate::clients::{Read, Work, attest_balance, show_state};
 use crate::server::{Asker, Want};
 use crate::{ClientId, Output};
 use chain::Candidate;
-use protocol::wire::{Archived, PartId, Refusal, Reply, Request, ValidatorState};
+use protocol::wire::{Archived, PartId, Refusal, Reply, Request, SignedArchiveReport, ValidatorState};
 use protocol::{BalanceProof, Entry, Height, Moment, Now, SignedCommand, Transaction, codec};
 
 const MAX_SUCCESSIONS: usize = 64;
@@ -34,6 +34,7 @@ impl Validator {
             Request::SavedSnapshot { ticket, part } => (ticket, self.on_saved_snapshot(client, ticket, part)),
             Request::Governance { ticket, command } => (ticket, self.on_governance(client, ticket, command, now)),
             Request::Archived { ticket, word } => (ticket, self.on_archived(client, ticket, &word, now.moment)),
+            Request::ArchiveReports { ticket, own } => (ticket, self.on_archive_reports(client, ticket, own, now)),
             Request::AttestBalance { ticket, proof } => {
                 (ticket, self.on_attest_balance(client, ticket, &proof, now.moment))
             }
@@ -155,6 +156,21 @@ impl Validator {
     fn on_saved_snapshot(&mut self, client: ClientId, ticket: u64, part: PartId) -> Result<(), Refusal> {
         let part = self.retention.saved_part(part).ok_or(Refusal::Gone)?;
         self.server.ask(Asker::Client(client, ticket), Want::SavedPart(part), &mut self.out);
+        Ok(())
+    }
+
+    fn on_archive_reports(
+        &mut self,
+        client: ClientId,
+        ticket: u64,
+        own: Option<Box<SignedArchiveReport>>,
+        now: Now,
+    ) -> Result<(), Refusal> {
+        self.clients.afford(client, Work::Listing, now.moment)?;
+        let chain = self.blocks.chain();
+        let known = (chain.genesis().network, &chain.directory().archives[..]);
+        own.map_or(Ok(()), |own| self.archive_reports.add(*own, known, &*self.verifier, now.time))?;
+        self.out.reply(client, Reply::ArchiveReports { ticket, reports: self.archive_reports.all() });
         Ok(())
     }
 

@@ -370,7 +370,11 @@ impl<'a> Follower<'a> {
             }
             let Ok(directory) = runtime.block_on(client.governances_directory()) else { return Ok(()) };
             signing::claim(database, &settings.database, key.public(), &directory.archives)?;
-            self.source.tell(Archived::sign(&genesis.scope(self.shard), height, key));
+            if *crate::lock(&settings.findings.may_sign) {
+                self.source.tell(Archived::sign(&genesis.scope(self.shard), height, key));
+            } else {
+                self.signing.put_off();
+            }
         }
         Ok(())
     }

@@ -71,6 +71,10 @@ impl Address {
         config.ssl_mode(if encrypts { SslMode::Require } else { SslMode::Disable });
         Ok(Self { config, tls: super::tls::connector(encrypts.then_some(files))? })
     }
+
+    pub fn is_on_this_machine(&self) -> bool {
+        is_on_this_machine(&self.config)
+    }
 }
 
 fn is_on_this_machine(config: &Config) -> bool {

@@ -1,0 +1,130 @@
+//! N3: validators count keys, and cannot see what lies behind them. So archives compare reports, and one of a real network
+//! signs only while it is a copy of its own: no other database uses its key, and it would not be lost with another archive.
+
+use super::{Shared, Stop, signing, storage};
+use crate::sql::{Durability, values};
+use crate::{Error, calendar, lock};
+use protocol::archives::{self, Fault};
+use protocol::wire::ArchiveReport;
+use protocol::{Hash, PublicKey, Rules, SecretKey, Time};
+use std::time::{Duration, Instant};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(3);
+const UPGRADE_INTERVAL: Duration = Duration::from_secs(10);
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
+/// The row stays, since a table that has become empty is taken for a failed restore.
+const WITHDRAW: &str = "UPDATE signers SET signer = place WHERE place = $1 AND signer = $2";
+const UNHEARD: &str = "it has yet to hear that another listed archive lies apart from it. Start the other, and check \
+                       governance and both machines' clocks";
+
+pub(super) struct Reporter<'a> {
+    shared: &'a Shared,
+    key: &'a SecretKey,
+    rules: Rules,
+    /// The one that it reports, and since when.
+    database: Option<(Hash, Time)>,
+}
+
+enum Verdict {
+    Clear,
+    Faulty(Fault),
+    /// The last verdict stands, also across a restart, or an outage of governance or of another archive would fill disks.
+    Unknown,
+}
+
+impl<'a> Reporter<'a> {
+    pub fn new(shared: &'a Shared, key: &'a SecretKey) -> Self {
+        Self { shared, key, rules: shared.genesis.rules(), database: None }
+    }
+
+    /// Until it is told to stop, or finds that its key was in use already.
+    pub fn run(mut self, stop: &Stop) -> Result<(), Error> {
+        let (findings, mut complained_at) = (&self.shared.settings.findings, Instant::now());
+        while !stop.is_asked() {
+            let why = match self.judge().and_then(|verdict| Ok((self.record(&verdict)?, verdict))) {
+                Ok((may_sign, verdict)) => {
+                    *lock(&findings.may_sign) = may_sign;
+                    if let Verdict::Faulty(fault) = verdict { fault.to_string() } else { UNHEARD.into() }
+                }
+                Err(error @ Error::Setup(_)) => return Err(error),
+                Err(error) => error.to_string(),
+            };
+            if !*lock(&findings.may_sign) && complained_at.elapsed() > COMPLAINT_INTERVAL {
+                complained_at = Instant::now();
+                tracing::warn!("this archive signs for no block, so validators keep them all: {why}");
+            }
+            stop.sleep(if self.rules < Rules::V6 && *lock(&findings.may_sign) { UPGRADE_INTERVAL } else { INTERVAL });
+        }
+        Ok(())
+    }
+
+    fn judge(&mut self) -> Result<Verdict, Error> {
+        let Shared { settings, genesis, database, client, runtime } = self.shared;
+        if self.rules < Rules::V6 {
+            let Ok(governed) = runtime.block_on(client.governance(PATIENCE)) else { return Ok(Verdict::Unknown) };
+            self.rules = governed.state.rules();
+        }
+        let Ok(directory) = runtime.block_on(client.governances_directory()) else { return Ok(Verdict::Unknown) };
+        let archive = self.key.public();
+        if self.rules < Rules::V6 || !directory.archives.contains(&archive) {
+            let is_informed = runtime.block_on(client.has_heard_governance());
+            return Ok(if is_informed { Verdict::Clear } else { Verdict::Unknown });
+        }
+        let (storage, time) = (database.with(|sql| storage::locate(sql, settings, &directory))?, calendar::now());
+        self.database.take_if(|(known, _)| *known != storage.database);
+        if self.database.is_none() {
+            // A key that is about to be refused must not keep the rightful one from signing.
+            signing::claim(database, &settings.database, archive, &directory.archives)?;
+        }
+        let (_, since) = *self.database.get_or_insert((storage.database, time));
+        let has_damaged_files = !lock(&settings.findings.damaged_files).is_empty();
+        let ours = ArchiveReport { archive, time, since, storage, has_damaged_files };
+        let asking = client.archive_reports(genesis.network, Some(ours.sign(genesis.network, self.key)), PATIENCE);
+        runtime.block_on(asking).map_or(Ok(Verdict::Unknown), |all| self.compare(&ours, &all, &directory.archives))
+    }
+
+    fn compare(&self, ours: &ArchiveReport, all: &[ArchiveReport], listed: &[PublicKey]) -> Result<Verdict, Error> {
+        let (genesis, us) = (&self.shared.genesis, ours.archive);
+        let recent = || all.iter().filter(|it| it.is_recent(ours.time) && listed.contains(&it.archive));
+        let is_elder = |it: &&ArchiveReport| it.storage.database != ours.storage.database && it.since <= ours.since;
+        match recent().filter(|it| it.archive == us && !genesis.derived_keys).filter(is_elder).map(|it| it.time).max() {
+            // No difference of clocks explains that. So this database is not just the other's successor.
+            Some(time) if time > ours.since + 2 * ArchiveReport::LIFETIME => {
+                return Err(Error::Setup(format!("{}. This one came second, and stops", Fault::TwoDatabases(us))));
+            }
+            Some(_) => return Ok(Verdict::Faulty(Fault::TwoDatabases(us))),
+            None => {}
+        }
+        let is_ours = |fault: &Fault| matches!(fault, Fault::NotApart(keys) if keys.contains(&us));
+        if let Some(fault) = archives::faults(genesis, listed, all, ours.time).into_iter().find(is_ours) {
+            return Ok(Verdict::Faulty(fault));
+        }
+        let needs_another = archives::keeps_history(genesis, listed) && listed.len() > 1;
+        Ok(if needs_another && recent().all(|it| it.archive == us) { Verdict::Unknown } else { Verdict::Clear })
+    }
+
+    /// Says whether the archive may sign. While it lies apart, `signers` has a row that says so for this place.
+    fn record(&self, verdict: &Verdict) -> Result<bool, Error> {
+        let Shared { settings, database, genesis, .. } = self.shared;
+        if genesis.derived_keys {
+            return Ok(true);
+        }
+        let (row, was_clear) = database.with(|sql| {
+            let place = format!("apart: {}", storage::place(sql, &settings.database)?);
+            let row = values![place.into_bytes(), self.key.public().0];
+            let found = sql.query("SELECT signer FROM signers WHERE place = $1 AND signer = $2", &row)?;
+            Ok((row, !found.is_empty()))
+        })?;
+        let write = |statement| database.transaction(Durability::Synced, |sql| sql.query(statement, &row));
+        match verdict {
+            Verdict::Clear if !was_clear => write(signing::UPSERT).map(|_| true),
+            Verdict::Clear | Verdict::Unknown => Ok(was_clear),
+            Verdict::Faulty(_) => {
+                *lock(&settings.findings.may_sign) = false;
+                was_clear.then(|| write(WITHDRAW)).transpose()?;
+                Ok(false)
+            }
+        }
+    }
+}
