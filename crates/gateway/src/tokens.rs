@@ -38,15 +38,20 @@ impl Tokens {
         self.0.remove(name).is_some()
     }
 
-    /// The same for two files only if they allow the same. A metric holds its 32 bits exactly.
+    /// The same for two files only if they allow the same.
     pub fn checksum(&self) -> u32 {
-        let hash = digest(&serde_json::to_vec(self).expect("entries are JSON"));
-        u32::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer"))
+        checksum(self)
     }
 
     pub fn list(&self) -> impl Iterator<Item = (&str, &[Scope])> {
         self.0.iter().map(|(name, token)| (name.as_str(), token.scopes.as_slice()))
     }
+}
+
+/// A metric holds its 32 bits exactly.
+pub(crate) fn checksum(entries: &impl Serialize) -> u32 {
+    let hash = digest(&serde_json::to_vec(entries).expect("entries are JSON"));
+    u32::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer"))
 }
 
 pub(crate) fn digest(secret: &[u8]) -> Hash {

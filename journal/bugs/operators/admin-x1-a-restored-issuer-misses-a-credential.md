@@ -1,8 +1,8 @@
-# An issuer's folder from a backup revokes only some of a device's credentials (admin-x1)
+# An issuer's folder from a backup revokes only some of a device's credentials (admin-x1, turnstiles-3)
 
 **Found by** an independent tester of the operator's tools, beside [admin-2](admin-2-a-restored-issuer-unrevoked.md).
 
-**How it shows.** A device gets a second credential after the backup, and the folder is put back. `credential revoke DEVICE` exits with 0. A gateway refuses the older credential, and the newer one still pays.
+**How it shows.** A device gets a second credential after the backup, and the folder is put back. `credential revoke DEVICE` exits with 0. A gateway refuses the older credential, and the newer one still pays. An independent tester of the clients showed the same with `--unrecorded --from-file` and the row that `issue` had written.
 
 **Cause.** A list of revocations names ids. The command finds a device's ids in the folder's record, which cannot tell that it is old.
 

@@ -112,9 +112,9 @@ pub fn run(Args { verb, issuer }: Args, terminal: &Terminal) -> Result<Code> {
         Verb::Revoke(args) => revoke(args, &Folder::open(issuer)?, terminal)?,
         Verb::Check(gateways) => {
             let folder = Folder::open(issuer)?;
-            let series = format!("ridgeline_gateway_revocations_number{{issuer=\"{}\"}}", folder.name);
-            let number = folder.latest_list()?.number;
-            return Ok(gateways.confirm(&series, number as f64, &format!("list {number}"), terminal));
+            let series = format!("ridgeline_gateway_revocations_checksum{{issuer=\"{}\"}}", folder.name);
+            let list = folder.latest_list()?;
+            return Ok(gateways.confirm(&series, list.checksum().into(), &format!("list {}", list.number), terminal));
         }
     }
     Ok(Code::Done)

@@ -291,7 +291,7 @@ fn a_check_names_the_gateway_that_has_not_been_served_the_latest_list() {
     publish();
     serve_list(listener, &web);
     let (issued, (_gateway, api)) = (issue(&rig, GATES), gateway(&rig, &format!("--monitor {}", front.0)));
-    let gate = api.bearing(&issued["gate-17"].1);
+    let (gate, backup) = (api.bearing(&issued["gate-17"].1), rig.shell.read(LIST));
 
     let is_done = rig.shell.command("credential revoke gate-17").status().unwrap().success();
     assert!(rig.shell.json(&format!("credential check {} --timeout 1", front.0), 6)["gateways"][&front.0].is_string());
@@ -301,4 +301,9 @@ fn a_check_names_the_gateway_that_has_not_been_served_the_latest_list() {
     publish();
     rig.shell.run(&format!("credential check {} --timeout 100", front.0), 0);
     assert_eq!(status(&rig, &gate), 401);
+
+    // A folder from a backup gives its next list the number that the gateway has.
+    rig.shell.write(LIST, &backup);
+    rig.shell.run("credential revoke gate-18", 0);
+    rig.shell.run(&format!("credential check {} --timeout 1", front.0), 6);
 }

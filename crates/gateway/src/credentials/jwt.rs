@@ -70,6 +70,11 @@ impl RevocationList {
         self.devices.get(device).map_or(0, |revoked_s| revoked_s.saturating_add(1))
     }
 
+    /// Its number does not tell it from others, since an issuer that was put back from a backup uses numbers again.
+    pub fn checksum(&self) -> u32 {
+        crate::tokens::checksum(self)
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.number = self.number.max(other.number);
         self.revoked.extend(other.revoked);

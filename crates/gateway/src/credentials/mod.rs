@@ -201,13 +201,13 @@ impl Credentials {
         let age = self.issuers().values().map(|it| it.revocations.age()).max().unwrap_or_default();
         let help = "The longest time since an issuer's revocation list was fetched and kept";
         sheet.gauge("ridgeline_gateway_revocations_age_seconds", help, age.as_secs_f64());
-        let numbers =
-            Vec::from_iter(self.issuers().values().map(|it| (it.name.clone(), it.revocations.number() as f64)));
+        let checksums =
+            Vec::from_iter(self.issuers().values().map(|it| (it.name.clone(), f64::from(it.revocations.checksum()))));
         sheet.gauges(
-            "ridgeline_gateway_revocations_number",
-            "The highest revocation list that it has had",
+            "ridgeline_gateway_revocations_checksum",
+            "The checksum of the latest revocation list that it has had",
             "issuer",
-            numbers,
+            checksums,
         );
         let verdicts = [("accepted", &self.accepted), ("refused", &self.refused), ("busy", &self.busy)];
         let verdicts = verdicts.map(|(verdict, count)| (verdict, count.load(Relaxed)));

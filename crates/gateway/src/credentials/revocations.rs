@@ -10,6 +10,7 @@ use crate::tokens::digest;
 use protocol::Hash;
 use std::error::Error;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{LazyLock, Mutex, RwLock};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -30,6 +31,8 @@ pub(super) struct Revocations {
     file: PathBuf,
     /// All the lists that it has had, merged.
     revoked: RwLock<Option<RevocationList>>,
+    /// Of the last list that was fetched, or else of the highest that was on disk.
+    checksum: AtomicU32,
     /// The hash of the last list that was fetched and found whole. The lock is held through a refresh.
     whole: Mutex<Option<Hash>>,
     /// When a whole list was last fetched and on disk, or else when the gateway began to try.
@@ -38,14 +41,16 @@ pub(super) struct Revocations {
 
 impl Revocations {
     pub fn load(verifier: Verifier, file: PathBuf) -> Self {
-        let (revoked, whole) = Default::default();
-        let this = Self { verifier, file, revoked, whole, refreshed: Mutex::new(Instant::now()) };
+        let (revoked, checksum, whole) = Default::default();
+        let this = Self { verifier, file, revoked, checksum, whole, refreshed: Mutex::new(Instant::now()) };
         let is_ours = |path: &PathBuf| {
             let stem = path.with_extension("");
             *path == this.file || path.extension() == this.file.extension() && stem.with_extension("jwt") == this.file
         };
         let files = fs::read_dir(this.file.with_file_name("")).into_iter().flatten().flatten().map(|it| it.path());
-        files.filter(is_ours).filter_map(|file| this.kept_in(&file)).for_each(|(_, list)| this.take(&list));
+        let mut kept = Vec::from_iter(files.filter(is_ours).filter_map(|file| Some(this.kept_in(&file)?.1)));
+        kept.sort_by_key(|list| list.number);
+        kept.iter().for_each(|list| this.take_latest(list));
         this
     }
 
@@ -58,8 +63,8 @@ impl Revocations {
         self.held(|_| ()).is_some()
     }
 
-    pub fn number(&self) -> u64 {
-        self.held(|all| all.number).unwrap_or_default()
+    pub fn checksum(&self) -> u32 {
+        self.checksum.load(Ordering::Acquire)
     }
 
     pub fn age(&self) -> Duration {
@@ -77,7 +82,7 @@ impl Revocations {
         let hash = Some(digest(jwt.as_bytes()));
         if whole.take() != hash || !input::read_text(&self.file).is_ok_and(|kept| kept.trim() == jwt) {
             let list = self.verifier.open(jwt.as_bytes())?;
-            self.take(&list);
+            self.take_latest(&list);
             let highest =
                 self.keep(jwt, &list).map_err(|why| format!("cannot write {}: {why}", self.file.display()))?;
             if highest > list.number {
@@ -98,6 +103,11 @@ impl Revocations {
 
     fn held<T>(&self, look: impl FnOnce(&RevocationList) -> T) -> Option<T> {
         self.revoked.read().expect("nothing panics under this lock").as_ref().map(look)
+    }
+
+    fn take_latest(&self, list: &RevocationList) {
+        self.take(list);
+        self.checksum.store(list.checksum(), Ordering::Release);
     }
 
     fn take(&self, list: &RevocationList) {
