@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use archive::{Effective, Forward, Signed};
 use chain::{Chain, Effect};
 use fleet::{KeptHistory, Network, ShardEnd, StreamPlace};
-use node::ReplayStart;
-use protocol::{Block, Bucket, Credit, Entry, Hash, Height, Route, ShardId};
+use node::{ReplayStart, Votes};
+use protocol::{Block, BlockId, Bucket, Credit, Entry, Hash, Height, Route, ShardId};
 use std::fmt;
 use std::path::Path;
 
@@ -19,6 +19,8 @@ pub(crate) struct BackedUp<'a> {
     pub state: Remainder,
     /// It has the root at each height of the run.
     pub replayed: KeptHistory,
+    /// For blocks above the run.
+    pub votes: Votes,
     forwards: Vec<(StreamPlace, StreamPlace)>,
     owners: Vec<(Bucket, Route)>,
 }
@@ -30,6 +32,8 @@ pub(crate) struct Reader<'a> {
     /// Where it is copied to be read.
     pub scratch: &'a Path,
     pub start: Start<'a>,
+    /// D4: the blocks up to this one count, though the log has no certificate of them.
+    pub voted: Option<BlockId>,
 }
 
 /// As [`ReplayStart`], but it holds no state.
@@ -42,7 +46,7 @@ pub(crate) enum Start<'a> {
 
 impl Reader<'_> {
     /// Returns the state after the last block, if that is a ledger shard's.
-    fn read(&self, visit: impl FnMut(&Block, Vec<Effect>)) -> Result<Option<Chain>> {
+    fn read(&self, visit: impl FnMut(&Block, Vec<Effect>)) -> Result<Option<(Chain, Votes)>> {
         let start = match self.start {
             Start::Newest => ReplayStart::Newest,
             Start::AtMost(shard, height) => ReplayStart::AtMost(shard, height),
@@ -52,7 +56,8 @@ impl Reader<'_> {
             },
         };
         let (copy, opening) = (tempfile::tempdir_in(self.scratch)?, |shard| self.network.opening(shard));
-        let chain = node::replay_backup(self.path, copy.path(), self.network.genesis(), opening, start, visit);
+        let chain =
+            node::replay_backup(self.path, copy.path(), self.network.genesis(), opening, start, self.voted, visit);
         chain.with_context(|| format!("cannot use the backup {}", self.path.display()))
     }
 }
@@ -74,12 +79,12 @@ impl<'a> BackedUp<'a> {
                 }
             }
         };
-        let Some(chain) = reader.read(note)? else { return Ok(None) };
+        let Some((chain, votes)) = reader.read(note)? else { return Ok(None) };
         replayed.roots.insert(chain.tip().id().height, chain.history().root());
         let (ledger, shard) = (chain.ledger(), chain.shard());
         let held = |bucket| Some(Route { shard, generation: ledger.as_ref()?.generation(bucket)? });
         let owners = Bucket::all().map(|it| (it, held(it).unwrap_or_else(|| chain.route(it)))).collect();
-        Ok(Some((Self { reader, state: Remainder::of(&chain), replayed, forwards, owners }, chain)))
+        Ok(Some((Self { reader, state: Remainder::of(&chain), replayed, votes, forwards, owners }, chain)))
     }
 
     fn read_again(&self, mut visit: impl FnMut(&Block, Vec<Effect>)) -> Result<()> {

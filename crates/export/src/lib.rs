@@ -15,6 +15,7 @@ mod snapshots;
 mod sources;
 mod streams;
 mod sums;
+mod voted;
 
 use anyhow::{Context, Result, ensure};
 use archive::Location;

@@ -4,19 +4,21 @@ use crate::archived::Archived;
 use crate::backed_up::{BackedUp, Reader, Start};
 use crate::books::{Base, Books, Closed};
 use crate::rolling::{self, Route, Source};
-use crate::{Remains, snapshots};
+use crate::{Remains, snapshots, voted};
 use anyhow::{Result, anyhow};
 use fleet::{Meter, Network, OnProgress, ShardEnd, Step};
 use ledger::Ledger;
 use protocol::{Bucket, Height, ShardId};
 use rayon::prelude::*;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 pub(crate) struct Sources<'a> {
     pub archives: &'a [Archived],
     pub backups: Vec<BackedUp<'a>>,
+    /// The shards that may have made transactions final which no source counts.
+    pub in_doubt: BTreeSet<ShardId>,
     /// The accounts in each shard's newest backup.
     newest: BTreeMap<ShardId, (Height, Ledger)>,
 }
@@ -25,14 +27,14 @@ impl<'a> Sources<'a> {
     pub fn open(
         archives: &'a [Archived],
         network: &'a Network,
-        Remains { backups: paths, .. }: &'a Remains,
+        Remains { backups: paths, bearer, .. }: &'a Remains,
         scratch: &'a Path,
         progress: OnProgress,
     ) -> Result<Self> {
         let meter = (!paths.is_empty()).then(|| Meter::start(Step::VerifyingBackups, paths.len() as u64, progress));
         let newest = Mutex::new(BTreeMap::new());
         let open = |path: &'a PathBuf| {
-            let opened = BackedUp::open(Reader { path, network, scratch, start: Start::Newest })?;
+            let opened = BackedUp::open(Reader { path, network, scratch, start: Start::Newest, voted: None })?;
             meter.iter().for_each(|meter| meter.add(1));
             let Some((backup, chain)) = opened else { return Ok(None) };
             let (mut newest, height) = (newest.lock().expect("nothing panics with it"), backup.state.end.height);
@@ -42,7 +44,30 @@ impl<'a> Sources<'a> {
             Ok(Some(backup))
         };
         let backups = paths.par_iter().map(open).filter_map(Result::transpose).collect::<Result<Vec<_>>>()?;
-        Ok(Self { archives, backups, newest: newest.into_inner().expect("nothing panics with it") })
+        let newest = newest.into_inner().expect("nothing panics with it");
+        let (shards, in_doubt) = (Vec::from_iter(newest.keys().copied()), BTreeSet::new());
+        let mut this = Self { archives, backups, in_doubt, newest };
+        shards.into_iter().try_for_each(|shard| this.follow_votes(shard, bearer.is_some())).map(|()| this)
+    }
+
+    /// D4. Blocks without a certificate count only once the network has ended, since it might yet drop them.
+    fn follow_votes(&mut self, shard: ShardId, has_ended: bool) -> Result<()> {
+        let lasts = self.all().into_iter().flat_map(|it| it.last_blocks().into_iter().map(move |last| (it, last)));
+        let (source, (_, top)) = lasts.filter(|it| it.1.0 == shard).max_by_key(|it| it.1).expect("it has a backup");
+        let mut backups = self.backups.iter().filter(|it| it.state.shard == shard);
+        let votes = Vec::from_iter(backups.clone().map(|it| (it.state.end.height, &it.votes)));
+        let choice = voted::choose(&votes, top, source.history(shard, top)?);
+        if choice.is_in_doubt || choice.last.is_some() && !has_ended {
+            self.in_doubt.insert(shard);
+        }
+        if let Some(last) = choice.last.filter(|_| has_ended)
+            && let Some(voter) = backups.find(|it| it.votes.blocks.iter().any(|it| it.id == last))
+            && let Some((run, chain)) = BackedUp::open(Reader { voted: Some(last), ..voter.reader })?
+        {
+            self.newest.extend(chain.ledger().map(|ledger| (shard, (last.height, ledger))));
+            self.backups.push(run);
+        }
+        Ok(())
     }
 
     pub fn all(&self) -> Vec<&dyn Source> {
@@ -112,7 +137,7 @@ impl<'a> Sources<'a> {
             for backup in backups.filter(|it| matches!(it.reader.start, Start::Newest)) {
                 let checkpoints = self.archives.iter().map(|it| Start::Checkpoint(shard, it));
                 for start in [Start::AtMost(shard, height)].into_iter().chain(checkpoints) {
-                    if let Some((run, _)) = BackedUp::open(Reader { start, ..backup.reader })?
+                    if let Some((run, _)) = BackedUp::open(Reader { start, voted: None, ..backup.reader })?
                         && run.reach(shard, height)?.is_some_and(|end| end.height > height)
                     {
                         return Ok(Some(run));

@@ -68,7 +68,7 @@ impl Balances {
                 let Export { cut, balances, records, .. } = Export::read(&folder, progress)?;
                 ensure!(
                     cut.completeness != Completeness::BaseOnly,
-                    "{} has credits whose debits it lacks. Export again, and say who bears them with --shortfalls-from",
+                    "{} lists debts that nobody bears. Export again, and say who does with --shortfalls-from",
                     path.display()
                 );
                 (balances, records.authorized, Some(cut))

@@ -2,9 +2,14 @@
 
 use crate::Error;
 use crate::backup::copy_of;
+use crate::backup_votes::Votes;
 use crate::recovery::newest_snapshot;
 use chain::{Chain, Effect};
-use protocol::{AlreadyChecked, Block, Certificate, Committees, Genesis, Hash, Height, ShardId, Zip215, codec};
+use consensus::VotingState;
+use protocol::{
+    AlreadyChecked, Block, BlockId, Certificate, Committees, Genesis, Hash, Height, Kind, Seat, ShardId, Signature,
+    Statement, View, Zip215, codec,
+};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -21,16 +26,18 @@ pub enum ReplayStart {
     State(Box<Chain>),
 }
 
-/// Visits each final block after `start`, in order, until the log lacks one. Returns the state after the last, unless it
-/// is no ledger shard's. Opening a log writes to it, so it is copied to `scratch` first. `opening` names a shard's file.
+/// Visits each final block after `start`, in order, until the log lacks one, and then those up to `voted`.
+/// Returns the state after the last, and the votes above it, unless it is no ledger shard's.
+/// Opening a log writes to it, so it is copied to `scratch` first. `opening` names a shard's file.
 pub fn replay_backup(
     from: &Path,
     scratch: &Path,
     genesis: &Arc<Genesis>,
     opening: impl Fn(ShardId) -> PathBuf,
     start: ReplayStart,
+    voted: Option<BlockId>,
     visit: impl FnMut(&Block, Vec<Effect>),
-) -> Result<Option<Chain>, Error> {
+) -> Result<Option<(Chain, Votes)>, Error> {
     let (backup, disk) = copy_of(from, scratch)?;
     let begin = |shard: Option<ShardId>, top| -> Result<Replay, Error> {
         Ok(match (newest_snapshot(&disk, genesis, None, ..=top, &|| (), &mut Vec::new())?, shard) {
@@ -46,20 +53,25 @@ pub fn replay_backup(
         ReplayStart::AtMost(shard, top) => begin(Some(shard).filter(|&it| opening(it).exists()), top)?,
         ReplayStart::State(chain) => Replay::new(*chain),
     };
-    let mut walk = Walk { replay, executed: Executed::new(), backfilled: BTreeMap::new(), is_sound: true, visit };
+    let mut walk =
+        Walk { replay, executed: Executed::new(), backfilled: BTreeMap::new(), voting: None, is_sound: true, visit };
     if !is_newest {
         store::Log::open(disk.clone(), store::Config::default(), |_, record| walk.set_aside(record))?;
     }
     walk.take_backfilled();
-    store::Log::open(disk, store::Config::default(), |_, record| {
+    let (_, damage) = store::Log::open(disk, store::Config::default(), |_, record| {
         walk.take(record);
         walk.take_backfilled();
     })?;
-    let chain = walk.replay.into_chain();
+    voted.into_iter().for_each(|block| walk.take_as_final(block));
+    let (chain, find) =
+        (walk.replay.into_chain(), |it: BlockId| Some(walk.executed.get(&(it.height, it.hash))?.0.clone()));
+    let votes = walk.voting.map(|it| Votes::of(&it, &chain, find)).unwrap_or_default();
+    let votes = Votes { may_lack_some: damage.is_some_and(|it| !it.spares_the_newest), ..votes };
     if is_newest {
         backup.require_height(chain.tip().id().height, from)?;
     }
-    Ok((chain.has_state() && chain.shard() != ShardId::GOVERNANCE).then_some(chain))
+    Ok((chain.has_state() && chain.shard() != ShardId::GOVERNANCE).then_some((chain, votes)))
 }
 
 struct Walk<V> {
@@ -67,6 +79,7 @@ struct Walk<V> {
     executed: Executed,
     /// N3: by their first height, the runs that were fetched into a hole. The log has them after later blocks.
     backfilled: BTreeMap<Height, (Vec<Arc<Block>>, Certificate)>,
+    voting: Option<Box<VotingState>>,
     is_sound: bool,
     visit: V,
 }
@@ -93,11 +106,28 @@ impl<V: FnMut(&Block, Vec<Effect>)> Walk<V> {
     }
 
     fn take(&mut self, record: &[u8]) {
-        let is_true = |it| check(it, self.replay.chain(), &mut self.executed);
+        let is_true = |stored| match stored {
+            Stored::Voting(voting) => {
+                self.voting = Some(voting);
+                true
+            }
+            other => check(other, self.replay.chain(), &mut self.executed),
+        };
         self.is_sound = self.is_sound && codec::decode(record).is_ok_and(is_true);
-        if !self.is_sound {
-            return;
+        if self.is_sound {
+            self.apply(record);
         }
+    }
+
+    /// A chain advances only by a certificate, so it is given a blank one. That never leaves the process.
+    fn take_as_final(&mut self, block: BlockId) {
+        let statement =
+            Statement { kind: Kind::Vote, epoch: self.replay.chain().committee().epoch, view: View(0), block };
+        let signatures = Seat::all().map(|seat| (seat, Signature([0; 64]))).collect();
+        self.apply(&codec::encode(&Stored::Final(Certificate { statement, signatures })));
+    }
+
+    fn apply(&mut self, record: &[u8]) {
         self.replay.record(record);
         let chain = self.replay.chain();
         let later = self.executed.split_off(&(chain.tip().id().height.next(), Hash::ZERO));

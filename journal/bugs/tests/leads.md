@@ -5,7 +5,6 @@ From independent testers, and from reading while other bugs were mended. Each wa
 | Where | Lead |
 |---|---|
 | Recovery | `Loss::resolve` counts a `credit-spent` as kept, so both payer and payee may owe it to the bearer |
-| Recovery | `backup` may miss a log that has lost its end. A lost tail that no source shows still gives `whole` |
 | Recovery | A credit that two lost shards sent on is listed as a debt, though it is counted. Two payouts at once can repay one debt |
 | `pay` | A clock that is behind the shard's leaves a part of after-4's window |
 | Archive | A `COMMIT` that waits for a synchronous standby is cancelled, and then shown |

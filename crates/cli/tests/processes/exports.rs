@@ -7,9 +7,12 @@ use crate::recovery::{ARCHIVE, TREASURY, await_archive, exported, pay};
 use crate::rig::{Rig, SHARD, eventually, seat, seats_of};
 use crate::service::Service;
 use client::{Payment, Question, Unknown};
-use protocol::ShardId;
 use protocol::wire::Refusal;
+use protocol::{Height, ShardId, codec};
+use std::fs;
+use std::path::Path;
 use std::time::Duration;
+use validator::Stored;
 
 const DATABASE: &str = "network/archive.sqlite";
 
@@ -124,4 +127,45 @@ fn a_gap_that_is_accepted_ends_its_shard_before_it() {
     for (file, code) in [("before", 0), ("after", 10)] {
         shell.says(&format!("verify {file}.json --dir new --database {DATABASE}"), code, "carried over");
     }
+}
+
+/// As if its validator had been killed between its vote for the block at this height and that block's certificate.
+fn end_before_the_certificate(backup: &Path, height: Height) {
+    let (data, whole, mut records) = (backup.join("data"), backup.join("whole"), Vec::new());
+    fs::rename(&data, &whole).and_then(|()| fs::create_dir(&data)).unwrap();
+    let open = |folder: &Path, visit: &mut dyn FnMut(Height, &[u8])| {
+        store::Log::open(store::Folder::lock(folder).unwrap(), store::Config::default(), visit).unwrap().0
+    };
+    open(&whole, &mut |height, record| records.push((height, record.to_vec())));
+    let certifies =
+        |record: &[u8]| matches!(codec::decode(record), Ok(Stored::Final(it)) if it.block().height >= height);
+    let earlier = records.iter().map(|(height, record)| (*height, &record[..])).take_while(|it| !certifies(it.1));
+    open(&data, &mut |_, _| ()).append(earlier).unwrap();
+    let manifest = backup.join("backup.json");
+    let named: node::Backup = serde_json::from_slice(&fs::read(&manifest).unwrap()).unwrap();
+    fs::write(manifest, serde_json::to_vec(&node::Backup { height: Height(0), ..named }).unwrap()).unwrap();
+}
+
+#[test]
+fn a_fare_is_counted_whose_validators_all_stopped_before_they_logged_its_certificate() {
+    let rig = Rig::start(1);
+    let (shell, archive) = (&rig.shell, Service::start(&rig, "archive"));
+    await_archive(&rig, DATABASE, &[SHARD]);
+    archive.stop();
+    let paid = run(&rig, "pay --from w0 --to w1 --amount 9 --receipt last.json", 0);
+    rig.wait_until_all_are_current(SHARD);
+    rig.kill(seats_of(SHARD));
+    for id in seats_of(SHARD) {
+        shell.run(&format!("backup network/validators/{id} {id}"), 0);
+        end_before_the_certificate(&shell.path(&id.to_string()), Height(paid["height"].as_u64().unwrap()));
+    }
+    let sources = format!("{ARCHIVE} --backups {}", Vec::from_iter(seats_of(SHARD).map(|id| id.to_string())).join(" "));
+
+    let last = shell.json(&format!("export last {sources} --shortfalls-from {}", TREASURY.address()), 0);
+    assert!(shell.read("last/balances.csv").contains(&format!("{},10009\n", fleet::Derived::Wallet(1).address())));
+    assert_eq!(last["completeness"], "whole");
+    shell.run("init --dir new --balances last", 0);
+    shell.says(&format!("verify last.json --dir new --database {DATABASE}"), 0, "\ncarried over");
+    assert_eq!(shell.json(&format!("export nightly {sources}"), 0)["completeness"], "base-only");
+    assert!(shell.read("nightly/debts.csv").contains("blocks-lost"));
 }

@@ -1,0 +1,101 @@
+//! D4: which blocks above a shard's last certificate may have been final, by the votes in its backups.
+//!
+//! A receipt needs only the votes, and a validator logs the certificate later. So a shard that stopped under load has final
+//! blocks that no disk calls final. They are found as a new leader finds them (S5).
+
+use node::Votes;
+use protocol::{BlockId, Hash, Height, QUORUM};
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct Choice {
+    /// The last of those blocks, if any of them has a transaction.
+    pub last: Option<BlockId>,
+    /// A further transaction may have been final, and too few backups are left to tell.
+    pub is_in_doubt: bool,
+}
+
+/// `backups` have their final heights. No source has a certificate above `top`, where the history has this `root`.
+pub(crate) fn choose(backups: &[(Height, &Votes)], top: Height, root: Option<Hash>) -> Choice {
+    let holds_top = |(height, votes): &&(Height, &Votes)| {
+        let follows = votes.at(top.next()).is_none_or(|next| root.is_none_or(|root| root == next.history));
+        (*height == top || votes.at(top).is_some()) && follows
+    };
+    let mut holders = Vec::from_iter(backups.iter().filter(holds_top).map(|&(_, votes)| votes));
+    let Some(&highest) = holders.iter().max_by_key(|it| it.lock) else { return Choice::default() };
+    let ((epoch, view, locked), mut height, mut choice) = (highest.lock, top, Choice::default());
+    loop {
+        height = height.next();
+        // What was final in an earlier view lies below this view's locks.
+        let of_the_view = holders.iter().filter(|it| (it.lock.0, it.lock.1) == (epoch, view));
+        let votes = Vec::from_iter(of_the_view.filter_map(|it| it.at(height)));
+        let support = |block: &_| votes.iter().filter(|&it| it == block).count();
+        let witnesses = holders.iter().filter(|it| !it.may_lack_some).count();
+        let next = match highest.at(height) {
+            Some(block) if height <= locked => Some(block),
+            _ => votes.iter().copied().max_by_key(support).filter(|it| 2 * support(it) >= witnesses),
+        };
+        let Some(next) = next else {
+            // Of five, one would have locked a block that was committed, and three would have voted for a fast one.
+            choice.is_in_doubt = witnesses == 0 || witnesses < QUORUM && votes.iter().any(|it| it.has_transactions);
+            return choice;
+        };
+        if next.has_transactions || choice.last.is_some() {
+            choice.last = Some(next.id);
+        }
+        holders.retain(|it| it.at(height) == Some(next));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use node::Voted;
+    use protocol::{Epoch, View};
+
+    const TOP: Height = Height(10);
+
+    /// Each backup is `VIEW LOCKED BLOCKS`, with a letter for each block above the top. `_` has no transaction.
+    fn chosen(backups: &[&str]) -> (Option<char>, bool) {
+        let votes = |text: &&str| {
+            let [view, locked, blocks @ ..] = text.as_bytes() else { panic!() };
+            let voted = |(&name, height)| Voted {
+                id: BlockId { height: Height(height), hash: Hash([name; 32]) },
+                history: Hash([u8::from(name == b'!'); 32]),
+                has_transactions: name != b'_',
+            };
+            Votes {
+                lock: (Epoch(0), View((view - b'0').into()), Height(TOP.0 + u64::from(locked - b'0'))),
+                blocks: blocks.iter().zip(TOP.0 + 1..).map(voted).collect(),
+                may_lack_some: false,
+            }
+        };
+        let votes = Vec::from_iter(backups.iter().map(votes));
+        let choice = choose(&Vec::from_iter(votes.iter().map(|it| (TOP, it))), TOP, Some(Hash::ZERO));
+        (choice.last.map(|it| it.hash.0[0].into()), choice.is_in_doubt)
+    }
+
+    #[test]
+    fn every_block_that_may_have_been_final_is_chosen_or_doubted() {
+        for (case, backups, expected) in [
+            ("all voted", &["00ab"; 7][..], (Some('b'), false)),
+            ("one disk is left", &["00ab"], (Some('b'), false)),
+            ("only the leader had the last", &["00ab", "00a", "00a", "00a", "00a"], (Some('a'), false)),
+            ("too few to tell", &["00ab", "00a", "00a"], (Some('a'), true)),
+            ("two liars", &["00xy", "00xy", "00a", "00a", "00a"], (Some('a'), false)),
+            ("one lock outweighs votes", &["01a", "00x", "00x", "00", "00"], (Some('a'), false)),
+            ("a later view outweighs a lock", &["02xy", "02xy", "10a"], (None, true)),
+            ("which all took part in", &["02xy", "10a", "10a"], (Some('a'), false)),
+            ("nothing was paid", &["00__"; 7], (None, false)),
+            ("a branch that was dropped", &["00!b"], (None, false)),
+        ] {
+            assert_eq!(chosen(backups), expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_log_that_has_lost_its_end_vouches_for_no_end() {
+        let [whole, cut] = [false, true].map(|may_lack_some| Votes { may_lack_some, ..Votes::default() });
+        assert!(choose(&[(TOP, &cut)], TOP, None).is_in_doubt);
+        assert!(!choose(&[(TOP, &cut), (TOP, &whole)], TOP, None).is_in_doubt);
+    }
+}
