@@ -67,9 +67,13 @@ impl<R: Read> Records<R> {
 
     /// Its cells, and what they would be under any separator, since a joined file may have another. Without quotes or a `#`.
     pub fn any_piece(&self, test: impl Fn(&str) -> bool) -> bool {
-        let is_break = |it: char| it == '\n' || u8::try_from(it).is_ok_and(|it| SEPARATORS.contains(&it));
-        let is_padding = |it: char| it.is_whitespace() || matches!(it, '"' | '#');
         self.cells().any(|cell| cell.split(is_break).chain([&*cell]).any(|piece| test(piece.trim_matches(is_padding))))
+    }
+
+    /// The place of the first such piece that passes.
+    pub fn place_of_piece(&self, test: impl Fn(&str) -> bool) -> Option<usize> {
+        let cells = Vec::from_iter(self.cells());
+        cells.iter().flat_map(|cell| cell.split(is_break)).position(|piece| test(piece.trim_matches(is_padding)))
     }
 
     /// The rest of the first cell, if that begins with `#`.
@@ -82,4 +86,12 @@ impl<R: Read> Records<R> {
         let hides = |cell: &[u8]| cell.split(|&byte| byte == b'\n').skip(1).any(|line| line.contains(&self.separator));
         self.record.as_slice().contains(&b'\n') && self.record.iter().any(hides)
     }
+}
+
+fn is_break(character: char) -> bool {
+    character == '\n' || u8::try_from(character).is_ok_and(|it| SEPARATORS.contains(&it))
+}
+
+fn is_padding(character: char) -> bool {
+    character.is_whitespace() || matches!(character, '"' | '#')
 }

@@ -73,6 +73,9 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
             let checked = if self.records.may_hide_rows() {
                 Err("a quote opens here and runs over lines that may be rows. Close it, or put the cell on one line"
                     .into())
+            } else if self.is_a_heading_in_a_comment() {
+                Err("this comment may be a heading, with its columns in other places. Take away the `#`, or the line"
+                    .into())
             } else if self.records.is_empty() || self.is_heading() || self.is_comment() || self.is_title() {
                 continue;
             } else {
@@ -96,6 +99,17 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
         self.as_heading().is_some_and(|it| it.places == self.places)
     }
 
+    /// As NumPy writes one. Passing it over would read the rows below it in the wrong order.
+    fn is_a_heading_in_a_comment(&self) -> bool {
+        let is_elsewhere = |(column, place)| {
+            self.records.place_of_piece(|piece| is_named(piece, column)).is_some_and(|it| it != place)
+        };
+        self.records.after_hash().is_some()
+            && self.heading.as_ref().is_none_or(|heading| self.records.line > heading.line)
+            && !self.has_data()
+            && self.layout.columns.into_iter().zip(self.places).any(is_elsewhere)
+    }
+
     fn has_data(&self) -> bool {
         self.records.any_piece(self.layout.is_data)
     }
@@ -113,8 +127,9 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
     }
 
     fn is_title(&self) -> bool {
-        let is_full =
-            || self.has_a_number() && self.places[1..].iter().all(|&place| !self.records.cell(place).is_empty());
+        // A row may lack its first cell, where a title would have its words.
+        let is_filled = |&place: &usize| place == 0 || !self.records.cell(place).is_empty();
+        let is_full = || self.has_a_number() && self.places.iter().all(is_filled);
         // In a list of one column, nothing tells a title from a mistyped entry.
         let is_a_list = self.heading.as_ref().is_some_and(|heading| heading.width == 1);
         let is_on_top = !self.has_given_a_row && self.is_above_the_heading() && !is_a_list;

@@ -4,7 +4,7 @@
 
 **Cause.** A row above the heading counted as data only with an address in it, or with every column filled.
 
-**Fix.** The first column may be the empty one. The row is then refused by its line.
+**Fix.** The file's first column may be the empty one. The row is then refused by its line. Allowing the payee to be missing in any column was tried first: the drawn files showed that `Year,2027` is then no title.
 
 **Cost.** None.
 
