@@ -204,7 +204,7 @@ impl Replay {
 
     /// The shard's verified state at some height that is written.
     pub fn checkpoint(&self, shard: ShardId) -> Result<Option<Chain>, Error> {
-        let resumed = Indexer::resume(self.archive.database.clone(), self.archive.genesis.clone(), shard)?;
+        let resumed = Indexer::read(self.archive.database.clone(), self.archive.genesis.clone(), shard)?;
         let is_proven = |it: &Indexer| self.coverage.shows(Position { shard, height: it.height(), index: 0 });
         Ok(resumed.filter(is_proven).map(|it| it.chain().clone()))
     }

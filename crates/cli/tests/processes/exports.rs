@@ -107,6 +107,8 @@ fn a_gap_that_is_accepted_ends_its_shard_before_it() {
     let rig = Rig::tuned(1, short_log);
     let (shell, archive) = (&rig.shell, Service::start(&rig, "archive"));
     run(&rig, "pay --from w0 --to m0 --amount 9 --receipt before.json", 0);
+    // Only an archive's writer may list the holds that are open across a gap.
+    run(&rig, &format!("hold --signer m1 --key {} --amount 9 --valid-for 1h", TREASURY.address()), 0);
     await_archive(&rig, DATABASE, &[SHARD]);
     archive.stop();
     shell.run(&format!("export before {ARCHIVE}"), 0);
