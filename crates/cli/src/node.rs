@@ -26,7 +26,13 @@ pub struct Args {
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     node::log_to_stderr();
-    node::run(&args.folder, node::Options { restored_backup: args.restored_backup, during_sync: None })?;
+    match node::run(&args.folder, node::Options { restored_backup: args.restored_backup, during_sync: None }) {
+        Err(why @ node::Error::ReadableAgain(_)) => {
+            terminal.warn(why);
+            return Ok(Code::StartAgain);
+        }
+        ended => ended?,
+    }
     terminal.for_programs(serde_json::json!({ "event": "stopped" }));
     Ok(Code::Done)
 }

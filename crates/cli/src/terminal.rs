@@ -25,6 +25,7 @@ pub enum Code {
     Refused = 8,
     NotFound = 9,
     NotCarriedOver = 10,
+    StartAgain = 11,
 }
 
 impl From<Outcome> for Code {

@@ -148,6 +148,13 @@ fn watch(
     let is_any_running = |network: &Network| {
         !supervisor.running().is_empty() || network.validators().iter().any(|&id| node::is_running(&network.folder(id)))
     };
+    let start = |id: ValidatorId, why: &str| match supervisor.start_these(&[id], &|_| ()) {
+        Ok(()) => terminal.result(
+            json!({ "event": "started", "validator": id.to_string(), "pid": supervisor.pid(id) }),
+            format!("{id} {why}, and has been started."),
+        ),
+        Err(why) => terminal.warn(format!("{why:#}")),
+    };
     while is_any_running(&network) && !is_stopping.load(SeqCst) {
         tend(&mut lock(archives), terminal);
         network.refresh();
@@ -156,15 +163,13 @@ fn watch(
                 continue;
             }
             started.push(network.member(id).key);
-            match supervisor.start_these(&[id], &|_| ()) {
-                Ok(()) => terminal.result(
-                    json!({ "event": "started", "validator": id.to_string(), "pid": supervisor.pid(id) }),
-                    format!("{id} is new, and has been started."),
-                ),
-                Err(why) => terminal.warn(format!("{why:#}")),
-            }
+            start(id, "is new");
         }
         for exit in supervisor.exits() {
+            if exit.status.code() == Some(Code::StartAgain as i32) {
+                start(exit.id, "can read its files again");
+                continue;
+            }
             let folder = supervisor.network().folder(exit.id);
             terminal.result(
                 json!({ "event": "exited", "validator": exit.id.to_string(), "status": exit.status.to_string() }),

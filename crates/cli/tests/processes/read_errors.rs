@@ -5,6 +5,7 @@ use crate::books::Books;
 use crate::disks::keep_little_log;
 use crate::rig::{Rig, SHARD, eventually, seats_of};
 use crate::shell::BINARY;
+use crate::up::Up;
 use client::{Question, Unknown};
 use fleet::{Supervisor, Tuning};
 use protocol::Height;
@@ -32,13 +33,17 @@ fn start(files: &'static str, tune: fn(&mut Tuning)) -> Rig {
     rig
 }
 
+fn prune_every_log(rig: &Rig, books: &mut Books) {
+    eventually("every log is pruned", || {
+        books.pay(rig, &rig.further_fares(500));
+        seats_of(SHARD).all(|id| !has_first_block(rig, id))
+    });
+}
+
 #[test]
 fn a_shard_that_started_while_its_snapshots_could_not_be_read_goes_on_once_they_can() {
     let (rig, mut books) = (start("/snapshot-", keep_little_log), Books::open());
-    eventually("every log is pruned", || {
-        books.pay(&rig, &rig.further_fares(500));
-        seats_of(SHARD).all(|id| !has_first_block(&rig, id))
-    });
+    prune_every_log(&rig, &mut books);
     rig.kill(seats_of(SHARD));
     rig.shell.write(SWITCH, "");
     rig.restart(seats_of(SHARD));
@@ -74,4 +79,22 @@ fn blocks_that_cannot_be_read_are_not_said_to_be_gone() {
     }
     fs::remove_file(rig.shell.path(SWITCH)).unwrap();
     assert!(seats_of(SHARD).all(|id| has_first_block(&rig, id)));
+}
+
+#[test]
+fn up_starts_the_validators_anew_that_stopped_since_their_files_can_be_read_again() {
+    let (rig, mut books) = (start("/snapshot-", keep_little_log), Books::open());
+    prune_every_log(&rig, &mut books);
+    rig.validators.stop_all();
+    rig.shell.write(SWITCH, "");
+    let (mut up, path) = (rig.shell.command("up --json --ignore-size"), |name| rig.shell.path(name));
+    let _up =
+        Up::of(up.env("LD_PRELOAD", path("failing.so")).env("FAIL_WHILE", path(SWITCH)).env("FAIL_NAME", "/snapshot-"));
+    let has_failed = |id| fs::read_to_string(rig.network.log(id)).unwrap().contains("Input/output error");
+    eventually("all have started without their snapshots", || seats_of(SHARD).all(has_failed));
+    assert!(seats_of(SHARD).all(|id| rig.status(id).final_height == Height(0)));
+
+    fs::remove_file(path(SWITCH)).unwrap();
+    rig.shell.run("status --wait 100", 0);
+    books.check(&rig);
 }

@@ -5,10 +5,10 @@ use crate::shell::{Shell, private_host};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Receiver, channel};
 
-struct Up {
+pub struct Up {
     process: Child,
     events: Receiver<Value>,
     pids: Value,
@@ -29,7 +29,11 @@ impl Up {
     }
 
     fn spawn(shell: &Shell, options: &str) -> Self {
-        let mut process = shell.command(&format!("up --json {options}")).stdout(Stdio::piped()).spawn().unwrap();
+        Self::of(&mut shell.command(&format!("up --json {options}")))
+    }
+
+    pub fn of(command: &mut Command) -> Self {
+        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let lines = BufReader::new(process.stdout.take().unwrap()).lines();
         let (sender, events) = channel();
         std::thread::spawn(move || {
