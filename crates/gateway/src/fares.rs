@@ -2,12 +2,15 @@
 
 use crate::MAX_PENDING;
 use crate::access::Holder;
-use protocol::TransferId;
+use protocol::{ShardId, TransferId};
 use std::collections::HashMap;
+use std::hash::Hash;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Of one token. It is enough for 40,000 fares a second that take 100 ms each.
 const MAX_FARES: usize = 4096;
+/// Of one token for one shard, however many wait for the others. Those may be busy or dead.
+const FARES_FOR_ANY_SHARD: usize = 64;
 /// Of one token, once half of the gateway's places are taken. A gate needs a few.
 const MAX_FARES_IN_A_CROWD: usize = 16;
 /// Of one transfer, from one token. Each copy hears every answer to every other, so their cost is quadratic.
@@ -27,6 +30,7 @@ struct UnderWay {
 #[derive(Default)]
 struct Share {
     count: usize,
+    by_shard: HashMap<ShardId, usize>,
     copies: HashMap<TransferId, usize>,
     was_named: bool,
 }
@@ -35,16 +39,19 @@ struct Share {
 pub(crate) struct Turn {
     fares: Arc<Fares>,
     holder: Option<Holder>,
+    pub shard: ShardId,
     id: TransferId,
 }
 
 impl Fares {
     /// The log names a token that is refused, so that it can be removed.
-    pub fn admit(self: &Arc<Self>, holder: Option<Holder>, id: TransferId) -> Option<Turn> {
+    pub fn admit(self: &Arc<Self>, holder: Option<Holder>, shard: ShardId, id: TransferId) -> Option<Turn> {
         let UnderWay { count, shares } = &mut *self.lock();
-        let most = if *count < MAX_PENDING / 2 { MAX_FARES } else { MAX_FARES_IN_A_CROWD };
+        let (most, for_any_shard) =
+            if *count < MAX_PENDING / 2 { (MAX_FARES, FARES_FOR_ANY_SHARD) } else { (MAX_FARES_IN_A_CROWD, 1) };
         let share = shares.entry(holder.clone()).or_default();
-        if share.count >= most || share.copies.get(&id) == Some(&MAX_COPIES) {
+        let is_full = share.count >= most && share.by_shard.get(&shard).is_some_and(|&it| it >= for_any_shard);
+        if is_full || share.copies.get(&id) == Some(&MAX_COPIES) {
             if !std::mem::replace(&mut share.was_named, true) {
                 let who = holder.map_or("callers without a token".into(), |name| format!("the token {name:?}"));
                 tracing::warn!("refusing fares of {who}: {} are under way, or too many copies of one", share.count);
@@ -52,9 +59,10 @@ impl Fares {
             return None;
         }
         *share.copies.entry(id).or_default() += 1;
+        *share.by_shard.entry(shard).or_default() += 1;
         share.count += 1;
         *count += 1;
-        Some(Turn { fares: self.clone(), holder, id })
+        Some(Turn { fares: self.clone(), holder, shard, id })
     }
 
     /// Whether so many are under way that it pays to wait a moment, and handle several together.
@@ -71,16 +79,21 @@ impl Drop for Turn {
     fn drop(&mut self) {
         let UnderWay { count, shares } = &mut *self.fares.lock();
         let share = shares.get_mut(&self.holder).expect("a share lasts as long as its turns");
-        let copies = share.copies.get_mut(&self.id).expect("and so does a count of copies");
-        *copies -= 1;
-        if *copies == 0 {
-            share.copies.remove(&self.id);
-        }
+        count_down(&mut share.copies, &self.id);
+        count_down(&mut share.by_shard, &self.shard);
         share.count -= 1;
         if share.count == 0 {
             shares.remove(&self.holder);
         }
         *count -= 1;
+    }
+}
+
+fn count_down<K: Eq + Hash>(counts: &mut HashMap<K, usize>, key: &K) {
+    let count = counts.get_mut(key).expect("a count lasts as long as its turns");
+    *count -= 1;
+    if *count == 0 {
+        counts.remove(key);
     }
 }
 
@@ -90,7 +103,7 @@ pub(crate) mod tests {
 
     pub fn offer(fares: &Arc<Fares>, holder: &str, count: usize) -> Vec<Turn> {
         let id = |number: usize| protocol::codec::decode(&[number.to_le_bytes(); 4].concat()).unwrap();
-        (0..count).filter_map(|number| fares.admit(Some(holder.into()), id(number))).collect()
+        (0..count).filter_map(|number| fares.admit(Some(holder.into()), ShardId(0), id(number))).collect()
     }
 
     #[test]

@@ -11,7 +11,7 @@ use client::{Client, Connector, Done, Operation, Options, Payment, Submission, U
 use protocol::{Directory, Invalid, OperationReceipt, Receipt, ShardId, Transaction, Verified, Verifier, Zip215};
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -25,7 +25,7 @@ const DIRECTORY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Payers {
     payers: Vec<Payer>,
-    /// It only chooses the session. One that is handed a fare of another's shard dials that shard too.
+    /// It only chooses the session, and the places that a fare takes. A session that is handed a fare of another's shard dials that shard too.
     directory: watch::Receiver<Arc<Directory>>,
 }
 
@@ -37,7 +37,8 @@ struct Payer {
 /// What follows the check of a signature. A caller may have hung up by then.
 enum Purpose {
     Tell(oneshot::Sender<bool>),
-    Pay(Duration, Waiting),
+    /// With the time at which its caller's patience ends.
+    Pay(Instant, Waiting),
 }
 
 /// What became of a transfer or an operation.
@@ -101,9 +102,7 @@ impl Payers {
         };
         let payers: Vec<_> = threads.iter().enumerate().map(start).collect();
         let (latest, directory) = watch::channel(Arc::new(connector.genesis.directory.clone()));
-        if count > 1 {
-            threads[0].spawn(follow_directory(payers[0].client.clone(), latest));
-        }
+        threads[0].spawn(follow_directory(payers[0].client.clone(), latest));
         Self { payers, directory }
     }
 
@@ -112,22 +111,25 @@ impl Payers {
         &self.payers[owner(shard, self.payers.len())].client
     }
 
+    pub fn shard_of(&self, signed: &Transaction) -> ShardId {
+        self.directory.borrow().shard_of(&signed.account())
+    }
+
     pub async fn is_well_signed(&self, signed: Transaction) -> Result<bool, Unknown> {
         let (caller, verdict) = oneshot::channel();
-        self.hand_over(signed, Purpose::Tell(caller)).await;
+        self.hand_over(self.shard_of(&signed), signed, Purpose::Tell(caller)).await;
         verdict.await.map_err(|_| Unknown::Stopped)
     }
 
     /// Dropping the future does not call the transfer back.
     pub async fn pay(&self, signed: Transaction, turn: Turn, patience: Duration) -> Ending {
         let (caller, payment) = oneshot::channel();
-        self.hand_over(signed, Purpose::Pay(patience, Waiting { caller, turn })).await;
+        self.hand_over(turn.shard, signed, Purpose::Pay(Instant::now() + patience, Waiting { caller, turn })).await;
         payment.await.unwrap_or(Ending::Unknown(Unknown::Stopped))
     }
 
     /// If the gateway is stopping, the purpose is dropped.
-    async fn hand_over(&self, signed: Transaction, purpose: Purpose) {
-        let shard = self.directory.borrow().shard_of(&signed.account());
+    async fn hand_over(&self, shard: ShardId, signed: Transaction, purpose: Purpose) {
         let _ = self.payers[owner(shard, self.payers.len())].queue.send((signed, purpose)).await;
     }
 }
@@ -173,14 +175,14 @@ async fn check_and_pay(client: Client, fares: Arc<Fares>, mut queued: mpsc::Rece
             match purpose {
                 Purpose::Tell(caller) => drop(caller.send(is_valid)),
                 Purpose::Pay(_, fare) if !is_valid => fare.end(Ending::Invalid(Invalid::BadSignature)),
-                Purpose::Pay(patience, fare) => {
+                Purpose::Pay(deadline, fare) => {
                     last_tag += 1;
                     waiting.insert(last_tag, fare);
                     let operation = match signed {
                         Transaction::Transfer(signed) => Operation::Pay(signed),
                         Transaction::Operation(signed) => Operation::Submit(signed),
                     };
-                    lane.start(last_tag, operation, patience);
+                    lane.start(last_tag, operation, deadline.saturating_duration_since(Instant::now()));
                 }
             }
         }

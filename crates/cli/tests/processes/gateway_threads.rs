@@ -4,7 +4,6 @@ use crate::rig::{Rig, eventually, overlook_standstills, seats_of};
 use crate::service::{Caller, Service, add_token, decode, gateway};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use fleet::Derived::{Merchant, Wallet};
-use protocol::fixtures::expected_failure;
 use protocol::{Committees, Receipt, ShardId, SignedTransfer, Zip215, codec};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use std::collections::HashSet;
@@ -132,19 +131,13 @@ fn a_lone_fare_waits_for_no_fuller_batch_though_a_crowd_is_under_way() {
 
 #[test]
 fn a_tokens_fares_that_wait_for_one_shard_leave_it_room_for_another() {
-    expected_failure("N2", "a fare of the sound shard is turned away", || {
-        beside_a_crowd(|rig, gate, fare| {
-            let stuck = (0..).map(Wallet).find(|&it| rig.shard_of(it) == ShardId(1)).unwrap();
-            // A fare counts for its 30 s, though its caller hangs up.
-            for _ in 0..200 {
-                let _callers = Vec::from_iter((0..128).map(|_| begin_to_pay(gate, &rig.fare(stuck, Merchant(0), 1))));
-                assert_ne!(
-                    gate.submit(&fare(), 100).json["reason"],
-                    "busy",
-                    "a fare of the sound shard is turned away"
-                );
-            }
-        });
+    beside_a_crowd(|rig, gate, fare| {
+        let stuck = (0..).map(Wallet).find(|&it| rig.shard_of(it) == ShardId(1)).unwrap();
+        // A fare counts for its 30 s, though its caller hangs up.
+        for _ in 0..200 {
+            let _callers = Vec::from_iter((0..128).map(|_| begin_to_pay(gate, &rig.fare(stuck, Merchant(0), 1))));
+            assert_ne!(gate.submit(&fare(), 100).json["reason"], "busy", "a fare of the sound shard is turned away");
+        }
     });
 }
 

@@ -134,7 +134,8 @@ async fn pay(
         Err(Invalid::WrongNetwork) => return Ending::Unknown(Unknown::OtherNetwork),
         Err(invalid) => return Ending::Invalid(invalid),
     }
-    let Some(turn) = gateway.fares.admit(caller.holder.clone(), signed.id()) else {
+    let shard = gateway.payers.shard_of(&signed);
+    let Some(turn) = gateway.fares.admit(caller.holder.clone(), shard, signed.id()) else {
         return Ending::Unknown(Unknown::Overloaded);
     };
     if signed.needs_money() && token.awaited_by(signed.account()).is_some() {
