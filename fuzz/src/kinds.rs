@@ -272,6 +272,7 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         Request::Governance { ticket, command: Some(command()) },
         Request::ShortMuster { ticket, command: command() },
         Request::Archived { ticket, word: archived(Height(1)) },
+        Request::AttestAbsence { ticket, claim: AbsenceClaim::of(&SAMPLES.fares[0].clone().into()) },
         Request::AttestBalance { ticket, proof: Box::new(BalanceProof::of(&reading).unwrap()) },
         Request::Witnessed {
             ticket,
@@ -286,6 +287,7 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         Reply::Archived { ticket },
         Reply::ArchiveReports { ticket, reports: vec![report] },
         Reply::Reading { ticket, reading: reading_with_records() },
+        Reply::AbsenceAttested { ticket, signature: SAMPLES.fares[0].signature },
         Reply::BalanceAttested { ticket, signature: SAMPLES.fares[0].signature },
     ];
     [

@@ -6,6 +6,7 @@
 //!
 //! Nothing here has a socket, a file, a thread or a clock.
 
+mod absence;
 mod admission;
 mod backlog;
 mod chain;

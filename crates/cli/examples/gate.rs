@@ -8,7 +8,6 @@
 //! rules of "One ride, one charge" (docs/gateway.md) are in `client::gate`. This file reaches a gateway for it, and
 //! verifies the answers. It adds `directory` to the gate's folder, so that it can start while governance is down.
 //!
-//! `RIDGELINE_TRUSTED_GATEWAY` is the URL of a gateway whose "never executed" settles a fare. By default there is none.
 //! `RIDGELINE_HONOURS_A_DAY` is how many rides it may give for fares that nobody can settle.
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,8 +15,8 @@ use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use client::gate::{Charge, Gate, GateOptions, Ledger, Verdict, is_past_grace, is_refusal, save_whole};
 use client::{AnyReceipt, SavedReceipt};
 use protocol::{
-    Address, Amount, Committees, Directory, Epoch, Genesis, Header, Height, HistoryRoot, Reading, SecretKey, ShardId,
-    Time, Transaction, Transfer, Verified, Zip215, codec,
+    Address, Amount, AttestedAbsence, Committees, Directory, Epoch, Genesis, Header, Height, HistoryRoot, Reading,
+    SecretKey, ShardId, Time, Transaction, Transfer, Verified, Zip215, codec,
 };
 use serde_json::{Value, json};
 use std::io::{self, Write};
@@ -57,8 +56,6 @@ struct Trust {
 struct Gateways {
     http: ureq::Agent,
     url: String,
-    /// Rule 4.
-    trusted: Option<String>,
     token: String,
 }
 
@@ -73,7 +70,6 @@ fn main() -> Result<()> {
     let gateways = Gateways {
         http: ureq::Agent::config_builder().http_status_as_error(false).timeout_global(limit).build().into(),
         url,
-        trusted: setting("RIDGELINE_TRUSTED_GATEWAY"),
         token: setting("RIDGELINE_TOKEN").context("set RIDGELINE_TOKEN")?,
     };
     // After a recovery, the folder has the directory of the network before.
@@ -140,23 +136,24 @@ impl Ledger for Remote {
 impl Remote {
     /// Any error leaves the fare unsettled.
     fn verdict(&self, fare: &Transaction) -> Result<Verdict> {
-        let Gateways { url, trusted, .. } = &self.gateways;
         if !is_past_grace(fare) {
             let (status, answer) = self.gateways.send(fare)?;
             return self.judge(fare, status, &answer, is_refusal(fare, status, &answer));
         }
         // M3: the shard has forgotten it, and can no longer execute it.
-        let look_up = |url: &String| {
-            let (status, answer) = self.gateways.look_up(url, fare)?;
-            if answer["type"] == "urn:ridgeline:problem:not-found" && trusted.as_ref() == Some(url) {
-                return Ok(Verdict::NeverExecuted);
-            }
-            self.judge(fare, status, &answer, matches!(status, 401 | 403))
-        };
-        match trusted {
-            Some(trusted) if trusted != url => look_up(trusted).or_else(|_| look_up(url)),
-            _ => look_up(url),
+        if let Ok(absence) = self.prove_absence(fare) {
+            return Ok(Verdict::NeverExecuted(absence));
         }
+        let (status, answer) = self.gateways.look_up(fare)?;
+        self.judge(fare, status, &answer, matches!(status, 401 | 403))
+    }
+
+    /// M9: it counts only by the keys that sit now.
+    fn prove_absence(&self, fare: &Transaction) -> Result<Verified<AttestedAbsence>> {
+        let (account, id, expiry) = (fare.account(), fare.id(), archive::calendar::show(fare.expiry()));
+        let path = format!("/v1/accounts/{account}/absences/{id}?expiry={expiry}&wait_ms={WAIT_MS}");
+        let (absence, mut trust): (AttestedAbsence, _) = (decode(&self.gateways.get(&path)?)?, self.trust());
+        Ok(absence.verify(trust.recent_directory()?, &Zip215)?)
     }
 
     fn judge(&self, fare: &Transaction, status: u16, answer: &Value, is_refused: bool) -> Result<Verdict> {
@@ -212,6 +209,13 @@ impl Trust {
             ensure!(is_included, "its keys have left, and nothing shows that its block is in the shard's history");
         }
         Ok(receipt)
+    }
+
+    fn recent_directory(&mut self) -> Result<&Directory> {
+        if self.directory.as_ref().is_none_or(|&(time, _)| now().distance(time) > RECENT) {
+            self.hear_governance(WAIT_MS)?;
+        }
+        Ok(&self.directory.as_ref().expect("governance has been heard").1)
     }
 
     fn hear_governance(&mut self, wait_ms: u64) -> Result<()> {
@@ -278,7 +282,7 @@ impl Trust {
     }
 
     fn get(&self, path: &str) -> Result<Value> {
-        self.gateways.get(&self.gateways.url, path)
+        self.gateways.get(path)
     }
 }
 
@@ -288,17 +292,16 @@ impl Gateways {
         read(self.with_headers(request).send(json!({ "bytes": BASE64.encode(fare.to_bytes()) }).to_string())?)
     }
 
-    fn look_up(&self, url: &str, fare: &Transaction) -> Result<(u16, Value)> {
+    fn look_up(&self, fare: &Transaction) -> Result<(u16, Value)> {
         let (path, id, expiry) = (path_of(fare), fare.id(), archive::calendar::show(fare.expiry()));
-        // Any other network could say in truth that it never ran there.
-        let network = fare.network();
+        let (url, network) = (&self.url, fare.network());
         let request = self.http.get(format!("{url}{path}/{id}?expiry={expiry}&network={network}&wait_ms={WAIT_MS}"));
         // A receipt shows the rider's balance, so it is only for whoever has the signed fare.
         read(self.with_headers(request).header("Transfer-Signature", fare.signature().to_string()).call()?)
     }
 
-    fn get(&self, url: &str, path: &str) -> Result<Value> {
-        Ok(read(self.with_headers(self.http.get(format!("{url}{path}"))).call()?)?.1)
+    fn get(&self, path: &str) -> Result<Value> {
+        Ok(read(self.with_headers(self.http.get(format!("{}{path}", self.url))).call()?)?.1)
     }
 
     /// A gate reads no balance, so it keeps no read token.

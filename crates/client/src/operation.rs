@@ -4,8 +4,8 @@ use crate::{ReadToken, Submission};
 use governance::{BadCommand, Decision, Governance};
 use protocol::wire::{Archived, PartId, Refusal, Reply, SignedArchiveReport, Witnessed};
 use protocol::{
-    AccountProof, Address, Amount, Authorization, BalanceProof, FinalHeader, Height, Invalid, Outcome, Reading,
-    Receipt, Seat, ShardId, SignedCommand, SignedOperation, SignedTransfer, Transaction, Verified, Zip215,
+    AbsenceClaim, AccountProof, Address, Amount, Authorization, BalanceProof, FinalHeader, Height, Invalid, Outcome,
+    Reading, Receipt, Seat, ShardId, SignedCommand, SignedOperation, SignedTransfer, Transaction, Verified, Zip215,
 };
 use std::sync::Arc;
 
@@ -46,6 +46,7 @@ pub enum Question {
     SavedSnapshot(PartId),
     Archived(Archived),
     ArchiveReports(Option<Box<SignedArchiveReport>>),
+    AttestAbsence(AbsenceClaim),
     AttestBalance(Box<BalanceProof>),
     Witnessed(Witnessed),
     ShortMuster(Box<SignedCommand>),

@@ -62,6 +62,7 @@ pub enum Domain {
     Witnessed = 42,
     Operation = 43,
     ArchiveReport = 45,
+    Absence = 48,
     // Never sent or stored.
     Derived = 64,
 }

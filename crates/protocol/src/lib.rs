@@ -3,6 +3,7 @@
 //! Nothing here has a socket, a file, a thread or a clock. Comments cite the rules of `docs/protocol.md` (S, L, R) and
 //! `docs/system.md` (M, X, Q, G, N).
 
+mod absence;
 mod address;
 pub mod archives;
 mod attestation;
@@ -53,6 +54,7 @@ pub mod version;
 mod view_change;
 pub mod wire;
 
+pub use absence::{AbsenceClaim, AttestedAbsence};
 pub use address::{Address, AddressError, Place};
 pub use attestation::{Attestation, AttestedHeader};
 pub use attested_balance::{AttestedBalance, BalanceClaim, BalanceProof};

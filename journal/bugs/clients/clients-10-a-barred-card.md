@@ -15,3 +15,13 @@ operator the rest. By default, then, any outage of over 90 s still barred each c
 `a_gateway_that_denies_fares_gets_none_signed_anew_and_only_so_many_rides_a_day`; their twins in `sdk/typescript/test/gate.test.ts`; `web/test/hearsay.test.ts`.
 
 **Cost.** The operator loses an honoured fare that was not paid, up to 1,000 a day at a gate. A card is still barred beyond that, or if its fare's file is damaged.
+
+## With proofs of absence
+
+Once the outage is over, [the shard proves which fares were lost](../gates/K14-never-executed-had-no-proof.md), by default and without an archive. The gate forgets those, so their cards pay for their next rides, and a barred one is freed.
+The tests are `a_card_whose_fare_was_lost_in_a_long_outage_pays_for_its_next_ride` in `client_gates.rs`, and "after an outage, a fare that is proven lost…" in `cases.json`.
+
+**What stays.** A card that taps again before the proof can be had is honoured, or barred. While the gate hears nothing, the two worlds above look alike whatever is proved elsewhere. So it must open for a fare that may be lost, or stay shut for one that may be paid.
+`honours_a_day` chooses between those, and nothing can avoid both. The proof is also late by the length of a stall of the shard itself, and cannot be had where too few validators have tombstones.
+
+The expected failure is `no_ride_is_given_away_while_a_long_outage_lasts` in `example_gate.rs`.

@@ -13,4 +13,8 @@
 **Cost.** Under a true overload, three must say it again.
 
 **Test.** In `crates/flow/src/service.rs`, `a_new_leader_is_not_judged_by_what_was_said_under_the_last`.
-What stays is an expected failure in `crates/cli/tests/processes/gateway_threads.rs`, `a_tokens_fares_that_wait_for_one_shard_leave_it_room_for_another`. Its fares wait for a dead shard, and hold the same places as those that a busy one refuses.
+
+## A token's places
+
+They were mended later. Beyond its 4,096, a token may have 64 fares for each shard, or one in a crowd. That is 3,072 more with 48 shards, and not a whole share for each.
+The test is `a_tokens_fares_that_wait_for_one_shard_leave_it_room_for_another` in `crates/cli/tests/processes/gateway_threads.rs`, which was the expected failure.

@@ -6,6 +6,11 @@
 
 **Cause.** A fare that the gate may not take is [honoured for one cheaper ride, and no more](tills-2-a-refused-price.md). The gate cannot tell it from one that was never paid.
 
-**Fix.** None was tried. On paper: honouring all of it would let one unpaid tap above a credential's limit buy rides of any sum. Keeping the rest aside until an archive gives its receipt might do.
+**Fix.** In both gates, such a fare stays unsettled, and is honoured a ride at a time until it is used up. `honoured/ID-SUM` says how far. If its receipt comes after all, the rest is owed; if its absence is proven, the rest lapses.
 
-**Test.** An expected failure in `crates/cli/tests/processes/client_gates.rs`, `a_fare_that_was_paid_unseen_keeps_its_change_though_the_gate_may_no_longer_take_as_much`.
+**What else was tried.** On paper: honouring all of it at once. One unpaid tap far above a credential's limit would then buy rides of any sum, and count as one of the day's 1,000. Now each ride counts.
+
+**Cost.** If the fare was not paid, and nothing proves that, the operator loses all of it, and not one ride.
+
+**Test.** In `crates/cli/tests/processes/client_gates.rs`, `a_fare_that_was_paid_unseen_keeps_its_change_though_the_gate_may_no_longer_take_as_much`, which was the expected failure.
+In `crates/client/tests/cases.json`, the two rides with "dearer than the gate may take". The first had pinned the loss.

@@ -18,7 +18,7 @@ from .proofs import Balance, Final, Leg, Receipt, balance_of, receipt_of, time_o
 
 # A shard that should have forgotten a payment is still asked, since this clock may be ahead.
 FORGOTTEN_PATIENCE = timedelta(seconds=2)
-NOT_TRUSTED = "the gateway says that it never ran; nothing proves that. If it is your own, set `trusted_gateway`"
+UNPROVEN = "the gateway says that it never ran, and nothing proves that"
 
 
 @dataclass(frozen=True)
@@ -53,10 +53,7 @@ def settled(signed: Signed, receipt: Receipt) -> Payment:
 
 
 class Client:
-    """`folder` has genesis.json and access.key. History needs a `gateway` with an archive. Threads may share one.
-
-    With `trusted_gateway`, its word that a payment never ran is believed. Nothing proves that, so trust only your own.
-    """
+    """`folder` has genesis.json and access.key. History needs a `gateway` with an archive. Threads may share one."""
 
     def __init__(
         self,
@@ -65,13 +62,11 @@ class Client:
         gateway: str | None = None,
         token: str | None = None,
         timeout: float = 10,
-        trusted_gateway: bool = False,
     ) -> None:
         if not 0 <= timeout <= 86_400:
             raise Error("malformed", "a timeout is in seconds, from 0 to 86400")
         self._link, self._patience = Link(folder), timedelta(seconds=timeout)
         self._gateway = None if gateway is None else Gateway(gateway, token, self._link, timeout)
-        self._is_trusted = trusted_gateway
 
     @property
     def archive(self) -> Archive:
@@ -213,6 +208,8 @@ class Client:
                 return settled(signed, receipt_of(text))
             case "invalid":
                 return Payment(signed, "invalid", **ended)
+            case "never-executed":
+                return Payment(signed, "never-executed", **ended)
             case "unauthorized":
                 return Payment(signed, "refused", **ended)
             case code if code == "past-grace" or (code != "other-network" and signed._is_past_grace()):
@@ -220,10 +217,7 @@ class Client:
                 try:
                     if receipt := self._look_up(signed.id, network=network, expiry=time_of(expiry).isoformat()):
                         return settled(signed, receipt)
-                    if self._is_trusted:
-                        detail = "the trusted gateway says that no shard ran it"
-                        return Payment(signed, "never-executed", code="never-executed", detail=detail)
-                    ended = {"code": "not-found", "detail": NOT_TRUSTED}
+                    ended = {"code": "not-found", "detail": UNPROVEN}
                 except Error as error:
                     ended["detail"] += f" ({error})"
         return Payment(signed, "unknown", **ended)

@@ -8,12 +8,14 @@ use client::{
     AnyReceipt, BadReceipt, Client, ErrorCode, Options, Payment, ReadToken, SavedReceipt, Submission, TokenShortener,
     Unknown,
 };
-use protocol::{Committees, Genesis, OperationReceipt, Receipt, Time, Transaction, Verified, Zip215, codec};
+use protocol::{
+    AbsenceClaim, Committees, Genesis, OperationReceipt, Receipt, Time, Transaction, Verified, Zip215, codec,
+};
 use pyo3::prelude::*;
 use serde_json::{Value, json};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
@@ -57,6 +59,15 @@ impl Shared {
 
     async fn settle(&self, signed: Transaction, patience: Duration) -> Value {
         let invalid = |why| Ok(json!({ "code": ErrorCode::Invalid, "detail": format!("{why}") }));
+        let began = Instant::now();
+        if client::gate::is_past_grace(&signed)
+            && signed.verify(self.genesis.network, &Zip215).is_ok()
+            && self.client.absence(AbsenceClaim::of(&signed), patience / 2).await.is_ok()
+        {
+            let detail = "five validators of its shard have signed that it never ran";
+            return json!({ "code": ErrorCode::NeverExecuted, "detail": detail });
+        }
+        let patience = patience.saturating_sub(began.elapsed());
         let (expiry, mut token) = (signed.expiry(), ReadToken::default());
         if self.token().awaited_by(signed.account()).is_some() {
             token = self.token().for_account(signed.account());

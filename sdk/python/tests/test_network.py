@@ -122,15 +122,16 @@ class Network(unittest.TestCase):
             self.assertEqual(len(ended), client.balance(payee.address).balance - 10_000)
         self.assertIs(signal.getsignal(signal.SIGALRM), signal.default_int_handler)
 
-    def test_a_payment_that_lapsed_unsent_is_never_executed_on_a_trusted_gateways_word_alone(self):
+    def test_a_payment_that_lapsed_unsent_is_never_executed_by_the_word_of_its_shard(self):
         payer, payee = keys("m9", "w9")
-        signed = client.sign(payer, payee.address, 5)
+        signed, paid = (client.sign(payer, payee.address, 5) for _ in range(2))
+        self.assertTrue(client.pay(paid))
         time.sleep(100)  # Its 30 s, and its shard's memory of it.
-        trusting = Client("network", gateway=URL, token=TOKEN, timeout=PATIENCE, trusted_gateway=True)
-        outcomes = (trusting.pay(signed).outcome for _ in range(20))
+        alone = Client("network", timeout=2)
+        outcomes = (alone.pay(signed).outcome for _ in range(60))
         self.assertEqual(next((it for it in outcomes if it != "unknown"), None), "never-executed")
-        doubted = client.pay(signed)
-        self.assertEqual((doubted.outcome, doubted.code), ("unknown", "not-found"))
+        self.assertIn(alone.pay(paid).outcome, ("paid", "unknown"))
+        self.assertEqual(client.pay(paid).outcome, "paid")
 
     def test_a_receipt_that_an_editor_saved_again_still_verifies(self):
         payer, payee = keys("m8", "w8")

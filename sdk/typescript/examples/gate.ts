@@ -5,7 +5,6 @@
 // Each line of input is a tap: a demo wallet's number, and the fare. Each line of output is what the gate does. The
 // rules of "One ride, one charge" (docs/gateway.md) are in the SDK's `Gate`.
 //
-// RIDGELINE_TRUSTED_GATEWAY is the URL of a gateway whose "never executed" settles a fare. By default there is none.
 // RIDGELINE_HONOURS_A_DAY is how many rides it may give for fares that nobody can settle.
 
 import fs from "node:fs";
@@ -27,7 +26,6 @@ const honours = process.env.RIDGELINE_HONOURS_A_DAY;
 const genesis = genesisFromJson(fs.readFileSync(genesisFile, "utf8"));
 const gate = new Gate(genesis, {
   gateways: url,
-  trustedGateway: process.env.RIDGELINE_TRUSTED_GATEWAY || undefined,
   honoursADay: honours ? Number(honours) : undefined,
   bearer,
   folder,

@@ -1,5 +1,6 @@
 // Pays and reads through gateways, trusting only the genesis.
 
+import { AttestedAbsence, verifyAbsence } from "./absence.js";
 import { type Address, parseAddress } from "./account.js";
 import { Archive, nullIfAbsent } from "./archive/index.js";
 import { type Balance, BalanceRead, shorten } from "./balance.js";
@@ -7,7 +8,7 @@ import { type Batching, forEachAtOnce, waves } from "./batch.js";
 import { decode, type Hex } from "./borsh.js";
 import type { Directory } from "./directory.js";
 import { ensure, Invalid, Unknown } from "./errors.js";
-import { type Gateway, type GatewayOptions, Gateways, type Patience } from "./gateway.js";
+import { type Gateway, type GatewayOptions, Gateways, Hung, type Patience } from "./gateway.js";
 import { type Genesis, genesisFromBytes, genesisHash, isFirst } from "./genesis.js";
 import { parseId } from "./hash.js";
 import type { SignedOperation } from "./operation.js";
@@ -35,6 +36,7 @@ import { knownDemoAddresses, type OperationSigner, type Signer } from "./wallet.
 const DIRECTORY_INTERVAL_MS = 10_000;
 const DOUBT_INTERVAL_MS = 1_000;
 const DIRECTORY_PATIENCE_MS = 1_000;
+const ABSENCE_MS = 2_000;
 const SHORTENING_MS = 1_000;
 /** Without an expiry, "not found" takes a gateway a second or two. */
 const LOOK_UP_MS = 5_000;
@@ -274,7 +276,7 @@ export class Client {
         return {
           outcome: "never-executed",
           code: "never-executed",
-          detail: "the trusted gateway says that no shard ran it",
+          detail: "five validators of its shard have signed that it never ran",
         };
       // Q6: a gateway waits only with a transfer that has not expired.
       if (awaited && this.#now() < millisOf(expiry)) this.readToken.markLanded(account, awaited);
@@ -306,10 +308,27 @@ export class Client {
     }
   }
 
-  /** Only a receipt says what happened, and never the gateway's status or `outcome`. Null if it never ran. */
+  /** M9: whether the gateway proves that it never ran. */
+  async #isAbsent(signed: Transaction, gateway: Gateway): Promise<boolean> {
+    const head = headOf(signed);
+    // If its shard is down, an archive may still have its receipt.
+    const turnMs = Math.min(ABSENCE_MS, ((gateway.patience.patienceMs ?? 0) * 3) / 4);
+    try {
+      const path = `/v1/accounts/${head.account}/absences/${idOf(signed)}?expiry=${expiryOf(head)}`;
+      const absence = decode(AttestedAbsence, (await gateway.ask(path, { turnMs })).bytes());
+      verifyAbsence(absence, signed, await this.#trust.recentDirectory(gateway));
+      return true;
+    } catch (error) {
+      if (error instanceof Hung || !(error instanceof Unknown || error instanceof Invalid)) throw error;
+      return false;
+    }
+  }
+
+  /** Only a proof says what happened, and never the gateway's status or `outcome`. Null if it never ran. */
   async #settle(signed: Transaction, awaited: ReadToken | undefined, gateway: Gateway, onRefusal: () => void) {
     const [id, head] = [idOf(signed), headOf(signed)];
     const isForgotten = isPastGrace(head, this.#now());
+    if (isForgotten && (await this.#isAbsent(signed, gateway))) return null;
     const { path, codec } = "transfer" in signed ? TRANSFERS : OPERATIONS;
     const answer = isForgotten
       ? await gateway.ask(
@@ -319,7 +338,6 @@ export class Client {
       : await gateway.ask(path, { body: encodeTransaction(signed), readToken: awaited?.toString() });
     if (!isForgotten && answer.blamesSender(this.#now() <= millisOf(head.expiry))) onRefusal();
     if (isForgotten && answer.isProblem("not-found")) {
-      if (gateway.isTrusted) return null;
       throw new Unknown("not-in-archive", "a gateway says that it was never executed, and nothing proves that");
     }
     if (isForgotten && answer.isProblem("no-archive")) {

@@ -33,9 +33,8 @@ export interface GatewayOptions {
   /** One URL, or several of the same network. When one fails, stalls or lies, the next is tried. */
   gateways: string | string[];
   /**
-   * The URL of a gateway whose word is taken that a transfer was never executed, which nothing can prove. If it lies, a
-   * rider pays twice. There is none unless given. It is asked in turn with the others. An `Office` takes the word
-   * of no other gateway on what was refunded or paid out.
+   * The URL of a gateway of your own. It is asked in turn with the others. An `Office` takes the word of no other gateway
+   * on what was refunded or paid out.
    */
   trustedGateway?: string;
   /** From `ridgeline token add`, or `ridgeline credential issue`. A function, such as `asRider` gives, is called for each request but the genesis's. */
@@ -61,7 +60,7 @@ export function asUnknown(error: unknown): unknown {
 }
 
 /** A gateway has kept the connection, and said nothing. Asking it again would take all of a rider's patience. */
-class Hung extends Unknown {}
+export class Hung extends Unknown {}
 
 export class Gateways {
   readonly #urls: string[];
@@ -178,10 +177,6 @@ export class Gateway {
   /** What is left of the attempt's. */
   get patience(): Patience {
     return { patienceMs: this.deadline - performance.now(), ...(this.signal && { signal: this.signal }) };
-  }
-
-  get isTrusted(): boolean {
-    return this.options.trustedGateway !== undefined && canonical(this.options.trustedGateway) === this.url;
   }
 
   /** A GET, or a POST of `body`. */

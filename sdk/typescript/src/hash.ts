@@ -30,6 +30,7 @@ const DOMAINS = {
   statement: 33,
   balance: 41,
   operation: 43,
+  absence: 48,
   derived: 64,
 } as const;
 

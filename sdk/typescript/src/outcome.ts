@@ -12,7 +12,7 @@ type Ending<R> =
   | { outcome: "declined"; code: "declined"; receipt: R }
   /** Final: no money moved, and none will. */
   | { outcome: "expired"; code: "expired"; receipt: R }
-  /** Past its grace, and `trustedGateway` says that no shard ran it. That is its word, with no receipt. */
+  /** Final: it is past its grace, and five validators have signed that it never ran (M9). */
   | { outcome: "never-executed"; code: "never-executed"; detail: string }
   /** These bytes can never be paid, so none were sent. If they come from a damaged file, the true ones may have been paid. */
   | { outcome: "invalid"; code: "invalid"; reason: Verdict; detail: string }

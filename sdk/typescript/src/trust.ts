@@ -210,6 +210,12 @@ export class Trust {
     return attested;
   }
 
+  /** Governance's own, of the last few seconds. */
+  async recentDirectory(gateway: Gateway): Promise<Directory> {
+    if (!this.#isRecent(this.#heardAt ?? -Infinity)) await this.hearGovernance(gateway);
+    return this.#vouched.directory;
+  }
+
   /** Returns the header that proved the gateway's copy, which may be of any age. */
   async fetchDirectory(gateway: Gateway): Promise<Header> {
     const answer = await gateway.ask("/v1/directory");

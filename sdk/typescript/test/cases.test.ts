@@ -10,6 +10,7 @@ import { dirname, join } from "node:path";
 import { text } from "node:stream/consumers";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { fileURLToPath } from "node:url";
+import { AttestedAbsence } from "../src/absence.js";
 import * as sdk from "../src/index.js";
 import { BINARY, eventually, Network, PATIENT } from "./processes.js";
 import { CASES, ROOT } from "./repository.js";
@@ -30,8 +31,9 @@ interface Kept {
 }
 type Fault = { answer: string | null; passes_on?: boolean; only_above?: number };
 type Tap = { tap: number; price: number; told: string };
-type Step = Fault | Tap | { idle: true } | { restart: true; disk_is_full?: boolean };
-type Ride = { folder: Kept[]; steps: Step[]; charged: number[] };
+type Step =
+  Fault | Tap | { idle: true } | { late: string } | { restart: true; disk_is_full?: boolean; honours_a_day?: number };
+type Ride = { absences?: string; folder: Kept[]; steps: Step[]; charged: number[] };
 
 const network = new Network();
 let [url, token, wallets] = ["", "", 0];
@@ -47,14 +49,29 @@ before(async () => {
 });
 after(() => network.close());
 
+/** What a gateway of that `kind` answers when it is asked to prove that a fare never ran. */
+async function absence(kind: string | undefined, path: string, id: string): Promise<{ status: number; body: object }> {
+  const asked = kind === "another fare's" || kind === "rewritten" ? path.replace(id, "ab".repeat(32)) : path;
+  const answer = await fetch(url + asked, { headers: { authorization: `Bearer ${token}` } }).catch(() => undefined);
+  if (!kind || !answer?.ok) return { status: 504, body: {} };
+  const { bytes } = (await answer.json()) as { bytes: string };
+  const proof = sdk.decode(AttestedAbsence, Buffer.from(bytes, "base64"));
+  if (kind === "rewritten") proof.claim.id = id;
+  if (kind === "signed by four") proof.signatures.pop();
+  if (kind === "signed five times by one") proof.signatures = Array(5).fill(proof.signatures[0]);
+  return { status: 200, body: { bytes: Buffer.from(sdk.encode(AttestedAbsence, proof)).toString("base64") } };
+}
+
 /** While there is a fault, it gives that answer to every request, or to each fare above an amount. */
-async function proxy(context: TestContext, fault: () => Fault): Promise<string> {
+async function proxy(context: TestContext, fault: () => Fault, absences?: string): Promise<string> {
   const server = createServer(async (request, reply) => {
     const [{ passes_on, only_above = 0, ...given }, sent] = [fault(), await text(request).catch(() => "")];
     const amount =
       sent && sdk.decode(sdk.SignedTransfer, Buffer.from(JSON.parse(sent).bytes, "base64")).transfer.amount;
     const answer = only_above > 0 && Number(amount) <= only_above ? null : given.answer;
     const passOn = async () => {
+      const [path, id] = /^.*\/absences\/(\w+).*$/.exec(request.url ?? "") ?? [];
+      if (path && id) return absence(absences, path, id);
       const [body, headers] = [sent || undefined, request.headers as Record<string, string>];
       const passed = await fetch(url + request.url, { method: request.method, headers, body });
       return { status: passed.status, body: await passed.text() };
@@ -69,17 +86,22 @@ async function proxy(context: TestContext, fault: () => Fault): Promise<string> 
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
-async function play(context: TestContext, program: string[], { folder, steps, charged }: Ride): Promise<void> {
+async function play(
+  context: TestContext,
+  program: string[],
+  { absences, folder, steps, charged }: Ride,
+): Promise<void> {
   const [first, bystander] = [wallets, 3];
   wallets += bystander + 1;
   const wallet = (card: number) => sdk.Wallet.demo(client.genesis, "wallet", first + card);
   const [to, state] = [sdk.Wallet.demo(client.genesis, "merchant", 0).address, join(network.folder, `gate-${first}`)];
   let fault: Fault = { answer: null };
-  const command = [...program, await proxy(context, () => fault), "network/genesis.json", state, to];
+  const command = [...program, await proxy(context, () => fault, absences), "network/genesis.json", state, to];
   // A fare fits in one block of the disk, and its receipt does not.
-  const start = (blocks = "unlimited") =>
+  const start = (blocks = "unlimited", honours = 1000) =>
     network.spawn("sh", ["-c", `trap "" XFSZ; ulimit -f ${blocks}; exec "$0" "$@"`, ...command], {
       RIDGELINE_TOKEN: token,
+      RIDGELINE_HONOURS_A_DAY: `${honours}`,
     });
   let gate = start();
   context.after(() => gate.stop());
@@ -120,9 +142,10 @@ async function play(context: TestContext, program: string[], { folder, steps, ch
     if ("answer" in step) fault = step;
     else if ("tap" in step) await tap(step);
     else if ("idle" in step) await idle();
+    else if ("late" in step) while ((await gate.line()) !== `late: ${step.late}`);
     else {
       await gate.stop("SIGKILL");
-      gate = start(step.disk_is_full ? "1" : undefined);
+      gate = start(step.disk_is_full ? "1" : undefined, step.honours_a_day);
     }
   }
   await gate.stop();

@@ -12,12 +12,13 @@ import {
   utimesSync,
   writeFileSync,
 } from "node:fs";
-import { createServer } from "node:http";
+import { createServer, request } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { Gate } from "../src/gate/index.js";
 import * as sdk from "../src/index.js";
 import { GRACE_MS, millisOf } from "../src/transfer.js";
 import { eventually, Network, PATIENT, type Process } from "./processes.js";
@@ -58,6 +59,20 @@ async function denier(context: TestContext): Promise<string> {
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
+/** The URL of a gateway that passes on no proof of absence. */
+async function withholder(context: TestContext, url: string): Promise<string> {
+  const server = createServer((asked, answer) => {
+    if (asked.url?.includes("/absences/")) return void answer.writeHead(504).end();
+    const passed = request(url + asked.url, { method: asked.method, headers: asked.headers }, (said) =>
+      said.pipe(answer.writeHead(said.statusCode ?? 502)),
+    );
+    asked.pipe(passed).on("error", () => answer.destroy());
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
 /** One shard and a gateway, for a gate whose token has only the scope `pay`. */
 async function station(context: TestContext, hasArchive = false) {
   const network = new Network();
@@ -70,10 +85,9 @@ async function station(context: TestContext, hasArchive = false) {
   const client = await sdk.Client.connect(genesis, { gateways: url, bearer }, PATIENT);
   mkdirSync(join(network.folder, "gate/unsettled"), { recursive: true });
 
-  const start = (gateway = url, trusted = "", honoursADay = "") =>
+  const start = (gateway = url, honoursADay = "") =>
     network.spawn(process.execPath, [GATE, gateway, "network/genesis.json", "gate", MERCHANT], {
       RIDGELINE_TOKEN: token,
-      RIDGELINE_TRUSTED_GATEWAY: trusted,
       RIDGELINE_HONOURS_A_DAY: honoursADay,
     });
   const unsettled = (number: number) => join(network.folder, "gate/unsettled", wallet(number).address);
@@ -116,19 +130,19 @@ test("a fare that is paid late opens the barrier once, and counts only for its o
   assert.deepEqual([await ride(start(), "2 250"), await debited(2)], ["open", 250n]);
 });
 
-test("a card whose fare nobody trusted can settle is told so, and holds up no other", async (context) => {
-  const { client, start, unsettled, sign, leave, debited } = await station(context);
+test("a card whose fare nobody can settle is told so, and holds up no other", async (context) => {
+  const { url, client, start, unsettled, sign, leave, debited } = await station(context);
   for (let number = 0; number < 8; number++) leave(number, await sign(number, 250n, -2 * GRACE_MS));
   const paid = await sign(8, 250n);
   await client.pay(paid, PATIENT);
   leave(8, { ...paid, signature: (await sign(8, 250n)).signature });
   writeFileSync(unsettled(9), "damaged");
 
-  const deceived = start(await denier(context), "http://127.0.0.1:1", "0");
+  const deceived = start(await denier(context), "0");
   for (let taps = 0; taps < 3; taps++) assert.equal(await tap(deceived, "0 250"), BARRED);
   await deceived.stop();
 
-  const gate = start(undefined, "", "0");
+  const gate = start(await withholder(context, url), "0");
   for (const line of ["0 250", "0 300", "8 250", "9 250"]) assert.equal(await tap(gate, line), BARRED);
   leave(10, await sign(10, 250n));
   assert.equal(await gate.line(), "late: paid");
@@ -141,9 +155,9 @@ test("a card whose fare nobody trusted can settle is told so, and holds up no ot
 });
 
 test("after a long outage a card rides without the operator, and is charged at most once", async (context) => {
-  const { start, sign, leave, debited } = await station(context);
+  const { url, start, sign, leave, debited } = await station(context);
   for (const number of [0, 1]) leave(number, await sign(number, 250n, -2 * GRACE_MS));
-  const gate = start();
+  const gate = start(await withholder(context, url));
   assert.deepEqual([await ride(gate, "0 250"), await debited(0)], ["open", 0n]);
   assert.deepEqual([await ride(gate, "0 250"), await debited(0)], ["open", 250n]);
 
@@ -155,7 +169,7 @@ test("after a long outage a card rides without the operator, and is charged at m
 test("a gateway that denies fares gets none signed anew, and only so many rides a day", async (context) => {
   const { network, start, unsettled, sign, leave } = await station(context);
   for (const number of [0, 1, 2]) leave(number, await sign(number, 250n, -2 * GRACE_MS));
-  const gate = start(await denier(context), "", "2");
+  const gate = start(await denier(context), "2");
   for (const [number, said] of ["open", "open", BARRED].entries()) {
     assert.deepEqual([await tap(gate, `${number} 250`), existsSync(unsettled(number))], [said, said === BARRED]);
   }
@@ -167,7 +181,7 @@ test("a gateway that denies fares gets none signed anew, and only so many rides 
 });
 
 test("a rider pays once, through unknown outcomes and restarts", async (context) => {
-  const { network, url, client, start, unsettled, signalThree, leave, debited } = await station(context, true);
+  const { network, client, start, unsettled, signalThree, leave, debited } = await station(context, true);
 
   // Settled at once, and past its grace a minute later: a gate that was off for that long must ask the archive.
   const old = await client.sign(wallet(3), { to: MERCHANT, amount: 40n, lifetimeMs: 3_000 });
@@ -200,15 +214,26 @@ test("a rider pays once, through unknown outcomes and restarts", async (context)
   assert.deepEqual(await Promise.all([0, 1, 2].map(balance)), [9_750n, 9_750n, 9_700n]);
 
   await sleep(millisOf(neverSent.transfer.expiry) + GRACE_MS + 1 - Date.now());
-  gate = start(await denier(context), "", "0");
+  gate = start(await denier(context), "0");
   leave(3, old);
   assert.deepEqual([await tap(gate, "3 40"), await tap(gate, "3 40")], [BARRED, BARRED]);
   await gate.stop("SIGKILL");
 
-  gate = start(url, url);
+  gate = start();
   assert.equal(await gate.line(), `late: ${oldOutcome}`);
   leave(4, neverSent);
   assert.equal(await gate.line(), "late: never executed");
   assert.deepEqual([await ride(gate, "3 40"), await debited(3)], ["open", 40n]);
   assert.equal(await balance(4), 10_000n);
+});
+
+test("a stranger who shows a card's address gets no withdrawn fare sent", async (context) => {
+  const { network, url, client, sign, leave, debited } = await station(context);
+  const [folder, fare] = [join(network.folder, "gate"), await sign(0, 250n)];
+  const gate = new Gate(client.genesis, { gateways: url, folder, merchant: MERCHANT });
+  context.after(() => gate.close());
+  leave(0, fare);
+  writeFileSync(join(folder, "withdrawn", sdk.idOf(fare)), "");
+  const stranger: sdk.Signer = { address: wallet(0).address, sign: (it) => wallet(1).sign(it) };
+  assert.deepEqual([await gate.tap(stranger, 250n, () => assert.fail("it opened")), await debited(0)], ["invalid", 0n]);
 });

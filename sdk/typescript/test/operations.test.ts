@@ -181,7 +181,7 @@ test("an owed ride goes only to whoever has the key, and showing that costs noth
   });
   assert.deepEqual([await tap(signedBy(newKey()), 250n), world.opened], ["invalid", []]);
   assert.equal(await tap(signedBy(rider(20)), 250n), "paid");
-  assert.equal((await client.pay(shown[1] as sdk.SignedTransfer, { patienceMs: 500 })).outcome, "unknown");
+  assert.equal((await client.pay(shown[1] as sdk.SignedTransfer, PATIENT)).outcome, "never-executed");
   assert.equal(await balance(rider(20)), 9_750n);
 });
 

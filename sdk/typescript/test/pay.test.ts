@@ -112,9 +112,11 @@ test("later committees are fetched page by page, and must be vouched for", async
 
 test("past its grace a transfer is looked up, and the archive's no is no proof", async () => {
   const outcome = async (answer: unknown) => {
-    const { client, calls } = stage(() => answer, { now: () => NOW + 90_001 });
+    const { client, calls } = stage((_, turn) => (turn === 0 ? problem(504, "unknown") : answer), {
+      now: () => NOW + 90_001,
+    });
     const payment = await client.pay(FARE, ONCE);
-    assert.equal(calls[0]?.path, `/v1/transfers/${receipt("7 votes").settlement.id}`);
+    assert.equal(calls[1]?.path, `/v1/transfers/${receipt("7 votes").settlement.id}`);
     return word(payment);
   };
   assert.equal(await outcome(settled("7 votes")), "paid");
@@ -123,13 +125,13 @@ test("past its grace a transfer is looked up, and the archive's no is no proof",
   assert.equal(await outcome(problem(503, "behind")), "unknown: other");
 });
 
-test("only the gateway that is named for it is believed that a transfer never ran, and only past its grace", async () => {
+test("not even a trusted gateway is believed that a transfer never ran", async () => {
   const outcome = async (ofTrusted: () => unknown, ageMs = 90_001) => {
     const answer = ({ host }: { host: string }) => (host === "b" ? ofTrusted() : problem(404, "not-found"));
     const { client } = stage(answer, { trustedGateway: "http://b/", now: () => NOW + ageMs });
     return [word(await client.pay(FARE, ONCE)), word(await client.pay(FARE, ONCE))];
   };
-  assert.deepEqual(await outcome(() => problem(404, "not-found")), ["unknown: not-in-archive", "never-executed"]);
+  assert.deepEqual(await outcome(() => problem(404, "not-found")), Array(2).fill("unknown: not-in-archive"));
   assert.deepEqual(await outcome(() => problem(503, "behind")), ["unknown: not-in-archive", "unknown: other"]);
   assert.deepEqual(await outcome(() => problem(404, "not-found"), 0), ["unknown: other", "unknown: other"]);
 });

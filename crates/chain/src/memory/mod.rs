@@ -8,6 +8,7 @@ mod index;
 mod minutes;
 mod pages;
 mod steady_clock;
+mod tombstones;
 
 pub(crate) use forgetting::Horizon;
 pub use forgetting::MAX_RENEWED;
@@ -20,6 +21,7 @@ use protocol::merkle::{Frontier, Log};
 use protocol::{Hash, Height, TransferId};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use tombstones::Tombstones;
 
 /// Where a remembered transfer's settlement is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,12 +37,14 @@ pub(crate) struct Memory {
     index: Index,
     /// The hashes of all final blocks, by height. It keeps those of `blocks`.
     history: Log,
+    pub tombstones: Tombstones,
 }
 
 impl Memory {
     /// Of a shard whose blocks so far are all forgotten.
     pub fn after(history: &Frontier) -> Self {
-        Self { blocks: VecDeque::new(), index: Index::new(), history: Log::from_frontier(history) }
+        let (blocks, tombstones) = Default::default();
+        Self { blocks, index: Index::new(), history: Log::from_frontier(history), tombstones }
     }
 
     pub fn history(&self) -> &Log {
@@ -57,8 +61,10 @@ impl Memory {
     }
 
     pub fn forget_before(&mut self, height: Height) {
-        let forgotten = self.blocks.drain(..(height.0 - self.history.kept().start) as usize);
-        self.index.forget(forgotten.map(|(_, minutes)| minutes.records.len()).sum());
+        for (_, minutes) in self.blocks.drain(..(height.0 - self.history.kept().start) as usize) {
+            self.index.forget(minutes.records.len());
+            minutes.settlements().for_each(|it| self.tombstones.add(&it.id, it.expiry));
+        }
         self.history.forget_before(height.0);
     }
 

@@ -323,6 +323,7 @@ impl Restore {
         let (machine, mut history) = machine.zip(forgotten).ok_or(BadSnapshot::Incomplete)?;
 
         let mut memory = Memory::after(&history);
+        memory.tombstones.lack(&head.horizon.closed, tip.header.time);
         for (hash, minutes) in blocks.into_iter().rev() {
             history.push(hash);
             memory.push(hash, Arc::new(minutes));

@@ -1,5 +1,6 @@
 //! Real chains with real signatures, driven as a validator would drive them.
 
+mod absences;
 mod authorizations;
 mod authorized_moves;
 mod backlog;

@@ -1,6 +1,6 @@
 //! The Rust `Gate` over a `Client`, with no gateway between it and the validators.
 
-use crate::example_gate::{debited, leave};
+use crate::example_gate::{debited, leave, never_sent};
 use crate::recipes::id_of;
 use crate::rig::{DEADLINE, Rig, SHARD, eventually, now, seats_of};
 use crate::service::gateway;
@@ -84,14 +84,14 @@ fn a_fare_that_was_signed_an_hour_ahead_is_withdrawn_and_keeps_nobody_out() {
     assert_eq!((ride(|| tap(&rig, &gate, 0)), debited(&rig, 0)), (Charge::Paid, 250));
 }
 
-/// Sends the validators, in place of each live fare, one that is dated by a clock an hour ahead.
+/// Sends the validators, in place of each fare, one that is dated by a clock an hour ahead.
 struct HourAhead<'a>(&'a Rig);
 
 impl Ledger for HourAhead<'_> {
     async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
         let early = Transfer { expiry: fare.expiry() + HOUR, ..self.0.transfer(Wallet(1), Merchant(0), 250) };
         let early = early.sign(&Wallet(1).key()).into();
-        Ledger::ask(&self.0.client, if now() <= fare.expiry() { &early } else { fare }).await
+        Ledger::ask(&self.0.client, &early).await
     }
 
     async fn can_verify(&self) -> bool {
@@ -111,11 +111,11 @@ fn a_gate_whose_clock_is_an_hour_ahead_gives_no_ride_away() {
 
     // So that the client has heard governance, and only the clock is wrong.
     rig.pay(&rig.fares(1));
-    leave(&rig, 0, &dated(now() - HOUR));
+    leave(&rig, 0, &never_sent(&rig, 0));
     let gate = Gate::open(&rig.shell.path("gate"), HourAhead(&rig), options(&rig)).unwrap();
     let tap = |wallet, may_sign: bool| {
         let sign = |fare: Transfer| {
-            assert!(may_sign, "it signed anew");
+            assert!(may_sign || fare.expiry == protocol::Time(0), "it signed anew");
             Ok(fare.sign(&Wallet(wallet).key()))
         };
         rig.block_on(gate.tap(Wallet(wallet).address(), Amount(250), sign, || panic!("it opened"))).unwrap()
@@ -220,7 +220,29 @@ fn a_fare_that_was_paid_unseen_keeps_its_change_though_the_gate_may_no_longer_ta
         let sign = |fare: Transfer| Ok(fare.sign(&Wallet(wallet).key()));
         ride(|| rig.block_on(gate.tap(Wallet(wallet).address(), Amount(price), sign, || Ok(()))).unwrap())
     };
-    assert_eq!([tap(1, 600), tap(0, 250), tap(0, 250)], [Charge::Refused, Charge::Honoured, Charge::Paid]);
-    let debited = debited(&rig, 0);
-    expected_failure("taps-x1", "left: 850", || assert_eq!(debited, 600));
+    assert_eq!(tap(1, 600), Charge::Refused);
+    assert_eq!(([tap(0, 250), tap(0, 250)], debited(&rig, 0)), ([Charge::Honoured; 2], 600));
+    assert_eq!((tap(0, 250), debited(&rig, 0)), (Charge::Paid, 750));
+}
+
+#[test]
+fn a_card_whose_fare_was_lost_in_a_long_outage_pays_for_its_next_ride() {
+    let rig = Rig::start(1);
+    leave(&rig, 0, &never_sent(&rig, 0));
+    let (gate, mut settled) = (gate_in(&rig, "gate", rig.client.clone()), None);
+    eventually("its shard denies it", || {
+        rig.block_on(gate.ask_after_unsettled(|_, charge| settled = Some(charge))).unwrap();
+        settled == Some(Charge::NeverExecuted)
+    });
+    assert_eq!((ride(|| tap(&rig, &gate, 0)), debited(&rig, 0)), (Charge::Paid, 250));
+}
+
+#[test]
+fn a_stranger_who_shows_a_cards_address_gets_no_withdrawn_fare_sent() {
+    let rig = Rig::start(1);
+    let (fare, gate) = (rig.fare(Wallet(0), Merchant(0), 250), gate_in(&rig, "gate", rig.client.clone()));
+    leave(&rig, 0, &fare);
+    rig.shell.write(&format!("gate/withdrawn/{}", fare.transfer.id()), "");
+    let tap = gate.tap(Wallet(0).address(), Amount(250), |it| Ok(it.sign(&Wallet(1).key())), || panic!("it opened"));
+    assert_eq!((rig.block_on(tap).unwrap(), debited(&rig, 0)), (Charge::Invalid, 0));
 }

@@ -28,9 +28,8 @@ impl Gate {
     }
 
     /// It gives no ride without a receipt.
-    fn strict(rig: &Rig, url: &str, token: &str, trusted: &str) -> Self {
-        let settings = [("RIDGELINE_HONOURS_A_DAY", "0"), ("RIDGELINE_TRUSTED_GATEWAY", trusted)];
-        Self(Service::spawn(Self::command(rig, url, token).envs(settings)))
+    fn strict(rig: &Rig, url: &str, token: &str) -> Self {
+        Self(Service::spawn(Self::command(rig, url, token).env("RIDGELINE_HONOURS_A_DAY", "0")))
     }
 
     fn command(rig: &Rig, url: &str, token: &str) -> Command {
@@ -107,6 +106,14 @@ fn denier() -> String {
     url
 }
 
+/// Under rules 5, nothing proves that a fare never ran.
+fn without_absences() -> Rig {
+    let rig = Rig::opening_with(protocol::Rules::V5, |plan| plan.shards = 1);
+    rig.validators.start_all(&|_| ()).unwrap();
+    rig.wait_ready();
+    rig
+}
+
 pub fn never_sent(rig: &Rig, wallet: u64) -> SignedTransfer {
     Transfer { expiry: now() - 2 * GRACE, ..rig.transfer(Wallet(wallet), Merchant(0), 250) }.sign(&Wallet(wallet).key())
 }
@@ -141,7 +148,7 @@ fn a_fare_that_is_paid_late_opens_the_barrier_once_and_counts_only_for_its_own_a
 
 #[test]
 fn a_card_whose_fare_nobody_can_settle_is_told_so_and_holds_up_no_other() {
-    let rig = Rig::start(1);
+    let rig = without_absences();
     let token = add_token(&rig, "gate", "pay");
     let (_gateway, api) = gateway(&rig, "");
     (0..8).for_each(|wallet| leave(&rig, wallet, &never_sent(&rig, wallet)));
@@ -151,7 +158,7 @@ fn a_card_whose_fare_nobody_can_settle_is_told_so_and_holds_up_no_other() {
     leave(&rig, 8, &damaged);
     fs::write(unsettled(&rig, 9), "damaged").unwrap();
 
-    let mut gate = Gate::strict(&rig, &api.url, &token, "");
+    let mut gate = Gate::strict(&rig, &api.url, &token);
     assert_eq!([gate.tap(0, 250), gate.tap(0, 300), gate.tap(8, 250), gate.tap(9, 250)], [BARRED; 4]);
     leave(&rig, 10, &rig.fare(Wallet(10), Merchant(0), 250));
     assert_eq!(gate.0.line(), "late: paid");
@@ -164,23 +171,26 @@ fn a_card_whose_fare_nobody_can_settle_is_told_so_and_holds_up_no_other() {
 }
 
 #[test]
-fn only_the_gateway_that_the_operator_names_is_believed_that_a_fare_never_ran() {
+fn no_gateway_is_believed_that_a_fare_never_ran() {
     let rig = Rig::stopped(1, |_| ());
-    let (fare, liar) = (never_sent(&rig, 0), denier());
+    let fare = never_sent(&rig, 0);
     leave(&rig, 0, &fare);
-    for trusted in ["", "http://127.0.0.1:1"] {
-        let mut gate = Gate::strict(&rig, &liar, "any", trusted);
-        assert_eq!([gate.tap(0, 250), gate.tap(0, 250)], [BARRED; 2]);
-        assert_eq!(fs::read(unsettled(&rig, 0)).unwrap(), codec::encode(&fare));
-    }
-    let gate = Service::spawn(Gate::command(&rig, &liar, "any").env("RIDGELINE_TRUSTED_GATEWAY", denier()));
-    assert_eq!(gate.line(), "late: never executed");
+    let mut gate = Gate::strict(&rig, &denier(), "any");
+    assert_eq!([gate.tap(0, 250), gate.tap(0, 250)], [BARRED; 2]);
+    assert_eq!(fs::read(unsettled(&rig, 0)).unwrap(), codec::encode(&fare));
 }
 
-/// clients-10.
+#[test]
+fn no_ride_is_given_away_while_a_long_outage_lasts() {
+    let rig = Rig::stopped(1, |_| ());
+    leave(&rig, 0, &never_sent(&rig, 0));
+    let said = Gate::start(&rig, &denier(), "any").tap(0, 250);
+    protocol::fixtures::expected_failure("clients-10", "it says open", || assert!(said == UNKNOWN, "it says {said}"));
+}
+
 #[test]
 fn a_card_whose_fare_was_lost_in_a_long_outage_rides_again_without_the_operator() {
-    let rig = Rig::start(1);
+    let rig = without_absences();
     let token = add_token(&rig, "gate", "pay");
     let (_gateway, api) = gateway(&rig, "");
     leave(&rig, 0, &never_sent(&rig, 0));
@@ -213,7 +223,7 @@ fn a_gateway_that_denies_fares_gets_none_signed_anew_and_only_so_many_rides_a_da
 
 #[test]
 fn a_gate_that_is_refused_gives_no_ride_away_and_has_no_further_card_sign() {
-    let rig = Rig::start(1);
+    let rig = without_absences();
     new_issuer(&rig);
     let (token, limited) = (add_token(&rig, "gate", "pay"), issue(&rig, "gate,m0,100").remove("gate").unwrap().1);
     let (_gateway, api) = gateway(&rig, "");
@@ -241,11 +251,11 @@ fn the_directory_of_the_network_before_a_recovery_is_ignored() {
     let directory = protocol::Directory { version: 9, ..earlier.network.genesis().directory.clone() };
     fs::create_dir_all(rig.shell.path("gate")).unwrap();
     fs::write(rig.shell.path("gate/directory"), codec::encode(&(now(), directory))).unwrap();
-    assert_eq!((Gate::strict(&rig, &api.url, &token, "").ride(0, 250), debited(&rig, 0)), ("open".into(), 250));
+    assert_eq!((Gate::strict(&rig, &api.url, &token).ride(0, 250), debited(&rig, 0)), ("open".into(), 250));
 }
 
 #[test]
-fn a_trusted_gateway_of_another_network_settles_no_fare() {
+fn a_gateway_of_another_network_settles_no_fare() {
     let (ours, other) = (Rig::stopped(1, |_| ()), Rig::start(1));
     let token = add_token(&other, "gate", "pay");
     let _archive = Service::start(&other, "archive");
@@ -255,7 +265,7 @@ fn a_trusted_gateway_of_another_network_settles_no_fare() {
     let look_up = || api.bearing(&token).get(&format!("/v1/transfers/{id}?expiry={expiry}"));
     eventually("it never ran there", || look_up().status == 404);
     leave(&ours, 0, &fare);
-    assert_eq!(Gate::strict(&ours, "http://127.0.0.1:1", &token, &api.url).tap(0, 250), BARRED);
+    assert_eq!(Gate::strict(&ours, &api.url, &token).tap(0, 250), BARRED);
 }
 
 #[test]
@@ -322,13 +332,12 @@ fn a_rider_pays_once_through_unknown_outcomes_and_restarts() {
 
     let never_sent = Transfer { payer: Wallet(4).address(), ..old.transfer.clone() }.sign(&Wallet(4).key());
     thread::sleep((old.transfer.expiry + GRACE).since(now()));
-    let mut deceived = Gate::strict(&rig, &denier(), &token, "");
+    let mut deceived = Gate::strict(&rig, &denier(), &token);
     leave(&rig, 3, &old);
     assert_eq!([deceived.tap(3, 40), deceived.tap(3, 40)], [BARRED; 2]);
     drop(deceived);
 
-    let mut gate =
-        Gate(Service::spawn(Gate::command(&rig, &api.url, &token).env("RIDGELINE_TRUSTED_GATEWAY", &api.url)));
+    let mut gate = Gate::start(&rig, &api.url, &token);
     assert_eq!(gate.0.line(), format!("late: {old_outcome}"));
     leave(&rig, 4, &never_sent);
     assert_eq!(gate.0.line(), "late: never executed");

@@ -4,12 +4,13 @@
 //! unsettled/CARD        the card's signed fare, from before it is sent until it is settled
 //! owed/CARD-AMOUNT-ID   a fare of which that amount is good for a ride, until the barrier has opened for it
 //! honoured/ID           a fare that got its ride without a receipt, for the operator's books
+//! honoured/ID-SUM       an unsettled fare that has got cheaper rides for that sum so far
 //! refused/AMOUNT        a fare of this amount was refused, and none as large has been executed since
 //! withdrawn/ID          an unsettled fare that is sent again only at its card's tap
 //! receipts/ID           every receipt, as `ridgeline verify` reads it
 //! ```
 
-use super::fare::{self, held_until, is_stale};
+use super::fare::{self, held_until, is_stale, price_of};
 use crate::{AnyReceipt, SavedReceipt, lock_folder};
 use protocol::{Address, Amount, Transaction, TransferId};
 use std::fs::{self, File};
@@ -100,9 +101,27 @@ impl Folder {
         set_mark(&self.withdrawal_of(fare), false)
     }
 
-    pub fn owe(&self, fare: &Transaction, amount: Amount) -> io::Result<()> {
-        let owed = Owed { card: fare.signer(), amount: amount.0, id: fare.id() };
-        fs::rename(self.file_of(fare.signer()), self.path_of(&owed))?;
+    /// What it has not been honoured for.
+    pub fn rest_of(&self, fare: &Transaction) -> io::Result<Amount> {
+        if !self.is_withdrawn(fare)? {
+            return Ok(price_of(fare));
+        }
+        let start = format!("{}-", fare.id());
+        let sum_of = |file: &PathBuf| file.file_name()?.to_str()?.strip_prefix(&start)?.parse().ok();
+        let honoured = files_in(&self.honoured)?.iter().filter_map(sum_of).max().unwrap_or(0);
+        Ok(Amount(price_of(fare).0.saturating_sub(honoured)))
+    }
+
+    /// The file for `more` of the fare, and for whatever is owed of it already.
+    fn place_for(&self, fare: &Transaction, more: Amount) -> io::Result<PathBuf> {
+        let (card, id) = (fare.signer(), fare.id());
+        let earlier = self.owed_to(card)?.into_iter().find(|it| it.id == id);
+        let place = self.path_of(&Owed { card, amount: more.0 + earlier.as_ref().map_or(0, |it| it.amount), id });
+        earlier.map_or(Ok(()), |it| fs::rename(self.path_of(&it), &place)).map(|()| place)
+    }
+
+    pub fn owe(&self, fare: &Transaction) -> io::Result<()> {
+        fs::rename(self.file_of(fare.signer()), self.place_for(fare, self.rest_of(fare)?)?)?;
         sync(&self.owed).and_then(|()| sync(&self.unsettled))?;
         set_mark(&self.withdrawal_of(fare), false)
     }
@@ -119,9 +138,17 @@ impl Folder {
         self.withdrawn.join(fare.id().to_string())
     }
 
+    /// If `amount` is not all the rest, the fare stays unsettled.
     pub fn honour(&self, fare: &Transaction, amount: Amount) -> io::Result<()> {
-        save_whole(&self.honoured.join(fare.id().to_string()), &fare.to_bytes())?;
-        self.owe(fare, amount)
+        let (left, bytes) = (self.rest_of(fare)?.0.saturating_sub(amount.0), fare.to_bytes());
+        if left == 0 {
+            save_whole(&self.honoured.join(fare.id().to_string()), &bytes)?;
+            return self.owe(fare);
+        }
+        self.withdraw(fare)?;
+        // Rule 2: in this order, a kill takes nothing from the rider.
+        save_whole(&self.place_for(fare, amount)?, &bytes)?;
+        save_whole(&self.honoured.join(format!("{}-{}", fare.id(), price_of(fare).0 - left)), &bytes)
     }
 
     pub fn honoured_in_a_day(&self) -> io::Result<usize> {

@@ -1,8 +1,9 @@
 //! How a gate reaches the network, and what it can learn there.
 
+use super::is_past_grace;
 use crate::{AnyReceipt, Client, Payment, SavedReceipt, Submission, Unknown, now};
 use protocol::wire::Refusal;
-use protocol::{OperationReceipt, Receipt, Transaction, Verified};
+use protocol::{AbsenceClaim, AttestedAbsence, OperationReceipt, Receipt, Transaction, Verified};
 use serde_json::Value;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -15,7 +16,7 @@ type Proven<R> = Box<(Verified<R>, SavedReceipt<R>)>;
 
 /// A [`Client`], or a gateway as in `examples/gate.rs`.
 pub trait Ledger {
-    /// Sends the fare, or looks it up if it [`is_past_grace`](super::is_past_grace). None leaves it unsettled.
+    /// Sends the fare. If it [`is_past_grace`], looks for its receipt or its absence. None leaves it unsettled.
     fn ask(&self, fare: &Transaction) -> impl Future<Output = Option<Verdict>>;
 
     /// G1: a rider is not charged by a gate that could believe no receipt.
@@ -26,8 +27,8 @@ pub trait Ledger {
 pub enum Verdict {
     Receipt(Proven<Receipt>),
     OperationReceipt(Proven<OperationReceipt>),
-    /// Only from somebody whom the operator trusts for that. If it is a lie, the rider pays twice.
-    NeverExecuted,
+    /// M9.
+    NeverExecuted(Verified<AttestedAbsence>),
     /// Rule 6: the fault is the gate's own, such as its token, its merchant or its clock. It settles nothing.
     Refused,
 }
@@ -40,9 +41,14 @@ pub fn is_refusal(fare: &Transaction, status: u16, body: &Value) -> bool {
     is_turned_away || is_clock_wrong || matches!(body["code"].as_str(), Some("needs-upgrade" | "other-network"))
 }
 
-/// It has no archive, so it settles no fare that is past its grace.
+/// It has no archive, so it finds no receipt that the shard has forgotten.
 impl Ledger for Client {
     async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
+        if is_past_grace(fare)
+            && let Ok(absence) = self.absence(AbsenceClaim::of(fare), PATIENCE).await
+        {
+            return Some(Verdict::NeverExecuted(absence));
+        }
         let why = match fare {
             Transaction::Transfer(signed) => match self.pay(signed.clone(), PATIENCE).await {
                 Payment::Unknown(why) => why,

@@ -16,8 +16,8 @@ use crate::{AnyReceipt, SavedReceipt, now};
 use fare::{is_postdated, is_stale, is_well_signed, penniless_key, price_of};
 use folder::{Credit, Folder};
 use protocol::{
-    AccountOperation, Address, Amount, DEFAULT_LIFETIME, MAX_CARD_HOLD, OperationId, Outcome, SignedOperation,
-    SignedTransfer, Time, Transaction, Transfer, Verified,
+    AbsenceClaim, AccountOperation, Address, Amount, DEFAULT_LIFETIME, MAX_CARD_HOLD, OperationId, Outcome,
+    SignedOperation, SignedTransfer, Time, Transaction, Transfer, Verified,
 };
 use std::io::{self, ErrorKind::InvalidInput};
 use std::path::Path;
@@ -134,6 +134,10 @@ impl<L: Ledger> Gate<L> {
         let _turn = self.turn.lock().await;
         let credit = || self.folder.credit(card, price, held);
         let (mut charge, due) = (Charge::Paid, credit()?.lacking);
+        // A card signs once at each tap.
+        let mut sign = Some(sign);
+        let mut has_key =
+            || sign.take().map_or(Ok(true), |sign| sign(price, LONG_EXPIRED).map(|it| is_well_signed(&it)));
         // Rule 3: nothing new is signed until the card's earlier fare is settled.
         if due > Amount::ZERO && self.folder.file_of(card).try_exists()? {
             // What is in a damaged file may have been paid all the same.
@@ -141,19 +145,23 @@ impl<L: Ledger> Gate<L> {
                 tracing::warn!("{} is damaged", self.folder.file_of(card).display());
                 return Ok(Charge::Barred);
             };
+            // Rule 7: its rider may have paid elsewhere, so no stranger may have it sent.
+            if self.folder.is_withdrawn(&earlier)? && now() <= earlier.expiry() && !has_key()? {
+                return Ok(Charge::Invalid);
+            }
             charge = self.settle_earlier(&earlier, price, due, &probe).await?;
             if matches!(charge, Charge::Unknown | Charge::Barred | Charge::Refused) {
                 return self.leave(&earlier, charge);
             }
-            if price_of(&earlier) == due && credit()?.id().is_none() {
+            if price_of(&earlier) == due && charge != Charge::NeverExecuted && credit()?.id().is_none() {
                 return self.admit(credit()?, charge, open);
             }
         }
         let owed = credit()?;
         if owed.id().is_some() {
-            let has_key = is_well_signed(&sign(price, LONG_EXPIRED)?);
-            return if has_key { self.admit(owed, charge, open) } else { Ok(Charge::Invalid) };
+            return if has_key()? { self.admit(owed, charge, open) } else { Ok(Charge::Invalid) };
         }
+        let Some(sign) = sign else { return Ok(Charge::Unknown) };
         if (self.folder.is_refused(price)? || !self.ledger.can_verify().await)
             && let Some(obstacle) = self.obstacle_to(&probe(owed.lacking)).await?
         {
@@ -209,7 +217,7 @@ impl<L: Ledger> Gate<L> {
         if is_stale(fare) {
             return self.folder.forget(fare).map(|()| Charge::Expired);
         }
-        let (mut amount, mut obstacle) = (price_of(fare), None);
+        let (mut amount, mut obstacle) = (self.folder.rest_of(fare)?, None);
         if self.folder.is_refused(amount.max(price))? || self.folder.is_withdrawn(fare)? {
             obstacle = self.obstacle_to(&probe(amount)).await?;
         }
@@ -225,7 +233,7 @@ impl<L: Ledger> Gate<L> {
         let is_refused = match self.ledger.ask(probe).await {
             Some(Verdict::Receipt(_) | Verdict::OperationReceipt(_)) => false,
             Some(Verdict::Refused) => true,
-            Some(Verdict::NeverExecuted) | None => return Ok(Some(Charge::Unknown)),
+            Some(Verdict::NeverExecuted(_)) | None => return Ok(Some(Charge::Unknown)),
         };
         self.folder.set_refused(price_of(probe), is_refused)?;
         Ok(is_refused.then_some(Charge::Refused))
@@ -246,7 +254,7 @@ impl<L: Ledger> Gate<L> {
                 }
                 return self.folder.set_refused(price_of(fare), true).map(|()| Some(Charge::Refused));
             }
-            Verdict::NeverExecuted => Some(Charge::NeverExecuted),
+            Verdict::NeverExecuted(it) => (it.claim == AbsenceClaim::of(fare)).then_some(Charge::NeverExecuted),
             Verdict::Receipt(proven) => self.take_receipt(fare, &proven)?,
             Verdict::OperationReceipt(proven) => self.take_receipt(fare, &proven)?,
         };
@@ -255,8 +263,7 @@ impl<L: Ledger> Gate<L> {
         if !self.folder.keeps(fare) {
             return Ok(None);
         }
-        if charge == Charge::Paid { self.folder.owe(fare, price_of(fare)) } else { self.folder.forget(fare) }
-            .map(|()| Some(charge))
+        if charge == Charge::Paid { self.folder.owe(fare) } else { self.folder.forget(fare) }.map(|()| Some(charge))
     }
 
     /// None if it is another fare's.

@@ -295,6 +295,7 @@ impl Session {
             | Reply::Snapshot { ticket, .. }
             | Reply::Governance { ticket, .. }
             | Reply::Archived { ticket }
+            | Reply::AbsenceAttested { ticket, .. }
             | Reply::BalanceAttested { ticket, .. }
             | Reply::Refused { ticket, .. } => self.on_answer(OpId(ticket), from, reply, now),
         }

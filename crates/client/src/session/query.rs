@@ -245,6 +245,7 @@ fn request(ticket: u64, question: &Question) -> Request {
         Question::SavedSnapshot(part) => Request::SavedSnapshot { ticket, part },
         Question::Archived(word) => Request::Archived { ticket, word },
         Question::ArchiveReports(own) => Request::ArchiveReports { ticket, own },
+        Question::AttestAbsence(claim) => Request::AttestAbsence { ticket, claim },
         Question::AttestBalance(proof) => Request::AttestBalance { ticket, proof },
         Question::ShortMuster(command) => Request::ShortMuster { ticket, command },
         Question::Witnessed(word) => Request::Witnessed { ticket, word },
@@ -261,6 +262,7 @@ fn answers(reply: &Reply, question: &Question) -> bool {
             | (Question::Hashes(_), Reply::Hashes { .. })
             | (Question::Snapshot(_) | Question::SavedSnapshot(_), Reply::Snapshot { .. })
             | (Question::Archived(_) | Question::Witnessed(_), Reply::Archived { .. })
+            | (Question::AttestAbsence(_), Reply::AbsenceAttested { .. })
             | (Question::AttestBalance(_), Reply::BalanceAttested { .. })
     )
 }

@@ -79,7 +79,7 @@ impl Connector {
     async fn keep_saving(self, client: WeakSender<Command>, mut saved: u64) -> Option<()> {
         loop {
             sleep(SAVE_INTERVAL).await;
-            let client = Client { commands: client.upgrade()? };
+            let client = Client::over(client.upgrade()?);
             let version = client.visit(|driver| driver.session.checkpoint_version()).await.ok()?;
             if std::mem::replace(&mut saved, version) != version
                 && let Err(why) = self.save(&client).await
@@ -90,7 +90,7 @@ impl Connector {
     }
 
     async fn keep_asking(self, client: WeakSender<Command>, contact: Member) -> Option<()> {
-        let handle = || client.upgrade().map(|commands| Client { commands });
+        let handle = || client.upgrade().map(Client::over);
         let mut asked_at = None;
         loop {
             let doubts = handle()?.visit(|driver| driver.session.doubts()).await.ok()?;

@@ -1,5 +1,6 @@
 //! The async face of a [`Session`].
 
+mod absence;
 mod archive_reports;
 mod attesting;
 mod connector;
@@ -29,7 +30,7 @@ use protocol::{
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc::error::TrySendError;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Mutex, mpsc, oneshot};
 
 const QUEUED_COMMANDS: usize = 1 << 16;
 const OF_ITS_KIND: &str = "a session hands out only the kind of reply that was asked for";
@@ -55,6 +56,7 @@ const OF_ITS_KIND: &str = "a session hands out only the kind of reply that was a
 #[derive(Clone)]
 pub struct Client {
     commands: mpsc::Sender<Command>,
+    heard: Arc<Mutex<Option<absence::Heard>>>,
 }
 
 impl Client {
@@ -68,7 +70,11 @@ impl Client {
     fn drive(session: Session, links: net::Links) -> Self {
         let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
         tokio::spawn(Driver::new(session, links).run(inbox));
-        Self { commands }
+        Self::over(commands)
+    }
+
+    fn over(commands: mpsc::Sender<Command>) -> Self {
+        Self { commands, heard: Arc::default() }
     }
 
     /// Dials governance and every shard that it knows of. It then follows their committees even while it is idle.

@@ -1,5 +1,6 @@
 //! Every path, in one list from which both the router and the OpenAPI document are made.
 
+mod absences;
 mod archived_operations;
 mod asking;
 mod balances;
@@ -55,6 +56,7 @@ fn api() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(submissions::submit))
         .routes(routes!(submissions::submit_operation))
         .routes(routes!(transfers::look_up))
+        .routes(routes!(absences::absence))
         .routes(routes!(balances::balance))
         .routes(routes!(balances::reading))
         .routes(routes!(network::genesis))

@@ -3,9 +3,9 @@
 use super::{Archived, FinalRun, FloorCheck, PartId, SignedArchiveReport, SnapshotPart, Witnessed};
 use crate::merkle::Proof;
 use crate::{
-    AccessRole, Address, Anchor, BalanceProof, Directory, Epoch, Floor, Hash, Header, Height, Introduction, Invalid,
-    Process, PublicKey, Reading, Seat, Settlement, ShardId, Signature, SignedCommand, SignedOperation, SignedStatement,
-    SignedTransfer, Time, TransferId, View,
+    AbsenceClaim, AccessRole, Address, Anchor, BalanceProof, Directory, Epoch, Floor, Hash, Header, Height,
+    Introduction, Invalid, Process, PublicKey, Reading, Seat, Settlement, ShardId, Signature, SignedCommand,
+    SignedOperation, SignedStatement, SignedTransfer, Time, TransferId, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -92,6 +92,11 @@ pub enum Request {
         ticket: u64,
         own: Option<Box<SignedArchiveReport>>,
     },
+    /// M9, from rules 6: sign this. Refused as behind until its expiry is closed, and as gone if it may have run.
+    AttestAbsence {
+        ticket: u64,
+        claim: AbsenceClaim,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -167,6 +172,10 @@ pub enum Reply {
     ArchiveReports {
         ticket: u64,
         reports: Vec<SignedArchiveReport>,
+    },
+    AbsenceAttested {
+        ticket: u64,
+        signature: Signature,
     },
 }
 

@@ -58,6 +58,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ),
         ("subscribe", Request::Subscribe { name: 9 }),
         ("short_muster", Request::ShortMuster { ticket: TICKET, command: Box::new(command()) }),
+        ("attest_absence", Request::AttestAbsence { ticket: TICKET, claim: AbsenceClaim::of(&transfer().into()) }),
     ]
 }
 
@@ -103,6 +104,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("snapshot", Reply::Snapshot { ticket: TICKET, part: snapshot_part() }),
         ("refused", Reply::Refused { ticket: TICKET, why: Refusal::Behind }),
         ("archived", Reply::Archived { ticket: TICKET }),
+        ("absence_attested", Reply::AbsenceAttested { ticket: TICKET, signature: key(0).sign(&Hash::ZERO) }),
         ("balance_attested", Reply::BalanceAttested { ticket: TICKET, signature: key(0).sign(&Hash::ZERO) }),
         ("proposed", Reply::Proposed { header: Box::new(header()), settlements: vec![(settlement, proof)] }),
         ("ballot", Reply::Ballot(ballot(Kind::Vote))),

@@ -95,6 +95,7 @@ fn needed_to_ask(request: &Request) -> Option<(u64, AccessRole)> {
         | Request::Archived { .. }
         | Request::ArchiveReports { .. }
         | Request::ShortMuster { .. }
+        | Request::AttestAbsence { .. }
         | Request::Witnessed { .. } => None,
     }
 }
@@ -116,6 +117,7 @@ fn needed_to_see(reply: &Reply) -> Option<(u64, AccessRole)> {
         | Reply::Governance { .. }
         | Reply::Archived { .. }
         | Reply::ArchiveReports { .. }
+        | Reply::AbsenceAttested { .. }
         | Reply::Refused { .. } => None,
     }
 }

@@ -6,7 +6,7 @@ use crate::server::{Asker, Want};
 use crate::{ClientId, Output};
 use chain::Candidate;
 use protocol::wire::{Archived, PartId, Refusal, Reply, Request, SignedArchiveReport, ValidatorState};
-use protocol::{BalanceProof, Entry, Height, Moment, Now, SignedCommand, Transaction, codec};
+use protocol::{AbsenceClaim, BalanceProof, Entry, Height, Moment, Now, SignedCommand, Transaction, codec};
 
 const MAX_SUCCESSIONS: usize = 64;
 const MAX_HASHES: usize = 4096;
@@ -40,6 +40,9 @@ impl Validator {
             }
             Request::Witnessed { ticket, word } => (ticket, self.on_witnessed(client, ticket, &word, now.moment)),
             Request::ShortMuster { ticket, command } => (ticket, self.on_short_muster(client, ticket, &command, now)),
+            Request::AttestAbsence { ticket, claim } => {
+                (ticket, self.on_attest_absence(client, ticket, &claim, now.moment))
+            }
             Request::Status { ticket } => {
                 return self.out.reply(client, Reply::Status { ticket, status: self.status() });
             }
@@ -150,6 +153,21 @@ impl Validator {
         self.clients.afford(client, Work::Attestation, now)?;
         let signature = attest_balance(proof, self.chain(), &self.setup.key)?;
         self.out.reply(client, Reply::BalanceAttested { ticket, signature });
+        Ok(())
+    }
+
+    fn on_attest_absence(
+        &mut self,
+        client: ClientId,
+        ticket: u64,
+        claim: &AbsenceClaim,
+        now: Moment,
+    ) -> Result<(), Refusal> {
+        self.ready(now)?;
+        self.clients.afford(client, Work::Attestation, now)?;
+        self.chain().check_absence(claim)?;
+        let signature = self.setup.key.sign(&claim.digest(&self.chain().committee().scope));
+        self.out.reply(client, Reply::AbsenceAttested { ticket, signature });
         Ok(())
     }
 

@@ -9,7 +9,7 @@ import { Unknown } from "../errors.js";
 import { parseId } from "../hash.js";
 import type { Payment, Submission } from "../outcome.js";
 import { headOf, idOf, type Transaction } from "../transaction.js";
-import { expiryOf, isPastGrace } from "../transfer.js";
+import { expiryOf, isPastGrace, millisOf } from "../transfer.js";
 import { ADVICE, type Charge } from "./charge.js";
 import { cardOf, heldUntil, isPostdated, isStale, isWellSigned, networkOf, priceOf } from "./fare.js";
 import { type Credit, GateState, type GateStore, pathOf } from "./state.js";
@@ -95,7 +95,7 @@ export class BaseGate {
       if (!fare) return owed[0]?.amount;
       // It was signed for what these left of the price.
       const counted = owed.filter((it) => !it.held && heldUntil(fare) === undefined);
-      return counted.reduce((sum, it) => sum + it.amount, priceOf(fare));
+      return counted.reduce((sum, it) => sum + it.amount, await this.#state.restOf(fare));
     });
   }
 
@@ -139,6 +139,10 @@ export class BaseGate {
   async #charge(payer: Payer, card: Address, price: bigint): Promise<Charge> {
     let charge: Charge = "paid";
     let credit = await this.#credit(payer, card, price);
+    const hasKey = async () => {
+      const challenge = { amount: price, lifetimeMs: LONG_EXPIRED_MS - this.#terms.now() };
+      return isWellSigned(await signFare(this.client, this.#terms, payer, challenge));
+    };
     // Rule 3: nothing new is signed until the card's earlier fare is settled.
     const earlier = credit.id ? undefined : await this.#state.fareOf(card);
     if (earlier !== undefined) {
@@ -147,16 +151,16 @@ export class BaseGate {
         this.#terms.warn(`${pathOf(card)} is damaged`);
         return "barred";
       }
+      // Rule 7: its rider may have paid elsewhere, so no stranger may have it sent.
+      const isLive = this.#terms.now() <= millisOf(headOf(earlier).expiry);
+      if (isLive && (await this.#state.isWithdrawn(earlier)) && !(await hasKey())) return "invalid";
       charge = await this.#settleEarlier(earlier, payer, price, credit.lacking);
       if (["unknown", "barred", "refused"].includes(charge)) return this.#leave(earlier, charge);
-      const isOfThisRide = priceOf(earlier) === credit.lacking;
+      const isOfThisRide = priceOf(earlier) === credit.lacking && charge !== "never-executed";
       credit = await this.#credit(payer, card, price);
       if (isOfThisRide && !credit.id) return charge;
     }
-    if (credit.id) {
-      const challenge = { amount: price, lifetimeMs: LONG_EXPIRED_MS - this.#terms.now() };
-      return isWellSigned(await signFare(this.client, this.#terms, payer, challenge)) ? charge : "invalid";
-    }
+    if (credit.id) return (await hasKey()) ? charge : "invalid";
     const amount = credit.lacking;
     const obstacle = await ((await this.#state.isRefused(price)) ? this.#probe(payer, amount) : this.#prepare());
     if (obstacle) return obstacle;
@@ -180,7 +184,7 @@ export class BaseGate {
       if (!(isOutOfReach && (charge === "unknown" || charge === "refused"))) return charge;
     }
     if (isStale(fare, this.#terms.now())) return this.#state.forget(cardOf(fare)).then(() => "expired");
-    const amount = priceOf(fare);
+    const amount = await this.#state.restOf(fare);
     const most = amount > price ? amount : price;
     const wasRefused = (await this.#state.isRefused(most)) || (await this.#state.isWithdrawn(fare));
     const obstacle = wasRefused ? await this.#probe(payer, amount) : undefined;
@@ -230,7 +234,7 @@ export class BaseGate {
     // A tap or the operator may have settled it while the answer was on its way.
     if (!(await this.#state.keeps(fare))) return "unknown";
     const charge = answer.outcome === "done" ? "paid" : answer.outcome;
-    await (charge === "paid" ? this.#state.owe(fare, priceOf(fare)) : this.#state.forget(cardOf(fare)));
+    await (charge === "paid" ? this.#state.owe(fare) : this.#state.forget(cardOf(fare)));
     return charge;
   }
 

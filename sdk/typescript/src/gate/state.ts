@@ -3,6 +3,7 @@
 //     unsettled/CARD        the card's signed fare, from before it is sent until it is settled
 //     owed/CARD-AMOUNT-ID   a fare of which that amount is good for a ride, until the barrier has opened for it
 //     honoured/ID           a fare that got its ride without a receipt, for the operator's books
+//     honoured/ID-SUM       an unsettled fare that has got cheaper rides for that sum so far
 //     refused/AMOUNT        a fare of this amount was refused, and none as large has been executed since
 //     withdrawn/ID          an unsettled fare that is sent again only at its card's tap
 //     receipts/ID           every receipt, as `ridgeline verify` and `client.verifyAny` read it
@@ -10,7 +11,7 @@
 import type { Address } from "../account.js";
 import type { Hex } from "../borsh.js";
 import { decodeTransaction, encodeTransaction, headOf, idOf, type Transaction } from "../transaction.js";
-import { cardOf, heldUntil, isStale } from "./fare.js";
+import { cardOf, heldUntil, isStale, priceOf } from "./fare.js";
 
 const DAY_MS = 86_400_000;
 export const PARTS = ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts"];
@@ -90,9 +91,32 @@ export class GateState {
     if (fare) await this.#setMark(withdrawalOf(fare), false);
   }
 
-  async owe(fare: Transaction, amount: bigint): Promise<void> {
-    const card = cardOf(fare);
-    await this.store.rename(pathOf(card), owedPath({ card, amount, id: idOf(fare) }));
+  /** What it has not been honoured for. */
+  async restOf(fare: Transaction): Promise<bigint> {
+    if (!(await this.isWithdrawn(fare))) return priceOf(fare);
+    const pattern = new RegExp(`^honoured/${idOf(fare)}-(\\d+)$`);
+    const sums = (await this.store.list("honoured")).map((path) => BigInt(pattern.exec(path)?.[1] ?? 0));
+    return priceOf(fare) - (sums.sort((a, b) => Number(b - a))[0] ?? 0n);
+  }
+
+  /** The file for `more` of the fare, and for whatever is owed of it already. */
+  async #placeFor(fare: Transaction, more: bigint): Promise<string> {
+    const id = idOf(fare);
+    const earlier = (await this.#owed()).find((it) => it.id === id);
+    const place = owedPath({ card: cardOf(fare), amount: more + (earlier?.amount ?? 0n), id });
+    if (earlier) await this.store.rename(owedPath(earlier), place);
+    return place;
+  }
+
+  async #owed(): Promise<Owed[]> {
+    return (await this.store.list("owed")).flatMap((path) => {
+      const [, card, amount = "", id = ""] = /^owed\/(\w+)-(\d+)-(\w+)$/.exec(path) ?? [];
+      return card ? { card, amount: BigInt(amount), id } : [];
+    });
+  }
+
+  async owe(fare: Transaction): Promise<void> {
+    await this.store.rename(pathOf(cardOf(fare)), await this.#placeFor(fare, await this.restOf(fare)));
     await this.#setMark(withdrawalOf(fare), false);
   }
 
@@ -104,9 +128,17 @@ export class GateState {
     return this.#has(withdrawalOf(fare));
   }
 
+  /** If `amount` is not all the rest, the fare stays unsettled. */
   async honour(fare: Transaction, amount: bigint): Promise<void> {
-    await this.store.write(`honoured/${idOf(fare)}`, encodeTransaction(fare));
-    await this.owe(fare, amount);
+    const [left, bytes] = [(await this.restOf(fare)) - amount, encodeTransaction(fare)];
+    if (left <= 0n) {
+      await this.store.write(`honoured/${idOf(fare)}`, bytes);
+      return this.owe(fare);
+    }
+    await this.withdraw(fare);
+    // Rule 2: in this order, a kill takes nothing from the rider.
+    await this.store.write(await this.#placeFor(fare, amount), bytes);
+    await this.store.write(`honoured/${idOf(fare)}-${priceOf(fare) - left}`, bytes);
   }
 
   async honouredInADay(): Promise<number> {
@@ -134,13 +166,11 @@ export class GateState {
   /** It drops holds that are stale. */
   async owedTo(card: Address, now: number): Promise<Owed[]> {
     const all: Owed[] = [];
-    for (const path of await this.store.list("owed")) {
-      const [, owner, amount = "", id = ""] = /^owed\/(\w+)-(\d+)-(\w+)$/.exec(path) ?? [];
-      if (owner !== card) continue;
-      const fare = await this.#load(path);
+    for (const owed of (await this.#owed()).filter((it) => it.card === card)) {
+      const fare = await this.#load(owedPath(owed));
       const held = fare && heldUntil(fare) !== undefined ? headOf(fare).account : undefined;
-      if (fare && isStale(fare, now)) await this.store.remove(path);
-      else all.push({ card, amount: BigInt(amount), id, held });
+      if (fare && isStale(fare, now)) await this.store.remove(owedPath(owed));
+      else all.push({ ...owed, held });
     }
     return all;
   }

@@ -1,0 +1,73 @@
+//! M9: has a shard's validators sign that a transaction never ran.
+
+use super::OF_ITS_KIND;
+use crate::{Client, Question, Unknown};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use protocol::wire::{Refusal, Reply};
+use protocol::{
+    AbsenceClaim, AttestedAbsence, Check, Directory, FAULTS, Invalid, QUORUM, Rules, Seat, Verified, Verifier, Zip215,
+};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, timeout};
+
+/// Every gate asks once a second, and governance's state is large.
+const REREAD_AFTER: Duration = Duration::from_secs(5);
+
+/// What governance has last said.
+pub(super) struct Heard {
+    at: Instant,
+    rules: Rules,
+    directory: Arc<Directory>,
+}
+
+impl Client {
+    /// Proves that it never ran and never will, so that it is safe to sign anew. It needs governance, and five validators
+    /// of the account's shard that have followed it since the grace ended. An error says nothing of whether it ran.
+    pub async fn absence(&self, claim: AbsenceClaim, patience: Duration) -> Result<Verified<AttestedAbsence>, Unknown> {
+        let asking = async { self.gather_absence(claim, &*self.attesters(patience).await?, patience).await };
+        timeout(patience, asking).await.unwrap_or(Err(Unknown::TimedOut))
+    }
+
+    async fn attesters(&self, patience: Duration) -> Result<Arc<Directory>, Unknown> {
+        let mut latest = self.heard.lock().await;
+        let heard = match &*latest {
+            Some(heard) if heard.at.elapsed() < REREAD_AFTER => heard,
+            _ => {
+                let state = self.governance(patience).await?.state;
+                latest.insert(Heard { at: Instant::now(), rules: state.rules(), directory: state.directory().clone() })
+            }
+        };
+        // U6: a validator of the last release would close the link.
+        if heard.rules < Rules::V6 { Err(Unknown::Refused(Refusal::PastGrace)) } else { Ok(heard.directory.clone()) }
+    }
+
+    /// Asks all seven at once, so that two which are silent or lie cost no time.
+    async fn gather_absence(
+        &self,
+        claim: AbsenceClaim,
+        directory: &Directory,
+        patience: Duration,
+    ) -> Result<Verified<AttestedAbsence>, Unknown> {
+        let shard = directory.shard_of(&claim.account);
+        let committee = directory.committee(shard).ok_or(Unknown::NoSuchShard(shard))?;
+        let digest = claim.digest(&committee.scope);
+        let signature_of = |seat| async move {
+            let reply = self.ask(shard, seat, Question::AttestAbsence(claim), patience).await?;
+            let Reply::AbsenceAttested { signature, .. } = reply else { unreachable!("{OF_ITS_KIND}") };
+            let holds = Zip215.all_valid(&[Check { key: committee.key(seat), digest, signature }]);
+            holds.then_some((seat, signature)).ok_or(Unknown::BadAnswer(Invalid::BadSignature))
+        };
+        let mut answers: FuturesUnordered<_> = Seat::all().map(signature_of).collect();
+        let (mut signatures, mut failures) = (Vec::new(), 0);
+        while signatures.len() < QUORUM {
+            match answers.next().await.expect("five sign, or three fail") {
+                Ok(signature) => signatures.push(signature),
+                Err(why) if failures == FAULTS => return Err(why),
+                Err(_) => failures += 1,
+            }
+        }
+        signatures.sort_unstable_by_key(|&(seat, _)| seat);
+        AttestedAbsence { claim, signatures }.verify(directory, &Zip215).map_err(Unknown::BadAnswer)
+    }
+}

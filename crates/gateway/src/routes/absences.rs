@@ -1,0 +1,54 @@
+//! M9: the validators' word that a transfer or an operation never ran.
+
+use crate::Gateway;
+use crate::access::Caller;
+use crate::extract::{Path, Patience, Query, Wait};
+use crate::grant::Scope;
+use crate::json::{Address, Bytes, TransferId};
+use crate::problem::Problem;
+use archive::calendar;
+use axum::Json;
+use axum::extract::State;
+use protocol::AbsenceClaim;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Expiry {
+    /// That of the transfer or the operation itself.
+    #[param(format = DateTime)]
+    expiry: String,
+}
+
+/// Five validators' signatures of the network, the account, the id and the expiry.
+#[derive(Serialize, ToSchema)]
+pub struct AttestedAbsence {
+    bytes: Bytes,
+}
+
+/// Prove that an account's transfer or operation was never executed, and never will be
+///
+/// Ask once its grace is over. Check that all four parts of the claim are those of what was signed. It needs no archive.
+/// Scope: `pay`, or the account's `history`.
+#[utoipa::path(get, path = "/v1/accounts/{address}/absences/{id}", tag = "pay", security(("token" = [])),
+    params(("address" = Address, Path), ("id" = TransferId, Path), Expiry, Wait),
+    responses(
+        (status = 200, description = "It is safe to sign anew", body = AttestedAbsence),
+        (status = 504, description = "`unknown`: it may have run, or may yet, or fewer than five validators can tell"),
+    ))]
+pub async fn absence(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    Path((Address(account), TransferId(id))): Path<(Address, TransferId)>,
+    Query(Expiry { expiry }): Query<Expiry>,
+    Patience(patience): Patience,
+) -> Result<Json<AttestedAbsence>, Problem> {
+    if !caller.may(Scope::History(Some(account))) {
+        caller.require(Scope::Pay)?;
+    }
+    let expiry = calendar::parse(&expiry).map_err(|why| Problem::malformed("expiry", why))?;
+    let claim = AbsenceClaim { network: gateway.genesis.network, account, id, expiry };
+    Ok(Json(AttestedAbsence { bytes: Bytes::of(&*gateway.reader.absence(claim, patience).await?) }))
+}
