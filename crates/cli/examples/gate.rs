@@ -8,6 +8,7 @@
 //! rules of "One ride, one charge" (docs/gateway.md) are in `client::gate`. This file reaches a gateway for it, and
 //! verifies the answers. It adds `directory` to the gate's folder, so that it can start while governance is down.
 //!
+//! `RIDGELINE_TILL` is the number of a demo wallet, from which it gives back fares that got no ride.
 //! `RIDGELINE_HONOURS_A_DAY` is how many rides it may give for fares that nobody can settle.
 
 use anyhow::{Context, Result, bail, ensure};
@@ -86,6 +87,9 @@ fn main() -> Result<()> {
     options.reference = "gate-17".parse().map_err(anyhow::Error::msg)?;
     if let Some(count) = setting("RIDGELINE_HONOURS_A_DAY") {
         options.honours_a_day = count.parse().context("RIDGELINE_HONOURS_A_DAY must be a whole number")?;
+    }
+    if let Some(wallet) = setting("RIDGELINE_TILL") {
+        options.till = Some(SecretKey::derived("wallet", wallet.parse().context("RIDGELINE_TILL must be a number")?));
     }
     // Ahead of the first rider. A new gate can charge nobody before that, so it tries harder, and again at each tap.
     let (tries, wait_ms) = if trust.directory.is_some() { (1, REFRESH_WAIT_MS) } else { (10, WAIT_MS) };

@@ -5,6 +5,7 @@
 // Each line of input is a tap: a demo wallet's number, and the fare. Each line of output is what the gate does. The
 // rules of "One ride, one charge" (docs/gateway.md) are in the SDK's `Gate`.
 //
+// RIDGELINE_TILL is the number of a demo wallet, from which it gives back fares that got no ride.
 // RIDGELINE_HONOURS_A_DAY is how many rides it may give for fares that nobody can settle.
 
 import fs from "node:fs";
@@ -22,11 +23,12 @@ if (!url || !genesisFile || !folder || !merchant || !bearer) {
   console.error("usage: RIDGELINE_TOKEN=… gate GATEWAY_URL GENESIS_FILE STATE_FOLDER MERCHANT_ADDRESS");
   process.exit(2);
 }
-const honours = process.env.RIDGELINE_HONOURS_A_DAY;
+const { RIDGELINE_HONOURS_A_DAY: honours, RIDGELINE_TILL: till } = process.env;
 const genesis = genesisFromJson(fs.readFileSync(genesisFile, "utf8"));
 const gate = new Gate(genesis, {
   gateways: url,
   honoursADay: honours ? Number(honours) : undefined,
+  till: till ? Wallet.demo(genesis, "wallet", Number(till)) : undefined,
   bearer,
   folder,
   merchant,

@@ -3,13 +3,14 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { renameSync, writeFileSync } from "node:fs";
+import { readdirSync, renameSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { dirname, join } from "node:path";
 import { text } from "node:stream/consumers";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { fileURLToPath } from "node:url";
+import { isDeepStrictEqual } from "node:util";
 import { AttestedAbsence } from "../src/absence.js";
 import * as sdk from "../src/index.js";
 import { BINARY, eventually, Network, PATIENT } from "./processes.js";
@@ -29,11 +30,18 @@ interface Kept {
   damaged?: boolean;
   earlier_network?: boolean;
 }
-type Fault = { answer: string | null; passes_on?: boolean; only_above?: number };
+type Fault = { answer: string | null; passes_on?: boolean; only_above?: number; only_from?: number };
 type Tap = { tap: number; price: number; told: string };
 type Step =
-  Fault | Tap | { idle: true } | { late: string } | { restart: true; disk_is_full?: boolean; honours_a_day?: number };
-type Ride = { absences?: string; folder: Kept[]; steps: Step[]; charged: number[] };
+  | Fault
+  | Tap
+  | { idle: true }
+  | { late: string }
+  | { pays_elsewhere: number; price: number }
+  | { until_charged: number[] }
+  | { until_receipts: number }
+  | { restart: true; disk_is_full?: boolean; honours_a_day?: number };
+type Ride = { absences?: string; till?: number; folder: Kept[]; steps: Step[]; charged: number[] };
 
 const network = new Network();
 let [url, token, wallets] = ["", "", 0];
@@ -63,12 +71,18 @@ async function absence(kind: string | undefined, path: string, id: string): Prom
 }
 
 /** While there is a fault, it gives that answer to every request, or to each fare above an amount. */
-async function proxy(context: TestContext, fault: () => Fault, absences?: string): Promise<string> {
+async function proxy(
+  context: TestContext,
+  fault: () => Fault & { payer?: string },
+  absences?: string,
+): Promise<string> {
   const server = createServer(async (request, reply) => {
     const [{ passes_on, only_above = 0, ...given }, sent] = [fault(), await text(request).catch(() => "")];
-    const amount =
-      sent && sdk.decode(sdk.SignedTransfer, Buffer.from(JSON.parse(sent).bytes, "base64")).transfer.amount;
-    const answer = only_above > 0 && Number(amount) <= only_above ? null : given.answer;
+    const fare = sent
+      ? sdk.decode(sdk.SignedTransfer, Buffer.from(JSON.parse(sent).bytes, "base64")).transfer
+      : undefined;
+    const isCheap = only_above > 0 && Number(fare?.amount ?? 0) <= only_above;
+    const answer = isCheap || (given.payer && given.payer !== fare?.payer) ? null : given.answer;
     const passOn = async () => {
       const [path, id] = /^.*\/absences\/(\w+).*$/.exec(request.url ?? "") ?? [];
       if (path && id) return absence(absences, path, id);
@@ -89,18 +103,26 @@ async function proxy(context: TestContext, fault: () => Fault, absences?: string
 async function play(
   context: TestContext,
   program: string[],
-  { absences, folder, steps, charged }: Ride,
+  { absences, till, folder, steps, charged }: Ride,
 ): Promise<void> {
   const [first, bystander] = [wallets, 3];
   wallets += bystander + 1;
   const wallet = (card: number) => sdk.Wallet.demo(client.genesis, "wallet", first + card);
   const [to, state] = [sdk.Wallet.demo(client.genesis, "merchant", 0).address, join(network.folder, `gate-${first}`)];
   let fault: Fault = { answer: null };
-  const command = [...program, await proxy(context, () => fault, absences), "network/genesis.json", state, to];
+  const payer = () => (fault.only_from === undefined ? undefined : wallet(fault.only_from).address);
+  const command = [
+    ...program,
+    await proxy(context, () => ({ ...fault, payer: payer() }), absences),
+    "network/genesis.json",
+    state,
+    to,
+  ];
   // A fare fits in one block of the disk, and its receipt does not.
   const start = (blocks = "unlimited", honours = 1000) =>
     network.spawn("sh", ["-c", `trap "" XFSZ; ulimit -f ${blocks}; exec "$0" "$@"`, ...command], {
       RIDGELINE_TOKEN: token,
+      RIDGELINE_TILL: till === undefined ? "" : `${first + till}`,
       RIDGELINE_HONOURS_A_DAY: `${honours}`,
     });
   let gate = start();
@@ -135,6 +157,14 @@ async function play(
       while ((await gate.line()) !== "late: declined");
     }
   };
+  const pay = async (card: number, price: number) => {
+    const fare = await client.sign(wallet(card), { to, amount: BigInt(price), lifetimeMs: 110_000 });
+    assert.equal((await client.pay(fare, PATIENT)).outcome, "paid");
+  };
+  const debited = async (card: number) =>
+    10_000 - Number((await client.balance(wallet(card).address, PATIENT)).balance);
+  const charges = () => Promise.all(charged.map((_, card) => debited(card)));
+  const receipts = () => readdirSync(join(state, "receipts")).length;
 
   await tap({ tap: bystander, price: 1, told: "open" });
   for (const kept of folder) await keep(kept);
@@ -143,18 +173,19 @@ async function play(
     else if ("tap" in step) await tap(step);
     else if ("idle" in step) await idle();
     else if ("late" in step) while ((await gate.line()) !== `late: ${step.late}`);
-    else {
+    else if ("pays_elsewhere" in step) await pay(step.pays_elsewhere, step.price);
+    else if ("until_receipts" in step) await eventually("it has the receipts", () => receipts() >= step.until_receipts);
+    else if ("until_charged" in step) {
+      await eventually("it is given back", async () => isDeepStrictEqual(await charges(), step.until_charged));
+    } else {
       await gate.stop("SIGKILL");
       gate = start(step.disk_is_full ? "1" : undefined, step.honours_a_day);
     }
   }
   await gate.stop();
   // After another payment in the one shard, so that the balances include all that is final by now.
-  const last = await client.sign(wallet(bystander), { to, amount: 1n, lifetimeMs: 110_000 });
-  assert.equal((await client.pay(last, PATIENT)).outcome, "paid");
-  const debited = async (card: number) =>
-    10_000 - Number((await client.balance(wallet(card).address, PATIENT)).balance);
-  assert.deepEqual(await Promise.all(charged.map((_, card) => debited(card))), charged);
+  await pay(bystander, 1);
+  assert.deepEqual(await charges(), charged);
 }
 
 /** The first rider has signed when the answer comes. After a refusal, the second signs nothing. */

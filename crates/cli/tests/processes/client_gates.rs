@@ -172,10 +172,12 @@ fn a_mended_entry_gate_makes_a_hold_of_48_hours_that_fits_any_clock_that_takes_i
     assert_eq!(ride(|| rig.block_on(gate.tap_card(card, Amount(900), sign, |_| Ok(()))).unwrap()), Charge::Paid);
 }
 
-#[test]
-fn a_rider_who_walks_to_another_gate_after_unknown_pays_once() {
+/// Returns the first gate, once it has learnt what became of its fare.
+fn walk_to_another_gate(till: Option<SecretKey>) -> (Rig, Gate<Client>) {
     let rig = Rig::start(1);
-    let [first, second] = ["first", "second"].map(|folder| gate_in(&rig, folder, rig.client.clone()));
+    let first =
+        Gate::open(&rig.shell.path("first"), rig.client.clone(), GateOptions { till, ..options(&rig) }).unwrap();
+    let second = gate_in(&rig, "second", rig.client.clone());
     rig.send(&[rig.fare(Wallet(1), Merchant(1), 1)], DEADLINE).finish();
     seats_of(SHARD).skip(4).for_each(|id| rig.validators.pause(id).unwrap());
     assert_eq!(tap(&rig, &first, 0), Charge::Unknown);
@@ -186,6 +188,22 @@ fn a_rider_who_walks_to_another_gate_after_unknown_pays_once() {
         rig.block_on(first.ask_after_unsettled(|_, _| is_settled = true)).unwrap();
         is_settled
     });
+    (rig, first)
+}
+
+#[test]
+fn a_rider_who_walks_to_another_gate_after_unknown_pays_once() {
+    let (rig, first) = walk_to_another_gate(Some(Wallet(2).key()));
+    eventually("the first fare is given back", || {
+        rig.block_on(first.ask_after_unsettled(|_, _| ())).unwrap();
+        std::fs::read_dir(rig.shell.path("first/owed")).unwrap().next().is_none()
+    });
+    assert_eq!([0, 2].map(|wallet| debited(&rig, wallet)), [250; 2]);
+}
+
+#[test]
+fn a_rider_who_walks_away_from_a_gate_without_a_till_pays_once() {
+    let (rig, _) = walk_to_another_gate(None);
     expected_failure("K2", "paid at both gates", || assert_eq!(debited(&rig, 0), 250, "paid at both gates"));
 }
 

@@ -6,13 +6,14 @@
 //! honoured/ID           a fare that got its ride without a receipt, for the operator's books
 //! honoured/ID-SUM       an unsettled fare that has got cheaper rides for that sum so far
 //! refused/AMOUNT        a fare of this amount was refused, and none as large has been executed since
+//! returning/ID          the till's transfer that gives back what is owed of that fare, until it is settled
 //! withdrawn/ID          an unsettled fare that is sent again only at its card's tap
 //! receipts/ID           every receipt, as `ridgeline verify` reads it
 //! ```
 
-use super::fare::{self, held_until, is_stale, price_of};
-use crate::{AnyReceipt, SavedReceipt, lock_folder};
-use protocol::{Address, Amount, Transaction, TransferId};
+use super::fare::{self, held_until, is_past_grace, is_stale, price_of};
+use crate::{AnyReceipt, SavedReceipt, lock_folder, now};
+use protocol::{Address, Amount, NetworkId, Transaction, TransferId};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -27,14 +28,15 @@ pub(super) struct Folder {
     refused: PathBuf,
     withdrawn: PathBuf,
     receipts: PathBuf,
+    returning: PathBuf,
     _lock: File,
 }
 
 /// A file of `owed/`.
-struct Owed {
+pub(super) struct Owed {
     card: Address,
-    amount: u64,
-    id: TransferId,
+    pub amount: u64,
+    pub id: TransferId,
 }
 
 /// What a card has paid already toward one ride.
@@ -57,12 +59,14 @@ impl Folder {
     pub fn open(path: &Path) -> io::Result<Self> {
         let path = &std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|it| !it.exists()).count();
-        let folders = ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts"].map(|name| path.join(name));
+        let folders = ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts", "returning"]
+            .map(|name| path.join(name));
         folders.iter().try_for_each(fs::create_dir_all)?;
         // A new folder outlasts a power cut only once the one that names it is synced.
         path.ancestors().take(missing + 1).try_for_each(sync)?;
-        let [unsettled, owed, honoured, refused, withdrawn, receipts] = folders;
-        Ok(Self { unsettled, owed, honoured, refused, withdrawn, receipts, _lock: lock_folder(path, Duration::ZERO)? })
+        let [unsettled, owed, honoured, refused, withdrawn, receipts, returning] = folders;
+        let _lock = lock_folder(path, Duration::ZERO)?;
+        Ok(Self { unsettled, owed, honoured, refused, withdrawn, receipts, returning, _lock })
     }
 
     pub fn file_of(&self, card: Address) -> PathBuf {
@@ -181,6 +185,8 @@ impl Folder {
         let mut usable = Vec::new();
         for owed in self.owed_to(card)? {
             match load(&self.path_of(&owed)).filter(|fare| held_until(fare).is_some()) {
+                // Rule 8: once nobody can tell whether it was given back, the operator bears that risk.
+                _ if load(&self.return_of(owed.id)).is_some_and(|back| !is_past_grace(&back)) => {}
                 Some(hold) if is_stale(&hold) => remove(&self.path_of(&owed))?,
                 Some(hold) if held.is_some_and(|account| account != hold.account()) => {}
                 hold if owed.amount == price.0 || (held.is_none() && hold.is_none()) => usable.push(owed),
@@ -207,11 +213,54 @@ impl Folder {
         sync(&self.owed)
     }
 
+    /// Rule 8: what is owed of expired fares that are proven paid, each with the account that paid.
+    pub fn unclaimed(&self, network: NetworkId) -> io::Result<Vec<(Owed, Address)>> {
+        let with_account = |owed: Owed| {
+            let fare = load(&self.path_of(&owed)).filter(|it| it.id() == owed.id && it.network() == network)?;
+            let receipt = fs::read(self.receipts.join(owed.id.to_string())).ok()?;
+            let is_paid = serde_json::from_slice::<serde_json::Value>(&receipt).ok()?["summary"]["outcome"] == "paid";
+            let is_due = is_paid && fare.expiry() < now() && !self.return_of(owed.id).try_exists().ok()?;
+            is_due.then(|| (owed, fare.account()))
+        };
+        Ok(self.owed_from("")?.into_iter().filter_map(with_account).collect())
+    }
+
+    /// Each with the id of its fare.
+    pub fn returns(&self) -> io::Result<Vec<(TransferId, Transaction)>> {
+        let read =
+            |file: &PathBuf| file.file_name()?.to_str()?.parse().ok().zip(load(file).filter(fare::is_well_signed));
+        Ok(files_in(&self.returning)?.iter().filter_map(read).collect())
+    }
+
+    /// Unless the card has had its ride meanwhile.
+    pub fn begin_return(&self, owed: &Owed, back: &Transaction) -> io::Result<bool> {
+        if !self.path_of(owed).try_exists()? {
+            return Ok(false);
+        }
+        save_whole(&self.return_of(owed.id), &back.to_bytes()).map(|()| true)
+    }
+
+    pub fn end_return(&self, fare: TransferId, is_paid: bool) -> io::Result<()> {
+        if is_paid && let Some(owed) = self.owed_from("")?.iter().find(|it| it.id == fare) {
+            remove(&self.path_of(owed))?;
+        }
+        set_mark(&self.return_of(fare), false)
+    }
+
+    fn return_of(&self, fare: TransferId) -> PathBuf {
+        self.returning.join(fare.to_string())
+    }
+
     fn owed_to(&self, card: Address) -> io::Result<Vec<Owed>> {
-        let start = format!("{card}-");
+        self.owed_from(&format!("{card}-"))
+    }
+
+    /// Those whose names begin with `start`.
+    fn owed_from(&self, start: &str) -> io::Result<Vec<Owed>> {
         let parse = |file: &PathBuf| {
-            let (amount, id) = file.file_name()?.to_str()?.strip_prefix(&start)?.split_once('-')?;
-            Some(Owed { card, amount: amount.parse().ok()?, id: id.parse().ok()? })
+            let (card, rest) = file.file_name()?.to_str().filter(|name| name.starts_with(start))?.split_once('-')?;
+            let (amount, id) = rest.split_once('-')?;
+            Some(Owed { card: card.parse().ok()?, amount: amount.parse().ok()?, id: id.parse().ok()? })
         };
         Ok(files_in(&self.owed)?.iter().filter_map(parse).collect())
     }

@@ -33,6 +33,12 @@ pub enum Verdict {
     Refused,
 }
 
+impl Verdict {
+    pub(super) fn is_receipt(&self) -> bool {
+        matches!(self, Self::Receipt(_) | Self::OperationReceipt(_))
+    }
+}
+
 /// Rule 6: whether this answer to `fare`, by a gateway or a proxy, lays the fault with the gate. `body` is null unless it is JSON.
 pub fn is_refusal(fare: &Transaction, status: u16, body: &Value) -> bool {
     let is_clock_wrong = matches!(body["reason"].as_str(), Some("too-early" | "past-grace")) && now() <= fare.expiry();

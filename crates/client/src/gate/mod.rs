@@ -5,6 +5,7 @@ mod fare;
 mod folder;
 mod ledger;
 mod options;
+mod till;
 
 pub use charge::Charge;
 pub use fare::{Card, HoldTerms, is_past_grace};
@@ -22,6 +23,7 @@ use protocol::{
 use std::io::{self, ErrorKind::InvalidInput};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
 use tokio::sync::Mutex;
 
 /// Rule 2: the expiry of a fare that only shows who has the card's key. No shard can execute it.
@@ -35,6 +37,8 @@ pub struct Gate<L> {
     /// Whoever changes the folder holds it: a tap from start to end, and a late answer for a moment.
     turn: Mutex<()>,
     rounds: AtomicUsize,
+    /// Whoever gives money back holds it, so that no answer is taken for a later return's.
+    till_paused_until: Mutex<Instant>,
 }
 
 impl<L: Ledger> Gate<L> {
@@ -43,7 +47,8 @@ impl<L: Ledger> Gate<L> {
         if options.hold.as_ref().is_some_and(|hold| hold.lasts.is_zero() || hold.lasts > MAX_CARD_HOLD) {
             return Err(io::Error::new(InvalidInput, "a hold lasts up to 48 hours"));
         }
-        Ok(Self { ledger, options, folder: Folder::open(folder)?, turn: Mutex::default(), rounds: 0.into() })
+        let (folder, till_paused_until) = (Folder::open(folder)?, Instant::now().into());
+        Ok(Self { ledger, options, folder, turn: Mutex::default(), rounds: 0.into(), till_paused_until })
     }
 
     /// Charges the card at most once for this ride. `sign` has the card sign, and `open` opens the barrier. If that
@@ -97,11 +102,13 @@ impl<L: Ledger> Gate<L> {
         if may_leave { "out of service, use another gate".into() } else { charge.to_string() }
     }
 
-    /// Asks after the unsettled fares, and tells `settled` of each that it settles. Call it every second, beside the taps.
-    /// Those past their grace take turns, since the others must be asked after while their shards still remember them.
+    /// Asks after the unsettled fares, and tells `settled` of each that it settles. It also works the till. Call it
+    /// every second, beside the taps. Those past their grace take turns, since the others must be asked after while their
+    /// shards still remember them.
     pub async fn ask_after_unsettled(&self, mut settled: impl FnMut(&Transaction, Charge)) -> io::Result<()> {
         let (old, young): (Vec<_>, Vec<_>) = self.folder.unsettled()?.into_iter().partition(is_past_grace);
-        for fare in young.iter().chain(old.get(self.rounds.fetch_add(1, Relaxed) % old.len().max(1))) {
+        let round = self.rounds.fetch_add(1, Relaxed);
+        for fare in young.iter().chain(old.get(round % old.len().max(1))) {
             if !self.may_ask_after(fare)? {
                 continue;
             }
@@ -111,7 +118,7 @@ impl<L: Ledger> Gate<L> {
             drop(turn);
             charge.into_iter().filter(|&it| it != Charge::Refused).for_each(|charge| settled(fare, charge));
         }
-        Ok(())
+        self.give_back(round).await
     }
 
     /// While its card is not there. Of a damaged fare, "never executed" would be the answer to another question.
@@ -246,19 +253,18 @@ impl<L: Ledger> Gate<L> {
 
     /// None if it settles nothing.
     fn record(&self, fare: &Transaction, verdict: Verdict) -> io::Result<Option<Charge>> {
-        let charge = match verdict {
-            Verdict::Refused => {
-                // Otherwise it would be charged when its time comes, long after its rider has left.
-                if is_postdated(fare) && self.folder.keeps(fare) {
-                    self.folder.withdraw(fare)?;
-                }
-                return self.folder.set_refused(price_of(fare), true).map(|()| Some(Charge::Refused));
+        if let Verdict::Refused = verdict {
+            // Otherwise it would be charged when its time comes, long after its rider has left.
+            if is_postdated(fare) && self.folder.keeps(fare) {
+                self.folder.withdraw(fare)?;
             }
-            Verdict::NeverExecuted(it) => (it.claim == AbsenceClaim::of(fare)).then_some(Charge::NeverExecuted),
-            Verdict::Receipt(proven) => self.take_receipt(fare, &proven)?,
-            Verdict::OperationReceipt(proven) => self.take_receipt(fare, &proven)?,
-        };
-        let Some(charge) = charge else { return Ok(None) };
+            return self.folder.set_refused(price_of(fare), true).map(|()| Some(Charge::Refused));
+        }
+        let Some(charge) = self.outcome(fare, &verdict) else { return Ok(None) };
+        // An older one was only looked up, which shows nothing of what the gate may submit.
+        if verdict.is_receipt() && !is_past_grace(fare) {
+            self.folder.set_refused(price_of(fare), false)?;
+        }
         // A tap or the operator may have settled it while the answer was on its way.
         if !self.folder.keeps(fare) {
             return Ok(None);
@@ -266,30 +272,32 @@ impl<L: Ledger> Gate<L> {
         if charge == Charge::Paid { self.folder.owe(fare) } else { self.folder.forget(fare) }.map(|()| Some(charge))
     }
 
-    /// None if it is another fare's.
+    /// None unless it is a proof, and of this fare.
+    fn outcome(&self, fare: &Transaction, verdict: &Verdict) -> Option<Charge> {
+        match verdict {
+            Verdict::Refused => None,
+            Verdict::NeverExecuted(it) => (it.claim == AbsenceClaim::of(fare)).then_some(Charge::NeverExecuted),
+            Verdict::Receipt(proven) => self.take_receipt(fare, proven),
+            Verdict::OperationReceipt(proven) => self.take_receipt(fare, proven),
+        }
+    }
+
     fn take_receipt<R: AnyReceipt>(
         &self,
         fare: &Transaction,
         (receipt, saved): &(Verified<R>, SavedReceipt<R>),
-    ) -> io::Result<Option<Charge>> {
-        let settlement = R::settled(receipt);
-        if settlement.id != fare.id() {
-            return Ok(None);
-        }
+    ) -> Option<Charge> {
+        let settlement = Some(R::settled(receipt)).filter(|it| it.id == fare.id())?;
         // Rule 2: the rider has paid, with or without this copy.
         if let Err(why) = self.folder.keep_receipt(settlement.id, saved) {
             tracing::warn!("the receipt of {} cannot be kept: {why}", settlement.id);
         }
-        // An older one was only looked up, which shows nothing of what the gate may submit.
-        if !is_past_grace(fare) {
-            self.folder.set_refused(price_of(fare), false)?;
-        }
-        Ok(Some(match settlement.outcome {
+        Some(match settlement.outcome {
             Outcome::Paid(_) | Outcome::Done => Charge::Paid,
             Outcome::Expired => Charge::Expired,
             Outcome::Declined => Charge::Declined,
             Outcome::Denied(_) => Charge::Denied,
-        }))
+        })
     }
 
     /// Rule 5: paid or lost, one signed fare gets one ride, so nobody's word is needed.

@@ -4,7 +4,7 @@ use super::{Card, HoldTerms};
 use crate::{new_operation, now, random_nonce};
 use protocol::{
     AccountAction, AccountOperation, Address, Amount, Authorize, Debit, Leg, MAX_CARD_HOLD, MAX_LIFETIME, NetworkId,
-    Reference, Time, Transfer,
+    Reference, SecretKey, Time, Transfer,
 };
 
 pub struct GateOptions {
@@ -15,11 +15,13 @@ pub struct GateOptions {
     pub honours_a_day: usize,
     /// With these, [`Gate::tap_card`](super::Gate::tap_card) holds the price, and does not debit it.
     pub hold: Option<HoldTerms>,
+    /// Rule 8: the key of an account with a little money, from which the gate gives back fares that got no ride.
+    pub till: Option<SecretKey>,
 }
 
 impl GateOptions {
     pub fn new(network: NetworkId, merchant: Address) -> Self {
-        Self { network, merchant, reference: Reference::default(), honours_a_day: 1000, hold: None }
+        Self { network, merchant, reference: Reference::default(), honours_a_day: 1000, hold: None, till: None }
     }
 
     pub(super) fn transfer(&self, payer: Address, amount: Amount, expiry: Time) -> Transfer {

@@ -13,14 +13,16 @@ import { expiryOf, isPastGrace, millisOf } from "../transfer.js";
 import { ADVICE, type Charge } from "./charge.js";
 import { cardOf, heldUntil, isPostdated, isStale, isWellSigned, networkOf, priceOf } from "./fare.js";
 import { type Credit, GateState, type GateStore, pathOf } from "./state.js";
-import { type GateTerms, MAX_HOLD_MS, type Payer, penniless, pinned, signFare } from "./terms.js";
+import { type FullTerms, type GateTerms, MAX_HOLD_MS, type Payer, penniless, pinned, signFare } from "./terms.js";
+import { Till } from "./till.js";
 
 /** Rule 2: the expiry of a fare that only shows who has the card's key. It is in 1970, so no shard can execute it. */
 const LONG_EXPIRED_MS = 86_400_000;
 
 /** A fare gate on any store. A restart needs no code of its own. */
 export class BaseGate {
-  readonly #terms: GateTerms & Required<Pick<GateTerms, "patienceMs" | "honoursADay" | "warn" | "now">>;
+  readonly #terms: FullTerms;
+  readonly #till: Till;
   readonly #state: GateState;
   #rounds = 0;
 
@@ -35,6 +37,7 @@ export class BaseGate {
     if (hold) [hold.key, ...(hold.otherPayees ?? [])].forEach(parseAddress);
     this.#terms = { ...terms, merchant: parseAddress(terms.merchant), patienceMs, honoursADay, warn, now };
     this.#state = new GateState(store);
+    this.#till = new Till(client, store, this.#state, this.#terms);
   }
 
   /**
@@ -70,8 +73,8 @@ export class BaseGate {
   }
 
   /**
-   * Asks after the unsettled fares, and yields each that it settles. Call it every second, beside the taps. Those past
-   * their grace take turns, since the others must be asked after while their shards still remember them.
+   * Asks after the unsettled fares, and yields each that it settles. It also works the till. Call it every second, beside
+   * the taps. Those past their grace take turns, since the others must be asked after while their shards still remember them.
    */
   async *askAfterUnsettled(): AsyncGenerator<{ fare: Transaction; charge: Charge }> {
     await this.store.inTurn(() => this.#keepCheckpoint());
@@ -84,6 +87,7 @@ export class BaseGate {
       const charge = await this.store.inTurn(() => this.#record(fare, answer));
       if (charge !== "unknown" && charge !== "refused") yield { fare, charge };
     }
+    await this.#till.giveBack(this.#rounds);
   }
 
   /** The price of a fare of this key's that is unsettled, or that it has not had its ride for. */

@@ -5,16 +5,18 @@
 //     honoured/ID           a fare that got its ride without a receipt, for the operator's books
 //     honoured/ID-SUM       an unsettled fare that has got cheaper rides for that sum so far
 //     refused/AMOUNT        a fare of this amount was refused, and none as large has been executed since
+//     returning/ID          the till's transfer that gives back what is owed of that fare, until it is settled
 //     withdrawn/ID          an unsettled fare that is sent again only at its card's tap
 //     receipts/ID           every receipt, as `ridgeline verify` and `client.verifyAny` read it
 
 import type { Address } from "../account.js";
 import type { Hex } from "../borsh.js";
 import { decodeTransaction, encodeTransaction, headOf, idOf, type Transaction } from "../transaction.js";
-import { cardOf, heldUntil, isStale, priceOf } from "./fare.js";
+import { isPastGrace, millisOf, type SignedTransfer } from "../transfer.js";
+import { cardOf, heldUntil, isStale, networkOf, priceOf } from "./fare.js";
 
 const DAY_MS = 86_400_000;
-export const PARTS = ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts"];
+export const PARTS = ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts", "returning"];
 
 /** Files, or what stands for them. Every change is whole, and safe from a power cut when it returns. */
 export interface GateStore {
@@ -52,6 +54,7 @@ export interface Credit {
 
 const owedPath = ({ card, amount, id }: Owed) => `owed/${card}-${amount}-${id}`;
 const withdrawalOf = (fare: Transaction) => `withdrawn/${idOf(fare)}`;
+const returnOf = (fare: Hex) => `returning/${fare}`;
 export const pathOf = (card: Address) => `unsettled/${card}`;
 
 export class GateState {
@@ -167,6 +170,9 @@ export class GateState {
   async owedTo(card: Address, now: number): Promise<Owed[]> {
     const all: Owed[] = [];
     for (const owed of (await this.#owed()).filter((it) => it.card === card)) {
+      // Rule 8: once nobody can tell whether it was given back, the operator bears that risk.
+      const back = await this.#load(returnOf(owed.id));
+      if (back && !isPastGrace(headOf(back), now)) continue;
       const fare = await this.#load(owedPath(owed));
       const held = fare && heldUntil(fare) !== undefined ? headOf(fare).account : undefined;
       if (fare && isStale(fare, now)) await this.store.remove(owedPath(owed));
@@ -195,6 +201,49 @@ export class GateState {
       if (part !== parts.at(-1) || change === 0n) await this.store.remove(owedPath(part));
       else await this.store.rename(owedPath(part), owedPath({ ...part, amount: change }));
     }
+  }
+
+  /** Rule 8: what is owed of expired fares that are proven paid, each with the account that paid. */
+  async unclaimed(network: Hex, now: number): Promise<(Owed & { account: Address })[]> {
+    const all = [];
+    for (const owed of await this.#owed()) {
+      const fare = await this.#load(owedPath(owed));
+      if (!fare || idOf(fare) !== owed.id || networkOf(fare) !== network) continue;
+      const { account, expiry } = headOf(fare);
+      const isDue = millisOf(expiry) < now && (await this.#isPaid(owed.id)) && !(await this.#has(returnOf(owed.id)));
+      if (isDue) all.push({ ...owed, account });
+    }
+    return all;
+  }
+
+  async #isPaid(fare: Hex): Promise<boolean> {
+    try {
+      return JSON.parse(new TextDecoder().decode(await this.receiptOf(fare))).summary.outcome === "paid";
+    } catch {
+      return false;
+    }
+  }
+
+  async returns(): Promise<{ fare: Hex; back: SignedTransfer }[]> {
+    const all = [];
+    for (const path of await this.store.list("returning")) {
+      const back = await this.#load(path);
+      if (back && "transfer" in back) all.push({ fare: path.slice(returnOf("").length), back });
+    }
+    return all;
+  }
+
+  /** Unless the card has had its ride meanwhile. */
+  async beginReturn(owed: Owed, back: SignedTransfer): Promise<boolean> {
+    const isOwed = await this.#has(owedPath(owed));
+    if (isOwed) await this.store.write(returnOf(owed.id), encodeTransaction(back));
+    return isOwed;
+  }
+
+  async endReturn(fare: Hex, isPaid: boolean): Promise<void> {
+    const owed = (await this.#owed()).find((it) => it.id === fare);
+    if (isPaid && owed) await this.store.remove(owedPath(owed));
+    await this.store.remove(returnOf(fare));
   }
 
   async #has(path: string): Promise<boolean> {

@@ -20,6 +20,8 @@ export interface GateTerms {
     /** At most 48 hours, of which the last two minutes are left as leeway for the gate's clock. */
     lastsMs: number;
   };
+  /** Rule 8: the key of an account with a little money, from which the gate gives back fares that got no ride. */
+  till?: Signer;
   /** How long a rider is kept waiting for one fare: 1 s unless given. */
   patienceMs?: number;
   /** Rule 5: how many fares in 24 hours get their ride without a receipt: 1,000 unless given. Later ones bar their cards. */
@@ -28,6 +30,8 @@ export interface GateTerms {
   warn?: (line: string) => void;
   now?: () => number;
 }
+
+export type FullTerms = GateTerms & Required<Pick<GateTerms, "patienceMs" | "honoursADay" | "warn" | "now">>;
 
 /** An account's own key, or a card. */
 export type Payer = Signer | Authority;

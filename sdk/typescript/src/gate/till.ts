@@ -1,0 +1,70 @@
+// Rule 8: a gate gives back what a card has paid it, and has not ridden for.
+
+import type { Hex } from "../borsh.js";
+import type { Client } from "../client.js";
+import type { SignedTransfer } from "../transfer.js";
+import { type Signer, Wallet } from "../wallet.js";
+import type { GateState, GateStore } from "./state.js";
+import type { FullTerms } from "./terms.js";
+
+/** After a return that was not paid, as from an empty till. */
+const PAUSE_MS = 60_000;
+
+const inTurn = <T>(all: T[], round: number): T | undefined => all[round % all.length];
+
+export class Till {
+  #pausedUntil = 0;
+  /** So that no answer is taken for a later return's. */
+  #isBusy = false;
+
+  constructor(
+    private readonly client: Client,
+    private readonly store: GateStore,
+    private readonly state: GateState,
+    private readonly terms: FullTerms,
+  ) {}
+
+  /** In each round it asks after one return, and begins another. */
+  async giveBack(round: number): Promise<void> {
+    if (this.#isBusy) return;
+    this.#isBusy = true;
+    try {
+      const begun = inTurn(await this.state.returns(), round);
+      if (begun) await this.#settle(begun.fare, begun.back);
+      if (this.terms.till && this.#pausedUntil <= performance.now()) await this.#begin(this.terms.till, round);
+    } finally {
+      this.#isBusy = false;
+    }
+  }
+
+  async #begin(till: Signer, round: number): Promise<void> {
+    const { patienceMs, now, warn } = this.terms;
+    const owed = inTurn(await this.state.unclaimed(this.client.genesis.network, now()), round);
+    if (!owed) return;
+    const order = { to: owed.account, amount: owed.amount, reference: `unused/${owed.id.slice(0, 32)}` };
+    // While it could not be sent, the card had better keep its ride.
+    const probe = await this.client.pay(await this.client.sign(new Wallet(Wallet.newSeed()), order), { patienceMs });
+    if (!("receipt" in probe)) return warn(`the till cannot give back the fare ${owed.id} yet: ${probe.detail}`);
+    const back = await this.client.sign(till, order);
+    if (await this.store.inTurn(() => this.state.beginReturn(owed, back))) await this.#settle(owed.id, back);
+  }
+
+  async #settle(fare: Hex, back: SignedTransfer): Promise<void> {
+    const { patienceMs, warn } = this.terms;
+    const answer = await this.client.pay(back, { patienceMs });
+    if (answer.outcome === "unknown" || answer.outcome === "invalid")
+      return warn(`returning/${fare}: ${answer.detail}`);
+    if (answer.outcome !== "paid") {
+      warn(`the till has not given back the fare ${fare}: ${answer.outcome}`);
+      this.#pausedUntil = performance.now() + PAUSE_MS;
+    }
+    await this.store.inTurn(async () => {
+      if ("receipt" in answer) {
+        const { id } = answer.receipt.settlement;
+        const kept = this.state.keepReceipt(id, this.client.save(answer.receipt));
+        await kept.catch((error) => warn(`the receipt of ${id} cannot be kept: ${error}`));
+      }
+      await this.state.endReturn(fare, answer.outcome === "paid");
+    });
+  }
+}
