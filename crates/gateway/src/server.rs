@@ -173,7 +173,7 @@ impl Desk {
         let Some(then) = caller.ok().filter(|_| is_late) else { return Ok(response) };
         let now = identify().await.map_err(Problem::from);
         let allowed = now.and_then(|now| then.grant.scopes.iter().try_for_each(|&scope| now.require(scope)));
-        Ok(allowed.map(|()| response).into_response())
+        Ok(allowed.map_or_else(|problem| self.routes.finish(problem.into_response(), false), |()| response))
     }
 }
 

@@ -1,14 +1,14 @@
 // Pays and reads through gateways, trusting only the genesis.
 
 import { AttestedAbsence, verifyAbsence } from "./absence.js";
-import { type Address, parseAddress } from "./account.js";
+import { type Address, bucketOf, parseAddress } from "./account.js";
 import { Archive, nullIfAbsent } from "./archive/index.js";
 import { type Balance, BalanceRead, shorten } from "./balance.js";
 import { type Batching, forEachAtOnce, waves } from "./batch.js";
 import { decode, type Hex } from "./borsh.js";
-import type { Directory } from "./directory.js";
+import { type Directory, routeOf } from "./directory.js";
 import { ensure, Invalid, Unknown } from "./errors.js";
-import { type Gateway, type GatewayOptions, Gateways, Hung, type Patience } from "./gateway.js";
+import { type Errand, type Gateway, type GatewayOptions, Gateways, Hung, type Patience } from "./gateway.js";
 import { type Genesis, genesisFromBytes, genesisHash, isFirst } from "./genesis.js";
 import { parseId } from "./hash.js";
 import type { SignedOperation } from "./operation.js";
@@ -228,7 +228,7 @@ export class Client {
     return this.#trust.checkpoint();
   }
 
-  #persist<T>(patience: Patience, attempt: (gateway: Gateway) => Promise<T>): Promise<T> {
+  #persist<T>(patience: Errand, attempt: (gateway: Gateway) => Promise<T>): Promise<T> {
     return this.#gateways.persist(patience, async (gateway) => {
       await this.#trust.begin(gateway);
       return attempt(gateway).finally(() => this.#trust.wantsNews && this.#followDirectory(DOUBT_INTERVAL_MS));
@@ -269,7 +269,9 @@ export class Client {
       verifyTransaction(signed, this.genesis.network);
       const { account, expiry } = headOf(signed);
       const awaited = needsMoney(signed) ? this.readToken.awaitedBy(account) : undefined;
-      const receipt = await this.#persist(patience, (it) =>
+      const isForgotten = isPastGrace(headOf(signed), this.#now());
+      const topic = isForgotten ? "forgotten" : routeOf(this.#trust.directory, bucketOf(account)).shard;
+      const receipt = await this.#persist({ ...patience, topic }, (it) =>
         this.#settle(signed, awaited, it, () => (isRefused = true)),
       );
       if (receipt === null)

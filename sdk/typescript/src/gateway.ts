@@ -50,6 +50,10 @@ export interface Patience {
   signal?: AbortSignal;
 }
 
+/** What may fail at every gateway, while all else works: a shard's fares, or those that are past their grace. */
+type Topic = number | "forgotten";
+export type Errand = Patience & { isBatch?: boolean; needsTrust?: boolean; topic?: Topic };
+
 type Settings = Omit<GatewayOptions, "bearer"> & { bearer(): string | undefined; transport: Transport };
 
 const canonical = (url: string) => new URL(url).href.replace(/\/$/, "");
@@ -70,6 +74,8 @@ export class Gateways {
   readonly #trusted: Gateways | undefined;
   /** The one that a call begins with. */
   #turn = 0;
+  /** By topic: the one to begin with, since the last call failed. That may be no fault of its gateway's. */
+  readonly #detours = new Map<Topic, number>();
   /** Those that hung at their last attempt, each with whether it is being checked on. */
   readonly #hung = new Map<number, boolean>();
 
@@ -85,19 +91,21 @@ export class Gateways {
 
   /** Runs `attempt` with one gateway after another, until it succeeds. Throws `Unknown` when patience is over. */
   async persist<T>(
-    { patienceMs = 10_000, signal, isBatch, needsTrust }: Patience & { isBatch?: boolean; needsTrust?: boolean },
+    { patienceMs = 10_000, signal, isBatch, needsTrust, topic }: Errand,
     attempt: (gateway: Gateway) => Promise<T>,
   ): Promise<T> {
     if (needsTrust && this.#trusted) return this.#trusted.persist({ patienceMs, ...(signal && { signal }) }, attempt);
     const deadline = performance.now() + patienceMs;
     const options = isBatch ? this.#forBatches : this.#options;
-    const [first, count] = [this.#turn, this.#urls.length];
+    const detour = topic === undefined ? undefined : this.#detours.get(topic);
+    const [first, count] = [detour ?? this.#turn, this.#urls.length];
     const latest: Unknown[] = [];
     for (let tries = 1; ; tries++) {
       const turn = (first + tries - 1) % count;
       try {
         const result = await attempt(new Gateway(this.#urls[turn] as string, options, deadline, signal));
-        if (tries > 1) {
+        if (topic !== undefined) this.#detours.delete(topic);
+        if (tries > 1 || detour !== undefined) {
           this.#turn = turn;
           this.#hung.delete(turn);
         }
@@ -116,7 +124,9 @@ export class Gateways {
         const pause = longest * (0.5 + Math.random() / 2);
         const isAnswered = lasting.length === count || (rounds > 0 && absent !== undefined);
         if (isAnswered || signal?.aborted || performance.now() + pause >= deadline) {
-          if (this.#turn === first) this.#passTurnFrom(turn);
+          const next = this.#nextAfter(turn) ?? first;
+          if (topic !== undefined) this.#detours.set(topic, next);
+          if (this.#turn === first && (topic === undefined || this.#hung.has(first))) this.#turn = next;
           throw absent ?? lasting.find((it) => it.reason === "unauthorized") ?? lasting[0] ?? unknown;
         }
         await new Promise((resolve) => setTimeout(resolve, pause));
@@ -125,13 +135,10 @@ export class Gateways {
   }
 
   /** It passes over one that has hung, until that answers a question for which nobody waits. */
-  #passTurnFrom(last: number): void {
+  #nextAfter(last: number): number | undefined {
     for (let step = 1; step < this.#urls.length; step++) {
       const next = (last + step) % this.#urls.length;
-      if (!this.#hung.has(next) || this.#hung.size === this.#urls.length) {
-        this.#turn = next;
-        return;
-      }
+      if (!this.#hung.has(next) || this.#hung.size === this.#urls.length) return next;
       if (this.#hung.get(next)) continue;
       this.#hung.set(next, true);
       new Gateway(this.#urls[next] as string, this.#options, performance.now(), undefined).ask("/v1/genesis").then(

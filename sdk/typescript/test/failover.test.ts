@@ -2,9 +2,11 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { bucketOf } from "../src/account.js";
+import { routeOf } from "../src/directory.js";
 import * as sdk from "../src/index.js";
 import { eventually, PATIENT } from "./processes.js";
-import { FARE, json, problem, receipt, stage } from "./stage.js";
+import { FARE, GENESIS, json, problem, receipt, stage } from "./stage.js";
 
 const gateways = ["http://a", "http://b"];
 const PAID = { receipt: json(sdk.Receipt, receipt("7 votes")) };
@@ -47,4 +49,21 @@ test("an archive's not-found is an answer, though another gateway is down", asyn
     const { client, calls } = stage(answer, { gateways });
     assert.deepEqual([await client.lookUp(sdk.idOf(FARE), PATIENT), calls.length], [null, 2]);
   }
+});
+
+test("a stalled shard's fare moves no other shard's to a gateway that is cut off", async () => {
+  const paid = json(sdk.SignedTransfer, FARE).bytes;
+  const { client, calls } = stage(
+    ({ host, body }) => (host === "a" && String(body).includes(paid) ? PAID : problem(504, "unknown")),
+    { gateways },
+  );
+  const shardOf = (address: string) => routeOf(GENESIS.directory, bucketOf(address)).shard;
+  const wallets = Array.from({ length: 20 }, (_, number) => sdk.Wallet.demo(GENESIS, "wallet", number));
+  const stuck = wallets.find((it) => shardOf(it.address) !== shardOf(FARE.transfer.payer)) as sdk.Wallet;
+  const unsettled = await client.sign(stuck, { to: new sdk.Wallet(sdk.Wallet.newSeed()).address, amount: 1n });
+  for (let rounds = 0; rounds < 3; rounds++) {
+    assert.equal((await client.pay(unsettled, ONE_TRY)).outcome, "unknown");
+    assert.equal((await client.pay(FARE, ONE_TRY)).outcome, "paid");
+  }
+  assert.equal(calls.map((it) => it.host).join(""), "aabaaa");
 });

@@ -65,5 +65,5 @@ fn a_poll_whose_token_is_removed_meanwhile_is_shown_no_later_fare() {
     eventually("the token is refused", || till.get(&format!("{feed}0")).status == 401);
     pay(&rig, 1, "later");
     let answer = waiting();
-    assert!(answer.starts_with("HTTP/1.1 401"), "{answer}");
+    assert!(answer.starts_with("HTTP/1.1 401") && answer.contains("cache-control: no-store"), "{answer}");
 }
