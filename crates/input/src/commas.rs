@@ -10,27 +10,41 @@ use crate::number::whole_number;
 pub(crate) struct Commas {
     /// The line of the first row that can be read in both ways, and its refusal.
     doubt: Option<(u64, String)>,
+    /// The same for the longest row that could be an amount with some unit or a short fraction, and its count of cells.
+    slight_doubt: Option<(usize, u64, String)>,
+    fewest_cells: Option<usize>,
     is_ragged: bool,
     lacks_a_number: bool,
     has_a_sure_number: bool,
 }
 
 impl Commas {
-    /// `fits` says whether the row has as many cells as a heading. Fails if this row alone is reason to refuse it.
-    pub fn note(&mut self, line: u64, [high, low]: [&str; 2], fits: bool, is_low_read: bool) -> Result<(), String> {
+    /// `fits` says whether a heading has as many `cells` as the row. Fails if this row alone is reason to refuse it.
+    pub fn note(
+        &mut self,
+        line: u64,
+        [high, low]: [&str; 2],
+        cells: usize,
+        fits: bool,
+        is_low_read: bool,
+    ) -> Result<(), String> {
         let is_number = is_digits(low) && low.contains(|it| it != '0');
         self.is_ragged |= !fits;
         self.lacks_a_number |= !is_number;
-        if !may_be_one_number(high, low) {
-            self.has_a_sure_number |= is_number;
-            return Ok(());
-        }
+        self.fewest_cells = Some(self.fewest_cells.map_or(cells, |it| it.min(cells)));
         let why = || {
             format!(
                 "`{high},{low}` may be one number or two. Write one in plain digits; for two, save the file with semicolons or \
                  tabs, or give it a heading and move the second column"
             )
         };
+        if self.slight_doubt.as_ref().is_none_or(|it| it.0 < cells) && may_be_one_amount(high, low) {
+            self.slight_doubt = Some((cells, line, why()));
+        }
+        if !may_be_one_number(high, low) {
+            self.has_a_sure_number |= is_number;
+            return Ok(());
+        }
         if !fits || low == "000" || !is_low_read && low.len() == 3 && low.starts_with('0') {
             return Err(why());
         }
@@ -40,7 +54,9 @@ impl Commas {
 
     /// After the last row: the first whose doubt the file has not settled.
     pub fn take_unsettled(&mut self) -> Option<(u64, String)> {
-        self.doubt.take().filter(|_| self.is_ragged || self.lacks_a_number && !self.has_a_sure_number)
+        let longer = self.slight_doubt.take().filter(|it| Some(it.0) > self.fewest_cells);
+        let doubt = self.doubt.take().filter(|_| self.is_ragged || self.lacks_a_number && !self.has_a_sure_number);
+        doubt.or(longer.map(|(_, line, why)| (line, why)))
     }
 }
 
@@ -51,6 +67,12 @@ fn may_be_one_number(high: &str, low: &str) -> bool {
     let (group, fraction) = low.split_once('.').unwrap_or((low, "0"));
     let is_thousands = group.len() == 3 && high.len() <= 3;
     (is_thousands || low.len() == 2) && is_digits(group) && is_digits(fraction) && whole_number(high).is_ok()
+}
+
+/// It may as well be an amount and a reference such as `12 March`.
+fn may_be_one_amount(high: &str, low: &str) -> bool {
+    let number = low.trim_end_matches(|it: char| !it.is_ascii_digit());
+    may_be_one_number(high, number) || number.len() == 1 && whole_number(high).is_ok()
 }
 
 fn is_digits(text: &str) -> bool {

@@ -142,11 +142,12 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
         let value = rest.trim_matches([' ', '"', '#']);
         let is_out_of_use = self.places[0] == 0 && (self.layout.is_data)(value)
             || self.begins_with_a_number() && looks_like_a_number(value);
-        // A spreadsheet's error is one word, in capitals or beside other cells: `#N/A`, `#Error`, `####`.
+        // A spreadsheet's error is two of: one word, in capitals, and beside other cells. So are `#N/A`, `#Error;7` and `#VALEUR !;7`.
         let is_in_capitals = rest.contains(char::is_uppercase) && !rest.contains(char::is_lowercase);
         let is_alone = self.records.cells().skip(1).all(|cell| cell.is_empty());
         let names_a_column = self.records.any_piece(|piece| is_named(piece, self.layout.columns[0]));
-        let is_remark = rest.contains(char::is_whitespace) || is_alone && !is_in_capitals || names_a_column;
+        let signs_of_error = [!rest.contains(char::is_whitespace), is_in_capitals, !is_alone];
+        let is_remark = signs_of_error.into_iter().filter(|&it| it).count() < 2 || names_a_column;
         let is_error_at = |place| place > 0 && self.records.cell(place).starts_with('#');
         is_out_of_use
             || is_remark && !self.has_data() && !self.has_a_number() && !self.places.into_iter().any(is_error_at)
@@ -179,7 +180,7 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
         let fits = self.heading.as_ref().is_some_and(|heading| heading.cells == row.len());
         for (place, commas) in self.numbers.iter_mut().filter(|(place, _)| row.separator == b',' && place + 1 < width) {
             let next = *place + 1;
-            commas.note(row.line, [&row.cell(*place), &row.cell(next)], fits, places.contains(&next))?;
+            commas.note(row.line, [&row.cell(*place), &row.cell(next)], row.len(), fits, places.contains(&next))?;
         }
         Ok(())
     }

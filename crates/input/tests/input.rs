@@ -61,6 +61,8 @@ fn no_row_is_dropped_in_silence() {
         ("# balance,address\n", "1: this comment may be a heading"),
         ("#address;branch;balance\n", "1: this comment may be a heading"),
         ("address,balance,limit\n# address,limit,balance\n", "2: this comment may be a heading"),
+        ("address;balance;name\n#VALEUR !;;Depot\n", "2: #VALEUR !="),
+        ("address;balance;name\n#VALEUR !;Err:502;Depot\n", "2: #VALEUR !=Err:502"),
         ("#NV;700\naddress;balance\n", "1: #NV=700"),
         ("address,700\n", "1: address=700"),
         ("address,balance,name\n,,Depot\n", "2: ="),
@@ -127,4 +129,13 @@ fn a_row_that_lacks_only_its_payee_is_no_title() {
     let layout = Layout { columns: ["payee", "amount", "reference"], numbers: &["amount"], is_data: &|_| false };
     let mut table = Table::new(&b"Wages,2027\n,500,bob\npayee,amount,reference\n"[..], layout).unwrap();
     assert_eq!(table.next_row().unwrap().map(|row| row.line), Some(2));
+}
+
+#[test]
+fn an_amount_with_any_unit_or_fraction_is_doubted_if_its_row_is_longer_than_another() {
+    for amount in ["1,200 kr", "1,200EUR", "12,5", "12,50 zł"] {
+        let read = |other: &str| rows(format!("address,balance,name\ntoll1a,{amount}\n{other}\n").as_bytes());
+        assert!(read("toll1b,500").iter().any(|it| it.starts_with(&format!("2: `{amount}` may be one"))), "{amount}");
+        assert_eq!(read("toll1b,500,Kiosk").len(), 2, "{amount}");
+    }
 }
