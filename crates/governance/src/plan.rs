@@ -2,7 +2,7 @@
 
 use crate::planner::Planner;
 use crate::{Act, Governance, Refused, Role, Warning};
-use protocol::{Action, Directory, Member, Policy, PublicKey, Run, SEATS, ShardId};
+use protocol::{Action, Directory, Member, Policy, PublicKey, Rules, Run, SEATS, ShardId};
 use std::collections::BTreeSet;
 
 /// Of shards, of standbys and of access keys, each.
@@ -165,8 +165,12 @@ impl Governance {
 
     fn plan_cancellation(&self) -> Plan {
         let draining = self.ledger_shards().filter(|&shard| self.shard(shard).role.is_draining());
+        let cancellation = self.moves.iter().any(|it| !it.waiting.is_empty()).then_some(Act::CancelMoves);
+        // A shard that stays filling would order its moves anew.
+        let filling =
+            self.ledger_shards().filter(|&it| self.rules() >= Rules::V6 && self.shard(it).role == Role::Filling);
         Plan {
-            acts: self.moves.iter().any(|it| !it.waiting.is_empty()).then_some(Act::CancelMoves).into_iter().collect(),
+            acts: cancellation.into_iter().chain(filling.map(|it| Act::SetRole(it, Role::Serving))).collect(),
             warnings: draining.filter(|&shard| self.is_moving(shard)).map(Warning::StillDraining).collect(),
         }
     }

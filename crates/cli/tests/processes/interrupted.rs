@@ -80,6 +80,18 @@ fn a_shard_that_is_added_while_its_donor_stands_still_is_done_only_once_it_has_i
 }
 
 #[test]
+fn cancelling_the_moves_calls_off_a_shard_that_still_waits_for_its_share() {
+    let rig = admin::start(1, 7);
+    let state = || rig.block_on(rig.client.governance(crate::rig::DEADLINE)).unwrap().state;
+    seats_of(SHARD).take(3).for_each(|id| rig.validators.pause(id).unwrap());
+    eventually("governance misses the donor", || !state().is_beating(SHARD));
+    admin(&rig, "add-shard --no-wait");
+    eventually("the new shard waits", || state().role(ShardId(1)) == Some(governance::Role::Filling));
+    admin(&rig, "cancel-moves");
+    assert_eq!(state().role(ShardId(1)), Some(governance::Role::Serving));
+}
+
+#[test]
 fn a_shard_that_is_added_while_another_fills_is_done_only_once_it_has_its_share() {
     let rig = admin::start_planned(1, 14, |plan| {
         overlook_standstills(plan);
