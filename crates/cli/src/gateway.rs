@@ -90,6 +90,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         tls.is_some() || args.plain_http || args.listen.ip().is_loopback(),
         "tokens would cross the network in the clear. Give --tls-cert and --tls-key, or --plain-http behind a proxy"
     );
+    let (names_tokens, names_issuers) = (args.tokens.is_named(), args.issuers.is_some());
     let tokens = args.tokens.path(&args.network);
     let issuers = args.issuers.unwrap_or_else(|| tokens.with_file_name("issuers.json"));
     let access = Access::new(tokens, args.anonymous)?;
@@ -100,7 +101,10 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let pages = args.console.as_deref().map(Pages::load).transpose()?.unwrap_or_default();
 
     serve(async |stop| {
+        // Whoever has only credentials may name the tokens just to say where the issuers are.
+        let needs_tokens = names_tokens && (names_issuers || !issuers.exists());
         let access = access.with_issuers(issuers, network.dir().join("revocations"), genesis.network)?;
+        let access = access.requiring(needs_tokens, names_issuers);
         let access = if args.riders { access.with_riders(genesis.network) } else { access };
         if access.admits_nobody() {
             terminal.warn("nobody may use this gateway yet: make a token with `ridgeline token add`");

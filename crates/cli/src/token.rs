@@ -78,6 +78,10 @@ pub struct TokensFile {
 }
 
 impl TokensFile {
+    pub fn is_named(&self) -> bool {
+        self.tokens.is_some()
+    }
+
     pub fn path(self, network: &NetworkDir) -> PathBuf {
         self.tokens.unwrap_or_else(|| network.dir.join("tokens.json"))
     }

@@ -19,6 +19,8 @@ use std::sync::{Arc, Mutex, RwLock};
 
 pub struct Access {
     file: PathBuf,
+    /// Whether the file of tokens must exist, and that of issuers.
+    required: [bool; 2],
     anonymous: Arc<Grant>,
     tokens: RwLock<HashMap<Hash, Caller>>,
     pub(crate) tokens_checksum: Arc<AtomicU32>,
@@ -71,6 +73,7 @@ impl Access {
         let anonymous = Grant::of(anonymous).into();
         let access = Self {
             file,
+            required: [false; 2],
             anonymous,
             tokens: RwLock::default(),
             tokens_checksum: Arc::default(),
@@ -88,6 +91,14 @@ impl Access {
         Ok(Self { credentials: Some(credentials), ..self })
     }
 
+    /// It is then not ready while such a file is missing, as after a restart without its mount.
+    pub fn requiring(self, tokens: bool, issuers: bool) -> Self {
+        let access = Self { required: [tokens, issuers], ..self };
+        // A failure is kept as the flaw.
+        let _ = access.reload();
+        access
+    }
+
     /// Also admits riders.
     pub fn with_riders(self, network: NetworkId) -> Self {
         Self { riders: Some(Riders::new(network)), ..self }
@@ -102,7 +113,9 @@ impl Access {
 
     /// A file that cannot be used changes nothing, and does not hold up the other.
     pub(crate) fn reload(&self) -> Result<(), BadListing> {
-        let loaded = self.reload_tokens().and(self.credentials.as_ref().map_or(Ok(()), |it| it.reload().map(drop)));
+        let loaded = self
+            .reload_tokens()
+            .and(self.credentials.as_ref().map_or(Ok(()), |it| it.reload(self.required[1]).map(drop)));
         *self.flaw.lock().expect("nothing panics under this lock") = loaded.as_ref().err().map(BadListing::to_string);
         loaded
     }
@@ -113,7 +126,7 @@ impl Access {
             (token.sha256, Caller { grant, holder: Some(name.into()), rider: None })
         };
         let had_tokens = !self.tokens.read().expect("nothing panics under this lock").is_empty();
-        let tokens = Tokens::reload(&self.file, had_tokens)?;
+        let tokens = Tokens::reload(&self.file, had_tokens || self.required[0])?;
         let (checksum, tokens) = (tokens.checksum(), tokens.0.into_iter().map(granted).collect());
         let old = std::mem::replace(&mut *self.tokens.write().expect("nothing panics under this lock"), tokens);
         self.tokens_checksum.store(checksum, Release);

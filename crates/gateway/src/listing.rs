@@ -43,10 +43,10 @@ impl<E: Entry> Listing<E> {
         Self::reload(path, false)
     }
 
-    /// A file that `had_entries` and is gone cannot be read, as when its mount has gone away.
-    pub(crate) fn reload(path: &Path, had_entries: bool) -> Result<Self, BadListing> {
+    /// A file that `must_exist` and is gone cannot be read, as when its mount has gone away.
+    pub(crate) fn reload(path: &Path, must_exist: bool) -> Result<Self, BadListing> {
         let loaded = match input::read_text(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound && !had_entries => Ok(Self::default()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound && !must_exist => Ok(Self::default()),
             text => text.and_then(|text| Ok(serde_json::from_str(&text)?)),
         };
         loaded.map_err(|why| BadListing { what: E::PLURAL, path: path.into(), why })

@@ -76,3 +76,15 @@ fn a_check_names_the_gateway_that_has_an_older_copy_of_the_file() {
     rig.shell.run(&format!("token check {} --timeout 100", front.0), 0);
     assert_eq!(status(), 401);
 }
+
+#[test]
+fn a_gateway_that_starts_without_a_file_that_it_was_told_of_is_not_ready() {
+    let rig = Rig::start(1);
+    for flag in ["tokens", "issuers"] {
+        let front = Monitored::anywhere();
+        let _gateway = gateway(&rig, &format!("--{flag} my-{flag}.json --monitor {}", front.0));
+        front.says("/ready", 503, "No such file");
+        rig.shell.write(&format!("my-{flag}.json"), "{}");
+        front.says("/ready", 200, "ready");
+    }
+}

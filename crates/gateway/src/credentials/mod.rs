@@ -117,7 +117,7 @@ impl Credentials {
             refused: AtomicU64::new(0),
             busy: AtomicU64::new(0),
         });
-        let _ = this.reload()?.recv();
+        let _ = this.reload(false)?.recv();
         let weak = Arc::downgrade(&this);
         spawn("credentials", move || verify_queued(&weak, queued));
         Ok(this)
@@ -132,13 +132,14 @@ impl Credentials {
     }
 
     /// The channel closes once the list of each new or changed issuer has been asked for.
-    pub fn reload(&self) -> Result<mpsc::Receiver<()>, BadListing> {
+    pub fn reload(&self, must_exist: bool) -> Result<mpsc::Receiver<()>, BadListing> {
         let (old, (asking, asked)) = (self.issuers().clone(), mpsc::channel());
         let list = |(name, issuer): (String, Issuer)| match old.get(&name) {
             Some(same) if same.issuer == issuer => (name, same.clone()),
             earlier => (name.clone(), self.list(name, issuer, earlier.map(Arc::as_ref), &asking)),
         };
-        let new: HashMap<_, _> = Issuers::reload(&self.file, !old.is_empty())?.0.into_iter().map(list).collect();
+        let new: HashMap<_, _> =
+            Issuers::reload(&self.file, must_exist || !old.is_empty())?.0.into_iter().map(list).collect();
         self.issuers.write().expect("nothing panics under this lock").clone_from(&new);
         for (name, earlier) in &old {
             earlier.is_superseded.store(!new.get(name).is_some_and(|it| Arc::ptr_eq(it, earlier)), Relaxed);
