@@ -45,7 +45,7 @@ pub(crate) enum Start<'a> {
 }
 
 impl Reader<'_> {
-    /// Returns the state after the last block, if that is a ledger shard's.
+    /// Returns the state after the last block, if it has one.
     fn read(&self, visit: impl FnMut(&Block, Vec<Effect>)) -> Result<Option<(Chain, Votes)>> {
         let start = match self.start {
             Start::Newest => ReplayStart::Newest,
@@ -63,7 +63,7 @@ impl Reader<'_> {
 }
 
 impl<'a> BackedUp<'a> {
-    /// None for governance's, or a spare standby's.
+    /// None for a spare standby's.
     pub fn open(reader: Reader<'a>) -> Result<Option<(Self, Chain)>> {
         let (mut replayed, mut forwards) = (KeptHistory::default(), Vec::new());
         let note = |Block { header, .. }: &Block, effects: Vec<Effect>| {

@@ -79,7 +79,7 @@ pub(crate) fn count(
         let (start, end) = (starts.get(usize::from(shard.0)), ends.get(usize::from(shard.0)));
         start.zip(end).is_some_and(|(start, end)| start.height == end.height && !end.retired)
     };
-    let went_on = went_on.into_iter().filter(is_as_in_base).chain(sources.in_doubt.clone()).collect();
+    let went_on = went_on.into_iter().filter(is_as_in_base).chain(sources.went_on(&ends)).collect();
     cut_short.extend(gaps.into_keys());
     if !cut_short.is_empty() && remains.bearer.is_some() {
         let closed: HashSet<_> = after_gaps.iter().filter_map(closed_by).collect();

@@ -17,7 +17,7 @@ pub(crate) struct Beyond {
     pub after_gaps: Vec<Effective>,
     /// The shards of which the cut lacks blocks that may have handed buckets over.
     pub cut_short: BTreeSet<ShardId>,
-    /// Others that the base knew to have gone on.
+    /// Others that went on, or may have.
     pub went_on: BTreeSet<ShardId>,
     /// The last that is known of each bucket.
     pub owners: Vec<Route>,

@@ -4,6 +4,7 @@ use crate::archived::Archived;
 use crate::backed_up::{BackedUp, Reader, Start};
 use crate::books::{Base, Books, Closed};
 use crate::rolling::{self, Route, Source};
+use crate::streams::count_with;
 use crate::{Remains, snapshots, voted};
 use anyhow::{Result, anyhow};
 use fleet::{Meter, Network, OnProgress, ShardEnd, Step};
@@ -18,7 +19,9 @@ pub(crate) struct Sources<'a> {
     pub archives: &'a [Archived],
     pub backups: Vec<BackedUp<'a>>,
     /// The shards that may have made transactions final which no source counts.
-    pub in_doubt: BTreeSet<ShardId>,
+    in_doubt: BTreeSet<ShardId>,
+    /// The cursors of each backup of governance, by slot.
+    heard_by_governance: Vec<Vec<u64>>,
     /// The accounts in each shard's newest backup.
     newest: BTreeMap<ShardId, (Height, Ledger)>,
 }
@@ -45,8 +48,11 @@ impl<'a> Sources<'a> {
         };
         let backups = paths.par_iter().map(open).filter_map(Result::transpose).collect::<Result<Vec<_>>>()?;
         let newest = newest.into_inner().expect("nothing panics with it");
+        let (of_governance, backups): (Vec<_>, _) =
+            backups.into_iter().partition(|it| it.state.shard == ShardId::GOVERNANCE);
+        let heard_by_governance = of_governance.iter().map(|it| it.state.received()).collect();
         let (shards, in_doubt) = (Vec::from_iter(newest.keys().copied()), BTreeSet::new());
-        let mut this = Self { archives, backups, in_doubt, newest };
+        let mut this = Self { archives, backups, in_doubt, heard_by_governance, newest };
         shards.into_iter().try_for_each(|shard| this.follow_votes(shard, bearer.is_some())).map(|()| this)
     }
 
@@ -68,6 +74,15 @@ impl<'a> Sources<'a> {
             self.backups.push(run);
         }
         Ok(())
+    }
+
+    /// D4, R9: the shards that may have made transactions final after these ends, by their votes or their marks.
+    pub fn went_on(&self, ends: &[ShardEnd]) -> BTreeSet<ShardId> {
+        let sent_more = |(shard, end): &(ShardId, &ShardEnd)| {
+            let sent = count_with(&end.sent, ShardId::GOVERNANCE);
+            !end.retired && self.heard_by_governance.iter().any(|cursors| count_with(cursors, *shard) > sent)
+        };
+        (0..).map(ShardId).zip(ends).filter(sent_more).map(|it| it.0).chain(self.in_doubt.clone()).collect()
     }
 
     pub fn all(&self) -> Vec<&dyn Source> {

@@ -27,7 +27,7 @@ pub enum ReplayStart {
 }
 
 /// Visits each final block after `start`, in order, until the log lacks one, and then those up to `voted`.
-/// Returns the state after the last, and the votes above it, unless it is no ledger shard's.
+/// Returns the state after the last, and the votes above it, unless it has no state.
 /// Opening a log writes to it, so it is copied to `scratch` first. `opening` names a shard's file.
 pub fn replay_backup(
     from: &Path,
@@ -71,7 +71,7 @@ pub fn replay_backup(
     if is_newest {
         backup.require_height(chain.tip().id().height, from)?;
     }
-    Ok((chain.has_state() && chain.shard() != ShardId::GOVERNANCE).then_some((chain, votes)))
+    Ok(chain.has_state().then_some((chain, votes)))
 }
 
 struct Walk<V> {

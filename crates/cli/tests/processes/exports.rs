@@ -171,3 +171,21 @@ fn a_fare_is_counted_whose_validators_all_stopped_before_they_logged_its_certifi
     assert_eq!(shell.json(&format!("export nightly {sources}"), 0)["completeness"], "base-only");
     assert!(shell.read("nightly/debts.csv").contains("blocks-lost"));
 }
+
+#[test]
+fn a_backup_of_governance_shows_that_a_lost_shard_paid_after_its_archive_stopped() {
+    let rig = Rig::start(1);
+    let (shell, archive) = (&rig.shell, Service::start(&rig, "archive"));
+    let export = |name: &str| {
+        shell.run(&format!("backup network/validators/shard-gov-seat-0 backup-{name}"), 0);
+        let line = format!("export {name} {ARCHIVE} --backups backup-{name} --shortfalls-from {}", TREASURY.address());
+        shell.json(&line, 0)["completeness"] != "whole"
+            && shell.read(&format!("{name}/debts.csv")).contains("blocks-lost")
+    };
+    await_archive(&rig, DATABASE, &[SHARD]);
+    archive.stop();
+    assert!(!export("before"));
+    pay(&rig, 1);
+    let mut tries = 0..;
+    eventually("governance has the shard's mark", || export(&tries.next().unwrap().to_string()));
+}
