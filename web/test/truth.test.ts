@@ -79,6 +79,29 @@ test("a refused fare is not paid in silence once the token is mended", NEEDS_CHR
   assert.equal(await debited(), 250);
 });
 
+test("a token that is forgotten in mid-step holds up no later tap", NEEDS_CHROMIUM, async (context) => {
+  const { page, ride, debited } = await gatePage(context);
+  await page.evaluate("sessionStorage.setItem('bearer', 'rlt_any')");
+  let release = () => {};
+  const released = new Promise<void>((done) => (release = done));
+  await page.route("**/v1/**", async (route) => {
+    const { authorization: _, ...headers } = route.request().headers();
+    if (route.request().url().includes("/operations")) await released;
+    await route.continue({ headers });
+  });
+  await page.reload();
+  await page.getByText("In and out, and a lost card").click();
+  const issue = page.getByRole("button", { name: "Issue a card", exact: true, disabled: false });
+  const old = await issue.elementHandle();
+  await Promise.all([page.waitForRequest("**/v1/operations**"), issue.click()]);
+  await page.getByRole("button", { name: "Forget the token" }).click();
+  await old?.waitForElementState("hidden");
+  release();
+  await page.getByRole("link", { name: "A flat fare" }).click();
+  await ride();
+  assert.equal(await debited(), 250);
+});
+
 test("an archive that is behind is not taken to have no movements", NEEDS_CHROMIUM, async (context) => {
   const { page } = await gatePage(context);
   const freshness = { as_of: "2027-01-04T08:15:00.000000Z", whole_since: null, behind: true, unchecked: false };

@@ -110,6 +110,10 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
     if (onDrawn) requestAnimationFrame(() => requestAnimationFrame(onDrawn));
   }, [shown]);
 
+  /** Aborted once the barrier has left the page, and nothing of it is drawn any more. */
+  const [left] = useState(() => new AbortController());
+  useLayoutEffect(() => () => left.abort(), []);
+
   const untold = async (card: string) => {
     const latest = await gate.latestOf(card);
     if (!told.ended.has(card)) told.ended.set(card, latest.pending === undefined ? latest.id : "");
@@ -148,13 +152,18 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
     const show = async (shown: Shown) => {
       const ms = performance.now() - began;
       await kept.share(client.readToken);
-      await new Promise<void>((onDrawn) => setShown({ ...shown, ms, onDrawn }));
+      left.signal.throwIfAborted();
+      await new Promise<void>((onDrawn, fail) => {
+        left.signal.onabort = () => fail(left.signal.reason);
+        setShown({ ...shown, ms, onDrawn });
+      });
     };
     setBusy(true);
     setShown(undefined);
     await kept
       .oneTabAtATime(() => step(show))
       .then(after)
+      .catch((why) => (why === left.signal.reason ? undefined : Promise.reject(why)))
       .finally(() => least.then(() => setBusy(false)));
   };
 
