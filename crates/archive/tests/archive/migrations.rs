@@ -156,3 +156,22 @@ fn the_runbooks_way_back_is_refused_once_history_is_in_files() {
         assert_eq!(books.history(0, &ReadToken::default()).map(|it| it.len()), Ok(2));
     });
 }
+
+#[test]
+fn the_runbooks_way_back_is_refused_once_rules_5_have_been_used() {
+    for use_of_rules_5 in [
+        "UPDATE transfers SET operation = id",
+        "UPDATE transfers SET reference = settlement",
+        "INSERT INTO opening_authorizations SELECT payer, id, id FROM transfers",
+    ] {
+        in_both_databases(|mut world, mut books| {
+            world.pay(0, 0, 1, "");
+            books.catch_up(&world, SHARDS);
+            books.execute(use_of_rules_5);
+            let gone_back =
+                std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| books.execute(&back_to_format_3())));
+            assert!(gone_back.unwrap_err().downcast_ref::<String>().unwrap().contains("network_has_rules_5"));
+            books.execute("UPDATE transfers SET operation = operation");
+        });
+    }
+}
