@@ -5,7 +5,8 @@ use crate::service::{MonitorArg, serve};
 use crate::terminal::{Code, Terminal};
 use anyhow::Result;
 use archive::{Database, Indexer, Keeping, Location, Settings, Share, Watch};
-use fleet::Network;
+use fleet::{Network, ValidatorId};
+use protocol::{Seat, ShardId};
 use serde_json::json;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -42,6 +43,10 @@ pub struct Args {
     /// If the validators no longer have the next blocks, record a gap and go on from the present
     #[arg(long)]
     accept_gaps: bool,
+    /// Accept a gap although these validators do not say that they lack its blocks: seats such as 3/5, or a whole shard's
+    /// number. What only they hold is given up
+    #[arg(long, value_name = "SEATS", requires = "accept_gaps", value_delimiter = ',', value_parser = seats)]
+    without: Vec<Seats>,
     /// Only open the days again that were closed while this machine's clock was ahead, and end. Their statements will change
     #[arg(long)]
     reopen_days: bool,
@@ -63,6 +68,16 @@ pub struct Args {
     /// restore may take the database back
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = crate::seconds)]
     sign_after: Duration,
+}
+
+type Seats = Vec<(ShardId, Seat)>;
+
+fn seats(text: &str) -> Result<Seats, &'static str> {
+    match (text.parse(), text.parse()) {
+        (Ok(ValidatorId::Seated(shard, seat)), _) => Ok(vec![(shard, seat)]),
+        (_, Ok(shard)) => Ok(Seat::all().map(|seat| (shard, seat)).collect()),
+        _ => Err("expected a seat such as 3/5, or a shard's number"),
+    }
 }
 
 #[derive(Clone, clap::Args)]
@@ -112,6 +127,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         checkpoint_every_bytes: args.checkpoint_every,
         keeping: Keeping { partition_size: args.partition_size, files: args.files, keep: args.keep.into() },
         accept_gaps: args.accept_gaps,
+        without: args.without.concat(),
         sign_after: args.sign_after,
     };
     settings.database.check()?;

@@ -1,6 +1,6 @@
 # Blocks that only silent validators keep go in an accepted gap (archive-x23)
 
-**Open. No fix is possible.**
+**Fixed,** [by asking the operator](#the-fix). This page first said that no fix was possible, as follows.
 
 **How it shows.** An archive with `--accept-gaps` looks for the oldest base: a saved state, with the blocks after it. It goes on without that base, and those blocks, in two cases:
 
@@ -22,7 +22,14 @@ Compare an archive whose database is put back to the same backup just before it 
 
 An archive without a key is waited for by nobody, so for it the validators may have left at any time.
 
-**What to do.** Start all of the shard's validators, and check that the archive reaches them, before you accept a gap. Without `--accept-gaps` the archive skips nothing.
+## The fix
 
-**Tests**, in `archive/salvage.rs`. `a_base_that_only_two_silent_validators_hold_is_waited_for` and `a_retired_shards_validators_are_waited_for_while_they_answer_nothing` are expected to fail.
-`two_liars_who_never_give_the_rest_of_a_base_do_not_hold_the_archive_up` and `two_liars_who_are_busy_for_ever_do_not_hold_up_a_retired_shard` are runs in which it must go on.
+The argument takes for granted that `--accept-gaps` must end by itself. It need not: the operator knows what the archive cannot, and is at hand.
+
+No gap is recorded until every seat has said that the next block is gone, and has given the snapshot that it offers. The log names the seats that have not. `--without` gives those up, and for them the old limit of three tries holds.
+The same mistake was in a second place: a seat that was busy with the very next blocks, and had no older snapshot to offer, was not asked for them again.
+
+**Cost.** One dead or lying validator holds up a gap until the operator names it. A retired shard whose validators have left always needs `--without`.
+
+**Tests**, in `archive/salvage.rs`: `a_base_that_only_two_silent_validators_hold_is_waited_for`, `a_retired_shards_validators_are_waited_for_while_they_answer_nothing`, and two that begin `the_last_holder_of_` and end in waiting.
+The other tests of that file name every seat in `--without`, so they still hold the archive to all that it did before.

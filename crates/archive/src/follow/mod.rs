@@ -15,7 +15,7 @@ mod witness;
 use crate::{Database, Error, Findings, Keeping, Location};
 use client::{Client, Connector, Options, ReadToken, Subject};
 use follower::Follower;
-use protocol::{Genesis, NetworkId, SecretKey, ShardId};
+use protocol::{Genesis, NetworkId, Seat, SecretKey, ShardId};
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::{Arc, Condvar, Mutex};
@@ -44,6 +44,8 @@ pub struct Settings {
     pub keeping: Keeping,
     /// Go on from the present when the blocks that come next cannot be had, rather than wait for an operator.
     pub accept_gaps: bool,
+    /// A gap waits until every validator but these has said that it lacks the blocks.
+    pub without: Vec<(ShardId, Seat)>,
     /// A validator's folder, if this machine has one.
     pub validators_folder: Option<PathBuf>,
     pub findings: Arc<Findings>,

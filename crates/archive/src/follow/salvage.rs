@@ -1,5 +1,7 @@
 //! N3: where an archive goes on that must accept a gap. Validators keep the blocks that it has not signed for, and a
 //! snapshot to execute them on. It takes the oldest snapshot that is on offer, so the gap leaves those blocks out.
+//!
+//! A silent seat may have crashed for good, or hold the last copy. Only the operator can know, so each is awaited unless named.
 
 use super::source::is_busy;
 use chain::{BadSnapshot, Chain, Restore};
@@ -13,7 +15,7 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
 const PATIENCE: Duration = Duration::from_secs(3);
-/// Of one seat, until the archive has caught up. A liar may offer any number of snapshots whose blocks nobody has.
+/// Of a seat that is not awaited, until the archive has caught up. A liar may offer any number of snapshots whose blocks nobody has.
 const MAX_TRIES: u32 = 3;
 
 pub(super) struct Salvage {
@@ -28,16 +30,29 @@ pub(super) struct Salvage {
     passed_over: Height,
     /// The oldest state that the blocks after such snapshots have led to, or that waits for our clock.
     reached: Option<Chain>,
+    /// Those that may have something to give, and have not given it at the last try.
+    pub holders: Vec<Seat>,
 }
 
 impl Salvage {
     pub fn new(client: Client, runtime: Handle, genesis: Arc<Genesis>, shard: ShardId) -> Self {
         let (tries, fell_silent) = Default::default();
-        Self { client, runtime, genesis, shard, tries, fell_silent, passed_over: Height(0), reached: None }
+        Self {
+            client,
+            runtime,
+            genesis,
+            shard,
+            tries,
+            fell_silent,
+            passed_over: Height(0),
+            reached: None,
+            holders: Vec::new(),
+        }
     }
 
     pub fn caught_up(&mut self) {
         (self.tries, self.passed_over, self.reached) = ([0; SEATS], Height(0), None);
+        self.holders.clear();
     }
 
     /// No gap can end at the snapshot of this height. A later state stands in for it, as one more offer.
@@ -56,10 +71,17 @@ impl Salvage {
         self.ask_all(Question::Blocks(Height(1))).iter().filter(|(_, answer)| answer.is_ok()).count() >= WEAK_QUORUM
     }
 
+    /// Those of the seats that do not say that this block is gone.
+    pub fn may_hold(&self, height: Height, seats: &[Seat]) -> Vec<Seat> {
+        let answers = self.ask(seats.iter().copied(), Question::Blocks(height)).into_iter();
+        answers.filter(|(_, answer)| *answer != Err(Unknown::Refused(Refusal::Gone))).map(|(seat, _)| seat).collect()
+    }
+
     /// The oldest saved state above this height, or none if no validator has one to give. After an error, call it again.
     pub fn oldest_state(
         &mut self,
         above: Height,
+        awaited: &[Seat],
         committees: impl Fn() -> Result<Committees, Unknown>,
     ) -> Result<Option<Chain>, String> {
         self.reached.take_if(|reached| height_of(reached) <= above);
@@ -67,9 +89,16 @@ impl Salvage {
         let (mut offers, mut failure) = (Vec::new(), None);
         let known = self.runtime.block_on(self.client.governances_directory()).map_err(text)?;
         self.forgive_silence();
+        awaited.iter().for_each(|seat| self.tries[seat.index()] = 0);
         // A retired shard's validators may have gone for good, unless they say that they are busy.
         let is_silent = if known.is_retired(self.shard) { is_busy } else { is_silence };
         let answers = self.ask_all(Question::SavedSnapshot(PartId { height: above.next(), index: 0 }));
+        let silent =
+            answers.iter().filter(|(seat, answer)| awaited.contains(seat) && is_silence(answer.as_ref().err()));
+        self.holders = silent.map(|&(seat, _)| seat).collect();
+        if !self.holders.is_empty() {
+            return Err("not all of its validators say which snapshots they keep".into());
+        }
         // So many are not all liars, and will be back.
         if answers.iter().filter(|(_, answer)| is_silent(answer.as_ref().err())).count() > FAULTS {
             return Err("too few of its validators say which snapshots they keep".into());
@@ -86,7 +115,10 @@ impl Salvage {
             match begun {
                 Ok(restore) => offers.extend((restore.height() > above).then_some((seat, restore))),
                 // It may be the only one to have an old snapshot.
-                Err(why) => (failure, self.tries[seat.index()]) = (Some(why), self.tries[seat.index()] + 1),
+                Err(why) => {
+                    (failure, self.tries[seat.index()]) = (Some(why), self.tries[seat.index()] + 1);
+                    self.holders.push(seat);
+                }
             }
         }
         failure.map_or(Ok(()), Err)?;
@@ -96,6 +128,7 @@ impl Salvage {
             return Ok(self.reached.take());
         };
         self.tries[seat.index()] += 1;
+        self.holders = vec![seat];
         let (committee, header) = known.committee(self.shard).zip(restore.header()).ok_or("its shard is not listed")?;
         if header.signers == committee.signers() && !known.is_retired(self.shard) {
             restore.require_present_keys(&known).map_err(text)?;
@@ -173,13 +206,17 @@ impl Salvage {
 
     /// At once, of the seats that have a try left.
     fn ask_all(&self, question: Question) -> Vec<(Seat, Result<Reply, Unknown>)> {
+        self.ask(Seat::all().filter(|seat| self.tries[seat.index()] < MAX_TRIES), question)
+    }
+
+    fn ask(&self, seats: impl Iterator<Item = Seat>, question: Question) -> Vec<(Seat, Result<Reply, Unknown>)> {
         let ask = |seat| {
             let (client, shard, question) = (self.client.clone(), self.shard, question.clone());
             self.runtime.spawn(async move {
                 (seat, client.unless_disputed(shard, client.ask(shard, seat, question, PATIENCE)).await)
             })
         };
-        let asked: Vec<_> = Seat::all().filter(|seat| self.tries[seat.index()] < MAX_TRIES).map(ask).collect();
+        let asked: Vec<_> = seats.map(ask).collect();
         asked.into_iter().filter_map(|answer| self.runtime.block_on(answer).ok()).collect()
     }
 }

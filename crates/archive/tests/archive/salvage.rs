@@ -48,6 +48,8 @@ struct Busy<'a> {
     signed: Option<&'a Cell<Height>>,
     /// It holds back its answers about saved snapshots and the directory until this opens.
     gate: Option<&'a Gate>,
+    /// The operator has not given it up with `--without`.
+    is_awaited: bool,
 }
 
 /// It opens just after five validators have been asked for a saved snapshot. All that wait then answer at the same moment.
@@ -275,12 +277,23 @@ async fn two_liars_who_never_give_the_rest_of_a_base_do_not_hold_the_archive_up(
     assert_found(&world, listeners, &books, |seat| &saved[usize::from(!lies(seat))..], busy, &paid).await;
 }
 
-#[test]
-fn a_base_that_only_two_silent_validators_hold_is_waited_for() {
-    fixtures::expected_failure("archive-x23", "the fare is not found", || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        runtime.block_on(assert_base_is_used(2, Busy { saved: 30, ..Busy::default() }));
-    });
+#[tokio::test]
+async fn a_base_that_only_two_silent_validators_hold_is_waited_for() {
+    assert_base_is_used(2, Busy { saved: 30, is_awaited: true, ..Busy::default() }).await;
+}
+
+#[tokio::test]
+async fn the_last_holder_of_a_base_is_waited_for_while_it_breaks_off() {
+    assert_base_is_used(1, Busy { later_parts: 6, is_awaited: true, ..Busy::default() }).await;
+}
+
+/// It says at once that it has no snapshot to offer but the present one.
+#[tokio::test]
+async fn the_last_holder_of_the_next_blocks_is_waited_for() {
+    let (world, listeners, books, paid, saved) = pay_ahead_of_the_archive();
+    let busy =
+        |seat: Seat| Busy { blocks: if seat.index() == 0 { 20 } else { 0 }, is_awaited: true, ..Busy::default() };
+    assert_found(&world, listeners, &books, |seat| &saved[seat.index().min(1)..], busy, &paid).await;
 }
 
 /// Only so many seats have the base, and only they are busy.
@@ -404,13 +417,10 @@ fn a_thief_who_is_busy_for_ever_at_three_seats_does_not_hold_up_a_retired_shard(
     fixtures::expected_failure("archive-x28", "it does not go on", || assert!(went_on, "it does not go on"));
 }
 
-/// Until it goes on, the archive sees just what it would if they had all left.
-#[test]
-fn a_retired_shards_validators_are_waited_for_while_they_answer_nothing() {
-    fixtures::expected_failure("archive-x23", "the fare is not found", || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        runtime.block_on(assert_retired_base_is_used(false, |_| Busy { saved: 30, is_mute: true, ..Busy::default() }));
-    });
+#[tokio::test]
+async fn a_retired_shards_validators_are_waited_for_while_they_answer_nothing() {
+    assert_retired_base_is_used(false, |_| Busy { saved: 30, is_mute: true, is_awaited: true, ..Busy::default() })
+        .await;
 }
 
 async fn assert_retired_base_is_used(is_in_future: bool, busy: impl Fn(Seat) -> Busy<'static>) {
@@ -1061,6 +1071,7 @@ fn settings(books: &Books, key: Option<SecretKey>) -> Settings {
         checkpoint_every_bytes: Some(u64::MAX),
         keeping: Default::default(),
         accept_gaps: true,
+        without: Seat::all().map(|seat| (A, seat)).collect(),
         validators_folder: None,
         findings: Arc::default(),
     }
@@ -1078,7 +1089,8 @@ async fn follow_knowing<'a, 'b, 'c>(
     let highest_asked = Cell::new(Height(0));
     let folder = tempfile::tempdir().unwrap();
     let connector = connector(world, known, folder.path());
-    let settings = settings(books, busy(Seat::new(0)).signed.map(|_| SecretKey::derived("archive", 0)));
+    let mut settings = settings(books, busy(Seat::new(0)).signed.map(|_| SecretKey::derived("archive", 0)));
+    settings.without.retain(|&(_, seat)| !busy(seat).is_awaited);
     let is_at_tip = |it: &Progress| it.shard == A && (it.retired || it.height == world.chain(A).tip().id().height);
     let has_caught_up = async {
         let began = Instant::now();

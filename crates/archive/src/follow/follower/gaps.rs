@@ -7,7 +7,7 @@ use crate::{Error, Indexer, calendar};
 use chain::Chain;
 use client::Unknown;
 use protocol::wire::Refusal;
-use protocol::{Directory, Height, SEATS, WEAK_QUORUM};
+use protocol::{Directory, Height, SEATS, Seat, WEAK_QUORUM};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -17,12 +17,35 @@ const WRITER_PATIENCE: Duration = Duration::from_secs(5);
 const MAX_WAIT_FOR_DATE: Duration = Duration::from_secs(3600);
 
 impl Follower<'_> {
+    /// Those that the operator has not given up.
+    pub(super) fn awaited(&self) -> Vec<Seat> {
+        Seat::all().filter(|&seat| !self.shared.settings.without.contains(&(self.shard, seat))).collect()
+    }
+
+    /// Whether all of those say that they lack the block after this one.
+    pub(super) fn is_gone_after(&mut self, height: Height) -> bool {
+        self.salvage.holders = self.salvage.may_hold(height.next(), &self.awaited());
+        self.salvage.holders.is_empty()
+    }
+
+    /// For the end of a complaint.
+    pub(super) fn advice_on_holders(&self) -> String {
+        let holders = self.awaited().into_iter().filter(|seat| self.salvage.holders.contains(seat));
+        let names = Vec::from_iter(holders.map(|seat| format!("{}/{seat}", self.shard))).join(",");
+        if names.is_empty() || !self.shared.settings.accept_gaps {
+            return String::new();
+        }
+        format!(
+            ". No gap is accepted while {names} may hold its blocks. Start them, or give up what they hold with --without {names}"
+        )
+    }
+
     /// N3: before it gives blocks up, it goes on from the oldest snapshot that the validators keep. Says whether it did, or
     /// will try again.
     pub(super) fn salvages(&mut self, scribe: &mut Indexer) -> Result<bool, Error> {
         // G2: a state after the last block in its notice has nothing to be checked against.
         let end = self.end();
-        match self.salvage.oldest_state(scribe.height(), || self.source.committees()) {
+        match self.salvage.oldest_state(scribe.height(), &self.awaited(), || self.source.committees()) {
             Ok(Some(chain)) if end.is_some_and(|end| chain.tip().id().height >= end.height) => return Ok(false),
             Ok(Some(chain)) if end.is_some_and(|end| !self.is_state_in_notice(&chain, end)) => {
                 self.complain(&"no blocks lead from a snapshot to the history in its retirement notice");
@@ -84,8 +107,9 @@ impl Follower<'_> {
             }
         }
         // Unless an honest validator says that the blocks are gone, they may be given later.
-        let is_lost =
-            is_unfit(&chain) && (said_gone.len() >= WEAK_QUORUM || (self.is_retired && !self.source.is_busy()));
+        let is_lost = is_unfit(&chain)
+            && (said_gone.len() >= WEAK_QUORUM || (self.is_retired && !self.source.is_busy()))
+            && self.is_gone_after(chain.tip().id().height);
         if is_unfit(&chain) {
             self.complain(&"no validator gives the blocks after the snapshot to go on from");
             self.stop.sleep(RETRY_PAUSE);

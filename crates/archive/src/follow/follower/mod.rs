@@ -120,7 +120,7 @@ impl<'a> Follower<'a> {
     }
 
     fn step(&mut self, scribe: &mut Option<Indexer>) -> Result<(), Error> {
-        let Shared { database, settings, .. } = self.shared;
+        let database = &self.shared.database;
         if let Some(ours) = scribe
             && let Err(error) = ours.write()
         {
@@ -152,13 +152,16 @@ impl<'a> Follower<'a> {
         {
             return Err(Error::Rewound(self.shard));
         }
+        let accepts_gap = self.accepts_gap(scribe.as_ref());
+        // Not in the step that learns of the retirement, which has not looked for a snapshot.
+        let gives_up = accepts_gap && self.is_retired && !self.source.is_busy();
         if let Some(ours) = scribe
-            && (self.is_retired && !self.has_ended && self.gives_up())
+            && gives_up
             && self.salvages(ours)?
         {
             return Ok(());
         }
-        if self.has_retired()? {
+        if self.has_retired(if gives_up { IfMissing::RecordGap } else { IfMissing::Wait })? {
             // Its validators go when they are told so, and one of them may be down for long.
             self.stop.sleep(RETIRED_PAUSE);
             return Ok(());
@@ -170,7 +173,7 @@ impl<'a> Follower<'a> {
             Some(ours) if is_stuck && Indexer::checkpoint_height(database, self.shard)? > ours.height() => {
                 *scribe = self.resume()?;
             }
-            Some(ours) if (is_stuck && settings.accept_gaps) || !ours.chain().has_state() => self.skip(ours)?,
+            Some(ours) if (is_stuck && accepts_gap) || !ours.chain().has_state() => self.skip(ours)?,
             Some(ours) => {
                 if is_stuck {
                     self.adopt_written_state(ours)?;
@@ -188,7 +191,7 @@ impl<'a> Follower<'a> {
         if self.end().is_some() || Indexer::written_height(database, self.shard)? <= scribe.height() {
             return Ok(());
         }
-        let Ok(Some(chain)) = self.salvage.oldest_state(scribe.height(), || self.source.committees()) else {
+        let Ok(Some(chain)) = self.salvage.oldest_state(scribe.height(), &[], || self.source.committees()) else {
             return Ok(());
         };
         if !Indexer::has_written(database, &chain)? {
@@ -203,11 +206,9 @@ impl<'a> Follower<'a> {
     }
 
     /// G2, N3: ends a retired shard once its last blocks are written.
-    fn has_retired(&mut self) -> Result<bool, Error> {
+    fn has_retired(&mut self, if_missing: IfMissing) -> Result<bool, Error> {
         let Some(directory) = self.source.retirement() else { return Ok(false) };
-        // The step that learns of it has not looked for a snapshot.
-        let was_known = std::mem::replace(&mut self.is_retired, true);
-        let if_missing = if was_known && self.gives_up() { IfMissing::RecordGap } else { IfMissing::Wait };
+        self.is_retired = true;
         if !Indexer::retire(&self.shared.database, &directory, self.shard, if_missing)? {
             return if self.has_ended { Err(Error::Rewound(self.shard)) } else { Ok(false) };
         }
@@ -217,8 +218,11 @@ impl<'a> Follower<'a> {
         Ok(true)
     }
 
-    fn gives_up(&self) -> bool {
-        self.source.is_exhausted() && !self.source.is_busy() && self.shared.settings.accept_gaps
+    /// Without a state, no block is of use.
+    fn accepts_gap(&mut self, scribe: Option<&Indexer>) -> bool {
+        (self.shared.settings.accept_gaps && self.source.is_exhausted() && !self.has_ended)
+            && (scribe.is_some_and(|it| !it.chain().has_state())
+                || self.is_gone_after(scribe.map_or(Height(0), Indexer::height)))
     }
 
     /// The shard as it was before its first block. None while a new shard's warrant cannot be had.
@@ -283,7 +287,7 @@ impl<'a> Follower<'a> {
                 self.checkpoint_if_due(scribe)?;
                 // G2: until the shard is ended, readers are shown none of its last blocks.
                 if self.end().is_some_and(|end| scribe.height() >= end.height) {
-                    self.has_retired()?;
+                    self.has_retired(IfMissing::Wait)?;
                 }
                 if calendar::now().since(scribe.chain().tip().time()) < CAUGHT_UP_WITHIN {
                     self.salvage.caught_up();
@@ -364,7 +368,7 @@ impl<'a> Follower<'a> {
         if let Some(height) = self.signing.due(settings.sign_after) {
             // It may have failed over to a replica since the last write.
             if self.has_ended {
-                self.has_retired()?;
+                self.has_retired(IfMissing::Wait)?;
             } else if Indexer::checkpoint_height(database, self.shard)? < height {
                 return Err(Error::Rewound(self.shard));
             }
@@ -405,7 +409,7 @@ impl<'a> Follower<'a> {
     fn complain(&mut self, why: &dyn Display) {
         if self.complained_at.is_none_or(|at| at.elapsed() > COMPLAINT_INTERVAL) {
             self.complained_at = Some(Instant::now());
-            tracing::warn!("shard {} is not being archived: {why}", self.shard);
+            tracing::warn!("shard {} is not being archived: {why}{}", self.shard, self.advice_on_holders());
         }
     }
 }
