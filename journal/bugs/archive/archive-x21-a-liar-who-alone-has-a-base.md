@@ -25,5 +25,13 @@ last copy by then. The log also drops only its oldest segments, and these blocks
 From a single holder that takes about 1.3 GiB of room. Blocks that fit stay until the archives pass one of the validator's own snapshots. So while an archive stays down, which fills the disks
 anyway, they bring that day forward: by up to a fifth of the time if one peer gives them, and by up to half if several do. The base's snapshot is not counted.
 
-**What remains.** So the last base may go uncopied although the disk could hold it. Any share that is less than the whole room turns some honest holder down, and the whole room is what the liar filled.
-`a_very_old_base_that_is_the_last_is_copied_though_it_does_not_fit_its_share` is an expected failure.
+## The last base went uncopied
+
+**Fixed.** Any share that is less than the whole room turns some honest holder down, so this was first called impossible. But nothing is lost by not copying a base. It is lost when its holder leaves, or its disk is emptied in turn.
+
+So a validator that has turned down a base's blocks for lack of room goes on saying that it backfills. As a standby it takes no seat from a validator that works. With a seat it is not ready, so no operator goes on to the next disk.
+That ends when it has a base. A seat that has failed is still filled.
+
+**Cost.** While no honest peer has a base, a liar can hold up a replacement that is not urgent, and a newcomer's readiness. The operator gives room, or stops the validator that is to leave.
+
+**Test.** `no_seat_changes_hands_while_the_last_base_does_not_fit_the_newcomers_disk` takes the place of the expected failure. `a_liar_who_alone_has_a_base_cannot_fill_a_newcomers_disk` pinned the seating, and now asks for it once the leaver has failed.

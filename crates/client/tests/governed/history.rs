@@ -811,7 +811,6 @@ fn a_liar_who_alone_has_a_base_cannot_fill_a_newcomers_disk() {
     let capacity = past / 3;
     let backfilled = |network: &Network| network.machines[&newcomer].disk.backfilled_bytes();
     wait_with_capacity(&mut network, capacity, 90);
-    assert!(network.committee(A).keys().contains(&newcomer), "the replacement still waits");
     let before = backfilled(&network);
     assert!(before > 0 && before < capacity / 2, "{before} of {capacity} bytes are spent");
     for _ in 0..3 {
@@ -820,6 +819,11 @@ fn a_liar_who_alone_has_a_base_cannot_fill_a_newcomers_disk() {
         wait_with_capacity(&mut network, capacity, 15);
     }
     assert_eq!(backfilled(&network), before);
+
+    // A seat that has failed does not wait for that base.
+    network.kill([network.committee(A).keys()[6]]);
+    wait_with_capacity(&mut network, capacity, 90);
+    assert!(network.committee(A).keys().contains(&newcomer), "the replacement still waits");
 }
 
 /// The newcomer sees just what it does in the test above, so there it may not turn the base down for its age.
@@ -836,13 +840,15 @@ fn a_very_old_base_that_is_the_last_is_copied_once_there_is_room() {
 
 /// The disk has room for the holder's whole log, but one peer's share of that is too small for the blocks.
 #[test]
-fn a_very_old_base_that_is_the_last_is_copied_though_it_does_not_fit_its_share() {
+fn no_seat_changes_hands_while_the_last_base_does_not_fit_the_newcomers_disk() {
     let ((mut network, holder, past), newcomer) = (replace_beside_the_only_base(), standby(0).1.key);
     wait_with_capacity(&mut network, past, 110);
+    assert!(!network.committee(A).keys().contains(&newcomer), "it sits, and has no base");
+    wait_with_capacity(&mut network, past * 8, 90);
     let [base, oldest] = [holder, newcomer].map(|key| network.machines[&key].disk.oldest_snapshot());
-    fixtures::expected_failure("archive-x21", "not copied", || assert_eq!(oldest, base, "the base is not copied"));
+    assert_eq!(oldest, base, "the base is not copied");
+    assert!(network.committee(A).keys().contains(&newcomer), "the replacement still waits");
 }
-
 /// Its peers could pass such blocks on, and use up the budget of every later newcomer.
 #[test]
 fn old_blocks_that_do_not_lead_up_to_the_unarchived_ones_are_not_kept() {

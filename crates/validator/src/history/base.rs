@@ -32,6 +32,8 @@ pub struct Base {
     offers: Vec<Offer>,
     due: Moment,
     has_tried_all: bool,
+    /// The blocks of an offer have not fitted the disk.
+    pub lacks_room: bool,
 }
 
 #[derive(Default)]
@@ -68,9 +70,10 @@ pub struct Known<'a> {
 }
 
 impl Base {
-    /// Whether a round has ended since the base went missing. No seat waits for longer.
+    /// Whether a round has ended since the base went missing. No seat waits for longer, unless room is all that it lacks:
+    /// the holder must not leave with what may be the last.
     pub fn has_tried_all(&self) -> bool {
-        self.has_tried_all
+        self.has_tried_all && !self.lacks_room
     }
 
     /// The backfill is to fetch the blocks above this too.
