@@ -131,7 +131,7 @@ fn a_retired_shard_whose_last_blocks_no_source_has_is_a_gap_unless_backups_hold_
     run(&rig, &format!("pay --from {payer} --to {payee} --amount 700"), 0);
     admin(&rig, "retire 1");
     rig.kill(seats_of(ShardId(1)).filter(|&it| rig.validators.pid(it).is_some()));
-    let _archive = Service::start(&rig, "archive --accept-gaps");
+    let _archive = Service::start(&rig, "archive --accept-gaps --without 1");
     let reader =
         archive::Archive::new(shell.path(DATABASE).to_str().unwrap().parse().unwrap(), rig.network.genesis().clone());
     eventually("the archive has given the shard up", || reader.progress().is_ok_and(|all| all[1].retired));

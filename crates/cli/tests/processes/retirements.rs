@@ -48,7 +48,13 @@ fn an_archive_that_last_saw_a_shard_drained_does_not_deny_what_it_paid_after_a_r
     let missed = pay_in_the_shard(&rig).settlement.id;
     retire_and_see_off(&rig);
 
-    let _archive = Service::start(&rig, "archive --accept-gaps");
+    let log = std::fs::File::create(rig.shell.path("log")).unwrap();
+    let mut waiting = rig.shell.command("archive --accept-gaps --without 0/0,0/1").stderr(log).spawn().unwrap();
+    eventually("it names the others", || rig.shell.read("log").contains("--without 0/2,0/3,0/4,0/5,0/6"));
+    waiting.kill().and_then(|()| waiting.wait()).unwrap();
+    rig.shell.says(&format!("lookup {missed} --timeout 0"), 6, "behind");
+
+    let _archive = Service::start(&rig, "archive --accept-gaps --without 0");
     assert_eq!(rig.shell.json(&format!("lookup {missed} --timeout 100"), 6)["problem"], "gap");
 }
 
@@ -56,7 +62,7 @@ fn an_archive_that_last_saw_a_shard_drained_does_not_deny_what_it_paid_after_a_r
 #[test]
 fn an_archive_that_nobody_waits_for_is_complete_after_a_retirement_under_load_or_says_that_it_is_not() {
     let rig = admin::start(2, 0);
-    let _archive = Service::start(&rig, "archive --accept-gaps");
+    let _archive = Service::start(&rig, "archive --accept-gaps --without 0");
     let (retiring, mut payments) = (AtomicBool::new(true), rig.pay(&rig.fares(300)));
     thread::scope(|scope| {
         scope.spawn(|| {
@@ -160,7 +166,7 @@ fn an_archive_skips_to_no_snapshot_by_keys_that_it_knows_to_have_left() {
     let key = node::key_file::read(&rig.network.folder(seat(1)).join(node::KEY_FILE)).unwrap();
     let listener = TcpListener::bind(&rig.network.member(seat(1)).endpoint).unwrap();
     listener.set_nonblocking(true).unwrap();
-    let _archive = Service::start(&rig, "archive --accept-gaps");
+    let _archive = Service::start(&rig, "archive --accept-gaps --without 0");
     let lie = async {
         let mut links = Links::validator(&key, rig.network.genesis().network, listener).unwrap();
         links.set_roster([], &rig.network.genesis().directory.access_keys);
@@ -210,7 +216,7 @@ fn an_archive_skips_to_no_saved_snapshot_by_old_keys_from_which_no_blocks_lead_o
     let key = node::key_file::read(&rig.network.folder(seat(1)).join(node::KEY_FILE)).unwrap();
     let listener = TcpListener::bind(&rig.network.member(seat(1)).endpoint).unwrap();
     listener.set_nonblocking(true).unwrap();
-    let _archive = Service::start(&rig, "archive --accept-gaps");
+    let _archive = Service::start(&rig, "archive --accept-gaps --without 0");
     let lie = async {
         let mut links = Links::validator(&key, rig.network.genesis().network, listener).unwrap();
         links.set_roster([], &rig.network.genesis().directory.access_keys);
@@ -454,7 +460,7 @@ fn an_archive_that_accepts_a_gap_keeps_no_false_succession_of_governance() {
             scope.spawn(move || rig.block_on(serve(key, listener, is_liar)));
         }
         let followed = scope.spawn(|| {
-            let archive = Service::start(&rig, "archive --accept-gaps");
+            let archive = Service::start(&rig, "archive --accept-gaps --without 0");
             eventually("the archive has gone on from that state", || {
                 reader
                     .progress()
@@ -640,7 +646,7 @@ fn an_archive_takes_blocks_by_old_keys_from_their_last_two_holders_beside_two_li
     let paid_at = payments.iter().map(|it| it.receipt().unwrap().anchor.header().height).max().unwrap();
     rig.kill(NEWCOMERS);
     thief.lie_during(&rig, (Height(u64::MAX), Epoch(0)), || {
-        let _archive = Service::start(&rig, "archive --accept-gaps");
+        let _archive = Service::start(&rig, "archive --accept-gaps --without 0");
         await_archived(&rig, paid_at);
         rig.restart(NEWCOMERS);
         assert_archived(&rig, "network/archive.sqlite", &payments);
