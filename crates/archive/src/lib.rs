@@ -16,6 +16,7 @@ mod follow;
 mod holds;
 mod housekeeper;
 mod inquiry;
+mod listings;
 mod partitions;
 mod progress;
 mod query;

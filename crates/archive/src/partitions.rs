@@ -2,6 +2,7 @@
 //! So new rows go to a partition of their own from time to time. Each holds a run of every shard's blocks.
 
 use crate::files::Manifest;
+use crate::listings::SHARD_OFFSET;
 use crate::query::StreamPlace;
 use crate::sql::{Connection, Durability, Value, note_deletion, values};
 use crate::{Database, Error, calendar};
@@ -137,7 +138,7 @@ impl Ends {
     /// A condition: whether a row of the table is of this partition, or of an earlier one.
     pub fn covers(&self, table: &str) -> String {
         let cases = self.shards.iter().map(|(shard, end)| format!(" WHEN {} THEN {}", shard.0, end.heights.end().0));
-        format!("{table}.height <= CASE {table}.shard{} ELSE 0 END", String::from_iter(cases))
+        format!("{table}.height <= CASE {table}.shard % {SHARD_OFFSET}{} ELSE 0 END", String::from_iter(cases))
     }
 }
 

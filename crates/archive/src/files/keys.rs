@@ -38,12 +38,10 @@ pub fn of_place(StreamPlace { sender, receiver, position }: StreamPlace) -> u64 
 
 /// Each with the transfer's place among those of that key. Its credit's place is needed only while that may land in a later volume.
 pub fn all_of(archived: &ArchivedTransfer, credit: Option<StreamPlace>) -> impl Iterator<Item = (u64, Cursor)> {
-    let reference = &archived.transfer.reference;
-    let sides = [Direction::Debit, Direction::Credit].into_iter().filter(|_| !reference.as_str().is_empty());
-    let listings = sides.map(|side| Listing::Reference(archived.party(side), side, reference));
-    let listings = listings.chain(archived.authorization().map(Listing::Authorization));
     let single = [of_id(archived.settlement.id)].into_iter().chain(credit.map(of_place));
-    listings.map(|it| (of_listing(it), it.cursor_of(archived))).chain(single.map(|key| (key, Cursor::START)))
+    Listing::all_of(archived)
+        .map(|it| (of_listing(it), it.cursor_of(archived)))
+        .chain(single.map(|key| (key, Cursor::START)))
 }
 
 /// The `row` that stands for a row of debits, or of others.

@@ -5,8 +5,9 @@ use super::origins::movements_with_transfers;
 use super::{Cursor, Direction, Movement};
 use crate::Error;
 use crate::catalog::{Home, Store};
+use crate::listings::List;
 use crate::sql::{Row, Value, values};
-use protocol::{Amount, Generation, ShardId};
+use protocol::{Amount, Generation, ShardId, Time};
 use std::ops::Range;
 
 /// A movement as its own row has it.
@@ -109,12 +110,9 @@ impl Account<'_> {
     ) -> Result<Vec<T>, Error> {
         scan.positions.end = scan.positions.end.min([u64::from(self.generation().0) + 1, 0, 0]);
         let (stores, mut found) = (&self.coverage.catalog.stores, Vec::new());
-        if let [only] = &stores[..] {
-            return fetch(self, &only.home, &scan);
-        }
         for index in 0..stores.len() {
             let store = &stores[if scan.is_backward { stores.len() - 1 - index } else { index }];
-            if !self.may_be_in(store, &scan.positions) {
+            if stores.len() > 1 && !self.may_be_in(store, &scan.positions) {
                 continue;
             }
             found.extend(fetch(self, &store.home, &scan)?);
@@ -124,6 +122,12 @@ impl Account<'_> {
                 Some(furthest) => scan.positions.end = furthest.position(),
                 None => {}
             }
+        }
+        if scan.limit > 0 {
+            let undated = |position| Cursor::at(Time(0), position);
+            let within = undated(scan.positions.start)..undated(scan.positions.end);
+            let cursors = found.iter().map(|it| undated(cursor_of(it).position()));
+            List::Debits(self.address).require_whole(self.sql, self.coverage, within, cursors)?;
         }
         Ok(found)
     }

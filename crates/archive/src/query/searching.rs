@@ -3,6 +3,7 @@
 use super::Cursor;
 use crate::catalog::Home;
 use crate::files::{Reader, StoredBlock, Volume, keys};
+use crate::listings::List;
 use crate::progress::Coverage;
 use crate::sql::{Connection, Format, Value, values};
 use crate::{ArchivedTransfer, Direction, Error};
@@ -17,7 +18,14 @@ pub(crate) enum Listing<'a> {
     Authorization(OperationId),
 }
 
-impl Listing<'_> {
+impl<'a> Listing<'a> {
+    pub fn all_of(archived: &'a ArchivedTransfer) -> impl Iterator<Item = Self> {
+        let reference = &archived.transfer.reference;
+        let sides = [Direction::Debit, Direction::Credit].into_iter().filter(|_| !reference.as_str().is_empty());
+        let listings = sides.map(|side| Self::Reference(archived.party(side), side, reference));
+        listings.chain(archived.authorization().map(Self::Authorization))
+    }
+
     pub fn has(&self, archived: &ArchivedTransfer) -> bool {
         match *self {
             Self::Reference(account, side, text) => {
@@ -164,6 +172,10 @@ impl<'a> Searcher<'a> {
             found.dedup();
             found.truncate(limit as usize);
         }
+        let cursors = found.iter().map(|it| listing.cursor_of(it));
+        let furthest =
+            if found.len() < limit as usize { Cursor::START } else { cursors.clone().min().unwrap_or(before) };
+        List::Transfers(listing).require_whole(self.sql, self.coverage, furthest..before, cursors)?;
         Ok(found)
     }
 

@@ -4,7 +4,7 @@ use crate::world::*;
 use client::ReadToken;
 use protocol::fixtures;
 use ridgeline_archive::fixtures::Postgres;
-use ridgeline_archive::{Archive, Cursor, Database, Error, Location, restore};
+use ridgeline_archive::{Archive, Cursor, Database, Direction, Error, Location, restore};
 use std::fs;
 use std::path::Path;
 use tempfile::TempDir;
@@ -199,24 +199,57 @@ fn a_transaction_that_outgrows_its_cache_is_not_taken_for_damage() {
     books.statement(shop, FIRST_DAY).unwrap();
 }
 
-#[test]
-fn a_write_that_the_disk_has_lost_hides_no_order() {
-    let folder = TempDir::new().unwrap();
-    let file = folder.path().join("archive.sqlite");
+/// The page of that table or index is as it was before `live`.
+fn lose_write(folder: &TempDir, name: &str, live: impl Fn(&mut World)) -> Archive {
+    let file = folder.path().join(name);
     let ((mut world, _), older) = (write(sqlite(&file)), fs::read(&file).unwrap());
-    world.pay(0, 1, 9, "order");
+    live(&mut world);
     Books::at(sqlite(&file), &world).catch_up(&world, SHARDS);
-    let query = "SELECT rootpage FROM sqlite_schema WHERE name = 'transfers_by_reference'";
-    let page: u32 = rusqlite::Connection::open(&file).unwrap().query_row(query, [], |row| row.get(0)).unwrap();
+    let query = "SELECT rootpage FROM sqlite_schema WHERE name = ?";
+    let page: u32 = rusqlite::Connection::open(&file).unwrap().query_row(query, [name], |row| row.get(0)).unwrap();
     let (mut bytes, end) = (fs::read(&file).unwrap(), page as usize * PAGE_BYTES);
     bytes[end - PAGE_BYTES..end].copy_from_slice(&older[end - PAGE_BYTES..end]);
     fs::write(&file, bytes).unwrap();
+    Archive::new(sqlite(&file), world.genesis.clone())
+}
 
-    let (archive, order) = (Archive::new(sqlite(&file), world.genesis.clone()), "order".parse().unwrap());
-    let found = archive.by_reference(fixtures::address(1), &order, Cursor::END, 9, &ReadToken::default());
-    fixtures::expected_failure("K20", "the order is hidden", || {
-        assert!(!found.is_ok_and(|page| page.items.is_empty()), "the order is hidden");
-    });
+#[test]
+fn a_write_that_the_disk_has_lost_hides_no_order() {
+    let (folder, order) = (TempDir::new().unwrap(), "order".parse().unwrap());
+    for (index, wallet, side) in
+        [("transfers_by_reference", 1, Direction::Credit), ("transfers_by_payer", 0, Direction::Debit)]
+    {
+        let archive = lose_write(&folder, index, |world| drop(world.pay(0, 1, 9, "order")));
+        let found = archive.search((fixtures::address(wallet), side), &order, Cursor::END, 9, &ReadToken::default());
+        assert!(matches!(found, Err(Error::Damaged(_))), "the order is hidden: {found:?}");
+    }
+}
+
+#[test]
+fn a_write_that_the_disk_has_lost_hides_no_movements_that_cancel_out() {
+    let folder = TempDir::new().unwrap();
+    let archive = lose_write(&folder, "movements", |world| drop(world.pay(0, 0, 9, "")));
+    let found = archive.history(fixtures::address(0), Cursor::END, 9, &ReadToken::default());
+    assert!(matches!(found, Err(Error::Damaged(_))), "{found:?}");
+}
+
+/// Its indexes say nothing of a row whose page is as it was before.
+#[test]
+fn rows_that_postgres_has_lost_hide_no_order_and_no_movements_that_cancel_out() {
+    let (server, mut world) = (Postgres::start(), World::new());
+    let mut books = Books::at(server.location(), &world);
+    [8, 9, 7].into_iter().for_each(|amount| drop(world.pay(0, 0, amount, "order")));
+    books.catch_up(&world, SHARDS);
+    server.execute("DELETE FROM transfers WHERE amount = 9; DELETE FROM movements WHERE amount = 9");
+    let (account, none) = (fixtures::address(0), ReadToken::default());
+    for limit in [2, 9] {
+        let orders = books.archive.by_reference(account, &"order".parse().unwrap(), Cursor::END, limit, &none);
+        let history = books.archive.history(account, Cursor::END, limit + 1, &none);
+        assert!(
+            matches!((&orders, &history), (Err(Error::Damaged(_)), Err(Error::Damaged(_)))),
+            "{orders:?} {history:?}"
+        );
+    }
 }
 
 #[test]
