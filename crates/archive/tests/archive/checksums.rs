@@ -147,7 +147,8 @@ fn a_file_that_another_program_has_written_to_is_mended_as_the_manual_says() {
     let truth = lists(&world, sqlite(&file)).unwrap();
     let run = |statement| rusqlite::Connection::open(&file).unwrap().execute_batch(statement).unwrap();
 
-    run("CREATE INDEX by_amount ON transfers (amount)");
+    run("CREATE TEMP TABLE kept AS SELECT * FROM movements ORDER BY amount DESC;
+         DELETE FROM movements; INSERT INTO movements SELECT * FROM kept");
     assert!(lists(&world, sqlite(&file)).unwrap_err().to_string().contains("docs/archive.md"));
     run("VACUUM");
     restore(&file, &file, world.genesis.network).unwrap();
@@ -253,10 +254,23 @@ fn rows_that_postgres_has_lost_hide_no_order_and_no_movements_that_cancel_out() 
 }
 
 #[test]
-fn a_file_that_sqlite3_has_analyzed_is_sound() {
+fn a_file_that_sqlite3_has_analyzed_or_indexed_is_sound_and_still_guarded() {
     let folder = TempDir::new().unwrap();
     let file = folder.path().join("archive.sqlite");
-    let (world, _) = write(sqlite(&file));
-    rusqlite::Connection::open(&file).unwrap().execute_batch("ANALYZE").unwrap();
-    fixtures::expected_failure("K24", "differs from its checksum", || drop(lists(&world, sqlite(&file)).unwrap()));
+    let (mut world, _) = write(sqlite(&file));
+    for statement in
+        ["ANALYZE", "CREATE INDEX by_amount ON transfers (amount)", "ANALYZE", "ANALYZE", "DROP INDEX by_amount"]
+    {
+        let mut books = Books::at(sqlite(&file), &world);
+        world.pay(2, 3, 1, "");
+        books.catch_up(&world, SHARDS);
+        // That frees the pages of the last ones.
+        SHARDS.into_iter().for_each(|shard| books.scribe(shard).checkpoint().unwrap());
+        drop(books);
+        let truth = lists(&world, sqlite(&file)).unwrap();
+        rusqlite::Connection::open(&file).unwrap().execute_batch(statement).unwrap();
+        assert_eq!(lists(&world, sqlite(&file)), Ok(truth), "after {statement}");
+        restore(&file, &folder.path().join("copy"), world.genesis.network).unwrap();
+    }
+    assert_every_flip_is_noticed(&world, &file);
 }

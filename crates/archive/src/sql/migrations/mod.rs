@@ -6,6 +6,7 @@
 use super::{Connection, Durability, values, within};
 use crate::Error;
 use protocol::NetworkId;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,6 +63,13 @@ impl Format {
     fn steps(self) -> impl Iterator<Item = &'static str> {
         STEPS.into_iter().filter(move |&(format, _)| format <= self).map(|(_, step)| step)
     }
+}
+
+/// Whether some step makes a table or an index of that name.
+pub(super) fn is_ours(name: &str) -> bool {
+    static NAMES: LazyLock<Vec<&str>> =
+        LazyLock::new(|| Format::NEWEST.steps().flat_map(creations).map(|(_, name, _)| name).collect());
+    NAMES.contains(&name)
 }
 
 pub(super) fn tables_of(step: &str) -> impl Iterator<Item = &str> {

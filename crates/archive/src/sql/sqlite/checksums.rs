@@ -35,10 +35,10 @@ pub(super) static VFS: LazyLock<&CStr> = LazyLock::new(|| {
     name
 });
 
-/// Of a database that is open with this VFS.
-pub(super) fn has_checksums(connection: &rusqlite::Connection) -> bool {
+/// Null unless the database is open with this VFS. The file is open and idle while the connection is borrowed.
+fn main_file(connection: &rusqlite::Connection) -> *mut sqlite3_file {
     let mut file: *mut sqlite3_file = ptr::null_mut();
-    // SAFETY: this control writes a pointer to the main file, which is open and idle while the connection is borrowed.
+    // SAFETY: this control writes a pointer to the main file.
     unsafe {
         ffi::sqlite3_file_control(
             connection.handle(),
@@ -47,7 +47,32 @@ pub(super) fn has_checksums(connection: &rusqlite::Connection) -> bool {
             (&raw mut file).cast(),
         );
         let is_ours = file.as_ref().is_some_and(|it| it.pMethods.addr() == file.addr() + layer_offset());
-        is_ours && layout(file).is_ok_and(|layout| layout.has_checksums)
+        if is_ours { file } else { ptr::null_mut() }
+    }
+}
+
+pub(super) fn has_checksums(connection: &rusqlite::Connection) -> bool {
+    let file = main_file(connection);
+    // SAFETY: see `main_file`.
+    !file.is_null() && unsafe { layout(file) }.is_ok_and(|layout| layout.has_checksums)
+}
+
+/// Leaves a page that differs from its checksum without one. False if the file has failed.
+pub(super) fn clear_if_stale(connection: &rusqlite::Connection, number: u32) -> bool {
+    let file = main_file(connection);
+    // SAFETY: see `main_file`. Each buffer has the length that is given with it.
+    unsafe {
+        let Some(Ok(Layout { page_bytes, .. })) = (!file.is_null()).then(|| layout(file)) else { return false };
+        let (mut page, offset) = (vec![0u8; page_bytes], i64::from(number - 1) * page_bytes as i64);
+        match read_plainly(file, page.as_mut_ptr().cast(), page_bytes as c_int, offset) {
+            ffi::SQLITE_OK if !check_and_clear(&mut page, offset) => {
+                let write_plainly = (*layer(file)).base.xWrite.expect("a file can be written");
+                let (none, place) = ([0u8; CHECKSUM_BYTES], offset + (page_bytes - CHECKSUM_BYTES) as i64);
+                write_plainly(file, none.as_ptr().cast(), CHECKSUM_BYTES as c_int, place) == ffi::SQLITE_OK
+            }
+            // The last pages may be only in the log.
+            code => matches!(code, ffi::SQLITE_OK | ffi::SQLITE_IOERR_SHORT_READ),
+        }
     }
 }
 

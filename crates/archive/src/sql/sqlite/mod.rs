@@ -1,4 +1,5 @@
 mod checksums;
+mod foreign;
 mod replacing;
 
 pub use replacing::restore;
@@ -52,6 +53,14 @@ pub(super) fn open_file(path: &Path, writes: bool) -> Result<rusqlite::Connectio
     connection.file_control(Some(MAIN_DB), FileControl::ReserveBytes(&mut (CHECKSUM_BYTES as _)))?;
     // Another process may be writing a checkpoint.
     connection.busy_timeout(time_left())?;
+    if foreign::has_stale_schema(&connection) {
+        static ACCEPTING: std::sync::Mutex<()> = std::sync::Mutex::new(());
+        let _accepting = ACCEPTING.lock();
+        // Otherwise the first query says that it is damaged.
+        if foreign::has_stale_schema(&connection) && foreign::accept_changes(path) == Ok(true) {
+            tracing::warn!("something else has changed the schema of {}, which passes SQLite's check", path.display());
+        }
+    }
     connection.set_prepared_statement_cache_capacity(64);
     if writes {
         // Turning a new file to WAL does not wait for the lock, which another archive that starts with us may have.
