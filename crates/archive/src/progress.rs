@@ -70,15 +70,6 @@ impl Progress {
     pub(crate) fn from_row(mut row: Row) -> Result<Self, Error> {
         let (shard, height) = (row.shard()?, Height(row.number()?));
         let (time, steady_time, passed) = (Time(row.number()?), Time(row.number()?), Time(row.number()?));
-        // Going on would either open closed days again, or put all movements on a day that is far off.
-        if passed.since(calendar::now()) > MAX_SETBACK {
-            return Err(Error::Unfit(format!(
-                "it has closed the days of shard {shard} up to {}, and this machine's clock shows {}. If the clock is \
-                 wrong now, put it right. If the archive's was ahead then, run `ridgeline archive --reopen-days`",
-                calendar::show(passed),
-                calendar::show(calendar::now())
-            )));
-        }
         Ok(Self {
             shard,
             height,
@@ -95,6 +86,21 @@ impl Progress {
             retired: row.number()? != 0,
             is_in_doubt: row.number()? != 0,
         })
+    }
+
+    /// Fails if days are closed that are far ahead of our clock, and of the shard's next block if there is one. Going on would
+    /// either open them again, or put all movements on a day that is far off.
+    pub(crate) fn require_no_setback(&self, next_block: Option<Time>) -> Result<(), Error> {
+        if self.passed.since(calendar::now().max(next_block.unwrap_or_default())) <= MAX_SETBACK {
+            return Ok(());
+        }
+        Err(Error::Unfit(format!(
+            "it has closed the days of shard {} up to {}, and this machine's clock shows {}. If the clock is wrong now, \
+             put it right. If the archive's was ahead then, run `ridgeline archive --reopen-days`",
+            self.shard,
+            calendar::show(self.passed),
+            calendar::show(calendar::now())
+        )))
     }
 
     /// G2: as it was at some moment when the shard is known to have still served.
@@ -169,6 +175,7 @@ impl Coverage {
     pub fn load(sql: &mut dyn Connection, genesis: &Genesis, known: &KnownCatalog) -> Result<Self, Error> {
         let sealed = seal::load(sql)?;
         let written = sealed.shards.into_iter().map(Progress::from_row).collect::<Result<Vec<_>, _>>()?;
+        written.iter().try_for_each(|shard| shard.require_no_setback(None))?;
         // A new shard has no transfers until an older one, which must know of it, has given it buckets.
         let slots = written.iter().map(|shard| shard.counts.len()).fold(genesis.openings.len() + 1, usize::max);
         let mut shards: Vec<_> = (1..slots).map(ShardId::from_slot).map(Progress::none).collect();

@@ -193,6 +193,24 @@ fn days_are_opened_only_on_an_operators_word(server: Option<&Postgres>) {
     assert_eq!(date_of_the_last_fare(&books, rider), world.time);
 }
 
+/// The shards' clocks bear the closed days out. Only a reader whose own clock is wrong is refused.
+#[test]
+fn an_archive_whose_clock_alone_goes_back_by_days_goes_on_writing() {
+    let mut world = World::founded_at(calendar::now());
+    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(SHARDS[0]));
+    world.pass(2 * DAY);
+    books.catch_up(&world, SHARDS);
+    amend(&books.database, SHARDS[0], "UPDATE shards SET passed = steady_time WHERE shard = $1");
+    world.pay(rider, WALLETS, 500, "");
+    books.catch_up(&world, SHARDS);
+    books.scribe(SHARDS[0]).checkpoint().unwrap();
+    assert!(matches!(books.history(rider, &ReadToken::default()), Err(Error::Unfit(_))));
+
+    // This stands for a reader whose clock is right.
+    amend(&books.database, SHARDS[0], "UPDATE shards SET passed = 0 WHERE shard = $1");
+    assert_eq!(date_of_the_last_fare(&books, rider), world.time);
+}
+
 /// Or else wrong clocks in one shard could stop the archive.
 #[test]
 fn blocks_that_are_days_ahead_of_the_archives_clock_do_not_stop_it() {
