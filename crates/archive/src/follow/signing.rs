@@ -51,6 +51,9 @@ impl Signing {
 /// that it does not, which is how an archive's key is changed.
 ///
 /// A copy of a database is another database, and brings the original's claim along. So a claim is for a [`place`].
+///
+/// It writes every time. A commit that gave up waiting for a synchronous standby shows all the same, and only a later one
+/// that succeeds proves that the standby has it.
 pub(super) fn claim(database: &Database, at: &Location, key: PublicKey, listed: &[PublicKey]) -> Result<(), Error> {
     database.transaction(Durability::Synced, |sql| {
         if let Location::Postgres(_) = at {
@@ -59,8 +62,7 @@ pub(super) fn claim(database: &Database, at: &Location, key: PublicKey, listed: 
         let place = place(sql, at)?.into_bytes();
         let claimed = sql.query("SELECT signer FROM signers WHERE place = $1", &values![place.clone()])?.pop();
         match claimed.map(|mut row| row.array().map(PublicKey)).transpose()? {
-            Some(signer) if signer == key => Ok(()),
-            Some(signer) if listed.contains(&signer) || !listed.contains(&key) => Err(Error::Unfit(format!(
+            Some(signer) if signer != key && (listed.contains(&signer) || !listed.contains(&key)) => Err(Error::Unfit(format!(
                 "the archive {signer} signs for it, and two keys on one database are only one copy of the history. Give \
                  the archive {key} a database of its own, which may begin as a copy of this one. To change this \
                  archive's key instead, first `ridgeline admin add-archive` the new key and `remove-archive` the old"

@@ -80,6 +80,16 @@ fn the_last_day_of_a_network_that_has_stopped_is_given_on_request() {
 }
 
 #[test]
+fn the_last_day_is_given_on_request_to_one_who_has_seen_blocks_that_are_lost() {
+    let mut world = World::new();
+    let mut books = Books::in_sqlite(&world);
+    world.pay(0, WALLETS, 5, "");
+    books.catch_up(&world, SHARDS);
+    let token = token_of(&world.pay(0, WALLETS, 7, ""));
+    assert!(books.archive.accepting_lag(true).statement(address(0), day(FIRST_DAY), &token).is_ok());
+}
+
+#[test]
 fn a_feed_from_a_later_time_gives_nothing_that_is_written_meanwhile() {
     in_both_databases(|mut world, mut books| {
         let (archive, from) = (books.archive.clone(), Cursor::before(world.time + DAY));

@@ -44,7 +44,7 @@ fn logged(rig: &Rig, id: fleet::ValidatorId, phrase: &str) -> usize {
 }
 
 /// By then a validator that waits for nobody has dropped its first block.
-fn pay_for_several_snapshots(rig: &Rig) -> Vec<Payment> {
+pub fn pay_for_several_snapshots(rig: &Rig) -> Vec<Payment> {
     let saved = || seats_of(SHARD).map(|id| logged(rig, id, "saved the snapshot"));
     let (before, mut payments) = (Vec::from_iter(saved()), Vec::new());
     eventually("each has saved several snapshots", || {
