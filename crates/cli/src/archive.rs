@@ -5,7 +5,7 @@ use crate::service::{MonitorArg, serve};
 use crate::terminal::{Code, Terminal};
 use anyhow::Result;
 use archive::{Database, Indexer, Keeping, Location, Settings, Share, Watch};
-use fleet::{Network, ValidatorId};
+use fleet::Network;
 use protocol::{Seat, ShardId};
 use serde_json::json;
 use std::path::PathBuf;
@@ -73,11 +73,10 @@ pub struct Args {
 type Seats = Vec<(ShardId, Seat)>;
 
 fn seats(text: &str) -> Result<Seats, &'static str> {
-    match (text.parse(), text.parse()) {
-        (Ok(ValidatorId::Seated(shard, seat)), _) => Ok(vec![(shard, seat)]),
-        (_, Ok(shard)) => Ok(Seat::all().map(|seat| (shard, seat)).collect()),
-        _ => Err("expected a seat such as 3/5, or a shard's number"),
-    }
+    let shard = text.split('/').next().and_then(|number| number.parse::<ShardId>().ok());
+    let all = shard.into_iter().flat_map(|shard| Seat::all().map(move |seat| (shard, seat)));
+    let named = Seats::from_iter(all.filter(|(shard, seat)| !text.contains('/') || text == format!("{shard}/{seat}")));
+    if named.is_empty() { Err("expected a seat such as 3/5, or a shard's number") } else { Ok(named) }
 }
 
 #[derive(Clone, clap::Args)]

@@ -97,6 +97,7 @@ class Archive:
         """Each debit and credit once, oldest first, without end. Store each one's `cursor` as you handle it.
 
         It raises `gap` if the archive may lack some of them. Ask another then, or go on without those: `accept_gaps`.
+        It raises `behind` if the archive has no more, and is not up to date. Ask another, or go on later.
         """
         while True:
             page = self._page(Movement, account, "feed", start, cursor=cursor, limit=1000)
@@ -105,6 +106,8 @@ class Archive:
             since = start if start and not cursor else moment(micros or self._link.opened_at())
             if page.whole_since and since.astimezone(UTC) < page.whole_since and not accept_gaps:
                 raise Error("gap", f"this archive may lack movements before {page.whole_since}; ask another")
+            if page.behind and not page.items:
+                raise Error("behind", f"this archive has nothing after {page.as_of}; ask another, or go on later")
             yield from page.items
             cursor = page.next or cursor
             if not page.items:

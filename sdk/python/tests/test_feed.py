@@ -36,3 +36,12 @@ class Feed(unittest.TestCase):
     def test_it_goes_on_after_a_gap_and_from_the_opening_of_a_recovered_network(self):
         for movement in first(GAP_ENDED, cursor=cursor_at(GAP_ENDED)), first(GAP_ENDED, start=GAP_ENDED), first(OPENED):
             self.assertEqual(movement.amount, 5)
+
+    def test_it_says_when_the_archive_is_behind(self):
+        pages = [{"items": items, "behind": True, "read_token": "none"} for items in ([{"amount": "5"}], [])]
+        gateway = Mock(get=Mock(side_effect=[io.StringIO(json.dumps(page)) for page in pages]))
+        feed = Archive(gateway, Mock(opened_at=lambda: 0)).feed("shop")
+        self.assertEqual(next(feed).amount, 5)
+        with self.assertRaises(Error) as raised:
+            next(feed)
+        self.assertEqual(raised.exception.code, "behind")

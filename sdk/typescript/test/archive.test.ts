@@ -194,3 +194,18 @@ test("a feed passes no gap unless it is told to", async () => {
   }
   assert.equal((await first(ended, { cursor: `${ended}-1-9-0` })).length, 1);
 });
+
+test("a feed leaves an archive that is behind or has a gap, and says so if all are", async () => {
+  const time = "2099-01-01T00:00:00.000000Z";
+  const items = [{ cursor: "1-1-9-1", time, kind: "credit", amount: "5", balance: "5", transfer: null }];
+  const freshness = { as_of: time, whole_since: null, behind: false, unchecked: false };
+  const sound = { items, next: null, read_token: `${new sdk.ReadToken()}`, ...freshness };
+  for (const [reason, fault] of Object.entries({ behind: { behind: true }, gap: { whole_since: time } })) {
+    const first = (gateways: string[], patienceMs: number) => {
+      const { client } = stage(({ host }) => (host === "a" ? { ...sound, ...fault, items: [] } : sound), { gateways });
+      return all(client.archive.feed(merchant(0).address, { patienceMs, signal: AbortSignal.timeout(30_000) }), 1);
+    };
+    assert.equal((await first(["http://a", "http://b"], 30_000)).length, 1);
+    await assert.rejects(first(["http://a"], 0), { reason });
+  }
+});

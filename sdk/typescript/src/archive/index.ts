@@ -82,18 +82,27 @@ export class Archive {
 
   /**
    * Each debit and credit once, oldest first, until `signal` aborts. Store each one's `cursor` as you handle it. It throws
-   * `gap` if the archive may lack some of them. Ask another then, or go on without those with `acceptGaps`.
+   * `behind` if no gateway's archive is up to date, and `gap` if each may lack some of them. `acceptGaps` goes on without those.
    */
   async *feed(account: Address, paging: Paging & { acceptGaps?: boolean } = {}): AsyncGenerator<Movement> {
     for (let { cursor } = paging; !paging.signal?.aborted; ) {
-      const asked = this.#page(Movement, under(account, "feed"), {}, { limit: 1000, ...paging, cursor });
+      // The cursor of a feed that has given nothing yet has the time 0, which stands for the opening.
+      const start = () => (cursor ? timeOf(cursor) : BigInt(paging.from?.getTime() ?? 0) * 1000n) || this.openedAt;
+      // What this throws fails only one attempt, so the next gateway is asked.
+      const usable: Shape<Page<Movement>> = (json) => {
+        const page = pageOf(Movement)(json);
+        if (page.wholeSince !== null && start() < page.wholeSince && !paging.acceptGaps) {
+          throw new Unknown("gap", "this archive may lack some of the next movements. Ask another, or set `acceptGaps`");
+        }
+        if (page.behind && page.items.length === 0) {
+          throw new Unknown("behind", "the archive may lack newer movements. Go on from the last cursor later");
+        }
+        return page;
+      };
+      const query = { cursor, limit: paging.limit ?? 1000, from: paging.from?.toISOString() };
+      const asked = this.#get(usable, withQuery(under(account, "feed"), query), paging);
       const page = await asked.catch((error) => (paging.signal?.aborted ? null : Promise.reject(error)));
       if (page === null) return;
-      // The cursor of a feed that has given nothing yet has the time 0, which stands for the opening.
-      const start = (cursor ? timeOf(cursor) : BigInt(paging.from?.getTime() ?? 0) * 1000n) || this.openedAt;
-      if (page.wholeSince !== null && start < page.wholeSince && !paging.acceptGaps) {
-        throw new Unknown("gap", "this archive may lack some of the next movements. Ask another, or set `acceptGaps`");
-      }
       yield* page.items;
       cursor = page.next ?? cursor;
       if (page.items.length === 0) await new Promise((resolve) => setTimeout(resolve, IDLE_PAUSE_MS));
