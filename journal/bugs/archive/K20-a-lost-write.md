@@ -1,9 +1,16 @@
-# A lost write hides a transfer from the search by reference (K20)
+# A lost write hid a transfer from the search by reference (K20)
 
-**Found by** a review, and reproduced. **Open.** The disk acknowledges a write, and keeps the older page, whose checksum is good. If that is a page of the index by reference, the search finds nothing.
+**Found by** a review, and reproduced. **Fixed** for the rows that this build writes.
 
-**Tried.** [An earlier attempt](../clients/clients-x35-a-list-can-lack-a-damaged-line.md) kept a second copy of the index and the movements. It worked, and made writing 30% slower. No new attempt was built.
-Two more indexes, which each search compares, would do for references alone, and need a new format of the database. Checking a search against the movements would read all of a merchant's history.
-Only a checksum in each page's parent covers every table, and that is the file system's to keep.
+**Cause.** The disk acknowledges a write, and keeps the older page, whose checksum is good. In an index, that hid a transfer from its list. In `movements`, it hid lines whose amounts cancel out.
 
-**Test.** `a_write_that_the_disk_has_lost_hides_no_order`, which is expected to fail.
+**Fix.** `ids` gets one more row for each list that a transfer is in: by payee and reference, by payer and reference, by authorization, and among its account's debits. A reader requires all of those within the span that it has read.
+Credits need none, since they cancel out only with a debit. The rows go where `ids` goes, so partitions, dumps and `4eb78bfe` need no new format.
+
+**Not chosen.** [An earlier attempt](../clients/clients-x35-a-list-can-lack-a-damaged-line.md) copied whole tables, and was dropped for its 30%. Two more indexes would not do in PostgreSQL, where both pass over a row whose own page is old.
+
+**Cost.** Up to three more rows for each fare, and one more query for each page of a list.
+
+**What stays.** Two lost writes that hit both copies of one transfer still hide it, as with the two tables of ids. Any number of copies has that limit. Rows that `4eb78bfe` wrote have no second entry.
+
+**Tests.** Two that begin `a_write_that_the_disk_has_lost_hides_no_`, and `rows_that_postgres_has_lost_hide_no_order_…`, in `archive/checksums.rs`.

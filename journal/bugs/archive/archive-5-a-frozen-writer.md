@@ -13,3 +13,6 @@ a statement over 20 s old. One `COPY` holds about 4 MiB at most, so that a write
 
 **Still open with SQLite.** Its lock is the operating system's, and nothing but its holder's end takes it away. A standby that wrote anyway
 would corrupt the file once the other went on. `a_writer_that_is_frozen_in_sqlite_does_not_hold_up_its_standby` is expected to fail.
+
+**The argument was checked.** It holds for the lock, but "nothing but its holder's end" leaves a fix: both run on one machine, so the standby could kill the holder. That was not built.
+The holder may be an operator's `sqlite3`, or an archive in a long migration, and a process in another container or in a hung write cannot be killed. Nothing is lost meanwhile, and the promise of a takeover is for PostgreSQL.

@@ -39,3 +39,5 @@ And whenever an honest search took over 3 s, the archive would fetch and prove a
 **Tests**, in `archive/salvage.rs`. `a_slow_last_holder_is_not_given_up` is the first 40 s of the first run. Played to its end once, it had the fare after 517 s, since the search of each seat reads the holder's 62 blocks for itself.
 `a_slow_liar_who_keeps_back_its_last_block_…` is the second, and an expected failure.
 So is `a_slow_liar_with_a_false_base_…`, which is the table's first row.
+
+**The argument was checked,** and holds: only the operator can tell the two runs apart. Since [archive-x23](archive-x23-a-base-that-only-the-silent-hold.md), a seat that is blocked must be named in `--without` too.

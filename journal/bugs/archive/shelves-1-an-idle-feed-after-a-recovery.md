@@ -9,3 +9,4 @@
 **Cost.** None.
 
 **Test.** `test_an_idle_feed_of_a_recovered_network_goes_on` in `test_feed.py`, and "a feed passes no gap unless it is told to" in `archive.test.ts`.
+Both were seen to fail with the SDKs' feeds from before the fix; Python's with `gap`.

@@ -10,3 +10,6 @@ Any faster rule breaks what [guarantees.md](../../../docs/guarantees.md#wrong-cl
 The archive once denied such fares by the clock, which could be false. When that was mended, a test's days were made hours (`d9aff14`). Its strict form is back.
 
 **Test,** expected to fail: `transfers_that_expired_in_long_outages_are_denied_soon_after_but_for_one_that_ran_in_a_gap` in `archive/tests/archive/misdated.rs`.
+
+**The argument was checked,** and holds for any rule that reads only the log. A fix must take one of two things. Either a shard whose clocks jump ahead for a moment refuses fares for the length of the jump,
+or the operators sign that the outage was real, which is a new command and a new rule. An archive alone can do nothing: until the shard has closed an expiry, the fare can still run.

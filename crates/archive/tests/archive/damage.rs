@@ -68,12 +68,13 @@ fn a_flipped_bit_in_the_transfers_or_their_indexes_denies_no_paid_fare() {
     for name in ["transfers_by_id", "transfers", "ids"] {
         // A page has a header of 8 bytes, which counts its entries and says where they begin, and then 2 for each entry.
         let page = page_of(&books, name);
-        assert_eq!(usize::from(sound[page.start + 4]), fares.len());
+        let entries = if name == "ids" { 2 * fares.len() } else { fares.len() };
+        assert_eq!(usize::from(sound[page.start + 4]), entries);
         let first = usize::from(u16::from_be_bytes([sound[page.start + 5], sound[page.start + 6]]));
         assert!(page.len() - first > 32 * fares.len());
         // A row of `transfers` is long, and these bytes hold the whole of one.
         let first = if name == "transfers" { page.len() - 400 } else { first };
-        for place in (0..8 + 2 * fares.len()).chain(first..page.len()) {
+        for place in (0..8 + 2 * entries).chain(first..page.len()) {
             for flip in [1, 128] {
                 let mut bytes = sound.clone();
                 bytes[page.start + place] ^= flip;

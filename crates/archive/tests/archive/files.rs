@@ -215,7 +215,7 @@ fn no_row_goes_while_it_is_young_or_unconfirmed_or_its_partition_is_damaged() {
 
         books.execute(harm);
         assert!(matches!(export(&books, folder.path(), ALL_STEPS), Err(Error::Damaged(_))), "{harm}");
-        assert_rows(&books, "ids", 8);
+        assert_rows(&books, "ids WHERE length(id) = 32", 8);
         assert!(files(&folder, "debits").is_empty() && files(&folder, "unfinished").is_empty());
     }
 }

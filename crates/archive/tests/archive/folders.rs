@@ -63,7 +63,7 @@ fn no_row_is_dropped_for_a_file_that_was_damaged_after_it_was_listed() {
         export(&books, folder.path(), 1).unwrap();
         flip_a_bit(&files(&folder, "debits")[0]);
         assert!(matches!(export(&books, folder.path(), 1), Err(Error::File { .. })));
-        assert_rows(&books, "ids", 8);
+        assert_rows(&books, "ids WHERE length(id) = 32", 8);
     });
 }
 

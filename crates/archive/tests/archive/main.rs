@@ -1,6 +1,7 @@
 //! The archive against chains that the tests drive block by block, and against real databases of both kinds.
 
 mod answers;
+mod capacity;
 mod checked_lists;
 mod checksums;
 mod clocks;

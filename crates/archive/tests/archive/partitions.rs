@@ -28,7 +28,7 @@ fn new_rows_go_to_the_newest_partition_which_an_old_role_may_read_up_to_a_limit(
         Archive::new(Location::Postgres(server.url().replace("ridgeline@", "reader@")), world.genesis.clone());
     let shop = pay_in_partitions(&mut world, &mut books, MAX_PARTITIONS - 1);
     server.execute(
-        "DO $$ BEGIN ASSERT (SELECT count(*) FROM ONLY transfers) = 1 AND (SELECT count(*) FROM ids_7) = 1; END $$",
+        "DO $$ BEGIN ASSERT (SELECT count(*) FROM ONLY transfers) = 1 AND (SELECT count(*) FROM ids_7) = 4; END $$",
     );
 
     world.pay(shop, WALLETS, 1, "");

@@ -453,10 +453,15 @@ fn an_archive_that_nobody_waits_for_has_no_gap_if_it_saw_the_retired_shard_drain
 /// A commit whose wait is cancelled, as the archive's own is after 30 s, stays in the primary alone.
 #[test]
 fn an_archive_signs_for_nothing_that_its_synchronous_standby_lacks() {
-    let (rig, server) = (start_awaiting_an_archive(0), archive::fixtures::Postgres::start());
+    let (key, server) = (SecretKey::derived("archive", 0), archive::fixtures::Postgres::start());
+    let rig = admin::start_tuned(1, 0, |tuning| {
+        short_log(tuning);
+        tuning.validator.archives = vec![key.public()];
+    });
+    node::key_file::write(&rig.shell.path("network/archive.key"), &key).unwrap();
     let line =
         |sign_after| format!("archive --database {} --checkpoint-every 50000 --sign-after {sign_after}", server.url());
-    let archive = Service::start(&rig, &line(100_000));
+    let archive = Service::start(&rig, &line(3600));
     let payments = crate::two_archives::pay_for_several_snapshots(&rig);
     assert_archived(&rig, &server.url(), &payments);
     archive.stop();

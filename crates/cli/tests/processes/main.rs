@@ -36,6 +36,7 @@ mod history;
 mod hostile_peers;
 mod hosts;
 mod interrupted;
+mod long_logs;
 mod long_polls;
 mod lost_orders;
 mod lost_tails;

@@ -19,14 +19,14 @@ use std::fs;
 
 /// A real network, whose genesis lists that many archives. `0.key` to `2.key` hold archives' keys.
 pub fn start(archives: u64) -> Rig {
-    start_shards(1, archives)
+    start_shards(1, 0, archives)
 }
 
-fn start_shards(shards: usize, archives: u64) -> Rig {
+fn start_shards(shards: usize, standbys: usize, archives: u64) -> Rig {
     let desk = Shell::new();
     let accounts = (0..WALLETS).map(Derived::Wallet).chain((0..MERCHANTS).map(Derived::Merchant));
     desk.write("balances.csv", &accounts.map(|it| format!("{},100000\n", it.address())).collect::<String>());
-    let rig = admin::start_planned(shards, 0, |plan| {
+    let rig = admin::start_planned(shards, standbys, |plan| {
         plan.accounts = Accounts::Csv(desk.path("balances.csv"));
         plan.government.archives = (0..archives).map(|number| key(number).public()).collect();
         short_log(&mut plan.config);
@@ -305,7 +305,7 @@ fn init_lists_two_archives_for_a_real_network_unless_it_is_told_to_lose_history(
 
 #[test]
 fn a_shard_keeps_its_history_for_archives_that_are_listed_and_get_their_access_key_after_its_retirement() {
-    let (rig, shard) = (start_shards(2, 0), ShardId(1));
+    let (rig, shard) = (start_shards(2, 0, 0), ShardId(1));
     let state = || rig.block_on(rig.client.governance(DEADLINE)).unwrap().state;
     let payments = rig.pay(&rig.fares(50));
     rig.shell.says("admin drain 1 --no-wait --timeout 100", 0, "keep their folders");
@@ -346,4 +346,20 @@ fn the_runbooks_command_for_a_gap_runs_under_the_key_of_its_own_archive() {
     let _archives = [archive(0, DATABASE), second].map(|line| Service::start(&rig, &line));
     // That takes both keys' signatures.
     pay_until_first_block_is_gone(&rig, &mut Vec::new());
+}
+
+#[test]
+fn a_dead_seat_is_replaced_after_history_was_given_up_and_is_kept_again() {
+    let rig = start_shards(1, 1, 1);
+    let _archive = Service::start(&rig, &archive(0, DATABASE));
+    admin(&rig, "lose-history");
+    pay_until_first_block_is_gone(&rig, &mut Vec::new());
+    admin(&rig, "keep-history");
+    admin(&rig, "set-policy dead_after_ms=10000");
+    admin(&rig, "resume");
+    rig.kill([seat(6)]);
+    eventually("it is replaced", || {
+        let state = rig.block_on(rig.client.governance(DEADLINE)).unwrap().state;
+        !state.directory().committee(SHARD).unwrap().keys().contains(&rig.network.member(seat(6)).key)
+    });
 }

@@ -1,0 +1,7 @@
+# No archive has kept up with rush hour (K50)
+
+**Found by** [a benchmark](../../../docs/archive.md#how-many-rush-hour-needs). **Open.** Offered 60,000 fares a second, PostgreSQL took 45,000. Nothing is lost: answers say `behind`, and validators keep their logs.
+
+No fix was tried, since any is work on speed. The fix of [K20](K20-a-lost-write.md) makes it worse.
+
+**Test.** `the_default_database_is_written_as_fast_as_rush_hour_pays`, in `archive/capacity.rs`, is expected to fail. It times SQLite's one writer. PostgreSQL needs the benchmark.
