@@ -471,7 +471,7 @@ fn an_archive_signs_for_nothing_that_its_synchronous_standby_lacks() {
          CREATE TRIGGER refuse BEFORE INSERT ON signers EXECUTE FUNCTION refuse()",
     );
     let _archive = Service::start(&rig, &line(0));
-    assert_archived(&rig, &server.url(), &crate::two_archives::pay_for_several_snapshots(&rig));
+    assert_archived(&rig, &server.url(), &[payments, crate::two_archives::pay_for_several_snapshots(&rig)].concat());
     assert!(seats_of(SHARD).all(|id| has_first_block(&rig, id)), "it has signed without a commit that succeeded");
     server.execute("DROP TRIGGER refuse ON signers");
     eventually("it signs", || seats_of(SHARD).all(|id| !has_first_block(&rig, id)));
