@@ -92,7 +92,10 @@ export class Archive {
       const usable: Shape<Page<Movement>> = (json) => {
         const page = pageOf(Movement)(json);
         if (page.wholeSince !== null && start() < page.wholeSince && !paging.acceptGaps) {
-          throw new Unknown("gap", "this archive may lack some of the next movements. Ask another, or set `acceptGaps`");
+          throw new Unknown(
+            "gap",
+            "this archive may lack some of the next movements. Ask another, or set `acceptGaps`",
+          );
         }
         if (page.behind && page.items.length === 0) {
           throw new Unknown("behind", "the archive may lack newer movements. Go on from the last cursor later");
