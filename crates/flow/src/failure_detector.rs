@@ -45,6 +45,8 @@ pub struct FailureDetector {
     ballot_times: [Duration; 3],
     /// The delay of the second slowest other follower. If the leader lies, at most one of those does.
     followers_delay: Duration,
+    /// M8: for how long the shard's rate may hold up what we forward.
+    hold_by_rate: Duration,
     /// How many of our last syncs in a row have crawled.
     crawling_syncs: u32,
     /// Whether every quorum needs a disk that crawls. No other leader would then be quicker.
@@ -75,6 +77,7 @@ impl FailureDetector {
             signed_at: None,
             ballot_times: Default::default(),
             followers_delay: Duration::ZERO,
+            hold_by_rate: Duration::ZERO,
             crawling_syncs: 0,
             quorum_crawls: false,
             loaded: Tempo::new(LOADED_BLOCK_INTERVAL),
@@ -176,6 +179,10 @@ impl FailureDetector {
 
     pub fn set_followers_delay(&mut self, second_worst: Duration) {
         self.followers_delay = second_worst.min(MAX_DELAY);
+    }
+
+    pub fn set_hold_by_rate(&mut self, longest: Duration) {
+        self.hold_by_rate = longest;
     }
 
     pub fn synced(&mut self, took: Duration) {
@@ -302,13 +309,16 @@ impl FailureDetector {
 
     /// When a fare that we forwarded at `since` must be final.
     pub fn fare_deadline(&self, since: Moment) -> Moment {
-        (since + self.for_disks(self.inclusion.apply(self.for_a_quorum(self.short_timeout()))) * 2)
-            .max(self.excused_until)
+        (since + self.for_inclusion(self.for_a_quorum(self.short_timeout())) * 2).max(self.excused_until)
     }
 
     /// The same for any other entry.
     pub fn entry_deadline(&self, since: Moment) -> Moment {
-        (since + self.for_disks(self.inclusion.apply(self.long_timeout())) * 3).max(self.excused_until)
+        (since + self.for_inclusion(self.long_timeout()) * 3).max(self.excused_until)
+    }
+
+    fn for_inclusion(&self, timeout: Duration) -> Duration {
+        self.for_disks(self.inclusion.apply(timeout)).max(self.hold_by_rate)
     }
 
     /// The duty that the leader is failing, of those that are timed here.

@@ -20,6 +20,10 @@ const MAX_EXCUSED: Duration = Duration::from_secs(10);
 const EXCUSED_ONE_IN: u32 = 4;
 /// For this long, a follower's `Busy` backs that of the others.
 const BUSY_LASTS: Duration = Duration::from_secs(1);
+/// Followers that have said it over this span have seen more than one burst fill the shard.
+const BACKING_TAKES: Duration = Duration::from_millis(250);
+/// A new leader takes a burst before it turns anyone away. An overload that is back within this time is the same one.
+const OVERLOAD_RESUMES_WITHIN: Duration = Duration::from_secs(3);
 
 /// What a leader has done for one client lately.
 #[derive(Default)]
@@ -36,8 +40,14 @@ pub struct Service {
     /// The leader's.
     refusals: Streak,
     overload: Option<Overload>,
-    /// As followers. A leader that is catching up says it too, and must not make up the number for two liars.
-    said_busy_at: [Option<Moment>; SEATS],
+    /// When the leader last said `Busy` in an overload that three followers have backed.
+    backed_at: Option<Moment>,
+    /// The same for one that is proven.
+    proven_at: Option<Moment>,
+    /// Until when the last leader's proven overload may resume.
+    resumes_until: Moment,
+    /// First and last, as followers. A leader that is catching up says it too, and must not make up the number for two liars.
+    said_busy_at: [Option<(Moment, Moment)>; SEATS],
     /// Each payer's receipts. Only looked up, or walked in a way that does not depend on its order.
     payers: HashMap<Address, Streak>,
     sweep_due: Moment,
@@ -101,7 +111,8 @@ impl Service {
 
     /// What followers said under the last one no longer counts: the new leader may have been one of them.
     pub fn record_new_leader(&mut self) {
-        (self.overload, self.said_busy_at) = Default::default();
+        (self.overload, self.said_busy_at, self.backed_at) = Default::default();
+        self.resumes_until = self.proven_at.take().map_or(Moment(0), |at| at + OVERLOAD_RESUMES_WITHIN);
     }
 
     /// A fare that was `started` then has its receipt, in a block of so many `records`.
@@ -134,21 +145,37 @@ impl Service {
         if is_leader {
             self.refusals.record(now);
         } else {
-            self.said_busy_at[seat.index()] = Some(now);
+            let said = &mut self.said_busy_at[seat.index()];
+            *said =
+                Some((said.filter(|&(_, last)| now.since(last) <= BUSY_LASTS).map_or(now, |(first, _)| first), now));
         }
-        self.overload =
-            unbroken.or_else(|| self.seems_overloaded(now).then(|| Overload { began: now, ..Overload::default() }));
+        let resumes = now < self.resumes_until;
+        if is_leader && (resumes || self.is_backed(now) || self.followers_say_busy(BACKING_TAKES, now)) {
+            self.backed_at = Some(now);
+        }
+        let fresh = || Overload { began: now, is_proven: resumes, ..Overload::default() };
+        self.overload = unbroken.or_else(|| self.seems_overloaded(now).then(fresh));
+    }
+
+    fn followers_say_busy(&self, span: Duration, now: Moment) -> bool {
+        let says_so = |&&(first, last): &&(Moment, Moment)| now.since(last) <= BUSY_LASTS && last.since(first) >= span;
+        self.said_busy_at.iter().flatten().filter(says_so).count() >= WEAK_QUORUM
+    }
+
+    /// Their word lasts while the leader goes on refusing. To ask them again would count against it.
+    fn is_backed(&self, now: Moment) -> bool {
+        self.backed_at.is_some_and(|at| now.since(at) <= BUSY_LASTS)
     }
 
     /// M4, after a `Busy`: at what age a fare that is turned away is given up. On the leader's word alone it never is. It
     /// takes three followers, of whom one is honest, or receipts that show an overload for all of the caller's `patience`.
     pub fn judge_busy(&mut self, patience: Duration, now: Moment) -> Option<Duration> {
         if let Some(overload) = self.overload.as_mut().filter(|it| it.is_proven || it.outlasts(patience, now)) {
-            overload.is_proven = true;
+            (overload.is_proven, self.proven_at) = (true, Some(now));
             return Some(Duration::ZERO);
         }
-        let witnesses = self.said_busy_at.iter().flatten().filter(|&&at| now.since(at) <= BUSY_LASTS).count();
-        (witnesses >= WEAK_QUORUM).then_some(patience)
+        // A shard that catches up after a stall is at its rate too. So while receipts come, those decide.
+        (self.followers_say_busy(Duration::ZERO, now) && !self.serves(now)).then_some(patience)
     }
 
     /// A wait beyond this is unusual.
@@ -168,9 +195,15 @@ impl Service {
         self.served.is_some_and(|(at, _)| now.since(at) > self.usual_wait() / 2)
     }
 
-    /// Whether the leader turns many of our fares away, and serves others in large blocks.
+    /// Whether the leader turns many of our fares away, and serves others in large blocks. If followers say that the shard
+    /// is at its rate, a few fares and small blocks will do.
     pub fn seems_overloaded(&self, now: Moment) -> bool {
         self.is_recent(self.refusals.last, now) && self.is_recent(self.large_block_at, now)
+            || self.is_backed(now) && self.serves(now)
+    }
+
+    fn serves(&self, now: Moment) -> bool {
+        self.served.is_some_and(|(at, _)| now.since(at) <= MAX_USUAL_WAIT)
     }
 
     /// M7: one that gets receipt after receipt is not censored. Its other fares wait for its rate.

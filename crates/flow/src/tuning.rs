@@ -8,6 +8,12 @@ pub const RATE_LIMIT_BURST: Duration = Duration::from_millis(500);
 /// M7: what one rate-limited message of a peer is charged, so 200 a second of each kind. Honest peers send a few.
 pub const PEER_MESSAGE_COST: Duration = Duration::from_millis(5);
 
+/// M8: a leader that has used up its burst goes on with a block this often, so that no fare waits long for one. At a low
+/// rate it takes up to 50 entries at a time, or the headers, which count as four each, would take over a tenth of that rate.
+pub fn throttled_interval(per_entry: Duration) -> Duration {
+    (per_entry * 50).clamp(Duration::from_millis(25), Duration::from_millis(125))
+}
+
 /// M2: a client's pause between two attempts grows no further, so it soon finds a shard that is back.
 pub const MAX_RETRY_PAUSE: Duration = Duration::from_secs(2);
 

@@ -3,9 +3,10 @@
 //! Each validator keeps its own account, by its stopwatch. It only ever delays a vote or a proposal, so no block's
 //! validity depends on it.
 
-use crate::mempool::Spare;
+use crate::mempool::{FORWARDING_QUOTA, Spare};
 use chain::Executed;
-use protocol::{Block, Entry, Moment, codec};
+use flow::tuning::throttled_interval;
+use protocol::{Block, Entry, Moment, SEATS, codec};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -17,11 +18,11 @@ const OLD_BYTES_PER_ENTRY: usize = 256;
 pub const ENTRIES_PER_HEADER: usize = 4;
 /// A small slice counts as five entries, so with this many beside each, fares keep over a third of the rate.
 const FARES_PER_SLICE: usize = 3;
+/// So a shard that is full of riders' work spends at most this many entries of its rate on each paid fare.
+const ENTRIES_PER_FARE: usize = 4;
 /// How far ahead of the rate a leader may be, and a follower that is to vote. The difference allows for delays.
 const LEADERS_BURST: Duration = Duration::from_millis(500);
 const VOTERS_BURST: Duration = Duration::from_secs(1);
-/// A leader that has used up its burst goes on with a block this often, so that no fare waits long for one.
-const THROTTLED_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub struct Intake {
@@ -72,7 +73,18 @@ impl Intake {
 
     /// How many transfers that block may take.
     pub fn room(&self) -> usize {
-        (self.now + LEADERS_BURST + THROTTLED_INTERVAL).since(self.paid_at).div_duration_f64(self.per_entry) as usize
+        let interval = throttled_interval(self.per_entry);
+        (self.now + LEADERS_BURST + interval).since(self.paid_at).div_duration_f64(self.per_entry) as usize
+    }
+
+    /// How much of the rate a final block has used, as far as its `paid` fares explain that. Junk is no sign of an overload.
+    pub fn used_by(&self, block: &Block, paid: usize) -> Duration {
+        self.cost(block, 0).min(self.per_entry * (paid * ENTRIES_PER_FARE) as u32)
+    }
+
+    /// L3: for how long the rate alone may keep an honest leader from a forwarded fare, behind those of the other followers.
+    pub fn longest_hold(&self) -> Duration {
+        (throttled_interval(self.per_entry) + self.per_entry * (SEATS * FORWARDING_QUOTA) as u32).min(VOTERS_BURST)
     }
 
     /// Many slices put the next block far off. So fares get room in proportion, or liars could crowd them out with slices.

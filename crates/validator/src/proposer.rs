@@ -65,6 +65,7 @@ impl Proposer {
         self.pacer.tried(now.moment);
         self.early_turn = now.moment + EARLY_BLOCK_INTERVAL;
         clients.pool.throttle(self.pacer.is_congested(replica.rounds()), blocks.intake.spare_beside(0));
+        clients.pool.limit.is_throttled = blocks.intake.is_strained() && clients.pool.saturation.is_reached(now.moment);
         clients.pool.limit.full_block = self.pacer.full_block();
         let (Some(parent), Some(seat)) = (replica.next_parent(blocks), replica.seat()) else { return };
         let chain = blocks.chain();

@@ -10,7 +10,7 @@ mod tests;
 pub use rotation::Source;
 
 use crate::ClientId;
-use flow::QueueLimit;
+use flow::{QueueLimit, Saturation};
 use protocol::{AccountAction, Address, Moment, PublicKey, SEATS, Seat, Transaction, TransferId, Verifier};
 use rotation::Rotation;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -51,6 +51,7 @@ pub struct Mempool {
     least_payer_spacing: Duration,
     is_leading: bool,
     pub limit: QueueLimit,
+    pub saturation: Saturation,
     spare: Spare,
     /// Until when each follower's forwards are ignored. An honest one verifies what it forwards.
     shunned_until: [Moment; SEATS],
@@ -104,6 +105,7 @@ impl Mempool {
             least_payer_spacing: payer_spacing,
             is_leading: false,
             limit: QueueLimit::new(shard_rate),
+            saturation: Saturation::default(),
             spare: Spare::ALL,
             shunned_until: Default::default(),
         }
@@ -120,11 +122,13 @@ impl Mempool {
     ) -> bool {
         if !self.pending.contains_key(&id) {
             let source = Source::Client(client);
-            if !self.has_room(source, now) {
+            if !self.has_room(client, now) {
                 return false;
             }
             match self.next_turn(client, funded.then(|| payer_of(&transfer)), transfer.weight(), now) {
                 Turn::Rider => self.ready.push(source, id),
+                // It would wait behind the riders for as long as the overload lasts, and its client would turn to the followers.
+                Turn::At(_) if self.limit.is_overloaded(now) && self.ready.len_of_key(source) > 0 => return false,
                 Turn::At(turn) => drop(self.delayed.entry(client.key()).or_default().insert((turn, id, client))),
                 Turn::TooFar => return false,
             }
@@ -140,17 +144,22 @@ impl Mempool {
 
     /// Says so before any work is spent on the transfer.
     pub fn sheds(&mut self, client: ClientId, id: &TransferId, now: Moment) -> bool {
-        self.limit.is_overloaded(now) && !self.contains(id) && !self.has_room(Source::Client(client), now)
+        self.limit.is_overloaded(now) && !self.contains(id) && !self.has_room(client, now)
     }
 
-    fn has_room(&mut self, source: Source, now: Moment) -> bool {
+    fn has_room(&mut self, client: ClientId, now: Moment) -> bool {
+        let source = Source::Client(client);
         let own = self.ready.len_of(source);
         let ahead = own * self.ready.turns_per_turn_of(source);
         let within_share = self.len() < CAPACITY / 2 || ahead < CAPACITY / 2;
         let kept = if self.ready.len_of_key(source) < KEPT_FOR_OTHER_KEYS { 0 } else { KEPT_FOR_OTHER_KEYS };
         self.len() + kept < CAPACITY
             && within_share
-            && (!self.is_leading || self.limit.admits(ahead.min(self.ready.len()), own, now))
+            && if self.is_leading {
+                self.limit.admits(ahead.min(self.ready.len()), own, now)
+            } else {
+                self.saturation.admits(client.key(), now)
+            }
     }
 
     fn next_turn(&mut self, client: ClientId, payer: Option<Address>, weight: usize, now: Moment) -> Turn {

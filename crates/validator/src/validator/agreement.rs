@@ -11,6 +11,7 @@ impl Validator {
     pub(super) fn agree(&mut self, now: Now) {
         self.blocks.begin_turn(self.durability.is_backed_up());
         self.blocks.intake.begin_turn(self.setup.config.shard_rate, now.moment);
+        self.replica.detector_mut().set_hold_by_rate(self.blocks.intake.longest_hold());
         while let Some((leader, message)) = self.catch_up.straggling.waking.release(now.moment) {
             self.replica.handle(leader, message, &mut self.blocks, now);
         }
@@ -69,6 +70,9 @@ impl Validator {
                 if !self.replica.is_leader() {
                     self.replica.detector_mut().count_paid(brought, others, now);
                 }
+                if let Some(block) = block.block() {
+                    self.clients.pool.saturation.count_block(self.blocks.intake.used_by(block, brought + others), now);
+                }
                 self.relay.finalized(block, now);
                 self.reporter.finalized(block, now);
             }
@@ -80,6 +84,7 @@ impl Validator {
         }
         self.retention.heed_rules(self.blocks.chain(), &mut self.out);
         self.proposer.pacer.finalized(self.blocks.tip().height, self.replica.rounds(), now);
+        self.clients.pool.limit.has_run_dry = self.proposer.pacer.is_idle() && self.clients.pool.queued() == 0;
         let interval = self.proposer.pacer.interval(self.replica.rounds());
         self.relay.block_interval = (!self.blocks.intake.is_strained()).then_some(interval);
         self.forwarder.finalized(&self.clients, &self.replica, self.blocks.chain(), now);

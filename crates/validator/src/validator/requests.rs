@@ -100,6 +100,13 @@ impl Validator {
                 ready.and_then(|()| self.clients.pay(client, candidate, signed, &admission, &*self.verifier, now));
             if let Err(why) = taken {
                 self.out.reply(client, Reply::NotTaken { id, why });
+                // L3: a leader gains no time by filling its blocks.
+                if why == Refusal::Busy
+                    && !self.replica.is_leader()
+                    && self.clients.pool.saturation.is_reached(now.moment)
+                {
+                    self.replica.detector_mut().count_detour(now.moment);
+                }
             } else if !self.replica.is_leader() && chain.recall(&id).is_some() {
                 self.forwarder.answered_for_leader(id, &mut self.replica, now.moment);
             }

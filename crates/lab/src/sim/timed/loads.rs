@@ -37,11 +37,51 @@ fn an_overloaded_shard_with_a_low_rate_gives_receipts_at_that_rate() {
 
     let figures = try_to_play(&format!("{common} --rate 2000"), "").unwrap();
     assert!(figures.violations.is_empty(), "{figures}");
-    expected_failure("surge-1", "receipts a second", || {
-        assert!(figures.final_per_s >= 360.0, "only {} receipts a second", figures.final_per_s);
-        assert!(figures.served_wait_ms.p99.ms().unwrap() <= 200.0, "those served wait {}", figures.served_wait_ms);
-        assert!(figures.given_up_ms.p99.ms().unwrap() <= 100.0, "the others wait {}", figures.given_up_ms);
+    assert_serves(360.0, &figures);
+}
+
+#[track_caller]
+fn assert_serves(per_second: f64, figures: &Figures) {
+    assert!(figures.final_per_s >= per_second, "only {} receipts a second", figures.final_per_s);
+    assert!(figures.served_wait_ms.p99.ms().unwrap() <= 200.0, "those served wait {}", figures.served_wait_ms);
+    assert!(figures.given_up_ms.p99.ms().unwrap() <= 100.0, "the others wait {}", figures.given_up_ms);
+}
+
+#[test]
+fn a_shard_with_a_low_rate_pays_every_fare_a_second_after_an_overload() {
+    let load = "--rate 2000 --seconds 8 --then 280:5 --from-ms 9000 --patience-ms 5000";
+    let figures =
+        figures(&format!("--shards 1 --set shard_rate=400 --gateways 1 --wallets 10000 --rtt-ms 20 {load}"), "");
+    assert!(figures.wait_ms.p99.ms().unwrap() <= 200.0, "{figures}");
+}
+
+/// L3: clients excuse a leader for 10 s, since a liar can act an overload.
+#[test]
+fn a_long_overload_is_served_as_well_as_a_short_one() {
+    let load = "--rate 6000 --seconds 17 --from-ms 9000";
+    let options = format!("--shards 1 --set shard_rate=3000 --gateways 2 --wallets 10000 --rtt-ms 20 {load}");
+    let figures = try_to_play(&options, "").unwrap();
+    assert!(figures.violations.is_empty(), "{figures}");
+    assert_serves(2_700.0, &figures);
+    expected_failure("N4", "leaders were changed", || {
+        assert!(figures.view_changes == 0, "{} leaders were changed", figures.view_changes);
     });
+}
+
+/// Two large batches outrun the rate. Those of 1,200 that follow, five times a second, are well within it.
+#[test]
+fn batches_within_the_rate_are_paid_though_they_follow_an_overload() {
+    let (folder, mut trace) = (tempfile::tempdir().unwrap(), "at_us,op,from,to,amount\n".to_owned());
+    for batch in 0..15 {
+        for wallet in 0..if batch < 2 { 8_000 } else { 1_200 } {
+            writeln!(trace, "{},pay,w{wallet},m1,1", batch * 200_000).unwrap();
+        }
+    }
+    std::fs::write(folder.path().join("trace.csv"), trace).unwrap();
+    std::fs::write(folder.path().join("genesis.json"), r#"{"shards":1,"wallets":8000,"merchants":2}"#).unwrap();
+    let options = "--set shard_rate=10000 --gateways 1 --rtt-ms 20 --busy-patience-ms 0 --from-ms 2000";
+    let figures = figures(&format!("{options} --workload {}", folder.path().display()), "");
+    assert!(figures.wait_ms.p99.ms().unwrap() <= 200.0, "{figures}");
 }
 
 /// The aim is 200 ms, and 280 holds what has been reached: see `journal/decisions/overload.md`.
