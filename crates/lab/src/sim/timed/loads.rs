@@ -48,6 +48,15 @@ fn assert_serves(per_second: f64, figures: &Figures) {
 }
 
 #[test]
+fn many_gateways_share_an_overloaded_shard_with_a_low_rate() {
+    let options = "--shards 1 --set shard_rate=400 --wallets 10000 --rtt-ms 20 --rate 2000 --seconds 9 --from-ms 2000";
+    let figures = try_to_play(options, "").unwrap();
+    let p99 = figures.served_wait_ms.p99.ms().unwrap();
+    assert!(figures.violations.is_empty() && figures.final_per_s >= 360.0 && p99 <= 400.0, "{p99}\n{figures}");
+    expected_failure("surge-x1", "those served wait", || assert!(p99 <= 200.0, "those served wait {p99}"));
+}
+
+#[test]
 fn a_shard_with_a_low_rate_pays_every_fare_a_second_after_an_overload() {
     let load = "--rate 2000 --seconds 8 --then 280:5 --from-ms 9000 --patience-ms 5000";
     let figures =
