@@ -11,6 +11,9 @@ pub(crate) const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
 /// L3: a heartbeat's `ballot_ms` while its sender's disk crawls. No other is over [`flow::tuning::MAX_DELAY`].
 pub(crate) const CRAWLING_BALLOT_MS: u8 = u8::MAX;
 
+/// L3: a peer has missed a heartbeat.
+const GONE_AFTER: Duration = GOSSIP_INTERVAL.saturating_add(flow::tuning::MAX_DELAY);
+
 /// Several round trips in a row that are this much longer than the least mean that the network itself has changed.
 const LONGER_PATH: Duration = Duration::from_millis(80);
 
@@ -21,6 +24,8 @@ pub struct Peers([Peer; SEATS]);
 struct Peer {
     heard_at: Moment,
     link_down: bool,
+    /// When it last sent more than its ration (M7).
+    flooded_at: Option<Moment>,
     inactive: bool,
     final_height: Height,
     /// Its last heartbeat's `sent_at`, and when that came.
@@ -54,6 +59,10 @@ impl Peers {
     pub(crate) fn heard(&mut self, seat: Seat, now: Moment) {
         let peer = &mut self.0[seat.index()];
         (peer.heard_at, peer.link_down) = (now, false);
+    }
+
+    pub(crate) fn flooded(&mut self, seat: Seat, now: Moment) {
+        self.0[seat.index()].flooded_at = Some(now);
     }
 
     pub(crate) fn set_link(&mut self, seat: Seat, up: bool) {
@@ -119,12 +128,18 @@ impl Peers {
         let delay = |peer: &Peer| Some(peer.samples.into_iter().max()?.saturating_sub(peer.round_trip?.least));
         let mut delays = [Duration::ZERO; SEATS];
         for seat in Seat::all().filter(|&seat| seat != leader) {
-            let is_gone = self.is_link_down(seat) || self.is_quiet(seat, now);
             delays[seat.index()] =
-                if is_gone { Duration::MAX } else { delay(&self.0[seat.index()]).unwrap_or_default() };
+                if self.is_gone(seat, now) { Duration::MAX } else { delay(&self.0[seat.index()]).unwrap_or_default() };
         }
         delays.sort_unstable();
         delays[SEATS - 2]
+    }
+
+    /// Whether no leader can count on its votes: it has missed a heartbeat, or floods us, as only a liar does.
+    fn is_gone(&self, seat: Seat, now: Moment) -> bool {
+        let peer = &self.0[seat.index()];
+        let is_recent = |at| now.since(at) <= GONE_AFTER;
+        peer.link_down || !is_recent(peer.heard_at) || peer.flooded_at.is_some_and(is_recent)
     }
 
     pub fn heard_at(&self, seat: Seat) -> Moment {

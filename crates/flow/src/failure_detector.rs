@@ -8,7 +8,7 @@ use crate::detours::Detours;
 use crate::peak::Peak;
 use crate::tempo::Tempo;
 use crate::tuning::*;
-use protocol::{Height, Moment};
+use protocol::{Height, Moment, SEATS};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -62,6 +62,8 @@ pub struct FailureDetector {
     is_opening: bool,
     backlog_until: Moment,
     heard_at: Moment,
+    /// Until when the leader may still be sending parcels to the others.
+    sends_until: Moment,
     progress_at: Moment,
     /// The blocks that we have signed and that are not final, oldest first.
     unfinished: VecDeque<(Height, Moment)>,
@@ -90,6 +92,7 @@ impl FailureDetector {
             is_opening: false,
             backlog_until: now,
             heard_at: now,
+            sends_until: Moment(0),
             progress_at: now,
             unfinished: VecDeque::new(),
             excused_until: now,
@@ -224,6 +227,13 @@ impl FailureDetector {
         self.heard_at = now;
     }
 
+    /// G2: the leader has proposed so many bytes of parcels. It cannot cut one up, however slow its link.
+    pub fn heard_of_parcels(&mut self, bytes: usize, now: Moment) {
+        if bytes > 0 {
+            self.sends_until = now + PARCEL_PACE_PER_BYTE.mul_f64((bytes * (SEATS - 2)) as f64).min(LONG_TIMEOUT);
+        }
+    }
+
     /// We have voted for a block, or committed to it.
     pub fn signed(&mut self, height: Height, now: Moment) {
         self.signed_at.get_or_insert(now);
@@ -288,7 +298,7 @@ impl FailureDetector {
         self.restart_clocks(now);
         // If it lives, it answers our news of the view within a round trip.
         self.heard_at = heard_at.max(now + self.timeout() / 2 - self.silence_timeout());
-        (self.view_began, self.is_opening) = (now, true);
+        (self.view_began, self.is_opening, self.sends_until) = (now, true, Moment(0));
         self.backlog_until = if self.loaded.is_reached() && !self.is_brisk() { now + BACKLOG_TIME } else { now };
     }
 
@@ -340,12 +350,13 @@ impl FailureDetector {
         let patience = self.for_a_quorum(if leading { long } else { timeout });
         let (patience, long) = (self.for_disks(patience), self.for_disks(long));
         let finality = match self.unfinished.front() {
-            _ if self.is_opening => self.view_began + (patience * 3).min(long * 2),
+            _ if self.is_opening => self.view_began + (patience * 3).min(self.for_a_quorum(long) * 2),
             Some(&(_, since)) => since + patience * 2,
             None => self.progress_at + IDLE_BLOCK_INTERVAL + long * 2,
         };
         let for_its_disk = if self.bears_with_crawling_leader() { CRAWLING_TIMEOUT } else { Duration::ZERO };
-        let heartbeat = if leading { Moment::NEVER } else { self.heard_at + self.silence_timeout() + for_its_disk };
+        let silent_since = self.heard_at.max(self.sends_until);
+        let heartbeat = if leading { Moment::NEVER } else { silent_since + self.silence_timeout() + for_its_disk };
         [(Duty::Heartbeat, heartbeat), (Duty::Finality, finality)]
             .map(|(duty, due)| (duty, (due + self.backlog_margin()).max(self.excused_until)))
     }

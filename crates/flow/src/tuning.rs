@@ -28,6 +28,9 @@ pub const BULKY_BYTES: usize = 8 << 10;
 /// G2: what a move may add to a block's round, unless rounds take longer than that anyway.
 pub const MAX_DELAY_BY_PARCELS: Duration = Duration::from_millis(40);
 
+/// L3: a leader's heartbeats may wait behind the copies of a move's parcels, for as long as those take at 4 Mbit/s.
+pub const PARCEL_PACE_PER_BYTE: Duration = Duration::from_micros(2);
+
 /// R7: a validator in doubt calls for floors once nothing has become final for this long. An idle shard takes half of it.
 pub const FLOOR_CALL_WHEN_STILL_FOR: Duration = Duration::from_secs(2);
 

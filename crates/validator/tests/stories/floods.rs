@@ -1,6 +1,6 @@
 //! M7: whoever has a key may send anything, as often as its link allows. It must cost its victim little.
 
-use crate::stage::{HONEST, SHARD, Shard, fare, key, neighbour};
+use crate::stage::{HONEST, SHARD, Shard, fare, key, neighbour, own_transfer};
 use protocol::Kind::{Commit, Vote};
 use protocol::wire::{ConsensusMessage, PeerMessage, Proposal, Refusal, Relay, Reply, Request};
 use protocol::{
@@ -9,7 +9,7 @@ use protocol::{
 };
 use protocol::{Parcel, StreamEntry, Time};
 use protocol::{ShardId, Signature, SignedTransfer, Slice, Statement, Suspect, View, ViewProof, codec, fixtures};
-use ridgeline_validator::{ClientId, Core, Input};
+use ridgeline_validator::{ClientId, Config, Core, Input};
 use std::iter::repeat_with;
 use std::sync::Arc;
 use std::time::Duration;
@@ -76,6 +76,24 @@ fn roll_calls_are_not_answered_without_end() {
     shard.meddling.sent.clear();
     shard.flood(2, many(TURN, key(1), PeerMessage::Consensus(ConsensusMessage::RollCall { nonce: [0; 16] })));
     assert!((1..TURN / 10).contains(&shard.meddling.sent.len()), "{} answers", shard.meddling.sent.len());
+}
+
+/// L3: two that flood give no votes. So the leader needs every other one, however far the flood has set that validator back.
+#[test]
+fn two_flooding_liars_and_a_follower_that_lags_for_it_depose_no_leader() {
+    let mut shard = Shard::with_liars(&[5, 6], Config::default());
+    shard.tamper(|_, to, _| Some(Duration::from_millis(if to == 3 { 300 } else { 1 })));
+    let call = PeerMessage::Consensus(ConsensusMessage::RollCall { nonce: [0; 16] });
+    for number in 0..60 {
+        for (liar, victim) in [5, 6].into_iter().flat_map(|liar| (0..5).map(move |victim| (liar, victim))) {
+            shard.flood(victim, many(150, key(liar), call.clone()));
+        }
+        if number % 20 == 0 {
+            shard.submit(&own_transfer(number), [0]);
+        }
+        shard.wait(Duration::from_millis(100));
+    }
+    assert_eq!((shard.status(2).leadership.view, shard.settlements.len()), (View(0), 3));
 }
 
 #[test]

@@ -55,9 +55,7 @@ fn a_move_over_a_slow_link_between_two_shards_ends() {
 
 #[test]
 fn so_does_one_whose_every_step_takes_that_link_four_seconds() {
-    fixtures::expected_failure("links-2", "left: (6144, false, None)", || {
-        assert_move_ends_within(ms(90_000), |world| world.narrow_to_new_owner(world.machines_of(OLD), 200));
-    });
+    assert_move_ends_within(ms(90_000), |world| world.narrow_to_new_owner(world.machines_of(OLD), 200));
 }
 
 fn narrow_each_uplink(world: &mut World, kbit_per_s: u64) {
@@ -71,7 +69,5 @@ fn a_move_into_a_shard_with_slow_links_deposes_no_leader() {
 
 #[test]
 fn nor_does_it_if_six_copies_of_one_parcel_use_up_the_leaders_margin() {
-    fixtures::expected_failure("links-3", "left: (5120, true, None)", || {
-        assert_move_ends_within(ms(12_000), |world| narrow_each_uplink(world, 8_000));
-    });
+    assert_move_ends_within(ms(12_000), |world| narrow_each_uplink(world, 8_000));
 }
