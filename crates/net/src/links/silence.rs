@@ -6,8 +6,11 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const MAX_UNANSWERED: u32 = 8;
-/// Just under the interval of heartbeats. Calls are counted, and not time, so a stall of our own counts as one.
+/// Just under the interval of heartbeats.
 const COUNTED_EVERY: Duration = Duration::from_millis(900);
+/// A call counts for the intervals since the last, since a standby's reports reach each validator of governance only seldom.
+/// It counts for no more than these, so that a stall of our own closes no link.
+const MOST_FOR_ONE_CALL: u32 = MAX_UNANSWERED / 2;
 
 /// Since the last byte that came from a peer.
 #[derive(Default)]
@@ -22,8 +25,10 @@ impl Links {
     pub fn expect_word(&mut self, key: PublicKey) {
         let Some(peer) = self.peers.get_mut(&key).filter(|peer| !peer.links.is_empty()) else { return };
         let (silence, now) = (&mut peer.silence, Instant::now());
-        if silence.counted_at.is_none_or(|at| now >= at + COUNTED_EVERY) {
-            (silence.unanswered, silence.counted_at) = (silence.unanswered + 1, Some(now));
+        let intervals = silence.counted_at.map_or(1, |at| (now - at).div_duration_f64(COUNTED_EVERY) as u32);
+        if intervals > 0 {
+            (silence.unanswered, silence.counted_at) =
+                (silence.unanswered + intervals.min(MOST_FOR_ONE_CALL), Some(now));
         }
         if silence.unanswered > MAX_UNANSWERED {
             self.hang_up(key);

@@ -5,7 +5,7 @@ mod thread;
 use crate::clock::Clock;
 use crate::floor_links::FloorLinks;
 use net::{Event, LinkError, Links, Remote};
-use protocol::wire::{CatchUp, ConsensusMessage, PeerMessage, Relay};
+use protocol::wire::{CatchUp, ConsensusMessage, Membership, PeerMessage, Relay};
 use protocol::{Moment, PublicKey, codec};
 use std::collections::HashSet;
 use validator::{ClientId, Input, Output};
@@ -84,6 +84,7 @@ fn expects_word(message: &PeerMessage) -> bool {
         PeerMessage::Consensus(message) => matches!(message, ConsensusMessage::Heartbeat(_)),
         PeerMessage::Relay(Relay::Slice(slice)) => !slice.entries.is_empty(),
         PeerMessage::CatchUp(CatchUp::WantFinal { .. } | CatchUp::WantPart(_) | CatchUp::WantPast { .. }) => true,
+        PeerMessage::Membership(message) => matches!(message, Membership::Health(_)),
         _ => false,
     }
 }

@@ -1,6 +1,9 @@
 //! N2: links through a proxy that loses them, and goes on acknowledging what it is sent.
 
-use crate::shard::Shard;
+use crate::shard::{PATIENCE, Shard};
+use net::{Event, Links};
+use protocol::wire::{Membership, PeerMessage};
+use protocol::{Seat, ShardId, codec, fixtures};
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
@@ -42,4 +45,31 @@ async fn validators_and_clients_give_up_links_that_carry_nothing_and_make_new_on
     }
     has_failed.store(true, Relaxed);
     shard.pay_with(&client, 1).await;
+}
+
+/// G4: reports are all that a standby sends.
+#[tokio::test]
+async fn a_validator_gives_up_a_link_to_governance_on_which_no_report_is_answered() {
+    let mut shard = Shard::create();
+    let door =
+        net::listen(&shard.genesis.directory.committee(ShardId::GOVERNANCE).unwrap().members[0].endpoint).unwrap();
+    let key = fixtures::validator_key(ShardId::GOVERNANCE, Seat::new(0));
+    let mut links = Links::validator(&key, shard.genesis.network, door).unwrap();
+    links.set_roster([shard.member(0)], &[]);
+    (0..protocol::SEATS).for_each(|seat| shard.start(seat));
+    let (mut reports, mut is_given_up, deadline) = (0, false, tokio::time::Instant::now() + PATIENCE * 3);
+    while !is_given_up {
+        tokio::time::timeout_at(deadline, links.ready()).await.expect("the link is kept");
+        links.receive(|event| {
+            match event {
+                Event::Frame(_, bytes) => {
+                    reports +=
+                        usize::from(matches!(codec::decode(bytes)?, PeerMessage::Membership(Membership::Health(_))));
+                }
+                Event::Down(..) => is_given_up |= std::mem::take(&mut reports) >= 2,
+                Event::Up(..) => {}
+            }
+            Ok(())
+        });
+    }
 }
