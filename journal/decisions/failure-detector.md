@@ -64,7 +64,7 @@ Real processes could be run only beside other work, at a load average of about 1
 - An overload still changes a leader now and then, by the rule on detours.
 - **A follower's own delays say nothing of another's.** `riders_are_served_while_two_members_and_a_neighbour_flood_their_shard` failed once, at a load average of about 170 on 32 cores: two liars
   flooded two of the five that were needed, and the other three deposed four honest leaders, mostly because no block had become final. 58 of 5,116 fares were told `busy`, and paid when resent. Every
-  promise held. It is not mended. The test is unchanged, and again runs beside no other Rust test, as before nextest. On a machine with 6 other busy cores it paid every fare, with p99 302 ms.
+  promise held. [It was mended later](../bugs/stops/K63-two-flooding-liars-depose-leaders.md). Until then the test ran beside no other Rust test. On a machine with 6 other busy cores it paid every fare, with p99 302 ms.
 
 ## Tests that changed
 

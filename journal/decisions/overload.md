@@ -39,7 +39,7 @@ each fare's first receipt, and leaves out the first half second of each phase.
 - **Three bounds of the new tests were loosened to what had been reached** (`lab: hold a full machine to what has been reached, which is short of the aim`): 90% to 85%, 200 ms to 280, and
   for returning followers a p99 of 130 ms to that in all seconds but one. That second had no bound, and now has 500 ms. All three aims were missed.
   The bounds [have since been put back](../bugs/tests/timed-3-waits-on-an-overloaded-machine.md), and only that of 200 ms still fails.
-- **Large batches keep an overload going.** The short queue lasts until nobody has been refused for 250 ms. So, by reading, batches of over 800 fares that come more often stay cut below the shard's rate. Not mended; the guarantees say so.
+- **Large batches keep an overload going.** The short queue lasts until nobody has been refused for 250 ms. So, by reading, batches of over 800 fares that come more often stay cut below the shard's rate. [Mended later](../bugs/stops/K49-bursts-keep-a-shard-busy.md).
 
 ## A stall is no overload
 

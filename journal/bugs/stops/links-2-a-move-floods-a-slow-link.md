@@ -24,8 +24,8 @@ Left as they were: messages of a few hundred bytes, and an archive's questions w
 **A mistake on the way.** Catching up first forgave failures only on a good answer. Two dead peers among others that said "gone" then cost 16 s each, and a story of stranding failed.
 A standby, which gets no heartbeats, grew as patient with silent peers as with slow ones. It now needs a late answer first.
 
-**Still open.** In the simulator a move of 300 KB ends at 400 kbit/s. At 200 it has two of its three steps after 90 s, which is an expected failure. A guess: each of seven
-senders learns its patience with copies of its own. Raising the limit fourteenfold did not help, and was taken out.
+**Later, 200 kbit/s.** A move of 300 KB had two of its three steps after 90 s. The trace showed that each of seven senders learned its patience with whole copies of its own, all before the first had landed.
+A follower now sends only the next parcel. If that is news, the receiver asks it for the rest. `so_does_one_whose_every_step_takes_that_link_four_seconds` was the expected failure, and passes.
 
 **Cost.** After an outage that did not get the receiver marked as stalled, a large backlog may wait up to 16 s for its next try.
 

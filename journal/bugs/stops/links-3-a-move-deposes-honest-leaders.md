@@ -10,7 +10,8 @@
 The leader cuts slices to fit, which any build accepts. Under rules 6 a parcel has 11 KB; under rules 5 it has 90 KB, which may still be too much for such links.
 The tester's run now has no change of leader, 43 MB, and a longest wait of 0.3 s on a full machine.
 
-**Still open.** In the simulator no leader is deposed from 12 Mbit/s on. At 8, six copies of one parcel take the 67 ms that a quiet shard's leader has to spare. That is an expected failure.
+**Later, 8 Mbit/s.** Six copies of one parcel took 78 ms, and the first follower to get its copy found the leader silent after 75. Followers now allow for the other five copies at 4 Mbit/s, up to 200 ms.
+That excuses only silence, so a liar gains nothing that a heartbeat would not give it. A leader that stops in a move is found that much later. `nor_does_it_if_six_copies_…` was the expected failure, and passes.
 
 **Not chosen.** Counting arriving bytes as a sign of life. A lying leader could drip them for ever, and four other duties would have needed the same excuse.
 

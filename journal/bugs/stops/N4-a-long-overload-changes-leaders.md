@@ -1,0 +1,18 @@
+# An overload of over 10 s changes honest leaders (N4)
+
+**Found by** the developers, on a fleet. It is also half of K49, and the other side of K64.
+
+**How it shows.** On the virtual clock, twice a rate of 3,000 changed three leaders in 25 s. Each change cost a second in which the overload had to be shown anew, so those served had a p99 of 723 ms, and the others of 805.
+
+**Cause.** Clients excuse an overloaded leader for 10 s, and then turn to its followers, who depose it. That is on purpose.
+
+**What is mended.** A proven overload outlasts a change of leader, and a new leader's burst is bounded ([surge-1](../clients/surge-1-an-overload-at-a-low-rate.md)). The same run has p99s of 152 and 23 ms, so the promise on overload holds however long it lasts.
+
+**What was tried.** Followers that count no detours while the shard is at its rate. It was built: the two calls of `count_detour` for clients' fares were skipped while `Saturation::is_reached`.
+
+**Why no other fix is known.** Take an honest leader with more fares than its rate, and a liar that pays itself at that rate and serves each client a few. Followers see full blocks of valid fares in both.
+Each client sees a few receipts and many refusals in both, and cannot know what other clients are served. So any rule that keeps the first for ever keeps the second, which then censors for ever.
+A shorter excuse would depose more honest leaders, and a longer one would lengthen K64. Only a fee, or proof of which client brought each fare, could tell them apart.
+
+**Test.** `a_long_overload_is_served_as_well_as_a_short_one` asserts the rate and the waits. That no leader changes is its expected failure.
+The 15 s that one shard took to change its leader after a site was lost are under [K45](K45-slow-rounds-cap-a-shard.md).
