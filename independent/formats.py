@@ -14,6 +14,7 @@ ZERO = bytes(32)
 PAID, DECLINED, EXPIRED = "paid", "declined", "expired"
 DONE, DENIED = "done", "denied"
 DENIALS = "not-authorized not-permitted lapsed wrong-payees unexpected-total over-limit too-many not-overdue".split()
+DENIALS += ["repeated", "forgotten"]
 
 
 class Refused(Exception):

@@ -111,5 +111,6 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [format-2.md](format-2.md), [format-3.md](format-3.md), [format-4.md](format-4.md) | which fixes needed each format |
 | [roles.md](roles.md) | what an access key may see, and where that is enforced |
 | [authorizations.md](authorizations.md) | cards, holds and mandates in the ledger, and what a card's debit costs |
+| [running-once.md](running-once.md) | how the ledger refuses a repeated order, refund or payout, with bounded state |
 | [checking-cards.md](checking-cards.md) | operations in the lab, the checker and the simulator; their independent review; their cost under load |
 | [format-5.md](format-5.md) | changing the rules of a network that holds money; sealed balances and marks |

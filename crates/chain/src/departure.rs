@@ -4,10 +4,8 @@
 use crate::execution::Execution;
 use crate::state::State;
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::codec::refuse;
 use protocol::{Bucket, Height, MAX_BLOCK_ENTRIES, Record, Run, Settlement, ShardId, TransferId};
 use std::collections::BTreeSet;
-use std::io::{self, Read};
 
 /// Passing over a record of another bucket costs about this many times less than sending one.
 pub const READ_PER_SENT: usize = 128;
@@ -27,8 +25,7 @@ pub(crate) struct Departure {
     sent_until: [u64; 2],
 }
 
-/// U2: they take no bytes while there are none, as under rules 5. So they must end the extension.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Departures(Vec<Departure>);
 
 impl Departures {
@@ -43,23 +40,6 @@ impl Departures {
     /// Once all that was settled before the order has gone, the bucket's payers wait. They could otherwise keep it here for ever.
     pub fn hold_back(&self, bucket: Bucket) -> bool {
         self.0.iter().any(|it| it.run.contains(bucket) && it.next.0 > it.ordered_at)
-    }
-}
-
-impl BorshSerialize for Departures {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        if self.is_empty() { Ok(()) } else { self.0.serialize(writer) }
-    }
-}
-
-impl BorshDeserialize for Departures {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let mut first = [0];
-        if reader.read(&mut first)? == 0 {
-            return Ok(Self::default());
-        }
-        let all = Vec::deserialize_reader(&mut first.chain(reader))?;
-        if all.is_empty() { refuse("an empty list of departures has no bytes") } else { Ok(Self(all)) }
     }
 }
 

@@ -26,9 +26,9 @@ pub enum Effect {
 
 impl Execution<'_> {
     /// Right after a transfer to `payee` was settled.
-    pub(crate) fn note_settled(&mut self, payee: Address) {
-        let (Some(_), Some(Record::Settlement(unsealed))) = (&self.effects, self.records.last()) else { return };
-        let payer_balance = unsealed.balance.plain().expect("it was settled just now");
+    pub(crate) fn note_settled(&mut self, payer: &Account, payee: Address) {
+        let (Some(_), Some(ledger)) = (&self.effects, self.state.machine.ledger()) else { return };
+        let payer_balance = ledger.balance(payer).expect("it was settled just now");
         self.seal_balances();
         if let (Some(effects), Some(&Record::Settlement(settlement))) = (&mut self.effects, self.records.last()) {
             let payee_balance = self.state.machine.ledger().and_then(|ledger| ledger.balance(&Account::new(payee)));

@@ -398,12 +398,20 @@ impl<'a> Execution<'a> {
         match entry {
             Checked::Operation(id, signed) => self.operate(id, signed, position),
             Checked::Transfer(id, admitted, signature) => {
-                let payee = admitted.transfer.payee;
+                let (payer, payee) = (admitted.payer, admitted.transfer.payee);
+                let fingerprint = self.heeded(admitted.transfer.fingerprint());
+                let is_repeat = fingerprint.is_some_and(|it| self.has_fingerprint(payer.bucket(), it));
                 let (machine, mut outbox) = self.state.machine_and_outbox();
-                self.records.push(Record::Settlement(machine.settle(id, admitted, position, &mut outbox)));
+                let settlement = machine.settle(id, admitted, is_repeat, position, &mut outbox);
+                if let Some(fingerprint) = fingerprint.filter(|_| settlement.outcome.is_success()) {
+                    self.keep_fingerprint(payer.bucket(), fingerprint);
+                }
+                self.records.push(Record::Settlement(settlement));
                 self.transfers.insert(id);
-                self.seal_later(signature);
-                self.note_settled(payee);
+                if !is_repeat {
+                    self.seal_later(signature);
+                }
+                self.note_settled(&payer, payee);
             }
             Checked::Slice(slice) => {
                 let cursor = self.state.streams.counts(slice.sender()).received;

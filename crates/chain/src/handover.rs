@@ -5,7 +5,8 @@ use crate::Effect;
 use crate::execution::Execution;
 use ledger::Account;
 use protocol::{
-    Bucket, Confirmation, Height, Owners, Parcel, Record, Route, Rules, Run, Settlement, ShardId, StreamEntry,
+    Bucket, Confirmation, Fingerprints, Height, Owners, Parcel, Record, Route, Rules, Run, Settlement, ShardId,
+    StreamEntry,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -35,8 +36,20 @@ impl Execution<'_> {
         let records = pack(records.chunks(1), |it| it[0].1.len(), self.capacity(Parcel::MAX_AUTHORIZATIONS))
             .map(Parcel::Authorizations);
         accounts.chain(records).for_each(|parcel| self.send_parcel(to, parcel));
+        self.send_fingerprints(run, to);
         self.send_memory(to, memory);
         self.send_parcel(to, Parcel::Title { closed, steady_time, buckets });
+    }
+
+    fn send_fingerprints(&mut self, run: Run, to: ShardId) {
+        let (most, mut pieces) = (self.capacity(Parcel::MAX_FINGERPRINTS), Vec::new());
+        for bucket in run.buckets() {
+            let Fingerprints { whole_since, kept } = self.state.give_up_fingerprints(bucket).unwrap_or_default();
+            pieces.extend(kept.chunks(most).map(|some| (bucket, Fingerprints { whole_since, kept: some.to_vec() })));
+        }
+        for some in pack(pieces.chunks(1), |it| it[0].1.kept.len(), most) {
+            self.send_parcel(to, Parcel::Fingerprints(some));
+        }
     }
 
     /// P10: one block must attest all the legs of a debit, since a receipt has one anchor.
@@ -80,6 +93,9 @@ impl Execution<'_> {
             Parcel::Authorizations(accounts) => version.rearrange(|ledger| {
                 accounts.iter().for_each(|(address, records)| ledger.stow_records(&Account::new(*address), records));
             }),
+            Parcel::Fingerprints(of) => {
+                of.iter().for_each(|(bucket, some)| self.state.change_fingerprints(*bucket, |it| it.append(some)))
+            }
             // Attested anew, with their original positions, so that a resend gets the same result with a proof.
             Parcel::Memory(settlements) => {
                 self.transfers.extend(settlements.iter().map(|settlement| settlement.id));

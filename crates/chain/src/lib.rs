@@ -22,6 +22,7 @@ mod error;
 mod executed;
 mod execution;
 mod extension;
+mod fingerprints;
 mod handover;
 mod ids;
 mod machine;

@@ -5,8 +5,8 @@ use crate::streams::Streams;
 use governance::Governance;
 use ledger::{Account, Version};
 use protocol::{
-    Amount, Bucket, Credit, CreditRoute, Directory, Generation, Hash, Outcome, Plan, Position, Settlement, ShardId,
-    StreamEntry, Timing, Transfer, TransferId,
+    Amount, Bucket, Credit, CreditRoute, Directory, Generation, Hash, Outcome, PayerBalance, Plan, Position,
+    Settlement, ShardId, StreamEntry, Timing, Transfer, TransferId,
 };
 use std::sync::Arc;
 
@@ -80,23 +80,31 @@ impl Machine {
         }
     }
 
-    /// M4: executes a transfer.
-    pub fn settle(&mut self, id: TransferId, admitted: Admitted, position: Position, out: &mut Outbox) -> Settlement {
+    /// M4: executes a transfer. M10: one that `is_repeat` is declined, and known by its lack of a balance.
+    pub fn settle(
+        &mut self,
+        id: TransferId,
+        admitted: Admitted,
+        is_repeat: bool,
+        position: Position,
+        out: &mut Outbox,
+    ) -> Settlement {
         let Self::Ledger(ledger) = self else { unreachable!("governance admits no transfer") };
         let Admitted { transfer, payer, payee, generation, timing } = admitted;
-        let (outcome, balance) = if timing == Timing::InGrace {
-            (Outcome::Expired, ledger.balance(&payer).expect("an admitted payer is held here"))
+        let (outcome, balance) = if is_repeat {
+            (Outcome::Declined, PayerBalance::Withheld)
+        } else if timing == Timing::InGrace {
+            (Outcome::Expired, ledger.balance(&payer).expect("an admitted payer is held here").into())
         } else {
             match ledger.debit(&payer, transfer.amount) {
-                Err(too_little) => (Outcome::Declined, too_little.balance),
+                Err(too_little) => (Outcome::Declined, too_little.balance.into()),
                 Ok(rest) => {
                     let route = self.credit(&payee, Credit { payee: transfer.payee, amount: transfer.amount }, out);
                     let returned = if payee == payer { transfer.amount } else { Amount::ZERO };
-                    (Outcome::Paid(route), Amount(rest.0 + returned.0))
+                    (Outcome::Paid(route), Amount(rest.0 + returned.0).into())
                 }
             }
         };
-        let balance = balance.into();
         Settlement { id, expiry: transfer.expiry, position, outcome, balance, bucket: payer.bucket(), generation }
     }
 

@@ -4,8 +4,8 @@ use crate::execution::Execution;
 use crate::memory::Horizon;
 use ledger::{Account, Allowed, Clocks, NotAllowed};
 use protocol::{
-    AccountOperation, Amount, Credit, MAX_LEGS, OperationId, Outcome, PayerBalance, Position, Record, Settlement,
-    SignedOperation, Time, Timing,
+    AccountOperation, Amount, Credit, Denial, MAX_LEGS, OperationId, Outcome, PayerBalance, Position, Record,
+    Settlement, SignedOperation, Time, Timing,
 };
 
 /// What one settlement will say, and the balances right after it.
@@ -34,11 +34,20 @@ impl Execution<'_> {
         let may_see_balance = ledger::may_see_balance(operation, &records);
 
         let mut steps = [Step { outcome: Outcome::Done, payer_balance: balance, payee_balance: None }; MAX_LEGS];
-        match ledger::judge((id, operation), balance, records, self.state.horizon.clocks(self.time)) {
+        let verdict = ledger::judge((id, operation), balance, records, self.state.horizon.clocks(self.time));
+        let is_stranger = matches!(
+            verdict,
+            Err(NotAllowed::Denied(Denial::NotAuthorized | Denial::NotPermitted | Denial::WrongPayees))
+        );
+        let fingerprint = self.heeded(operation.fingerprint());
+        let denial =
+            fingerprint.and_then(|it| self.denial_by_fingerprint(operation, (account.bucket(), it), is_stranger));
+        match denial.map_or(verdict, |why| Err(NotAllowed::Denied(why))) {
             _ if Timing::of(operation.expiry, self.time) == Timing::InGrace => steps[0].outcome = Outcome::Expired,
             Err(NotAllowed::Denied(why)) => steps[0].outcome = Outcome::Denied(why),
             Err(NotAllowed::Declined) => steps[0].outcome = Outcome::Declined,
             Ok(allowed) => {
+                fingerprint.into_iter().for_each(|it| self.keep_fingerprint(account.bucket(), it));
                 self.note_records(position.index, &account, &allowed);
                 self.carry_out(operation, &account, allowed, &mut steps);
             }

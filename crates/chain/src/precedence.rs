@@ -62,6 +62,7 @@ impl Holdings<'_> {
         match entry {
             StreamEntry::Parcel(parcel) => match &**parcel {
                 Parcel::Accounts(accounts) => accounts.iter().all(|(it, _)| self.generation(it.bucket()).is_none()),
+                Parcel::Fingerprints(of) => of.iter().all(|&(bucket, _)| self.generation(bucket).is_none()),
                 Parcel::Authorizations(of) => of.iter().all(|(it, _)| self.generation(it.bucket()).is_none()),
                 Parcel::Memory(_) => true,
                 Parcel::Title { buckets, .. } => {

@@ -38,6 +38,8 @@ pub(crate) struct State {
     /// The hashes of all blocks so far, from the genesis.
     pub history: Frontier,
     pub extension: Extension,
+    /// M10.
+    pub fingerprints: crate::fingerprints::Table,
 }
 
 /// The block in which a transaction would run.

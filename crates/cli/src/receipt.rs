@@ -87,9 +87,15 @@ pub trait Described: AnyReceipt {
     fn describe(&self, settlement: &Settlement, after: &str) -> Vec<String>;
     /// The payee, the amount and the outcome of each payment in it.
     fn payments(&self) -> Vec<(Address, Amount, Outcome)>;
+    /// M10: whether it was refused because its order was paid before.
+    fn is_repeat(&self) -> bool;
 }
 
 impl Described for Receipt {
+    fn is_repeat(&self) -> bool {
+        Receipt::is_repeat(self)
+    }
+
     fn payments(&self) -> Vec<(Address, Amount, Outcome)> {
         vec![(self.transfer.payee, self.transfer.amount, self.settlement.outcome)]
     }
@@ -100,6 +106,9 @@ impl Described for Receipt {
         let headline = match settlement.outcome {
             Outcome::Paid(route) => {
                 format!("paid {amount}, from shard {} to shard {}", settlement.position.shard, route.shard)
+            }
+            Outcome::Declined if self.is_repeat() => {
+                "declined: another transfer has paid this order. This one moved no money.".into()
             }
             Outcome::Declined => format!("declined: the payer has less than {amount}. No money moved."),
             Outcome::Expired => {
@@ -117,6 +126,10 @@ impl Described for Receipt {
 }
 
 impl Described for OperationReceipt {
+    fn is_repeat(&self) -> bool {
+        self.settlements.iter().any(|(it, _)| it.outcome == Outcome::Denied(protocol::Denial::Repeated))
+    }
+
     fn payments(&self) -> Vec<(Address, Amount, Outcome)> {
         let legs = self.operation.paying_legs().zip(&self.settlements);
         legs.map(|(leg, (settlement, _))| (leg.payee, leg.amount, settlement.outcome)).collect()

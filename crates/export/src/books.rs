@@ -1,16 +1,17 @@
 //! D2: the balances and authorizations after the transactions that are counted. A credit counts with its debit.
 
-use crate::records::Records;
+use crate::records::{Records, fingerprint_of};
 use crate::sums::{Sum, Sums};
 use anyhow::{Context, Result, ensure};
 use archive::{Effective, Signed};
 use fleet::{Carried, Completeness, DebtKind, Export, KeptHistory, Network, OnProgress, ShardEnd};
 use ledger::Ledger;
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Authorization, Bucket, Credit, Hash, OperationId, ShardId,
+    AccountAction, AccountOperation, Address, Amount, Authorization, Bucket, Credit, Fingerprints, Hash, OperationId,
+    ShardId,
 };
 use rayon::prelude::*;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 
@@ -68,6 +69,7 @@ impl Books {
         records.overdrawn.into_iter().for_each(|(address, debt)| books.sums.add(address, -i128::from(debt.0)));
         records.authorized.into_iter().for_each(|(address, records)| books.authorize(address, records));
         books.buckets.iter().zip(records.generations).for_each(|(it, generation)| lock(it).generation = generation);
+        claims.carried.fingerprints.iter().for_each(|(&bucket, it)| books.add_fingerprints(bucket, it));
         let mut went_on = cut.doubtful_shards();
         went_on.iter().for_each(|shard| cut.shards[usize::from(shard.0)].retired = false);
         went_on.extend(claims.debts.iter().filter(|it| it.kind == DebtKind::BlocksLost).filter_map(|it| it.shard));
@@ -79,6 +81,10 @@ impl Books {
             went_on,
             listed_credits,
         })
+    }
+
+    pub fn add_fingerprints(&self, bucket: Bucket, some: &Fingerprints) {
+        lock(&self.buckets[bucket.index()]).fingerprints.extend(&some.kept);
     }
 
     pub fn add_ledger(&self, ledger: &Ledger) {
@@ -105,6 +111,9 @@ impl Books {
             lock(&self.buckets[effective.settlements[0].bucket.index()]).count(effective, &self.sums);
         } else {
             self.sums.count(&effective);
+            if let Some(dated) = fingerprint_of(&effective) {
+                lock(&self.buckets[effective.settlements[0].bucket.index()]).fingerprints.push(dated);
+            }
         }
     }
 
@@ -139,6 +148,17 @@ impl Closed {
     pub fn locked(&self, account: Address) -> i128 {
         let records = self.buckets[account.bucket().index()].authorized.get(&account);
         records.map_or(0, |records| Authorization::locked(records) as i128)
+    }
+
+    /// M10: the newest of each bucket.
+    pub fn fingerprints(&self) -> BTreeMap<Bucket, Fingerprints> {
+        let newest = |(index, records): (usize, &Records)| {
+            let (mut all, mut kept) = (records.fingerprints.clone(), Fingerprints::default());
+            all.sort_by_key(|&(hour, _)| hour);
+            all.into_iter().for_each(|(hour, it)| kept.push(hour, it));
+            (Bucket::new(index), kept)
+        };
+        self.buckets.par_iter().enumerate().filter(|(_, it)| !it.fingerprints.is_empty()).map(newest).collect()
     }
 
     pub fn open_payee_lists(&self) -> Vec<Vec<Address>> {

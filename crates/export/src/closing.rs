@@ -16,6 +16,7 @@ pub(crate) fn close(genesis: &Genesis, mut books: Closed, ends: Vec<ShardEnd>, m
         Some(bearer) => bear(&mut books, &claims, bearer).map(|()| Completeness::Final)?,
     };
     claims.carried.payee_lists = books.open_payee_lists();
+    claims.carried.fingerprints = books.fingerprints();
     let amounts = |sign: i128| {
         let sums = books.sums.iter().filter(move |(_, sum)| sum.signum() == sign);
         sums.map(|&(address, sum)| Ok((address, amount(sum.abs())?))).collect::<Result<_>>()

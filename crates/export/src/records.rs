@@ -5,8 +5,8 @@ use archive::{Effective, Signed};
 use fleet::{Debt, DebtKind};
 use ledger::Clocks;
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Authorization, Authorize, Debit, Generation, Hash, Height,
-    MAX_HOLDS_OF_A_CARD, OperationId, Time,
+    AccountAction, AccountOperation, Address, Amount, Authorization, Authorize, Debit, Fingerprint, Generation, Hash,
+    Height, Hour, MAX_HOLDS_OF_A_CARD, OperationId, Time,
 };
 use std::collections::{BTreeMap, HashMap};
 
@@ -26,13 +26,23 @@ pub(crate) struct Records {
     pub undone: Vec<Effective>,
     /// What the others show to be lost.
     pub lost: BTreeMap<OperationId, Debt>,
+    /// M10: of all that is counted.
+    pub fingerprints: Vec<(Hour, Fingerprint)>,
 }
 
 impl Default for Records {
     fn default() -> Self {
-        let (authorized, later, made, payee_lists, misfits, undone, lost) = Default::default();
-        Self { authorized, generation: Generation(1), later, made, payee_lists, misfits, undone, lost }
+        let (authorized, later, made, payee_lists, misfits, undone, lost, fingerprints) = Default::default();
+        Self { authorized, generation: Generation(1), later, made, payee_lists, misfits, undone, lost, fingerprints }
     }
+}
+
+pub(crate) fn fingerprint_of(effective: &Effective) -> Option<(Hour, Fingerprint)> {
+    let fingerprint = match &effective.signed {
+        Signed::Transfer(it) => it.fingerprint(),
+        Signed::Operation(it) => it.fingerprint(),
+    };
+    fingerprint.map(|it| (Hour::of(effective.time), it))
 }
 
 impl Records {
@@ -76,6 +86,7 @@ impl Records {
             self.mend(operation, &effective);
         }
         sums.count(&effective);
+        self.fingerprints.extend(fingerprint_of(&effective));
         match &operation.action {
             AccountAction::Authorize(terms) => {
                 self.made.insert(settlement.id, (settlement.generation, settlement.position.height));

@@ -5,7 +5,7 @@ use crate::histories;
 use anyhow::{Context, Result, ensure};
 use chain::Chain;
 use fleet::{Carried, KeptHistory, ShardEnd, StreamPlace};
-use protocol::{Bucket, Directory, Height, Parcel, ShardId, StreamCounts, StreamEntry};
+use protocol::{Bucket, Directory, Fingerprints, Height, Parcel, ShardId, StreamCounts, StreamEntry};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -18,6 +18,7 @@ pub(crate) struct Remainder {
     /// By slot, the last entries of each stream.
     kept: Vec<Vec<StreamEntry>>,
     pub directory: Arc<Directory>,
+    fingerprints: Vec<(Bucket, Fingerprints)>,
 }
 
 impl Remainder {
@@ -31,6 +32,7 @@ impl Remainder {
             kept: kept.collect(),
             counts,
             directory: chain.directory().clone(),
+            fingerprints: chain.fingerprints().map(|(bucket, it)| (bucket, it.clone())).collect(),
         }
     }
 
@@ -83,6 +85,7 @@ pub(crate) fn fit<'a>(books: Books, states: impl IntoIterator<Item = &'a Remaind
     };
     let shards = (1..directory.committees.len()).map(ShardId::from_slot);
     let (ends, mut in_flight) = (shards.clone().map(end).collect::<Result<_>>()?, Vec::new());
+    states.values().flat_map(|it| &it.fingerprints).for_each(|(bucket, it)| books.add_fingerprints(*bucket, it));
     for (sender, receiver) in states.values().flat_map(|sender| states.values().map(move |it| (sender, it))) {
         let apart =
             || format!("the states of shards {} and {} are from different moments", sender.shard, receiver.shard);
@@ -96,6 +99,9 @@ pub(crate) fn fit<'a>(books: Books, states: impl IntoIterator<Item = &'a Remaind
                 StreamEntry::Parcel(parcel) => match &**parcel {
                     Parcel::Accounts(all) => all.iter().for_each(|&(address, balance)| books.credit(address, balance)),
                     Parcel::Authorizations(all) => all.iter().for_each(|it| books.authorize(it.0, it.1.clone())),
+                    Parcel::Fingerprints(all) => {
+                        all.iter().for_each(|(bucket, it)| books.add_fingerprints(*bucket, it))
+                    }
                     Parcel::Memory(_) | Parcel::Title { .. } => {}
                 },
                 StreamEntry::Change(_) | StreamEntry::Order(_) | StreamEntry::Confirmation(_) => {}

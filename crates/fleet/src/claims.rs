@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{
-    Address, Amount, Credit, Hash, Height, HistoryRoot, Introduction, OperationId, Route, ShardId, TransferId,
+    Address, Amount, Bucket, Credit, Fingerprints, Hash, Height, HistoryRoot, Introduction, OperationId, Route,
+    ShardId, TransferId,
 };
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Write};
@@ -143,7 +144,7 @@ pub struct StreamPlace {
     pub position: u64,
 }
 
-/// What only the next export needs, in case the sources of this one are gone by then.
+/// What the next export needs, in case the sources of this one are gone by then.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Carried {
     /// Those that have landed without their debits.
@@ -158,4 +159,6 @@ pub struct Carried {
     pub owners: Vec<Route>,
     /// Of open authorizations for several payees. A record has only their hash.
     pub payee_lists: Vec<Vec<Address>>,
+    /// M10: of the last orders that are counted. The command looks an order up here too.
+    pub fingerprints: BTreeMap<Bucket, Fingerprints>,
 }

@@ -4,13 +4,12 @@ use crate::{Authority, Error, Office};
 use archive::{Absence, Archive, ArchivedOperation, ArchivedTransfer, Cursor, Direction, Page};
 use client::{Read, ReadToken, Submission, Unknown, fresh, new_operation};
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Authorization, AuthorizationKind, Debit, Denial, Leg,
-    OperationId, Reference, SecretKey, Time, TransferId,
+    AccountAction, AccountOperation, Address, Amount, Authorization, AuthorizationKind, Debit, Denial, Hour, Leg,
+    OperationId, Reference, SecretKey, Serial, Time, TransferId,
 };
 use std::time::{Duration, Instant};
 
 pub(crate) const PAGE: u32 = 1000;
-const PAUSE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Desk<'a> {
     pub office: &'a mut Office,
@@ -76,13 +75,11 @@ impl<'a> Desk<'a> {
         }
     }
 
-    /// Before another look at what stands in the way. It fails with that if there is too little time for one.
-    pub async fn wait_out(&self, obstacle: Error) -> Result<(), Error> {
-        if self.began.is_some_and(|began| began.elapsed() + Duration::from_secs(1) > self.office.patience) {
-            return Err(obstacle);
-        }
-        tokio::time::sleep(PAUSE).await;
-        Ok(())
+    /// M10: the operation as that number of a series which did not begin before `since`.
+    pub fn numbered(&self, operation: AccountOperation, number: u16, since: Time) -> AccountOperation {
+        let since = if self.office.trusts_archive { Hour::NEVER } else { Hour::of(since) };
+        let tag = *operation.nonce.last_chunk().expect("a nonce is longer");
+        AccountOperation { nonce: Serial { since, number, tag }.nonce(), ..operation }
     }
 
     /// It may be seconds old, unless something was submitted before it.
@@ -94,9 +91,35 @@ impl<'a> Desk<'a> {
     /// Later readings of the account include all that is final now, whatever the clocks show. It sends a debit under an id
     /// that nothing has, and the token takes the height at which that is denied.
     pub async fn barrier(&mut self, account: Address, key: &SecretKey) -> Result<(), Error> {
-        let nothing = Authority { account, id: TransferId([0; 32]), key };
+        self.swap(self.debit_under_nothing(account, key), key).await.map(drop)
+    }
+
+    /// M10: a shard of rules 5 would ignore an operation's number. It is a barrier too.
+    pub async fn heeds_numbers(&mut self, account: Address, key: &SecretKey) -> Result<bool, Error> {
+        let probe = self.numbered(self.debit_under_nothing(account, key), Serial::PROBE, Time::NEVER);
+        match self.swap(probe, key).await {
+            Err(Error::Denied(Denial::Repeated)) => Ok(true),
+            ended => ended,
+        }
+    }
+
+    fn debit_under_nothing(&self, account: Address, key: &SecretKey) -> AccountOperation {
         let legs = vec![Leg { payee: account, amount: Amount(1), reference: Reference::default() }];
-        self.swap(self.debit_of(nothing, Amount::ZERO, false, legs), key).await.map(drop)
+        self.debit_of(Authority { account, id: TransferId([0; 32]), key }, Amount::ZERO, false, legs)
+    }
+
+    /// Fails unless the archive can prove this row. The token then has it.
+    pub async fn verify(&mut self, row: ArchivedTransfer) -> Result<(), Error> {
+        let proving = self.ask(move |archive, _| {
+            match &row.part_of {
+                Some(whole) => archive.operation_receipt(whole).map(drop)?,
+                None => archive.receipt(&row).map(drop)?,
+            }
+            archive.token_of_transfers([&row])
+        });
+        let seen = proving.await?;
+        self.office.token.merge(&seen);
+        Ok(())
     }
 
     /// An open one's may be seconds old. A debit that expects an old total is denied, and that makes the next reading newer.
@@ -156,6 +179,7 @@ impl<'a> Desk<'a> {
         let patience = self.time_left()?;
         match self.office.client.submit_after(operation.sign(key), &mut self.office.token, patience).await {
             Submission::Paid(_) | Submission::Done(_) => Ok(()),
+            Submission::Denied(Denial::Forgotten, _) => Err(Error::Forgotten),
             Submission::Denied(why, _) => Err(Error::Denied(why)),
             Submission::Declined(_) => Err(Error::Declined),
             Submission::Expired(_) => Err(Error::Expired),

@@ -13,6 +13,10 @@ pub enum Error {
     Archive(#[from] archive::Error),
     #[error("the archive lacks blocks from before {}, so it cannot tell whether this was paid already", show(*.0))]
     Gap(Time),
+    #[error(
+        "the ledger no longer remembers all the time in which this may have been paid, so only the archive can tell"
+    )]
+    Forgotten,
     #[error("{0}")]
     Denied(Denial),
     #[error("the account has too little available")]
@@ -40,8 +44,8 @@ pub enum Error {
          only what is still due after both, as a plain payment"
     )]
     MayBeOldFare(TransferId),
-    #[error("another refund of that fare is under way, with the hold {0}. If its till has died, that is soon overdue")]
-    Contended(OperationId),
+    #[error("a refund needs rules 6, under which the ledger checks it. See `ridgeline admin upgrade --help`")]
+    NeedsUpgrade,
     #[error("that fare paid nothing to {0}")]
     NotItsPayee(Address),
     #[error("that fare paid {paid} to this account, of which {refunded} was refunded already")]
@@ -82,8 +86,9 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) fn unlisted(hold: OperationId) -> Self {
-        archive::Error::Damaged(format!("it does not list the hold {hold} under its reference")).into()
+    /// M10.
+    pub(crate) fn hidden(what: &str) -> Self {
+        archive::Error::Damaged(format!("it leaves out {what} that the ledger remembers")).into()
     }
 
     pub fn code(&self) -> ErrorCode {
@@ -91,12 +96,12 @@ impl Error {
             Self::Unknown(why) => (*why).into(),
             Self::Archive(why) => why.code(),
             Self::Gap(_)
+            | Self::Forgotten
             | Self::MayBeAdvanced
             | Self::NotCarriedOver(_)
             | Self::MayBeOldFare(_)
             | Self::MayBeOldPayout { .. } => ErrorCode::Gap,
             Self::PartlyPrepared { cause, .. } | Self::Unfinished { cause, .. } => cause.code(),
-            Self::Contended(_) => ErrorCode::Busy,
             Self::Denied(_) | Self::Tampered(_) | Self::NoSuchAuthorization(_) => ErrorCode::Denied,
             Self::Declined => ErrorCode::Declined,
             Self::Expired => ErrorCode::Expired,

@@ -1,7 +1,8 @@
 //! A back office's jobs (P13, P16 to P18). `docs/payments.md` is the manual.
 //!
-//! None keeps a journal. Each reads an authorization's `total`, and debits with that as `expected` (P11). So each may be
-//! killed at any point and run again, or run twice at once, and moves its money once.
+//! None keeps a journal. Each reads an authorization's `total`, and debits with that as `expected` (P11), or numbers
+//! what it sends (M10). So each may be killed at any point and run again, or run
+//! twice at once, and moves its money once.
 
 mod collect;
 mod desk;
@@ -23,8 +24,9 @@ use std::time::Duration;
 pub struct Office {
     /// Its access key needs the role `read`.
     pub client: Client,
-    /// It is believed, so it should be your own.
     pub archive: Archive,
+    /// M10: whether its word is taken on refunds and payouts that are older than the ledger remembers.
+    pub trusts_archive: bool,
     pub network: NetworkId,
     /// For a whole job. Running a payout and releasing holds can be of any size, so there it is for each answer.
     pub patience: Duration,

@@ -120,6 +120,10 @@ pub enum Denial {
     TooMany,
     #[error("until a hold is overdue, only its own key closes it")]
     NotOverdue,
+    #[error("the same order, or that number of its series, has succeeded before")]
+    Repeated,
+    #[error("the shard no longer remembers all the time in which this may have succeeded before")]
+    Forgotten,
 }
 
 impl Denial {
@@ -133,6 +137,8 @@ impl Denial {
             Self::OverLimit => "over-limit",
             Self::TooMany => "too-many",
             Self::NotOverdue => "not-overdue",
+            Self::Repeated => "repeated",
+            Self::Forgotten => "forgotten",
         }
     }
 }

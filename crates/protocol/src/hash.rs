@@ -48,6 +48,8 @@ pub enum Domain {
     Leg = 24,
     Export = 25,
     Cut = 26,
+    Fingerprint = 30,
+    Fingerprints = 31,
     // Digests that get signed.
     Transfer = 32,
     Statement = 33,

@@ -2,8 +2,8 @@
 //! takes effect exactly once, and waits for a shard that has stalled.
 
 use crate::{
-    Address, Amount, Authorization, Bucket, ClosedExpiries, Committee, Generation, Height, HistoryRoot, Member,
-    Operators, Owners, PublicKey, RoleTable, Rules, Run, SEATS, Seat, Settlement, ShardId, Time,
+    Address, Amount, Authorization, Bucket, ClosedExpiries, Committee, Fingerprints, Generation, Height, HistoryRoot,
+    Member, Operators, Owners, PublicKey, RoleTable, Rules, Run, SEATS, Seat, Settlement, ShardId, Time,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -116,12 +116,15 @@ pub enum Parcel {
     },
     /// P15: all the records of each of these accounts. They come after the accounts, and before the title.
     Authorizations(Vec<(Address, Vec<Authorization>)>),
+    /// M10: the next of each of these buckets. They come before the title too.
+    Fingerprints(Vec<(Bucket, Fingerprints)>),
 }
 
 impl Parcel {
     pub const MAX_ACCOUNTS: usize = 2048;
     pub const MAX_SETTLEMENTS: usize = 1024;
     pub const MAX_AUTHORIZATIONS: usize = 384;
+    pub const MAX_FINGERPRINTS: usize = 4096;
 
     /// How much of such a `most` a parcel holds under these rules. A block cannot take part of a parcel, and its leader
     /// must get six copies out before it is found silent (L3).
@@ -134,6 +137,7 @@ impl Parcel {
         match self {
             Self::Accounts(_) | Self::Title { .. } => Rules::V4,
             Self::Authorizations(_) => Rules::V5,
+            Self::Fingerprints(_) => Rules::V6,
             Self::Memory(settlements) => settlements.iter().map(Settlement::rules).fold(Rules::V4, Rules::max),
         }
     }

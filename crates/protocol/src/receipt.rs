@@ -82,7 +82,11 @@ const DENIED: u8 = 10;
 impl Settlement {
     /// U4: the first that have it.
     pub fn rules(&self) -> Rules {
-        if let PayerBalance::Plain(_) = self.balance { Rules::V4 } else { Rules::V5 }
+        match (self.balance, self.outcome) {
+            (PayerBalance::Plain(_), _) => Rules::V4,
+            (_, Outcome::Denied(Denial::Repeated | Denial::Forgotten)) => Rules::V6,
+            _ => Rules::V5,
+        }
     }
 
     /// P10: whether both are of legs of one debit. Those follow each other, wherever they are remembered.
@@ -187,6 +191,11 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    /// M10: whether it was declined because the same order was paid before. No other transfer's balance is withheld.
+    pub fn is_repeat(&self) -> bool {
+        (self.settlement.outcome, self.settlement.balance) == (Outcome::Declined, PayerBalance::Withheld)
+    }
+
     pub fn verify(self, committees: &Committees, verifier: &dyn Verifier) -> Result<Verified<Self>, Invalid> {
         let anchor = self.anchor.verify(committees, verifier)?;
         Self::under(&anchor, self.transfer, self.settlement, self.proof)

@@ -6,7 +6,7 @@
 
 **Cause.** Only the folder remembers an order. A shard remembers ids, and only for minutes.
 
-**Fix.** In part. An order with a reference is first searched for in the archive, if the command has one, as far as a fresh reading of the payer's shard. If it was paid, the command refuses.
+**First fix,** in part. An order with a reference is first searched for in the archive, if the command has one, as far as a fresh reading of the payer's shard. If it was paid, the command refuses.
 
 **Other ways.** These were worked through, and not built. A nonce that is derived from the order gives the same id only with the same expiry. Expiries could be rounded to a window of at most two
 minutes, so runs on both sides of its edge still pay twice, and a declined order could not be made anew. A ledger that refuses a repeated reference must keep every one for ever, and move them with accounts.
@@ -14,6 +14,13 @@ Refusing to pay without a current archive would make every payment depend on one
 
 **Cost.** With an archive, such an order takes one more read, and waits for the archive: at most 4 s.
 
-**What stays.** An order without a reference, a machine with no current archive, and two runs at once.
+**What stayed.** An order without a reference, a machine with no current archive, and two runs at once.
 
-**Test.** `paying_once::an_order_that_the_archive_shows_as_paid_is_not_paid_from_a_second_folder`. The expected failure is `an_order_is_not_paid_from_a_second_folder_that_has_no_archive`.
+**Second fix.** The ledger refuses the order ([M10, and the options](../../decisions/running-once.md)). "Must keep every one for ever" above was a wrong guess: a bounded number serves all retries, and the archive the rest.
+The wait for the archive is deleted, and with it the use of this machine's clock, which left a part of after-4's window. One search stays, for what the ledger does not know. After a recovery the export's fingerprints answer.
+
+**What stays.** An order that 2,048 later ones have pushed out of its bucket, on a machine with no archive that shows it. No bounded state can know all orders, and refusing every order in such a bucket
+would make payments depend on an archive. Without a reference, two folders make two orders by design.
+
+**Tests.** In `paying_once`: `an_order_is_not_paid_from_a_second_folder_that_has_no_archive`, which was the expected failure; `an_order_that_several_folders_run_at_once_…`; and `an_order_that_the_archive_shows_as_paid_…`.
+The expected failure for what stays is in the chain's `fingerprints.rs`.

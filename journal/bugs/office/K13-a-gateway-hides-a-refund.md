@@ -1,10 +1,10 @@
 # A gateway hides a refund, and it is paid again (K13)
 
-A review found it as a limit in the guarantees. **It is still open** for a client that trusts no gateway of its own, and for a command whose archive's database is forged.
+A review found it as a limit in the guarantees.
 
 **Cause.** The ledger keeps nothing of a refund or a closed hold, so no proof says that a list is complete.
 
-**Mended.** A job asks only the `trustedGateway`, if there is one; it used to take any gateway's list. A list must also have the hold that the job has just made, which stops one that is stale or empty.
+**First attempt.** A job asks only the `trustedGateway`, if there is one; it used to take any gateway's list. A list must also have the hold that the job has just made, which stops one that is stale or empty.
 That was built and tried against a liar, who passes it by leaving out only the payments.
 
 | Also considered | Why it fails |
@@ -14,4 +14,11 @@ That was built and tried against a liar, who passes it by leaving out only the p
 | Ask all gateways | a liar answers first, or else one that is down stops all refunds |
 | Keep a root of all references in each account, and have the archive prove absence | it would work. It is a new rule, a new format of pages and proofs, and an index in the archive, and was not built |
 
-**Tests.** In the SDK's `office.test.ts`: "a gateway whose lists are empty…", "beside a trusted gateway…", and the expected failure after them.
+**Fix.** The ledger numbers a fare's refunds, a payout's holds and each hold's debits ([M10](../../decisions/running-once.md)). Two more lies were found on the way. A list could understate a refund's amount, so each is now verified by its receipt.
+And a closed hold's total could be understated, so that paid lines were called unpaid: the job now sends the next debit, which can only be denied, and the reason tells.
+
+**Cost.** A new refund needs rules 6, and a look-up for each earlier one. Once a bucket has forgotten part of the time in question, the job needs `--trust-archive`.
+
+**What stays.** What was paid without a number: by hand, under rules 5, or by `4eb78bfe`. No state of the ledger depends on those, so only all blocks since the fare could prove a list of them whole.
+
+**Tests.** In the SDK's `office.test.ts`: "the only gateway, which hides a refund…", which was the expected failure, and the three after it. The expected failure for what stays follows them. For the commands, `tills::an_archive_that_hides_…`.

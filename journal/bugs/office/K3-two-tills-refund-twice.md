@@ -20,3 +20,6 @@ overdue hold makes the ledger deny its capture. No rule is new.
 its card's limit. A dead till holds up other cards' refunds of that fare until its hold is overdue. Tills of 4eb78bfe do not see the holds.
 
 **Tests.** `processes/tills.rs`, and the first of the SDK's `office-doubts.test.ts`.
+
+**Replaced.** The hold could not stop a lying list (K13), and a merchant with no spare unit or free record could not refund. A refund is one debit again, which [the ledger numbers](../../decisions/running-once.md).
+The test of a dead till's hold went with the holds, and `a_refund_needs_no_spare_unit_and_no_free_record` took its place.

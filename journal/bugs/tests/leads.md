@@ -6,7 +6,6 @@ From independent testers, and from reading while other bugs were mended. Each wa
 |---|---|
 | Recovery | `Loss::resolve` counts a `credit-spent` as kept, so both payer and payee may owe it to the bearer |
 | Recovery | A credit that two lost shards sent on is listed as a debt, though it is counted. Two payouts at once can repay one debt |
-| `pay` | A clock that is behind the shard's leaves a part of after-4's window |
 | Gateway | `wait_ms` begins only after the payers' queue. An idle gateway may not read a retired shard's accounts while governance is down |
 | Gates | Whoever shows a card's address can have its withdrawn fare sent again. The ride is then owed to the true card |
 | Moves | A step's balances and authorizations still go in one block. A payer that is held back stays `busy` while the receiver is stalled, and `cancel-moves` refuses |

@@ -21,6 +21,8 @@ const Denial = oneOf([
   "over-limit",
   "too-many",
   "not-overdue",
+  "repeated",
+  "forgotten",
 ]);
 /** docs/payments.md says what each means. */
 export type Denial = Value<typeof Denial>;

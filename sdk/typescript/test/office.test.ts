@@ -75,8 +75,8 @@ test("refunds are paid once for each key, and never exceed the merchant's leg", 
   const refund = (idempotencyKey: string, amount = 100n, by = office) =>
     by.refund(till, { fare, amount, idempotencyKey });
 
-  // After its hold, and then after its capture.
-  for (const _ of [1, 2]) await assert.rejects(refund("é", 100n, killedAfter(1)), sdk.Unknown);
+  // After its probe, and then after its debit.
+  for (const sent of [1, 2]) await assert.rejects(refund("é", 100n, killedAfter(sent)), sdk.Unknown);
   const { id } = await refund("é");
   assert.deepEqual(await refund("é"), { id, isNew: false });
   await assert.rejects(refund("é", 99n), { reason: "key-reused" });
@@ -246,14 +246,91 @@ test("beside a trusted gateway, one that hides a refund gets none paid again", a
   assert.equal(await balance(rider(71)), 10_000n);
 });
 
-test("expected to fail (K13): the only gateway, which hides a refund, gets none paid again", async () => {
-  const refund = await hiddenRefund(rider(72), isPayment);
-  await refund().catch((error) => assert.ok(error instanceof sdk.Unknown));
+test("the only gateway, which hides a refund, gets none paid again", async () => {
+  await assert.rejects((await hiddenRefund(rider(72), isPayment))(), { reason: "bad-answer" });
+  assert.equal(await balance(rider(72)), 10_000n);
+});
+
+/** Its only gateway passes each field of the archive's answers through `forge`. */
+function deceivedBy(forge: (name: string, value: unknown) => unknown): sdk.Office {
+  const forging: typeof fetch = async (asked, request) => {
+    const answer = await fetch(asked, request);
+    if (!/reference=|\/authorizations\//.test(String(asked))) return answer;
+    return Response.json(JSON.parse(await answer.text(), forge), { status: answer.status });
+  };
+  return new sdk.Office(
+    new sdk.Client(client.genesis, { ...access, readToken: client.readToken, fetch: forging }),
+    PATIENT,
+  );
+}
+
+test("a gateway that understates a refund gets no more than the fare refunded", async () => {
+  const till = await issue(merchant(7), 600n);
+  const paid = await submit(rider(73), { kind: "debit", to: till.account, amount: 250n });
+  assert.ok(paid.outcome === "paid");
+  const claim = { fare: sdk.settlementOf(paid.receipt).id, amount: 200n };
+  await office.refund(till, { ...claim, idempotencyKey: "a" });
+  const deceived = deceivedBy((name, value) => (name === "amount" ? "1" : value));
+  await assert.rejects(deceived.refund(till, { ...claim, idempotencyKey: "b" }), { reason: "exceeds-fare" });
+  assert.equal(await balance(rider(73)), 9_950n);
+});
+
+test("a gateway that hides a payout, or its debits, gets no line prepared again or called unpaid", async () => {
+  const [from, lines] = [rider(74), [{ to: rider(75).address, amount: 30n }]];
+  const plan = await office.preparePayout(lines, { from, until: inAnHour() });
+  assert.deepEqual(await office.runPayout(lines, plan, from), []);
+  const blinded = deceivedBy((name, value) => (name === "items" ? [] : value));
+  const deceived = deceivedBy((name, value) => {
+    if (name !== "bytes") return value;
+    const record = Buffer.from(String(value), "base64");
+    // Its total, its period and what is used.
+    return record.fill(0, record.length - 24).toString("base64");
+  });
+  await assert.rejects(blinded.preparePayout(lines, { from, until: inAnHour() }), /leaves out a hold/);
+  await assert.rejects(deceived.runPayout(lines, plan, from), /leaves out a debit/);
+  assert.equal((await client.balance(from.address, PATIENT)).available, 9_970n);
+});
+
+test("what the ledger has forgotten is refunded or paid out only if the archive is trusted", async () => {
+  const [shop, payer] = [merchant(6), rider(76)];
+  const [till, paid] = [await issue(shop), await submit(payer, { kind: "debit", to: shop.address, amount: 250n })];
+  assert.ok(paid.outcome === "paid");
+  const nonce = Buffer.from("once:".padEnd(16)).toString("hex");
+  async function* orders() {
+    for (let at = 0; at <= 2048; at++) {
+      yield client.signOperation(shop, {
+        kind: "debit",
+        to: shop.address,
+        amount: 1n,
+        reference: `${at}`,
+        nonce,
+        lifetimeMs: 110_000,
+      });
+    }
+  }
+  await client.payAll(orders(), ({ outcome }) => assert.equal(outcome, "paid"), PATIENT);
+
+  const claim = { fare: sdk.settlementOf(paid.receipt).id, amount: 250n, idempotencyKey: "a" };
+  const [lines, funding] = [[{ to, amount: 3n }], { from: shop, until: inAnHour() }];
+  await assert.rejects(office.refund(till, claim), { reason: "gap" });
+  await assert.rejects(office.preparePayout(lines, funding), { reason: "gap" });
+  const trusting = new sdk.Office(client, { ...PATIENT, trustArchive: true });
+  await trusting.preparePayout(lines, funding);
+  assert.equal((await trusting.refund(till, claim)).isNew, true);
+  assert.equal(await balance(payer), 10_000n);
+});
+
+test("expected to fail (K13): a gateway that hides a refund without a number gets none paid again", async () => {
+  const [till, payer] = [await issue(merchant(7), 600n), rider(77)];
+  const paid = await submit(payer, { kind: "debit", to: till.account, amount: 250n });
+  assert.ok(paid.outcome === "paid");
+  const fare = sdk.settlementOf(paid.receipt).id;
+  await submit(till, { kind: "debit", to: payer.address, amount: 250n, reference: fare });
+  await deceivedBy((name, value) => (name === "items" ? [] : value))
+    .refund(till, { fare, amount: 250n, idempotencyKey: "a" })
+    .catch((error) => assert.ok(error instanceof sdk.Unknown));
   const mended = "K13 no longer shows: make this an ordinary test, and take it off docs/known-issues.md";
-  assert.equal(await balance(rider(72)), 10_250n, mended);
-  // It pays only that rider, and within the till's limit.
-  await assert.rejects(refund(), { reason: "over-limit" });
-  assert.equal(await balance(rider(72)), 10_250n);
+  assert.equal(await balance(payer), 10_250n, mended);
 });
 
 test("the example back office caps each day, charges each tap once, and bars who cannot pay", async () => {

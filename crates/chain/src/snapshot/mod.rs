@@ -1,7 +1,7 @@
 //! R3, N3: the final state as a sequence of parts. The same parts go to disk, to peers and to an audit.
 //!
 //! Part 0 is the [`Head`]: a final header, the committees that lead to it, and the small state. The other parts hold
-//! [`Item`]s: the streams, then the machine, then the memory. Each item is proven by those before it. If the committees
+//! [`Item`]s: the streams, then the machine and its fingerprints, then the memory. Each item is proven by those before it. If the committees
 //! fill more than a page, the further pages come first, one to a part, and the head counts only once the last is in.
 //! Only those parts hold certificates, so all validators make the same items after them for one height.
 //!
@@ -27,8 +27,8 @@ use ledger::{Authorized, Cutting, Outline, Piece};
 use protocol::codec::{encode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
 use protocol::{
-    Committee, Directory, Epoch, FinalHeader, Header, Height, Introduction, Link, Record, Rules, ShardId, StateRoots,
-    StreamEntry, is_full_page, take_page,
+    Bucket, Committee, Directory, Epoch, FinalHeader, Fingerprints, Hash, Header, Height, Introduction, Link, Record,
+    Rules, ShardId, StateRoots, StreamEntry, is_full_page, take_page,
 };
 use std::fmt;
 use std::ops::Range;
@@ -108,6 +108,10 @@ enum Item {
     Introductions(Vec<Introduction>),
     /// P15: in place of `Accounts`, if any of them has records.
     AccountsWithRecords(Piece, Authorized),
+    /// M10: the buckets that have fingerprints, each with their hash.
+    FingerprintOutline(Vec<(Bucket, Hash)>),
+    /// Those of the next of these.
+    Fingerprints(Arc<Fingerprints>),
 }
 
 /// An item that is yet to be copied out of the state.
@@ -298,6 +302,11 @@ impl Taken {
                 sources.extend(ledger.cuttings().map(Source::Accounts));
             }
         }
+        let fingerprints = &self.state.fingerprints;
+        sources.extend(
+            self.state.extension.fingerprints.map(|_| Source::Ready(Item::FingerprintOutline(fingerprints.outline()))),
+        );
+        sources.extend(fingerprints.iter().map(|(_, kept)| Source::Ready(Item::Fingerprints(kept.clone()))));
         sources.extend(self.blocks.iter().cloned().map(Source::Block));
         sources.extend(self.tip.header().map(|_| Source::Ready(Item::History(self.history.clone()))));
         sources

@@ -6,6 +6,7 @@ use super::{Head, Item, PART_BYTES, Tip};
 use crate::backlog::Backlog;
 use crate::epoch::KeyChanges;
 use crate::error::certified;
+use crate::fingerprints::Arrival;
 use crate::machine::Machine;
 use crate::memory::{BlockResults, Memory};
 use crate::state::{State, other_books};
@@ -41,6 +42,7 @@ pub struct Restore {
     /// By slot. All but the last are whole.
     streams: Vec<(Frontier, Backlog)>,
     machine: Arriving,
+    fingerprints: Arrival,
     /// Newest first, each with its hash.
     blocks: Vec<(Hash, BlockResults)>,
     forgotten: Option<Frontier>,
@@ -100,7 +102,17 @@ impl Restore {
         let has_more = is_full_page(&head.introductions);
         let trust = if has_more { Trust::Paging(paging) } else { paging.vouch(&head, &genesis, verifier)? };
         let (streams, blocks) = (Vec::new(), Vec::new());
-        Ok(Self { genesis, trust, head, next: Some(1), streams, machine: Arriving::Nothing, blocks, forgotten: None })
+        Ok(Self {
+            genesis,
+            trust,
+            head,
+            next: Some(1),
+            streams,
+            machine: Arriving::Nothing,
+            fingerprints: Arrival::default(),
+            blocks,
+            forgotten: None,
+        })
     }
 
     /// M5: old keys verify from the genesis too. So a stranger's snapshot must pass this, with the newest directory that
@@ -237,6 +249,10 @@ impl Restore {
                 return Err(BadSnapshot::OutOfOrder);
             }
             (Item::Block(header, _), _) => self.add_block(*header, *hashed.block.expect("it was unpacked"))?,
+            (Item::FingerprintOutline(outline), _) => {
+                self.fingerprints.begin(outline, self.head.extension.fingerprints)?
+            }
+            (Item::Fingerprints(kept), _) => self.fingerprints.add(kept)?,
             (Item::History(forgotten), _) => self.add_history(forgotten)?,
         }
         Ok(())
@@ -302,14 +318,17 @@ impl Restore {
             Arriving::Ledger(import) => import.is_complete(),
             Arriving::Governance(_) => true,
         };
-        self.has_streams() && has_machine && (self.forgotten.is_some() || self.header().is_none())
+        self.has_streams()
+            && has_machine
+            && self.fingerprints.is_whole(self.head.extension.fingerprints)
+            && (self.forgotten.is_some() || self.header().is_none())
     }
 
     pub fn finish(self) -> Result<Chain, BadSnapshot> {
         if self.next != Some(self.parts()) || !self.is_whole() {
             return Err(BadSnapshot::Incomplete);
         }
-        let Self { genesis, trust, head, streams, machine, blocks, forgotten, .. } = self;
+        let Self { genesis, trust, head, streams, machine, fingerprints, blocks, forgotten, .. } = self;
         let Trust::Vouched(lineage) = trust else { return Err(BadSnapshot::Incomplete) };
         let lineage = *lineage;
         let machine = match machine {
@@ -344,6 +363,7 @@ impl Restore {
             rejoins: head.rejoins,
             horizon: head.horizon,
             extension: head.extension,
+            fingerprints: fingerprints.table,
             history,
         };
         let roots = state.seal();

@@ -14,7 +14,7 @@ use std::time::Duration;
 /// These keys have no money.
 pub const CARD: Wallet = (A, 4);
 pub const OFFICE: Wallet = (B, 4);
-const STRANGER: Wallet = (B, 5);
+pub const STRANGER: Wallet = (B, 5);
 pub const BUS: Wallet = (A, 1);
 pub const TRAM: Wallet = (B, 1);
 const DAY: u64 = 86_400;
@@ -94,7 +94,7 @@ pub trait Operate: Drive {
 
 impl Operate for Chain {}
 
-fn word(outcome: Outcome) -> &'static str {
+pub fn word(outcome: Outcome) -> &'static str {
     if let Outcome::Denied(why) = outcome { why.word() } else { outcome.word() }
 }
 

@@ -8,7 +8,7 @@ use protocol::*;
 use ridgeline_chain::{Chain, Rejected};
 
 /// Moves the rider's bucket, and restores the receiver from a snapshot after every `stride` slices. Returns how many it took.
-fn move_rider(all: &mut Parties, stride: usize) -> usize {
+pub fn move_rider(all: &mut Parties, stride: usize) -> usize {
     let money = all.money();
     all.order(B, START);
     deliver(&all.governance, &mut all.a, START);
@@ -37,7 +37,7 @@ fn through_a_snapshot(chain: &Chain) -> Chain {
 }
 
 /// In blocks of 4,000, without signatures.
-fn commit_all(chain: &mut Chain, operations: impl Iterator<Item = AccountOperation>) -> Vec<SignedOperation> {
+pub fn commit_all(chain: &mut Chain, operations: impl Iterator<Item = AccountOperation>) -> Vec<SignedOperation> {
     let all = Vec::from_iter(operations.map(|operation| SignedOperation { operation, signature: Signature([0; 64]) }));
     for some in all.chunks(4000) {
         let mut draft = chain.draft(chain.tip(), START, Seat::new(0));

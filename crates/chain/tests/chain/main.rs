@@ -9,6 +9,7 @@ mod branches;
 mod clocks;
 mod departures;
 mod epochs;
+mod fingerprints;
 mod forgeries;
 mod handovers;
 mod heap;

@@ -23,6 +23,9 @@ use serde_json::json;
 struct DeskArgs {
     #[command(flatten)]
     database: DatabaseArg,
+    /// Take the archive's word on refunds and payouts that are older than the ledger remembers. Give it only for your own
+    #[arg(long)]
+    trust_archive: bool,
     #[command(flatten)]
     gate: GateArgs,
 }
@@ -30,6 +33,7 @@ struct DeskArgs {
 struct Desk<'a> {
     gate: Gate,
     archive: Archive,
+    trusts_archive: bool,
     terminal: &'a Terminal,
 }
 
@@ -37,7 +41,8 @@ impl<'a> Desk<'a> {
     fn open(args: DeskArgs, terminal: &'a Terminal) -> Result<Self> {
         let gate = Gate::open(args.gate)?;
         let archive = Archive::new(args.database.location(&gate.network), gate.network.genesis().clone());
-        Ok(Self { archive: archive.with_openings(|shard| gate.network.opening(shard)), gate, terminal })
+        let archive = archive.with_openings(|shard| gate.network.opening(shard));
+        Ok(Self { archive, trusts_archive: args.trust_archive, gate, terminal })
     }
 
     /// Runs the job, remembers what it has seen (Q2), and then shows its result or why it has none.
@@ -48,8 +53,14 @@ impl<'a> Desk<'a> {
     ) -> Result<Code> {
         let (gate, archive, token) = (&self.gate, self.archive.clone(), self.gate.token()?);
         let (ended, seen) = gate.connected(async |client| {
-            let mut office =
-                Office { client, archive, network: gate.genesis().network, patience: gate.patience, token };
+            let mut office = Office {
+                client,
+                archive,
+                trusts_archive: self.trusts_archive,
+                network: gate.genesis().network,
+                patience: gate.patience,
+                token,
+            };
             let ended = match job(&mut office).await {
                 Err(Error::Unknown(why)) => {
                     Err((explain(why, &office.client).await, office.client.code_of(why).await, why.into()))
@@ -72,7 +83,8 @@ impl<'a> Desk<'a> {
             Error::Gap(_) | Error::Archive(archive::Error::Gap { .. }) => {
                 ("unknown", Code::Unknown, "\nName a whole archive with --database, or give a payout --not-before.")
             }
-            Error::Unknown(_) | Error::Archive(_) | Error::Contended(_) | Error::Expired => {
+            Error::Forgotten => ("unknown", Code::Unknown, "\nIf the archive is your own, add --trust-archive."),
+            Error::Unknown(_) | Error::Archive(_) | Error::Expired => {
                 ("unknown", Code::Unknown, "\nIt is safe to run this again.")
             }
             Error::NotCarriedOver(_) | Error::MayBeAdvanced | Error::MayBeOldFare(_) => (
@@ -154,7 +166,7 @@ pub fn collect(args: CollectArgs, terminal: &Terminal) -> Result<Code> {
 /// Pay back all or part of a fare, once, and never more than it paid
 ///
 /// The money goes to the fare's account, with the fare's id as its reference. Any cards of the merchant's account may
-/// refund at the same time. It believes the archive, so use your own.
+/// refund at the same time. The ledger numbers them, so an archive cannot hide one. It needs rules 6.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:

@@ -3,22 +3,24 @@
 use super::{Party, Sending};
 use crate::accounts::Account;
 use crate::gate::{Gate, GateArgs};
-use crate::pay::units;
+use crate::pay::{nonce, units};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Result, ensure};
-use protocol::{AccountAction, Amount, Debit, Leg, MAX_LEGS, OperationId, Reference};
+use protocol::{AccountAction, AccountOperation, Amount, Debit, Leg, MAX_LEGS, OperationId, Reference};
 
 const EXAMPLES: &str = "\
 Examples:
   ridgeline debit --account w0 --under CARD --signer card.key --to m0=250 --reference ride-17
   ridgeline debit --signer w0 --to m0=200 --to m1=50
 
-Exit codes: 0 paid, 3 declined or denied, 4 expired, 5 invalid, 6 unknown. With 1 or 2, nothing was sent.";
+Exit codes: 0 paid, 3 declined or denied, 4 expired, 5 invalid, 6 unknown. With 1 or 2, this run has paid nothing.";
 
 /// Pay by a card or a mandate, or split a fare among up to 8 payees
 ///
 /// All are paid, or none. Like `pay`, it is saved before it is sent, and is paid once from one --state folder, however
-/// often it is run. After an unknown outcome, `ridgeline pay --resend` sends the same one again.
+/// often it is run. With a --reference, that holds across folders as it does for `pay`.
+///
+/// After an unknown outcome, `ridgeline pay --resend` sends the same one again.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct DebitArgs {
@@ -98,7 +100,9 @@ fn send(order: Order, authorization: Option<OperationId>, close: bool, terminal:
     };
     let legs = order.to.iter().map(leg).collect::<Result<_>>()?;
     let debit = Debit { authorization, expected: order.expected, close, legs };
-    order.sending.send(&order.party, debit.into(), &gate, terminal)
+    let ((account, key), nonce) = (order.party.open(gate.genesis())?, nonce(&reference, order.sending.allow_duplicate));
+    let operation = client::new_operation(gate.genesis().network, account, key.public(), debit.into());
+    order.sending.send_signed(AccountOperation { nonce, ..operation }.sign(&key).into(), &gate, terminal)
 }
 
 pub fn close(args: CloseArgs, terminal: &Terminal) -> Result<Code> {

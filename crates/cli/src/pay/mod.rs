@@ -7,6 +7,7 @@ mod sending;
 pub mod unsettled;
 
 pub use earlier_network::inherit_orders;
+pub use order::nonce;
 pub use sending::{Sender, Shown};
 
 use crate::accounts::{Account, Signer};
@@ -25,7 +26,7 @@ Examples:
   ridgeline pay --resend network/client/unsettled/5f0c….json
 
 Exit codes: 0 paid, 3 declined, 4 expired, 5 invalid, 6 unknown, 9 never executed, 10 not carried over.
-With 1 or 2, nothing was sent.";
+With 1 or 2, this run has paid nothing.";
 
 /// Pay, and wait for a receipt that is verified here
 ///
@@ -34,8 +35,10 @@ With 1 or 2, nothing was sent.";
 /// --resend also asks the archive, if there is one.
 ///
 /// An order is its payer, payee, amount and reference, and is paid once from one --state folder, however often it is
-/// run, and across a recovery. Another folder or machine knows of it only if it has a --reference, and the archive shows it
-/// as paid. So take its saved transfer there, and use --resend. To pay the same again, give it a --reference of its own.
+/// run, and across a recovery. To pay the same again, give it a --reference of its own.
+///
+/// With a --reference, the ledger also refuses it from any other folder or machine, for as long as it is among the last
+/// 2,048 such orders of the payer's bucket. That needs rules 6. Without one, two folders make two payments.
 ///
 /// After a recovery, --resend settles a transfer of the old network by the old archive, which --database must name.
 #[derive(clap::Args)]
@@ -88,13 +91,14 @@ impl Order {
     fn sign(&self, key: &SecretKey, gate: &Gate) -> Result<SignedTransfer> {
         let payee = self.to.payee(gate.genesis())?;
         let now = Time(0) + UNIX_EPOCH.elapsed().context("this machine's clock is set before 1970")?;
+        let reference = self.reference.clone().unwrap_or_default();
         let transfer = Transfer {
             network: gate.genesis().network,
             payer: Address(key.public()),
             payee,
             amount: self.amount,
-            nonce: client::random_nonce(),
-            reference: self.reference.clone().unwrap_or_default(),
+            nonce: nonce(&reference, self.allow_duplicate),
+            reference,
             expiry: now + self.expires_in.map_or(DEFAULT_LIFETIME, Duration::from_secs),
         };
         Ok(transfer.sign(key))

@@ -48,3 +48,9 @@ pub fn is_named(signed: &Transaction) -> bool {
         },
     }
 }
+
+/// M10: the ledger pays an order with a reference once. Without one, the same payment from elsewhere is another order.
+pub fn nonce(reference: &Reference, may_duplicate: bool) -> [u8; 16] {
+    let random = client::random_nonce();
+    if may_duplicate || reference.as_str().is_empty() { random } else { protocol::once_only(random) }
+}

@@ -78,10 +78,12 @@ impl<'a> Sender<'a> {
         }
         if !may_duplicate {
             earlier_network::forget_if_lost(&signed, self.gate, self.terminal)?;
-            self.archive.iter().try_for_each(|it| elsewhere::require_unpaid(&signed, it, self.gate, self.terminal))?;
+            elsewhere::require_unpaid(&signed, self.archive.as_ref(), self.gate, self.terminal)?;
         }
-        let (signed, file) = unsettled::record(self.gate, sign()?, copy, may_duplicate, self.terminal)?;
-        self.send(signed, file)
+        let new = sign()?;
+        let (signed, file) = unsettled::record(self.gate, new.clone(), copy, may_duplicate, self.terminal)?;
+        let is_new = signed == new;
+        self.send(signed, file, is_new)
     }
 
     /// One that is saved in `file`, perhaps by another folder's command.
@@ -96,7 +98,7 @@ impl<'a> Sender<'a> {
         }
         match cut {
             Some(cut) => Ok(earlier_network::settle(&self.sending(signed, file), &cut, self.named_database.clone())),
-            None => self.send(signed, file),
+            None => self.send(signed, file, false),
         }
     }
 
@@ -105,10 +107,10 @@ impl<'a> Sender<'a> {
         Sending { gate, terminal, signed, file, receipt_file, shown }
     }
 
-    fn send(&self, signed: Transaction, file: PathBuf) -> Result<Code> {
+    fn send(&self, signed: Transaction, file: PathBuf, is_new: bool) -> Result<Code> {
         match signed.verify(self.gate.genesis().network, &Zip215) {
             // From here on money may have moved, so nothing may end in the exit code that says it has not.
-            Ok(()) => self.sending(signed, file).run(self.archive.clone()),
+            Ok(()) => self.sending(signed, file).run(self.archive.clone(), is_new),
             // These are faults of the file or of the folder, and not of the transfer.
             Err(why @ (Invalid::WrongNetwork | Invalid::BadSignature)) => bail!(
                 "cannot resend {}: {why}. Nothing was sent, but the transfer may have been paid before. Do not pay again: \
@@ -138,8 +140,11 @@ pub(super) struct Sending<'a> {
 }
 
 impl Sending<'_> {
-    fn run(&self, archive: Option<Archive>) -> Result<Code> {
-        if let Some(Ok(code)) = archive.as_ref().map(|archive| self.ask_archive(archive, Duration::ZERO)) {
+    /// No archive can have one that `is_new`, and one that hangs would use up its lifetime.
+    fn run(&self, archive: Option<Archive>, is_new: bool) -> Result<Code> {
+        if let Some(Ok(code)) =
+            archive.as_ref().filter(|_| !is_new).map(|archive| self.ask_archive(archive, Duration::ZERO))
+        {
             return Ok(code);
         }
         let sent_at = Instant::now();
@@ -238,6 +243,9 @@ impl Sending<'_> {
                 "Mend that first, so that a later balance includes the transfer.",
             );
         }
+        if R::is_repeat(receipt) {
+            return self.repeated();
+        }
         let kept = self.keep(saved);
         let balance = settlement.balance.open(self.signed.signature());
         let code = match (self.shown, settlement.outcome.is_success()) {
@@ -257,6 +265,20 @@ impl Sending<'_> {
             Err(why) => self.terminal.warn(format!("{why:#}\nTo get the receipt again: {}", self.resend_command())),
         }
         code
+    }
+
+    /// M10. The exit code of `declined` would tell a script that the order is unpaid.
+    fn repeated(&self) -> Code {
+        self.forget();
+        let text = format!(
+            "the ledger shows that this order was paid before, and has not paid it again.\nTo find that payment:\n  \
+             ridgeline history {} {}\n{}",
+            self.signed.account(),
+            self.gate.as_options(),
+            elsewhere::ADVICE
+        );
+        self.terminal.error(ErrorCode::Other, &text);
+        Code::Failed
     }
 
     pub fn keep(&self, saved: Result<SavedReceipt<impl Described>>) -> Result<()> {

@@ -166,7 +166,7 @@ pub fn record(
             String::new()
         };
         let said = format!("this order was {paid_or_done} before, by the {noun} {}{difference}", earlier.id());
-        let advice = "To make a second payment, give it a --reference of its own, or add --allow-duplicate";
+        let advice = super::elsewhere::ADVICE;
         // Without a reference, or so long after, it may be meant as a new payment. Exit code 0 would say that one was made.
         ensure!(
             difference.is_empty()

@@ -1,7 +1,8 @@
 //! M2, M4: nothing that `pay` says or forgets leads its user to pay twice.
 
+use crate::admin;
 use crate::recovery::await_archive;
-use crate::rig::{Rig, SHARD, now};
+use crate::rig::{Rig, SHARD, eventually, now};
 use crate::service::Service;
 use fleet::Derived::{Merchant, Wallet};
 use protocol::{GRACE, Transfer, codec};
@@ -189,7 +190,46 @@ fn an_order_that_the_archive_shows_as_paid_is_not_paid_from_a_second_folder() {
 fn an_order_is_not_paid_from_a_second_folder_that_has_no_archive() {
     let (rig, pay) = (Rig::start(1), "pay --from w0 --to m0 --amount 250 --reference order-1 --timeout 100");
     rig.shell.json(&format!("{pay} --state first"), 0);
-    rig.shell.command(pay).output().unwrap();
-    let paid = debited(&rig);
-    protocol::fixtures::expected_failure("K1", "paid 500", || assert!(paid == 250, "paid {paid}"));
+    (0..2).for_each(|_| rig.shell.says(pay, 1, "paid before"));
+    assert_eq!(debited(&rig), 250);
+}
+
+#[test]
+fn an_order_that_several_folders_run_at_once_is_paid_once_and_stays_so_through_a_move_and_a_recovery() {
+    let rig = admin::start(2, 0);
+    let _archive = Service::start(&rig, "archive");
+    let orders = ["pay --from w0 --to m0 --amount 250", "debit --signer w0 --to m0=200 --to m1=50"];
+    let orders = orders.map(|it| format!("{it} --reference order-1 --timeout 100"));
+    let unaided = "--database none.sqlite --state";
+    for order in &orders {
+        let start = |state| rig.shell.command(&format!("{order} {unaided} {state}")).stdout(Stdio::null()).spawn();
+        let mut codes =
+            ["a", "b", "c", "network/client"].map(start).map(|it| it.unwrap().wait().unwrap().code().unwrap());
+        codes.sort();
+        assert_eq!(codes, [0, 1, 1, 1]);
+    }
+    let from = rig.shard_of(Wallet(0)).0;
+    admin::admin(&rig, &format!("move --from {from} --to {} --percent 100", 1 - from));
+    orders.iter().for_each(|it| rig.shell.says(&format!("{it} {unaided} moved"), 1, "the ledger shows"));
+    assert_eq!(debited(&rig), 500);
+
+    await_archive(&rig, "network/archive.sqlite", &[0, 1].map(protocol::ShardId));
+    rig.shell.run("export monday --archive network/archive.sqlite", 0);
+    rig.shell.run("export rolled --from monday", 0);
+    eventually("no money moves", || rig.shell.command("export live").output().unwrap().status.success());
+    for export in ["rolled", "live"] {
+        rig.shell.run(&format!("init --dir new-{export} --balances {export}"), 0);
+        for order in &orders {
+            rig.shell.says(&format!("{order} --dir new-{export} --state fresh"), 1, "paid before, in the network");
+        }
+    }
+}
+
+#[test]
+fn a_new_transfer_is_sent_without_asking_an_archive_that_may_hang() {
+    let (rig, frozen) = (Rig::start(1), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let database = format!("postgres://archive@{}/archive", frozen.local_addr().unwrap());
+    rig.shell.json(&format!("pay --from w0 --to m0 --amount 250 --timeout 100 --database {database}"), 0);
+    frozen.set_nonblocking(true).unwrap();
+    assert!(frozen.accept().is_err(), "it has asked the archive");
 }

@@ -2,10 +2,6 @@
 
 use crate::back_office::{at_once, books, till, with_archive};
 use crate::recipes::{id_of, keygen, run};
-use crate::rig::{DEADLINE, Rig, now};
-use fleet::Derived::{Merchant, Wallet};
-use protocol::{AccountOperation, Authorize, fixtures};
-use sha2::{Digest, Sha256};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -21,36 +17,18 @@ fn a_fare_is_refunded_once_for_each_key_and_never_beyond_it_whichever_cards_are_
     assert_eq!(books(&rig, "m0")[1], 3);
 }
 
-/// What a till leaves that dies in the middle of refunding 250 to w0, under the idempotency key `a`. Its key is w9's.
-fn hold_of_a_dead_till(rig: &Rig, fare: &str, lifetime: Duration) -> String {
-    let terms = Authorize {
-        payees: vec![Wallet(0).address()],
-        reserve: true,
-        until: now() + lifetime,
-        reference: fare.parse().unwrap(),
-        ..fixtures::card(Wallet(9).address().0, 250)
-    };
-    let (owner, nonce) = (Merchant(0).key(), *Sha256::digest("a").first_chunk().unwrap());
-    let hold = AccountOperation { nonce, ..rig.operation(Merchant(0), &owner, terms).operation };
-    let made = rig.block_on(rig.client.submit(hold.clone().sign(&owner), DEADLINE));
-    assert!(matches!(made, client::Submission::Done(_)), "{made:?}");
-    hold.id().to_string()
-}
-
 #[test]
-fn a_refund_waits_for_a_dead_tills_hold_only_within_its_timeout_and_until_that_is_overdue() {
+fn a_refund_needs_no_spare_unit_and_no_free_record() {
     let (_archive, rig) = with_archive(1);
-    let refund = till(&rig, "till.key");
-    let [stuck, freed] = [1, 2].map(|it| id_of(&rig, &format!("pay --from w0 --to m0 --amount 250 --reference {it}")));
-    hold_of_a_dead_till(&rig, &stuck, Duration::from_secs(3600));
-    let overdue = hold_of_a_dead_till(&rig, &freed, Duration::from_secs(15));
-
-    let began = Instant::now();
-    rig.shell.says(&format!("{} --timeout 3", refund(&stuck, 250, "a")), 6, "safe to run this again");
-    assert!(began.elapsed() < Duration::from_secs(30));
-    assert_eq!(run(&rig, &refund(&freed, 250, "a"), 0)["is_new"], true);
-    run(&rig, &format!("capture {overdue} --account m0 --signer w9 --to w0=250"), 3);
-    assert_eq!(books(&rig, "w0")[0], 9750);
+    let key = keygen(&rig, "till.key");
+    let cards = Vec::from_iter(
+        (0..16).map(|it| id_of(&rig, &format!("card issue --owner w1 --key {key} --limit {}", 250 + it))),
+    );
+    run(&rig, "pay --from w1 --to m0 --amount 9920", 0);
+    let fare = id_of(&rig, "pay --from w0 --to w1 --amount 250");
+    let till = format!("--account w1 --under {} --signer till.key", cards[0]);
+    run(&rig, &format!("refund {fare} {till} --amount 250 --idempotency-key a"), 0);
+    assert_eq!(books(&rig, "w0")[0], 10_000);
 }
 
 #[test]
@@ -69,4 +47,29 @@ fn other_debits_under_its_card_do_not_hold_up_a_refund() {
         }
         assert_eq!(refunding.join().unwrap().status.code(), Some(0));
     });
+}
+
+#[test]
+fn an_archive_that_hides_a_refund_or_a_payout_gets_neither_paid_again() {
+    let (archive, rig) = with_archive(1);
+    let refund = till(&rig, "till.key")(&id_of(&rig, "pay --from w0 --to m0 --amount 250"), 250, "a");
+    let payout = "wages.csv --signer m0 --plan";
+    rig.shell.write("wages.csv", "w1,30,\n");
+    for job in [refund.clone(), format!("payout prepare {payout} first"), format!("payout run {payout} first")] {
+        run(&rig, &job, 0);
+    }
+    run(&rig, "history m0", 0);
+    archive.stop();
+    let database = rusqlite::Connection::open(rig.shell.path("network/archive.sqlite")).unwrap();
+    let hidden = database.execute("UPDATE transfers SET reference = x'00' WHERE length(reference) > 32", []).unwrap();
+    assert_eq!(hidden, 2);
+    // That takes the pages' checksums away.
+    database.execute_batch("VACUUM").unwrap();
+    drop(database);
+
+    let _archive = crate::service::Service::start(&rig, "archive");
+    for job in [refund, format!("payout prepare {payout} second")] {
+        rig.shell.says(&format!("{job} --timeout 100"), 6, "that the ledger remembers");
+    }
+    assert_eq!([&books(&rig, "w0")[0], &books(&rig, "m0")[1]], [10_000, 1]);
 }

@@ -69,6 +69,9 @@ impl Owed {
                         shown.iter().filter(|(account, shown)| records.remove(account).as_ref() != Some(shown));
                     faults.extend(false_ones.map(|it| format!("it gives {:?} other authorizations than it has", it.0)));
                 }
+                Parcel::Fingerprints(_) => {
+                    faults.push("it has fingerprints, and the lab's clients ask for none".into())
+                }
                 Parcel::Memory(settlements) => {
                     carried.extend(settlements.iter().map(|settlement| settlement.id));
                     let false_ones = settlements.iter().filter(|it| self.settlements.get(&it.id) != Some(it));

@@ -45,17 +45,17 @@ impl Office {
         let mut preparation = Preparation::new(self, payout, name, from);
         preparation.require_no_recovery()?;
         preparation.desk.barrier(from.account, from.key).await?;
-        let mut made: Vec<(usize, OperationId)> = Vec::new();
+        let mut made: Vec<usize> = Vec::new();
         loop {
             let proven = preparation.survey().await?;
-            if let Some(&(_, id)) = made.iter().find(|(part, _)| preparation.parts[*part].hold.is_none()) {
-                return Err(Error::unlisted(id));
+            if made.iter().any(|&part| preparation.parts[part].hold.is_none()) {
+                return Err(Error::hidden("a hold of this payout"));
             }
             preparation.require_unused()?;
             if let Some(plan) = preparation.plan(name) {
                 return Ok(plan);
             }
-            let has_made_first = made.first().is_some_and(|&(part, _)| part == 0);
+            let has_made_first = made.first() == Some(&0);
             made = preparation.make_holds(&proven, has_made_first).await.map_err(|why| preparation.stopped_by(why))?;
         }
     }
@@ -142,11 +142,11 @@ impl<'a> Preparation<'a> {
         }
     }
 
-    /// Makes some of those that are missing, and returns them with their parts.
+    /// Makes some of those that are missing, and returns the parts that now have one.
     ///
     /// The first part's comes alone. Calls that race for it take the others' nonce and times from the one that has won, so
     /// they sign the same operations, which count once against the card's limit and its 8 holds.
-    async fn make_holds(&mut self, proven: &Proven, has_made_first: bool) -> Result<Vec<(usize, OperationId)>, Error> {
+    async fn make_holds(&mut self, proven: &Proven, has_made_first: bool) -> Result<Vec<usize>, Error> {
         self.require_room(proven)?;
         let (Funding { account, card, key, until, .. }, mut made) = (self.from, Vec::new());
         let (first, soon) = (self.parts[0].hold.as_ref(), archive::calendar::now() + DEFAULT_LIFETIME / 2);
@@ -157,13 +157,14 @@ impl<'a> Preparation<'a> {
             let (payees, reference) = (Vec::new(), reference_of(self.hash, part));
             let terms =
                 Authorize { card, key: key.public(), payees, limit, period_s: 0, until, reserve: true, reference };
-            let mut hold = new_operation(self.desk.office.network, account, key.public(), terms.into());
+            let hold = new_operation(self.desk.office.network, account, key.public(), terms.into());
+            let mut hold = self.desk.numbered(hold, 0, self.from.not_before);
             if let Some((_, model)) = model {
                 (hold.nonce, hold.expiry) = (model.operation.nonce, model.operation.expiry);
             }
-            let id = hold.id();
             match self.desk.submit(hold, key).await {
-                Ok(()) => made.push((part, id)),
+                // M10: a part has one hold, whichever call has made it.
+                Ok(()) | Err(Error::Denied(Denial::Repeated)) => made.push(part),
                 // The next survey finds those that were made, and whether there is room for more.
                 Err(Error::Denied(_)) if !made.is_empty() => break,
                 Err(Error::Declined | Error::Denied(Denial::OverLimit | Denial::TooMany)) => break,

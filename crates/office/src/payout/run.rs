@@ -5,7 +5,7 @@ use super::{Line, Payout, Plan, SetOff, reference_of};
 use crate::desk::Desk;
 use crate::{Authority, Error, Office};
 use futures_util::future::join_all;
-use protocol::{Amount, MAX_LEGS, SecretKey};
+use protocol::{Amount, Denial, MAX_LEGS, SecretKey, Serial, Time};
 
 impl Office {
     /// Pays the lines that are not paid yet. It returns those that never will be, since their hold was closed first.
@@ -46,6 +46,7 @@ impl Office {
                     why @ (Error::NoSuchAuthorization(_)
                     | Error::NotCarriedOver(_)
                     | Error::Tampered(_)
+                    | Error::Forgotten
                     | Error::Archive(archive::Error::Gap { .. })),
                 ) => {
                     unknown.extend(lines.iter().map(|line| line.number));
@@ -99,6 +100,13 @@ impl Office {
             (*left, *total) = (&left[paid.len()..], Amount(total.0 + sum(paid).0));
             progress(paid.len());
         };
+        let debit = |desk: &Desk, left: &[Line], total, legs, since| {
+            let debit = desk.debit_of(hold, total, left.len() <= MAX_LEGS, legs);
+            match u16::try_from((lines.len() - left.len()) / MAX_LEGS) {
+                Ok(number) if number < Serial::PROBE => desk.numbered(debit, number, since),
+                _ => debit,
+            }
+        };
         while !left.is_empty() {
             let standing = desk.standing(hold).await?;
             standing.require_key(hold.key)?;
@@ -108,15 +116,23 @@ impl Office {
             if (standing.record.total, standing.record.limit) != (total, sum(lines)) {
                 return Err(Error::Tampered(hold.id));
             }
-            if !standing.is_open {
-                break;
+            if !standing.is_open && !left.is_empty() {
+                // M10: its total is the archive's word. The ledger says whether the next debit was ever paid.
+                let legs = next_of(left).iter().map(|line| line.leg.clone()).collect();
+                match desk.swap(debit(&desk, left, total, legs, Time(0)), hold.key).await {
+                    Err(Error::Denied(Denial::Repeated)) => return Err(Error::hidden("a debit of this payout")),
+                    Ok(false) if desk.read(hold.account).await?.find(hold.id).is_none() => break,
+                    ended => ended?,
+                };
+                continue;
             }
             while !left.is_empty() {
                 let legs = set_off.legs_of(next_of(left), &mut desk).await?;
-                if !desk.swap(desk.debit_of(hold, total, left.len() <= MAX_LEGS, legs), hold.key).await? {
-                    break;
+                match desk.swap(debit(&desk, left, total, legs, Time::NEVER), hold.key).await {
+                    Ok(true) => advance(&mut left, &mut total),
+                    Ok(false) | Err(Error::Denied(Denial::Repeated)) => break,
+                    Err(why) => return Err(why),
                 }
-                advance(&mut left, &mut total);
             }
         }
         Ok(left)

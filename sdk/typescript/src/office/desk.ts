@@ -16,7 +16,10 @@ import type { Denial } from "../settlement.js";
 import type { Authority, Intent } from "../signing.js";
 import { idOf } from "../transaction.js";
 import type { OperationSigner } from "../wallet.js";
+import { PROBE, serial } from "./serial.js";
 
+/** No authorization has this id. */
+const NOTHING = "00".repeat(32);
 const PAUSE_MS = 100;
 const DEFAULT_PATIENCE_MS = 10_000;
 
@@ -29,6 +32,7 @@ export type Why =
   | "no-such-fare"
   | "exceeds-fare"
   | "key-reused"
+  | "needs-upgrade"
   | "seen-before"
   | "never-prepared"
   | "abandoned"
@@ -69,9 +73,9 @@ export function requireKey({ id, key, isOpen }: Standing, { signer }: Pick<Autho
   if (isOpen && key !== signer.address) throw new Stopped("wrong-key", `the authorization ${id} is another key's`);
 }
 
-/** A list that lacks a hold which this call has made may lack others. */
-export const unlisted = (hold: Hex): Unknown =>
-  new Unknown("bad-answer", `the archive does not list the hold ${hold} under its reference`);
+/** M10. */
+export const hidden = (what: string): Unknown =>
+  new Unknown("bad-answer", `the archive leaves out ${what} that the ledger remembers`);
 
 export const isGap = (error: unknown): error is Unknown => error instanceof Unknown && error.reason === "gap";
 
@@ -79,7 +83,13 @@ export class Desk {
   constructor(
     readonly client: Client,
     readonly patience: Patience,
+    readonly trustsArchive: boolean,
   ) {}
+
+  /** M10: the nonce for that number of a series which did not begin before `since`. */
+  numbered(number: number, since: bigint | null, tag?: Hex): Hex {
+    return serial(number, this.trustsArchive ? null : since, tag);
+  }
 
   /** For an answer that has no proof, and on which money moves. */
   get #unproven(): Patience & { needsTrust: true } {
@@ -107,10 +117,21 @@ export class Desk {
    * nothing has, and the token takes the height at which that is denied. A credential must allow payments `to` that payee.
    */
   async barrier({ account, signer }: Omit<Authority, "authorization">, to: Address = account): Promise<void> {
-    await this.submit(
-      { account, signer, authorization: "00".repeat(32) },
-      { kind: "debit", to, amount: 1n },
-      OVERTAKEN,
+    await this.submit({ account, signer, authorization: NOTHING }, { kind: "debit", to, amount: 1n }, OVERTAKEN);
+  }
+
+  /** M10: a shard of rules 5 would ignore an operation's number. It is a barrier too. */
+  async heedsNumbers({ account, signer }: Authority, to: Address): Promise<boolean> {
+    const probe = { kind: "debit", to, amount: 1n, nonce: serial(PROBE, null) } as const;
+    const signed = await this.client.signOperation({ account, signer, authorization: NOTHING }, probe);
+    return (await this.attempt(signed, ["repeated", "not-authorized"])) === "repeated";
+  }
+
+  /** Null if it succeeds. Otherwise, which of the `borne` ways it failed in. */
+  async attempt(signed: SignedOperation, borne: Why[]): Promise<Why | null> {
+    return this.send(signed, []).then(
+      () => null,
+      (error) => (error instanceof Stopped && borne.includes(error.reason) ? error.reason : Promise.reject(error)),
     );
   }
 
@@ -152,6 +173,12 @@ export class Desk {
     if (ended.outcome === "unknown") throw new Unknown(ended.reason, ended.detail, ended.code);
     const why = ended.outcome === "denied" ? ended.denial : ended.outcome === "declined" ? "declined" : "expired";
     if (borne.includes(why)) return null;
+    if (why === "forgotten") {
+      throw new Unknown(
+        "gap",
+        "the ledger no longer remembers all the time in which this may have been paid. If the archive is your own, give `trustArchive`",
+      );
+    }
     throw new Stopped(why, `the ${signed.operation.action.kind} ${idOf(signed)} changed nothing: ${why}`);
   }
 

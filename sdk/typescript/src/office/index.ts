@@ -28,14 +28,17 @@ export interface Collected {
 
 /**
  * Each job may be killed at any point and run again, or run twice at once, and moves its money once. It throws `Unknown`
- * or `Stopped` if it cannot finish. It believes the gateway's archive, so use your own.
+ * or `Stopped` if it cannot finish.
  */
 export class Office {
   readonly #desk: Desk;
 
-  /** `patience` is for each answer. */
-  constructor(client: Client, patience: Patience = {}) {
-    this.#desk = new Desk(client, patience);
+  /**
+   * The patience is for each answer. With `trustArchive`, the gateway's word is taken on refunds and payouts that are older
+   * than the ledger remembers (M10). Give it only with your own `trustedGateway`.
+   */
+  constructor(client: Client, { trustArchive = false, ...patience }: Patience & { trustArchive?: boolean } = {}) {
+    this.#desk = new Desk(client, patience, trustArchive);
   }
 
   /** P16: brings a mandate's or a hold's total as near to `owed` as it can. That is the price of all taps ever stored under it. */

@@ -5,8 +5,9 @@ import { Unknown } from "../errors.js";
 import { MAX_LEGS, operationId, sumOf } from "../operation.js";
 import type { Authority, Share } from "../signing.js";
 import type { OperationSigner } from "../wallet.js";
-import { type Desk, isGap, OVERTAKEN, requireKey, Stopped } from "./desk.js";
+import { type Desk, hidden, isGap, OVERTAKEN, requireKey, Stopped, type Why } from "./desk.js";
 import { type Line, Payout, type Plan } from "./plan.js";
+import { PROBE } from "./serial.js";
 
 /** What an error of `runPayout` has too, if the fate of some holds cannot be learned. All other lines are paid. */
 export interface Unfinished<T> {
@@ -74,6 +75,16 @@ async function runPart(desk: Desk, hold: Authority, lines: Line[]): Promise<Line
     total += sumOf(legs());
     next += MAX_LEGS;
   };
+  const debit = async (since: bigint | null): Promise<Why | null> => {
+    const [kind, number] = [next + MAX_LEGS >= lines.length ? "capture" : "debit", next / MAX_LEGS] as const;
+    const intent = {
+      kind,
+      legs: legs(),
+      expected: total,
+      ...(number < PROBE && { nonce: desk.numbered(number, since) }),
+    };
+    return desk.attempt(await desk.client.signOperation(hold, intent), [...OVERTAKEN, "repeated"]);
+  };
   while (next < lines.length) {
     const standing = await desk.standing(hold);
     requireKey(standing, hold);
@@ -84,11 +95,14 @@ async function runPart(desk: Desk, hold: Authority, lines: Line[]): Promise<Line
         `something other than this payout has made or debited the hold ${hold.authorization}`,
       );
     }
-    if (!standing.isOpen) break;
-    for (; next < lines.length; advance()) {
-      const kind = next + MAX_LEGS >= lines.length ? "capture" : "debit";
-      if (!(await desk.submit(hold, { kind, legs: legs(), expected: total }, OVERTAKEN))) break;
+    if (!standing.isOpen && next < lines.length) {
+      // M10: its total is the gateway's word. The ledger says whether the next debit was ever paid.
+      const failure = await debit(0n);
+      if (failure === "repeated") throw hidden("a debit of this payout");
+      if (failure && !(await desk.read(hold.account)).authorizations.some((it) => it.id === hold.authorization)) break;
+      continue;
     }
+    while (next < lines.length && (await debit(null)) === null) advance();
   }
   return lines.slice(next);
 }

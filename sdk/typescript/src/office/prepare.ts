@@ -4,11 +4,11 @@ import { type Address, parseAddress } from "../account.js";
 import { DEPOSIT, MOST_AUTHORIZATIONS, MOST_HOLDS_OF_A_CARD, remainingOf } from "../authorization.js";
 import type { Hex } from "../borsh.js";
 import { parseId } from "../hash.js";
-import { type Operation, operationId, sumOf } from "../operation.js";
+import { type Operation, operationId, type SignedOperation, sumOf } from "../operation.js";
 import type { Authority } from "../signing.js";
 import { millisOf } from "../transfer.js";
 import type { OperationSigner } from "../wallet.js";
-import { type Desk, type Proven, requireKey, type Standing, Stopped, unlisted, type Why } from "./desk.js";
+import { type Desk, hidden, type Proven, requireKey, type Standing, Stopped, type Why } from "./desk.js";
 import type { Payout, Plan } from "./plan.js";
 
 /** An operation that is signed later than this before its expiry may well arrive too late. */
@@ -43,6 +43,7 @@ function holderOf({ from }: Source): { account: Address; signer: OperationSigner
     : { account: from.address, signer: from };
 }
 
+const sinceOf = ({ notBefore }: Source): bigint => BigInt(Math.max(notBefore?.getTime() ?? 0, 0)) * 1000n;
 const holdsOf = (parts: Part[]): Standing[] => parts.flatMap((it) => it.hold ?? []);
 const idsOf = (parts: Part[]): Hex[] => holdsOf(parts).map((it) => it.id);
 const isComplete = (parts: Part[]): boolean => parts.every((it) => it.hold);
@@ -50,9 +51,9 @@ const isComplete = (parts: Part[]): boolean => parts.every((it) => it.hold);
 export async function preparePayout(desk: Desk, payout: Payout, funding: Funding): Promise<Plan> {
   const holder = holderOf(funding);
   await desk.barrier(holder);
-  for (let made = new Map<number, Hex>(); ; ) {
+  for (let made = new Set<number>(); ; ) {
     const [proven, parts] = await survey(desk, payout, funding);
-    for (const [part, id] of made) if (!parts[part]?.hold) throw unlisted(id);
+    for (const part of made) if (!parts[part]?.hold) throw hidden("a hold of this payout");
     requireUnused(parts);
     for (const hold of holdsOf(parts)) requireKey(hold, holder);
     if (isComplete(parts)) return payout.planWith(holder.account, idsOf(parts));
@@ -82,7 +83,7 @@ export async function recoverPlan(desk: Desk, payout: Payout, source: Source): P
  * reading from after that.
  */
 async function survey(desk: Desk, payout: Payout, source: Source): Promise<[Proven, Part[]]> {
-  const [holder, since] = [holderOf(source), BigInt(source.notBefore?.getTime() ?? 0) * 1000n];
+  const [holder, since] = [holderOf(source), sinceOf(source)];
   for (;;) {
     const [proven, parts]: [Proven, Part[]] = [await desk.read(holder.account), []];
     let isOutdated = false;
@@ -152,37 +153,42 @@ function requireRoom({ authorizations, available, time }: Proven, parts: Part[],
 }
 
 /**
- * Makes some of those that are missing, and returns them by their parts.
+ * Makes some of those that are missing, and returns the parts that now have one.
  *
  * The first part's comes alone. Calls that race for it take the others' nonce and times from the one that has won, so they
  * sign the same operations, which count once against the card's limit and its 8 holds.
  */
-async function makeHolds(
-  desk: Desk,
-  parts: Part[],
-  funding: Funding,
-  hasMadeFirst: boolean,
-): Promise<Map<number, Hex>> {
+async function makeHolds(desk: Desk, parts: Part[], funding: Funding, hasMadeFirst: boolean): Promise<Set<number>> {
   const [{ from, until }, { signer }, first] = [funding, holderOf(funding), parts[0]?.hold?.madeBy];
   const isModel =
     hasMadeFirst && first?.signer === signer.address && millisOf(first.expiry) > Date.now() + LEAST_LIFETIME_MS;
-  const made = new Map<number, Hex>();
+  const made = new Set<number>();
   for (const [part, { reference, amount, hold }] of parts.entries()) {
     if (hold || (part > 0 && !first)) continue;
-    const make = async (): Promise<Hex | null> => {
+    const sign = async (): Promise<SignedOperation> => {
       if (!isModel || first.action.kind !== "authorize") {
-        return desk.submit(from, { kind: "hold", key: signer.address, payees: [], until, reference, amount }, NO_ROOM);
+        const nonce = desk.numbered(0, sinceOf(funding));
+        return desk.client.signOperation(from, {
+          kind: "hold",
+          key: signer.address,
+          payees: [],
+          until,
+          reference,
+          amount,
+          nonce,
+        });
       }
       // A proven reading has shown its hash as the id of an open hold of this key, so it is not just the gateway's word.
       const operation = { ...first, action: { ...first.action, limit: amount, reference } };
-      return desk.send({ operation, signature: await signer.signOperation(operation) }, [...NO_ROOM, "expired"]);
+      return { operation, signature: await signer.signOperation(operation) };
     };
     // The next survey finds those that were made, and whether there is room for more.
-    const id = await make().catch((error) =>
-      error instanceof Stopped && made.size > 0 ? null : Promise.reject(error),
-    );
-    if (id === null) break;
-    made.set(part, id);
+    const failure = await desk
+      .attempt(await sign(), [...NO_ROOM, "repeated", ...(isModel ? (["expired"] as const) : [])])
+      .catch((error) => (error instanceof Stopped && made.size > 0 ? error.reason : Promise.reject(error)));
+    // M10: a part has one hold, whichever call has made it.
+    if (failure !== null && failure !== "repeated") break;
+    made.add(part);
   }
   return made;
 }

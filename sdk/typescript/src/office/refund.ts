@@ -1,20 +1,19 @@
-// P18: a refund is a hold, and then its capture. The ledger puts all of an account's holds in one order, whichever keys made
-// them, and captures each at most once. A hold is captured only if it fits beside the refunds that are paid and the older
-// holds that still may be. So of any refunds that are paid, the one with the youngest hold has counted all the others.
+// P18: the refunds of a fare are a series (M10). Each takes the lowest number that no receipt shows to be paid, and the ledger
+// denies a number that is. So a refund that is paid has counted all those before it, whatever the gateway left out.
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { type Address, parseAddress } from "../account.js";
-import type { Authorization } from "../authorization.js";
 import type { Hex } from "../borsh.js";
 import { ensure, Unknown } from "../errors.js";
-import { type Operation, operationId, payingLegs, sumOf } from "../operation.js";
-import { accountOf, anchoredHeader, legsOf, settlementOf } from "../receipt.js";
+import { sumOf } from "../operation.js";
+import { type AnyReceipt, accountOf, anchoredHeader, legsOf, settlementOf } from "../receipt.js";
 import type { Authority } from "../signing.js";
-import { type Desk, OVERTAKEN, type Proven, requireKey, Stopped, unlisted } from "./desk.js";
+import { type Desk, hidden, type Proven, requireKey, Stopped } from "./desk.js";
+import { numberOf, PROBE, tagOf } from "./serial.js";
 
-/** For so long, a till that has died holds up other refunds of its fare. */
-const HOLD_MS = 30_000;
+/** By so much, the merchant's shard may be behind the clock of the fare's. */
+const SKEW_MICROS = 300_000_000n;
 
 export interface RefundOrder {
   fare: Hex;
@@ -33,64 +32,50 @@ interface Terms {
   to: Address;
   amount: bigint;
   reference: string;
-  /** The hash of the idempotency key. Both the hold and its capture bear it. */
-  nonce: Hex;
+  /** From the hash of the idempotency key. */
+  tag: Hex;
+}
+
+/** A refund that is proven to be paid. */
+interface Earlier {
+  id: Hex;
+  amount: bigint;
+  tag: Hex;
+  /** Null unless it is of the fare's series. A payout's line, for one, may bear the fare's id too. */
+  number: number | null;
 }
 
 export async function refund(desk: Desk, card: Authority, order: RefundOrder): Promise<Refunded> {
-  const waitOut = desk.waiter();
   const { paid, time, terms } = await termsOf(desk, parseAddress(card.account), order);
-  const { to, amount, reference, nonce } = terms;
-  const authorityOf = (hold: Authorization): Authority => ({ ...card, authorization: hold.id });
-  let made: Hex | null = null;
-  let refusal: Stopped | undefined;
-  for (;;) {
-    const proven = await desk.read(card.account);
-    // In this order, so that a refund which is in the sum is also known by its nonce.
-    const sent = await desk.sent(proven, reference, time);
-    const listed = await desk.operations(proven, reference, time);
-    if (made && !listed.some((it) => operationId(it) === made)) throw unlisted(made);
-    const refunded = sumOf(sent.filter((it) => it.outcome === "paid" && it.payee === to));
-    const claims = claimsIn(proven, listed, to);
-    const ours = claims.filter(
-      (it) => it.nonce === nonce && it.key === card.signer.address && it.limit === amount && it.total === 0n,
-    );
-
-    const same = listed.find((it) => it.nonce === nonce && paidBy(it, terms) > 0n);
-    if (same || refunded + amount > paid) {
-      for (const spare of ours) await desk.close(authorityOf(spare));
-      if (same) return recall(same, terms);
+  const { to, amount, reference, tag } = terms;
+  const isChecked = await desk.heedsNumbers(card, to);
+  for (let taken = -1; ; ) {
+    const earlier = await earlierOf(desk, card, terms, time);
+    const [same, refunded] = [earlier.find((it) => it.tag === tag), sumOf(earlier)];
+    if (same?.amount === amount) return { id: same.id, isNew: false };
+    if (same) {
+      throw new Stopped(
+        "key-reused",
+        `this key has refunded ${same.amount} of that fare. Another refund needs another key`,
+      );
+    }
+    if (refunded + amount > paid) {
       throw new Stopped(
         "exceeds-fare",
         `that fare paid ${paid} to this account, of which ${refunded} was refunded already`,
       );
     }
+    if (!isChecked) throw new Stopped("needs-upgrade", "a refund needs rules 6, under which the ledger checks it");
+    let number = 0;
+    while (number < PROBE && earlier.some((it) => it.number === number)) number++;
+    if (number <= taken) throw hidden("a refund of that fare");
 
-    const older = ours[0] ? claims.slice(0, claims.indexOf(ours[0])) : claims;
-    const hasRoom = older.reduce((sum, it) => sum + it.limit, refunded + amount) <= paid;
-    const rival = older.find((it) => it.nonce === nonce || !hasRoom);
-    if (rival) {
-      // Its till may have died. Once the hold is closed, the ledger denies a capture that is still on its way.
-      if (rival.until >= proven.time || !(await desk.close(authorityOf(rival)))) {
-        await waitOut(new Unknown("busy", `another refund of that fare is under way, with the hold ${rival.id}`));
-      }
-      refusal = undefined;
-    } else if (ours[0]) {
-      const id = await desk.submit(authorityOf(ours[0]), { kind: "capture", expected: 0n, ...terms }, OVERTAKEN);
-      if (id !== null) return { id, isNew: true };
-    } else {
-      // A refusal counts only after another look, since the same refund may have taken the money meanwhile.
-      if (refusal && refusal.reason !== "too-many") throw refusal;
-      if (refusal) await waitOut(refusal);
-      requireKey(await desk.standing(card), card);
-      const hold = { key: card.signer.address, payees: [to], until: new Date(Number(proven.time / 1000n) + HOLD_MS) };
-      try {
-        [made, refusal] = [await desk.submit(card, { kind: "hold", ...hold, amount, reference, nonce }), undefined];
-      } catch (error) {
-        if (!(error instanceof Stopped)) throw error;
-        refusal = error;
-      }
-    }
+    requireKey(await desk.standing(card, to), card);
+    const nonce = desk.numbered(number, time - SKEW_MICROS, tag);
+    const id = await desk.submit(card, { kind: "debit", to, amount, reference, nonce }, ["repeated"]);
+    if (id !== null) return { id, isNew: true };
+    // The next list reaches this denial, so it must have that number.
+    taken = number;
   }
 }
 
@@ -105,27 +90,29 @@ async function termsOf(
   if (receipt === null) throw new Stopped("no-such-fare", `the archive has no fare ${fare}`);
   const { id: reference, outcome } = settlementOf(receipt);
   const paid = outcome.kind === "paid" ? sumOf(legsOf(receipt).filter((it) => it.payee === merchant)) : 0n;
-  const nonce = bytesToHex(sha256(utf8ToBytes(idempotencyKey)).subarray(0, 16));
-  return { terms: { to: accountOf(receipt), amount, reference, nonce }, paid, time: anchoredHeader(receipt).time };
+  const tag = tagOf(bytesToHex(sha256(utf8ToBytes(idempotencyKey)).subarray(0, 16)));
+  return { terms: { to: accountOf(receipt), amount, reference, tag }, paid, time: anchoredHeader(receipt).time };
 }
 
-/** The open holds for refunds of the fare, oldest first. */
-function claimsIn(proven: Proven, listed: Operation[], to: Address): (Authorization & { nonce: Hex })[] {
-  const holds = listed.filter(({ action }) => action.kind === "authorize" && action.payees.join() === to);
-  const nonces = new Map(holds.map((it) => [operationId(it), it.nonce]));
-  return proven.authorizations.flatMap((hold) => {
-    const nonce = nonces.get(hold.id);
-    return hold.reserve && nonce ? [{ ...hold, nonce }] : [];
-  });
+/** The fare's refunds, as far as the gateway lists them. */
+async function earlierOf(desk: Desk, card: Authority, { to, reference }: Terms, since: bigint): Promise<Earlier[]> {
+  const [proven, earlier]: [Proven, Earlier[]] = [await desk.read(card.account), []];
+  const listed = (await desk.sent(proven, reference, since)).filter((it) => it.outcome === "paid" && it.payee === to);
+  for (const id of new Set(listed.map((it) => it.id))) {
+    const receipt = await desk.client.lookUp(id, desk.patience);
+    if (receipt === null)
+      throw new Unknown("bad-answer", `the archive lists the refund ${id}, and has no receipt of it`);
+    const amount = sumOf(legsOf(receipt).filter((it) => it.payee === to && it.reference === reference));
+    if (amount > 0n && accountOf(receipt) === proven.account && settlementOf(receipt).outcome.kind === "paid") {
+      earlier.push({ id, amount, ...placeOf(receipt) });
+    }
+  }
+  return earlier;
 }
 
-function paidBy(operation: Operation, { to, reference }: Terms): bigint {
-  return sumOf(payingLegs(operation).filter((it) => it.payee === to && it.reference === reference));
-}
-
-/** The result of a call whose idempotency key has paid `same` before. */
-function recall(same: Operation, terms: Terms): Refunded {
-  const sum = paidBy(same, terms);
-  if (sum === terms.amount) return { id: operationId(same), isNew: false };
-  throw new Stopped("key-reused", `this key has refunded ${sum} of that fare. Another refund needs another key`);
+function placeOf(receipt: AnyReceipt): Pick<Earlier, "tag" | "number"> {
+  if ("transfer" in receipt) return { tag: tagOf(receipt.transfer.nonce), number: null };
+  const { action, nonce } = receipt.operation;
+  const isOfSeries = action.kind === "debit" && action.expected === null && action.legs.length === 1;
+  return { tag: tagOf(nonce), number: isOfSeries ? numberOf(nonce) : null };
 }
