@@ -12,6 +12,11 @@
 
 **Cost.** Some megabytes for a client that pays very many accounts, and one more read before the next fare of each.
 
-**What stays.** A token that is handed on as text, as over plain HTTP, still names 16. The balance on a receipt or in a list still counts as no read.
+**A token that is handed on as text,** as over plain HTTP, was mended later. It still names 16, and now ends with a credit to a weak key, which has the time of the newest that it leaves out. The last release reads that as one more credit.
+A fare with such a token has its payer's balance read first. Only if that is too low does it wait for all that its shard is owed, so a stalled shard stops no rider who can pay.
+That costs each such fare a read, so the mark lapses after ten minutes. A Bloom filter of payees was weighed on paper: nothing would ever leave it.
 
-**Test.** `every_top_up_of_a_batch_is_awaited_in_a_token_its_copies_and_its_file` in the session tests, and `pay.test.ts`. The expected failure is beside the first.
+**What stays.** A text does not cover a credit that is over ten minutes late, or a payee's credits from a fifth shard at once. Those have the half second of [known-10](known-10-declined-after-a-top-up.md).
+The balance on a receipt or in a list still counts as no read.
+
+**Test.** `every_top_up_of_a_batch_is_awaited_in_a_token_its_copies_and_its_file` in the session tests, `…in_a_token_that_was_handed_on_as_text` in `crates/cli/tests/processes/top_ups.rs`, and `pay.test.ts`.

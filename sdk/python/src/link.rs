@@ -15,7 +15,7 @@ use pyo3::prelude::*;
 use serde_json::{Value, json};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
@@ -69,7 +69,8 @@ impl Shared {
         }
         let patience = patience.saturating_sub(began.elapsed());
         let (expiry, mut token) = (signed.expiry(), ReadToken::default());
-        if self.token().awaited_by(signed.account()).is_some() {
+        let has_unnamed = self.token().has_unnamed_credits(SystemTime::now().into());
+        if has_unnamed || self.token().awaited_by(signed.account()).is_some() {
             token = self.token().for_account(signed.account());
         }
         let ended = match signed {

@@ -268,7 +268,7 @@ export class Client {
       }
       verifyTransaction(signed, this.genesis.network);
       const { account, expiry } = headOf(signed);
-      const awaited = needsMoney(signed) ? this.readToken.awaitedBy(account) : undefined;
+      const awaited = needsMoney(signed) ? this.readToken.awaitedBy(account, this.#now()) : undefined;
       const isForgotten = isPastGrace(headOf(signed), this.#now());
       const topic = isForgotten ? "forgotten" : routeOf(this.#trust.directory, bucketOf(account)).shard;
       const receipt = await this.#persist({ ...patience, topic }, (it) =>

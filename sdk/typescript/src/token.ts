@@ -9,12 +9,15 @@ import type { Directory } from "./directory.js";
 import { ensure, parsing } from "./errors.js";
 import type { Reading } from "./reading.js";
 import { type AnyReceipt, anchoredHeader, legsOf, settlementsOf } from "./receipt.js";
+import { millisOf } from "./transfer.js";
 
 /** Of a token that remembers no credit, and of one that does. */
 const PREFIX = "seen1.";
 const PREFIX_WITH_CREDITS = "seen2.";
 /** Q8: proxies take headers of 8 KB in all. */
 const SHORT_LENGTH = 4_000;
+/** Q6: a credit whose payee is not known costs every fare a read, so it counts only for this long. */
+const UNNAMED_FOR_MS = 600_000;
 
 /** A shard and its peer as one number, which sorts as the pair does. */
 const link = (shard: number, peer: number) => shard * 0x10000 + peer;
@@ -75,7 +78,7 @@ export class ReadToken {
     };
     return this.#credits.latest.length === 0
       ? PREFIX + base64urlnopad.encode(encode(Encoded, bounds))
-      : PREFIX_WITH_CREDITS + base64urlnopad.encode(encode(WithCredits, [bounds, this.#credits.latest]));
+      : PREFIX_WITH_CREDITS + base64urlnopad.encode(encode(WithCredits, [bounds, this.#credits.forText()]));
   }
 
   toJSON(): string {
@@ -85,7 +88,7 @@ export class ReadToken {
   /** Adds all that `other` has seen. */
   merge(other: ReadToken): this {
     this.#raiseAll(other.#least, other.#directoryVersion);
-    this.#addCredits(other.#credits.all());
+    this.#addCredits([...other.#credits.all(), ...other.#credits.rest()]);
     return this;
   }
 
@@ -104,13 +107,15 @@ export class ReadToken {
   }
 
   /** Q6: the token that goes with a fare of this payer's, or none if the fare need not wait. It names nobody else. */
-  awaitedBy(payer: Address): ReadToken | undefined {
+  awaitedBy(payer: Address, now = Date.now()): ReadToken | undefined {
     const credits = this.#credits.to(payer).filter((it) => !it.hasLanded);
-    if (credits.length === 0) return undefined;
+    const unnamed = this.#credits.rest().filter(({ time }) => now - millisOf(time) < UNNAMED_FOR_MS);
+    if (credits.length + unnamed.length === 0) return undefined;
     const token = new ReadToken();
     const received = credits.map(({ from, to, position }): [number, bigint] => [link(to, from), position + 1n]);
+    if (unnamed.length > 0) received.push(...this.#least.received);
     token.#raiseAll({ heights: this.#least.heights, sent: [], received }, this.#directoryVersion);
-    token.#addCredits(credits);
+    token.#addCredits([...credits, ...unnamed]);
     return token;
   }
 
@@ -118,7 +123,7 @@ export class ReadToken {
   forAccount(account: Address): ReadToken {
     const copy = new ReadToken();
     copy.#raiseAll(this.#least, this.#directoryVersion);
-    copy.#addCredits([...this.#credits.latest, ...this.#credits.to(account)]);
+    copy.#addCredits([...this.#credits.latest, ...this.#credits.to(account), ...this.#credits.rest()]);
     return copy;
   }
 

@@ -177,8 +177,9 @@ test("every top-up of a batch is awaited, though the token's text stays short", 
   const [token, paid] = [new ReadToken(), receipt("7 votes")];
   const riders = Array.from({ length: 100 }, (_, number) => Wallet.demo(GENESIS, "wallet", number).address);
   for (const payee of riders) token.observeReceipt({ ...paid, transfer: { ...paid.transfer, payee } });
-  const awaiting = (it: ReadToken) => riders.filter((rider) => it.awaitedBy(rider)).length;
-  assert.deepEqual([token, new ReadToken().merge(token), ReadToken.parse(`${token}`)].map(awaiting), [100, 100, 16]);
+  const awaiting = (it: ReadToken) => riders.filter((rider) => it.awaitedBy(rider, NOW)).length;
+  assert.deepEqual([token, new ReadToken().merge(token), ReadToken.parse(`${token}`)].map(awaiting), [100, 100, 100]);
+  assert.equal(riders.filter((it) => ReadToken.parse(`${token}`).awaitedBy(it, NOW + 601_000)).length, 16);
   for (const rider of riders) token.markLanded(rider, token.forAccount(rider));
   assert.equal(awaiting(token), 0);
 });

@@ -96,3 +96,25 @@ fn a_fare_is_not_declined_at_a_gate_that_has_not_seen_its_final_top_up() {
     let word = rig.pay(&[rig.fare(rider, treasury, DEAR)])[0].word();
     protocol::fixtures::expected_failure("known-10", "it is declined", || assert!(word != "declined", "it is {word}"));
 }
+
+#[test]
+fn every_top_up_of_a_batch_is_awaited_in_a_token_that_was_handed_on_as_text() {
+    let rig = Rig::start(2);
+    let (treasury, mut riders) = cast(&rig);
+    let (bystander, riders) = (riders.next().unwrap(), Vec::from_iter(riders.take(20)));
+    let (_gateway, mut kiosk) = gateway(&rig, "--anonymous pay");
+    rig.kill(seats_of(RIDERS_SHARD));
+    for &rider in &riders {
+        kiosk = kiosk.having_seen(&kiosk.pay(&rig.fare(treasury, rider, 250)));
+    }
+    rig.kill(seats_of(SHARD));
+    rig.restart(seats_of(RIDERS_SHARD));
+    rig.wait_ready();
+
+    assert_eq!(kiosk.pay(&rig.fare(bystander, treasury, 1)).status, 200, "whoever has enough waits for nobody");
+    let expiry = now() + Duration::from_secs(110);
+    let dear = Transfer { expiry, ..rig.transfer(riders[0], treasury, DEAR) }.sign(&riders[0].key());
+    assert_eq!(kiosk.submit(&dear, 3000).json["reason"], "awaiting-credit");
+    rig.restart(seats_of(SHARD));
+    assert_eq!(kiosk.pay(&dear).status, 200);
+}

@@ -2,7 +2,7 @@
 
 use crate::{Client, Payment, ReadToken, Submission, Unknown};
 use protocol::wire::Refusal;
-use protocol::{AccountAction, AccountOperation, Address, SignedOperation, SignedTransfer, Time, Transfer, Zip215};
+use protocol::{AccountAction, Address, Amount, SignedOperation, SignedTransfer, Time, Transaction, Transfer, Zip215};
 use std::time::{Duration, SystemTime};
 use tokio::time::Instant;
 
@@ -27,12 +27,8 @@ impl Client {
 
     /// P8: the same for an operation.
     pub async fn submit_after(&self, signed: SignedOperation, token: &mut ReadToken, patience: Duration) -> Submission {
-        let AccountOperation { network, account, expiry, .. } = signed.operation;
-        // A lost card is closed at once: that takes no money.
-        let awaited = match signed.operation.action {
-            AccountAction::Close(_) => Ok(patience),
-            _ => self.await_credits_to(account, expiry, token, patience).await,
-        };
+        let network = signed.operation.network;
+        let awaited = self.await_credits_for(&signed.clone().into(), token, patience).await;
         let submission = match awaited {
             Ok(left) => self.submit(signed, left).await,
             Err(why) => signed.verify(network, &Zip215).map_or_else(Submission::Invalid, |_| Submission::Unknown(why)),
@@ -48,7 +44,26 @@ impl Client {
         token: &mut ReadToken,
         patience: Duration,
     ) -> Result<Duration, Unknown> {
-        self.await_credits_to(transfer.payer, transfer.expiry, token, patience).await
+        self.await_funds(transfer.payer, Some(transfer.amount), transfer.expiry, token, patience).await
+    }
+
+    /// The same for a transfer or an operation.
+    pub async fn await_credits_for(
+        &self,
+        signed: &Transaction,
+        token: &mut ReadToken,
+        patience: Duration,
+    ) -> Result<Duration, Unknown> {
+        let amount = match signed {
+            Transaction::Transfer(it) => Some(it.transfer.amount),
+            Transaction::Operation(it) => match &it.operation.action {
+                AccountAction::Debit(debit) => debit.sum(),
+                AccountAction::Authorize(_) => None,
+                // A lost card is closed at once: that takes no money.
+                AccountAction::Close(_) => return Ok(patience),
+            },
+        };
+        self.await_funds(signed.account(), amount, signed.expiry(), token, patience).await
     }
 
     /// The same for whatever spends from `payer`, and has this expiry.
@@ -59,18 +74,47 @@ impl Client {
         token: &mut ReadToken,
         patience: Duration,
     ) -> Result<Duration, Unknown> {
+        self.await_funds(payer, None, expiry, token, patience).await
+    }
+
+    async fn await_funds(
+        &self,
+        payer: Address,
+        amount: Option<Amount>,
+        expiry: Time,
+        token: &mut ReadToken,
+        patience: Duration,
+    ) -> Result<Duration, Unknown> {
+        let now = Time::from(SystemTime::now());
+        let (own, has_unnamed) = (token.awaited_by(payer), token.has_unnamed_credits(now));
         // An expired transfer is sent at once: its shard can say what became of it only until its grace ends.
-        let may_be_declined = |_: &ReadToken| Time::from(SystemTime::now()) <= expiry + CLOCK_ERROR;
-        let Some(mut awaited) = token.awaited_by(payer).filter(may_be_declined) else { return Ok(patience) };
+        if (own.is_none() && !has_unnamed) || now > expiry + CLOCK_ERROR {
+            return Ok(patience);
+        }
         let began = Instant::now();
-        match self.balance(payer, &mut awaited, patience).await {
-            Ok(_) => {}
-            // V4: a read ends so only once three validators have withheld an answer that covers the token.
-            Err(Unknown::Refused(Refusal::Lacks(_))) => {}
-            Err(Unknown::TimedOut | Unknown::Refused(Refusal::Behind)) => return Err(Unknown::AwaitingCredit),
-            Err(other) => return Err(other),
+        let left = || patience.saturating_sub(began.elapsed());
+        let available = self.available(payer, own.unwrap_or_else(|| token.without_counts()), patience).await?;
+        // Any credit may be the payer's. But one who has enough must not wait for a stranger's.
+        if has_unnamed && amount.zip(available).is_none_or(|(amount, available)| available < amount) {
+            self.available(payer, token.for_account(payer), left()).await?;
         }
         token.mark_landed(payer);
-        Ok(patience.saturating_sub(began.elapsed()))
+        Ok(left())
+    }
+
+    /// Once the payer's shard covers the token. None if this access key may not see it.
+    async fn available(
+        &self,
+        payer: Address,
+        mut awaited: ReadToken,
+        patience: Duration,
+    ) -> Result<Option<Amount>, Unknown> {
+        match self.balance(payer, &mut awaited, patience).await {
+            Ok(read) => Ok(Some(read.available())),
+            // V4: a read ends so only once three validators have withheld an answer that covers the token.
+            Err(Unknown::Refused(Refusal::Lacks(_))) => Ok(None),
+            Err(Unknown::TimedOut | Unknown::Refused(Refusal::Behind)) => Err(Unknown::AwaitingCredit),
+            Err(other) => Err(other),
+        }
     }
 }

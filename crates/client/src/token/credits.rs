@@ -1,7 +1,7 @@
 //! Q6: the latest credits that a client has seen leave one shard for another, and whom they are for.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Address, ShardId, Time};
+use protocol::{Address, PublicKey, ShardId, Time};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +12,8 @@ const MAX_CREDITS: usize = 16;
 const MAX_OVERFLOW: usize = 1 << 17;
 /// A gate's fares come to one merchant from every shard, and must not push out a rider's top-up.
 const MAX_CREDITS_OF_A_PAYEE: usize = 4;
+/// In a text, a credit to this weak key stands for all whose payees it has no room for. Only its time counts.
+const ANYBODY: Address = Address(PublicKey([0; 32]));
 
 /// It stands for the earlier credits to its payee in the same stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,6 +42,12 @@ pub(super) struct Credits {
     /// Those that the text has no room for, and that are not known to have landed. Copies of a token share them.
     #[borsh(skip)]
     overflow: Option<Arc<BTreeMap<Stream, Credit>>>,
+    /// The time of the newest that other payees have pushed into the overflow.
+    #[borsh(skip)]
+    crowded_out: Time,
+    /// The time of the newest whose payee a text has left out.
+    #[borsh(skip)]
+    pub unnamed: Time,
 }
 
 /// Tokens are equal if their texts are.
@@ -55,6 +63,9 @@ impl Credits {
     }
 
     pub fn add(&mut self, credit: Credit) {
+        if credit.payee == ANYBODY {
+            return self.unnamed = self.unnamed.max(credit.time);
+        }
         if let Some(overflow) = &mut self.overflow
             && let Some(known) = overflow.get(&stream(&credit))
         {
@@ -77,6 +88,8 @@ impl Credits {
         if let Some(oldest) = of_payee.nth(MAX_CREDITS_OF_A_PAYEE) {
             self.push_out(oldest);
         } else if self.latest.len() > MAX_CREDITS {
+            let Credit { time, has_landed, .. } = self.latest[MAX_CREDITS];
+            self.crowded_out = if has_landed { self.crowded_out } else { self.crowded_out.max(time) };
             self.push_out(MAX_CREDITS);
         }
     }
@@ -95,14 +108,15 @@ impl Credits {
 
     /// Those of the text, and up to so many `more`.
     pub fn with_overflow(&self, more: usize) -> Vec<Credit> {
-        self.latest
-            .iter()
-            .copied()
-            .chain(self.overflow.iter().filter(|_| more > 0).flat_map(|it| newest(it, more)))
-            .collect()
+        let has_all = self.overflow.as_ref().is_none_or(|it| it.len() <= more);
+        let time = if has_all { self.unnamed } else { self.unnamed.max(self.crowded_out) };
+        let rest = Credit { payee: ANYBODY, from: ShardId(0), to: ShardId(0), position: 0, time, has_landed: false };
+        let overflow = self.overflow.iter().filter(|_| more > 0).flat_map(|it| newest(it, more));
+        self.latest.iter().copied().chain(overflow).chain((time > Time(0)).then_some(rest)).collect()
     }
 
     pub fn merge(&mut self, other: &Self) {
+        (self.unnamed, self.crowded_out) = (self.unnamed.max(other.unnamed), self.crowded_out.max(other.crowded_out));
         let is_shared = self.overflow.as_ref().map(Arc::as_ptr) == other.overflow.as_ref().map(Arc::as_ptr);
         let overflow = other.overflow.iter().filter(|_| !is_shared).flat_map(|it| it.values());
         other.latest.iter().chain(overflow).for_each(|&credit| self.add(credit));
@@ -110,7 +124,7 @@ impl Credits {
 
     /// Those of the text, and the rest of this payee's.
     pub fn for_payee(&self, payee: Address) -> Self {
-        let mut part = Self { latest: self.latest.clone(), overflow: None };
+        let mut part = Self { latest: self.latest.clone(), overflow: None, crowded_out: Time(0), ..*self };
         self.on_the_way_to(payee).for_each(|&credit| part.add(credit));
         part
     }

@@ -12,12 +12,15 @@ use protocol::{
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 /// Of a token that remembers no credit, and of one that does.
 const PREFIX: &str = "seen1.";
 const PREFIX_WITH_CREDITS: &str = "seen2.";
 /// Q8: so many make a text of under 4,000 characters.
 const SHORT_BYTES: usize = 2_990;
+/// Q6: a credit whose payee is not known costs every fare a read, so it counts only for this long.
+const UNNAMED_FOR: Duration = Duration::from_secs(600);
 
 /// It needs no signature: a false token can only hold up its own holder. It names the payees of its latest credits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,13 +70,17 @@ impl ReadToken {
         for credit in self.credits.on_the_way_to(payer) {
             received.raise((credit.to, credit.from), credit.position.saturating_add(1));
         }
-        let directory_version = self.directory_version;
-        (!received.0.is_empty()).then(|| Self {
-            heights: self.heights.clone(),
-            received,
-            directory_version,
-            ..Self::default()
-        })
+        (!received.0.is_empty()).then(|| Self { received, ..self.without_counts() })
+    }
+
+    /// Q6: whether it has lately seen credits whose payees it does not know, because a text had no room for them.
+    pub fn has_unnamed_credits(&self, now: Time) -> bool {
+        self.credits.unnamed > Time(0) && now.since(self.credits.unnamed) < UNNAMED_FOR
+    }
+
+    /// It waits for no other shard.
+    pub(crate) fn without_counts(&self) -> Self {
+        Self { heights: self.heights.clone(), directory_version: self.directory_version, ..Self::default() }
     }
 
     /// A copy that demands as much of this account's fares and of any read, and stays small however many were paid.
@@ -130,7 +137,7 @@ impl ReadToken {
 
     /// Q8.
     pub(crate) fn is_long(&self) -> bool {
-        codec::encoded_len(&(self, &self.credits)) > SHORT_BYTES
+        codec::encoded_len(&(self, self.credits.with_overflow(0))) > SHORT_BYTES
     }
 
     /// Those of which it demands any counts, the most first.

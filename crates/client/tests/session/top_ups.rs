@@ -79,7 +79,10 @@ fn every_top_up_of_a_batch_is_awaited_in_a_token_its_copies_and_its_file() {
 }
 
 #[test]
-fn every_top_up_of_a_batch_is_awaited_in_a_token_that_was_handed_on_as_text() {
-    let count = awaiting(&after_500_top_ups().to_string().parse().unwrap());
-    fixtures::expected_failure("K19", "16 wait", || assert!(count == 500, "{count} wait"));
+fn a_text_that_has_no_room_for_some_payees_says_so_for_ten_minutes() {
+    let token = after_500_top_ups();
+    let [short, long] = [0, 1_000].map(|more| token.long_text(more).parse::<ReadToken>().unwrap());
+    let again: ReadToken = short.to_string().parse().unwrap();
+    assert_eq!([&token, &long, &short, &again].map(|it| it.has_unnamed_credits(Time(500))), [false, false, true, true]);
+    assert!(!short.has_unnamed_credits(Time(601_000_000)));
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 const MAX_BYTES: usize = 4096;
 const MAX_HEADERS: usize = 32;
 
+#[expect(clippy::large_enum_variant, reason = "nearly all are fares, which must not allocate for it")]
 pub(super) enum Plain {
     Fare(Fare),
     /// A gate also reads, and its connection should stay here when it does.

@@ -12,7 +12,7 @@ use client::{ReadToken, Unknown};
 use protocol::{Invalid, Transaction};
 use serde::Deserialize;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use utoipa::ToSchema;
 
 /// A body, by the path that it came to.
@@ -138,7 +138,8 @@ async fn pay(
     let Some(turn) = gateway.fares.admit(caller.holder.clone(), shard, signed.id()) else {
         return Ending::Unknown(Unknown::Overloaded);
     };
-    if signed.needs_money() && token.awaited_by(signed.account()).is_some() {
+    let may_wait = token.awaited_by(signed.account()).is_some() || token.has_unnamed_credits(SystemTime::now().into());
+    if signed.needs_money() && may_wait {
         // Boxed, since few fares come here, and all would carry its state.
         match Box::pin(await_credits(gateway, &signed, token, patience)).await {
             Ok(Some(left)) => patience = left,
@@ -159,5 +160,5 @@ async fn await_credits(
     if !gateway.payers.is_well_signed(signed.clone()).await? {
         return Ok(None);
     }
-    gateway.reader.await_credits_to(signed.account(), signed.expiry(), token, patience).await.map(Some)
+    gateway.reader.await_credits_for(signed, token, patience).await.map(Some)
 }
