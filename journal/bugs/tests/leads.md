@@ -6,8 +6,6 @@ From independent testers, and from reading while other bugs were mended. Each wa
 |---|---|
 | Recovery | `Loss::resolve` counts a `credit-spent` as kept, so both payer and payee may owe it to the bearer |
 | Recovery | A credit that two lost shards sent on is listed as a debt, though it is counted. Two payouts at once can repay one debt |
-| Gateway | `wait_ms` begins only after the payers' queue. An idle gateway may not read a retired shard's accounts while governance is down |
-| Gates | Whoever shows a card's address can have its withdrawn fare sent again. The ride is then owed to the true card |
 | Moves | A step's balances and authorizations still go in one block. A payer that is held back stays `busy` while the receiver is stalled, and `cancel-moves` refuses |
 | Validators | After a long outage, shards may keep ten times the settlements that `sizing.md` assumes. Seen once: governance's disks still grew after 26 minutes |
 | Validators | A snapshot that is larger than the room left may never be saved again |

@@ -218,3 +218,18 @@ fn pipelined_requests_get_the_same_answers_on_the_fast_path_as_off_it() {
     let bodies = Vec::from_iter(answers.split("HTTP/1.1 ").filter_map(|it| Some(it.split_once("\r\n\r\n")?.1)));
     assert_eq!(bodies[1..3], bodies[5..7]);
 }
+
+#[test]
+fn a_gateway_that_was_idle_while_its_only_shard_retired_reads_without_governance() {
+    let rig = Rig::planned(|plan| (plan.shards, plan.standbys) = (1, 7));
+    rig.validators.start_all(&|_| ()).unwrap();
+    rig.wait_ready();
+    let (_gateway, api) = gateway(&rig, "--anonymous balance:all");
+    for order in ["add-shard", "drain 0", "retire 0"] {
+        rig.shell.says(&format!("admin {order} --timeout 100"), 0, "");
+    }
+    // Four times its interval. Asking whether it has heard would make it hear.
+    thread::sleep(Duration::from_secs(20));
+    rig.kill(seats_of(ShardId::GOVERNANCE));
+    assert_eq!(api.get_patiently(&format!("/v1/accounts/{}/balance", Wallet(0).address())).json["balance"], "10000");
+}
