@@ -127,7 +127,7 @@ class Archive:
         query = {"last_day": last_day, "zone": zone, "day_starts": day_starts, "format": "jsonl"}
         line = None
         with self._gateway.get("accounts", account, "statements", str(day), **query) as answer:
-            self._link.observe(answer.headers["Read-Token"])
+            self._link.hear(answer.headers["Read-Token"])
             unchecked = {"unchecked": answer.headers["Unchecked"] != "false"}
             for text in answer:
                 if not text.endswith(b"\n"):
@@ -141,5 +141,5 @@ class Archive:
         query["from"] = start and start.astimezone(UTC).isoformat()
         with self._gateway.get("accounts", account, path, **query) as answer:
             page = json.load(answer)
-            self._link.observe(page["read_token"])
+            self._link.hear(page["read_token"])
             return record(Page, page | {"items": [record(kind, item) for item in page["items"]]})

@@ -1,6 +1,7 @@
 //! The Rust client, for the package in `../ridgeline`, which gives it Python's types. Records cross as JSON.
 #![cfg(feature = "extension")]
 
+mod hearsay;
 mod link;
 mod proofs;
 mod signing;

@@ -1,5 +1,6 @@
 //! A client on a thread of its own, which any of Python's threads may call.
 
+use crate::hearsay::{self, Seen};
 use crate::proofs::{holdings, invalid};
 use crate::signing::{Intent, Key, Signed};
 use crate::{decode, error, malformed};
@@ -35,13 +36,22 @@ fn receive<T: Send>(py: Python, from: &mut mpsc::Receiver<T>) -> PyResult<T> {
 struct Shared {
     client: Client,
     genesis: Arc<Genesis>,
-    token: Mutex<ReadToken>,
+    seen: Mutex<Seen>,
     shortener: TokenShortener,
 }
 
 impl Shared {
-    fn token(&self) -> MutexGuard<'_, ReadToken> {
-        self.token.lock().expect("no holder panics")
+    fn seen(&self) -> MutexGuard<'_, Seen> {
+        self.seen.lock().expect("no holder panics")
+    }
+
+    /// A call has failed. Nobody waits for this.
+    fn doubt(self: &Arc<Self>) {
+        let (Some(word), it) = (self.seen().begin_doubt(), self.clone()) else { return };
+        tokio::spawn(async move {
+            let is_refuted = hearsay::is_refuted(&word, &it.client).await;
+            it.seen().end_doubt(is_refuted);
+        });
     }
 
     async fn known<T>(&self, answer: Result<T, Unknown>) -> PyResult<T> {
@@ -53,11 +63,11 @@ impl Shared {
 
     async fn file_of<R: AnyReceipt>(&self, receipt: Option<&Verified<R>>) -> Result<Value, Unknown> {
         let receipt = receipt.expect("every final outcome has one");
-        R::add_to(receipt, &mut self.token());
+        self.seen().learn(|token| R::add_to(receipt, token));
         Ok(json!(self.client.save(receipt).await?))
     }
 
-    async fn settle(&self, signed: Transaction, patience: Duration) -> Value {
+    async fn settle(self: &Arc<Self>, signed: Transaction, patience: Duration) -> Value {
         let invalid = |why| Ok(json!({ "code": ErrorCode::Invalid, "detail": format!("{why}") }));
         let began = Instant::now();
         if client::gate::is_past_grace(&signed)
@@ -69,9 +79,10 @@ impl Shared {
         }
         let patience = patience.saturating_sub(began.elapsed());
         let (expiry, mut token) = (signed.expiry(), ReadToken::default());
-        let has_unnamed = self.token().has_unnamed_credits(SystemTime::now().into());
-        if has_unnamed || self.token().awaited_by(signed.account()).is_some() {
-            token = self.token().for_account(signed.account());
+        let had_lied = self.seen().has_lied();
+        let has_unnamed = self.seen().token.has_unnamed_credits(SystemTime::now().into());
+        if has_unnamed || self.seen().token.awaited_by(signed.account()).is_some() {
+            token = self.seen().token.for_account(signed.account());
         }
         let ended = match signed {
             Transaction::Transfer(it) => match self.client.pay_after(it, &mut token, patience).await {
@@ -85,10 +96,11 @@ impl Shared {
                 ended => self.file_of(ended.receipt()).await,
             },
         };
-        self.token().merge(&token);
+        self.seen().merge_copy(&token, had_lied);
         match ended {
             Ok(ended) => ended,
             Err(why) => {
+                self.doubt();
                 let code = self.client.code_of(why).await.given_expiry(expiry);
                 json!({ "code": code, "detail": why.to_string() })
             }
@@ -211,7 +223,7 @@ impl Link {
             let proof: Vec<u8> = prove.call1((shard.to_string(), header.height.0, history.height.0))?.extract()?;
             history.includes(header, &decode(&proof)?).map_err(|why| error(ErrorCode::RetiredKeys, why))?;
         }
-        R::add_to(&receipt, &mut self.shared.token());
+        self.shared.seen().learn(|token| R::add_to(&receipt, token));
         Ok(file.to_string())
     }
 }
@@ -225,12 +237,8 @@ impl Link {
         let (client, runtime) =
             (driver.block_on(async { connector.connect(Options::default()) }), driver.handle().clone());
         std::thread::Builder::new().name("ridgeline".into()).spawn(move || driver.block_on(dropped))?;
-        let shared = Shared {
-            client,
-            genesis: connector.genesis,
-            token: Mutex::default(),
-            shortener: TokenShortener::default(),
-        };
+        let shared =
+            Shared { client, genesis: connector.genesis, seen: Mutex::default(), shortener: TokenShortener::default() };
         Ok(Self { shared: shared.into(), runtime, process: std::process::id(), _running })
     }
 
@@ -247,12 +255,23 @@ impl Link {
 
     fn balance(&self, py: Python, account: &str, patience: Duration) -> PyResult<String> {
         let account = account.parse().map_err(malformed)?;
-        let mut token = self.shared.token().for_account(account);
+        let had_lied = self.shared.seen().has_lied();
+        let mut token = self.shared.seen().token.for_account(account);
         self.wait(py, |it| async move {
-            let read = it.known(it.client.balance(account, &mut token, patience).await).await?;
+            let read =
+                it.known(it.client.balance(account, &mut token, patience).await.inspect_err(|_| it.doubt())).await?;
             let directory = it.known(it.client.governances_directory().await).await?;
-            it.token().merge(&token);
-            it.token().forget_retired(&directory);
+            it.seen().merge_copy(&token, had_lied);
+            // Q3: only the copy has what the account's earlier owners have shown.
+            let is_moving = read.reading.account.iter().any(|it| it.owners.earlier().next().is_some());
+            it.seen().learn(|seen| {
+                if is_moving {
+                    seen.merge(&token)
+                } else {
+                    seen.observe_reading(&read.reading)
+                }
+                seen.forget_retired(&directory);
+            });
             Ok(holdings(account, read.balance(), read.available(), read.authorizations()))
         })
     }
@@ -292,7 +311,7 @@ impl Link {
     }
 
     fn read_token(&self, py: Python) -> PyResult<String> {
-        let mut token = self.shared.token().clone();
+        let mut token = self.shared.seen().token.clone();
         self.wait(py, |it| async move {
             it.shortener.shorten(&mut token, &it.client).await;
             Ok(token.to_string())
@@ -300,7 +319,14 @@ impl Link {
     }
 
     fn observe(&self, token: &str) -> PyResult<()> {
-        token.parse().map(|seen| self.shared.token().merge(&seen)).map_err(malformed)
+        token.parse().map(|seen| self.shared.seen().learn(|token| token.merge(&seen))).map_err(malformed)
+    }
+
+    /// As `observe`, for the gateway's word.
+    fn hear(&self, token: &str) -> PyResult<()> {
+        let is_believed = self.shared.seen().hear(token.parse().map_err(malformed)?);
+        let why = "the gateway has given a false read token, so its lists are not taken";
+        if is_believed { Ok(()) } else { Err(error(ErrorCode::BadAnswer, why)) }
     }
 }
 

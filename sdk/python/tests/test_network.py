@@ -7,12 +7,14 @@ import re
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import tempfile
 import threading
 import time
 import unittest
-from contextlib import ExitStack, chdir
+from base64 import urlsafe_b64encode
+from contextlib import ExitStack, chdir, suppress
 from datetime import UTC, datetime, timedelta
 from itertools import islice
 from pathlib import Path
@@ -132,6 +134,19 @@ class Network(unittest.TestCase):
         self.assertEqual(next((it for it in outcomes if it != "unknown"), None), "never-executed")
         self.assertIn(alone.pay(paid).outcome, ("paid", "unknown"))
         self.assertEqual(client.pay(paid).outcome, "paid")
+
+    def test_a_lists_false_read_token_is_taken_back_once_a_later_header_refutes_it(self):
+        boast = struct.pack("<IHQHQIIQ", 2, 0, 1 << 40, 1, 1 << 40, 0, 0, 0)
+        boast = "seen1." + urlsafe_b64encode(boast).decode().rstrip("=")
+        deceived, account, balance = Client("network", timeout=2), Key.generate().address, None
+        deceived._link.hear(boast)
+        self.assertRaises(Error, deceived.balance, account)
+        deadline = time.monotonic() + PATIENCE
+        while balance is None and time.monotonic() < deadline:
+            with suppress(Error):
+                balance = deceived.balance(account).balance
+        self.assertEqual(balance, 0)
+        self.assertRaisesRegex(Error, "false read token", deceived._link.hear, boast)
 
     def test_a_receipt_that_an_editor_saved_again_still_verifies(self):
         payer, payee = keys("m8", "w8")

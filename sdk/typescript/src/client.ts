@@ -2,6 +2,7 @@
 
 import { AttestedAbsence, verifyAbsence } from "./absence.js";
 import { type Address, bucketOf, parseAddress } from "./account.js";
+import { Absent } from "./answer.js";
 import { Archive, nullIfAbsent } from "./archive/index.js";
 import { type Balance, BalanceRead, shorten } from "./balance.js";
 import { type Batching, forEachAtOnce, waves } from "./batch.js";
@@ -11,6 +12,7 @@ import { ensure, Invalid, Unknown } from "./errors.js";
 import { type Errand, type Gateway, type GatewayOptions, Gateways, Hung, type Patience } from "./gateway.js";
 import { type Genesis, genesisFromBytes, genesisHash, isFirst } from "./genesis.js";
 import { parseId } from "./hash.js";
+import { Hearsay } from "./hearsay.js";
 import type { SignedOperation } from "./operation.js";
 import type { EndingOf, Payment, Submission } from "./outcome.js";
 import { type AnyReceipt, networkOf, openReceipt, type Receipt, settlementOf } from "./receipt.js";
@@ -64,6 +66,7 @@ export class Client {
   readonly archive: Archive;
   readonly #gateways: Gateways;
   readonly #trust: Trust;
+  readonly #hearsay: Hearsay;
   readonly #now: () => number;
   readonly #maxHeaderAgeMs: number;
   readonly #isStale = (millis: number) => Math.abs(this.#now() - millis) > this.#maxHeaderAgeMs;
@@ -75,15 +78,13 @@ export class Client {
     options: Options,
   ) {
     this.readToken = options.readToken ?? new ReadToken();
-    this.archive = new Archive(
-      (patience, attempt) => this.#askArchive(patience, attempt),
-      this.readToken,
-      genesis.time,
-    );
     this.#gateways = new Gateways(options, genesis.network);
     this.#now = options.now ?? Date.now;
     this.#maxHeaderAgeMs = options.maxHeaderAgeMs ?? 10_000;
-    this.#trust = new Trust(genesis, this.#gateways, { now: this.#now, maxHeaderAgeMs: this.#maxHeaderAgeMs });
+    const clock = { now: this.#now, maxHeaderAgeMs: this.#maxHeaderAgeMs };
+    this.#trust = new Trust(genesis, this.#gateways, clock);
+    this.#hearsay = new Hearsay(this.readToken, this.#gateways, this.#trust, clock);
+    this.archive = new Archive((patience, attempt) => this.#askArchive(patience, attempt), this.#hearsay, genesis.time);
     if (options.trustGenesis) this.#trust.trustGenesis();
     if (options.checkpoint) this.#trust.restore(options.checkpoint);
     // Worked out now, so that the first rider does not wait for it.
@@ -229,20 +230,27 @@ export class Client {
   }
 
   #persist<T>(patience: Errand, attempt: (gateway: Gateway) => Promise<T>): Promise<T> {
-    return this.#gateways.persist(patience, async (gateway) => {
+    return this.#persistOrDoubt(patience, async (gateway) => {
       await this.#trust.begin(gateway);
       return attempt(gateway).finally(() => this.#trust.wantsNews && this.#followDirectory(DOUBT_INTERVAL_MS));
     });
   }
 
   #askArchive<T>(patience: Patience, attempt: (gateway: Gateway, readToken: string) => Promise<T>): Promise<T> {
-    return this.#gateways.persist(patience, async (gateway) => {
+    return this.#persistOrDoubt(patience, async (gateway) => {
       if (this.readToken.isLong) {
         // A long token demands the same, and a gateway takes it unless a proxy is in the way.
         const shortened = this.shortenReadToken({ ...gateway.patience, patienceMs: SHORTENING_MS });
         await shortened.catch((error) => error instanceof Unknown || Promise.reject(error));
       }
       return attempt(gateway, this.readToken.toString());
+    });
+  }
+
+  #persistOrDoubt<T>(errand: Errand, attempt: (gateway: Gateway) => Promise<T>): Promise<T> {
+    return this.#gateways.persist(errand, attempt).catch((error) => {
+      if (!(error instanceof Absent)) this.#hearsay.doubt();
+      throw error;
     });
   }
 

@@ -175,7 +175,7 @@ interface Details {
 /** One gateway, for the length of one attempt. */
 export class Gateway {
   constructor(
-    private readonly url: string,
+    readonly url: string,
     private readonly options: Settings,
     private readonly deadline: number,
     private readonly signal: AbortSignal | undefined,

@@ -3,7 +3,7 @@
 import { base64urlnopad } from "@scure/base";
 import type { Address } from "./account.js";
 import { converted, decode, encode, list, pair, struct, u64, type Value } from "./borsh.js";
-import { type Header, Shard, shardAt, slotOf } from "./certificate.js";
+import { GOVERNANCE, type Header, Shard, shardAt, slotOf } from "./certificate.js";
 import { Credit, Credits } from "./credits.js";
 import type { Directory } from "./directory.js";
 import { ensure, parsing } from "./errors.js";
@@ -36,12 +36,27 @@ const TABLES = ["heights", ...WAYS] as const;
 
 /** Lower bounds, with zeros left out. */
 class Least extends Map<number, bigint> {
+  /** Once any are only a gateway's word: what they would be without that. */
+  #firm: Least | undefined;
+
   at(key: number): bigint {
     return this.get(key) ?? 0n;
   }
 
   raise(key: number, value: bigint): void {
+    this.#firm?.raise(key, value);
     if (value > this.at(key)) this.set(key, value);
+  }
+
+  hear(other: Least): void {
+    this.#firm ??= new Least(this);
+    for (const [key, value] of other) if (value > this.at(key)) this.set(key, value);
+  }
+
+  forgetHearsay(): void {
+    if (!this.#firm) return;
+    this.clear();
+    this.hear(this.#firm);
   }
 
   sorted(): [number, bigint][] {
@@ -53,7 +68,8 @@ class Least extends Map<number, bigint> {
 export class ReadToken {
   readonly #least = { heights: new Least(), sent: new Least(), received: new Least() };
   #directoryVersion = 0n;
-  readonly #credits = new Credits();
+  #firmVersion = 0n;
+  #credits = new Credits();
 
   static parse(text: string): ReadToken {
     const damaged = `not a read token, or only part of one: those start with ${PREFIX} or ${PREFIX_WITH_CREDITS} Copy it again from its source`;
@@ -90,6 +106,38 @@ export class ReadToken {
     this.#raiseAll(other.#least, other.#directoryVersion);
     this.#addCredits([...other.#credits.all(), ...other.#credits.rest()]);
     return this;
+  }
+
+  /** As `merge`, for a gateway's word. */
+  hear(other: ReadToken): void {
+    for (const table of TABLES) this.#least[table].hear(other.#least[table]);
+    if (other.#directoryVersion > this.#directoryVersion) this.#directoryVersion = other.#directoryVersion;
+    this.#addCreditsWithinBounds(other.#credits, other);
+  }
+
+  /** Takes back all that only `hear` has added. */
+  forgetHearsay(): void {
+    for (const table of TABLES) this.#least[table].forgetHearsay();
+    const credits = this.#credits;
+    [this.#credits, this.#directoryVersion] = [new Credits(), this.#firmVersion];
+    this.#addCreditsWithinBounds(credits, this);
+    this.#addCredits(credits.rest());
+  }
+
+  /** Whether it claims more than the reading's shard had done. That must be verified, and from after the token was made. */
+  isRefutedBy({ at: { header }, counts }: Reading): boolean {
+    const { heights, sent, received } = this.#least;
+    const streams = [
+      ...[...sent].map(([key, least]) => ({ shards: ends(key), least })),
+      ...[...received].map(([key, least]) => ({ shards: ends(key).reverse(), least })),
+    ];
+    const isUnsent = ({ shards: [from, to = 0], least }: (typeof streams)[number]) =>
+      from === header.shard && least > (counts[slotOf(to)]?.sent ?? 0n);
+    if (heights.at(header.shard) > header.height || streams.some(isUnsent)) return true;
+    const named = [...heights.keys(), ...streams.flatMap((it) => it.shards)];
+    const isUnheardOf =
+      this.#directoryVersion > header.directoryVersion || named.some((it) => slotOf(it) >= counts.length);
+    return header.shard === GOVERNANCE && isUnheardOf;
   }
 
   /** It must be verified. From now on, reads show its debit and its credit, and the payee's fares wait for the credit. */
@@ -214,10 +262,19 @@ export class ReadToken {
 
   #observeDirectory(version: bigint): void {
     if (version > this.#directoryVersion) this.#directoryVersion = version;
+    if (version > this.#firmVersion) this.#firmVersion = version;
   }
 
   #addCredits(credits: Credit[]): void {
     for (const credit of credits) this.#credits.add(credit);
+  }
+
+  /** A credit that lay beyond the counts of its token could hold up a fare, and never be refuted. */
+  #addCreditsWithinBounds(credits: Credits, bounds: ReadToken): void {
+    for (const credit of credits.all()) {
+      const last = bounds.#least.received.at(link(credit.to, credit.from)) - 1n;
+      if (last >= 0n) this.#credits.add(credit.position > last ? { ...credit, position: last } : credit);
+    }
   }
 
   #raiseAll(tables: Record<(typeof TABLES)[number], Iterable<[number, bigint]>>, directoryVersion: bigint): void {

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { bucketOf } from "../src/account.js";
 import { routeOf } from "../src/directory.js";
 import { type Directory, GOVERNANCE, Reading, ReadToken, Wallet } from "../src/index.js";
+import { eventually } from "./processes.js";
 import {
   attested,
   type Call,
@@ -255,7 +256,7 @@ test("nor does it hide a flush or a move that governance's directory lists", asy
   }
 });
 
-test("expected to fail (K66): a list's false read token holds up no later balance", async () => {
+test("a list's false read token is taken back once a later header refutes it, and what was proven stays", async () => {
   const address = Wallet.demo(GENESIS, "wallet", 0).address;
   const shard = routeOf(GENESIS.directory, bucketOf(address)).shard;
   const boast = new ReadToken();
@@ -269,14 +270,35 @@ test("expected to fail (K66): a list's false read token holds up no later balanc
     unchecked: false,
     read_token: `${boast}`,
   };
-  const proven = shown({ shard, account: { address, balance: 7n, owners: [shard] } });
-  const { client } = stage(({ path }) => (path.endsWith("/history") ? page : proven));
+  const world = { laterMs: 0, height: 100n };
+  const proven = () =>
+    shown({ shard, height: world.height, ageMs: -world.laterMs, account: { address, balance: 7n, owners: [shard] } });
+  const { client } = stage(({ path }) => (path.endsWith("/history") ? page : proven()), {
+    now: () => NOW + world.laterMs,
+  });
   const read = () => client.balance(address, { patienceMs: 0 });
+  const list = () => client.archive.history(address, { patienceMs: 0 });
   assert.equal((await read()).balance, 7n);
-  await client.archive.history(address, { patienceMs: 0 });
-  await assert.rejects(
-    read(),
-    /lacks what the read token has seen/,
-    "K66 no longer shows: take it off the known issues",
+  await list();
+  await assert.rejects(read(), /lacks what the read token has seen/);
+  world.laterMs = 16_000;
+  await assert.rejects(read(), /lacks what the read token has seen/);
+  await eventually("the token is taken back", () => client.readToken.isCoveredBy(reading({ shard })));
+  assert.ok(!client.readToken.isCoveredBy(reading({ shard, height: 99n })));
+  assert.equal((await read()).balance, 7n);
+  await assert.rejects(list(), { code: "bad-answer" });
+});
+
+test("a token is refuted by what was never sent, and not by a credit that is still on its way", () => {
+  const token = new ReadToken();
+  token.observeReading(reading({ shard: 0, counts: { 1: [5n, 0n] } }));
+  const scenes = [
+    { shard: 1 },
+    { shard: 0xffff },
+    ...[5n, 4n].map((it) => ({ shard: 0, counts: { 1: [it, 0n] as [bigint, bigint] } })),
+  ];
+  assert.deepEqual(
+    scenes.map((it) => token.isRefutedBy(reading(it))),
+    [false, false, false, true],
   );
 });

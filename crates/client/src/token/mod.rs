@@ -78,6 +78,10 @@ impl ReadToken {
         self.credits.unnamed > Time(0) && now.since(self.credits.unnamed) < UNNAMED_FOR
     }
 
+    pub fn forget_unnamed_credits(&mut self) {
+        self.credits.unnamed = Time(0);
+    }
+
     /// It waits for no other shard.
     pub(crate) fn without_counts(&self) -> Self {
         Self { heights: self.heights.clone(), directory_version: self.directory_version, ..Self::default() }
@@ -189,6 +193,22 @@ impl ReadToken {
         self.sent.0.retain(|&((shard, peer), _)| sits(shard) && sits(peer));
         self.received.0.retain(|&((shard, peer), _)| sits(shard) && sits(peer));
         self.directory_version = version;
+    }
+
+    /// Whether it claims more than the reading's shard had done. That must be from after the token was made.
+    pub fn is_refuted_by(&self, reading: &Verified<Reading>) -> bool {
+        let (header, counts) = (&reading.at.header, &reading.counts);
+        let received = self.received.0.iter().map(|&((to, from), least)| ((from, to), least));
+        let credits = self.credits.with_overflow(0).into_iter().filter(|it| it.from != it.to);
+        let credits = credits.map(|it| ((it.from, it.to), it.position.saturating_add(1)));
+        let streams = Vec::from_iter(self.sent.0.iter().copied().chain(received).chain(credits));
+        let sent_to = |to: ShardId| counts.get(to.slot()).map_or(0, |it| it.sent);
+        let mut named = self.shards().chain(streams.iter().flat_map(|&((from, to), _)| [from, to]));
+        let is_unheard_of =
+            self.directory_version > header.directory_version || named.any(|it| it.slot() >= counts.len());
+        self.heights.get(header.shard) > header.height
+            || streams.iter().any(|&((from, to), least)| from == header.shard && least > sent_to(to))
+            || (header.shard == ShardId::GOVERNANCE && is_unheard_of)
     }
 
     /// How far `shard` must have come to answer this token's holder.

@@ -7,9 +7,9 @@ import { decode, type Hex } from "../borsh.js";
 import { parsing, Unknown } from "../errors.js";
 import { asUnknown, type Gateway, type Patience } from "../gateway.js";
 import { parseId } from "../hash.js";
+import type { Hearsay } from "../hearsay.js";
 import { parseExactly } from "../json.js";
 import { Operation } from "../operation.js";
-import { ReadToken } from "../token.js";
 import { ArchivedTransfer, flag, Movement, type Page, pageOf, type Shape, StatementLine, Total } from "./shapes.js";
 
 /** A gateway that is stopping answers a poll at once. */
@@ -71,7 +71,7 @@ function withQuery(path: string, query: Query): string {
 export class Archive {
   constructor(
     private readonly persist: Persist,
-    private readonly token: ReadToken,
+    private readonly hearsay: Hearsay,
     private readonly openedAt: bigint,
   ) {}
 
@@ -162,7 +162,7 @@ export class Archive {
     return this.persist(patience, async (gateway, readToken) => {
       const json = (await gateway.ask(path, { readToken })).archived();
       const value = shape(json);
-      this.token.merge(ReadToken.parse(String(Object(json).read_token)));
+      this.hearsay.hear(gateway.url, String(Object(json).read_token));
       return value;
     });
   }
@@ -182,10 +182,13 @@ export class Archive {
       day_starts: dayStarts,
       format: "jsonl",
     });
-    const { header, lines } = await this.persist(period, (gateway, readToken) => gateway.download(path, { readToken }));
+    const { header, lines, url } = await this.persist(period, async (gateway, readToken) => {
+      const download = await gateway.download(path, { readToken });
+      return { ...download, url: gateway.url };
+    });
     let isWhole = false;
     try {
-      this.token.merge(ReadToken.parse(header("read-token") ?? ""));
+      this.hearsay.hear(url, header("read-token") ?? "");
       for await (const text of lines) {
         const line = shape(parsing("a line is not JSON", () => parseExactly(text)));
         isWhole = line.kind === "closing" || line.kind === "so far";

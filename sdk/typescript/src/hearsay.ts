@@ -1,0 +1,62 @@
+// Q2: what a list adds to the read token is its gateway's word. If that is false, no true answer ever covers the token.
+//
+// So when a call fails, that word is held against headers from well after it was given. If one refutes it, it is taken back.
+
+import { shardName } from "./certificate.js";
+import { ensure } from "./errors.js";
+import type { Gateways } from "./gateway.js";
+import { ReadToken } from "./token.js";
+import { millisOf } from "./transfer.js";
+import type { Clock, Trust } from "./trust.js";
+
+const PATIENCE = { patienceMs: 2_000 };
+
+export class Hearsay {
+  /** By the gateway's URL. */
+  readonly #words = new Map<string, ReadToken>();
+  readonly #liars = new Set<string>();
+  /** All that had been said by a time at which a call failed. */
+  #doubted: { at: number; words: [string, ReadToken][] } | undefined;
+
+  constructor(
+    private readonly token: ReadToken,
+    private readonly gateways: Gateways,
+    private readonly trust: Trust,
+    private readonly clock: Clock,
+  ) {}
+
+  hear(url: string, text: string): void {
+    ensure(!this.#liars.has(url), "BadProof", `${url} has given a false read token, so its lists are not taken`);
+    const word = ReadToken.parse(text);
+    this.#words.set(url, (this.#words.get(url) ?? new ReadToken()).merge(word));
+    this.token.hear(word);
+  }
+
+  /** A call has failed. Nobody waits for this. */
+  doubt(): void {
+    if (this.#words.size === 0) return;
+    const [earlier, now] = [this.#doubted, this.clock.now()];
+    if (earlier && Math.abs(now - earlier.at) < 1.5 * this.clock.maxHeaderAgeMs) return;
+    this.#doubted = { at: now, words: [...this.#words].map(([url, word]) => [url, ReadToken.parse(`${word}`)]) };
+    for (const [url, word] of earlier?.words ?? []) {
+      for (const shard of this.trust.directory.committees.map((it) => it.scope.shard)) {
+        // A shard that cannot be read refutes nothing.
+        this.#check(url, word, shard, earlier?.at ?? now).catch(() => {});
+      }
+    }
+    this.token.forgetRetired(this.trust.governancesDirectory);
+  }
+
+  async #check(url: string, word: ReadToken, shard: number, heardBy: number): Promise<void> {
+    const reading = await this.gateways.persist({ ...PATIENCE, topic: shard }, async (gateway) => {
+      const answer = await gateway.ask(`/v1/shards/${shardName(shard)}/reading`);
+      return this.trust.reading(answer.bytes("reading"), gateway);
+    });
+    const isLater = millisOf(reading.at.header.time) > heardBy + this.clock.maxHeaderAgeMs;
+    if (!isLater || !word.isRefutedBy(reading)) return;
+    this.#liars.add(url);
+    this.#words.delete(url);
+    this.token.forgetHearsay();
+    for (const other of this.#words.values()) this.token.hear(other);
+  }
+}
