@@ -185,6 +185,17 @@ test("an owed ride goes only to whoever has the key, and showing that costs noth
   assert.equal(await balance(rider(20)), 9_750n);
 });
 
+test("a card that takes 91 s to sign gets no ride for that", async () => {
+  const [{ gate, tap, world }, key] = [gateIn("slow", PATIENT), newKey()];
+  const sign = (transfer: sdk.Transfer) => {
+    world.aheadMs = 91_000;
+    world.fetch = async () => problem(504, "unknown");
+    return key.sign(transfer);
+  };
+  assert.equal(await tap({ address: key.address, sign }, 250n), "expired");
+  assert.equal(await gate.pendingPrice(key.address), undefined);
+});
+
 test("a signature in upper case opens the barrier at once", async () => {
   const { tap } = gateIn("upper", PATIENT);
   assert.equal(await tap({ address: rider(21).address, sign: (it) => rider(21).sign(it).toUpperCase() }, 250n), "paid");

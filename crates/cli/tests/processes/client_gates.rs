@@ -264,3 +264,18 @@ fn a_stranger_who_shows_a_cards_address_gets_no_withdrawn_fare_sent() {
     let tap = gate.tap(Wallet(0).address(), Amount(250), |it| Ok(it.sign(&Wallet(1).key())), || panic!("it opened"));
     assert_eq!((rig.block_on(tap).unwrap(), debited(&rig, 0)), (Charge::Invalid, 0));
 }
+
+#[test]
+fn a_fare_that_has_expired_by_the_time_that_it_is_signed_is_not_kept() {
+    let rig = Rig::start(1);
+    rig.pay(&rig.fares(1));
+    rig.kill(seats_of(SHARD));
+    let sign = |fare: Transfer| {
+        eventually("it has expired", || now() > fare.expiry);
+        Ok(fare.sign(&Wallet(0).key()))
+    };
+    let gate = gate_in(&rig, "gate", rig.client.clone());
+    let tap = gate.tap(Wallet(0).address(), Amount(250), sign, || panic!("it opened"));
+    assert_eq!(rig.block_on(tap).unwrap(), Charge::Expired);
+    assert_eq!(std::fs::read_dir(rig.shell.path("gate/unsettled")).unwrap().count(), 0);
+}

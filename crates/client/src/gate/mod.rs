@@ -178,6 +178,10 @@ impl<L: Ledger> Gate<L> {
         if !is_well_signed(&fare) {
             return Ok(Charge::Invalid);
         }
+        // Rule 5 would honour a card for being slow to sign.
+        if now() > fare.expiry() {
+            return Ok(Charge::Expired);
+        }
         self.folder.keep(&fare)?;
         let charge = self.leave(&fare, self.settle(&fare).await?)?;
         self.admit(credit()?, charge, open)

@@ -156,8 +156,7 @@ export class BaseGate {
         return "barred";
       }
       // Rule 7: its rider may have paid elsewhere, so no stranger may have it sent.
-      const isLive = this.#terms.now() <= millisOf(headOf(earlier).expiry);
-      if (isLive && (await this.#state.isWithdrawn(earlier)) && !(await hasKey())) return "invalid";
+      if (this.#isLive(earlier) && (await this.#state.isWithdrawn(earlier)) && !(await hasKey())) return "invalid";
       charge = await this.#settleEarlier(earlier, payer, price, credit.lacking);
       if (["unknown", "barred", "refused"].includes(charge)) return this.#leave(earlier, charge);
       const isOfThisRide = priceOf(earlier) === credit.lacking && charge !== "never-executed";
@@ -170,6 +169,8 @@ export class BaseGate {
     if (obstacle) return obstacle;
     const fare = await signFare(this.client, this.#terms, payer, { amount });
     if (!isWellSigned(fare)) return "invalid";
+    // Rule 5 would honour a card for being slow to sign.
+    if (!this.#isLive(fare)) return "expired";
     await this.#state.keep(fare);
     return this.#leave(fare, await this.#record(fare, await this.ask(fare)));
   }
@@ -261,6 +262,10 @@ export class BaseGate {
   /** Rule 2: a rider who has paid rides, even if the disk is full. */
   #tryToKeep(what: string, keep: () => Promise<void>): Promise<void> {
     return keep().catch((error) => this.#terms.warn(`${what} cannot be kept: ${error}`));
+  }
+
+  #isLive(fare: Transaction): boolean {
+    return this.#terms.now() <= millisOf(headOf(fare).expiry);
   }
 
   #isPastGrace(fare: Transaction): boolean {
