@@ -198,7 +198,8 @@ impl Trust {
             known.shard_of(&receipt.account()) == signed.shard || now().distance(*time) <= RECENT
         };
         if !self.directory.as_ref().is_some_and(is_enough) {
-            self.hear_governance(WAIT_MS)?;
+            self.try_governance(WAIT_MS);
+            ensure!(self.directory.as_ref().is_some_and(is_enough), "nothing shows that its shard has the account");
         } else if now().distance(self.asked_at) > REFRESH {
             // Fares flow while governance is down.
             self.try_governance(REFRESH_WAIT_MS);
@@ -216,10 +217,11 @@ impl Trust {
     }
 
     fn recent_directory(&mut self) -> Result<&Directory> {
-        if self.directory.as_ref().is_none_or(|&(time, _)| now().distance(time) > RECENT) {
+        let is_recent = |(time, _): &&(Time, Directory)| now().distance(*time) <= RECENT;
+        if self.directory.as_ref().filter(is_recent).is_none() {
             self.hear_governance(WAIT_MS)?;
         }
-        Ok(&self.directory.as_ref().expect("governance has been heard").1)
+        Ok(&self.directory.as_ref().filter(is_recent).context("no recent word of governance")?.1)
     }
 
     fn hear_governance(&mut self, wait_ms: u64) -> Result<()> {
@@ -227,10 +229,13 @@ impl Trust {
         let answer = self.get(&format!("/v1/directory?wait_ms={wait_ms}"))?;
         let (directory, reading): (Directory, _) = (decode(&answer)?, self.reading(&answer["reading"])?);
         let Header { shard, time, .. } = reading.at.header;
-        ensure!(shard == ShardId::GOVERNANCE && now().distance(time) <= RECENT, "no recent word of governance");
+        ensure!(shard == ShardId::GOVERNANCE, "no word of governance");
         ensure!(directory.hash() == reading.roots.directory, "the directory is forged");
         let is_older = self.directory.as_ref().is_some_and(|(_, known)| known.version > directory.version);
         ensure!(!is_older && !directory.committees.is_empty(), "the directory is out of date");
+        // A gate whose clock has gone wrong must still follow moves. Such a word does not count as recent.
+        let time = if now().distance(time) <= RECENT { Some(time) } else { self.directory.as_ref().map(|it| it.0) };
+        let time = time.context("no recent word of governance; check this machine's clock")?;
         if let Err(why) = save_whole(&self.directory_file, &codec::encode(self.directory.insert((time, directory)))) {
             eprintln!("the directory cannot be kept: {why}");
         }

@@ -255,6 +255,25 @@ fn the_directory_of_the_network_before_a_recovery_is_ignored() {
 }
 
 #[test]
+fn a_gate_whose_clock_has_gone_12_seconds_wrong_still_follows_a_move() {
+    let rig = Rig::start(2);
+    let token = add_token(&rig, "gate", "pay");
+    let (_gateway, api) = gateway(&rig, "");
+    let rider = (0..).find(|&it| rig.shard_of(Wallet(it)) == SHARD).unwrap();
+    fs::create_dir_all(rig.shell.path("gate")).unwrap();
+    let heard = (now() - 10 * GRACE, rig.network.genesis().directory.clone());
+    fs::write(rig.shell.path("gate/directory"), codec::encode(&heard)).unwrap();
+    rig.shell.run("admin move --from 0 --to 1 --percent 100 --timeout 100", 0);
+
+    let (source, library) =
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/elsewhere.c"), rig.shell.path("skew.so"));
+    assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success());
+    let mut slow = Gate::command(&rig, &api.url, &token);
+    slow.env("LD_PRELOAD", library).env("STORED_SKEW_S", "-12").env("RIDGELINE_HONOURS_A_DAY", "0");
+    assert_eq!(Gate(Service::spawn(&mut slow)).ride(rider, 250), "open");
+}
+
+#[test]
 fn a_gateway_of_another_network_settles_no_fare() {
     let (ours, other) = (Rig::stopped(1, |_| ()), Rig::start(1));
     let token = add_token(&other, "gate", "pay");
