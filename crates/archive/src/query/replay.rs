@@ -117,6 +117,7 @@ struct Tally {
 
 impl Archive {
     pub fn replay(self) -> Result<Replay, Error> {
+        self.database.require_whole_log()?;
         let coverage = self.database.with(|sql| Coverage::load(sql, &self.genesis, &self.catalog))?;
         Ok(Replay { archive: self, coverage, read: Mutex::default() })
     }

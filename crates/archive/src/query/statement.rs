@@ -55,7 +55,7 @@ impl Archive {
             // Until the steady clock is there too, clocks that go back could still date a movement in this day (M3).
             let is_closed = is_over && owner.passed >= day.end + CLOSES_AFTER;
             let end = if is_over { day.end } else { Time(owner.time.0 + 1).min(day.end) };
-            let start = day.start.min(end);
+            let start = self.continued_after(day.start).unwrap_or(day.start).min(end);
             // By our clock only one day is under way, and that has all that is dated later.
             let last = account.last_before(if now < day.end { Time::NEVER } else { day.end })?;
             let rest = Span { after: if now < day.start { last } else { account.last_before(day.start)? }, last };
@@ -77,6 +77,11 @@ impl Archive {
                 token: ReadToken::default(),
             })
         })
+    }
+
+    /// D8: when the network opened, if that is after `start`, and what came before is in another's archive.
+    pub fn continued_after(&self, start: Time) -> Option<Time> {
+        self.continued_at().filter(|&opened| opened > start)
     }
 
     fn require_day(&self, day: &Range<Time>) -> Result<(), Error> {
@@ -183,6 +188,9 @@ impl Statement {
 
     /// Returns its digest, if it follows from the lines so far.
     fn join<T>(&mut self, piece: Piece<T>) -> Result<T, Error> {
+        if piece.awaits_transfers {
+            self.last_line = "so far";
+        }
         match piece.last {
             Some(last) if !self.tally.add(piece.sum, last.cursor, last.balance) => {
                 Err(does_not_add_up(self.account, last.time()))

@@ -44,13 +44,16 @@ pub(super) struct Piece<T> {
     pub digest: T,
     pub last: Option<Movement>,
     pub sum: Sum,
+    /// Whether some credit's payer and reference may yet come.
+    pub awaits_transfers: bool,
 }
 
 impl<T> Piece<T> {
     pub fn of(mut movements: Vec<Movement>, digest: impl Fn(&[Movement]) -> T) -> Self {
         let mut sum = Sum::default();
         movements.iter().for_each(|it| sum += Sum::of(it.direction, it.amount));
-        Self { digest: digest(&movements), last: movements.pop(), sum }
+        let awaits_transfers = movements.iter().any(|it| matches!(it.origin, Origin::Awaited(_)));
+        Self { digest: digest(&movements), last: movements.pop(), sum, awaits_transfers }
     }
 }
 

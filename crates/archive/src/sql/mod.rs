@@ -203,6 +203,11 @@ impl Database {
         }))
     }
 
+    /// PostgreSQL's log is its server's to check.
+    pub(crate) fn require_whole_log(&self) -> Result<(), Error> {
+        if let Location::Sqlite(path) = &self.location { sqlite::require_whole_log(path) } else { Ok(()) }
+    }
+
     pub(crate) fn new(location: Location, network: NetworkId, writes: bool) -> Self {
         // SQLite has one writer at a time, and a queue is cheaper than its lock.
         let writers = if matches!(location, Location::Sqlite(_)) { 1 } else { MAX_WRITERS };

@@ -274,3 +274,29 @@ fn a_file_that_sqlite3_has_analyzed_or_indexed_is_sound_and_still_guarded() {
     }
     assert_every_flip_is_noticed(&world, &file);
 }
+
+#[test]
+fn a_flipped_bit_in_a_crashed_archives_log_does_not_shorten_an_export() {
+    let (mut world, folder) = (World::new(), TempDir::new().unwrap());
+    let mut books = Books::in_sqlite(&world);
+    let path = format!("{}-wal", books.location);
+    let place = fs::read(&path).unwrap().len() + 1000;
+    world.pay(0, 1, 5, "");
+    world.deliver();
+    books.catch_up(&world, SHARDS);
+    let [sound, mut flipped, mut salted] = [(); 3].map(|()| fs::read(&path).unwrap());
+    flipped[place] ^= 1;
+    salted[17] ^= 1;
+    for (name, log) in
+        [("sound", &sound[..]), ("torn", &sound[..sound.len() - 100]), ("flipped", &flipped), ("flipped-salt", &salted)]
+    {
+        let crashed = folder.path().join(name);
+        fs::copy(books.location.to_string(), &crashed).unwrap();
+        fs::write(folder.path().join(format!("{name}-wal")), log).unwrap();
+        let replay = Archive::new(sqlite(&crashed), world.genesis.clone()).replay().map(drop);
+        assert_eq!(replay.is_err(), name.starts_with("flipped"), "{name}: {replay:?}");
+    }
+    let copy = folder.path().join("copy");
+    restore(&folder.path().join("flipped"), &copy, world.genesis.network).unwrap();
+    assert!(Archive::new(sqlite(&copy), world.genesis.clone()).replay().is_ok());
+}

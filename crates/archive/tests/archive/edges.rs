@@ -168,3 +168,34 @@ fn the_last_day_has_a_credit_whose_debit_the_archive_never_got() {
     books.archive = books.archive.accepting_lag(true);
     assert_eq!(books.money(shop, FIRST_DAY).unwrap(), ["opening,,,1000", "credit,,5,1005", "so far,0,5,1005"]);
 }
+
+#[test]
+fn a_day_whose_credit_lacks_its_payer_is_not_closed() {
+    let mut world = World::new();
+    let (mut books, shop) = (Books::in_sqlite(&world), world.wallet_in(SHARDS[1]));
+    world.pay(world.wallet_in(SHARDS[0]), shop, 5, "bus/1");
+    world.deliver();
+    world.pass(2 * DAY);
+    books.archive = books.archive.accepting_lag(true);
+    for (shards, kind) in [(&SHARDS[1..], "so far"), (&SHARDS[..], "closing")] {
+        books.catch_up(&world, shards.iter().copied());
+        assert_eq!(books.money(shop, FIRST_DAY).unwrap()[2], format!("{kind},0,5,1005"));
+        let totals = books.totals(shop, "00:00", Some(Default::default())).unwrap();
+        assert!(totals.iter().any(|line| line.starts_with(&format!("{FIRST_DAY},{kind}"))), "{totals:?}");
+    }
+}
+
+#[test]
+fn a_recovered_networks_first_statement_opens_at_the_recovery() {
+    let mut world = World::founded(|genesis| {
+        (genesis.time, genesis.continues) = (day(FIRST_DAY).start + DAY / 2, vec![NetworkId([9; _])]);
+    });
+    let mut books = Books::in_sqlite(&world);
+    world.pay(0, WALLETS, 1, "");
+    world.pass(2 * DAY);
+    books.catch_up(&world, SHARDS);
+    for (date, time) in [(FIRST_DAY, "12"), (SECOND_DAY, "00")] {
+        let opening = books.statement(0, date).unwrap().remove(0);
+        assert!(opening.starts_with(&format!("{date}T{time}:00:00.000000Z,opening")), "{opening}");
+    }
+}

@@ -1,7 +1,7 @@
 //! `ridgeline statement` and `totals`: an accountant's questions to an archive.
 
 use super::remote::Query;
-use super::shown::UNCHECKED;
+use super::shown::{UNCHECKED, warn_of_start};
 use super::{Reader, Source, SourceArgs};
 use crate::accounts::Account;
 use crate::terminal::{Code, Terminal};
@@ -50,6 +50,12 @@ fn layout(terminal: &Terminal) -> Layout {
     if terminal.is_json() { Layout::JsonLines } else { Layout::Csv }
 }
 
+fn check_start(reader: &Reader, days: &[calendar::Day], terminal: &Terminal) {
+    if let Some(opened) = reader.archive.continued_after(calendar::span_of(days).start) {
+        warn_of_start(&calendar::show(opened), terminal);
+    }
+}
+
 fn check_end(reader: &Reader, newest: Option<Newest>, terminal: &Terminal) -> Result<()> {
     if !reader.check_end(newest)? {
         terminal.warn(UNCHECKED);
@@ -84,6 +90,7 @@ pub fn statement(args: StatementArgs, terminal: &Terminal) -> Result<Code> {
                     .map(|()| Code::Done);
             }
         };
+        check_start(reader, &days, terminal);
         let (archive, token) = (reader.archive.clone().accepting_lag(args.period.so_far), reader.gate.token()?);
         let mut statement = reader.patiently(|| archive.statement(account, calendar::span_of(&days), &token))?;
         check_end(reader, statement.newest(), terminal)?;
@@ -132,6 +139,7 @@ pub fn totals(args: TotalsArgs, terminal: &Terminal) -> Result<Code> {
                 remote.download(account, &format!("totals/{}", days[0].date), query, terminal)?;
             }
             Source::Database(reader) => {
+                check_start(reader, &days, terminal);
                 let grouping = Grouping::of(args.prefix, args.delimiter);
                 let archive = reader.archive.clone().accepting_lag(args.period.so_far);
                 let mut totals = archive.totals(account, days, grouping, &reader.gate.token()?);

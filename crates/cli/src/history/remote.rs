@@ -1,7 +1,7 @@
 //! The archive behind a gateway, for whoever has a credential and nothing else of the network.
 
 use super::OWN_FOLDER;
-use super::shown::{ShownPage, UNCHECKED};
+use super::shown::{ShownPage, UNCHECKED, warn_of_start};
 use crate::gate::GateArgs;
 use crate::terminal::Terminal;
 use crate::token_file::TokenFile;
@@ -164,6 +164,7 @@ impl Remote {
         let (head, body) = self.get(account, path, query, true)?.into_parts();
         let header = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
         self.remember(header("read-token"))?;
+        header("whole-since").inspect(|since| warn_of_start(since, terminal));
         if header("unchecked") != Some("false") {
             terminal.warn(UNCHECKED);
         }

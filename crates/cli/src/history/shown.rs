@@ -9,6 +9,10 @@ use std::fmt::{self, Display};
 pub const UNCHECKED: &str = "the newest movement was not checked against a proven balance, since the validators did \
                              not answer, or the archive lags; or the oldest was not, since the reader lacks openings/";
 
+pub fn warn_of_start(since: &str, terminal: &Terminal) {
+    terminal.warn(format!("the archive has a gap, or its network continues another: it is complete only from {since}"));
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct ShownPage<T> {
     pub items: Vec<T>,
@@ -46,9 +50,7 @@ impl<T: Serialize + Display> ShownPage<T> {
             terminal.warn(format!("the archive is behind: it is complete only up to {}", self.as_of));
         }
         if let Some(since) = &self.whole_since {
-            terminal.warn(format!(
-                "the archive has a gap, or its network continues another: it is complete only from {since}"
-            ));
+            warn_of_start(since, terminal);
         }
         if self.unchecked {
             terminal.warn(UNCHECKED);

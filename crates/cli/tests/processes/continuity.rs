@@ -83,6 +83,14 @@ fn its_gateway_and_archive_deny_nothing_of_the_time_before() {
     let sent = api.submit(&fare, 1000).json;
     assert_eq!([&sent["outcome"], &sent["code"]], ["unknown", "other-network"]);
     assert!(shell.json("history w0 --dir new --timeout 100", 0)["whole_since"].is_string());
+    let opened = shell.json("history w0 --dir new --timeout 100", 0)["whole_since"].as_str().unwrap().to_owned();
+    for command in ["statement", "totals"] {
+        shell.says(
+            &format!("{command} w0 {} --so-far --dir new --timeout 100", &opened[..10]),
+            0,
+            "complete only from",
+        );
+    }
 
     // It stands for a fare whose expiry the new network has closed already.
     let early = Transfer { expiry: now() - 60 * GRACE, ..fare.transfer.clone() };

@@ -135,7 +135,10 @@ impl Routes {
         // CORS. There are no cookies, so a page can do only what the token that it holds allows.
         if let Some(origin) = &self.origin {
             headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin.clone());
-            headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("read-token, unchecked"));
+            headers.insert(
+                header::ACCESS_CONTROL_EXPOSE_HEADERS,
+                HeaderValue::from_static("read-token, unchecked, whole-since"),
+            );
         }
         // Answers depend on the caller's tokens and on the moment, so no cache may keep one. Pages say otherwise.
         headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));

@@ -63,6 +63,11 @@ fn headers(layout: Layout, token: String, is_checked: bool) -> [(HeaderName, Str
     ]
 }
 
+fn whole_since(gateway: &Gateway, days: &[calendar::Day]) -> Result<Option<[(&'static str, String); 1]>, Problem> {
+    let opened = archive_of(gateway)?.continued_after(calendar::span_of(days).start);
+    Ok(opened.map(|time| [("whole-since", calendar::show(time))]))
+}
+
 /// Get the statement of a day, or of several
 ///
 /// The opening balance, every debit and credit with the balance after it, and a last line with the totals and the
@@ -72,7 +77,8 @@ fn headers(layout: Layout, token: String, is_checked: bool) -> [(HeaderName, Str
     responses(
         (status = 200, description = "It reconciles", content((String = "text/csv"), (String = "application/x-ndjson")),
             headers(("Read-Token" = String, description = "The request's token, and this statement"),
-                ("Unchecked" = bool, description = "As `unchecked` of a list"))),
+                ("Unchecked" = bool, description = "As `unchecked` of a list"),
+                ("Whole-Since" = String, description = "When this network opened, if the days began in the one that it continues"))),
         (status = 409, description = "`gap`: this archive never got some of that day's blocks"),
     ))]
 pub async fn statement(
@@ -85,6 +91,7 @@ pub async fn statement(
 ) -> Result<impl IntoResponse, Problem> {
     caller.require(Scope::History(Some(account)))?;
     let (days, layout) = period.parse(&date)?;
+    let whole_since = whole_since(&gateway, &days)?;
     let (started, floor) = (Instant::now(), token.clone());
     let statement = ask_archive(&gateway, Queue::Statements, patience, move |it| {
         it.clone().accepting_lag(period.so_far == Some(true)).statement(account, calendar::span_of(&days), &floor)
@@ -98,7 +105,7 @@ pub async fn statement(
     token.merge(statement.token());
     let headers = headers(layout, gateway.token_text(token).await, is_checked);
     let rest = stream::try_unfold(statement, move |statement| download(gateway.clone(), statement, layout, patience));
-    Ok((headers, Body::from_stream(stream::iter(first.map(Ok)).chain(rest))))
+    Ok((headers, whole_since, Body::from_stream(stream::iter(first.map(Ok)).chain(rest))))
 }
 
 /// The next piece. An error breaks the connection off, so that the body has neither its last line nor its last chunk.
@@ -136,7 +143,8 @@ pub struct Prefixes {
     responses(
         (status = 200, description = "They reconcile", content((String = "text/csv"), (String = "application/x-ndjson")),
             headers(("Read-Token" = String, description = "The request's token, and all that is counted"),
-                ("Unchecked" = bool, description = "As `unchecked` of a list"))),
+                ("Unchecked" = bool, description = "As `unchecked` of a list"),
+                ("Whole-Since" = String, description = "When this network opened, if the days began in the one that it continues"))),
         (status = 409, description = "`gap`: this archive never got some of those days' blocks"),
     ))]
 pub async fn totals(
@@ -149,6 +157,7 @@ pub async fn totals(
 ) -> Result<impl IntoResponse, Problem> {
     caller.require(Scope::History(Some(account)))?;
     let ((days, layout), grouping) = (period.parse(&date)?, Grouping::of(prefix, delimiter));
+    let whole_since = whole_since(&gateway, &days)?;
     let mut totals =
         archive_of(&gateway)?.accepting_lag(period.so_far == Some(true)).totals(account, days, grouping, &token);
     let (queue, mut is_done) = (if totals.reads_lines() { Queue::Downloads } else { Queue::Statements }, false);
@@ -157,5 +166,5 @@ pub async fn totals(
     }
     let is_checked = check_end(&gateway, totals.newest(), patience).await?;
     token.merge(totals.token());
-    Ok((headers(layout, gateway.token_text(token).await, is_checked), totals.into_text(layout)))
+    Ok((headers(layout, gateway.token_text(token).await, is_checked), whole_since, totals.into_text(layout)))
 }

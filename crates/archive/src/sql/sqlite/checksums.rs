@@ -9,6 +9,8 @@
 
 mod log;
 
+pub(super) use log::hides_commits;
+
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_filename, sqlite3_io_methods, sqlite3_vfs};
 use std::ffi::{CStr, c_int, c_void};
 use std::sync::LazyLock;

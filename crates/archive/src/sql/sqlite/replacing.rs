@@ -64,6 +64,23 @@ pub(super) fn side_files_with_other_access(database: &Path) -> Vec<PathBuf> {
     side_files.filter(|path| access(path).is_some_and(|found| Some(found) != access(database))).collect()
 }
 
+/// For a reader that takes the archive's end for the network's. A writer only fetches those blocks again.
+pub(in crate::sql) fn require_whole_log(database: &Path) -> Result<(), Error> {
+    let path = beside(&real_path(database), SUFFIXES[1]);
+    let is_cut = match File::open(&path) {
+        Err(why) if why.kind() == ErrorKind::NotFound => false,
+        log => log.and_then(|log| super::checksums::hides_commits(&log)).map_err(failed("read", &path))?,
+    };
+    if is_cut {
+        return Err(Error::Damaged(format!(
+            "a bad page in {} hides later blocks. If no other source has them, `ridgeline restore-archive` makes a copy \
+             without them",
+            path.display()
+        )));
+    }
+    Ok(())
+}
+
 /// Puts a checked copy of `source`, with page checksums, in place of `target`. They may be the same file.
 ///
 /// Nothing is deleted: it returns where the database that was at `target` is now. A failed check changes nothing, and a

@@ -4,7 +4,9 @@
 use super::{layer, read_plainly};
 use rusqlite::ffi::{self, sqlite3_file};
 use std::ffi::{c_int, c_void};
-use std::slice;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::{fs::File, slice};
 
 const LOG_HEADER_BYTES: i64 = 32;
 const FRAME_HEADER_BYTES: c_int = 24;
@@ -19,6 +21,45 @@ fn sum_of_frame(before: [u8; 8], header: &[u8], page: &[u8]) -> [u8; 8] {
         (first, second) = (second, first.wrapping_add(u32::from_ne_bytes(word)).wrapping_add(second));
     }
     (u64::from(first) << 32 | u64::from(second)).to_be_bytes()
+}
+
+/// Whether a commit follows a bad frame. After a crash, SQLite takes that frame for the end of the log, and says nothing.
+pub(in crate::sql) fn hides_commits(log: &File) -> io::Result<bool> {
+    let read = |bytes: &mut [u8], offset| match log.read_exact_at(bytes, offset) {
+        Err(why) if why.kind() == ErrorKind::UnexpectedEof => Ok(false),
+        read => read.map(|()| true),
+    };
+    let [mut head, mut head_now] = [[0; LOG_HEADER_BYTES as usize]; 2];
+    if !read(&mut head, 0)? {
+        return Ok(false);
+    }
+    if !head.ends_with(&sum_of_frame([0; 8], &head, &head[8..24])) {
+        return Ok(read(&mut head_now, 0)? && head_now == head);
+    }
+    let page_bytes = u32::from_be_bytes(head.as_chunks().0[2]).min(1 << 16) as usize;
+    let mut frame = vec![0; FRAME_HEADER_BYTES as usize + page_bytes];
+    // Whether it is sound, and whether it commits. Frames of an earlier log have another salt.
+    let mut judge = |number: u64| {
+        let (offset, mut before) = (LOG_HEADER_BYTES as u64 + number * frame.len() as u64, [0; SUM_BYTES as usize]);
+        let sum_before = offset - SUM_BYTES as u64 - if number == 0 { 0 } else { page_bytes as u64 };
+        let is_there = read(&mut frame, offset)? && read(&mut before, sum_before)?;
+        let (header, page) = frame.split_at(FRAME_HEADER_BYTES as usize);
+        let is_sound = header[8..16] == head[16..24] && header.ends_with(&sum_of_frame(before, header, page));
+        io::Result::Ok(is_there.then_some((is_sound, header[4..8] != [0; 4])))
+    };
+    let (mut first_bad, mut number) = (None, 0);
+    while let Some(verdict) = judge(number)? {
+        match (verdict, first_bad) {
+            ((false, _), None) => first_bad = Some(number),
+            // A writer may have been at work there, or have begun the log anew.
+            ((true, true), Some(bad)) => {
+                return Ok(matches!(judge(bad)?, Some((false, _))) && read(&mut head_now, 0)? && head_now == head);
+            }
+            _ => {}
+        }
+        number += 1;
+    }
+    Ok(false)
 }
 
 pub(super) unsafe extern "C" fn read(file: *mut sqlite3_file, buffer: *mut c_void, bytes: c_int, offset: i64) -> c_int {
