@@ -209,3 +209,21 @@ test("a feed leaves an archive that is behind or has a gap, and says so if all a
     await assert.rejects(first(["http://a"], 0), { reason });
   }
 });
+
+test("a job's list comes from the gateway whose archive has no gap", async () => {
+  const time = "2099-01-01T00:00:00.000000Z";
+  const page = {
+    items: [],
+    next: null,
+    read_token: `${new sdk.ReadToken()}`,
+    as_of: time,
+    behind: false,
+    unchecked: false,
+  };
+  const list = (gateways: string[]) => {
+    const { client } = stage(({ host }) => ({ ...page, whole_since: host === "a" ? time : null }), { gateways });
+    return client.archive.operations(merchant(0).address, "refund", { wholeSince: 1n });
+  };
+  assert.equal((await list(["http://a", "http://b"])).wholeSince, null);
+  await assert.rejects(list(["http://a"]), { reason: "gap" });
+});

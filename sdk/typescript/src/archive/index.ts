@@ -25,6 +25,8 @@ export interface Steps extends Patience {
 export interface Paging extends Steps {
   /** Without a cursor, start at this time. */
   from?: Date;
+  /** Pass over an archive that may lack items from after this time, and throw `gap` if all may. The feed goes by its cursor. */
+  wholeSince?: bigint;
 }
 
 /** Its patience is for the first line, and then for each piece. */
@@ -55,7 +57,8 @@ const authorizationIn: Shape<ArchivedAuthorization> = (json) => {
 
 const under = (account: Address, rest: string) => `/v1/accounts/${parseAddress(account)}/${rest}`;
 
-const timeOf = (cursor: string) => BigInt(cursor.slice(0, cursor.indexOf("-")));
+/** The gateway refuses one that is malformed. */
+const timeOf = (cursor: string) => BigInt(/^\d+/.exec(cursor)?.[0] ?? 0);
 
 function withQuery(path: string, query: Query): string {
   const given = Object.entries(query).filter(([, value]) => value !== undefined && value !== null);
@@ -87,23 +90,9 @@ export class Archive {
   async *feed(account: Address, paging: Paging & { acceptGaps?: boolean } = {}): AsyncGenerator<Movement> {
     for (let { cursor } = paging; !paging.signal?.aborted; ) {
       // The cursor of a feed that has given nothing yet has the time 0, which stands for the opening.
-      const start = () => (cursor ? timeOf(cursor) : BigInt(paging.from?.getTime() ?? 0) * 1000n) || this.openedAt;
-      // What this throws fails only one attempt, so the next gateway is asked.
-      const usable: Shape<Page<Movement>> = (json) => {
-        const page = pageOf(Movement)(json);
-        if (page.wholeSince !== null && start() < page.wholeSince && !paging.acceptGaps) {
-          throw new Unknown(
-            "gap",
-            "this archive may lack some of the next movements. Ask another, or set `acceptGaps`",
-          );
-        }
-        if (page.behind && page.items.length === 0) {
-          throw new Unknown("behind", "the archive may lack newer movements. Go on from the last cursor later");
-        }
-        return page;
-      };
-      const query = { cursor, limit: paging.limit ?? 1000, from: paging.from?.toISOString() };
-      const asked = this.#get(usable, withQuery(under(account, "feed"), query), paging);
+      const start = (cursor ? timeOf(cursor) : BigInt(paging.from?.getTime() ?? 0) * 1000n) || this.openedAt;
+      const next = { limit: 1000, ...paging, cursor, ...(!paging.acceptGaps && { wholeSince: start }) };
+      const asked = this.#page(Movement, under(account, "feed"), {}, next, true);
       const page = await asked.catch((error) => (paging.signal?.aborted ? null : Promise.reject(error)));
       if (page === null) return;
       yield* page.items;
@@ -153,9 +142,22 @@ export class Archive {
     return totals;
   }
 
-  #page<T>(item: Shape<T>, path: string, query: Query, paging: Paging): Promise<Page<T>> {
-    const { cursor, limit, from } = paging;
-    return this.#get(pageOf(item), withQuery(path, { ...query, cursor, limit, from: from?.toISOString() }), paging);
+  #page<T>(item: Shape<T>, path: string, query: Query, paging: Paging, isFeed = false): Promise<Page<T>> {
+    const { cursor, limit, from, wholeSince } = paging;
+    // What this throws fails only one attempt, so the next gateway is asked.
+    const usable: Shape<Page<T>> = (json) => {
+      const page = pageOf(item)(json);
+      if (wholeSince !== undefined && page.wholeSince !== null && page.wholeSince > wholeSince) {
+        const end = new Date(Math.ceil(Number(page.wholeSince) / 1000)).toISOString();
+        const advice = isFeed ? ". Ask another archive, or set `acceptGaps`" : ", when this may have been paid already";
+        throw new Unknown("gap", `a gap or a recovery hides the time before ${end}${advice}`);
+      }
+      if (isFeed && page.behind && page.items.length === 0) {
+        throw new Unknown("behind", "the archive may lack newer movements. Go on from the last cursor later");
+      }
+      return page;
+    };
+    return this.#get(usable, withQuery(path, { ...query, cursor, limit, from: from?.toISOString() }), paging);
   }
 
   #get<T>(shape: Shape<T>, path: string, patience: Patience): Promise<T> {

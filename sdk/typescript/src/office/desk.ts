@@ -207,14 +207,7 @@ export class Desk {
     const items: T[] = [];
     let cursor: string | null = null;
     do {
-      const page = await list({ ...this.#unproven, cursor, limit: 1000 });
-      if (page.wholeSince !== null && page.wholeSince > since) {
-        const end = new Date(Math.ceil(Number(page.wholeSince) / 1000)).toISOString();
-        throw new Unknown(
-          "gap",
-          `a gap or a recovery hides the time before ${end}, when this may have been paid already`,
-        );
-      }
+      const page = await list({ ...this.#unproven, cursor, limit: 1000, wholeSince: since });
       items.push(...page.items);
       cursor = page.next;
     } while (cursor !== null);
