@@ -9,3 +9,7 @@ From independent testers, and from reading while other bugs were mended. Each wa
 | Moves | A step's balances and authorizations still go in one block. A payer that is held back stays `busy` while the receiver is stalled, and `cancel-moves` refuses |
 | Validators | After a long outage, shards may keep ten times the settlements that `sizing.md` assumes. Seen once: governance's disks still grew after 26 minutes |
 | Validators | A snapshot that is larger than the room left may never be saved again |
+| Tables | In a file of devices to revoke with several columns, a mistyped name above the heading passes for a title, as `Stolen, in January` must |
+| Console | A tab that is hidden in mid-tap draws nothing, and so may hold up the others until it is shown |
+| Recovery | A lost network's feed may wait for ever at a credit without its debit |
+| Validators | A leader that hangs just after slow syncs may be borne with for 15 s |

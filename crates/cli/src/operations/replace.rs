@@ -85,14 +85,18 @@ impl Replacement<'_> {
         }
         let is_open = |id| read.authorizations().iter().any(|it| it.id == id);
         while let Some(file) = unsettled::success_of(gate, issuing)? {
-            let earlier = unsettled::load(&file)?.id();
+            let issued = unsettled::load(&file)?;
+            let earlier = issued.id();
             ensure!(
                 !is_open(earlier),
                 "that key has the open card {earlier} on these terms, so nothing was sent. If the lost one is still open, \
                  close it with `ridgeline close {lost}`"
             );
             ensure!(is_open(lost), "the account has no open card {lost}, so nothing was sent");
-            std::fs::remove_file(file)?;
+            match issued.network() == gate.genesis().network {
+                true => std::fs::remove_file(file)?,
+                false => unsettled::void(gate, &issued)?,
+            }
         }
         Ok(())
     }

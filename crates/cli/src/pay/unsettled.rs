@@ -227,14 +227,18 @@ pub fn note_paid(gate: &Gate, signed: &Transaction) -> std::io::Result<()> {
 
 /// For one that has moved no money in this network, and never will. Its order can be made anew.
 pub fn forget(gate: &Gate, signed: &Transaction) {
-    // Its files stay. It may count in its own network, which a rehearsal leaves running, or in another recovery of that.
     if signed.network() != gate.genesis().network {
-        let mark = void_file(gate, gate.genesis().network, signed);
-        return drop(fs::create_dir_all(mark.with_file_name("")).and_then(|()| File::create(mark)));
+        return drop(void(gate, signed));
     }
     let file = gate.unsettled_file(signed.id());
     keep_as_settled(&file);
     drop(fs::remove_file(file));
+}
+
+/// For an earlier network's. Its files stay, since it may count there, as a rehearsal leaves it, or in another recovery of that.
+pub fn void(gate: &Gate, signed: &Transaction) -> std::io::Result<()> {
+    let mark = void_file(gate, gate.genesis().network, signed);
+    fs::create_dir_all(mark.with_file_name("")).and_then(|()| File::create(mark)).map(drop)
 }
 
 fn void_file(gate: &Gate, network: NetworkId, signed: &Transaction) -> PathBuf {

@@ -87,3 +87,18 @@ fn an_order_that_a_rehearsal_leaves_out_stays_paid_in_the_live_network() {
         assert_eq!(run(&rig, &format!("balance w0 --state till --dir {dir}"), 0)["balance"], 9_750);
     }
 }
+
+#[test]
+fn a_card_that_is_replaced_in_a_rehearsal_frees_no_order_in_the_live_network() {
+    let rig = Rig::start(1);
+    let _archive = share(&rig, "old.sqlite", 0, 1);
+    let terms = |key| format!("--owner w0 --key {} --limit 5 --state till", fleet::Derived::Wallet(key).address());
+    let [lost, closed] = [1, 2].map(|key| run(&rig, &format!("card issue {}", terms(key)), 0)["id"].clone());
+    run(&rig, &format!("close {} --signer w0 --state till", closed.as_str().unwrap()), 0);
+    await_archive(&rig, "old.sqlite", &[SHARD]);
+    rig.shell.run("export all --archive old.sqlite", 0);
+
+    let _new = open_anew(&rig, "all", "new");
+    run(&rig, &format!("card replace {} {} --dir new", lost.as_str().unwrap(), terms(2)), 0);
+    run(&rig, &format!("card issue {}", terms(2)), 1);
+}
