@@ -2,7 +2,7 @@
 
 use protocol::wire::{FloorCheck, Outsider};
 use protocol::{Floor, Height, PublicKey, QUORUM, SEATS, Seat, ShardId, StreamCounts, WEAK_QUORUM};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Default)]
 pub struct Floors {
@@ -11,6 +11,8 @@ pub struct Floors {
     archives: Vec<PublicKey>,
     /// The most that each of those keys has said. A witness may lose its own disk later.
     heard: BTreeMap<PublicKey, (Height, StreamCounts)>,
+    /// Those that have spoken to this very process.
+    answered: BTreeSet<PublicKey>,
     /// They have had their time. From now on half of the shards are enough, and no archive is waited for.
     pub is_overdue: bool,
 }
@@ -23,13 +25,20 @@ impl Floors {
 
     /// An archive has no counts.
     pub fn hear(&mut self, from: PublicKey, height: Height, counts: StreamCounts) {
+        self.answered.insert(from);
+        self.raise(from, height, counts);
+    }
+
+    /// For a word of any age. It can show that a chain lacks blocks, but not that it lacks none.
+    pub fn raise(&mut self, from: PublicKey, height: Height, counts: StreamCounts) {
         let (highest, most) = self.heard.entry(from).or_default();
         *highest = height.max(*highest);
         (most.sent, most.received) = (counts.sent.max(most.sent), counts.received.max(most.received));
     }
 
-    pub fn height_from(&self, key: &PublicKey) -> Option<Height> {
-        self.heard.get(key).map(|&(height, _)| height)
+    /// Whether a word of that height would add nothing.
+    pub fn has_heard(&self, key: &PublicKey, height: Height) -> bool {
+        self.answered.contains(key) && self.heard[key].0 >= height
     }
 
     /// Whether a chain of this height, with these counts by slot, may go on.
@@ -77,7 +86,9 @@ impl Floors {
         for &archive in &self.archives {
             match is_met(&archive, None) {
                 Some(false) => check.seen_more.push(Outsider::Archive(archive)),
-                None if !self.is_overdue => check.awaited.push(Outsider::Archive(archive)),
+                _ if !self.is_overdue && !self.answered.contains(&archive) => {
+                    check.awaited.push(Outsider::Archive(archive))
+                }
                 _ => {}
             }
         }

@@ -65,6 +65,7 @@ pub enum Domain {
     Operation = 43,
     ArchiveReport = 45,
     Absence = 48,
+    WitnessedFor = 49,
     // Never sent or stored.
     Derived = 64,
 }

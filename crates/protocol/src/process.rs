@@ -16,7 +16,7 @@ hex_bytes!(
     8
 );
 
-/// A validator's own word. Only a leave for a short muster (R8) depends on it, and on the id alone.
+/// A validator's own word. Only an archive's word (R7) and a leave for a short muster (R8) depend on it, and on the id alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Process {
     pub build: BuildId,

@@ -4,8 +4,8 @@
 use super::Shared;
 use crate::Indexer;
 use client::Question;
-use protocol::wire::Witnessed;
-use protocol::{Height, Seat, ShardId};
+use protocol::wire::{Reply, Witnessed};
+use protocol::{Height, Seat, SecretKey, ShardId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,20 +19,34 @@ pub(super) async fn tell_heights(shared: Arc<Shared>) {
     loop {
         let directory = shared.client.governances_directory().await.expect("a client runs as long as it has a handle");
         for shard in directory.shards().filter(|&shard| shared.settings.share.has(shard)) {
-            let database = shared.database.clone();
-            let read = tokio::task::spawn_blocking(move || Indexer::written_height(&database, shard));
             // What we have seen stays true while the database is down, or has gone back.
             let before = written.get(&shard).copied();
-            let Some(height) = read.await.ok().and_then(Result::ok).max(before) else { continue };
+            let Some(height) = written_height(&shared, shard).await.max(before) else { continue };
             written.insert(shard, height);
             if before.is_none_or(|before| before == height) {
-                let word = Witnessed::sign(&shared.genesis.scope(shard), height, key);
                 for seat in Seat::all() {
-                    let client = shared.client.clone();
-                    tokio::spawn(async move { client.ask(shard, seat, Question::Witnessed(word), INTERVAL).await });
+                    tokio::spawn(tell(shared.clone(), key.clone(), shard, seat, height));
                 }
             }
         }
         tokio::time::sleep(INTERVAL).await;
     }
+}
+
+/// Every build takes the first word. A validator in doubt waits for the second, which nobody can have kept from earlier.
+async fn tell(shared: Arc<Shared>, key: SecretKey, shard: ShardId, seat: Seat, height: Height) {
+    let (scope, ask) = (shared.genesis.scope(shard), |question| shared.client.ask(shard, seat, question, INTERVAL));
+    let _ = ask(Question::Witnessed(Witnessed::sign(&scope, height, &key))).await;
+    if let Ok(Reply::Status { status, .. }) = ask(Question::Status).await
+        && !status.takes_part()
+    {
+        // The height must be younger than that process.
+        let height = written_height(&shared, shard).await.unwrap_or(height).max(height);
+        let _ = ask(Question::Witnessed(Witnessed::sign_for(status.process.id, &scope, height, &key))).await;
+    }
+}
+
+async fn written_height(shared: &Shared, shard: ShardId) -> Option<Height> {
+    let database = shared.database.clone();
+    tokio::task::spawn_blocking(move || Indexer::written_height(&database, shard)).await.ok()?.ok()
 }

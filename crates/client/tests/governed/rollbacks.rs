@@ -106,6 +106,18 @@ fn tell(network: &mut Network, word: Witnessed) {
     }
 }
 
+/// As an archive answers each process that runs now.
+fn answers(network: &Network, height: Height) -> [Witnessed; 7] {
+    let process = |key| network.machines[&key].validator.as_ref().unwrap().status().process.id;
+    keys(network, A).map(|key| Witnessed::sign_for(process(key), &network.genesis.scope(A), height, &archive()))
+}
+
+fn tell_each(network: &mut Network, words: [Witnessed; 7]) {
+    for (key, word) in keys(network, A).into_iter().zip(words) {
+        network.give(key, Input::Request(GATE, Request::Witnessed { ticket: u64::MAX, word }), millis(1));
+    }
+}
+
 fn witnessed(network: &Network, height: Height) -> Witnessed {
     Witnessed::sign(&network.genesis.scope(A), height, &archive())
 }
@@ -199,10 +211,29 @@ fn an_archive_alone_is_witness_enough_also_if_the_whole_network_is_put_back() {
         assert_rolled_back(&mut network, A, Outsider::Archive(archive().public()));
 
         put_back(&mut network, newest);
-        tell(&mut network, word);
+        let words = answers(&network, word.height);
+        tell_each(&mut network, words);
         let ours = keys(&network, A);
         assert!(assert_goes_on(&mut network, &ours) < secs(3));
     }
+}
+
+#[test]
+fn old_words_of_an_archive_do_not_cut_short_the_wait_for_it() {
+    let mut network = start(1);
+    list_archive(&mut network);
+    let (plain, for_earlier_processes) = (witnessed(&network, Height(1)), answers(&network, Height(1)));
+    let old = copy(&network, &seated(&network));
+    pay(&mut network, A, A);
+    let written = height(&network);
+    put_back(&mut network, old);
+    network.wait(secs(1));
+    tell(&mut network, plain);
+    tell_each(&mut network, for_earlier_processes);
+    network.wait(secs(7));
+    let words = answers(&network, written);
+    tell_each(&mut network, words);
+    assert_rolled_back(&mut network, A, Outsider::Archive(archive().public()));
 }
 
 #[test]

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use client::{Client, Question, ReadToken, Subject};
 use futures_util::future::{join, join_all, join3};
 use governance::Governance;
-use protocol::wire::{Archived, FinalRun, Reply, Status, Witnessed};
+use protocol::wire::{Archived, FinalRun, Reply, Witnessed};
 use protocol::{
     BlockId, Committee, Entry, Epoch, FinalHeader, Height, Introduction, Lineage, SEATS, Seat, SecretKey, ShardId,
     StreamEntry, Verifier, Zip215,
@@ -158,8 +158,10 @@ impl<'a> Observer<'a> {
             let (scope, height) = (self.access.genesis.scope(shard), self.scene(shard).height);
             let _ = client.ask(shard, seat, Question::Archived(Archived::sign(&scope, height, key)), ROUND).await;
             // R7: one that has rebooted waits to hear from its archives.
-            if !self.scene(shard).statuses[seat.index()].as_ref().is_some_and(Status::takes_part) {
-                let _ = client.ask(shard, seat, Question::Witnessed(Witnessed::sign(&scope, height, key)), ROUND).await;
+            let status = self.scene(shard).statuses[seat.index()].clone();
+            if let Some(status) = status.filter(|it| !it.takes_part()) {
+                let word = Witnessed::sign_for(status.process.id, &scope, height, key);
+                let _ = client.ask(shard, seat, Question::Witnessed(word), ROUND).await;
             }
             sleep(ARCHIVE_PACE_PER_SHARD * self.scenes.len() as u32).await;
         }

@@ -1,6 +1,6 @@
 //! R7: what outsiders have seen of a shard. No copy of the shard's own disks can take that back.
 
-use crate::{Check, Domain, Height, PublicKey, Scope, Seat, SecretKey, ShardId, Signature, StreamCounts};
+use crate::{Check, Domain, Height, ProcessId, PublicKey, Scope, Seat, SecretKey, ShardId, Signature, StreamCounts};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -15,7 +15,8 @@ pub enum FloorMessage {
 }
 
 /// An archive's word that it has written a shard's final blocks up to a height. Unlike [`Archived`](super::Archived), it
-/// lets no block go. It stays true, so a replay stops no shard.
+/// lets no block go. It stays true, so a replay stops no shard. But only one that is
+/// [signed for a process](Self::sign_for) shows that process that the archive has seen no more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Witnessed {
     pub archive: PublicKey,
@@ -30,6 +31,18 @@ impl Witnessed {
 
     pub fn check(&self, scope: &Scope) -> Check {
         Check { key: self.archive, digest: scope.digest(Domain::Witnessed, &self.height), signature: self.signature }
+    }
+
+    pub fn sign_for(process: ProcessId, scope: &Scope, height: Height, key: &SecretKey) -> Self {
+        Self {
+            archive: key.public(),
+            height,
+            signature: key.sign(&scope.digest(Domain::WitnessedFor, &(height, process))),
+        }
+    }
+
+    pub fn check_for(&self, process: ProcessId, scope: &Scope) -> Check {
+        Check { digest: scope.digest(Domain::WitnessedFor, &(self.height, process)), ..self.check(scope) }
     }
 }
 

@@ -129,10 +129,15 @@ impl Validator {
         if !self.retention.archives().any(|archive| archive == word.archive) {
             return Err(Refusal::Invalid(Invalid::WrongSubject));
         }
-        if self.replica.needs_floors() && self.replica.floors_mut().height_from(&word.archive) < Some(word.height) {
+        if self.replica.needs_floors() && !self.replica.floors_mut().has_heard(&word.archive, word.height) {
             self.clients.afford(client, Work::Listing, now)?;
-            self.verifier.require(&[word.check(&self.chain().committee().scope)]).map_err(Refusal::Invalid)?;
-            self.replica.floors_mut().hear(word.archive, word.height, StreamCounts::default());
+            let scope = self.chain().committee().scope;
+            if self.verifier.all_valid(&[word.check_for(self.process.id, &scope)]) {
+                self.replica.floors_mut().hear(word.archive, word.height, StreamCounts::default());
+            } else {
+                self.verifier.require(&[word.check(&scope)]).map_err(Refusal::Invalid)?;
+                self.replica.floors_mut().raise(word.archive, word.height, StreamCounts::default());
+            }
         }
         self.out.reply(client, Reply::Archived { ticket });
         Ok(())
