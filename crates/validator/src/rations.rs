@@ -28,6 +28,8 @@ pub enum Rationed {
     /// Forwarded commands and health reports too.
     Membership,
     Floor,
+    /// An archive's word that we have not asked for.
+    Archived,
 }
 
 impl Rationed {

@@ -740,7 +740,7 @@ fn a_reserve_drops_the_blocks_and_snapshots_that_the_archive_has_passed() {
     network.close_gates();
     network.wait(secs(30));
     committee.keys().into_iter().for_each(|key| assert_pruned(&network, key));
-    fixtures::expected_failure("surge-3", "it still keeps", || assert_pruned(&network, reserve));
+    assert_pruned(&network, reserve);
 }
 
 /// Each answers just in time, and keeps the last part back.

@@ -5,7 +5,9 @@ use crate::clients::{Read, Work, attest_balance, show_state};
 use crate::server::{Asker, Want};
 use crate::{ClientId, Output};
 use chain::Candidate;
-use protocol::wire::{Archived, PartId, Refusal, Reply, Request, SignedArchiveReport, ValidatorState};
+use protocol::wire::{
+    Archived, CatchUp, PartId, PeerMessage, Refusal, Reply, Request, SignedArchiveReport, ValidatorState,
+};
 use protocol::{AbsenceClaim, BalanceProof, Entry, Height, Moment, Now, SignedCommand, Transaction, codec};
 
 const MAX_SUCCESSIONS: usize = 64;
@@ -201,12 +203,24 @@ impl Validator {
 
     fn on_archived(&mut self, client: ClientId, ticket: u64, word: &Archived, now: Moment) -> Result<(), Refusal> {
         self.clients.afford(client, Work::Listing, now)?;
+        let known = self.retention.words();
         self.retention.on_archived(word, &self.blocks.chain().committee().scope, &*self.verifier, &mut self.out)?;
+        if self.retention.words() != known {
+            self.tell_standbys(*word);
+        }
         self.out.reply(client, Reply::Archived { ticket });
         if self.bulletins.directory(self.blocks.chain()).is_retired(self.chain().shard()) {
             self.heed_directory();
         }
         Ok(())
+    }
+
+    /// N3: an archive tells only the seats, and a reserve (G3) must drop its log too.
+    fn tell_standbys(&mut self, word: Archived) {
+        let (shard, directory) = (self.chain().shard(), self.bulletins.directory(self.blocks.chain()));
+        for standby in directory.standbys.iter().filter(|it| directory.assignment(&it.key) == Some(shard)) {
+            self.out.send(standby.key, PeerMessage::CatchUp(CatchUp::Archived(vec![word])));
+        }
     }
 
     fn list(
