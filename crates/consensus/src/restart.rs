@@ -50,6 +50,14 @@ impl Witness {
     }
 }
 
+/// What a peer has seen from our key, and our disk does not show.
+pub enum Forgotten {
+    /// A ballot or a report, so the disk is old.
+    Signature,
+    /// R10: the key has started from another folder, and may have signed there.
+    Arrival,
+}
+
 pub struct RollCall {
     nonce: [u8; 16],
     /// The marks on the disk as we found it.
@@ -71,17 +79,17 @@ impl RollCall {
         self.answers.contains_key(key)
     }
 
-    /// Counts an answer, and says whether it proves that the disk is old.
+    /// Counts an answer, and says what it proves against the disk.
     pub fn hear(
         &mut self,
         from: PublicKey,
         answer: &RollAnswer,
         us: (Scope, PublicKey),
         verifier: &dyn Verifier,
-    ) -> bool {
+    ) -> Option<Forgotten> {
         let (scope, key) = us;
         if answer.nonce != self.nonce || self.answers.insert(from, answer.final_height).is_some() {
-            return false;
+            return None;
         }
         let above = |ballot: &&SignedStatement| match ballot.statement.kind {
             Kind::Vote => Some(Mark::of(&ballot.statement)) > self.found.vote,
@@ -90,11 +98,14 @@ impl RollCall {
             // Proposals are not synced, so a liar could replay one to silence us.
             Kind::Propose => false,
         };
-        let ballots = answer.ballots.iter().take(4).filter(above).map(|ballot| ballot.check(&scope, key));
-        let report = answer.report.iter().filter(|(claim, _)| Some(Mark::of_report(claim)) > self.found.report);
-        let report =
-            report.map(|(claim, signature)| Check { key, digest: claim.digest(&scope), signature: *signature });
-        ballots.chain(report).any(|check| verifier.all_valid(&[check]))
+        let is_ours = |check| verifier.all_valid(&[check]);
+        if answer.ballots.iter().take(4).filter(above).any(|ballot| is_ours(ballot.check(&scope, key))) {
+            return Some(Forgotten::Signature);
+        }
+        let (claim, signature) = answer.report.as_ref()?;
+        let is_forgotten = Some(Mark::of_report(claim)) > self.found.report
+            && is_ours(Check { key, digest: claim.digest(&scope), signature: *signature });
+        is_forgotten.then_some(if claim.is_arrival() { Forgotten::Arrival } else { Forgotten::Signature })
     }
 
     /// R2: once four members have answered, a height that an honest one of them has reached.

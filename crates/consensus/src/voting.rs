@@ -34,6 +34,9 @@ pub struct VotingState {
 /// R3: drawn by one process. A rejoin's nonce is two of these: the one that has cleared the disk, and its own process's.
 pub type Token = [u8; 8];
 
+/// R10: takes the place of a doubt's nonce from an operator's `trust-disk` until the next rejoin.
+const VOUCHED_FOR: [u8; 16] = [u8::MAX; 16];
+
 /// R6.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Doubt {
@@ -230,10 +233,33 @@ impl VotingState {
     }
 
     pub fn seating_nonce(&self) -> Option<[u8; 16]> {
-        self.doubt.nonce.filter(|_| !self.recovering)
+        self.doubt.nonce.filter(|&nonce| !self.recovering && nonce != VOUCHED_FOR)
     }
 
-    /// R6: an operator's word that this state is the newest. It does nothing for one that is recovering.
+    /// R10: sets this state apart from the folder that it may have been copied from. That hides no forgotten report,
+    /// since a state gives only one for its view.
+    pub fn mark_arrival(&mut self) {
+        if !self.recovering {
+            self.marks.report = self.marks.report.max(Some(Mark(self.epoch, self.view, Height(u64::MAX))));
+        }
+    }
+
+    /// R10: that mark as a report, for peers to keep. It is needed until a real report or a rejoin has passed it.
+    pub fn arrival(&self) -> Option<ReportClaim> {
+        let Mark(epoch, view, height) = self.marks.report?;
+        (height == Height(u64::MAX) && view != View(u64::MAX) && !self.recovering)
+            .then(|| ReportClaim::arrival(epoch, view))
+    }
+
+    /// R6: an operator's word that this state is the newest.
+    pub fn vouch(&mut self) {
+        if self.doubt.is_open {
+            self.mark_arrival();
+            (self.doubt.is_open, self.doubt.nonce) = (false, Some(VOUCHED_FOR));
+        }
+    }
+
+    /// R6: this key has never signed. It does nothing for a state that is recovering.
     pub fn trust(&mut self) {
         (self.doubt.is_open, self.doubt.nonce) = (false, None);
     }
@@ -408,13 +434,18 @@ impl VotingState {
         self.doubt.mustered_by.is_some()
     }
 
+    /// R10: whether a muster or an operator has cleared us, and no rejoin yet.
+    pub fn owes_rejoin(&self) -> bool {
+        self.rests_on_muster() || self.doubt.nonce == Some(VOUCHED_FOR)
+    }
+
     pub fn may_muster(&self) -> bool {
         self.halted.is_none() && if self.recovering { self.doubt.loss == Loss::Admitted } else { self.doubt.is_open }
     }
 
     /// R4: whether it covers all that its key may have signed, in this epoch and in any later one.
     pub fn is_cleared(&self) -> bool {
-        !self.recovering && self.doubt == Doubt::default()
+        !self.recovering && Doubt { nonce: self.seating_nonce(), ..self.doubt } == Doubt::default()
     }
 
     /// G5: whether this disk was lost, and is not cleared for every epoch. An operator cannot call it intact.

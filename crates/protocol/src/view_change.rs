@@ -95,6 +95,16 @@ pub struct Report {
 }
 
 impl ReportClaim {
+    /// R10: says only that its signer has started in this view without a bookmark. No view can start from it.
+    pub fn arrival(epoch: Epoch, view: View) -> Self {
+        let lock = BlockId { height: crate::Height(u64::MAX), hash: Hash::ZERO };
+        Self { epoch, view, lock_view: view, lock, tail: Vec::new() }
+    }
+
+    pub fn is_arrival(&self) -> bool {
+        *self == Self::arrival(self.epoch, self.view)
+    }
+
     pub fn digest(&self, scope: &Scope) -> Hash {
         scope.digest(Domain::Report, self)
     }

@@ -225,7 +225,7 @@ impl Replay {
         if self.doubted {
             voting.doubt();
         }
-        voting.trust();
+        voting.vouch();
         Stored::Voting(Box::new(voting))
     }
 

@@ -2,7 +2,7 @@
 
 use super::Replica;
 use crate::peers::{CRAWLING_BALLOT_MS, GOSSIP_INTERVAL};
-use crate::restart::RollCall;
+use crate::restart::{Forgotten, RollCall};
 use crate::voting::Token;
 use crate::{Blocks, Note, VotingState};
 use flow::RoundTrip;
@@ -36,6 +36,10 @@ enum Phase {
     Asking(RollCall),
     CatchingUp(Height),
     Done,
+}
+
+fn nonce_of(tokens: [Token; 2]) -> [u8; 16] {
+    tokens.as_flattened().try_into().expect("two tokens make a nonce")
 }
 
 impl Presence {
@@ -105,7 +109,7 @@ impl Replica {
                 self.look_for_rejoin(blocks);
                 self.call_roll(now);
             }
-            ValidatorState::Active if self.voting.rests_on_muster() => self.look_for_rejoin(blocks),
+            ValidatorState::Active if self.voting.owes_rejoin() => self.look_for_rejoin(blocks),
             _ => {}
         }
         // Those who named the target may have lost it since.
@@ -141,7 +145,8 @@ impl Replica {
         } else if now >= self.presence.roll_call_due {
             let silent: Vec<_> =
                 self.others().filter(|&seat| !roll_call.has_answered(&self.committee.key(seat))).collect();
-            self.send(silent, ConsensusMessage::RollCall { nonce: roll_call.nonce() });
+            self.send(silent.clone(), ConsensusMessage::RollCall { nonce: roll_call.nonce() });
+            self.announce_arrival(&silent);
             self.presence.roll_call_due = now + self.resend_interval();
         }
     }
@@ -163,9 +168,13 @@ impl Replica {
     pub(super) fn on_roll_answer(&mut self, from: Seat, answer: RollAnswer, blocks: &impl Blocks, now: Moment) {
         let Phase::Asking(roll_call) = &mut self.presence.phase else { return };
         let us = (self.committee.scope, self.key.public());
-        if roll_call.hear(self.committee.key(from), &answer, us, &*self.verifier) && !self.voting.is_recovering() {
-            self.voting.distrust();
-            self.ready.must_sync = true;
+        match roll_call.hear(self.committee.key(from), &answer, us, &*self.verifier) {
+            Some(Forgotten::Signature) if !self.voting.is_recovering() => {
+                self.voting.distrust();
+                self.ready.must_sync = true;
+            }
+            Some(Forgotten::Arrival) => self.doubt_disk(),
+            _ => {}
         }
         self.peers.set_final_height(from, answer.final_height);
         for certificate in answer.certificates.into_iter().take(2) {
@@ -209,15 +218,24 @@ impl Replica {
         self.awaits_clearing() || self.is_active() && stuck
     }
 
-    /// R3, R6: whether it takes a rejoin to clear us, now or for the next keys.
+    /// R3, R6, R10: whether it takes a rejoin to clear us, now or for the next keys, or to shut out another folder.
     pub fn awaits_clearing(&self) -> bool {
         matches!(self.standing(), ValidatorState::Recovering | ValidatorState::InDoubt)
-            || self.is_active() && self.voting.rests_on_muster()
+            || self.is_active() && self.voting.owes_rejoin()
     }
 
     pub fn rejoin(&self) -> Option<Rejoin> {
-        let nonce = self.presence.rejoin_nonce.as_flattened().try_into().expect("two tokens make a nonce");
+        let nonce = if self.awaits_clearing() { self.clearing_nonce() } else { self.plain_nonce() };
         Some(Rejoin::sign(&self.committee, self.seat?, nonce, &self.key))
+    }
+
+    pub(super) fn clearing_nonce(&self) -> [u8; 16] {
+        nonce_of(self.presence.rejoin_nonce)
+    }
+
+    /// R10: for a rejoin that only ends the epoch. It names no process, so after a restart it is still known for ours.
+    pub(super) fn plain_nonce(&self) -> [u8; 16] {
+        nonce_of([self.voting.cleared_by().unwrap_or_default(), Token::default()])
     }
 
     pub(super) fn send_heartbeats(&mut self, blocks: &impl Blocks, now: Moment) {

@@ -32,7 +32,7 @@ impl Checker for Equivocation {
                 let height = if it.kind == Kind::Open { Height(0) } else { it.block.height };
                 ((it.epoch, it.view, Some(it.kind), height), it.block.hash)
             }
-            ConsensusMessage::Report(report) => {
+            ConsensusMessage::Report(report) if !report.claim.is_arrival() => {
                 let scope = protocol::Scope { network: fixtures::NETWORK, shard: who.shard };
                 ((report.claim.epoch, report.claim.view, None, Height(0)), report.claim.digest(&scope))
             }
