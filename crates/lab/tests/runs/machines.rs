@@ -42,6 +42,19 @@ fn a_validator_whose_sync_fails_stops_and_comes_back_on_the_same_disk() {
     });
 }
 
+#[test]
+fn so_does_one_whose_sync_fails_on_the_thread_for_slow_syncs() {
+    let siege = Siege::prepare(|_| ()).start();
+    siege.under_load(6, |_| {
+        let id = seat(siege.leader());
+        siege.afflict(id, 0, -Errno::IO.raw_os_error());
+        expect_stop(&siege, id, "Input/output error");
+        siege.afflict(id, 0, 0);
+        siege.validators.start(id).unwrap();
+        siege.wait_until_active(id);
+    });
+}
+
 struct Mounted(PathBuf);
 
 impl Drop for Mounted {

@@ -1,6 +1,7 @@
 // Preloaded into a validator by siege.rs. The first line of the file that MISHAPS names holds two numbers: the seconds
 // that are added to the calendar clock, and the error with which every write and sync fails from then on, if not 0.
 // A third number has the process killed after that many writes, counted from the first batch of its log's next segment.
+// A negative error makes syncs slow, and fails those that the validator then leaves to its second thread.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -19,7 +20,7 @@
 #include <unistd.h>
 
 static atomic_long skew;
-static atomic_int last_write;
+static atomic_int last_write, lent_error;
 static int (*true_clock)(clockid_t, struct timespec *);
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
@@ -44,6 +45,14 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t at) {
     return result;
 }
 
+int fdatasync(int file) {
+    char thread[16] = "";
+    if (lent_error) usleep(10000), prctl(PR_GET_NAME, thread);
+    if (strcmp(thread, "sync")) return syscall(SYS_fdatasync, file);
+    errno = lent_error;
+    return -1;
+}
+
 // The store makes some system calls without the C library, so they are failed in the kernel.
 static void fail_calls(int error, int syncs_too) {
 #define FAIL(call, is_on) \
@@ -66,9 +75,10 @@ static void *watch(void *path) {
         if (!file) continue;
         if (fscanf(file, "%ld %d %d", &seconds, &error, &last) >= 2) skew = seconds;
         fclose(file);
-        if (error) fail_calls(error, 1);
+        if (error > 0) fail_calls(error, 1);
+        if (error < 0) lent_error = -error;
         // Without that call, the store writes through the C library and then syncs.
-        if (last) fail_calls(ENOSYS, 0);
+        if (last || error < 0) fail_calls(ENOSYS, 0);
         last_write = last;
     }
     return NULL;
