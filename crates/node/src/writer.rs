@@ -233,7 +233,7 @@ mod tests {
             assert!(newest >= Height(20), "a crash on the way has cost the newest batch");
             assert!(damage.is_none_or(|it| it.spares_the_newest), "a crash on the way has cost a vote");
         }
-        assert_eq!(fewest_files, 3, "only the newest segment, the spare and the end mark are needed");
+        assert_eq!(fewest_files, 4, "only the newest segment, the spare, the end mark and `last-begun` are needed");
     }
 
     /// Twenty segments, each with the block of that height. No file has room for a write of [`LARGE`].

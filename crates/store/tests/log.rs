@@ -378,6 +378,19 @@ fn the_loss_of_two_batches_is_damage_whichever_page_of_the_end_mark_goes_with_th
     }
 }
 
+/// Those two files then hold the same bytes as after a power cut in the batch before the last.
+#[test]
+fn the_loss_of_two_batches_is_damage_though_the_end_mark_is_put_back_to_before_the_last() {
+    for batches in 3..=10 {
+        let (disk, earlier) = (disk_with(0..batches), disk_with(0..batches - 1));
+        erase_batches_from(&disk, batches - 2);
+        disk.open("end-mark").unwrap().write_synced(0, &pages_of(&earlier, "end-mark")).unwrap();
+        for _ in 0..2 {
+            assert_eq!(found(&disk), ((0..batches - 2).collect(), true), "{batches}");
+        }
+    }
+}
+
 /// As if the log's sync did not serve the end mark after all: the power goes during batch 5, whose copy alone arrives.
 #[test]
 fn a_power_cut_that_drops_or_tears_earlier_copies_is_not_damage() {
@@ -474,8 +487,8 @@ fn a_steady_log_recycles_its_segments_and_writes_no_zeros() {
         log.prune(Height((round + 1) * 16 - 1));
         changes.push(disk.changes() - before);
     }
-    // A write and a sync for each batch and for its copy; a rename and a sync for each segment.
-    assert_eq!(changes[2..], [16 * 4 + 4 * 2; 8]);
+    // A write and a sync for each batch and for its copy; a write of its number; a rename and a sync for each segment.
+    assert_eq!(changes[2..], [16 * 5 + 4 * 2; 8]);
     assert!(segments(&disk).len() <= 6);
     assert_eq!(found(&disk), ((144..160).collect(), false));
 }

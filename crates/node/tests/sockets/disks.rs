@@ -107,6 +107,34 @@ fn nor_does_one_where_no_batch_can_have_been_written_yet() {
     assert_eq!(standing(BadSector { inner: used_disk(), file: SPARE, page: 3 }), Ok(ValidatorState::Asking));
 }
 
+/// The errors pass, and no byte is harmed. No snapshot covers those blocks, or the archives lack them.
+#[test]
+fn a_segment_that_a_start_could_not_read_is_kept_until_a_snapshot_covers_all_that_it_may_hold() {
+    let config = || Config { retain_bytes: 0, segment_bytes: 2 * PAGE_BYTES as u64, ..Config::default() };
+    fn append(log: &mut Log<impl Disk>, heights: std::ops::Range<u64>) {
+        heights.for_each(|it| log.append([(Height(it), &[it as u8][..])]).and_then(|()| log.do_chore()).unwrap());
+    }
+    for (first_bad_page, covered) in [(0, None), (1, Some(Height(1)))] {
+        let disk = MemoryDisk::default();
+        append(&mut Log::open(disk.clone(), config(), |_, _| {}).unwrap().0, 1..10);
+        let inner = BadSector { inner: disk.clone(), file: OLDEST, page: first_bad_page };
+        let (mut log, _) = Log::open(BadSector { inner, file: OLDEST, page: 1 }, config(), |_, _| {}).unwrap();
+        covered.into_iter().for_each(|height| log.prune(height));
+        append(&mut log, 10..20);
+
+        let (mut heights, mut unreadable) = (Vec::new(), None);
+        Log::open(disk.copy(), config(), |height, _| heights.push(height.0)).unwrap();
+        assert_eq!(heights, Vec::from_iter(1..20));
+        log.read(Height(2), 1).run_noting(&mut unreadable).unwrap();
+        assert!(unreadable.take().is_some(), "those pages are not tried again");
+        assert!(log.read(Height(6), 1).run_noting(&mut unreadable).unwrap() == [[6]] && unreadable.is_none());
+
+        log.prune(Height(15));
+        append(&mut log, 20..30);
+        assert!(disk.open(OLDEST).is_err(), "it is kept for ever");
+    }
+}
+
 #[test]
 fn control_a_bad_sector_in_the_newest_batch_does_not_pass_for_a_torn_write() {
     let refuses = |file, found: Result<_, String>| {

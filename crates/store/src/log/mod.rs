@@ -8,6 +8,7 @@
 
 mod chores;
 mod end_mark;
+mod last_begun;
 mod read;
 mod recovery;
 mod released;
@@ -23,6 +24,7 @@ use crate::page::{self, Label};
 use crate::{Disk, DiskFile, Error, PAGE_BYTES, Page, Write};
 use chores::Spare;
 use end_mark::{Batch, EndMark};
+use last_begun::LastBegun;
 use protocol::{Height, Rules};
 use segment::Segment;
 use serde::{Deserialize, Serialize};
@@ -62,6 +64,7 @@ pub struct Log<D: Disk> {
     file: D::File,
     spare: Spare<D>,
     end_mark: EndMark<D>,
+    last_begun: LastBegun<D>,
     /// False only while a full disk keeps the start from being [finished](Self::finish_start).
     has_started: bool,
     /// The newest whole batch that was found, until the start is finished.
@@ -107,6 +110,7 @@ impl<D: Disk> Log<D> {
         let first_claimed = self.first_needed(self.config.retain_bytes.min(MAX_CLAIMED_BYTES));
         self.next.claim = self.next.claim.max(first_claimed.first_batch);
 
+        self.last_begun.note(self.next.batch).inspect_err(|_| self.stopped = true)?;
         let batch = Batch { label: self.next, bytes };
         let segment = self.segments.back_mut().expect("there is always a segment");
         let pages = &page::pack(segment::home(segment.number), batch.label, &batch.bytes);

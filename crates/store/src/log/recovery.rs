@@ -2,6 +2,7 @@
 
 use super::chores::{Spare, extend_with_zeros};
 use super::end_mark::{Batch, EndMark, Evidence};
+use super::last_begun::LastBegun;
 use super::segment::{self, Segment};
 use super::{Config, Log, released};
 use crate::disk::{numbers, sync_names};
@@ -85,7 +86,9 @@ impl<D: Disk> Log<D> {
         }
         let unreadable = survey.unreadable.take();
         let (end_mark, Evidence { batches, copy, is_complete }) = EndMark::read(&disk)?;
-        let copy = copy.filter(|copy| survey.lacks_only(copy.label));
+        let (last_begun, begun) = LastBegun::read(&disk)?;
+        let batches = batches.max(begun);
+        let copy = copy.filter(|copy| copy.label.batch >= begun && survey.lacks_only(copy.label));
         let is_unmended = copy.is_some();
         let spare = survey.take_spare(is_unmended);
         copy.into_iter().for_each(|batch| survey.take_whole(batch, &mut replay));
@@ -95,6 +98,7 @@ impl<D: Disk> Log<D> {
         if batches > survey.next.batch {
             survey.expect_batch(batches, survey.segments.back().map_or(0, |last| last.number));
         }
+        survey.keep_unreadable_segments(covered);
         let Survey { mut segments, mut next, newest, last_gap, unreadable_files, .. } = survey;
         let damage = last_gap.filter(|gap| gap.batch > next.claim);
         if damage.is_some() {
@@ -127,6 +131,7 @@ impl<D: Disk> Log<D> {
             file,
             spare,
             end_mark,
+            last_begun,
             has_started: false,
             newest,
             is_unmended,
@@ -165,7 +170,8 @@ impl<D: Disk> Log<D> {
             self.is_unmended = false;
         }
         self.end_mark.advance(&self.disk, self.next.batch)?;
-        self.end_mark.blank_copies(newest, !self.starts_low())
+        self.end_mark.blank_copies(newest, !self.starts_low())?;
+        self.last_begun.start(&self.disk, self.next.batch.saturating_sub(1), !self.starts_low())
     }
 
     fn mend(&mut self, Batch { label, bytes }: &Batch) -> Result<(), Error> {
@@ -217,6 +223,18 @@ impl Survey {
         segment::split_records(&batch.bytes).for_each(|(height, record)| replay(height, record));
         (self.next, self.newest) = (Label { batch: batch.label.batch + 1, ..batch.label }, Some(batch));
         self.last_gap.iter_mut().for_each(|gap| gap.spares_the_newest = !self.is_mixed);
+    }
+
+    /// N3: they may hold the only copy of blocks that the archives lack. The last is being written, and so stays anyway.
+    fn keep_unreadable_segments(&mut self, covered: Option<Height>) {
+        let at_most = self.segments.iter().map(|it| it.highest).fold(covered, Option::max).unwrap_or_default().next();
+        let mut following = self.segments.back().and_then(Segment::early_height).or(Some(at_most));
+        for segment in self.segments.iter_mut().rev().skip(1) {
+            if self.unreadable_files.contains(&segment::name(segment.number)) {
+                segment.allow_for_unreadable_pages(following, at_most);
+            }
+            following = segment.early_height().or(following);
+        }
     }
 
     /// Whether that batch would make the log whole. It would also if it claims none before it.

@@ -59,6 +59,18 @@ impl Segment {
         Self { used: length, highest, is_unread: true, spans: vec![(0, highest)], ..empty }
     }
 
+    /// Some pages could not be read, and may be next time. Reads look in all of them for heights up to `likely`, and the
+    /// segment stays until a snapshot covers `at_most`.
+    pub fn allow_for_unreadable_pages(&mut self, likely: Option<Height>, at_most: Height) {
+        self.spans = vec![(0, self.highest.max(likely))];
+        (self.used, self.highest) = (self.length, Some(at_most));
+    }
+
+    /// The highest record of its first few batches.
+    pub fn early_height(&self) -> Option<Height> {
+        self.spans.iter().find_map(|&(_, highest)| highest.filter(|&it| it > Height(0)))
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.used * PAGE_BYTES as u64
     }
