@@ -2,7 +2,7 @@
 
 use crate::health::believed;
 use crate::plan::require;
-use crate::policy::{backfill_limit_ms, has_failed};
+use crate::policy::{backfill_limit_ms, has_failed, lacks_grounds};
 use crate::{Act, Governance, Plan, Refused, Role, Warning};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{
@@ -260,7 +260,9 @@ impl Governance {
                 }
                 _ => false,
             };
-            if aware.is_none() && (caught_up || sitting.contains(&incoming.key)) {
+            if aware.is_none() && caught_up && lacks_grounds(self, &self.seatings[index]) {
+                self.seatings[index].since = self.time;
+            } else if aware.is_none() && (caught_up || sitting.contains(&incoming.key)) {
                 // Governance knows at once.
                 self.seatings[index].aware = Some(vec![ShardId::GOVERNANCE]);
                 self.tell_to_set_aside(index, if shard == ShardId::GOVERNANCE { None } else { Some(shard) });

@@ -164,6 +164,38 @@ fn a_validator_that_came_back_while_governance_was_suspended_keeps_its_seat() {
     });
 }
 
+/// As above, so a standby is chosen. The liars send its reports, and keep back those that would call it off.
+#[test]
+fn liars_that_hide_a_validators_return_from_a_suspended_governance_do_not_cost_it_its_seat() {
+    fn victim() -> PublicKey {
+        fixtures::validator_key(A, Seat::new(4)).public()
+    }
+    let selections: [fn(&Health) -> bool; 2] = [
+        |it| it.validator != victim(),
+        |it| it.observations().is_none_or(|it| it.shard != A || it.absent_ms.iter().any(|&(_, ms)| ms > 5_000)),
+    ];
+    let replaced = selections.map(|is_sent| {
+        let mut network = settled_network(1);
+        network.meddle(|_, _, message| {
+            !matches!(message, PeerMessage::Membership(Membership::Health(it)) if it.health.directory_version > 0)
+        });
+        network.kill([victim()]);
+        network.until("it asks", |network| network.state().directory().version > 0);
+        network.wait(secs(1));
+        let outage = |network: &mut Network| {
+            network.wait(secs(3));
+            network.boot([victim()]);
+            network.wait(secs(57));
+        };
+        suspend_governance_and_replay(&mut network, is_sent, outage, |_| ());
+        assert!(network.causes().iter().any(|it| matches!(it, Cause::Dead { .. })), "so this shows nothing");
+        network.committee(GOV).keys().into_iter().for_each(|key| network.set_clock(key, 0));
+        network.until("no replacement is under way", |network| network.state().seatings().is_empty());
+        network.state().totals().seats_replaced
+    });
+    assert_eq!(replaced, [0, 0]);
+}
+
 /// The liars send the reports of the shard, and keep back those of its standby. Returns whether that is dismissed.
 fn is_standby_dismissed_after(outage: Duration) -> bool {
     let mut network = settled_network(1);
