@@ -17,6 +17,9 @@ const GONE_AFTER: Duration = GOSSIP_INTERVAL.saturating_add(flow::tuning::MAX_DE
 /// Several round trips in a row that are this much longer than the least mean that the network itself has changed.
 const LONGER_PATH: Duration = Duration::from_millis(80);
 
+/// G4: a peer is mute once blocks have become final for this long without a ballot of its.
+pub(crate) const MUTE_AFTER: Duration = Duration::from_secs(15);
+
 #[derive(Clone, Debug, Default)]
 pub struct Peers([Peer; SEATS]);
 
@@ -28,6 +31,8 @@ struct Peer {
     flooded_at: Option<Moment>,
     inactive: bool,
     final_height: Height,
+    /// For how long blocks have become final, while it said that it takes part, since we last saw it sign.
+    unsigned_for: Duration,
     /// Its last heartbeat's `sent_at`, and when that came.
     to_echo: Option<(Moment, Moment)>,
     /// The same for the one before.
@@ -75,6 +80,21 @@ impl Peers {
 
     pub(crate) fn set_active(&mut self, seat: Seat, active: bool) {
         self.0[seat.index()].inactive = !active;
+    }
+
+    pub(crate) fn saw_sign(&mut self, seat: Seat) {
+        self.0[seat.index()].unsigned_for = Duration::ZERO;
+    }
+
+    /// Returns the new sum. No step is longer than an idle shard's, so a stall counts against nobody.
+    pub(crate) fn add_unsigned(&mut self, seat: Seat, step: Duration) -> Duration {
+        let unsigned_for = &mut self.0[seat.index()].unsigned_for;
+        *unsigned_for += step.min(GOSSIP_INTERVAL);
+        *unsigned_for
+    }
+
+    pub fn mute_for(&self, seat: Seat) -> Option<Duration> {
+        Some(self.0[seat.index()].unsigned_for).filter(|&it| it >= MUTE_AFTER)
     }
 
     pub(crate) fn stalled_until(&mut self, now: Moment) {

@@ -36,7 +36,7 @@ impl Health {
             _ if shard.is_refusing() => Self::Refusing,
             "slow" => Self::Slow,
             "overloaded" => Self::Overloaded,
-            _ if shard.taking_part() < SEATS => Self::TwoRounds,
+            _ if shard.taking_part() < SEATS || !shard.not_voting().is_empty() => Self::TwoRounds,
             _ => Self::Well,
         }
     }
@@ -55,6 +55,13 @@ impl Shard {
     /// One that backfills is not ready, but it votes.
     fn taking_part(&self) -> usize {
         self.validators.iter().flatten().filter(|it| it.takes_part() && !it.is_left_behind(&self.validators)).count()
+    }
+
+    /// G4: those that call themselves ready, while their peers miss them and no block has all seven votes.
+    pub fn not_voting(&self) -> Vec<Seat> {
+        let absent_ms = self.assessed.iter().filter(|_| self.fast_share == Some(0.0)).flat_map(|it| &it.absent_ms);
+        let missed = Seat::all().zip(absent_ms).filter(|&(_, &ms)| ms > 0).map(|(seat, _)| seat);
+        missed.filter(|&seat| not_ready(&self.validators).all(|other| other != seat)).collect()
     }
 
     fn is_refusing(&self) -> bool {
@@ -270,6 +277,15 @@ mod tests {
             assert_eq!(judge("well", 5, amend), (health, false));
             assert_eq!(judge("well", 2, amend), (of_two, true));
         }
+    }
+
+    #[test]
+    fn a_validator_that_calls_itself_ready_and_does_not_vote_is_named() {
+        let mut shard = shard("well", 0, |_| ());
+        shard.assessed.as_mut().unwrap().absent_ms = vec![0, 0, 0, 0, 1, 0, 0];
+        assert_eq!(Health::of(&shard), Health::Well, "it is back, and governance has not heard yet");
+        shard.fast_share = Some(0.0);
+        assert_eq!((Health::of(&shard), shard.not_voting()), (Health::TwoRounds, vec![Seat::new(4)]));
     }
 
     #[test]

@@ -31,6 +31,7 @@ impl Shard {
             sites().find(|site| sites().filter(|other| governance::is_same_site(other, site)).count() > FAULTS);
         troubles.extend(crowded.map(|site| format!("it would stop with the site {site}; replace a seat there")));
         troubles.extend((!missing.is_empty()).then(|| format!("not ready: seat {}", missing.join(", "))));
+        troubles.extend(self.not_voting().iter().map(|seat| format!("its peers miss the votes of seat {seat}")));
         troubles.extend(self.restart_trouble());
         (!troubles.is_empty()).then(|| format!("shard {}: {}", self.shard, troubles.join("; ")))
     }

@@ -30,6 +30,8 @@ pub(super) struct Presence {
     gossip_due: Moment,
     /// When all our followers last heard from us.
     pub led_at: Moment,
+    /// When we last heard of a new final block.
+    pub final_at: Moment,
 }
 
 enum Phase {
@@ -57,6 +59,7 @@ impl Presence {
             roll_call_due: now,
             gossip_due: now,
             led_at: now,
+            final_at: now,
         }
     }
 

@@ -143,7 +143,5 @@ fn a_validator_that_sends_heartbeats_and_never_votes_is_replaced_like_a_dead_one
         "--shards 1 --standbys 1 --policy dead_after_ms=10000 --rate 20 --seconds 90 --from-ms 80000 --rtt-ms 20";
     let [dead, mute] = ["3000,kill,0,4,", "3000,lie,0,4,mute"].map(|fault| figures(options, fault));
     assert!(dead.fast_share > 0.9, "{dead}");
-    protocol::fixtures::expected_failure("K65", "only 0% are fast", || {
-        assert!(mute.fast_share > 0.9, "only {}% are fast", 100.0 * mute.fast_share);
-    });
+    assert!(mute.fast_share > 0.9, "only {}% are fast", 100.0 * mute.fast_share);
 }
