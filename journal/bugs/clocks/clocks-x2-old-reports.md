@@ -138,3 +138,20 @@ The bound is that the same decision was already due in the 35 s before the outag
 The second case needs no suspension at that moment. Governance's clocks are 30 s behind, and the network holds every report back for 30 s. Each then reaches each of governance's validators on its date.
 They see what they would if their clocks were right, and the challenge had taken 30 s to reach the shard. So a decision can come as late as a challenge is open.
 A standby whose reports do not arrive at all is likewise dismissed, as under any clocks. (`a_validator_that_came_back_while_all_reports_took_30_s_keeps_its_seat`)
+
+## A late decision need not cost the seat
+
+A second reader agrees with that argument for the *decision*, which is what the two expected failures assert. But a decision only chooses a standby. In both tests it is called off, and the validator keeps its seat.
+
+**How it still showed.** The liars send the standby's reports, and keep back the validator's own, or all that show its return. Nothing called the seating off, and the validator was replaced.
+
+**Cause.** After the decision, the seating went on unless it heard something against it.
+
+**Fix** (rules 6, `lacks_grounds` in `governance/src/policy.rs`). The key is set aside only while current reports still show the validator dead. The standby's report is younger than the suspension,
+and theirs must count at the same time. If four peers report and it is not dead by them, the seating is called off, so a validator that never reports cannot keep the shard's seats busy.
+
+**What stays.** A standby that had caught up before the validator returned, such as a reserve. The argument holds for that: some report is the last.
+
+**Cost.** A seating can be called off because peers have just restarted, and miss nobody yet. It begins again after `dead_after_ms`, with the same standby.
+
+**Test.** `liars_that_hide_a_validators_return_…`, in `client/tests/misled/challenges.rs`. Without the fix, the validator is replaced in both of its cases.

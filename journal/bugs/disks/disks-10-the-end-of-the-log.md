@@ -75,3 +75,18 @@ and 84 / 715, 95 / 213 and 84 / 375 with the mark. Other programs kept that mach
 - A damaged last batch costs a rejoin even if it held no new vote. Three at once stop a shard [until an operator speaks](../../../docs/runbooks.md#three-disks-are-lost).
   So can a power cut on disks that keep the mark and drop a batch that they had called synced.
 - The data folder has one more file. A folder without it is opened as before, and gets one. Nothing changes on the wire.
+
+## The case that one sync gave up
+
+A review of [one-sync.md](../../decisions/one-sync.md) found that `6ab2237` noticed two lost batches beside a mark that was put back to before the last, and `4eb78bfe` did not.
+
+**A second sync would not bring it back.** The two files then hold the same bytes as when the last batch alone is cut off, and that is now mended from its copy. One of the two would have to go.
+
+**Fix** (`store/src/log/last_begun.rs`). A third file has the number of the last batch that was begun, which proves that all before it had been synced. No copy of an earlier batch is then used, and the log is damaged.
+Its page is written just before the batch, and has no sync of its own. With direct I/O the log's flush covers it. Without, a power cut may drop it, and the case is missed as before.
+
+**Cost.** One more write of 4 KiB in each append, and no flush. Two tests that count an append's writes and a folder's files count one more.
+
+**Test.** `the_loss_of_two_batches_is_damage_though_the_end_mark_is_put_back_…`, in `store/tests/log.rs`.
+
+**What stays.** A disk that drops the last writes to all three files. A second reader agrees with the argument above for a validator by itself. After a reboot such a disk is in doubt, and signs only by R6 or after `trust-disk`.

@@ -1,6 +1,6 @@
 # A reserve never drops its log or its snapshots, and fills its disk (surge-3)
 
-**Found by** an independent tester of the core, on real processes of `d34f6996`. It is open.
+**Found by** an independent tester of the core, on real processes of `d34f6996`.
 
 **What it takes.** One ordinary fault, in a network that lists an archive. A validator is away for longer than `dead_after_ms`, and returns before its standby has caught up.
 That standby then follows the shard as a reserve (G3), perhaps for months.
@@ -23,12 +23,11 @@ The control leaves the seat down, so that the same standby is seated. The tester
 **Cause.** An archive tells its signed height only to the seven seats (`tell`, in `archive/src/follow/source.rs`). Anyone else hears it only in answer to `WantPast`,
 while it backfills (`on_catch_up`, in `validator/src/validator/messages.rs`). A reserve that keeps up never asks again, so `Retention::prune` releases nothing more.
 
-**Fix.** None has been tried. Peers could pass the archives' words to a follower that has no seat, or it could ask at each snapshot.
-Sending them is not enough: `Backfill::takes_words` drops all words but the first answer to an open question, which bounds the signatures that a peer can have it check.
-A fix needs such a bound too, and must not rest on one peer, who may lie.
+**Fix.** Each seat passes every new word of an archive on to the standbys of its shard. They check one unasked word at a time, from seats only, and under a ration. So it rests on no single peer.
 
-**Test.** `a_reserve_drops_the_blocks_and_snapshots_that_the_archive_has_passed`, in `client/tests/governed/history.rs`. The seats are told, and prune. The reserve saves another snapshot
-and has 30 s more, and that it prunes is the expected failure. It keeps all five snapshots, and 1.26 MB of log.
+**Cost.** Seven small messages to each such standby for each word.
+
+**Test.** `a_reserve_drops_the_blocks_and_snapshots_that_the_archive_has_passed`, in `client/tests/governed/history.rs`, was an expected failure.
 
 **A wrong guess.** A draft of the test then handed the same word to the reserve, as a client's `Request::Archived`. A second later it had pruned nothing, and why was not traced.
 Most likely the draft was at fault: it gave the reserve no `Input::Connected`, and an unknown client is refused as `NotReady`.

@@ -1,12 +1,30 @@
 # A bookmark that a move leaves behind vouches for an old folder (muster-3)
 
-**Open. No fix is possible.** The other half of this bug, a stale bookmark that condemned the newest disk, was fixed with [agreement-1](../agreement/agreement-1-old-disks.md).
+**Found by** an independent review of the muster. The other half of this bug, a stale bookmark that condemned the newest disk, was fixed with [agreement-1](../agreement/agreement-1-old-disks.md).
 
-**How it shows.** A validator moves to another host, and votes there. It then falls back to the folder that it left on the first host, which has not rebooted.
-The bookmark there matches that folder, so the validator signs as if it had never been away. It counts as a liar.
+**How it showed.** Three validators move to other hosts, and make a fare final that two peers miss. They fall back to the folders that they left, on hosts that have not rebooted.
+The bookmarks there match, and with those two peers they spend the money again.
 
-**Why no fix is possible.** One host cannot know what a key has signed on another. Its folder and its memory are just as after an ordinary restart.
+**Cause.** The roll call (R1) asks only for ballots and reports, which few peers see, and ends at four answers.
 
-**What to do.** [Delete the bookmark](../../../docs/deploying.md#bookmarks) when a validator or a pod leaves a host.
+**A wrong guess.** This page said that no fix is possible, since one host cannot know what its key has signed on another. But the key began there in doubt, and the shard took part in clearing it.
 
-**Test.** `a_bookmark_that_a_move_left_behind_does_not_vouch_for_the_folder_beside_it`, in `validator/tests/sieges/musters.rs`, is an expected failure.
+**Fix** (R10, `consensus/src/replica/elsewhere.rs`).
+
+- *A rejoin that it did not ask for* puts a validator in doubt. The other process signed nothing in the epoch that its rejoin ended, so the old folder is right for that epoch, and nobody reaches the next
+  without seeing the rejoin. That holds for any number of validators, and for a process that never stopped. The argument is not in the model, which has one process for each key.
+- *An arrival* covers the time between a muster or `trust-disk` and the rejoin. It is a report that no view can start from, so peers keep it and give it back as they do any other. No format changes.
+- After `trust-disk` a validator now asks for a rejoin, as it does after a muster.
+
+**What went wrong on the way.** The first version heeded every rejoin of another process. But a leader keeps the request of a process that an operator has stopped to give a word, and makes it final just after.
+That undid the word, and `three_empty_disks_come_back_on_their_operators_word` failed. A validator that still owes its own rejoin now heeds no other.
+Both traces lead to doubt, and not to a lost disk: three that were only tried on new hosts would otherwise need an operator.
+
+**K17.** A key that runs twice is covered if the second process began without a bookmark and rejoined: each rejoin shuts the other out. They then take turns, and governance replaces a seat that keeps rejoining.
+A machine that is put back or cloned with its memory is not covered. Its process has the same nonces as the true one and calls no roll, so its peers see a validator that was paused, or that equivocates.
+To notice in time it would have to ask five peers before every signature, and a copy from just after their answers would still sign. It is one of the two liars. So is a disk that is wrongly trusted.
+
+**Cost.** One signature, and a message to each silent peer, with each roll call in doubt. One rejoin after `trust-disk`. Nothing on a fare's path.
+
+**Tests.** `validator/tests/sieges/moved.rs`. Without the fix, `three_that_fall_back_are_stopped_by_their_rejoins` spends the money twice.
+The old expected failure is its first test. The stage now lets the arrival through before it separates the validators.
