@@ -14,10 +14,16 @@ const SEAT: Seat = Seat::new(5);
 impl Network {
     /// A liar that is running asks its shard for a rejoin that it does not need.
     pub fn rejoin_needlessly(&mut self, shard: ShardId, liar: PublicKey) {
-        let (committee, leader) = (self.committee(shard), self.leader(shard));
-        let seat = committee.seat_of(&liar).expect("the liar sits");
-        let rejoin = Rejoin::sign(&committee, seat, [0; 16], &self.machines[&liar].key);
+        let (leader, rejoin) = (self.leader(shard), self.needless_rejoin(shard, liar));
         self.give(leader, Input::Message(liar, PeerMessage::Forward(vec![Entry::Rejoin(rejoin)])), millis(1));
+    }
+
+    /// R10: with any other nonce, its process would take it for another's, and ask for one more.
+    pub fn needless_rejoin(&self, shard: ShardId, liar: PublicKey) -> Rejoin {
+        let committee = self.committee(shard);
+        let seat = committee.seat_of(&liar).expect("the liar sits");
+        let nonce = self.validator(liar).and_then(|it| it.replica().rejoin()).map_or([0; 16], |it| it.nonce);
+        Rejoin::sign(&committee, seat, nonce, &self.machines[&liar].key)
     }
 
     pub fn lose_disk(&mut self, key: PublicKey) {
@@ -137,8 +143,7 @@ fn a_rescue_forgives_the_power_cuts_and_nothing_else() {
     (0..3).for_each(|_| cut_power(&mut network));
     let (first, mut spent) = (network.committee(A).keys(), None);
     for seat in [6, 6, 6, 6, 6, 5, 5] {
-        let key = &network.machines[&first[seat]].key;
-        spent = Some(Rejoin::sign(&network.committee(A), Seat::new(seat), [0; 16], key));
+        spent = Some(network.needless_rejoin(A, first[seat]));
         network.rejoin_needlessly(A, first[seat]);
         network.wait(millis(2100));
     }

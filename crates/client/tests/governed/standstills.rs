@@ -1002,7 +1002,7 @@ fn replay_the_order_on_a_false_branch(has_acquaintances: bool) {
         is_heard(from, to) && !is_order
     });
     // The false branch will need an epoch for the rejoin of seat 4. So a liar ends one in the true branch.
-    let rejoin = Rejoin::sign(&network.committee(B), liar, [7; 16], &fixtures::validator_key(B, liar));
+    let rejoin = network.needless_rejoin(B, first[liar.index()]);
     for to in [first[0], first[1], first[4], first[5]] {
         network.give(
             to,
@@ -1295,7 +1295,7 @@ fn rejoin_on_a_false_branch_and_fork_the_true_one(truly_rejoins: Seat, twist: Tw
     network.see_through(decision);
     // The true branch must be in a later epoch than the false one.
     let key = fixtures::validator_key(B, truly_rejoins);
-    let rejoin = Entry::Rejoin(Rejoin::sign(&network.committee(B), truly_rejoins, [7; 16], &key));
+    let rejoin = Entry::Rejoin(network.needless_rejoin(B, key.public()));
     for to in network.committee(B).keys() {
         network.give(to, Input::Message(key.public(), PeerMessage::Forward(vec![rejoin.clone()])), millis(1));
     }
