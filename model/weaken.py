@@ -59,7 +59,7 @@ WEAKENINGS = {
     ],
     "a third validator loses its disk and reports": [
         (REPLAY, "self.voting.is_none() && !self.born", "false"),
-        (PRESENCE, "is_recovering() {\n            self.voting.distrust();", "is_recovering() {"),
+        (PRESENCE, "is_recovering() => {\n                self.voting.distrust();", "is_recovering() => {"),
     ],
     "a third validator forgets its Open": [(VOTING, "    opened: Option<BlockId>,", "#[borsh(skip)] opened: Option<BlockId>,")],
     "tails not covered by the report's signature": [
@@ -89,7 +89,7 @@ WEAKENINGS |= {
     "the roll call leaves out votes": [(RESTART, "> self.found.vote,", "> self.found.vote && false,")],
     "the roll call leaves out opens": [(RESTART, "> self.found.open,", "> self.found.open && false,")],
     "the roll call leaves out commits": [(RESTART, "> self.found.commit,", "> self.found.commit && false,")],
-    "the roll call leaves out reports": [(RESTART, "> self.found.report)", "> self.found.report && false)")],
+    "the roll call leaves out reports": [(RESTART, "> self.found.report", "> self.found.report && false")],
 }
 
 
