@@ -205,7 +205,9 @@ impl Link {
             };
             let header = &receipt.anchor().certified.header;
             let has_left = committees.lineage(header.shard).is_some_and(|it| it.has_superseded(header));
-            let leeway = if has_left { Duration::ZERO } else { Options::default().max_header_age };
+            // A header may be dated ahead, and so be older than it says.
+            let oldest = Options::default().max_header_age - protocol::CLOCK_TOLERANCE;
+            let leeway = if has_left { Duration::ZERO } else { oldest };
             let history = match is_from_archive {
                 true => fresh::history_by_last_word(header, leeway, &it.client, patience).await,
                 false => fresh::history_for(header, leeway, &it.client, patience).await,
