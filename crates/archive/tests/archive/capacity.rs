@@ -3,18 +3,19 @@
 use crate::world::*;
 use protocol::Entry;
 use protocol::fixtures::expected_failure;
-use protocol::wire::MAX_RUN_BLOCKS;
 use std::time::{Duration, Instant};
 
 const FARES: u64 = 10_000;
 
-/// Between two shards, each with a reference.
-fn trade() -> World {
+/// Between two shards, each with a reference. A block has what a shard pays between two writes in rush hour.
+fn trade(count: u64) -> World {
     let mut world = World::new();
     let [rider, shop, _] = SHARDS.map(|shard| world.wallet_in(shard));
-    for (from, to) in [(rider, shop), (shop, rider)].repeat(FARES as usize / 2000) {
-        world.time += Duration::from_secs(2);
-        let fares = Vec::from_iter((0..1000).map(|it| Entry::Transfer(world.transfer(from, to, 1, &format!("r{it}")))));
+    let mut random = fastrand::Rng::with_seed(1);
+    for (from, to) in [(rider, shop), (shop, rider)].repeat(count as usize / 500) {
+        world.time += Duration::from_millis(250);
+        let fare = |_| Entry::Transfer(world.transfer(from, to, 1, &random.u32(..).to_string()));
+        let fares = Vec::from_iter((0..250).map(fare));
         world.block(world.holder(from).unwrap(), fares);
         world.deliver();
     }
@@ -24,19 +25,18 @@ fn trade() -> World {
 /// SQLite has one writer, so more cores would not help.
 #[test]
 fn the_default_database_is_written_as_fast_as_rush_hour_pays() {
-    let (world, mut took) = (trade(), Duration::ZERO);
+    let (world, mut took) = (trade(60_000), Duration::ZERO);
     let mut books = Books::in_sqlite(&world);
     for shard in SHARDS {
         let scribe = books.scribe(shard);
-        while let Some(run) = world.run_for(scribe, MAX_RUN_BLOCKS) {
+        while let Some(run) = world.run_for(scribe, 4) {
             take(scribe, run).unwrap();
+            let began = Instant::now();
+            scribe.write().unwrap();
+            took += began.elapsed();
         }
-        let began = Instant::now();
-        scribe.write().unwrap();
-        took += began.elapsed();
     }
-    let rate = FARES as f64 / took.as_secs_f64();
-    expected_failure("K50", "fares a second", || assert!(rate > 60_000.0, "{rate} fares a second"));
+    expected_failure("K50", "a second's fares", || assert!(took.as_secs() < 1, "a second's fares take {took:?}"));
 }
 
 fn bytes_read() -> u64 {
@@ -46,7 +46,7 @@ fn bytes_read() -> u64 {
 /// One shard is written a partition later than the other, as after a catch-up.
 #[test]
 fn a_partition_moves_without_reading_the_earlier_files_over_and_over() {
-    let (world, folder) = (trade(), tempfile::tempdir().unwrap());
+    let (world, folder) = (trade(FARES), tempfile::tempdir().unwrap());
     let mut books = Books::in_sqlite(&world);
     for shard in [SHARDS[0], SHARDS[1]] {
         books.catch_up(&world, [shard, SHARDS[2]]);
