@@ -9,7 +9,8 @@ Credits need none, since they cancel out only with a debit. The rows go where `i
 
 **Not chosen.** [An earlier attempt](../clients/clients-x35-a-list-can-lack-a-damaged-line.md) copied whole tables, and was dropped for its 30%. Two more indexes would not do in PostgreSQL, where both pass over a row whose own page is old.
 
-**Cost.** Up to three more rows for each fare, and one more query for each page of a list.
+**Cost.** Up to three more rows for each fare, and one more query for each page of a list. Writing 60,000 fares with references to SQLite took 4.4, 5.0 and 4.4 s, against 3.2, 3.7 and 3.3 s without them: 35% longer.
+That was a test build on a busy machine. PostgreSQL and reading were not timed.
 
 **What stays.** Two lost writes that hit both copies of one transfer still hide it, as with the two tables of ids. Any number of copies has that limit. Rows that `4eb78bfe` wrote have no second entry.
 

@@ -5,7 +5,7 @@
 **Cause.** Shards catch up at different speeds, so many credits lie a partition later than their transfers, which are in files by then. `Searcher::trace` looks each one up by itself.
 It asks `forwards`, opens two files anew, checks the last 16 KiB of each, and searches the index.
 
-With 10,000 fares, and one shard a partition late, the first partition read 1,365 bytes for each movement, and took 0.7 s. The second read 24,777, and took 1.2 s. Those files fit the 32 MiB of decoded pages.
+With 10,000 fares, and one shard a partition late, the first partition read 1,456 bytes for each movement, and took 0.33 s. The second read 28,221, and took 0.47 s. Those files fit the 32 MiB of decoded pages.
 By the code, larger ones also cost a page of each column for each credit. The six minutes were not reproduced.
 
 **A fix** would gather a partition's wanted rows first, and read them in the files' order. That is work on speed, and was not tried.
