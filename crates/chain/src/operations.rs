@@ -74,7 +74,7 @@ impl Execution<'_> {
         machine.ledger_mut().set_authorizations(account, allowed.records);
         for (leg, step) in operation.paying_legs().zip(steps) {
             let payee = self.places.account(leg.payee);
-            let rest = machine.ledger_mut().debit(account, leg.amount).expect("the sum of the legs is available");
+            let rest = machine.ledger_mut().debit_allowed(account, leg.amount);
             let route = machine.credit(&payee, Credit { payee: leg.payee, amount: leg.amount }, &mut outbox);
             let payee_balance = if route.position.is_none() { machine.ledger_mut().balance(&payee) } else { None };
             let payer_balance = payee_balance.filter(|_| payee == *account).unwrap_or(rest);

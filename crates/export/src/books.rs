@@ -7,8 +7,8 @@ use archive::{Effective, Signed};
 use fleet::{Carried, Completeness, DebtKind, Export, KeptHistory, Network, OnProgress, ShardEnd};
 use ledger::Ledger;
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Authorization, Bucket, Credit, Fingerprints, Hash, OperationId,
-    ShardId,
+    AccountAction, AccountOperation, Address, Amount, Authorization, Bucket, Credit, Fingerprints, Hash,
+    MAX_AUTHORIZATIONS, OperationId, ShardId,
 };
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -147,7 +147,11 @@ impl Closed {
 
     pub fn locked(&self, account: Address) -> i128 {
         let records = self.buckets[account.bucket().index()].authorized.get(&account);
-        records.map_or(0, |records| Authorization::locked(records) as i128)
+        records.map_or(0, |records| Authorization::covered(records) as i128)
+    }
+
+    pub fn has_room_for_a_lien(&self, account: Address) -> bool {
+        self.buckets[account.bucket().index()].authorized.get(&account).is_none_or(|it| it.len() < MAX_AUTHORIZATIONS)
     }
 
     /// M10: the newest of each bucket.

@@ -3,8 +3,9 @@
 use crate::books::Closed;
 use crate::sums::amount;
 use anyhow::{Result, ensure};
-use fleet::{Claims, Completeness, Export, ExportRecords, ShardEnd};
-use protocol::{Address, Genesis};
+use fleet::{Claims, Completeness, DebtKind, Export, ExportRecords, ShardEnd};
+use protocol::{Address, Authorization, Domain, Genesis, Hash, NetworkId, TransferId};
+use std::collections::BTreeMap;
 
 /// With a bearer in `claims`, what the sources lack is lost for good.
 pub(crate) fn close(genesis: &Genesis, mut books: Closed, ends: Vec<ShardEnd>, mut claims: Claims) -> Result<Export> {
@@ -15,6 +16,7 @@ pub(crate) fn close(genesis: &Genesis, mut books: Closed, ends: Vec<ShardEnd>, m
         None => Completeness::BaseOnly,
         Some(bearer) => bear(&mut books, &claims, bearer).map(|()| Completeness::Final)?,
     };
+    claims.bearer.into_iter().try_for_each(|bearer| add_liens(&mut books, &claims, bearer, genesis.network))?;
     claims.carried.payee_lists = books.open_payee_lists();
     claims.carried.fingerprints = books.fingerprints();
     let amounts = |sign: i128| {
@@ -43,5 +45,27 @@ fn bear(books: &mut Closed, claims: &Claims, bearer: Address) -> Result<()> {
         available >= total,
         "the shortfalls come to {total}, and {bearer} has only {available}; name another account"
     );
+    Ok(())
+}
+
+/// D9: a job will pay a `credit-spent` again. A lien keeps that for the bearer, with all else that its payee was given.
+fn add_liens(books: &mut Closed, claims: &Claims, bearer: Address, network: NetworkId) -> Result<()> {
+    let rows = |kind| {
+        claims
+            .debts
+            .iter()
+            .filter(move |it| it.kind == kind)
+            .filter_map(|it| Some((it.payee?, i128::from(it.amount.0))))
+    };
+    let mut owed = BTreeMap::<_, i128>::new();
+    rows(DebtKind::CreditSpent).for_each(|(payee, units)| *owed.entry(payee).or_default() += units);
+    rows(DebtKind::Overdrawn).for_each(|(payee, units)| _ = owed.entry(payee).and_modify(|sum| *sum += units));
+    for (payee, sum) in owed {
+        if payee != bearer && books.has_room_for_a_lien(payee) {
+            let lien =
+                Authorization::lien(TransferId(Hash::of(Domain::Export, &(network, payee)).0), bearer, amount(sum)?);
+            books.buckets[payee.bucket().index()].authorized.entry(payee).or_default().push(lien);
+        }
+    }
     Ok(())
 }

@@ -6,7 +6,7 @@ use crate::sums::amount;
 use anyhow::Result;
 use archive::{Effective, Signed};
 use fleet::{Debt, DebtKind, ShardEnd};
-use protocol::{Address, Amount, Authorization, AuthorizationKind, Route, ShardId};
+use protocol::{Address, Amount, Authorization, AuthorizationKind, DEPOSIT, Route, ShardId};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -122,14 +122,18 @@ fn bound_to_one<'a>(jobs: impl Iterator<Item = &'a Jobs>, books: &Closed) -> Has
 }
 
 /// No account may open below zero, or below what it has locked. It keeps as many of its undone credits as that takes, and
-/// is given what it still lacks.
+/// is given what it still lacks. One that keeps any needs the deposit of a lien too (D9).
 fn cover(debts: &mut Vec<Debt>, books: &Closed) -> Result<()> {
     let lacking = books.sums.par_iter().map(|&(account, sum)| (account, books.locked(account) - sum));
     let mut lacking: BTreeMap<_, _> = lacking.filter(|&(_, units)| units > 0).collect();
-    let kept = DebtKind::CreditWithoutDebit;
+    let (kept, mut with_liens) = (DebtKind::CreditWithoutDebit, HashSet::new());
     for (kind, becomes) in [(kept, kept), (DebtKind::CreditUndone, DebtKind::CreditSpent)] {
         for debt in debts.iter_mut().filter(|it| it.kind == kind) {
-            if let Some(units) = debt.payee.and_then(|it| lacking.get_mut(&it)).filter(|units| **units > 0) {
+            let Some(payee) = debt.payee else { continue };
+            if let Some(units) = lacking.get_mut(&payee).filter(|units| **units > 0) {
+                if kind != kept && books.has_room_for_a_lien(payee) && with_liens.insert(payee) {
+                    *units += i128::from(DEPOSIT.0);
+                }
                 (*units, debt.kind) = (*units - i128::from(debt.amount.0), becomes);
             }
         }

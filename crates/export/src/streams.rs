@@ -6,7 +6,7 @@ use archive::{Effective, FiledCredit};
 use fleet::{Carried, ShardEnd, StreamPlace};
 use protocol::{Address, Amount, Credit, Outcome, Settlement, ShardId};
 use rayon::prelude::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
 
 type Placed = (StreamPlace, Credit);
@@ -28,7 +28,7 @@ pub(crate) struct Orphan {
     pub sender: ShardId,
     pub place: Option<StreamPlace>,
     pub credit: Credit,
-    /// An equal one that is counted was on its way to that shard.
+    /// An equal one that is counted was on its way to that shard, or to an earlier owner.
     pub is_sent_on: bool,
 }
 
@@ -104,10 +104,11 @@ impl Streams {
     }
 
     /// Once all shards are counted up to `ends`. `filed` has those of each archive. Also returns its part
-    /// of what the next export needs.
+    /// of what the next export needs. `moved` are the shards that handed buckets over in lost blocks.
     pub fn close(
         mut self,
         ends: &[ShardEnd],
+        moved: &BTreeSet<ShardId>,
         sources: &[&dyn Source],
         filed: Vec<Vec<FiledCredit>>,
     ) -> Result<(Vec<Orphan>, Carried)> {
@@ -152,6 +153,11 @@ impl Streams {
             let is_sent_on = awaited.take(place.sender, credit);
             orphans.push(Orphan { sender: place.sender, place: Some(place), credit, is_sent_on });
         }
+        // One such shard may have sent it on to another.
+        for orphan in orphans.iter_mut().filter(|it| !it.is_sent_on && moved.contains(&it.sender)) {
+            let mut earlier = moved.iter().filter(|&&it| orphan.place.is_some_and(|place| place.receiver != it));
+            orphan.is_sent_on = earlier.any(|&it| awaited.take(it, orphan.credit));
+        }
         for ((sender, payee, amount), count) in unplaced.0 {
             let credit = Credit { payee, amount };
             orphans.extend((0..count).map(|_| Orphan { sender, place: None, credit, is_sent_on: false }));
@@ -162,4 +168,22 @@ impl Streams {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("counting does not panic")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_counted_credit_that_two_lost_shards_sent_on_is_not_paid_again() {
+        let credit = Credit { payee: Address(protocol::PublicKey([7; 32])), amount: Amount(250) };
+        let place = |from, to| StreamPlace { sender: ShardId(from), receiver: ShardId(to), position: 0 };
+        for (moved, is_sent_on) in [(&[1, 2][..], true), (&[1], false), (&[2], false)] {
+            let (in_flight, landed) = (vec![(place(0, 1), credit)], vec![(place(2, 3), credit)]);
+            let streams = Streams::new(Carried { in_flight, landed, ..Carried::default() }, Vec::new(), &[]).unwrap();
+            let moved = moved.iter().copied().map(ShardId).collect();
+            let (orphans, _) = streams.close(&vec![ShardEnd::default(); 4], &moved, &[], Vec::new()).unwrap();
+            assert_eq!(Vec::from_iter(orphans.iter().map(|it| it.is_sent_on)), [is_sent_on]);
+        }
+    }
 }

@@ -35,6 +35,9 @@ pub fn judge(
     records: Vec<Authorization>,
     clocks: Clocks,
 ) -> Result<Allowed, NotAllowed> {
+    // D9: a lien stands in the way of no close, and of no debit under a hold.
+    let only_unlocks = matches!(operation.action, AccountAction::Close(_))
+        || records.iter().any(|it| it.reserve && Some(it.id) == operation.authorization());
     let mut case = Case { operation, records, clocks };
     let (closed, spent) = match &operation.action {
         AccountAction::Authorize(terms) => (case.authorize(id, terms).map(|()| None), Amount::ZERO),
@@ -46,10 +49,9 @@ pub fn judge(
     };
     let closed = closed.map_err(NotAllowed::Denied)?;
     // P14: one test covers a new deposit, a new hold and a debit. A hold's debit has just unlocked what it spends.
-    match Authorization::available(balance, &case.records) {
-        Some(available) if spent <= available => Ok(Allowed { records: case.records, closed }),
-        _ => Err(NotAllowed::Declined),
-    }
+    let needed = if only_unlocks { Authorization::covered } else { Authorization::locked };
+    let is_funded = needed(&case.records) + u128::from(spent.0) <= u128::from(balance.0);
+    if is_funded { Ok(Allowed { records: case.records, closed }) } else { Err(NotAllowed::Declined) }
 }
 
 /// V1: the owner and its cards may see the balance. A back office, which signs for holds and mandates, may not.
@@ -96,7 +98,12 @@ impl Case<'_> {
 
     /// P10, P11. Returns the hold that it closes.
     fn debit(&mut self, debit: &Debit, sum: Amount) -> Result<Option<Authorization>, Denial> {
-        let Some(at) = self.signed_under(debit.authorization)? else { return Ok(None) };
+        let lien = self.records.iter().position(|it| it.is_lien() && Some(it.id) == debit.authorization);
+        let at = if lien.is_some() { lien } else { self.signed_under(debit.authorization)? };
+        let Some(at) = at else { return Ok(None) };
+        // With a reference, a stranger could pass a repayment off as the payment of an order.
+        let is_bare = || !debit.close && debit.legs.iter().all(|leg| leg.reference.as_str().is_empty());
+        require(lien.is_none() || is_bare(), Denial::NotPermitted)?;
         let (record, now) = (&mut self.records[at], self.clocks.block);
         if record.kind() != Hold {
             require(!debit.close, Denial::NotPermitted)?;
@@ -107,7 +114,8 @@ impl Case<'_> {
         require(debit.expected.is_none_or(|expected| expected == record.total), Denial::UnexpectedTotal)?;
         use_limit(record, sum, now)?;
         record.total = record.total.checked_add(sum).ok_or(Denial::OverLimit)?;
-        Ok(debit.close.then(|| self.records.remove(at)))
+        let is_repaid = lien.is_some() && record.total == record.limit;
+        Ok((debit.close || is_repaid).then(|| self.records.remove(at)))
     }
 
     /// P12.
@@ -117,7 +125,7 @@ impl Case<'_> {
         let (is_owner, is_its_key) = (self.operation.is_by_owner(), self.operation.signer == record.key);
         if record.kind() == Hold {
             let why = if is_owner { Denial::NotOverdue } else { Denial::NotAuthorized };
-            require(is_its_key || record.until < self.clocks.elapsed, why)?;
+            require(is_its_key || record.until < self.clocks.elapsed && !record.is_lien(), why)?;
         } else {
             require(is_owner, if is_its_key { Denial::NotPermitted } else { Denial::NotAuthorized })?;
         }

@@ -31,6 +31,11 @@ pub(crate) struct Row {
     pub records: Arc<[Authorization]>,
 }
 
+/// D9: with a lien, it may be more than the balance.
+pub(crate) fn locked_by(records: &[Authorization]) -> Amount {
+    Amount(Authorization::locked(records).try_into().unwrap_or(u64::MAX))
+}
+
 impl Attached {
     /// Fetches some accounts' records into the processor's cache. All follow a pointer at a time, so that their misses overlap.
     pub fn prefetch<'a>(all: impl Iterator<Item = (&'a Self, &'a Address)> + Clone) {
@@ -60,7 +65,7 @@ impl Attached {
         let table = Arc::make_mut(self.0.get_or_insert_default());
         let place = table.rows.binary_search_by(|it| it.address.cmp(&address));
         let old = Records::from_slice(place.map_or(&[], |at| &table.rows[at].records));
-        let locked = Amount(Authorization::locked(records).try_into().unwrap_or(u64::MAX));
+        let locked = locked_by(records);
         match place {
             Err(_) if records.is_empty() => {}
             Ok(at) if records.is_empty() => drop(table.rows.remove(at)),

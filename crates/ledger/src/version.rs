@@ -8,6 +8,7 @@
 //! None of this shows from outside: a version's value never changes once it is sealed.
 
 use crate::buckets::Subtree;
+use crate::records::locked_by;
 use crate::undo::{Undo, Values};
 use crate::{Account, Funds, Generations, Ledger};
 use protocol::{AccountProof, Amount, Authorization, Bucket, Generation, Hash, Plan};
@@ -145,11 +146,18 @@ impl Version {
         Ok(*after)
     }
 
+    /// The same for a debit that [`judge`](crate::judge) has allowed. A hold's may leave less than a lien locks.
+    pub fn debit_allowed(&mut self, account: &Account, amount: Amount) -> Amount {
+        let balance = &mut self.change(account).after;
+        *balance = balance.checked_sub(amount).expect("the balance covers what is allowed");
+        *balance
+    }
+
     /// Panics unless the account's bucket is held here, and its balance covers what they lock.
     pub fn set_authorizations(&mut self, account: &Account, records: Vec<Authorization>) {
         let Change { after, locked, .. } = self.change(account);
-        *locked =
-            Amount(after.0 - Authorization::available(*after, &records).expect("no more is locked than there is").0);
+        assert!(Authorization::available(*after, &records).is_some(), "no more is locked than there is");
+        *locked = locked_by(&records);
         if self.records.is_empty() {
             self.records.reserve(self.changes.len() / 2);
         }
@@ -174,8 +182,7 @@ impl Version {
     fn change(&mut self, account: &Account) -> &mut Change {
         self.changes.entry(*account).or_insert_with(|| {
             let balance = self.sealed.balance(account).expect("only the owner of a bucket changes its accounts");
-            let available = Authorization::available(balance, &self.sealed.records(account)).unwrap_or_default();
-            Funds { balance, locked: Amount(balance.0 - available.0) }.into()
+            Funds { balance, locked: locked_by(&self.sealed.records(account)) }.into()
         })
     }
 

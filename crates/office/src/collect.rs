@@ -25,6 +25,18 @@ impl Office {
         owed: Amount,
         reference: &Reference,
     ) -> Result<Collected, Error> {
+        let collected = self.debit_up_to(under, payee, owed, reference).await?;
+        self.repay_liens([payee], under.key).await;
+        Ok(collected)
+    }
+
+    pub(crate) async fn debit_up_to(
+        &mut self,
+        under: Authority<'_>,
+        payee: Address,
+        owed: Amount,
+        reference: &Reference,
+    ) -> Result<Collected, Error> {
         let mut desk = Desk::with_deadline(self);
         // Only a reading that follows a receipt of this call can say that something stays owed.
         let (mut debited, mut is_fresh) = (Amount::ZERO, false);

@@ -4,8 +4,8 @@ use crate::{Authority, Error, Office};
 use archive::{Absence, Archive, ArchivedOperation, ArchivedTransfer, Cursor, Direction, Page};
 use client::{Read, ReadToken, Submission, Unknown, fresh, new_operation};
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Authorization, AuthorizationKind, Debit, Denial, Hour, Leg,
-    OperationId, Reference, SecretKey, Serial, Time, TransferId,
+    AccountAction, AccountOperation, Address, Amount, Authorization, AuthorizationKind, DEPOSIT, Debit, Denial, Hour,
+    Leg, OperationId, Reference, SecretKey, Serial, Time, TransferId,
 };
 use std::time::{Duration, Instant};
 
@@ -37,6 +37,13 @@ impl Proven {
         self.read.available()
     }
 
+    /// D9: deposits and other holds come first. The last repayment frees the lien's own deposit.
+    fn repayable(&self, lien: &Authorization) -> Amount {
+        let free = u128::from(self.read.balance().0).saturating_sub(Authorization::covered(self.open())) as u64;
+        let owed = lien.remaining(self.time());
+        if owed.0 <= free.saturating_add(DEPOSIT.0) { owed } else { Amount(free) }
+    }
+
     pub fn time(&self) -> Time {
         self.read.reading.at.header.time
     }
@@ -51,9 +58,13 @@ pub(crate) struct Standing {
 }
 
 impl Standing {
-    /// Any key may learn what became of one that is closed.
+    /// Any key may learn what became of one that is closed, and repay a lien.
     pub fn require_key(&self, key: &SecretKey) -> Result<(), Error> {
-        if self.is_open && self.record.key != key.public() { Err(Error::WrongKey(self.record.id)) } else { Ok(()) }
+        if self.is_open && !self.record.is_lien() && self.record.key != key.public() {
+            Err(Error::WrongKey(self.record.id))
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -130,6 +141,7 @@ impl<'a> Desk<'a> {
             if let Some(record) = proven.find(id) {
                 let now = proven.time();
                 let spendable = match record.kind() {
+                    _ if record.is_lien() => proven.repayable(&record),
                     AuthorizationKind::Hold => record.remaining(now),
                     _ if now > record.until => Amount::ZERO,
                     _ => record.remaining(now).min(proven.available()),
@@ -219,18 +231,6 @@ impl<'a> Desk<'a> {
         since: Time,
     ) -> Result<Vec<ArchivedTransfer>, Error> {
         let party = (account, Direction::Debit);
-        self.whole_list(since, move |archive, before, token| archive.search(party, &reference, before, PAGE, token))
-            .await
-    }
-
-    /// The same of those that were sent to it.
-    pub async fn received(
-        &self,
-        &Proven { account, .. }: &Proven,
-        reference: Reference,
-        since: Time,
-    ) -> Result<Vec<ArchivedTransfer>, Error> {
-        let party = (account, Direction::Credit);
         self.whole_list(since, move |archive, before, token| archive.search(party, &reference, before, PAGE, token))
             .await
     }

@@ -40,8 +40,8 @@ pub enum Error {
     NoSuchFare(TransferId),
     #[error(
         "this network has no fare {0}, and cannot tell whether the network before it had one, or refunded it. Search \
-         the old archive for that reference, and the export's shortfalls.csv for a credit that the rider has kept. Send \
-         only what is still due after both, as a plain payment"
+         the old archive for that reference, and the export's shortfalls.csv for a credit that the rider has kept, as \
+         a `credit-without-debit`. Send only what is still due after both, as a plain payment"
     )]
     MayBeOldFare(TransferId),
     #[error("a refund needs rules 6, under which the ledger checks it. See `ridgeline admin upgrade --help`")]

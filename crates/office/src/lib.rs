@@ -7,6 +7,7 @@
 mod collect;
 mod desk;
 mod error;
+mod liens;
 pub mod payout;
 mod refund;
 mod release;

@@ -12,7 +12,7 @@ const AT_ONCE: usize = 64;
 
 impl Office {
     /// Closes the holds that are overdue, and returns how many. Any key may sign. A shard that does not answer fails it, as
-    /// does an archive that is behind, but only after all the other holds are closed.
+    /// does an archive that is behind, but only after all the other holds are closed. It repays liens as far as it can (D9).
     pub async fn release_overdue_holds(&mut self, key: &SecretKey) -> Result<u64, Error> {
         let began = calendar::now();
         let released = self.release_listed(key).await?;
@@ -34,7 +34,10 @@ impl Office {
                 if failures.borrow().contains_key(&shard) {
                     return None;
                 }
-                let closed = Desk::without_deadline(&mut office).close(Authority { account, id, key }).await;
+                let closed = match hold.record.is_lien() {
+                    true => office.repay(account, hold.record, key).await,
+                    false => Desk::without_deadline(&mut office).close(Authority { account, id, key }).await,
+                };
                 closed.map_err(|why| failures.borrow_mut().insert(shard, why)).ok()?.then_some(office.token)
             });
             for seen in stream::iter(closing).buffer_unordered(AT_ONCE).collect::<Vec<_>>().await.iter().flatten() {

@@ -12,6 +12,8 @@ pub const MAX_HOLDS_OF_A_CARD: usize = 8;
 pub const MAX_CARD_HOLD: Duration = Duration::from_secs(48 * 3600);
 /// What each authorization locks until it is closed. It takes the room of at most so many accounts, which cost a unit each.
 pub const DEPOSIT: Amount = Amount(5);
+/// D9: so archives list liens among the holds that are overdue.
+const LIEN_UNTIL: Time = Time(1_000_000);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Authorization {
@@ -68,6 +70,29 @@ impl Authorization {
         AuthorizationKind::of(self.reserve, self.payees.is_some())
     }
 
+    /// D9: a hold that may reserve more than its account has, and that anyone may pay to the creditor, which is its key.
+    /// Only an export makes one. It is its own card, as nothing else can be, and is overdue from the start.
+    pub fn lien(id: OperationId, creditor: Address, limit: Amount) -> Self {
+        let (key, payees, total, used) = (creditor.0, Self::bind(&[creditor]), Amount::ZERO, Amount::ZERO);
+        Self {
+            id,
+            key,
+            payees,
+            limit,
+            period_s: 0,
+            until: LIEN_UNTIL,
+            reserve: true,
+            card: Some(id),
+            total,
+            period: 0,
+            used,
+        }
+    }
+
+    pub fn is_lien(&self) -> bool {
+        self.until == LIEN_UNTIL && self.card == Some(self.id)
+    }
+
     /// P10: what is stored of a list of payees. None if it is empty.
     pub fn bind(payees: &[Address]) -> Option<Hash> {
         (!payees.is_empty()).then(|| Hash::of(Domain::Payees, payees))
@@ -89,9 +114,16 @@ impl Authorization {
         records.iter().map(|it| u128::from(DEPOSIT.0) + u128::from(reserved(it))).sum()
     }
 
-    /// P14: what an account with these records can spend. None if they lock more than it has, as no true state does.
+    /// The part of that which the balance always covers: all but what liens reserve.
+    pub fn covered(records: &[Self]) -> u128 {
+        let liens = records.iter().filter(|it| it.is_lien());
+        Self::locked(records) - liens.map(|it| u128::from(it.limit.0.saturating_sub(it.total.0))).sum::<u128>()
+    }
+
+    /// P14: what an account with these records can spend. None if it does not cover them, as every true state does.
     pub fn available(balance: Amount, records: &[Self]) -> Option<Amount> {
-        balance.checked_sub(Amount(Self::locked(records).try_into().ok()?))
+        let balance = u128::from(balance.0);
+        (balance >= Self::covered(records)).then(|| Amount(balance.saturating_sub(Self::locked(records)) as u64))
     }
 
     /// P15: what a page holds of one account's records, which are in the order in which they were made.

@@ -55,3 +55,16 @@ export function availableOf(balance: bigint, records: Authorization[]): bigint {
   const locked = ({ reserve, limit, total }: Authorization) => DEPOSIT + (reserve ? atLeastZero(limit - total) : 0n);
   return atLeastZero(records.reduce((left, record) => left - locked(record), balance));
 }
+
+/** D9: a hold that a recovery has made, and that anyone may pay to its key. */
+export const isLien = ({ id, card }: Pick<Authorization, "id" | "card">): boolean => card === id;
+
+/** Deposits and other holds come first. The last repayment frees the lien's own deposit. */
+export function repayableOf(lien: Authorization, balance: bigint, records: Authorization[]): bigint {
+  const free = availableOf(
+    balance,
+    records.map((it) => ({ ...it, reserve: it.reserve && !isLien(it) })),
+  );
+  const owed = lien.limit - lien.total;
+  return owed <= free + DEPOSIT ? owed : free;
+}

@@ -16,7 +16,7 @@ use archive::Archive;
 use clap::builder::NonEmptyStringValueParser;
 use client::ErrorCode;
 use office::{Authority, Collected, Error, Office, Refunded};
-use protocol::{Amount, OperationId, Reference, TransferId};
+use protocol::{Address, Amount, OperationId, Reference, SecretKey, TransferId};
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -119,6 +119,19 @@ impl<'a> Desk<'a> {
         self.terminal.result(json, text);
         Ok(code)
     }
+}
+
+/// D9, after a debit that is paid. Nothing here may change that outcome.
+pub fn repay_liens(gate: &Gate, database: &DatabaseArg, payees: Vec<Address>, key: &SecretKey) {
+    let Some(token) = gate.token().ok().filter(|_| !gate.genesis().is_first()) else { return };
+    let location = database.clone().location(&gate.network);
+    let (archive, network) = (Archive::new(location, gate.network.genesis().clone()), gate.genesis().network);
+    let seen = gate.connected(async |client| {
+        let mut office = Office { client, archive, trusts_archive: false, network, patience: gate.patience, token };
+        office.repay_liens(payees, key).await;
+        office.token
+    });
+    drop(seen.and_then(|seen| gate.remember(&seen, &gate.genesis().directory)));
 }
 
 /// Charge a mandate or a hold for taps that were priced afterwards

@@ -7,9 +7,9 @@ use crate::saving::{parse, write_whole};
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Context, Error, Result, ensure};
 use archive::calendar;
-use fleet::DebtKind::{CreditSpent, CreditWithoutDebit};
-use office::payout::{Funding, Line, Loss, Payout, Plan, SetOff};
-use protocol::{Credit, Genesis, OperationId, Time};
+use fleet::DebtKind::CreditWithoutDebit;
+use office::payout::{Funding, Line, Loss, Payout, Plan};
+use protocol::{Genesis, OperationId, Time};
 use serde_json::json;
 use std::cell::Cell;
 use std::fs::{self, File};
@@ -154,16 +154,9 @@ fn run(args: Run, terminal: &Terminal) -> Result<Code> {
             .result(json!({ "outcome": outcome, "lines": count, "paid": paid.get(), "unpaid_lines": unpaid }), text);
         Ok(code)
     };
-    let (loss, set_off) = (loss(&desk.gate.network)?, set_off(&desk.gate.network, &payout, &plan)?);
-    for (number, repayments) in &set_off.lines {
-        terminal.warn(format!(
-            "the payee of line {number} had spent that much before the recovery, and owes it to {}. So that account is paid \
-             instead, unless it has been repaid",
-            repayments[0].payee
-        ));
-    }
+    let loss = loss(&desk.gate.network)?;
     desk.run(
-        async |office| match (office.run_payout_with(&set_off, &payout, &plan, &key, progress).await, loss) {
+        async |office| match (office.run_payout(&payout, &plan, &key, progress).await, loss) {
             (Err(why), Some(loss)) => loss.resolve(why, &payout, &plan),
             (ended, _) => ended,
         },
@@ -173,29 +166,13 @@ fn run(args: Run, terminal: &Terminal) -> Result<Code> {
 
 fn loss(network: &fleet::Network) -> Result<Option<Loss>> {
     Ok(network.cut()?.zip(network.claims()?).map(|(cut, claims)| {
-        let kept = claims.debts.iter().filter(|it| matches!(it.kind, CreditWithoutDebit | CreditSpent));
+        let kept = claims.debts.iter().filter(|it| it.kind == CreditWithoutDebit);
         Loss {
             network: cut.genesis.network,
             heights: cut.shards.iter().map(|end| end.height).collect(),
             kept: kept.filter_map(|it| Some((it.payee?, it.amount))).collect(),
         }
     }))
-}
-
-fn set_off(network: &fleet::Network, payout: &Payout, plan: &Plan) -> Result<SetOff> {
-    let Some(fleet::Claims { bearer: Some(bearer), debts, .. }) = network.claims()? else {
-        return Ok(SetOff::default());
-    };
-    let may_be_ours =
-        |it: &fleet::Debt| it.kind == CreditSpent && it.authorization.is_none_or(|id| plan.holds.contains(&id));
-    // By their lines in debts.csv.
-    let spent = (2..).zip(debts).filter(|(_, it)| may_be_ours(it)).filter_map(|(line, it): (u64, _)| {
-        Some((
-            Credit { payee: it.payee?, amount: it.amount },
-            format!("debt {line}").parse().expect("it is short enough"),
-        ))
-    });
-    Ok(SetOff::new((payout, plan), network.genesis().network, bearer, spent))
 }
 
 fn read(path: &Path, genesis: &Genesis) -> Result<Payout> {

@@ -102,7 +102,12 @@ fn send(order: Order, authorization: Option<OperationId>, close: bool, terminal:
     let debit = Debit { authorization, expected: order.expected, close, legs };
     let ((account, key), nonce) = (order.party.open(gate.genesis())?, nonce(&reference, order.sending.allow_duplicate));
     let operation = client::new_operation(gate.genesis().network, account, key.public(), debit.into());
-    order.sending.send_signed(AccountOperation { nonce, ..operation }.sign(&key).into(), &gate, terminal)
+    let payees = operation.paying_legs().map(|leg| leg.payee).collect();
+    let code = order.sending.send_signed(AccountOperation { nonce, ..operation }.sign(&key).into(), &gate, terminal)?;
+    if code == Code::Done {
+        crate::jobs::repay_liens(&gate, &order.sending.database, payees, &key);
+    }
+    Ok(code)
 }
 
 pub fn close(args: CloseArgs, terminal: &Terminal) -> Result<Code> {

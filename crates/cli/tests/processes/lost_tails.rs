@@ -338,9 +338,9 @@ fn what_was_collected_or_captured_and_then_spent_before_its_debit_was_lost_reach
         assert!(debts(&rig, "last").contains(&format!("credit-spent 1200 {} {}", payee.address(), TREASURY.address())));
         run(&rig, &format!("{job} --dir new"), 0);
         let got = balance(payee).as_u64().unwrap() + 700;
-        protocol::fixtures::expected_failure("K7", "has got 2400", || assert!(got == 1200, "{payee} has got {got}"));
+        assert_eq!(got, 1200, "{payee}");
     }
-    assert_eq!([rider, guest].map(balance), [8_800; 2]);
+    assert_eq!([rider, guest, TREASURY].map(balance), [8_800, 8_800, 10_000]);
 }
 
 #[test]
@@ -364,7 +364,7 @@ fn a_wage_that_was_spent_before_its_debit_was_lost_is_not_paid_again_by_the_libr
     let (genesis, database) = (new.genesis(), archive::Location::Sqlite(rig.shell.path("new/archive.sqlite")));
     let payout = office::payout::Payout::read(wages.as_bytes(), |_| Ok(worker.address())).unwrap();
     let plan = serde_json::from_str(&rig.shell.read("plan")).unwrap();
-    rig.block_on(async {
+    let left = rig.block_on(async {
         let options = client::Options { busy_patience: DEADLINE, stalled_patience: DEADLINE, ..Default::default() };
         let client = client::Client::new(genesis, new.access_key().unwrap(), options);
         let (archive, network) = (archive::Archive::new(database, genesis.clone()), genesis.network);
@@ -377,9 +377,70 @@ fn a_wage_that_was_spent_before_its_debit_was_lost_is_not_paid_again_by_the_libr
             token: Default::default(),
         };
         assert!(office.run_payout(&payout, &plan, &boss.key(), drop).await.unwrap().is_empty());
+        office.client.balance(worker.address(), &mut office.token, DEADLINE).await.unwrap().balance()
     });
-    let got = run(&rig, &format!("balance {worker} --dir new"), 0)["balance"].as_u64().unwrap() + 700;
-    protocol::fixtures::expected_failure("K7", "has got 2400", || assert!(got == 1200, "{worker} has got {got}"));
+    assert_eq!(left.0 + 700, 1200);
+}
+
+#[test]
+fn a_spent_wage_whose_hold_was_lost_is_paid_anew_and_only_the_bearer_can_have_it() {
+    let rig = Rig::start(2);
+    let ([boss, stranger], [worker, savings]) = (wallets(&rig, 0, 0), wallets(&rig, 1, WALLETS));
+    let [lagging, _other] = [0, 1].map(|shard| share(&rig, DATABASE, shard, 2));
+    run(&rig, &format!("hold --signer {stranger} --key {} --amount 5000 --valid-for 1h", stranger.address()), 0);
+    await_archive(&rig, DATABASE, &BOTH);
+    drop(lagging);
+    rig.shell.write("wages.csv", &format!("{worker},1200,wage\n"));
+    let (job, _live) =
+        (format!("wages.csv --signer {boss} --plan plan"), Service::start(&rig, "archive --database live.sqlite"));
+    await_archive(&rig, "live.sqlite", &BOTH);
+    let spend = format!("pay --from {worker} --to {savings} --allow-duplicate --amount");
+    for line in
+        [format!("payout prepare {job} --database live.sqlite"), format!("payout run {job}"), format!("{spend} 1200")]
+    {
+        run(&rig, &line, 0);
+    }
+    await_archive(&rig, DATABASE, &BOTH[1..]);
+    export(&rig, &format!("last {ARCHIVE}"));
+
+    let _new = open_anew(&rig, "last", "new");
+    let anew = |line: &str, code| run(&rig, &format!("{line} --dir new"), code);
+    assert_eq!(anew(&format!("payout run {job}"), 3)["unpaid_lines"], serde_json::json!([1]));
+    let lien = anew(&format!("authorizations {worker}"), 0)["authorizations"][0]["id"].as_str().unwrap().to_owned();
+    anew(&format!("close {lien} --signer {worker}"), 3);
+    for (part, released) in [(700, 0), (500, 1)] {
+        anew(&format!("pay --from {boss} --to {worker} --amount {part}"), 0);
+        anew(&format!("{spend} 1"), 3);
+        assert_eq!(anew("holds release", 0)["released"], released);
+    }
+    let balance = |account| anew(&format!("balance {account}"), 0)["balance"].clone();
+    assert_eq!([boss, worker, savings, TREASURY].map(balance), [8_800, 0, 1_200, 10_000]);
+    rig.shell.run("audit --dir new", 0);
+    anew(&format!("history {worker}"), 0);
+    rig.shell.run("export next --dir new --archive new/archive.sqlite", 0);
+    assert_eq!([worker, TREASURY].map(balances(&rig, "next")), [0, 10_000]);
+}
+
+#[test]
+fn a_payee_with_sixteen_records_gets_a_spent_credit_once() {
+    let rig = Rig::start(2);
+    let ([guest], [hotel, savings]) = (wallets(&rig, 0, 0), wallets(&rig, 1, WALLETS));
+    let [lagging, _other] = [0, 1].map(|shard| share(&rig, DATABASE, shard, 2));
+    let hold = id_of(&rig, &format!("hold --signer {guest} --key {} --amount 1200 --valid-for 1h", guest.address()));
+    let capture = format!("capture {hold} --account {guest} --signer {guest} --to {hotel}=1200");
+    await_archive(&rig, DATABASE, &BOTH);
+    drop(lagging);
+    let cards = (1..=16).map(|limit| format!("card issue --owner {hotel} --key {} --limit {limit}", guest.address()));
+    for line in [capture.clone(), format!("pay --from {hotel} --to {savings} --amount 700")].into_iter().chain(cards) {
+        run(&rig, &line, 0);
+    }
+    await_archive(&rig, DATABASE, &BOTH[1..]);
+    export(&rig, &format!("last {ARCHIVE}"));
+
+    let _new = open_anew(&rig, "last", "new");
+    run(&rig, &format!("{capture} --dir new"), 0);
+    let got = run(&rig, &format!("balance {hotel} --dir new"), 0)["balance"].as_u64().unwrap() + 700;
+    protocol::fixtures::expected_failure("K7", "has got 2400", || assert!(got == 1200, "{hotel} has got {got}"));
 }
 
 #[test]

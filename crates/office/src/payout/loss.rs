@@ -10,7 +10,7 @@ pub struct Loss {
     pub network: NetworkId,
     /// Of each shard's last counted block, from shard 0 on.
     pub heights: Vec<Height>,
-    /// The credits that their payees have kept, though their debits were lost.
+    /// The credits that their payees have kept for good, though their debits were lost.
     pub kept: Vec<(Address, Amount)>,
 }
 

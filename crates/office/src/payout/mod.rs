@@ -4,12 +4,10 @@ mod lines;
 mod loss;
 mod prepare;
 mod run;
-mod set_off;
 
 pub use lines::{Line, Payout};
 pub use loss::Loss;
 pub use prepare::Funding;
-pub use set_off::SetOff;
 
 use protocol::{Address, Hash, Height, NetworkId, OperationId, Reference, ShardId};
 

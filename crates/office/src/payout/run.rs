@@ -1,7 +1,7 @@
 //! Paying a payout's lines from its holds.
 
 use super::lines::sum;
-use super::{Line, Payout, Plan, SetOff, reference_of};
+use super::{Line, Payout, Plan, reference_of};
 use crate::desk::Desk;
 use crate::{Authority, Error, Office};
 use futures_util::future::join_all;
@@ -17,27 +17,17 @@ impl Office {
         key: &SecretKey,
         progress: impl Fn(usize),
     ) -> Result<Vec<&'a Line>, Error> {
-        self.run_payout_with(&SetOff::default(), payout, plan, key, progress).await
-    }
-
-    /// The same after a recovery, where some payees may have had their money already.
-    pub async fn run_payout_with<'a>(
-        &mut self,
-        set_off: &SetOff,
-        payout: &'a Payout,
-        plan: &Plan,
-        key: &SecretKey,
-        progress: impl Fn(usize),
-    ) -> Result<Vec<&'a Line>, Error> {
         if !plan.is_for(payout) {
             return Err(Error::Edited);
         }
         let mut offices = vec![self.clone(); plan.holds.len()];
         let holds = plan.holds.iter().map(|&id| Authority { account: plan.account, id, key });
         let parts = offices.iter_mut().zip(holds).zip(payout.parts());
-        let ended =
-            join_all(parts.map(|((office, hold), lines)| office.run_part(hold, lines, set_off, &progress))).await;
+        let ended = join_all(parts.map(|((office, hold), lines)| office.run_part(hold, lines, &progress))).await;
         offices.iter().for_each(|office| self.token.merge(&office.token));
+        if plan.blocks_in(self.network).is_empty() {
+            self.repay_liens(payout.lines().iter().map(|line| line.leg.payee), key).await;
+        }
         let (mut unpaid, mut unknown, mut cause) = (Vec::new(), Vec::new(), None);
         for (ended, lines) in ended.into_iter().zip(payout.parts()) {
             match ended {
@@ -90,7 +80,6 @@ impl Office {
         &mut self,
         hold: Authority<'_>,
         lines: &'a [Line],
-        set_off: &SetOff,
         progress: &impl Fn(usize),
     ) -> Result<&'a [Line], Error> {
         let (mut desk, mut left, mut total) = (Desk::without_deadline(self), lines, Amount::ZERO);
@@ -100,7 +89,8 @@ impl Office {
             (*left, *total) = (&left[paid.len()..], Amount(total.0 + sum(paid).0));
             progress(paid.len());
         };
-        let debit = |desk: &Desk, left: &[Line], total, legs, since| {
+        let debit = |desk: &Desk, left: &[Line], total, since| {
+            let legs = left.iter().take(MAX_LEGS).map(|line| line.leg.clone()).collect();
             let debit = desk.debit_of(hold, total, left.len() <= MAX_LEGS, legs);
             match u16::try_from((lines.len() - left.len()) / MAX_LEGS) {
                 Ok(number) if number < Serial::PROBE => desk.numbered(debit, number, since),
@@ -118,8 +108,7 @@ impl Office {
             }
             if !standing.is_open && !left.is_empty() {
                 // M10: its total is the archive's word. The ledger says whether the next debit was ever paid.
-                let legs = next_of(left).iter().map(|line| line.leg.clone()).collect();
-                match desk.swap(debit(&desk, left, total, legs, Time(0)), hold.key).await {
+                match desk.swap(debit(&desk, left, total, Time(0)), hold.key).await {
                     Err(Error::Denied(Denial::Repeated)) => return Err(Error::hidden("a debit of this payout")),
                     Ok(false) if desk.read(hold.account).await?.find(hold.id).is_none() => break,
                     ended => ended?,
@@ -127,8 +116,7 @@ impl Office {
                 continue;
             }
             while !left.is_empty() {
-                let legs = set_off.legs_of(next_of(left), &mut desk).await?;
-                match desk.swap(debit(&desk, left, total, legs, Time::NEVER), hold.key).await {
+                match desk.swap(debit(&desk, left, total, Time::NEVER), hold.key).await {
                     Ok(true) => advance(&mut left, &mut total),
                     Ok(false) | Err(Error::Denied(Denial::Repeated)) => break,
                     Err(why) => return Err(why),

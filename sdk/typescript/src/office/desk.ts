@@ -4,7 +4,7 @@
 import { type Address, parseAddress } from "../account.js";
 import type { Paging } from "../archive/index.js";
 import type { ArchivedTransfer, Page } from "../archive/shapes.js";
-import { type Authorization, remainingOf } from "../authorization.js";
+import { type Authorization, isLien, remainingOf, repayableOf } from "../authorization.js";
 import type { Balance } from "../balance.js";
 import type { Hex } from "../borsh.js";
 import type { Client } from "../client.js";
@@ -68,9 +68,10 @@ export interface Standing extends Authorization {
   spendable: bigint;
 }
 
-/** Any key may learn what became of one that is closed. */
-export function requireKey({ id, key, isOpen }: Standing, { signer }: Pick<Authority, "signer">): void {
-  if (isOpen && key !== signer.address) throw new Stopped("wrong-key", `the authorization ${id} is another key's`);
+/** Any key may learn what became of one that is closed, and repay a lien. */
+export function requireKey({ id, key, card, isOpen }: Standing, { signer }: Pick<Authority, "signer">): void {
+  if (isOpen && !isLien({ id, card }) && key !== signer.address)
+    throw new Stopped("wrong-key", `the authorization ${id} is another key's`);
 }
 
 /** M10. */
@@ -143,8 +144,10 @@ export class Desk {
     const [{ account }, id] = [under, parseId(under.authorization)];
     // Each of two readings may be older than the authorization: that before the barrier, and that before the archive's word.
     for (const isAfterBarrier of [false, true, true]) {
-      const { authorizations, available, time } = await this.read(account);
+      const { authorizations, available, balance, time } = await this.read(account);
       const record = authorizations.find((it) => it.id === id);
+      if (record && isLien(record))
+        return { ...record, isOpen: true, spendable: repayableOf(record, balance, authorizations) };
       if (record) {
         const funds = time > record.until ? 0n : available;
         const remaining = remainingOf(record, time);

@@ -1,7 +1,7 @@
 // A back office's jobs: P13, and P16 to P18 of docs/payments.md.
 
 import { type Address, bucketOf } from "../account.js";
-import { atLeastZero } from "../authorization.js";
+import { atLeastZero, isLien } from "../authorization.js";
 import { forEachAtOnce } from "../batch.js";
 import type { Client } from "../client.js";
 import { routeOf } from "../directory.js";
@@ -93,7 +93,7 @@ export class Office {
 
   /**
    * P13: closes the holds that are overdue, and says how many. A shard that is down fails it, as does an archive that is
-   * behind, once all the other holds are closed.
+   * behind, once all the other holds are closed. It repays liens as far as it can (D9).
    */
   async releaseHolds(): Promise<number> {
     const [{ client, patience }, began] = [this.#desk, Date.now()];
@@ -110,10 +110,13 @@ export class Office {
     let [released, cursor]: [number, string | null] = [0, null];
     do {
       const page = await client.archive.overdueHolds({ ...patience, cursor, limit: 1000 });
-      await forEachAtOnce(page.items, { concurrency: 16 }, async ({ account, id }) => {
+      await forEachAtOnce(page.items, { concurrency: 16 }, async ({ account, id, card, key, limit }) => {
         const { shard } = routeOf(directory, bucketOf(account));
         if (failures.has(shard)) return;
-        const closing = this.#desk.close({ account, authorization: id, signer });
+        const hold = { account, authorization: id, signer };
+        const closing = isLien({ id, card })
+          ? this.collect(hold, { to: key, owed: limit }).then((it) => it.debited > 0n && it.outstanding === 0n)
+          : this.#desk.close(hold);
         if (await closing.catch((error) => void failures.set(shard, error))) released += 1;
       });
       cursor = page.next;
