@@ -143,8 +143,7 @@ test("a look-up demands all that an earlier one has shown, also after a reload",
     return token;
   };
   const first = await tokenSent();
-  await eventually("the token follows the look-ups", async () => {
-    await page.reload();
-    return (await tokenSent()) !== first;
-  });
+  await eventually("a look-up has shown a later block", async () => (await tokenSent()) !== first);
+  await page.reload();
+  assert.notEqual(await tokenSent(), first);
 });

@@ -203,11 +203,14 @@ fn a_busy_account_is_checked_without_waiting_for_the_next_write_and_no_loss_pass
             shop.books.catch_up(&shop.world, SHARDS);
         }
         shop.world.pay(shop.wallet, WALLETS, 4, "");
-        database.execute_batch(&format!("{AS_4EB78BFE_WROTE_IT}; {harm}")).unwrap();
         if harm.is_empty() {
-            assert_eq!(shop.history(9).map(|it| it.len()), Ok(8));
+            for rows in ["", AS_4EB78BFE_WROTE_IT] {
+                database.execute_batch(rows).unwrap();
+                assert_eq!(shop.history(9).map(|it| it.len()), Ok(8));
+            }
             continue;
         }
+        database.execute_batch(&format!("{AS_4EB78BFE_WROTE_IT}; {harm}")).unwrap();
         assert!(matches!(shop.history(9), Err(Error::Behind { .. })), "{harm}");
         shop.books.catch_up(&shop.world, SHARDS);
         assert!(matches!(shop.history(9), Err(Error::Damaged(_))), "{harm}");

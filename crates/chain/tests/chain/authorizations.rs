@@ -319,6 +319,19 @@ fn a_limit_starts_again_with_each_period() {
 }
 
 #[test]
+fn clocks_that_jump_ahead_and_back_free_no_further_limit() {
+    let mut a = open(A);
+    let id = a.authorize(RIDER, Authorize { period_s: DAY as u32, until: Time::NEVER, ..card(100) });
+    for time in [START, seconds(2 * DAY), seconds(1)] {
+        a.commit_at(time, []);
+        a.run(CARD, debit(id, &[(BUS, 100)]));
+    }
+    let spent = a.rider().records.own[0].total.0;
+    assert!((100..=300).contains(&spent));
+    fixtures::expected_failure("K30", "in one day", || assert!(spent == 100, "it has spent {spent} in one day"));
+}
+
+#[test]
 fn clocks_that_are_ten_years_ahead_for_an_hour_delete_nothing() {
     let (mut a, ahead) = (open(A), seconds(3650 * DAY));
     let daily = |until| Authorize { period_s: DAY as u32, until, ..card(100) };

@@ -1,8 +1,8 @@
 //! G3, G4: ordinary work on hosts retires no key.
 
-use crate::network::{A, GOV, Network, Setting, secs, standby};
+use crate::network::{A, B, GOV, Network, Setting, secs, standby};
 use protocol::wire::PeerMessage;
-use protocol::{Action, Policy, PublicKey, Rules, SEATS};
+use protocol::{Action, Policy, PublicKey, Rules, SEATS, fixtures};
 
 fn causes(network: &Network) -> Vec<&'static str> {
     network.state().decisions().map(|decision| decision.cause.word()).collect()
@@ -110,4 +110,18 @@ fn many_standbys_are_listed_all_or_none() {
     assert_eq!(plan(vec![1, 0]), Err(KeyTaken(standby(0).1.key)));
     assert_eq!(plan(vec![1, 2, 1]), Err(KeyTaken(standby(1).1.key)));
     assert_eq!(plan(vec![]), Err(NothingToDo));
+}
+
+#[test]
+fn a_dead_validator_is_replaced_while_another_shard_is_stalled() {
+    let mut network = Network::start(Setting::paused(2, 1));
+    network.is_quiet = true;
+    let (stalled, dead) = (network.committee(A).keys(), network.committee(B).keys()[3]);
+    network.kill([stalled[0], stalled[1], stalled[2], dead]);
+    let decision = network.order(Action::Replace { validator: dead, standby: None });
+    network.wait(secs(60));
+    let is_done = network.state().is_done(decision);
+    fixtures::expected_failure("K67", "it still sits", || assert!(is_done, "it still sits"));
+    network.boot([stalled[0], stalled[1], stalled[2]]);
+    network.see_through(decision);
 }

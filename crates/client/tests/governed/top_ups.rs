@@ -2,7 +2,7 @@
 
 use crate::gate::{MERCHANTS, RIDERS, address};
 use crate::moves::{cut_stream, move_account};
-use crate::network::{A, B, C, Network, Setting, secs};
+use crate::network::{A, B, C, GOV, Network, Setting, secs};
 use protocol::wire::{PeerMessage, Refusal, Reply};
 use protocol::{AccessRole, Action, Amount, Outcome, Roles, Transfer, fixtures};
 use ridgeline_client::{Done, Operation, Subject, Unknown};
@@ -97,6 +97,24 @@ fn a_key_that_only_pays_waits_for_a_top_up_that_follows_its_rider() {
     network.wait_until_settled();
     assert!(is_released(&mut network, rider));
     assert!(matches!(pay(&mut network, rider, RIDERS.start, 250), Outcome::Paid(_)));
+}
+
+/// The treasury's shard is cut off from governance, so the move does not settle.
+#[test]
+fn a_key_that_only_pays_does_not_wait_for_a_move_to_settle() {
+    let mut network = Network::start(Setting::paused(3, 0));
+    crate::roles::set(&mut network, Roles::NONE);
+    let rider = top_up(&mut network);
+    network.meddle(|_, _, _| true);
+    let has_landed = |it: &Network, shard| it.foremost(shard).chain().balance(&address(rider)) == Some(Amount(1000));
+    network.until("the credit has landed", |network| has_landed(network, B));
+    cut_stream(&mut network, A, GOV);
+    let decision = network.order(move_account(rider, C));
+    network.see_through(decision);
+    network.wait(secs(5));
+    assert!(has_landed(&network, C) && !network.state().has_settled());
+    let is_sent = is_released(&mut network, rider);
+    fixtures::expected_failure("K58", "the fare waits", || assert!(is_sent, "the fare waits"));
 }
 
 #[test]
