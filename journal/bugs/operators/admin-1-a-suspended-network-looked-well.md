@@ -9,3 +9,5 @@
 **Cost.** `ShardRefusesTransfers` pages during a planned suspension too.
 
 **Test.** `a_suspended_network_is_not_well_…` in `processes/interrupted.rs`.
+
+**It fails without the fix.** A review took the suspension out of `refuses_transfers`, and `status` said `well`.

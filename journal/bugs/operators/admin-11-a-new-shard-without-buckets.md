@@ -9,3 +9,5 @@
 **Cost.** Under rules 5, run `admin rebalance` afterwards.
 
 **Test.** `a_shard_that_is_added_while_its_donor_stands_still_…` in `processes/interrupted.rs`.
+
+**It fails without the fix.** A review took out the wait for a silent donor, and the decision was done without the shard's share.

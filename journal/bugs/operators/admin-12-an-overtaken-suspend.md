@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `a_suspension_that_a_reopening_overtakes_is_not_called_done` in `processes/interrupted.rs`.
+
+**It fails without the fix.** A review took out that check, and the command said `done`.

@@ -9,3 +9,5 @@
 **Cost.** The age of such an order is a lower bound.
 
 **Test.** `a_stuck_order_keeps_its_age_when_its_decision_is_no_longer_kept` in `processes/monitoring.rs`.
+
+**It fails without the fix.** A review took out the age of a decision that is no longer kept, and the metric was 0.

@@ -10,3 +10,5 @@
 **Cost.** An issuer cannot take a revocation back. It issues a new credential.
 
 **Test.** `a_credential_stays_revoked_when_its_issuer_is_put_back_from_a_backup` in `processes/credentials.rs`.
+
+**It fails without the fix.** A review took out the merging of lists, and the revoked gate got 200.

@@ -9,3 +9,5 @@
 **Cost.** Other events may now come before `ready`.
 
 **Test.** `up_starts_a_standby_though_its_validators_never_get_ready` in `processes/up.rs`.
+
+**It fails without the fix.** A review took out the second thread, and the standby was never started.

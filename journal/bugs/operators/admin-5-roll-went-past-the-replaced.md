@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `it_stops_at_a_validator_that_is_replaced_before_it_comes_back` in `processes/rolling.rs`.
+
+**It fails without the fix.** A review took out the stop, and a second validator was restarted.

@@ -9,3 +9,5 @@
 **Cost.** One synced write for each command.
 
 **Test.** `a_command_that_is_interrupted_before_its_answer_is_saved_and_can_be_finished` in `processes/interrupted.rs`.
+
+**It fails without the fix.** A review took the saved file away at the signal, and `submit` did not find it.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `validators_that_are_cut_off_from_their_peers_are_not_ready` in `cli/src/status/health.rs`, and a case in `alerts.test.yml`. The test beside it had two liars who claim to be a year behind leave the shard `well`. They now make it `two rounds`, as their silence would.
+
+**It fails without the fix.** A review took out the comparison with peers, and the shard was 7/7 and `well`. The alert's case was not tried.

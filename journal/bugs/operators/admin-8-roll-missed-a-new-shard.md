@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `a_shard_that_is_added_meanwhile_is_restarted_too` in `processes/rolling.rs`.
+
+**It fails without the fix.** A review took out the second reading, and only 15 were restarted.

@@ -9,3 +9,5 @@
 **Cost.** To remove all tokens, write `{}`.
 
 **Test.** `a_gateway_whose_token_file_has_gone_keeps_its_gates_and_is_not_ready` in `processes/tokens.rs`.
+
+**It fails without the fix.** A review took out the rule on a missing file, and the gateway stayed ready.

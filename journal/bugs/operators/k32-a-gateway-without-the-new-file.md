@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `tokens::a_check_names_…` and `credentials::a_check_names_…`, each with an expected failure, and the rehearsal in `deploy/check`.
+
+**A review checked that argument.** It holds for the commands, and for a file of tokens, which has no date. It does not show that no fix exists: a list could carry a signed expiry, so that an old copy would not look current.
+That costs an issuer that must sign again and again, and every gate when it does not. The promises are only for a gateway that can fetch the list or read the file, so this is a choice within them.

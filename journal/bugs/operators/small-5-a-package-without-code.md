@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** An expected failure in `sdk/typescript/test/pack.test.ts`.
+
+**A review checked that argument.** A fix exists: take `ignore-scripts` out of `.npmrc`, since the Makefile passes that flag itself. It costs that an `npm install` by hand runs dependencies' scripts, today only esbuild's.
+So this is a choice. No data is lost, and every guide gives a command that works.

@@ -9,3 +9,5 @@
 **Cost.** `revoke --from-file` reads the issuer's records twice.
 
 **Test.** `devices_that_were_sorted_above_their_heading_are_revoked_too` in `processes/saved_files.rs`.
+
+**It fails without the fix.** A review took out the issuer's names and ids, and only one device was revoked.

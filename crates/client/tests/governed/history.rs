@@ -813,17 +813,21 @@ fn a_liar_who_alone_has_a_base_cannot_fill_a_newcomers_disk() {
     wait_with_capacity(&mut network, capacity, 90);
     let before = backfilled(&network);
     assert!(before > 0 && before < capacity / 2, "{before} of {capacity} bytes are spent");
-    for _ in 0..3 {
-        network.kill([newcomer]);
-        network.boot([newcomer]);
-        wait_with_capacity(&mut network, capacity, 15);
-    }
-    assert_eq!(backfilled(&network), before);
+    let restart_thrice = |network: &mut Network| {
+        for _ in 0..3 {
+            network.kill([newcomer]);
+            network.boot([newcomer]);
+            wait_with_capacity(network, capacity, 15);
+        }
+        assert_eq!(backfilled(network), before);
+    };
+    restart_thrice(&mut network);
 
     // A seat that has failed does not wait for that base.
     network.kill([network.committee(A).keys()[6]]);
     wait_with_capacity(&mut network, capacity, 90);
     assert!(network.committee(A).keys().contains(&newcomer), "the replacement still waits");
+    restart_thrice(&mut network);
 }
 
 /// The newcomer sees just what it does in the test above, so there it may not turn the base down for its age.

@@ -1,0 +1,77 @@
+# A review of the tests and promises that changed since 4eb78bfe
+
+A test that is wrong may be replaced only by one as strict, which someone else checks. An independent review, by someone who wrote none of the changes, read every line that was removed from,
+changed in or put into a test of `4eb78bfe`, up to `@HEAD@`. That includes fixtures, the simulator's checks and faults, the test runner's settings, the Makefile, CI and `independent/`.
+It also read the changed assertions of newer tests. It judged by reading, and ran only the tests that it changed.
+
+No seed was changed, and no limit was raised. Renames, new numbers of versions, moved helpers and added assertions are not listed.
+
+## Less strict, and put back
+
+| Test | What it had lost | Now |
+|---|---|---|
+| The console's "a look-up demands all that an earlier one has shown…" | It reloaded until a token had been kept, so one that was kept only now and then would pass | It waits for a later block without reloading, and then allows one reload |
+| `a_liar_who_alone_has_a_base_cannot_fill_a_newcomers_disk` | Its restarts had become a standby's, so nothing showed that a seated validator remembers what it has spent | It restarts both |
+| `a_busy_account_is_checked_without_waiting_…` | Even its sound case ran only on rows as `4eb78bfe` wrote them | That case runs on both kinds |
+
+## Asks less, as the recorded cost of a fix
+
+| Test | Change | Judgement |
+|---|---|---|
+| `archive/salvage.rs`, and six in `retirements.rs` | The archive is given `--without` for every seat | They ask all that they did, but only after the operator's word. Without it, one dead or lying seat now holds up a gap (archive-x23). New tests hold the default. The guarantees lacked that limit, and have it now |
+| `a_liar_who_alone_has_a_base_…` | The seat must change hands only once the leaver has failed | One liar can now hold up a replacement that is not urgent (archive-x21). The guarantees lacked that too |
+| `two_keys_cannot_share_a_postgres_database_…` | It says `lose-history` once both databases are on one server | They no longer count as two (K11). Its check that nothing is dropped comes before that word, and its twin on SQLite has none |
+| `status`'s test of two liars who say that they are a year behind | `two rounds`, where it was `well` | They could do that by silence. The exit code is as before (admin-7) |
+
+## As strict
+
+| Test | Change | Why it holds |
+|---|---|---|
+| `a_gate_whose_clock_is_an_hour_ahead_gives_no_ride_away` | Moved to `client_gates.rs`, without the example gate | The old one left an early fare at a gate whose clock was right, which is sdk-3. Now the clock is wrong, at real validators. Both examples play "after a validator's TooEarly…". The one signature that it allows expired in 1970 |
+| Three tests of the Rust example gate, two of TypeScript's and one of the console's, on fares that nobody can settle | They run under rules 5, or with absences withheld | A proof would settle those fares. The table of cases has the same rides with rules 6 |
+| Four tests of a change of price | 5,000 for 5,001, and 4,750 for 5,000 | The sums are still exact, and the same after the second ride (gate-x2) |
+| `a_gate_that_is_refused_gives_no_ride_away_…` | The first rider is sent to staff | It pinned the advice that charged twice (gate-1) |
+| The two tests of a trusted gateway's "never executed" | No gateway is believed | Stricter (K14) |
+| `a_card_signs_once_for_a_ride_…` | It does not count what expired before the genesis | That can move no money |
+| `an_owed_hold_opens_nothing_…` | Half the time, and another account | Stricter |
+| `a_recovered_network_goes_on_with_an_old_plan_…` | Became `through_two_recoveries_…`, with exit code 6 for 3 | It has every old step, and pins each line's fate. Lines that were paid are `unknown`, as they must be |
+| The SDK's refund and payout through kills | The kill comes one request later | The first is now a probe. The refund is killed at both places |
+| The SDK's "a gateway that hides refunds gets one paid again…" | Replaced by seven | It pinned the bug (K13). What stays is an expected failure with the exact sum |
+| The test of a dead till's hold | Deleted | Refunds make no holds now. The race of two cards is still tested |
+| `damaged_false_and_ill_fitting_sources_…` | It takes the older states away before it expects the refusal | With them the export must succeed, which `lost_tails.rs` asks (ops-2) |
+| `a_payee_keeps_a_credit_whose_debit_the_archive_lacks_…` | The payee has 100, and not 0 | It pinned a loss (ops-8) |
+| `a_suspended_network_takes_no_new_payment_…` | `status` exits with 7, once the shard is current | It pinned admin-1 |
+| `the_runbook_takes_a_network_that_dies_…`, and `an_invalid_transfer_is_found_…` | A true signature for another network is `unknown` | `invalid` says that no money moved, which was false (gate-9) |
+| `only_the_latest_credits_are_kept_…` | It asks that of the token's text | The bound is the same, and the token itself keeps more (K19) |
+| `a_large_handover_goes_in_bounded_slices_…` | The old owner must refuse reads only after the last batch | Rules 6 serve meanwhile. `rules_5_still_send_all_…` keeps the old moment, and it now restores both sides at each step |
+| The simulator's books and the lab's checker | They model batches | The old path stays for rules 4 and 5, and every parcel is still compared. New faults are drawn only from seed 200,000,000 on |
+| `control_a_bad_sector_in_the_newest_batch_…` | A refusal is asked only where the end mark cannot vouch | A new test asks that the newest vote comes back in the other cases (disks-7) |
+| `a_very_old_base_that_is_the_last_is_copied_though_…` | It gives room before it asks for the copy | It was an expected failure. It now asks that no holder leaves meanwhile |
+| `a_file_that_another_program_has_written_to_…` | It rewrites rows, and makes no index | An index is no damage now (K24), and has its own test |
+| Four counts of the table `ids` | They allow for its second entries | Still exact, and the flips cover the new entries |
+| `tables_are_read_as_they_are_saved` | `# old, gone` for `# old, 7` | The old line is now a case of `no_row_is_dropped_in_silence` (K28) |
+| The fixture of the last release's link | Version 5 for 4 | `hello.rs` still has version 4 refused |
+| Tests of roles, operators and short musters | Only assertions and tests were added | |
+| The console's "another gateway has no buttons…" | It stops its gateway | No assertion changed |
+| The lab's floods; the bounds of 90% and 130 ms | They share the machine again, and the bounds are back | Stricter |
+| `independent/`: `forgers.py` | It reads the decisions up to five times | Only a reading that fails is repeated. The wait for the replacement is the same |
+| `independent/`: `rides-in-doubt`, `driver.py` | It waits 2.5 s for a new token; a run that is cut off fetches the committees | Two seconds are promised. Such a run still fails |
+| `independent/`: the `exported-…` stories repeat a refused export (K76) | This is older, and had no review | Only that one refusal is repeated, and `exported-in-a-move` requires it, and then the exact balances |
+
+**Not covered.** The simulator's and the lab's clients send no nonce that runs once, so no seed tries M10 beside liars or faults.
+
+## Promises
+
+The numbers are those of [the list of promises](../../../independent/promises-list.md).
+
+| Promise | Change in the documents | Judgement |
+|---|---|---|
+| P44: safety needs nothing of clocks | It was narrowed to agreement and balances | **Weaker, and put back.** What breaks it is now a known issue, [K30](../clocks/K30-a-jump-frees-a-limit.md) |
+| P125: Python refuses keys from 10 s after they left | 15 s after governance has heard | **Weaker, and left so.** The code has not changed, and the guarantees gave that figure already. It takes stolen keys (K29) |
+| P111: a refused gate honours nothing | A fare that was refused as too dear is honoured for cheaper rides | **Weaker for the operator,** as the cost of tills-2 and taps-x1: else a rider is shut out, or loses what was paid. Each ride counts toward the 1,000, and at the refused price the promise holds |
+| A barrier opens for a receipt at this ride's price | Receipts add up to the price | As strong: no ride is cheaper, and no rider pays more |
+| P107: refunds | They need rules 6, and `--trust-archive` beyond the ledger's memory | **Less available,** as the cost of K3 and K13. A network with rules 5 can refund nothing until `admin upgrade`. The changelog says so |
+| A trusted gateway's "never executed" settles a fare | Only five validators' does | Safer, and less available: there is none under rules 5, or beyond the tombstones |
+| P120: an export has exactly the verified balances of its cut | It may count a block that had not become final | The cost of depots-1, where final fares were lost. The limit is stated |
+| P96: overload | A low `shard_rate` misses it | The promise stands, and that is a known issue with an expected failure |
+| P23: riders notice nothing while governance is down | The runbook names two exceptions | The guarantees had both |
