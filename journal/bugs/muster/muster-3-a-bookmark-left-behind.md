@@ -28,3 +28,5 @@ To notice in time it would have to ask five peers before every signature, and a 
 
 **Tests.** `validator/tests/sieges/moved.rs`. Without the fix, `three_that_fall_back_are_stopped_by_their_rejoins` spends the money twice.
 The old expected failure is its first test. The stage now lets the arrival through before it separates the validators.
+
+**What stays.** Five that fall back together answer each other's roll calls. `five_that_fall_back_together_spend_no_money_twice` is the expected failure.

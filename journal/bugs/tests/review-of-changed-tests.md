@@ -1,10 +1,10 @@
 # A review of the tests and promises that changed since 4eb78bfe
 
 A test that is wrong may be replaced only by one as strict, which someone else checks. An independent review, by someone who wrote none of the changes, read every line that was removed from,
-changed in or put into a test of `4eb78bfe`, up to `@HEAD@`. That includes fixtures, the simulator's checks and faults, the test runner's settings, the Makefile, CI and `independent/`.
+changed in or put into a test of `4eb78bfe`, up to `d633e678`. That includes fixtures, the simulator's checks and faults, the test runner's settings, the Makefile, CI and `independent/`.
 It also read the changed assertions of newer tests. It judged by reading, and ran only the tests that it changed.
 
-No seed was changed, and no limit was raised. Renames, new numbers of versions, moved helpers and added assertions are not listed.
+No seed was changed. Renames, new numbers of versions, moved helpers and added assertions are not listed.
 
 ## Less strict, and put back
 
@@ -21,6 +21,8 @@ No seed was changed, and no limit was raised. Renames, new numbers of versions, 
 | `archive/salvage.rs`, and six in `retirements.rs` | The archive is given `--without` for every seat | They ask all that they did, but only after the operator's word. Without it, one dead or lying seat now holds up a gap (archive-x23). New tests hold the default. The guarantees lacked that limit, and have it now |
 | `a_liar_who_alone_has_a_base_…` | The seat must change hands only once the leaver has failed | One liar can now hold up a replacement that is not urgent (archive-x21). The guarantees lacked that too |
 | `two_keys_cannot_share_a_postgres_database_…` | It says `lose-history` once both databases are on one server | They no longer count as two (K11). Its check that nothing is dropped comes before that word, and its twin on SQLite has none |
+| `an_archive_alone_is_witness_enough_…` | The archive's last word names each process | The bound of 3 s is the same. With a plain word, as from an archive of `4eb78bfe`, it now takes 10 s (K16) |
+| Two counts of the log's writes and files | One more of each | Still exact. That is the third file (disks-10) |
 | `status`'s test of two liars who say that they are a year behind | `two rounds`, where it was `well` | They could do that by silence. The exit code is as before (admin-7) |
 
 ## As strict
@@ -51,6 +53,10 @@ No seed was changed, and no limit was raised. Renames, new numbers of versions, 
 | Four counts of the table `ids` | They allow for its second entries | Still exact, and the flips cover the new entries |
 | `tables_are_read_as_they_are_saved` | `# old, gone` for `# old, 7` | The old line is now a case of `no_row_is_dropped_in_silence` (K28) |
 | The fixture of the last release's link | Version 5 for 4 | `hello.rs` still has version 4 refused |
+| A liar's needless rejoin, in `rejoins.rs` and `standstills.rs` | It has its own process's nonce | With another, the honest code that plays the liar would ask for a second (R10). No assertion changed |
+| The simulator's check of equivocation | It passes over arrivals | An arrival has one form for each view, so two cannot differ, and `Report::checks` lets no view start from one. Every other report is checked as before |
+| `a_bookmark_that_a_move_left_behind_…` | The arrival gets through before the validators are separated | It was an expected failure, which stays for five that fall back: this review added `five_that_fall_back_together_…` |
+| The expected failures of K7, K19, K65, K66 and surge-3 | They became tests | K19's moved to real processes. K66's allows a liar 15 s, which its page gives as the cost |
 | Tests of roles, operators and short musters | Only assertions and tests were added | |
 | The console's "another gateway has no buttons…" | It stops its gateway | No assertion changed |
 | The lab's floods; the bounds of 90% and 130 ms | They share the machine again, and the bounds are back | Stricter |
@@ -67,7 +73,7 @@ The numbers are those of [the list of promises](../../../independent/promises-li
 | Promise | Change in the documents | Judgement |
 |---|---|---|
 | P44: safety needs nothing of clocks | It was narrowed to agreement and balances | **Weaker, and put back.** What breaks it is now a known issue, [K30](../clocks/K30-a-jump-frees-a-limit.md) |
-| P125: Python refuses keys from 10 s after they left | 15 s after governance has heard | **Weaker, and left so.** The code has not changed, and the guarantees gave that figure already. It takes stolen keys (K29) |
+| P125: Python refuses keys from 10 s after they left | It was made 15 s after governance has heard | **Weaker, and put back.** The code now asks for a younger header. No test stages one |
 | P111: a refused gate honours nothing | A fare that was refused as too dear is honoured for cheaper rides | **Weaker for the operator,** as the cost of tills-2 and taps-x1: else a rider is shut out, or loses what was paid. Each ride counts toward the 1,000, and at the refused price the promise holds |
 | A barrier opens for a receipt at this ride's price | Receipts add up to the price | As strong: no ride is cheaper, and no rider pays more |
 | P107: refunds | They need rules 6, and `--trust-archive` beyond the ledger's memory | **Less available,** as the cost of K3 and K13. A network with rules 5 can refund nothing until `admin upgrade`. The changelog says so |

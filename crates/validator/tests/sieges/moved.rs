@@ -3,6 +3,7 @@
 use crate::crooks::pays_within;
 use crate::stage::{HONEST, Shard, fare};
 use node::Word;
+use protocol::fixtures::expected_failure;
 use protocol::wire::{ConsensusMessage, PeerMessage, ValidatorState};
 use protocol::{Entry, Kind, Outcome};
 use std::time::Duration;
@@ -87,6 +88,29 @@ fn three_that_fall_back_are_stopped_by_their_rejoins() {
 #[test]
 fn three_that_fall_back_before_they_have_rejoined_are_stopped_by_their_arrivals() {
     three_fall_back(false);
+}
+
+/// They answer each other's roll calls, before they hear the two that remember their arrivals.
+#[test]
+fn five_that_fall_back_together_spend_no_money_twice() {
+    let (mut shard, movers) = (Shard::honest(), [0, 1, 2, 3, 4]);
+    let is_paid = |shard: &mut Shard, amount| {
+        shard.wait(SECOND * 5);
+        shard.set_network(|from, to, _| from < 5 && to < 5);
+        shard.submit(&fare(0, amount), movers);
+        shard.wait(SECOND * 5);
+        let id = fare(0, amount).transfer.id();
+        shard.settlements.iter().any(|it| it.id == id && matches!(it.outcome, Outcome::Paid(_)))
+    };
+    shard.wait(SECOND / 2);
+    movers.into_iter().for_each(|seat| shard.kill(seat));
+    let left_behind = movers.map(|seat| (seat, shard.disk(seat)));
+    movers.into_iter().for_each(|seat| shard.reboot(seat, shard.disk(seat)));
+    assert!(is_paid(&mut shard, 600));
+
+    movers.into_iter().for_each(|seat| shard.kill(seat));
+    left_behind.into_iter().for_each(|(seat, disk)| shard.restore_with_memory(seat, disk));
+    expected_failure("muster-3", "spent twice", || assert!(!is_paid(&mut shard, 700), "the money is spent twice"));
 }
 
 /// Its process has never ended, so it calls no roll.
