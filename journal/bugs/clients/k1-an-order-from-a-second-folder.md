@@ -24,3 +24,6 @@ would make payments depend on an archive. Without a reference, two folders make 
 
 **Tests.** In `paying_once`: `an_order_is_not_paid_from_a_second_folder_that_has_no_archive`, which was the expected failure; `an_order_that_several_folders_run_at_once_…`; and `an_order_that_the_archive_shows_as_paid_…`.
 The expected failure for what stays is in the chain's `fingerprints.rs`.
+The first two were seen to fail with a ledger that looks up no fingerprint.
+
+An independent tester of the clients showed the slow clock's window with a key that only pays (turnstiles-10): 18 of 20 orders were paid twice. Now none is.

@@ -5,3 +5,5 @@
 **Cause.** The command asked the archive about every transfer before it sent it, even one that it had just signed. **Fix.** It asks first only about one that was signed earlier.
 
 **Test.** `paying_once::a_new_transfer_is_sent_without_asking_an_archive_that_may_hang`.
+
+**What stays.** An order with a reference is still searched for before it is signed. Beside a frozen database that took 30 s, and it was then paid.

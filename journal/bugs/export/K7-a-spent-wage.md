@@ -13,5 +13,5 @@
 - **Cost:** the payee can spend nothing until the debt has arrived, as is so for one whose credit was undone. After the TypeScript SDK's jobs the money is reserved, but stays in the payee's balance until `holds release`.
 - **Found on the way:** `payout run` counted a `credit-spent` of a lost hold as paid, so that both payer and payee owed it to the bearer. Such a line is now unpaid.
 - **Tests:** in `lost_tails`, `a_wage_that_was_spent_…_repays_the_bearer_and_only_once`; `what_was_collected_or_captured_…` and `…_is_not_paid_again_by_the_library`, which were the expected failures; and
-  `a_spent_wage_whose_hold_was_lost_…`. The last of the SDK's `office-recovered.test.ts`.
+  `a_spent_wage_whose_hold_was_lost_…`. The last of the SDK's `office-recovered.test.ts`. All five were seen to fail with an export that makes no lien.
 - **Still open:** a payee with 16 open records gets no lien, since every verifier refuses a 17th. `a_payee_with_sixteen_records_…` is the expected failure.

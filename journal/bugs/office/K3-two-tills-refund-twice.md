@@ -23,3 +23,4 @@ its card's limit. A dead till holds up other cards' refunds of that fare until i
 
 **Replaced.** The hold could not stop a lying list (K13), and a merchant with no spare unit or free record could not refund. A refund is one debit again, which [the ledger numbers](../../decisions/running-once.md).
 The test of a dead till's hold went with the holds, and `a_refund_needs_no_spare_unit_and_no_free_record` took its place.
+So did the spare holds that an independent tester of the clients found after doubled refunds (turnstiles-12).

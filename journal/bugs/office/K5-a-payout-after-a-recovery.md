@@ -10,3 +10,4 @@ lacks, so `collect` and `refund` end as `gap`. The command refuses a `--not-befo
 **Cost.** A fare of the old network is refunded by hand, as before.
 
 **Tests.** `processes/recovered_jobs.rs`: `through_two_recoveries_…`, and the SDK's `office-recovered.test.ts`.
+Both were seen to fail with an archive that does not say when its network opened. The SDK then threw no `gap`, and the command said that no such payout was prepared.

@@ -63,8 +63,8 @@ fn an_archive_that_hides_a_refund_or_a_payout_gets_neither_paid_again() {
     let database = rusqlite::Connection::open(rig.shell.path("network/archive.sqlite")).unwrap();
     let hidden = database.execute("UPDATE transfers SET reference = x'00' WHERE length(reference) > 32", []).unwrap();
     assert_eq!(hidden, 2);
-    // That takes the pages' checksums away.
-    database.execute_batch("VACUUM").unwrap();
+    // That takes away the second entry of each listed row, and the pages' checksums.
+    database.execute_batch("DELETE FROM ids WHERE shard >= 65536; VACUUM").unwrap();
     drop(database);
 
     let _archive = crate::service::Service::start(&rig, "archive");
