@@ -35,19 +35,17 @@ fn an_order_that_has_just_been_paid_is_never_paid_again_in_silence() {
     let (_archive, rig) = archived();
     for number in 0..8 {
         rig.shell.run(&format!("{PAY}-{number}"), 0);
-        let again = rig.shell.command(&format!("{PAY}-{number} --state second")).output().unwrap();
-        let said = String::from_utf8(again.stderr).unwrap();
-        // On a busy machine the archive may be seconds behind.
-        assert!(said.contains(if again.status.success() { "cannot check" } else { "paid before" }), "{said}");
+        rig.shell.says(&format!("{PAY}-{number} --state second"), 1, "paid before");
     }
 }
 
 #[test]
 fn the_wait_for_a_stopped_archive_is_not_taken_from_a_transfers_life() {
-    let (archive, rig) = archived();
-    archive.stop();
+    let (rig, frozen) = (Rig::start(1), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let database = format!("--database postgres://archive@{}/archive", frozen.local_addr().unwrap());
+    std::thread::spawn(move || frozen.accept().map(|_connection| std::thread::sleep(Duration::from_secs(2))));
     let began = crate::rig::now();
-    rig.shell.says(&format!("{PAY} --expires-in 100 --save-transfer fare.json"), 0, "has come only as far as");
+    rig.shell.says(&format!("{PAY} {database} --expires-in 100 --save-transfer fare.json"), 0, "cannot search");
     let saved: serde_json::Value = serde_json::from_str(&rig.shell.read("fare.json")).unwrap();
     let sent: SignedTransfer = codec::decode(&hex::decode(saved["signed"].as_str().unwrap()).unwrap()).unwrap();
     assert!(sent.transfer.expiry >= began + Duration::from_secs(102));
