@@ -1,8 +1,9 @@
 //! G2: nobody guards a retired shard's keys, so its blocks count only under the root in its retirement notice. No
 //! validator proves an old block in that history. So the archive reads on to the notice's height, and compares the root.
 
-use super::source::{PATIENCE, is_busy};
+use super::source::{PATIENCE, is_busy, wait_for_bulk};
 use client::{Client, Unknown};
+use flow::Patience;
 use protocol::merkle::Frontier;
 use protocol::wire::FinalRun;
 use protocol::{BlockId, Hash, Height, HistoryRoot, SEATS, Seat, ShardId, WEAK_QUORUM, codec};
@@ -34,6 +35,8 @@ pub(super) struct Notice {
     proven: Option<Search>,
     /// How many failed searches each seat has given blocks to.
     failures: [u32; SEATS],
+    /// L4: it grows whenever no seat gives the next run, and one may only have been late.
+    patience: Patience,
 }
 
 struct Search {
@@ -94,7 +97,8 @@ impl Search {
 
 impl Notice {
     pub fn new(client: Client, runtime: Handle, shard: ShardId) -> Self {
-        Self { client, runtime, shard, searches: Default::default(), proven: None, failures: [0; SEATS] }
+        let (searches, proven, failures, patience) = Default::default();
+        Self { client, runtime, shard, searches, proven, failures, patience }
     }
 
     /// A run that a search has read. The caller must verify it like any other.
@@ -143,7 +147,7 @@ impl Notice {
             && self.ask(Seat::all(), search.at.height).into_iter().any(|(_, answer)| answer.is_ok_and(disputes))
     }
 
-    fn read_on(&self, search: &mut Search, end: HistoryRoot) -> Finding {
+    fn read_on(&mut self, search: &mut Search, end: HistoryRoot) -> Finding {
         let began = Instant::now();
         while search.at.height < end.height {
             if began.elapsed() > PATIENCE {
@@ -155,10 +159,19 @@ impl Notice {
                 answers = self.ask(Seat::all(), search.at.height.next());
             }
             let busy = answers.iter().filter(|(_, answer)| is_busy(answer.as_ref().err())).count();
+            let is_one_late = answers.iter().any(|(_, answer)| matches!(answer, Err(Unknown::TimedOut)));
             answers.retain(|(_, answer)| is_good(answer));
             let best = answers.into_iter().min_by_key(|(seat, _)| self.failures[seat.index()]);
             let Some((giver, Ok(run))) = best else {
-                return if busy >= WEAK_QUORUM { Finding::Unfinished } else { Finding::Unproven };
+                let waited = wait_for_bulk(self.patience);
+                if is_one_late {
+                    self.patience.ran_out();
+                }
+                return if busy >= WEAK_QUORUM || wait_for_bulk(self.patience) > waited {
+                    Finding::Unfinished
+                } else {
+                    Finding::Unproven
+                };
             };
             search.givers.retain(|&other| other != giver);
             search.givers.push(giver);
@@ -171,8 +184,8 @@ impl Notice {
     /// All at once.
     fn ask(&self, seats: impl IntoIterator<Item = Seat>, from: Height) -> Vec<(Seat, Result<FinalRun, Unknown>)> {
         let ask = |seat| {
-            let (client, shard) = (self.client.clone(), self.shard);
-            self.runtime.spawn(async move { (seat, client.blocks(shard, seat, from, PATIENCE).await) })
+            let (client, shard, wait) = (self.client.clone(), self.shard, wait_for_bulk(self.patience));
+            self.runtime.spawn(async move { (seat, client.blocks(shard, seat, from, wait).await) })
         };
         let asked: Vec<_> = seats.into_iter().map(ask).collect();
         asked.into_iter().filter_map(|answer| self.runtime.block_on(answer).ok()).collect()

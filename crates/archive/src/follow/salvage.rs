@@ -3,9 +3,10 @@
 //!
 //! A silent seat may have crashed for good, or hold the last copy. Only the operator can know, so each is awaited unless named.
 
-use super::source::is_busy;
+use super::source::{is_busy, wait_for_bulk};
 use chain::{BadSnapshot, Chain, Restore};
 use client::{Client, Question, Unknown};
+use flow::Patience;
 use protocol::wire::{PartId, Refusal, Reply};
 use protocol::{
     BlockId, Committees, FAULTS, FinalHeader, Genesis, Hash, Height, SEATS, Seat, ShardId, WEAK_QUORUM, Zip215,
@@ -14,7 +15,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
-const PATIENCE: Duration = Duration::from_secs(3);
 /// Of a seat that is not awaited, until the archive has caught up. A liar may offer any number of snapshots whose blocks nobody has.
 const MAX_TRIES: u32 = 3;
 
@@ -26,6 +26,8 @@ pub(super) struct Salvage {
     tries: [u32; SEATS],
     /// Whether a seat's last try ended because it failed to answer.
     fell_silent: [bool; SEATS],
+    /// L4: for each seat apart, so that a liar lengthens only its own tries.
+    patience: [Patience; SEATS],
     /// Of the last snapshot at which no gap could end. Seats are asked for their next.
     passed_over: Height,
     /// The oldest state that the blocks after such snapshots have led to, or that waits for our clock.
@@ -36,7 +38,7 @@ pub(super) struct Salvage {
 
 impl Salvage {
     pub fn new(client: Client, runtime: Handle, genesis: Arc<Genesis>, shard: ShardId) -> Self {
-        let (tries, fell_silent) = Default::default();
+        let (tries, fell_silent, patience) = Default::default();
         Self {
             client,
             runtime,
@@ -44,6 +46,7 @@ impl Salvage {
             shard,
             tries,
             fell_silent,
+            patience,
             passed_over: Height(0),
             reached: None,
             holders: Vec::new(),
@@ -52,6 +55,7 @@ impl Salvage {
 
     pub fn caught_up(&mut self) {
         (self.tries, self.passed_over, self.reached) = ([0; SEATS], Height(0), None);
+        self.patience = Default::default();
         self.holders.clear();
     }
 
@@ -67,12 +71,12 @@ impl Salvage {
     }
 
     /// Whether an honest validator still gives the shard's first block.
-    pub fn is_first_block_kept(&self) -> bool {
+    pub fn is_first_block_kept(&mut self) -> bool {
         self.ask_all(Question::Blocks(Height(1))).iter().filter(|(_, answer)| answer.is_ok()).count() >= WEAK_QUORUM
     }
 
     /// Those of the seats that do not say that this block is gone.
-    pub fn may_hold(&self, height: Height, seats: &[Seat]) -> Vec<Seat> {
+    pub fn may_hold(&mut self, height: Height, seats: &[Seat]) -> Vec<Seat> {
         let answers = self.ask(seats.iter().copied(), Question::Blocks(height)).into_iter();
         answers.filter(|(_, answer)| *answer != Err(Unknown::Refused(Refusal::Gone))).map(|(seat, _)| seat).collect()
     }
@@ -172,7 +176,9 @@ impl Salvage {
         while began.elapsed() < time {
             let mut seats = [first].into_iter().chain(Seat::all());
             let next = seats.find_map(|seat| {
-                let answer = self.runtime.block_on(self.client.blocks(self.shard, seat, at.height.next(), PATIENCE));
+                let answer =
+                    self.runtime.block_on(self.client.blocks(self.shard, seat, at.height.next(), self.wait(seat)));
+                self.note(seat, &answer);
                 if seat == first {
                     self.fell_silent[seat.index()] = is_silent(answer.as_ref().err());
                 }
@@ -195,7 +201,8 @@ impl Salvage {
     fn fetch_part(&mut self, seat: Seat, restore: &mut Restore) -> Result<bool, String> {
         let Some(index) = restore.next_part() else { return Ok(false) };
         let question = Question::SavedSnapshot(PartId { height: restore.height(), index });
-        let answer = self.runtime.block_on(self.client.ask(self.shard, seat, question, PATIENCE));
+        let answer = self.runtime.block_on(self.client.ask(self.shard, seat, question, self.wait(seat)));
+        self.note(seat, &answer);
         // Even in a retired shard: it has just offered this snapshot, so it had not left when the try began.
         self.fell_silent[seat.index()] = is_silence(answer.as_ref().err());
         match answer.map_err(text)? {
@@ -205,19 +212,32 @@ impl Salvage {
     }
 
     /// At once, of the seats that have a try left.
-    fn ask_all(&self, question: Question) -> Vec<(Seat, Result<Reply, Unknown>)> {
-        self.ask(Seat::all().filter(|seat| self.tries[seat.index()] < MAX_TRIES), question)
+    fn ask_all(&mut self, question: Question) -> Vec<(Seat, Result<Reply, Unknown>)> {
+        let tries = self.tries;
+        self.ask(Seat::all().filter(|seat| tries[seat.index()] < MAX_TRIES), question)
     }
 
-    fn ask(&self, seats: impl Iterator<Item = Seat>, question: Question) -> Vec<(Seat, Result<Reply, Unknown>)> {
+    fn ask(&mut self, seats: impl Iterator<Item = Seat>, question: Question) -> Vec<(Seat, Result<Reply, Unknown>)> {
         let ask = |seat| {
-            let (client, shard, question) = (self.client.clone(), self.shard, question.clone());
+            let (client, shard, question, wait) = (self.client.clone(), self.shard, question.clone(), self.wait(seat));
             self.runtime.spawn(async move {
-                (seat, client.unless_disputed(shard, client.ask(shard, seat, question, PATIENCE)).await)
+                (seat, client.unless_disputed(shard, client.ask(shard, seat, question, wait)).await)
             })
         };
         let asked: Vec<_> = seats.map(ask).collect();
-        asked.into_iter().filter_map(|answer| self.runtime.block_on(answer).ok()).collect()
+        let answers = Vec::from_iter(asked.into_iter().filter_map(|answer| self.runtime.block_on(answer).ok()));
+        answers.iter().for_each(|(seat, answer)| self.note(*seat, answer));
+        answers
+    }
+
+    fn wait(&self, seat: Seat) -> Duration {
+        wait_for_bulk(self.patience[seat.index()])
+    }
+
+    fn note<T>(&mut self, seat: Seat, answer: &Result<T, Unknown>) {
+        if matches!(answer, Err(Unknown::TimedOut)) {
+            self.patience[seat.index()].ran_out();
+        }
     }
 }
 

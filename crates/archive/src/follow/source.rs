@@ -291,6 +291,11 @@ async fn unless_stopping<T>(stop: &Stop, asking: impl Future<Output = Result<T, 
     }
 }
 
+/// L4: runs and parts are cut at about 256 KiB, so this grows to 16 s.
+pub(super) fn wait_for_bulk(patience: Patience) -> Duration {
+    patience.wait(PATIENCE, 256 << 10)
+}
+
 pub(super) fn is_busy(failure: Option<&Unknown>) -> bool {
     matches!(failure, Some(Unknown::Refused(Refusal::Busy)))
 }

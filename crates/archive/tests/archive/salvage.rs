@@ -44,6 +44,10 @@ struct Busy<'a> {
     copy: Option<&'a (Directory, Reading)>,
     /// How long it takes to begin giving its present state.
     lag: Option<Duration>,
+    /// How long it takes to give the first part of a saved snapshot.
+    saved_lag: Option<Duration>,
+    /// And a whole run of blocks.
+    run_lag: Option<Duration>,
     /// The archive has a key, and this is the highest height that it has signed for.
     signed: Option<&'a Cell<Height>>,
     /// It holds back its answers about saved snapshots and the directory until this opens.
@@ -118,6 +122,11 @@ async fn serve(
             {
                 tokio::time::sleep(lag).await;
             }
+            if let Some(lag) = busy.saved_lag
+                && matches!(request, Request::SavedSnapshot { part: PartId { index: 0, .. }, .. })
+            {
+                tokio::time::sleep(lag).await;
+            }
             if let Some(gate) = busy.gate {
                 gate.pass(&request).await;
             }
@@ -144,6 +153,9 @@ async fn serve(
                     part_of(saved.iter().find(|it| it.height() >= part.height), ticket, part.index)
                 }
                 Request::Blocks { ticket, from } if from > saved[0].height() => {
+                    if let Some(lag) = busy.run_lag {
+                        tokio::time::sleep(lag).await;
+                    }
                     given += 1;
                     busy.blocks += 2 * usize::from(busy.hiccup_after.is_some_and(|most| given % most == 0));
                     world.run_after(shard, Height(from.0 - 1), most).map(|run| Reply::Blocks { ticket, run })
@@ -294,6 +306,17 @@ async fn the_last_holder_of_the_next_blocks_is_waited_for() {
     let busy =
         |seat: Seat| Busy { blocks: if seat.index() == 0 { 20 } else { 0 }, is_awaited: true, ..Busy::default() };
     assert_found(&world, listeners, &books, |seat| &saved[seat.index().min(1)..], busy, &paid).await;
+}
+
+#[tokio::test]
+async fn a_base_is_used_though_every_offer_takes_longer_than_the_first_patience() {
+    assert_base_is_used(SEATS, Busy { saved_lag: Some(Duration::from_millis(3_500)), ..Busy::default() }).await;
+}
+
+#[tokio::test]
+async fn a_retired_shards_base_is_proven_though_every_run_takes_longer_than_the_first_patience() {
+    assert_retired_base_is_used(false, |_| Busy { run_lag: Some(Duration::from_millis(3_500)), ..Busy::default() })
+        .await;
 }
 
 /// Only so many seats have the base, and only they are busy.
