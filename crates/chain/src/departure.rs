@@ -38,8 +38,9 @@ impl Departures {
     }
 
     /// Once all that was settled before the order has gone, the bucket's payers wait. They could otherwise keep it here for ever.
-    pub fn hold_back(&self, bucket: Bucket) -> bool {
-        self.0.iter().any(|it| it.run.contains(bucket) && it.next.0 > it.ordered_at)
+    /// They do not wait for a new owner that is stalled.
+    pub fn hold_back(&self, bucket: Bucket, directory: &protocol::Directory) -> bool {
+        self.0.iter().any(|it| it.run.contains(bucket) && it.next.0 > it.ordered_at && !directory.is_stalled(it.to))
     }
 }
 

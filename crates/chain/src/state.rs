@@ -98,7 +98,7 @@ impl State {
             // One that has expired moves nothing, and its gate needs the receipt.
             Timing::Live if self.extension.is_suspended => Err(Refusal::Suspended),
             Timing::Live if payees.into_iter().any(|it| self.streams.is_backed_up(owner(&it))) => Err(Refusal::Busy),
-            _ if self.extension.departures.hold_back(payer.bucket()) => Err(Refusal::Busy),
+            _ if self.extension.departures.hold_back(payer.bucket(), &self.directory) => Err(Refusal::Busy),
             timing => Ok((generation, timing)),
         }
     }

@@ -1,6 +1,6 @@
 //! G2: the settlements of a busy payer go ahead of its bucket, in batches.
 
-use crate::handovers::{Parties, RIDER, deliver};
+use crate::handovers::{Parties, RIDER, deliver, news};
 use crate::network::*;
 use crate::upgrades::ordered;
 use protocol::fixtures::START;
@@ -87,6 +87,39 @@ fn a_payer_who_outruns_the_batches_must_wait_and_its_neighbours_need_not() {
     assert_eq!(all.a.commit([pay((A, 1), RIDER, 3, 0)])[0].outcome.word(), "paid");
     finish_move(&mut all.a, &mut all.b, START);
     assert_eq!((all.b.memory_size().1, all.b.holds(RIDER)), (30_000, OPENING + 3));
+}
+
+#[test]
+fn a_payer_that_is_held_back_pays_again_while_the_new_owner_is_stalled() {
+    let mut all = departing(Parties::new(), 10_000);
+    settle(&mut all.a, 10_000..30_000);
+    round_trip(&mut all.a, &mut all.b, START);
+    for time in [seconds(1), seconds(2), seconds(3)] {
+        all.governance.commit_at(time, news(Some(B), time));
+    }
+    assert_eq!(all.a.rejection(pay(RIDER, (A, 1), 1, 0)), Rejected::Refused(Refusal::Busy));
+    deliver(&all.governance, &mut all.a, seconds(3));
+    assert!(all.a.directory().is_stalled(B));
+    assert_eq!(all.a.commit_at(seconds(3), [pay(RIDER, (A, 1), 1, 0)])[0].outcome.word(), "paid");
+    finish_move(&mut all.a, &mut all.b, seconds(3));
+    assert_eq!((all.b.memory_size().1, all.b.holds(RIDER)), (30_001, OPENING - 1));
+}
+
+/// Governance sizes a step by what the shard has reported, as if all its buckets were alike. This one should have 100 accounts.
+#[test]
+fn no_block_hands_over_much_more_than_a_step_of_accounts() {
+    let (mut all, run) = (Parties::new(), Run { first: Bucket::new(0), len: 1024 });
+    all.command(Action::SetPolicy { policy: Policy { step_bytes: 4_000, ..Policy::default() } }, START);
+    let crowd = (1_000..).map(|it| Address(fixtures::wallet(it).public())).filter(|it| run.contains(it.bucket()));
+    all.a.commit_unsigned(crowd.take(900).map(|payee| Transfer { payee, amount: Amount(1), ..fare(0) }));
+    all.command(Action::MoveRun { run, to: B }, seconds(1));
+    deliver(&all.governance, &mut all.a, seconds(1));
+    let count = |entry: &StreamEntry| match entry {
+        StreamEntry::Parcel(parcel) if let Parcel::Accounts(accounts) = &**parcel => accounts.len(),
+        _ => 0,
+    };
+    let sent: usize = all.a.unacknowledged(B).map(count).sum();
+    fixtures::expected_failure("moves-x1", "in one block", || assert!(sent <= 200, "{sent} accounts in one block"));
 }
 
 #[test]

@@ -14,10 +14,11 @@ pub struct Parties {
     pub b: Chain,
 }
 
-/// Three of each shard say that it is well.
-fn good_news(time: Time) -> impl Iterator<Item = Entry> {
+/// Three of each shard say that it is well, unless it is the `stalled` one.
+pub fn news(stalled: Option<ShardId>, time: Time) -> impl Iterator<Item = Entry> {
     let report = move |shard, seat| {
-        let (key, observed) = (fixtures::validator_key(shard, Seat::new(seat)), fixtures::all_well(shard));
+        let (key, mut observed) = (fixtures::validator_key(shard, Seat::new(seat)), fixtures::all_well(shard));
+        observed.stalled_ms = (stalled == Some(shard)).then_some(10_000);
         let health = Health {
             validator: key.public(),
             process: fixtures::PROCESS,
@@ -44,8 +45,11 @@ impl Parties {
 
     /// Orders the rider's bucket to a shard.
     pub fn order(&mut self, to: ShardId, time: Time) {
-        self.governance.commit_at(time, good_news(time));
-        let action = Action::MoveRun { run: Run::of(address(RIDER).bucket()), to };
+        self.command(Action::MoveRun { run: Run::of(address(RIDER).bucket()), to }, time);
+    }
+
+    pub fn command(&mut self, action: Action, time: Time) {
+        self.governance.commit_at(time, news(None, time));
         let command = self.governance.governance().unwrap().draft(action, time);
         self.governance.commit_at(time, [Entry::Command(Box::new(fixtures::endorse(command)))]);
     }
@@ -222,7 +226,7 @@ fn a_large_handover_goes_in_bounded_slices_and_may_be_restored_from_a_snapshot_h
 fn a_ledger_shard_takes_no_command_and_no_report() {
     let all = Parties::new();
     let command = fixtures::endorse(all.governance.governance().unwrap().draft(Action::Pause, START));
-    for stray in good_news(START).take(1).chain([Entry::Command(Box::new(command))]) {
+    for stray in news(None, START).take(1).chain([Entry::Command(Box::new(command))]) {
         assert_eq!(all.a.rejection(stray), Rejected::Invalid(Invalid::WrongSubject));
     }
 }
@@ -239,7 +243,7 @@ fn a_branch_that_has_not_taken_the_title_takes_no_word_that_follows_from_it() {
 
     // Another branch of the new owner has confirmed as much, and of another bucket.
     let mut other = Parties::new();
-    other.governance.commit_at(START, good_news(START));
+    other.governance.commit_at(START, news(None, START));
     let action = Action::MoveRun { run: Run::of(address((A, 1)).bucket()), to: B };
     let command = other.governance.governance().unwrap().draft(action, START);
     other.governance.commit_at(START, [Entry::Command(Box::new(fixtures::endorse(command)))]);
