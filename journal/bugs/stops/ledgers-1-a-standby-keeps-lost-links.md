@@ -6,7 +6,9 @@
 
 **Cause.** A standby sends only reports and questions to governance, and none of those expected word.
 
-**Fix.** A report does. Unanswered ones go to the seven in turn, so nine for one link would take two minutes. A call therefore counts for the time since the last, up to half of the limit: the third such report closes the link.
+**Fix.** A report does. Unanswered ones go to the seven in turn, so nine for one link would take two minutes. So each report also counts against all that have left one unanswered, and for the time since the last, up to half of the limit.
+
+**A mistake on the way.** At first only the time counted, and it took three reports to the same validator. The tester's standby was still silent when the run ended.
 
 **Cost.** Three slices in a row to a validator that sends nothing back can close its link, where it took nine. It is dialled again at once.
 

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 const MAX_UNANSWERED: u32 = 8;
 /// Just under the interval of heartbeats.
 const COUNTED_EVERY: Duration = Duration::from_millis(900);
-/// A call counts for the intervals since the last, since a standby's reports reach each validator of governance only seldom.
+/// A call counts for the intervals since the last, since reports are further apart than heartbeats.
 /// It counts for no more than these, so that a stall of our own closes no link.
 const MOST_FOR_ONE_CALL: u32 = MAX_UNANSWERED / 2;
 
@@ -20,6 +20,11 @@ pub(super) struct Silence {
 }
 
 impl Links {
+    /// Whether word has been expected of a validator, and not a byte has come since.
+    pub fn awaits_word(&self, key: PublicKey) -> bool {
+        self.peers.get(&key).is_some_and(|peer| !peer.links.is_empty() && peer.silence.unanswered > 0)
+    }
+
     /// For one who is about to send a validator something, and has reason to expect word from it. If not a byte has come
     /// through some seconds of that, its links are closed, so that a new one is made.
     pub fn expect_word(&mut self, key: PublicKey) {

@@ -34,12 +34,14 @@ pub(crate) struct Sockets {
     floor_links: FloorLinks,
     /// Validators whose refusal is in the operator's log already.
     refusing: HashSet<PublicKey>,
+    /// Those of governance that have not answered a report. The next goes to another, and counts against these too.
+    reported_to: HashSet<PublicKey>,
     clock: Clock,
 }
 
 impl Sockets {
     pub fn new(links: Links, clock: Clock) -> Self {
-        Self { links, floor_links: FloorLinks::default(), refusing: HashSet::new(), clock }
+        Self { links, floor_links: FloorLinks::default(), refusing: HashSet::new(), reported_to: HashSet::new(), clock }
     }
 
     /// Each input comes with the size of its frame.
@@ -84,7 +86,6 @@ fn expects_word(message: &PeerMessage) -> bool {
         PeerMessage::Consensus(message) => matches!(message, ConsensusMessage::Heartbeat(_)),
         PeerMessage::Relay(Relay::Slice(slice)) => !slice.entries.is_empty(),
         PeerMessage::CatchUp(CatchUp::WantFinal { .. } | CatchUp::WantPart(_) | CatchUp::WantPast { .. }) => true,
-        PeerMessage::Membership(message) => matches!(message, Membership::Health(_)),
         _ => false,
     }
 }
@@ -94,6 +95,11 @@ impl Network for Sockets {
     fn send(&mut self, output: Output) {
         match output {
             Output::Send(validators, message) => {
+                if let PeerMessage::Membership(Membership::Health(_)) = message {
+                    self.reported_to.retain(|&key| self.links.awaits_word(key));
+                    self.reported_to.extend(&validators);
+                    self.reported_to.iter().for_each(|&key| self.links.expect_word(key));
+                }
                 for &key in &validators {
                     if expects_word(&message) {
                         self.links.expect_word(key);
