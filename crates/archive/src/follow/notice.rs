@@ -1,7 +1,8 @@
 //! G2: nobody guards a retired shard's keys, so its blocks count only under the root in its retirement notice. No
 //! validator proves an old block in that history. So the archive reads on to the notice's height, and compares the root.
 
-use super::source::{PATIENCE, is_busy, wait_for_bulk};
+use super::Stop;
+use super::source::{PATIENCE, gather, is_busy, wait_for_bulk};
 use client::{Client, Unknown};
 use flow::Patience;
 use protocol::merkle::Frontier;
@@ -25,7 +26,8 @@ pub(super) enum Finding {
     Unfinished,
 }
 
-pub(super) struct Notice {
+pub(super) struct Notice<'a> {
+    stop: &'a Stop,
     client: Client,
     runtime: Handle,
     shard: ShardId,
@@ -95,10 +97,10 @@ impl Search {
     }
 }
 
-impl Notice {
-    pub fn new(client: Client, runtime: Handle, shard: ShardId) -> Self {
+impl<'a> Notice<'a> {
+    pub fn new(client: Client, runtime: Handle, stop: &'a Stop, shard: ShardId) -> Self {
         let (searches, proven, failures, patience) = Default::default();
-        Self { client, runtime, shard, searches, proven, failures, patience }
+        Self { stop, client, runtime, shard, searches, proven, failures, patience }
     }
 
     /// A run that a search has read. The caller must verify it like any other.
@@ -185,9 +187,8 @@ impl Notice {
     fn ask(&self, seats: impl IntoIterator<Item = Seat>, from: Height) -> Vec<(Seat, Result<FinalRun, Unknown>)> {
         let ask = |seat| {
             let (client, shard, wait) = (self.client.clone(), self.shard, wait_for_bulk(self.patience));
-            self.runtime.spawn(async move { (seat, client.blocks(shard, seat, from, wait).await) })
+            (seat, self.runtime.spawn(async move { client.blocks(shard, seat, from, wait).await }))
         };
-        let asked: Vec<_> = seats.into_iter().map(ask).collect();
-        asked.into_iter().filter_map(|answer| self.runtime.block_on(answer).ok()).collect()
+        self.runtime.block_on(gather(self.stop, seats.into_iter().map(ask).collect()))
     }
 }

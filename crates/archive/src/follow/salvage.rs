@@ -3,7 +3,8 @@
 //!
 //! A silent seat may have crashed for good, or hold the last copy. Only the operator can know, so each is awaited unless named.
 
-use super::source::{is_busy, wait_for_bulk};
+use super::Stop;
+use super::source::{gather, is_busy, unless_stopping, wait_for_bulk};
 use chain::{BadSnapshot, Chain, Restore};
 use client::{Client, Question, Unknown};
 use flow::Patience;
@@ -18,7 +19,8 @@ use tokio::runtime::Handle;
 /// Of a seat that is not awaited, until the archive has caught up. A liar may offer any number of snapshots whose blocks nobody has.
 const MAX_TRIES: u32 = 3;
 
-pub(super) struct Salvage {
+pub(super) struct Salvage<'a> {
+    stop: &'a Stop,
     client: Client,
     runtime: Handle,
     genesis: Arc<Genesis>,
@@ -36,10 +38,11 @@ pub(super) struct Salvage {
     pub holders: Vec<Seat>,
 }
 
-impl Salvage {
-    pub fn new(client: Client, runtime: Handle, genesis: Arc<Genesis>, shard: ShardId) -> Self {
+impl<'a> Salvage<'a> {
+    pub fn new(client: Client, runtime: Handle, stop: &'a Stop, genesis: Arc<Genesis>, shard: ShardId) -> Self {
         let (tries, fell_silent, patience) = Default::default();
         Self {
+            stop,
             client,
             runtime,
             genesis,
@@ -176,8 +179,8 @@ impl Salvage {
         while began.elapsed() < time {
             let mut seats = [first].into_iter().chain(Seat::all());
             let next = seats.find_map(|seat| {
-                let answer =
-                    self.runtime.block_on(self.client.blocks(self.shard, seat, at.height.next(), self.wait(seat)));
+                let asking = self.client.blocks(self.shard, seat, at.height.next(), self.wait(seat));
+                let answer = self.runtime.block_on(unless_stopping(self.stop, asking));
                 self.note(seat, &answer);
                 if seat == first {
                     self.fell_silent[seat.index()] = is_silent(answer.as_ref().err());
@@ -201,7 +204,8 @@ impl Salvage {
     fn fetch_part(&mut self, seat: Seat, restore: &mut Restore) -> Result<bool, String> {
         let Some(index) = restore.next_part() else { return Ok(false) };
         let question = Question::SavedSnapshot(PartId { height: restore.height(), index });
-        let answer = self.runtime.block_on(self.client.ask(self.shard, seat, question, self.wait(seat)));
+        let asking = self.client.ask(self.shard, seat, question, self.wait(seat));
+        let answer = self.runtime.block_on(unless_stopping(self.stop, asking));
         self.note(seat, &answer);
         // Even in a retired shard: it has just offered this snapshot, so it had not left when the try began.
         self.fell_silent[seat.index()] = is_silence(answer.as_ref().err());
@@ -220,12 +224,10 @@ impl Salvage {
     fn ask(&mut self, seats: impl Iterator<Item = Seat>, question: Question) -> Vec<(Seat, Result<Reply, Unknown>)> {
         let ask = |seat| {
             let (client, shard, question, wait) = (self.client.clone(), self.shard, question.clone(), self.wait(seat));
-            self.runtime.spawn(async move {
-                (seat, client.unless_disputed(shard, client.ask(shard, seat, question, wait)).await)
-            })
+            let asking = async move { client.unless_disputed(shard, client.ask(shard, seat, question, wait)).await };
+            (seat, self.runtime.spawn(asking))
         };
-        let asked: Vec<_> = seats.map(ask).collect();
-        let answers = Vec::from_iter(asked.into_iter().filter_map(|answer| self.runtime.block_on(answer).ok()));
+        let answers = self.runtime.block_on(gather(self.stop, seats.map(ask).collect()));
         answers.iter().for_each(|(seat, answer)| self.note(*seat, answer));
         answers
     }

@@ -15,7 +15,7 @@ use protocol::{
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
 
 /// Longer than an idle shard takes to make a block.
@@ -280,7 +280,10 @@ impl<'a> Source<'a> {
 }
 
 /// An archive that is stopping waits no longer than its first patience.
-async fn unless_stopping<T>(stop: &Stop, asking: impl Future<Output = Result<T, Unknown>>) -> Result<T, Unknown> {
+pub(super) async fn unless_stopping<T>(
+    stop: &Stop,
+    asking: impl Future<Output = Result<T, Unknown>>,
+) -> Result<T, Unknown> {
     let mut asking = std::pin::pin!(asking);
     loop {
         match timeout(PATIENCE, &mut asking).await {
@@ -289,6 +292,21 @@ async fn unless_stopping<T>(stop: &Stop, asking: impl Future<Output = Result<T, 
             Err(_) => {}
         }
     }
+}
+
+/// The answers to questions that are all under way. For an archive that is stopping, they share one last wait.
+pub(super) async fn gather<T>(
+    stop: &Stop,
+    asked: Vec<(Seat, JoinHandle<Result<T, Unknown>>)>,
+) -> Vec<(Seat, Result<T, Unknown>)> {
+    let (mut answers, began) = (Vec::new(), Instant::now());
+    for (seat, answer) in asked {
+        let is_late = stop.is_asked() && began.elapsed() >= PATIENCE && !answer.is_finished();
+        let answer =
+            async { if is_late { Err(Unknown::TimedOut) } else { answer.await.unwrap_or(Err(Unknown::TimedOut)) } };
+        answers.push((seat, unless_stopping(stop, answer).await));
+    }
+    answers
 }
 
 /// L4: runs and parts are cut at about 256 KiB, so this grows to 16 s.
