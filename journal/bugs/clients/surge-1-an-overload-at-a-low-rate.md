@@ -72,3 +72,5 @@ Under 400, headers take over a tenth of the rate: 69 receipts a second at 100. B
 
 **Tests.** In `lab/src/sim/timed/loads.rs`: `an_overloaded_shard_with_a_low_rate_gives_receipts_at_that_rate`, which was the expected failure, and `a_shard_with_a_low_rate_pays_every_fare_a_second_after_an_overload`.
 `many_gateways_share_an_overloaded_shard_with_a_low_rate` has surge-x1 as an expected failure. `a_leader_that_pays_itself_at_the_shards_rate_…`, in `validator/tests/sieges/starving.rs`, keeps a liar from gaining by it.
+
+**The tester's case, played again:** 380 receipts a second at a p99 of 0.19 s, while 386 riders a second were charged. `busy` took 10 ms at the median.

@@ -16,4 +16,6 @@ review, up to half a timeout later. In between it could suspect the leader. The 
 **Review.** An independent review took out this fix, that of leaders-x16, and both, and saw the tests fail just as is said above.
 
 **Later.** One seed stops reaching its case whenever any timing changes, with no invariant broken. The test now plays that seed and then its mix under other timings, at least thirty.
-All must pass, and four must give up the standby. That is less strict, and nobody has shown that this form fails without the fix. The staged test, `a_leader_is_blamed_for_a_late_report_but_not_…`, is the one that was seen to.
+All must pass, and four must give up the standby. **That form passes without the fix,** and without that of leaders-x16 too, so it guards neither.
+The staged test, `a_leader_is_blamed_for_a_late_report_but_not_…`, does: it was seen to fail again, on both of its seeds. That takes removing the review of whatever falls due as well, which came later and covers the same case.
+Adding a dead standby to that staging was tried, and not kept: a leader was then blamed with or without the fix, and over 60 s the standby was given up either way.

@@ -14,3 +14,5 @@
 
 **Tests.** `batches_within_the_rate_are_paid_though_they_follow_an_overload`, on the virtual clock, and `a_burst_gets_in_whole_after_a_lull_…` in `flow`.
 The other half of this finding, leaders that a long overload deposes, is [N4](N4-a-long-overload-changes-leaders.md).
+
+**Seen to fail** without the fix: the first gave up a third of its fares, at 60% of the rate.

@@ -12,3 +12,5 @@ Those runs still had up to two changes of view each, and waits of up to 2 s. A l
 **Cost.** A look-up for each message that is dropped.
 
 **Test.** `two_flooding_liars_and_a_follower_that_lags_for_it_depose_no_leader`, in `validator/tests/stories/floods.rs`.
+
+**Seen to fail** without the fix: it ended in view 7.

@@ -9,6 +9,7 @@
 **What is mended.** A proven overload outlasts a change of leader, and a new leader's burst is bounded ([surge-1](../clients/surge-1-an-overload-at-a-low-rate.md)). The same run has p99s of 152 and 23 ms, so the promise on overload holds however long it lasts.
 
 **What was tried.** Followers that count no detours while the shard is at its rate. It was built: the two calls of `count_detour` for clients' fares were skipped while `Saturation::is_reached`.
+The long overload then changed no leader. But `a_leader_that_pays_itself_at_the_shards_rate_and_ignores_riders_…` failed: the liar kept its lead, and let four riders a second through. So it was not kept.
 
 **Why no other fix is known.** Take an honest leader with more fares than its rate, and a liar that pays itself at that rate and serves each client a few. Followers see full blocks of valid fares in both.
 Each client sees a few receipts and many refusals in both, and cannot know what other clients are served. So any rule that keeps the first for ever keeps the second, which then censors for ever.

@@ -20,3 +20,5 @@ between blocks, and gates gave up 15 of 18 early; with `stalled_after_ms=60000` 
 **Cost.** Two liars and one honest disk that crawls can give a leader 30 s for each block.
 
 **Test.** `fares_are_paid_while_every_quorum_has_a_disk_that_takes_seconds`. The simulator has the fault `crawl`.
+
+**Seen to fail** with no disk counted as crawling: all 18 fares were given up. In a later run of the tester's case the fare was paid after 20 s.

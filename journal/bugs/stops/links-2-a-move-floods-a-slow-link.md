@@ -19,7 +19,7 @@ fail, and keeps twice what the last answer took. It grows only as far as the awa
 | a proposal of over 8 KiB | goes again only after a later `ClockCall` is answered, as builds of `4eb78bfe` do too |
 | an archive's runs, and a client's questions for them | see links-4 |
 
-Left as they were: messages of a few hundred bytes, and an archive's questions while it salvages a gap or ends a retired shard.
+Left as they were: messages of a few hundred bytes.
 
 **A mistake on the way.** Catching up first forgave failures only on a good answer. Two dead peers among others that said "gone" then cost 16 s each, and a story of stranding failed.
 A standby, which gets no heartbeats, grew as patient with silent peers as with slow ones. It now needs a late answer first.
@@ -30,3 +30,6 @@ A follower now sends only the next parcel. If that is news, the receiver asks it
 **Cost.** After an outage that did not get the receiver marked as stalled, a large backlog may wait up to 16 s for its next try.
 
 **Tests.** `a_move_over_a_slow_link_between_two_shards_ends`, `blocks_that_come_late_are_kept`, and `validator/tests/stories/slow_links.rs`. The simulator has the fault `narrow`.
+
+**Seen to fail** one part at a time. With a fixed wait: the move at 200 kbit/s, and `a_snapshot_is_fetched_though_each_part_takes_seconds`. With late answers dropped too: `blocks_that_come_late_are_kept`.
+With every proposal resent: `a_bulky_proposal_goes_again_…`. The move at 400 kbit/s passes with either growing patience or followers' single parcels.

@@ -18,3 +18,5 @@ That excuses only silence, so a liar gains nothing that a heartbeat would not gi
 **Cost.** A leader's first step takes about six blocks, where it took one. Credits are not cut, so a long backlog of them still goes in large blocks.
 
 **Test.** `a_move_into_a_shard_with_slow_links_deposes_no_leader`.
+
+**Seen to fail** without the window and the allowance: both tests had a leader deposed.

@@ -12,3 +12,9 @@ the same seat again every 5 s, doubles that too. The tester's run now catches up
 **Cost.** After every seat has long been silent, a silent one may hold the archive for a minute.
 
 **Test.** `an_archive_catches_up_though_every_answer_takes_longer_than_its_first_patience`.
+
+**Later, salvage.** The questions for a base, and for a retired shard's last blocks, still had a fixed 3 s, so an archive on a slow link never went on. A seat's wait now doubles whenever its answer comes late (`follow/canvass.rs`). A liar can thus hold each question for a minute.
+The first version doubled it on every silence. Dead seats then slowed each round fivefold, and kept a stopping archive from its last checkpoint, which tests caught.
+Its tests are `a_base_is_used_though_every_offer_…` and `a_retired_shards_base_is_proven_though_every_run_…`.
+
+**Seen to fail** with a fixed 3 s: all three tests.

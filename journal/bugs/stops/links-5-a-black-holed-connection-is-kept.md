@@ -13,3 +13,5 @@ time, so a process that was paused does not hang up on everyone.
 **Cost.** One look-up in a map for each read of a validator's link, and another and a reading of the clock for each request of a client. Links to a paused validator close after 8 s.
 
 **Test.** `validators_and_clients_give_up_links_that_carry_nothing_and_make_new_ones`.
+
+**Seen to fail** with no link ever closed: its fare timed out.

@@ -33,3 +33,6 @@ bucket's riders would wait for the whole transfer. Copying each new settlement i
 The balances and authorizations of one bucket still go in one block.
 
 **Tests.** `chain/tests/chain/departures.rs`. Its `rules_5_still_send_all_in_the_block_of_the_order` pins the old behaviour, which replays need.
+
+**Seen to fail** with the new order executed as the old one: `no_block_sends_more_than_a_batch_…` found all 30,000 in one block, and three more of those tests failed.
+The tester's case was played again with two million legs. The longest gap between blocks was 2 s, on four busy cores, and all 19 riders' fares were paid.

@@ -13,4 +13,4 @@ That shard was marked as stalled 0.6 s later, probably only because those messag
 **What is left.** The timers are still out, since the suites have not been run with them and this fix together. Nobody independent has tried them, and their tests were not seen to fail without them.
 To go on, revert `9c9380be`.
 
-**Put back.** Once the overrun was traced to the requests for rights, the change was restored as it had been.
+**Put back.** Once the overrun was traced to the requests for rights, the change was restored as it had been. Its tests have since been seen to fail without it, as each bug's page says.

@@ -4,8 +4,7 @@ From independent testers, and from reading while other bugs were mended. Each wa
 
 | Where | Lead |
 |---|---|
-| Moves | A step's balances and authorizations still go in one block. A payer that is held back stays `busy` while the receiver is stalled, and `cancel-moves` refuses |
-| Validators | After a long outage, shards may keep ten times the settlements that `sizing.md` assumes. Seen once: governance's disks still grew after 26 minutes |
+| Validators | By reading, the fares that a shard keeps after a long outage can have an honest leader deposed for growth (M8). Seen once: governance's disks still grew after 26 minutes |
 | Validators | A snapshot that is larger than the room left may never be saved again |
 | Tables | In a file of devices to revoke with several columns, a mistyped name above the heading passes for a title, as `Stolen, in January` must |
 | Console | A tab that is hidden in mid-tap draws nothing, and so may hold up the others until it is shown |

@@ -1,5 +1,6 @@
 //! The archive's process: one thread for each shard that it follows, and one client that they share.
 
+mod canvass;
 mod checkpoints;
 mod chores;
 mod follower;

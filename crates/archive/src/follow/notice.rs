@@ -2,9 +2,9 @@
 //! validator proves an old block in that history. So the archive reads on to the notice's height, and compares the root.
 
 use super::Stop;
-use super::source::{PATIENCE, gather, is_busy, wait_for_bulk};
+use super::canvass::Canvass;
+use super::source::{PATIENCE, is_busy};
 use client::{Client, Unknown};
-use flow::Patience;
 use protocol::merkle::Frontier;
 use protocol::wire::FinalRun;
 use protocol::{BlockId, Hash, Height, HistoryRoot, SEATS, Seat, ShardId, WEAK_QUORUM, codec};
@@ -27,9 +27,8 @@ pub(super) enum Finding {
 }
 
 pub(super) struct Notice<'a> {
-    stop: &'a Stop,
     client: Client,
-    runtime: Handle,
+    canvass: Canvass<'a>,
     shard: ShardId,
     /// Each seat has its own, so that a liar can spoil no other's.
     searches: [Option<Search>; SEATS],
@@ -37,8 +36,6 @@ pub(super) struct Notice<'a> {
     proven: Option<Search>,
     /// How many failed searches each seat has given blocks to.
     failures: [u32; SEATS],
-    /// L4: it grows whenever no seat gives the next run, and one may only have been late.
-    patience: Patience,
 }
 
 struct Search {
@@ -99,8 +96,8 @@ impl Search {
 
 impl<'a> Notice<'a> {
     pub fn new(client: Client, runtime: Handle, stop: &'a Stop, shard: ShardId) -> Self {
-        let (searches, proven, failures, patience) = Default::default();
-        Self { stop, client, runtime, shard, searches, proven, failures, patience }
+        let canvass = Canvass::new(runtime, stop);
+        Self { client, canvass, shard, searches: Default::default(), proven: None, failures: [0; SEATS] }
     }
 
     /// A run that a search has read. The caller must verify it like any other.
@@ -149,7 +146,7 @@ impl<'a> Notice<'a> {
             && self.ask(Seat::all(), search.at.height).into_iter().any(|(_, answer)| answer.is_ok_and(disputes))
     }
 
-    fn read_on(&mut self, search: &mut Search, end: HistoryRoot) -> Finding {
+    fn read_on(&self, search: &mut Search, end: HistoryRoot) -> Finding {
         let began = Instant::now();
         while search.at.height < end.height {
             if began.elapsed() > PATIENCE {
@@ -161,19 +158,10 @@ impl<'a> Notice<'a> {
                 answers = self.ask(Seat::all(), search.at.height.next());
             }
             let busy = answers.iter().filter(|(_, answer)| is_busy(answer.as_ref().err())).count();
-            let is_one_late = answers.iter().any(|(_, answer)| matches!(answer, Err(Unknown::TimedOut)));
             answers.retain(|(_, answer)| is_good(answer));
             let best = answers.into_iter().min_by_key(|(seat, _)| self.failures[seat.index()]);
             let Some((giver, Ok(run))) = best else {
-                let waited = wait_for_bulk(self.patience);
-                if is_one_late {
-                    self.patience.ran_out();
-                }
-                return if busy >= WEAK_QUORUM || wait_for_bulk(self.patience) > waited {
-                    Finding::Unfinished
-                } else {
-                    Finding::Unproven
-                };
+                return if busy >= WEAK_QUORUM { Finding::Unfinished } else { Finding::Unproven };
             };
             search.givers.retain(|&other| other != giver);
             search.givers.push(giver);
@@ -185,10 +173,6 @@ impl<'a> Notice<'a> {
 
     /// All at once.
     fn ask(&self, seats: impl IntoIterator<Item = Seat>, from: Height) -> Vec<(Seat, Result<FinalRun, Unknown>)> {
-        let ask = |seat| {
-            let (client, shard, wait) = (self.client.clone(), self.shard, wait_for_bulk(self.patience));
-            (seat, self.runtime.spawn(async move { client.blocks(shard, seat, from, wait).await }))
-        };
-        self.runtime.block_on(gather(self.stop, seats.into_iter().map(ask).collect()))
+        self.canvass.ask_for_blocks(&self.client, self.shard, seats, from)
     }
 }

@@ -4,10 +4,10 @@
 //! A silent seat may have crashed for good, or hold the last copy. Only the operator can know, so each is awaited unless named.
 
 use super::Stop;
-use super::source::{gather, is_busy, unless_stopping, wait_for_bulk};
+use super::canvass::Canvass;
+use super::source::is_busy;
 use chain::{BadSnapshot, Chain, Restore};
 use client::{Client, Question, Unknown};
-use flow::Patience;
 use protocol::wire::{PartId, Refusal, Reply};
 use protocol::{
     BlockId, Committees, FAULTS, FinalHeader, Genesis, Hash, Height, SEATS, Seat, ShardId, WEAK_QUORUM, Zip215,
@@ -20,7 +20,7 @@ use tokio::runtime::Handle;
 const MAX_TRIES: u32 = 3;
 
 pub(super) struct Salvage<'a> {
-    stop: &'a Stop,
+    canvass: Canvass<'a>,
     client: Client,
     runtime: Handle,
     genesis: Arc<Genesis>,
@@ -28,8 +28,6 @@ pub(super) struct Salvage<'a> {
     tries: [u32; SEATS],
     /// Whether a seat's last try ended because it failed to answer.
     fell_silent: [bool; SEATS],
-    /// L4: for each seat apart, so that a liar lengthens only its own tries.
-    patience: [Patience; SEATS],
     /// Of the last snapshot at which no gap could end. Seats are asked for their next.
     passed_over: Height,
     /// The oldest state that the blocks after such snapshots have led to, or that waits for our clock.
@@ -40,16 +38,15 @@ pub(super) struct Salvage<'a> {
 
 impl<'a> Salvage<'a> {
     pub fn new(client: Client, runtime: Handle, stop: &'a Stop, genesis: Arc<Genesis>, shard: ShardId) -> Self {
-        let (tries, fell_silent, patience) = Default::default();
+        let (tries, fell_silent) = Default::default();
         Self {
-            stop,
+            canvass: Canvass::new(runtime.clone(), stop),
             client,
             runtime,
             genesis,
             shard,
             tries,
             fell_silent,
-            patience,
             passed_over: Height(0),
             reached: None,
             holders: Vec::new(),
@@ -58,7 +55,6 @@ impl<'a> Salvage<'a> {
 
     pub fn caught_up(&mut self) {
         (self.tries, self.passed_over, self.reached) = ([0; SEATS], Height(0), None);
-        self.patience = Default::default();
         self.holders.clear();
     }
 
@@ -74,12 +70,12 @@ impl<'a> Salvage<'a> {
     }
 
     /// Whether an honest validator still gives the shard's first block.
-    pub fn is_first_block_kept(&mut self) -> bool {
+    pub fn is_first_block_kept(&self) -> bool {
         self.ask_all(Question::Blocks(Height(1))).iter().filter(|(_, answer)| answer.is_ok()).count() >= WEAK_QUORUM
     }
 
     /// Those of the seats that do not say that this block is gone.
-    pub fn may_hold(&mut self, height: Height, seats: &[Seat]) -> Vec<Seat> {
+    pub fn may_hold(&self, height: Height, seats: &[Seat]) -> Vec<Seat> {
         let answers = self.ask(seats.iter().copied(), Question::Blocks(height)).into_iter();
         answers.filter(|(_, answer)| *answer != Err(Unknown::Refused(Refusal::Gone))).map(|(seat, _)| seat).collect()
     }
@@ -179,9 +175,8 @@ impl<'a> Salvage<'a> {
         while began.elapsed() < time {
             let mut seats = [first].into_iter().chain(Seat::all());
             let next = seats.find_map(|seat| {
-                let asking = self.client.blocks(self.shard, seat, at.height.next(), self.wait(seat));
-                let answer = self.runtime.block_on(unless_stopping(self.stop, asking));
-                self.note(seat, &answer);
+                let (_, answer) =
+                    self.canvass.ask_for_blocks(&self.client, self.shard, [seat], at.height.next()).pop()?;
                 if seat == first {
                     self.fell_silent[seat.index()] = is_silent(answer.as_ref().err());
                 }
@@ -204,9 +199,7 @@ impl<'a> Salvage<'a> {
     fn fetch_part(&mut self, seat: Seat, restore: &mut Restore) -> Result<bool, String> {
         let Some(index) = restore.next_part() else { return Ok(false) };
         let question = Question::SavedSnapshot(PartId { height: restore.height(), index });
-        let asking = self.client.ask(self.shard, seat, question, self.wait(seat));
-        let answer = self.runtime.block_on(unless_stopping(self.stop, asking));
-        self.note(seat, &answer);
+        let (_, answer) = self.ask([seat].into_iter(), question).remove(0);
         // Even in a retired shard: it has just offered this snapshot, so it had not left when the try began.
         self.fell_silent[seat.index()] = is_silence(answer.as_ref().err());
         match answer.map_err(text)? {
@@ -216,30 +209,15 @@ impl<'a> Salvage<'a> {
     }
 
     /// At once, of the seats that have a try left.
-    fn ask_all(&mut self, question: Question) -> Vec<(Seat, Result<Reply, Unknown>)> {
-        let tries = self.tries;
-        self.ask(Seat::all().filter(|seat| tries[seat.index()] < MAX_TRIES), question)
+    fn ask_all(&self, question: Question) -> Vec<(Seat, Result<Reply, Unknown>)> {
+        self.ask(Seat::all().filter(|seat| self.tries[seat.index()] < MAX_TRIES), question)
     }
 
-    fn ask(&mut self, seats: impl Iterator<Item = Seat>, question: Question) -> Vec<(Seat, Result<Reply, Unknown>)> {
-        let ask = |seat| {
-            let (client, shard, question, wait) = (self.client.clone(), self.shard, question.clone(), self.wait(seat));
-            let asking = async move { client.unless_disputed(shard, client.ask(shard, seat, question, wait)).await };
-            (seat, self.runtime.spawn(asking))
-        };
-        let answers = self.runtime.block_on(gather(self.stop, seats.map(ask).collect()));
-        answers.iter().for_each(|(seat, answer)| self.note(*seat, answer));
-        answers
-    }
-
-    fn wait(&self, seat: Seat) -> Duration {
-        wait_for_bulk(self.patience[seat.index()])
-    }
-
-    fn note<T>(&mut self, seat: Seat, answer: &Result<T, Unknown>) {
-        if matches!(answer, Err(Unknown::TimedOut)) {
-            self.patience[seat.index()].ran_out();
-        }
+    fn ask(&self, seats: impl Iterator<Item = Seat>, question: Question) -> Vec<(Seat, Result<Reply, Unknown>)> {
+        self.canvass.ask(seats, |seat, patience| {
+            let (client, shard, question) = (self.client.clone(), self.shard, question.clone());
+            async move { client.unless_disputed(shard, client.ask(shard, seat, question, patience)).await }
+        })
     }
 }
 

@@ -15,7 +15,7 @@ use protocol::{
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
-use tokio::task::{JoinHandle, JoinSet};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 /// Longer than an idle shard takes to make a block.
@@ -292,26 +292,6 @@ pub(super) async fn unless_stopping<T>(
             Err(_) => {}
         }
     }
-}
-
-/// The answers to questions that are all under way. For an archive that is stopping, they share one last wait.
-pub(super) async fn gather<T>(
-    stop: &Stop,
-    asked: Vec<(Seat, JoinHandle<Result<T, Unknown>>)>,
-) -> Vec<(Seat, Result<T, Unknown>)> {
-    let (mut answers, began) = (Vec::new(), Instant::now());
-    for (seat, answer) in asked {
-        let is_late = stop.is_asked() && began.elapsed() >= PATIENCE && !answer.is_finished();
-        let answer =
-            async { if is_late { Err(Unknown::TimedOut) } else { answer.await.unwrap_or(Err(Unknown::TimedOut)) } };
-        answers.push((seat, unless_stopping(stop, answer).await));
-    }
-    answers
-}
-
-/// L4: runs and parts are cut at about 256 KiB, so this grows to 16 s.
-pub(super) fn wait_for_bulk(patience: Patience) -> Duration {
-    patience.wait(PATIENCE, 256 << 10)
 }
 
 pub(super) fn is_busy(failure: Option<&Unknown>) -> bool {
