@@ -54,11 +54,14 @@ pub static UNSIGNED: LazyLock<Vec<PeerMessage>> = LazyLock::new(|| {
         CatchUp::WantWord(tip),
         CatchUp::Word { block: tip, word: Word::Forgotten },
     ];
+    let payee = wire::PayeeTag::of(&SAMPLES.fares[0].transfer.payee);
     let relay = [
         Relay::Slice(slice.clone()),
         Relay::WantSlice { from: 0, known: epoch },
         Relay::Leadership(leadership),
         Relay::WantView(epoch, view),
+        Relay::WantPayees { round: 1, from: 0, payees: vec![payee] },
+        Relay::Payees { round: 1, payees: vec![payee] },
         Relay::View(ViewProof::Suspected { epoch, left: view, signatures: Vec::new() }),
         Relay::Successions(page),
         Relay::WantAttested(attestation),

@@ -5,7 +5,7 @@ use crate::ids::Ids;
 use crate::places::Places;
 use crate::state::Occasion;
 use protocol::wire::Refusal;
-use protocol::{Amount, Time, Transaction, Transfer, TransferId};
+use protocol::{Amount, Credit, MAX_SLICE_ENTRIES, ShardId, StreamEntry, Time, Transaction, Transfer, TransferId};
 
 /// What was worked out ahead for some transfers. It is good until the chain changes.
 pub struct Admission<'a> {
@@ -53,6 +53,18 @@ impl Chain {
     /// Whether a leader with this clock could execute the transfer in a child of the tip, if it is signed and new.
     pub fn admit(&self, transfer: &Transfer, clock: Time) -> Result<(), Refusal> {
         self.tip().state.admit(transfer, self.next_block(clock)?, &Places::default()).map(drop)
+    }
+
+    /// Q9: those of the stream to a peer from a position on, as far as two slices reach. Blocks that are not final here count
+    /// too, since a client may have their receipts already (L1).
+    pub fn credits_on_their_way(&self, to: ShardId, from: u64) -> impl Iterator<Item = &Credit> {
+        let sent = self.backlogs.get(to.slot()).into_iter().flat_map(move |backlog| {
+            let kept = backlog.kept();
+            backlog.entries().run(from.max(kept.start)..kept.end).take(2 * MAX_SLICE_ENTRIES)
+        });
+        let above = self.above.values().flat_map(|block| &block.sent.entries).filter(move |(peer, _)| *peer == to);
+        let all = sent.chain(above.map(|(_, entry)| entry));
+        all.filter_map(|entry| if let StreamEntry::Credit(credit) = entry { Some(credit) } else { None })
     }
 
     fn next_block(&self, clock: Time) -> Result<Occasion, Refusal> {

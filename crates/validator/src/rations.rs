@@ -30,6 +30,7 @@ pub enum Rationed {
     Floor,
     /// An archive's word that we have not asked for.
     Archived,
+    Payees,
 }
 
 impl Rationed {

@@ -47,6 +47,19 @@ None of the tester's 60 taps was declined then. We did not keep it:
 - A flood of unfunded fares would stay in the pool for that second, in the room of busy payers. That was not measured.
 - A credit that is later than a second is still missed, so the expected failure below still failed.
 
-A next try could wait only where there are other shards, release the fare when a credit lands, and give such fares a small queue of their own.
+## The fix for cards
 
-The expected failure is `top_ups::a_fare_is_not_declined_at_a_gate_that_has_not_seen_its_final_top_up`.
+Q9. A leader holds a fare that cannot be paid, and asks the other leaders whether they have a credit for its payer. Most say no, so a plain decline costs a round trip, and not a second.
+If one says yes, its slice is fetched as for a read. Followers hold such a fare too: a client turns to them long before half a second is over, and a leader must take what they forward.
+
+| Weighed on paper | Why not |
+|---|---|
+| Only wait, for a whole turn of the streams | That is 700 ms and more. A gate waits a second, so an empty card would hear "tap again" for ever |
+| Fetch every shard's slice before a decline | At rush hour declines never stop, so slices would go seven times as often, each with its signatures |
+| The gate signs anew after a decline | The card may have left the reader, and the gate cannot tell how long to wait |
+
+**Cost.** A fare that can be paid passes one more branch. While fares are being declined, a leader of 48 shards sends up to 500 small questions a second, and answers as many. A decline there waits up to 94 ms for its round.
+
+**What stays.** The wait ends after 500 ms. So the fare is still declined if the top-up's shard is down, or its leader lies or is being replaced, or 256 fares wait already.
+To wait longer is to decline nobody while any one of 48 shards is silent: a gate would tell every empty card to tap again, and its probes would get no receipts.
+The expected failure is `top_ups::a_cards_fare_is_not_declined_while_the_shard_of_its_final_top_up_is_down`.

@@ -83,7 +83,7 @@ fn while_a_top_up_is_on_its_way_only_its_payees_fares_are_held_back() {
 }
 
 #[test]
-fn a_fare_is_not_declined_at_a_gate_that_has_not_seen_its_final_top_up() {
+fn a_cards_fare_is_not_declined_while_the_shard_of_its_final_top_up_is_down() {
     let rig = Rig::start(2);
     let (treasury, mut riders) = cast(&rig);
     let rider = riders.next().unwrap();

@@ -2,10 +2,11 @@
 
 use crate::gate::{MERCHANTS, RIDERS, address};
 use crate::moves::{cut_stream, move_account};
-use crate::network::{A, B, C, GOV, Network, Setting, secs};
-use protocol::wire::{PeerMessage, Refusal, Reply};
+use crate::network::{A, B, C, GOV, Network, Setting, millis, secs};
+use protocol::wire::{PeerMessage, Refusal, Relay, Reply};
 use protocol::{AccessRole, Action, Amount, Outcome, Roles, Transfer, fixtures};
 use ridgeline_client::{Done, Operation, Subject, Unknown};
+use std::time::Duration;
 
 const LACKS_READ: Refusal = Refusal::Lacks(AccessRole::Read);
 
@@ -133,4 +134,38 @@ fn two_liars_and_a_validator_with_an_old_directory_release_no_fare() {
         reply => vec![reply],
     });
     assert!(!is_released(&mut network, rider));
+}
+
+/// Slices are lost for so long after the top-up's receipt. Returns what became of the rider's fare, and how long that took.
+fn tap_at_once(amount: u64, lost_for: Duration) -> (Outcome, Duration) {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let home = |account: u64| network.genesis.directory.shard_of(&address(account));
+    let treasury = RIDERS.clone().find(|&it| home(it) == A).unwrap();
+    let rider = MERCHANTS.clone().find(|&it| home(it) == B).unwrap();
+    network.balance(rider);
+    network.meddle(|_, _, message| !matches!(message, PeerMessage::Relay(Relay::Slice(_))));
+    if amount > 0 {
+        assert!(matches!(pay(&mut network, treasury, rider, amount), Outcome::Paid(_)));
+    }
+    let (now, transfer) = (network.now(), fixtures::transfer(rider, treasury, 250, 0).transfer);
+    let fare = Transfer { expiry: now.time + secs(30), ..transfer }.sign(&fixtures::wallet(rider));
+    let op = network.gate.session.start(Operation::Pay(fare), secs(30), now);
+    network.wait(lost_for);
+    network.meddle(|_, _, _| true);
+    let Done::Pay(payment) = network.finish(op) else { panic!() };
+    assert_eq!(network.foremost(B).status().view_changes, 0);
+    let took = network.now().moment.since(now.moment);
+    (payment.receipt().unwrap().settlement.outcome, took)
+}
+
+/// Q9. Its client has long turned to the followers by then.
+#[test]
+fn a_cards_fare_waits_for_a_top_up_that_its_gate_has_not_seen() {
+    assert!(matches!(tap_at_once(1000, millis(300)), (Outcome::Paid(_), took) if took < millis(450)));
+}
+
+#[test]
+fn a_fare_that_no_credit_will_cover_is_still_declined_in_time() {
+    assert!(matches!(tap_at_once(0, millis(0)), (Outcome::Declined, took) if took < millis(50)));
+    assert!(matches!(tap_at_once(100, millis(0)), (Outcome::Declined, took) if took < millis(600)));
 }

@@ -13,8 +13,8 @@ pub use client::{Leadership, Refusal, Reply, Request, Status, ValidatorState};
 pub use floor::{FloorCheck, FloorMessage, Outsider, Witnessed};
 pub use governance::{Membership, Rights};
 pub use peer::{
-    Audience, CatchUp, ConsensusMessage, Heartbeat, MusterAnswer, PeerMessage, Proposal, Relay, RollAnswer, Subscriber,
-    Word,
+    Audience, CatchUp, ConsensusMessage, Heartbeat, MusterAnswer, PayeeTag, PeerMessage, Proposal, Relay, RollAnswer,
+    Subscriber, Word,
 };
 
 use crate::{Block, Certificate, Height};

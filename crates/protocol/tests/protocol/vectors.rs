@@ -186,6 +186,11 @@ pub fn peer_messages() -> Vec<(&'static str, PeerMessage)> {
         ("slice", relay(Relay::Slice(Box::new(slice())))),
         ("want_slice", relay(Relay::WantSlice { from: 2, known: Epoch(1) })),
         ("leadership", relay(Relay::Leadership(LEADERSHIP))),
+        (
+            "want_payees",
+            relay(Relay::WantPayees { round: 3, from: 4, payees: vec![PayeeTag::of(&fixtures::address(0))] }),
+        ),
+        ("payees", relay(Relay::Payees { round: 3, payees: vec![PayeeTag::of(&fixtures::address(0))] })),
         ("want_view", relay(Relay::WantView(Epoch(1), View(2)))),
         ("view", relay(Relay::View(suspected(&[0, 1, 2, 4, 6])))),
         ("want_attested", relay(Relay::WantAttested(slice().source.attestation()))),

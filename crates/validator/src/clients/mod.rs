@@ -7,6 +7,7 @@ mod docket;
 mod forgers;
 mod reads;
 mod subscribers;
+pub mod top_ups;
 
 pub use allowance::Work;
 pub use balances::attest_balance;
@@ -29,6 +30,7 @@ use reads::Reads;
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use subscribers::Subscribers;
+use top_ups::TopUps;
 
 /// Forgeries are checked one by one. So many take about 30 ms, and then their senders' others are turned away.
 const CHECKED_TOGETHER: usize = 512;
@@ -37,6 +39,7 @@ pub struct ClientService {
     pub access: Access,
     pub pool: Mempool,
     pub reads: Reads,
+    pub top_ups: TopUps,
     pub docket: Docket,
     pub subscribers: Subscribers,
     clients: BTreeMap<ClientId, ClientRateLimit>,
@@ -55,6 +58,7 @@ impl ClientService {
             access: Access::default(),
             pool: Mempool::new(payer_rate, shard_rate),
             reads,
+            top_ups: TopUps::default(),
             docket: Docket::new(),
             subscribers,
             clients,
@@ -146,7 +150,11 @@ impl ClientService {
         if self.pool.compare(&id, &signed, verifier) {
             return Err(self.charge_forgery(client, now.moment));
         }
+        let unfunded = (!is_funded && !self.pool.contains(&id)).then(|| signed.clone());
         let taken = !self.disk_low && self.pool.submit(client, id, signed, is_funded, now.moment);
+        if taken && let Some(signed) = unfunded {
+            self.top_ups.hold(id, signed, &mut self.pool, admission.chain(), now);
+        }
         if taken { Ok(()) } else { Err(Refusal::Busy) }
     }
 

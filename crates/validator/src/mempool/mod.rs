@@ -77,6 +77,14 @@ pub struct Pending {
     vouched_by: Option<Seat>,
     /// It is in a block of ours, or with the leader.
     taken: bool,
+    held: Option<Held>,
+}
+
+/// Q9: a transfer that waits for a credit, unless a follower forwards it.
+#[derive(PartialEq, Eq)]
+enum Held {
+    InItsQueue,
+    PastItsTurn,
 }
 
 enum Turn {
@@ -189,8 +197,15 @@ impl Mempool {
     }
 
     fn entry(&mut self, id: TransferId, transfer: Transaction, now: Moment) -> &mut Pending {
-        let fresh =
-            || Pending { transfer, waiters: Vec::new(), came_at: now, verified: false, vouched_by: None, taken: false };
+        let fresh = || Pending {
+            transfer,
+            waiters: Vec::new(),
+            came_at: now,
+            verified: false,
+            vouched_by: None,
+            taken: false,
+            held: None,
+        };
         self.pending.entry(id).or_insert_with(fresh)
     }
 
@@ -224,7 +239,19 @@ impl Mempool {
             pending.vouched_by = Some(from);
         }
         if !pending.taken {
+            pending.held = None;
             self.forwarded.push(Source::Peer(from), id);
+        }
+    }
+
+    /// For a transfer that has just been submitted.
+    pub fn hold(&mut self, id: &TransferId) {
+        self.pending.get_mut(id).expect("it is in the pool").held = Some(Held::InItsQueue);
+    }
+
+    pub fn release(&mut self, id: &TransferId) {
+        if self.pending.get_mut(id).and_then(|pending| pending.held.take()) == Some(Held::PastItsTurn) {
+            self.ready.push(Source::Returned, *id);
         }
     }
 
@@ -254,6 +281,10 @@ impl Mempool {
             && let Some(id) = self.forwarded.pop().or_else(|| self.pop_in_turn(now))
         {
             let Some(pending) = self.pending.get_mut(&id).filter(|pending| !pending.taken) else { continue };
+            if let Some(held) = &mut pending.held {
+                *held = Held::PastItsTurn;
+                continue;
+            }
             pending.taken = true;
             ids.push(id);
             weight += pending.transfer.weight();

@@ -6,13 +6,19 @@ use crate::outbox::Outbox;
 use chain::Chain;
 use consensus::Replica;
 use protocol::wire::{self, PeerMessage};
-use protocol::{FAULTS, Moment, Seat, ShardId, Verifier, ViewProof};
+use protocol::{FAULTS, Moment, PublicKey, Seat, ShardId, Verifier, ViewProof};
 use std::time::Duration;
 
 /// A busy stream among few is acknowledged sooner, and a view change is over by then.
 const ASK_AFTER: Duration = Duration::from_millis(250);
 
 impl Relay {
+    /// As far as we know.
+    pub fn leader_of(&self, peer: ShardId, chain: &Chain) -> Option<PublicKey> {
+        let committee = chain.tip().peer_committee(peer)?;
+        Some(committee.key(self.outflows.get(&peer).map_or(committee.first_leader, |it| it.target_in(committee))))
+    }
+
     /// Asks the seats that would lead next, one at each review. Each may cost a handshake, so a slow machine does not.
     pub(super) fn ask_for_views(&mut self, replica: &Replica, chain: &Chain, now: Moment, out: &mut Outbox) {
         if !replica.is_leader() || replica.rounds().congestion.excess() > OVERLOADED_EXCESS {

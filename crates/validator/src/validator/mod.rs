@@ -10,6 +10,7 @@ mod sending;
 mod short_muster;
 mod standby;
 mod succession;
+mod top_ups;
 
 use crate::catch_up::{CatchUp, Contacts};
 use crate::clients::ClientService;
@@ -265,6 +266,7 @@ impl Validator {
             self.forwarder.deadline(&self.replica, &self.clients),
             self.relay.deadline(),
             self.clients.reads.deadline(),
+            self.clients.top_ups.deadline(self.replica.is_leader()),
             self.catch_up.deadline(),
             self.backfill.deadline(),
             self.pieces.deadline(),
@@ -317,6 +319,7 @@ impl Validator {
     /// A leader puts what waits in a block; a follower passes some of it on.
     fn feed_leader(&mut self, now: Now) {
         self.ask_to_rejoin(now);
+        self.await_top_ups(now.moment);
         let Self { replica, blocks, clients, relay, out, .. } = self;
         let verifier = &*self.verifier;
         self.proposer.propose_if_due(replica, blocks, Sources { clients, relay, verifier }, now, out);
