@@ -71,6 +71,7 @@ export class Client {
   readonly #maxHeaderAgeMs: number;
   readonly #isStale = (millis: number) => Math.abs(this.#now() - millis) > this.#maxHeaderAgeMs;
   #directoryAskedAt = -Infinity;
+  #beginning: Promise<void> | undefined;
 
   /** It sends nothing yet, so a gate can start while the network is down. */
   constructor(
@@ -231,9 +232,17 @@ export class Client {
 
   #persist<T>(patience: Errand, attempt: (gateway: Gateway) => Promise<T>): Promise<T> {
     return this.#persistOrDoubt(patience, async (gateway) => {
-      await this.#trust.begin(gateway);
+      await (patience.isBatch ? this.#beginTogether(gateway) : this.#trust.begin(gateway));
       return attempt(gateway).finally(() => this.#trust.wantsNews && this.#followDirectory(DOUBT_INTERVAL_MS));
     });
+  }
+
+  /** A batch's payments have one patience and no signal, so each can wait for another's question. */
+  #beginTogether(gateway: Gateway): Promise<void> {
+    this.#beginning ??= this.#trust.begin(gateway).finally(() => {
+      this.#beginning = undefined;
+    });
+    return this.#beginning;
   }
 
   #askArchive<T>(patience: Patience, attempt: (gateway: Gateway, readToken: string) => Promise<T>): Promise<T> {

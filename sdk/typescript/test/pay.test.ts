@@ -8,7 +8,7 @@ import { addressOf } from "../src/account.js";
 import { Client, DemoAccount, encode, genesisHash, type Payment, ReadToken, Receipt, Wallet } from "../src/index.js";
 import { PATIENT } from "./processes.js";
 import { VERDICTS } from "./repository.js";
-import { FARE, GENESIS, json, NOW, problem, receipt, stage } from "./stage.js";
+import { FARE, GENESIS, json, listed, NOW, problem, receipt, stage } from "./stage.js";
 
 const ONCE = { patienceMs: 0 };
 const settled = (name: string) => ({ outcome: "paid", receipt: json(Receipt, receipt(name)) });
@@ -191,4 +191,11 @@ test("a batch whose signal has aborted already takes nothing", async () => {
     { name: "AbortError" },
   );
   assert.deepEqual(calls, []);
+});
+
+test("a new client's batch hears governance once", async () => {
+  const answer = ({ body }: { body: unknown }) => (body ? settled("7 votes") : listed(GENESIS.directory));
+  const [{ client, calls }, ended] = [stage(answer, { trustGenesis: false }), [] as string[]];
+  await client.payAll(Array<typeof FARE>(50).fill(FARE), (it) => ended.push(it.outcome), PATIENT);
+  assert.deepEqual([ended, calls.filter((it) => it.path === "/v1/directory").length], [Array(50).fill("paid"), 1]);
 });
