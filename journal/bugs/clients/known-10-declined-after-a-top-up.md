@@ -58,6 +58,12 @@ If one says yes, its slice is fetched as for a read. Followers hold such a fare 
 | Fetch every shard's slice before a decline | At rush hour declines never stop, so slices would go seven times as often, each with its signatures |
 | The gate signs anew after a decline | The card may have left the reader, and the gate cannot tell how long to wait |
 
+**A first version** waited the whole 500 ms at every decline while any one leader did not answer. The simulator's `a_new_owner_whose_leader_takes_no_slices…` then took 7.4 s under seed 2, where it may take 7.
+Over 64 seeds the mean was 4.3 s with and without the wait, and the longest 7.5 s and 6.4 s. With it, 7 of 320 seeds were over 7 s; without it, that run broke off at a seed that does not meet the story's premise. So we do not know whether the tail was chance.
+A shard that has let the time run out is now not waited for until it answers again, and the story passes.
+
+**Tests.** The last three of `crates/client/tests/governed/top_ups.rs`; the first fails without the wait. None of the tester's 60 taps is declined now.
+
 **Cost.** A fare that can be paid passes one more branch. While fares are being declined, a leader of 48 shards sends up to 500 small questions a second, and answers as many. A decline there waits up to 94 ms for its round.
 
 **What stays.** The wait ends after 500 ms. So the fare is still declined if the top-up's shard is down, or its leader lies or is being replaced, or 256 fares wait already.

@@ -12,3 +12,4 @@ a genesis of version 5, and for a new transfer that is sent to the old network. 
 **Cost.** Two tests pinned `invalid`, and now pin the new answer.
 
 **Test.** `a_sound_transfer_of_another_network_is_neither_sent_nor_called_invalid` in the session tests, and `pay.test.ts`.
+Both were seen to fail with the check for another network taken out.

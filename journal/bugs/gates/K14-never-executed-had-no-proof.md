@@ -25,3 +25,4 @@ that arrives, and dropping old tombstones. Each marks its expiries as unknown, a
 A trusted gateway could deny a fare of any age. The proof reaches back four million settlements, and not past a move into the shard, or snapshots that three validators have started from. Beyond that a gate honours the fare, and an SDK says `unknown`.
 
 **Tests.** `crates/chain/tests/chain/absences.rs`. In `crates/client/tests/cases.json`, the five rides with `absences`. "not even a trusted gateway is believed…" in the SDK's `pay.test.ts`, which replaces a test that pinned the trust. Python's `test_a_payment_that_lapsed_unsent…`.
+The chain's tests of a snapshot and of a move were seen to fail without their marks.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Test.** In `crates/cli/tests/processes/example_gate.rs`, `the_directory_of_the_network_before_a_recovery_is_ignored` and `a_trusted_gateway_of_another_network_settles_no_fare`.
+**Test.** In `crates/cli/tests/processes/example_gate.rs`, `the_directory_of_the_network_before_a_recovery_is_ignored` and `a_gateway_of_another_network_settles_no_fare`.
+The first was seen to fail with the check of the network taken out. The second passes even if look-ups name no network, since [no gateway's 404 is believed any more](K14-never-executed-had-no-proof.md).

@@ -169,3 +169,16 @@ fn a_fare_that_no_credit_will_cover_is_still_declined_in_time() {
     assert!(matches!(tap_at_once(0, millis(0)), (Outcome::Declined, took) if took < millis(50)));
     assert!(matches!(tap_at_once(100, millis(0)), (Outcome::Declined, took) if took < millis(600)));
 }
+
+#[test]
+fn a_shard_that_does_not_answer_slows_only_the_first_decline() {
+    let mut network = Network::start(Setting::paused(2, 0));
+    network.balance(MERCHANTS.start);
+    network.meddle(|_, _, message| !matches!(message, PeerMessage::Relay(Relay::Payees { .. })));
+    let [first, second] = [1, 2].map(|amount| {
+        let began = network.now().moment;
+        assert_eq!(pay(&mut network, MERCHANTS.start, RIDERS.start, amount), Outcome::Declined);
+        network.now().moment.since(began)
+    });
+    assert!((millis(500)..millis(600)).contains(&first) && second < millis(50), "{first:?}, {second:?}");
+}

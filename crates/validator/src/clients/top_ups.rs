@@ -28,6 +28,8 @@ pub struct TopUps {
     next_round: Moment,
     /// The last round that each shard has answered.
     answered: BTreeMap<ShardId, u64>,
+    /// These have let a fare's time run out, and have not answered since. One such must not slow every decline.
+    silent: BTreeSet<ShardId>,
 }
 
 struct Waiting {
@@ -65,6 +67,7 @@ impl TopUps {
     }
 
     pub fn on_answer(&mut self, sender: ShardId, round: u64, payees: &[PayeeTag]) {
+        self.silent.remove(&sender);
         self.answered.insert(sender, round.min(self.round));
         for payee in payees.iter().take(MAX_WAITING) {
             self.waiting.iter_mut().filter(|it| it.payer == *payee).for_each(|it| _ = it.senders.insert(sender));
@@ -76,10 +79,16 @@ impl TopUps {
         if self.waiting.is_empty() {
             return;
         }
-        let answered = senders(chain).map(|shard| self.answered.get(&shard).copied().unwrap_or(0)).min();
+        let last_answer = |shard: &ShardId| self.answered.get(shard).copied().unwrap_or(0);
+        if let Some(late) = self.waiting.first().filter(|it| it.until <= now && it.round <= self.round) {
+            self.silent.extend(senders(chain).filter(|shard| last_answer(shard) < late.round));
+        }
+        // Whoever no longer leads gets no answers, and must go on waiting.
+        let heeded = senders(chain).filter(|shard| !self.silent.contains(shard));
+        let answered = heeded.map(|shard| last_answer(&shard)).min().unwrap_or(self.round);
         self.waiting.retain(|it| {
             let is_awaiting = || match it.senders.is_empty() {
-                true => answered.is_some_and(|round| round < it.round),
+                true => answered < it.round,
                 false => !chain.admission([&it.signed].into_iter()).1[0].is_funded,
             };
             let waits = now < it.until && pool.contains(&it.id) && is_awaiting();

@@ -9,7 +9,6 @@ impl Validator {
     pub(super) fn await_top_ups(&mut self, now: Moment) {
         let Self { replica, blocks, clients, relay, out, .. } = self;
         let chain = blocks.chain();
-        clients.top_ups.release(&mut clients.pool, chain, now);
         clients.top_ups.awaited().for_each(|peer| relay.hurry(peer, chain, now, out));
         if replica.is_leader()
             && let Some((round, payees)) = clients.top_ups.begin_round(chain, now)
@@ -19,5 +18,6 @@ impl Validator {
                 out.send(leader, PeerMessage::Relay(Relay::WantPayees { round, from, payees }));
             }
         }
+        clients.top_ups.release(&mut clients.pool, chain, now);
     }
 }
