@@ -25,9 +25,10 @@ export class Hearsay {
     private readonly clock: Clock,
   ) {}
 
-  hear(url: string, text: string): void {
+  /** An answer repeats the token that was `sent`, with any other gateway's lies. Only the rest is this one's word. */
+  hear(url: string, sent: string, text: string): void {
     ensure(!this.#liars.has(url), "BadProof", `${url} has given a false read token, so its lists are not taken`);
-    const word = ReadToken.parse(text);
+    const word = ReadToken.parse(text).beyond(ReadToken.parse(sent));
     this.#words.set(url, (this.#words.get(url) ?? new ReadToken()).merge(word));
     this.token.hear(word);
   }

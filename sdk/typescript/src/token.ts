@@ -112,7 +112,17 @@ export class ReadToken {
   hear(other: ReadToken): void {
     for (const table of TABLES) this.#least[table].hear(other.#least[table]);
     if (other.#directoryVersion > this.#directoryVersion) this.#directoryVersion = other.#directoryVersion;
-    this.#addCreditsWithinBounds(other.#credits, other);
+    this.#addCreditsWithinBounds(other.#credits);
+  }
+
+  /** Drops the bounds that `other` has too. */
+  beyond(other: ReadToken): this {
+    for (const table of TABLES) {
+      for (const [key, least] of this.#least[table])
+        if (least <= other.#least[table].at(key)) this.#least[table].delete(key);
+    }
+    if (this.#directoryVersion <= other.#directoryVersion) this.#directoryVersion = 0n;
+    return this;
   }
 
   /** Takes back all that only `hear` has added. */
@@ -120,7 +130,7 @@ export class ReadToken {
     for (const table of TABLES) this.#least[table].forgetHearsay();
     const credits = this.#credits;
     [this.#credits, this.#directoryVersion] = [new Credits(), this.#firmVersion];
-    this.#addCreditsWithinBounds(credits, this);
+    this.#addCreditsWithinBounds(credits);
     this.#addCredits(credits.rest());
   }
 
@@ -270,9 +280,9 @@ export class ReadToken {
   }
 
   /** A credit that lay beyond the counts of its token could hold up a fare, and never be refuted. */
-  #addCreditsWithinBounds(credits: Credits, bounds: ReadToken): void {
+  #addCreditsWithinBounds(credits: Credits): void {
     for (const credit of credits.all()) {
-      const last = bounds.#least.received.at(link(credit.to, credit.from)) - 1n;
+      const last = this.#least.received.at(link(credit.to, credit.from)) - 1n;
       if (last >= 0n) this.#credits.add(credit.position > last ? { ...credit, position: last } : credit);
     }
   }

@@ -302,3 +302,34 @@ test("a token is refuted by what was never sent, and not by a credit that is sti
     [false, false, false, true],
   );
 });
+
+test("a gateway that only repeats another's false read token is still believed", async () => {
+  const [address, boast] = [Wallet.demo(GENESIS, "wallet", 0).address, new ReadToken()];
+  boast.observeReading(reading({ shard: 0, height: 1n << 40n }));
+  const page = {
+    items: [],
+    next: null,
+    as_of: new Date(NOW).toISOString(),
+    behind: false,
+    whole_since: null,
+    unchecked: false,
+  };
+  const world = { laterMs: 0 };
+  const { client } = stage(
+    ({ host, path, token }, turn) => {
+      if (host === "a") return turn === 0 ? { ...page, read_token: `${boast}` } : Promise.reject("down");
+      return path.endsWith("/history")
+        ? { ...page, read_token: `${token}` }
+        : shown({ shard: 0, ageMs: -world.laterMs });
+    },
+    { gateways: ["http://a", "http://b"], now: () => NOW + world.laterMs },
+  );
+  const list = () => client.archive.history(address, { patienceMs: 20_000 });
+  await list().then(list);
+  for (const laterMs of [0, 16_000]) {
+    world.laterMs = laterMs;
+    await assert.rejects(client.balance(address, { patienceMs: 0 }));
+  }
+  await eventually("the token is taken back", () => client.readToken.isCoveredBy(reading({ shard: 0 })));
+  assert.deepEqual((await list()).items, []);
+});

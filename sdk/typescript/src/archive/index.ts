@@ -164,7 +164,7 @@ export class Archive {
     return this.persist(patience, async (gateway, readToken) => {
       const json = (await gateway.ask(path, { readToken })).archived();
       const value = shape(json);
-      this.hearsay.hear(gateway.url, String(Object(json).read_token));
+      this.hearsay.hear(gateway.url, readToken, String(Object(json).read_token));
       return value;
     });
   }
@@ -184,13 +184,13 @@ export class Archive {
       day_starts: dayStarts,
       format: "jsonl",
     });
-    const { header, lines, url } = await this.persist(period, async (gateway, readToken) => {
+    const { header, lines, url, sent } = await this.persist(period, async (gateway, readToken) => {
       const download = await gateway.download(path, { readToken });
-      return { ...download, url: gateway.url };
+      return { ...download, url: gateway.url, sent: readToken };
     });
     let isWhole = false;
     try {
-      this.hearsay.hear(url, header("read-token") ?? "");
+      this.hearsay.hear(url, sent, header("read-token") ?? "");
       for await (const text of lines) {
         const line = shape(parsing("a line is not JSON", () => parseExactly(text)));
         isWhole = line.kind === "closing" || line.kind === "so far";
