@@ -26,7 +26,10 @@ interface Lifetime {
   lifetimeMs?: number;
 }
 
-export interface Fare extends Share, Lifetime {}
+export interface Fare extends Share, Lifetime {
+  /** 16 bytes in hexadecimal. Random unless given. */
+  nonce?: Hex;
+}
 
 /** A card, a mandate or a hold, with the key that may use it. */
 export interface Authority {
@@ -75,7 +78,8 @@ export async function signTransfer(
   fare: Fare,
   now = Date.now(),
 ): Promise<SignedTransfer> {
-  const transfer = { ...newHead(genesis, fare, now), payer: payer.address, ...legOf(genesis, fare) };
+  const head = newHead(genesis, fare, now);
+  const transfer = { ...head, nonce: fare.nonce ?? head.nonce, payer: payer.address, ...legOf(genesis, fare) };
   return { transfer, signature: await payer.sign(transfer) };
 }
 

@@ -39,6 +39,7 @@ type Step =
   | { late: string }
   | { pays_elsewhere: number; price: number }
   | { until_charged: number[] }
+  | { loses_return: "paid" | "unsent" }
   | { until_receipts: number }
   | { restart: true; disk_is_full?: boolean; honours_a_day?: number };
 type Ride = { absences?: string; till?: number; folder: Kept[]; steps: Step[]; charged: number[] };
@@ -78,9 +79,10 @@ async function proxy(
 ): Promise<string> {
   const server = createServer(async (request, reply) => {
     const [{ passes_on, only_above = 0, ...given }, sent] = [fault(), await text(request).catch(() => "")];
-    const fare = sent
-      ? sdk.decode(sdk.SignedTransfer, Buffer.from(JSON.parse(sent).bytes, "base64")).transfer
-      : undefined;
+    const fare =
+      sent && request.url?.startsWith("/v1/transfers")
+        ? sdk.decode(sdk.SignedTransfer, Buffer.from(JSON.parse(sent).bytes, "base64")).transfer
+        : undefined;
     const isCheap = only_above > 0 && Number(fare?.amount ?? 0) <= only_above;
     const answer = isCheap || (given.payer && given.payer !== fare?.payer) ? null : given.answer;
     const passOn = async () => {
@@ -164,6 +166,15 @@ async function play(
   const debited = async (card: number) =>
     10_000 - Number((await client.balance(wallet(card).address, PATIENT)).balance);
   const charges = () => Promise.all(charged.map((_, card) => debited(card)));
+  /** As if the gate had signed card 0's return long ago, and heard no more of it. */
+  const loseReturn = async (isPaid: boolean) => {
+    const [, amount = "", id = ""] = readdirSync(join(state, "owed"))[0]?.split("-") ?? [];
+    const nonce = Buffer.from("once:").toString("hex").padEnd(32, "0");
+    const order = { to: wallet(0).address, amount: BigInt(amount), reference: `unused/${id.slice(0, 32)}`, nonce };
+    const sign = (lifetimeMs: number) => client.sign(wallet(till ?? 0), { ...order, lifetimeMs });
+    writeFileSync(join(state, "returning", id), sdk.encode(sdk.SignedTransfer, await sign(-120_000)));
+    if (isPaid) await client.pay(await sign(110_000), PATIENT);
+  };
   const receipts = () => readdirSync(join(state, "receipts")).length;
 
   await tap({ tap: bystander, price: 1, told: "open" });
@@ -174,6 +185,7 @@ async function play(
     else if ("idle" in step) await idle();
     else if ("late" in step) while ((await gate.line()) !== `late: ${step.late}`);
     else if ("pays_elsewhere" in step) await pay(step.pays_elsewhere, step.price);
+    else if ("loses_return" in step) await loseReturn(step.loses_return === "paid");
     else if ("until_receipts" in step) await eventually("it has the receipts", () => receipts() >= step.until_receipts);
     else if ("until_charged" in step) {
       await eventually("it is given back", async () => isDeepStrictEqual(await charges(), step.until_charged));

@@ -1,15 +1,22 @@
 // Rule 8: a gate gives back what a card has paid it, and has not ridden for.
 
+import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Hex } from "../borsh.js";
 import type { Client } from "../client.js";
-import type { SignedTransfer } from "../transfer.js";
+import { PROBE, serial } from "../office/serial.js";
+import type { Receipt } from "../receipt.js";
+import { isPastGrace, type SignedTransfer } from "../transfer.js";
 import { type Signer, Wallet } from "../wallet.js";
 import type { GateState, GateStore } from "./state.js";
 import type { FullTerms } from "./terms.js";
 
 /** After a return that was not paid, as from an empty till. */
 const PAUSE_MS = 60_000;
+/** M10: how the nonce begins of a transfer that is paid once, however often it is signed. */
+const ONCE = bytesToHex(utf8ToBytes("once:"));
 
+/** Of a declined transfer: only one that was paid before shows no balance. */
+const isRepeat = ({ settlement }: Receipt): boolean => settlement.balance === null && !settlement.seal;
 const inTurn = <T>(all: T[], round: number): T | undefined => all[round % all.length];
 
 export class Till {
@@ -43,18 +50,29 @@ export class Till {
     if (!owed) return;
     const order = { to: owed.account, amount: owed.amount, reference: `unused/${owed.id.slice(0, 32)}` };
     // While it could not be sent, the card had better keep its ride.
-    const probe = await this.client.pay(await this.client.sign(new Wallet(Wallet.newSeed()), order), { patienceMs });
+    const debit = { ...order, kind: "debit", nonce: serial(PROBE, null) } as const;
+    const probe = await this.client.submit(await this.client.signOperation(new Wallet(Wallet.newSeed()), debit), {
+      patienceMs,
+    });
     if (!("receipt" in probe)) return warn(`the till cannot give back the fare ${owed.id} yet: ${probe.detail}`);
-    const back = await this.client.sign(till, order);
+    const isOnceOnly = probe.outcome === "denied" && probe.denial === "repeated";
+    const back = await this.client.sign(
+      till,
+      isOnceOnly ? { ...order, nonce: ONCE + bytesToHex(randomBytes(11)) } : order,
+    );
     if (await this.store.inTurn(() => this.state.beginReturn(owed, back))) await this.#settle(owed.id, back);
   }
 
   async #settle(fare: Hex, back: SignedTransfer): Promise<void> {
     const { patienceMs, warn } = this.terms;
     const answer = await this.client.pay(back, { patienceMs });
-    if (answer.outcome === "unknown" || answer.outcome === "invalid")
-      return warn(`returning/${fare}: ${answer.detail}`);
-    if (answer.outcome !== "paid") {
+    if (answer.outcome === "unknown" || answer.outcome === "invalid") {
+      warn(`returning/${fare}: ${answer.detail}`);
+      const maySignAnew = back.transfer.nonce.startsWith(ONCE) && isPastGrace(back.transfer, this.terms.now());
+      return maySignAnew ? this.store.inTurn(() => this.state.endReturn(fare, false)) : undefined;
+    }
+    const isPaid = answer.outcome === "paid" || (answer.outcome === "declined" && isRepeat(answer.receipt));
+    if (!isPaid) {
       warn(`the till has not given back the fare ${fare}: ${answer.outcome}`);
       this.#pausedUntil = performance.now() + PAUSE_MS;
     }
@@ -64,7 +82,7 @@ export class Till {
         const kept = this.state.keepReceipt(id, this.client.save(answer.receipt));
         await kept.catch((error) => warn(`the receipt of ${id} cannot be kept: ${error}`));
       }
-      await this.state.endReturn(fare, answer.outcome === "paid");
+      await this.state.endReturn(fare, isPaid);
     });
   }
 }
