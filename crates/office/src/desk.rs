@@ -220,7 +220,11 @@ impl<'a> Desk<'a> {
         let listing = self.whole_list(since, move |archive, before, token| {
             archive.operations_by_reference(account, &reference, before, PAGE, token)
         });
-        Ok(listing.await?.into_iter().filter(|it| it.left(it.id).is_some()).collect())
+        Ok(listing
+            .await?
+            .into_iter()
+            .filter(|it| it.settlement.outcome.is_success() && it.left(it.id).is_some())
+            .collect())
     }
 
     /// The transfers and legs that the account has sent with this reference, whatever their outcomes.

@@ -8,8 +8,8 @@ use crate::{Authority, Error, Office};
 use archive::{Absence, ArchivedTransfer, Witnesses};
 use client::new_operation;
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Debit, Denial, Leg, OperationId, Outcome, Serial, Time,
-    TransferId,
+    AccountAction, AccountOperation, Address, Amount, Debit, Denial, Leg, MAX_LIFETIME, OperationId, Outcome, Serial,
+    Time, TransferId,
 };
 use sha2::{Digest, Sha256};
 use std::time::Duration;
@@ -35,6 +35,8 @@ struct Refund<'a> {
     /// What the fare paid to the merchant, and when.
     paid: u128,
     paid_at: Time,
+    /// The fare's. Unlike `paid_at`, it is not the archive's word.
+    expiry: Time,
 }
 
 impl Office {
@@ -62,7 +64,9 @@ impl Office {
         let reference = fare.id().to_string().parse().expect("a reference holds an id");
         let leg = Leg { payee: fare.transfer.payer, amount, reference };
         let nonce = *Sha256::digest(idempotency_key).first_chunk().expect("a hash is longer");
-        Refund { card: under, leg, nonce, paid, paid_at: fare.time }.run(&mut desk).await
+        Refund { card: under, leg, nonce, paid, paid_at: fare.time, expiry: fare.settlement.expiry }
+            .run(&mut desk)
+            .await
     }
 }
 
@@ -91,7 +95,11 @@ impl Refund<'_> {
             }
             let debit = Debit { authorization: Some(card), expected: None, close: false, legs: vec![self.leg.clone()] };
             let debit = new_operation(desk.office.network, account, key.public(), debit.into());
-            let debit = desk.numbered(AccountOperation { nonce: self.nonce, ..debit }, number, self.paid_at - SKEW);
+            let debit = desk.numbered(
+                AccountOperation { nonce: self.nonce, ..debit },
+                number,
+                self.expiry - MAX_LIFETIME - SKEW,
+            );
             let id = debit.id();
             match desk.submit(debit, key).await {
                 // The next list reaches this denial, so it must have that number.

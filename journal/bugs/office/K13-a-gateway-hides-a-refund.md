@@ -22,3 +22,14 @@ And a closed hold's total could be understated, so that paid lines were called u
 **What stays.** What was paid without a number: by hand, under rules 5, or by `4eb78bfe`. No state of the ledger depends on those, so only all blocks since the fare could prove a list of them whole.
 
 **Tests.** In the SDK's `office.test.ts`: "the only gateway, which hides a refund…", which was the expected failure, and the three after it. The expected failure for what stays follows them. For the commands, `tills::an_archive_that_hides_…`.
+
+**An independent tester of this fix** found three more places where a job took the archive's word, and one cost that the changelog lacked.
+
+| Find | The lie | Mended by |
+|---|---|---|
+| receipts-4 | a later time for the fare, so that a forgotten refund seemed remembered | Rust goes by the fare's signed expiry |
+| receipts-7 | made-up closed holds in a recovered plan, whose lines then seemed unpaid | a closed hold needs its receipt |
+| receipts-8 | all holds but one hidden, so that a paid payout seemed abandoned | the ledger is asked about the part that seems to have no hold |
+| receipts-5 | none: a new payout is refused once its bucket has overflowed | not changed, since nothing tells it from a hidden one. The changelog and the message name the step |
+
+Their tests are `tills::an_archive_that_postdates_…`, and "a gateway gets no paid payout called abandoned…". If the card is closed meanwhile, a refusal half-way still says on the archive's word that no line is paid.

@@ -291,6 +291,35 @@ test("a gateway that hides a payout, or its debits, gets no line prepared again 
   assert.equal((await client.balance(from.address, PATIENT)).available, 9_970n);
 });
 
+test("a gateway gets no paid payout called abandoned, and no made-up hold into its plan", async () => {
+  const [from, lines] = [rider(78), Array(300).fill({ to, amount: 1n })];
+  const funding = { from, until: inAnHour() };
+  const plan = await office.preparePayout(lines, funding);
+  await office.runPayout(lines, plan, from);
+  const unused = (bytes: unknown) => {
+    const record = Buffer.from(String(bytes), "base64");
+    return plan.holds.includes(record.toString("hex", 0, 32))
+      ? record.fill(0, record.length - 24).toString("base64")
+      : bytes;
+  };
+  let lists = 0;
+  const hiding = deceivedBy((name, value) =>
+    name === "bytes" ? unused(value) : name === "items" && lists++ % 2 ? [] : value,
+  );
+  await assert.rejects(hiding.preparePayout(lines, funding), /leaves out a hold/);
+
+  const inventing: typeof fetch = async (asked, request) => {
+    const answer = await fetch(String(asked).replace(/(?<=authorizations\/)\w+/, plan.holds[0] ?? ""), request);
+    if (!String(asked).includes("reference=")) return answer;
+    // These bytes are in its nonce.
+    const renamed = (name: string, value: string) =>
+      name === "bytes" ? Buffer.from(value, "base64").fill(7, 90, 96).toString("base64") : value;
+    return Response.json(JSON.parse(await answer.text(), renamed), { status: answer.status });
+  };
+  const deceived = new sdk.Office(new sdk.Client(client.genesis, { ...access, fetch: inventing }), PATIENT);
+  await assert.rejects(deceived.recoverPlan(lines, funding), /cannot prove it/);
+});
+
 test("what the ledger has forgotten is refunded or paid out only if the archive is trusted", async () => {
   const [shop, payer] = [merchant(6), rider(76)];
   const [till, paid] = [await issue(shop), await submit(payer, { kind: "debit", to: shop.address, amount: 250n })];

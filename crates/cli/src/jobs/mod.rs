@@ -83,7 +83,11 @@ impl<'a> Desk<'a> {
             Error::Gap(_) | Error::Archive(archive::Error::Gap { .. }) => {
                 ("unknown", Code::Unknown, "\nName a whole archive with --database, or give a payout --not-before.")
             }
-            Error::Forgotten => ("unknown", Code::Unknown, "\nIf the archive is your own, add --trust-archive."),
+            Error::Forgotten => (
+                "unknown",
+                Code::Unknown,
+                "\nIf the archive is your own, add --trust-archive. A new payout may do with --not-before.",
+            ),
             Error::Unknown(_) | Error::Archive(_) | Error::Expired => {
                 ("unknown", Code::Unknown, "\nIt is safe to run this again.")
             }

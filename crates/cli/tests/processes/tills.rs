@@ -73,3 +73,26 @@ fn an_archive_that_hides_a_refund_or_a_payout_gets_neither_paid_again() {
     }
     assert_eq!([&books(&rig, "w0")[0], &books(&rig, "m0")[1]], [10_000, 1]);
 }
+
+#[test]
+fn an_archive_that_postdates_a_fare_gets_no_forgotten_refund_paid_again() {
+    use fleet::Derived::Merchant;
+    let (archive, rig) = with_archive(1);
+    let refund = till(&rig, "till.key")(&id_of(&rig, "pay --from w0 --to m0 --amount 250"), 250, "a");
+    run(&rig, &refund, 0);
+    let order = |amount| {
+        let transfer = rig.transfer(Merchant(0), Merchant(0), amount);
+        protocol::Transfer { nonce: protocol::once_only(transfer.nonce), ..transfer }.sign(&Merchant(0).key())
+    };
+    for first in (1000..3100).step_by(50) {
+        assert!(rig.pay(&Vec::from_iter((first..first + 50).map(order))).iter().all(|it| it.word() == "paid"));
+    }
+    run(&rig, "history m0", 0);
+    archive.stop();
+    let lies = "UPDATE transfers SET time = time + 86400000000 WHERE amount = 250 AND length(reference) = 0;
+        UPDATE transfers SET reference = x'00' WHERE length(reference) > 32; DELETE FROM ids WHERE shard >= 65536; VACUUM";
+    rusqlite::Connection::open(rig.shell.path("network/archive.sqlite")).unwrap().execute_batch(lies).unwrap();
+
+    let _archive = crate::service::Service::start(&rig, "archive");
+    rig.shell.says(&format!("{refund} --timeout 100"), 6, "--trust-archive");
+}

@@ -7,8 +7,8 @@ use crate::{Authority, Error, Office};
 use archive::ArchivedOperation;
 use client::new_operation;
 use protocol::{
-    Address, Amount, Authorize, DEFAULT_LIFETIME, DEPOSIT, Denial, Hash, MAX_AUTHORIZATIONS, MAX_HOLDS_OF_A_CARD,
-    OperationId, SecretKey, Time,
+    AccountOperation, Address, Amount, Authorize, DEFAULT_LIFETIME, DEPOSIT, Denial, Hash, MAX_AUTHORIZATIONS,
+    MAX_HOLDS_OF_A_CARD, OperationId, SecretKey, Time,
 };
 
 /// Where a payout's money comes from.
@@ -51,12 +51,15 @@ impl Office {
             if made.iter().any(|&part| preparation.parts[part].hold.is_none()) {
                 return Err(Error::hidden("a hold of this payout"));
             }
-            preparation.require_unused()?;
-            if let Some(plan) = preparation.plan(name) {
-                return Ok(plan);
-            }
-            let has_made_first = made.first() == Some(&0);
-            made = preparation.make_holds(&proven, has_made_first).await.map_err(|why| preparation.stopped_by(why))?;
+            let making = match (preparation.require_unused(), preparation.plan(name)) {
+                (Err(why), _) => Err(why),
+                (Ok(()), Some(plan)) => return Ok(plan),
+                (Ok(()), None) => preparation.make_holds(&proven, made.first() == Some(&0)).await,
+            };
+            made = match making {
+                Ok(made) => made,
+                Err(why) => vec![preparation.find_unlisted(preparation.stopped_by(why)).await?],
+            };
         }
     }
 
@@ -110,6 +113,10 @@ impl<'a> Preparation<'a> {
                     is_outdated |= proven.find(spare.id).is_some_and(|it| it.reserve && it.key == key.public());
                 }
                 let standing = self.desk.standing(Authority { account, id: oldest.id, key }).await?;
+                if !standing.is_open {
+                    // The ledger would know no debit of a hold that the archive has made up.
+                    self.desk.verify(oldest.clone().into()).await?;
+                }
                 self.parts[part].hold = Some((standing, oldest));
             }
             if !is_outdated {
@@ -148,17 +155,13 @@ impl<'a> Preparation<'a> {
     /// they sign the same operations, which count once against the card's limit and its 8 holds.
     async fn make_holds(&mut self, proven: &Proven, has_made_first: bool) -> Result<Vec<usize>, Error> {
         self.require_room(proven)?;
-        let (Funding { account, card, key, until, .. }, mut made) = (self.from, Vec::new());
+        let (Funding { key, until, .. }, mut made) = (self.from, Vec::new());
         let (first, soon) = (self.parts[0].hold.as_ref(), archive::calendar::now() + DEFAULT_LIFETIME / 2);
         let model = first.filter(|(_, it)| has_made_first && it.operation.expiry > soon);
         let until = model.map_or(until, |(it, _)| it.record.until);
         let missing = self.parts.iter().enumerate().filter(|(_, it)| it.hold.is_none());
-        for (part, &Part { sum: limit, .. }) in missing.take(if first.is_some() { usize::MAX } else { 1 }) {
-            let (payees, reference) = (Vec::new(), reference_of(self.hash, part));
-            let terms =
-                Authorize { card, key: key.public(), payees, limit, period_s: 0, until, reserve: true, reference };
-            let hold = new_operation(self.desk.office.network, account, key.public(), terms.into());
-            let mut hold = self.desk.numbered(hold, 0, self.from.not_before);
+        for (part, _) in missing.take(if first.is_some() { usize::MAX } else { 1 }) {
+            let mut hold = self.hold_of(part, until);
             if let Some((_, model)) = model {
                 (hold.nonce, hold.expiry) = (model.operation.nonce, model.operation.expiry);
             }
@@ -173,6 +176,29 @@ impl<'a> Preparation<'a> {
             }
         }
         Ok(made)
+    }
+
+    /// `refusal` may say that no line is paid, since a part has no hold. So the ledger is asked for one that has lapsed, which it
+    /// can only deny. Returns that part if it has a hold after all.
+    async fn find_unlisted(&mut self, refusal: Error) -> Result<usize, Error> {
+        let missing = self.parts.iter().position(|it| it.hold.is_none());
+        let (Error::Abandoned(_) | Error::PartlyPrepared { .. }, Some(part)) = (&refusal, missing) else {
+            return Err(refusal);
+        };
+        match (self.desk.submit(self.hold_of(part, Time(0)), self.from.key).await, &refusal) {
+            (Ok(()) | Err(Error::Denied(Denial::Repeated)), _) => Ok(part),
+            (Err(Error::Denied(Denial::Lapsed)), _) | (Err(Error::Denied(_)), Error::PartlyPrepared { .. }) => {
+                Err(refusal)
+            }
+            (Err(why), _) => Err(why),
+        }
+    }
+
+    fn hold_of(&self, part: usize, until: Time) -> AccountOperation {
+        let (Funding { account, card, key, not_before, .. }, limit) = (self.from, self.parts[part].sum);
+        let (key, payees, reference) = (key.public(), Vec::new(), reference_of(self.hash, part));
+        let terms = Authorize { card, key, payees, limit, period_s: 0, until, reserve: true, reference };
+        self.desk.numbered(new_operation(self.desk.office.network, account, key, terms.into()), 0, not_before)
     }
 
     /// So that a payout which cannot be prepared whole locks nothing.

@@ -3,8 +3,10 @@
 import { type Address, parseAddress } from "../account.js";
 import { DEPOSIT, MOST_AUTHORIZATIONS, MOST_HOLDS_OF_A_CARD, remainingOf } from "../authorization.js";
 import type { Hex } from "../borsh.js";
+import { Unknown } from "../errors.js";
 import { parseId } from "../hash.js";
 import { type Operation, operationId, type SignedOperation, sumOf } from "../operation.js";
+import { accountOf, settlementOf } from "../receipt.js";
 import type { Authority } from "../signing.js";
 import { millisOf } from "../transfer.js";
 import type { OperationSigner } from "../wallet.js";
@@ -54,7 +56,7 @@ export async function preparePayout(desk: Desk, payout: Payout, funding: Funding
   for (let made = new Set<number>(); ; ) {
     const [proven, parts] = await survey(desk, payout, funding);
     for (const part of made) if (!parts[part]?.hold) throw hidden("a hold of this payout");
-    requireUnused(parts);
+    await requireUnused(desk, parts, funding);
     for (const hold of holdsOf(parts)) requireKey(hold, holder);
     if (isComplete(parts)) return payout.planWith(holder.account, idsOf(parts));
     try {
@@ -62,6 +64,10 @@ export async function preparePayout(desk: Desk, payout: Payout, funding: Funding
       made = await makeHolds(desk, parts, funding, made.has(0));
     } catch (error) {
       if (!(error instanceof Stopped) || holdsOf(parts).length === 0) throw error;
+      if ((await probeMissing(desk, parts, funding, ["not-authorized", "not-permitted"])) === "repeated") {
+        made = new Set([parts.findIndex((it) => !it.hold)]);
+        continue;
+      }
       throw new Stopped(
         error.reason,
         `${error.message}. No line is paid, and ${sumOf(parts.filter((it) => it.hold))} stays reserved. Mend that and ` +
@@ -102,6 +108,7 @@ async function survey(desk: Desk, payout: Payout, source: Source): Promise<[Prov
         );
       }
       part.hold = { ...(await desk.standing({ ...holder, authorization: oldest })), madeBy };
+      if (!part.hold.isOpen) await requireMade(desk, holder.account, oldest);
     }
     if (!isOutdated) return [proven, parts];
   }
@@ -119,11 +126,33 @@ async function closeSpare(desk: Desk, spare: Authority, oldest: Hex): Promise<vo
   if (standing.total > 0n) throw seenBefore(standing);
 }
 
-function requireUnused(parts: Part[]): void {
+/** The ledger would know no debit of a hold that the gateway has made up. */
+async function requireMade(desk: Desk, account: Address, hold: Hex): Promise<void> {
+  const receipt = await desk.client.lookUp(hold, desk.patience);
+  if (receipt && accountOf(receipt) === account && settlementOf(receipt).outcome.kind === "done") return;
+  throw new Unknown("bad-answer", `the archive lists the hold ${hold}, and cannot prove it`);
+}
+
+/** No line is paid while a part has no hold. To be sure of that, it asks for one that has lapsed, which can only be denied. */
+async function probeMissing(desk: Desk, parts: Part[], source: Source, borne: Why[] = []): Promise<Why | null> {
+  const missing = parts.find((it) => !it.hold);
+  if (!missing) return null;
+  const terms = {
+    key: holderOf(source).signer.address,
+    payees: [],
+    until: new Date(0),
+    nonce: desk.numbered(0, sinceOf(source)),
+  };
+  const signed = await desk.client.signOperation(source.from, { kind: "hold", ...missing, ...terms });
+  return desk.attempt(signed, ["repeated", "lapsed", ...borne]);
+}
+
+async function requireUnused(desk: Desk, parts: Part[], source: Source): Promise<void> {
   const [used, closed] = [holdsOf(parts).find((it) => it.total > 0n), holdsOf(parts).find((it) => !it.isOpen)];
   if (used) throw seenBefore(used);
   if (!closed) return;
   if (isComplete(parts)) throw seenBefore(closed);
+  if ((await probeMissing(desk, parts, source)) !== "lapsed") throw hidden("a hold of this payout");
   throw new Stopped(
     "abandoned",
     `these lines were only partly prepared, so none was paid, and their hold ${closed.id} is closed. Give them another name`,
