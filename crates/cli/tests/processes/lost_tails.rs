@@ -527,3 +527,13 @@ fn a_receipt_of_the_first_network_is_carried_over_after_a_second_recovery() {
     fs::remove_dir_all(shell.path("third/earlier")).unwrap();
     assert_eq!(shell.json("verify kept.json --dir third", 6)["code"], "other-network");
 }
+
+#[test]
+fn a_final_fare_that_no_archive_has_outlasts_all_disks() {
+    let rig = Rig::start(1);
+    drop(share(&rig, DATABASE, 0, 1));
+    run(&rig, "pay --from w0 --to w1 --amount 250", 0);
+    export(&rig, &format!("last {ARCHIVE}"));
+    let has = balances(&rig, "last")(Wallet(1));
+    protocol::fixtures::expected_failure("K10", "has 10000", || assert!(has == 10_250, "its payee has {has}"));
+}
