@@ -21,7 +21,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | [K7](export/K7-a-spent-wage.md) | A spent credit is paid again after a recovery | **Fixed,** by a lien. **Open** for a payee with 16 open records, which has no room for one. P123 excepts a payee who is listed as owing. Review: a fix exists, at the cost of a format | [lost_tails.rs](../../crates/cli/tests/processes/lost_tails.rs) |
 | [K8](export/K8-credits-that-were-sent-on.md) | A cut inside a move miscounts a credit | **Fixed.** One that two lost shards sent on is still listed as a debt, which is **outside**: it takes all disks of two shards |  |
 | [K9](export/K9-debits-after-a-lost-one.md) | Debits after a lost one are made again | **Fixed** |  |
-| [K10](export/K10-a-closed-card.md) | A recovery loses the last fares, and reopens a closed card | **Fixed** wherever a source shows them, also by [depots-1](export/depots-1-the-last-final-block.md). The rest is **outside**: all of a shard's disks are lost. Review: "impossible" holds only for the export. Votes could wait for an archive |  |
+| [K10](export/K10-a-closed-card.md) | A recovery loses the last fares, and reopens a closed card | **Fixed** wherever a source shows them, also by [depots-1](export/depots-1-the-last-final-block.md). The rest is **outside**: all of a shard's disks are lost. Review: "impossible" holds only for the export. Votes could wait for an archive | [lost_tails.rs](../../crates/cli/tests/processes/lost_tails.rs) |
 | [K11](archive/K11-archives-that-are-not-apart.md) | Two archives that are not apart lose history together | **Fixed** for all that a process can see. The rest is **outside** P81, which needs two separate archives. Review: holds for what lies under a volume |  |
 | [files-2](archive/files-2-a-dump-as-the-first-partition-moves.md) | A replica's dump lacks rows | **Fixed** |  |
 | [K12](archive/K12-damage-in-files-that-nobody-reads.md) | Damage to unread history files goes unnoticed | **Fixed** |  |
@@ -49,7 +49,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 
 | Bug | What happens | Verdict | Expected failure |
 |---|---|---|---|
-| [known-10](clients/known-10-declined-after-a-top-up.md) | A card's fare is declined just after its top-up | **Open,** though P83 is only for a payer with a token. Holding such fares for a second was built, broke three tests, and missed later credits. The page has a next try | [top_ups.rs](../../crates/cli/tests/processes/top_ups.rs) |
+| [known-10](clients/known-10-declined-after-a-top-up.md) | A card's fare is declined just after its top-up | **Fixed** under rules 6 while the top-up's shard is well. **Open** if its credit takes over half a second, though P83 is only for a payer with a token. Review: a fix exists, which is to decline nobody while any shard is silent | [top_ups.rs](../../crates/cli/tests/processes/top_ups.rs) |
 | [K19](clients/k19-the-17th-top-up.md) | A token forgets the 17th top-up | **Fixed.** A token's text still misses a credit that is over ten minutes late, or from a fifth shard, and a receipt's balance is still no read. Those are **outside**: stated limits of promise 4 |  |
 | [K20](archive/K20-a-lost-write.md) | A lost write hides a transfer from a list | **Fixed** for rows that this build writes. Older rows, and two lost writes that hit both copies, are **outside**: a stated limit of P82. Review: holds for any number of copies. A migration could mend older rows |  |
 | [K21](archive/K21-first-movements.md) | A list lacks its first or last movements | **Fixed:** it says `unchecked`, or `damaged` by [K20](archive/K20-a-lost-write.md)'s second entries. In rows that `4eb78bfe` wrote, a reader without `openings/` can still miss movements that spent the whole opening balance. That is **outside**: a stated limit of P82 |  |
@@ -95,22 +95,22 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | [agreement-1](agreement/agreement-1-old-disks.md) | After a power cut a shard waits for all seven | **Outside:** a stated condition of progress. Review: holds; each one that may stay away costs one fault of safety | [musters.rs](../../crates/validator/tests/sieges/musters.rs) |
 | [K45](stops/K45-slow-rounds-cap-a-shard.md) | Fares are given up with a site lost | **Open.** Traced to the pacer. Three fixes were built, and each broke another bound | [slowness.rs](../../crates/lab/src/sim/timed/slowness.rs) |
 | K46 | Fares are given up with no limit reached | **Open,** as a case of [K45](stops/K45-slow-rounds-cap-a-shard.md) | [slowness.rs](../../crates/lab/src/sim/timed/slowness.rs) |
-| K47 | Rush hour's slowest fares take about a second | **Open** |  |
-| K48 | Leaders pile up on a few servers | **Open** |  |
+| K47 | Rush hour's slowest fares take about a second | **Open** under P14. [Work on gateways](../decisions/paying-side.md) did not end it, and nothing has been tried since. It has no test, since it takes all of rush hour |  |
+| K48 | Leaders pile up on a few servers | **Open,** though no promise says who leads. No fix was tried, and it has no test |  |
 | [K49](stops/K49-bursts-keep-a-shard-busy.md) | Bursts keep a shard `busy`; overload deposes leaders | **Fixed** for bursts. The rest is **open** as [N4](stops/N4-a-long-overload-changes-leaders.md), and a stated limit. Review: holds, since a leader that fills its own blocks looks the same | [loads.rs](../../crates/lab/src/sim/timed/loads.rs) |
 | [K50](archive/K50-rush-hour.md) | No archive keeps up with rush hour | **Open.** No fix was tried, since any is work on speed. Nothing is lost | [capacity.rs](../../crates/archive/tests/archive/capacity.rs) |
 | [K51](archive/K51-a-slow-move-after-a-catch-up.md) | A partition moves to files slowly | **Open.** Traced; no fix was tried. Nothing is lost | [capacity.rs](../../crates/archive/tests/archive/capacity.rs) |
-| [K52](stops/K52-snapshots-on-a-shared-disk.md) | Snapshots on a shared disk stall votes | **Open** | [slowness.rs](../../crates/lab/src/sim/timed/slowness.rs) |
-| K53 | Memory rises with each snapshot | **Open** |  |
-| [K54](history/K54-a-start-reads-all-unarchived-log.md) | A start reads all unarchived log | **Open** | [long_logs.rs](../../crates/cli/tests/processes/long_logs.rs) |
-| [K55](history/K55-retained-log-after-a-restart.md) | Retained log is not counted after a restart | **Open** | [long_logs.rs](../../crates/cli/tests/processes/long_logs.rs) |
+| [K52](stops/K52-snapshots-on-a-shared-disk.md) | Snapshots on a shared disk stall votes | **Open.** No fix was tried. It costs only time | [slowness.rs](../../crates/lab/src/sim/timed/slowness.rs) |
+| [K53](stops/K53-memory-rises-with-each-snapshot.md) | Memory rises with each snapshot | **Refuted** as a leak, for the most part: it is the allocator's slack, which slows, and sizing allows for it. No run has shown it stop |  |
+| [K54](history/K54-a-start-reads-all-unarchived-log.md) | A start reads all unarchived log | **Open** under P115. No fix was tried. It costs time and memory | [long_logs.rs](../../crates/cli/tests/processes/long_logs.rs) |
+| [K55](history/K55-retained-log-after-a-restart.md) | Retained log is not counted after a restart | **Open.** No fix was tried. Blocks are fetched again, and none is lost | [long_logs.rs](../../crates/cli/tests/processes/long_logs.rs) |
 | [disks-7](disks/disks-7-a-bad-sector.md) | A bad sector keeps a validator from starting | **Fixed** |  |
 | [archive-5](archive/archive-5-a-frozen-writer.md) | A frozen SQLite writer holds up its standby | **Outside** P66, whose takeover is for PostgreSQL. Review: not impossible; the standby could kill the holder, as the page says | [hard_cases.rs](../../crates/archive/tests/archive/hard_cases.rs) |
 | [clocks-x5](clocks/clocks-x5-denials-after-an-outage.md) | "Never executed" comes late after an outage | **Outside:** a stated limit, after a stall of over 20 s. Review: holds for a rule that reads only the log. Operators could sign that the outage was real | [misdated.rs](../../crates/archive/tests/archive/misdated.rs) |
 | [K56](office/K56-a-spare-hold.md) | A killed `prepare` leaves a spare hold | **Fixed** |  |
 | K57 | Leaving `6ab2237` stops everything at once, and old gates bar cards | **Outside:** P89 and rule U7 name that one stop, and the changelog has gates changed first. From `4eb78bfe` on, builds roll |  |
 | [K58](clients/K58-a-fare-waits-for-a-move.md) | A fare waits for a move to settle | **Open,** though P83 allows the wait, and rule V4 states it. No fix was tried | [top_ups.rs](../../crates/client/tests/governed/top_ups.rs) |
-| K59 | Returning validators and paused leaders cost hundreds of ms | **Open** |  |
+| K59 | Returning validators and paused leaders cost hundreds of ms | The returning validators are **outside**: a stated limit. The rest is **open**: each was seen in one run, was not traced, and has no test. The bound holds on the virtual clock |  |
 | K60 | A silent standby loses its key; a seat stays empty for hours | **Outside:** both are the stated policy (G3, G4) |  |
 | [K61](archive/K61-a-clock-that-goes-back-a-day.md) | An archive stops if its clock goes back a day | **Fixed** |  |
 | [muster-x31](muster/muster-x31-a-seating-overtakes-the-rejoins.md) | A seat changes hands at a power cut, and the shard stops again | **Open.** It is mended in part, and the page has the attempts | [power_cuts.rs](../../crates/client/tests/governed/power_cuts.rs) |

@@ -10,3 +10,4 @@
 **The rest was called impossible, and a review checked that.** No export can count a block that no source has, so it holds for the export. It does not hold for the system:
 validators could withhold their votes until an archive has the block, at the cost of a round trip for every fare, and of all fares while archives are down.
 That was not built, since the loss takes all seven of a shard's disks, and every promise assumes at most two faults.
+The expected failure is `lost_tails::a_final_fare_that_no_archive_has_outlasts_all_disks`.

@@ -1,7 +1,7 @@
 # A review of the tests and promises that changed since 4eb78bfe
 
 A test that is wrong may be replaced only by one as strict, which someone else checks. An independent review, by someone who wrote none of the changes, read every line that was removed from,
-changed in or put into a test of `4eb78bfe`, up to `d633e678`. That includes fixtures, the simulator's checks and faults, the test runner's settings, the Makefile, CI and `independent/`.
+changed in or put into a test of `4eb78bfe`, up to `5399eb6f`. That includes fixtures, the simulator's checks and faults, the test runner's settings, the Makefile, CI and `independent/`.
 It also read the changed assertions of newer tests. It judged by reading, and ran only the tests that it changed.
 
 No seed was changed. Renames, new numbers of versions, moved helpers and added assertions are not listed.
@@ -10,7 +10,7 @@ No seed was changed. Renames, new numbers of versions, moved helpers and added a
 
 | Test | What it had lost | Now |
 |---|---|---|
-| The console's "a look-up demands all that an earlier one has shown…" | It reloaded until a token had been kept, so one that was kept only now and then would pass | It waits for a later block without reloading, and then allows one reload |
+| The console's "a look-up demands all that an earlier one has shown…" | It reloaded until a token had been kept, so one that was kept only now and then would pass | It waits for a later block without reloading, and then allows one reload. It was seen to fail with no token kept |
 | `a_liar_who_alone_has_a_base_cannot_fill_a_newcomers_disk` | Its restarts had become a standby's, so nothing showed that a seated validator remembers what it has spent | It restarts both |
 | `a_busy_account_is_checked_without_waiting_…` | Even its sound case ran only on rows as `4eb78bfe` wrote them | That case runs on both kinds |
 
@@ -57,6 +57,9 @@ No seed was changed. Renames, new numbers of versions, moved helpers and added a
 | The simulator's check of equivocation | It passes over arrivals | An arrival has one form for each view, so two cannot differ, and `Report::checks` lets no view start from one. Every other report is checked as before |
 | `a_bookmark_that_a_move_left_behind_…` | The arrival gets through before the validators are separated | It was an expected failure, which stays for five that fall back: this review added `five_that_fall_back_together_…` |
 | The expected failures of K7, K19, K65, K66 and surge-3 | They became tests | K19's moved to real processes. K66's allows a liar 15 s, which its page gives as the cost |
+| `an_order_that_has_just_been_paid_is_never_paid_again_…` | It always asks for the refusal | Stricter (M10) |
+| `the_wait_for_a_stopped_archive_is_not_taken_…` | The database hangs, where the archive was stopped | `pay` no longer waits for a stopped archive, so only this still delays it |
+| `an_archive_that_hides_a_refund_or_a_payout_…` | The liar forges the second entries too | Otherwise it is caught before the ledger is asked |
 | Tests of roles, operators and short musters | Only assertions and tests were added | |
 | The console's "another gateway has no buttons…" | It stops its gateway | No assertion changed |
 | The lab's floods; the bounds of 90% and 130 ms | They share the machine again, and the bounds are back | Stricter |
@@ -66,6 +69,8 @@ No seed was changed. Renames, new numbers of versions, moved helpers and added a
 
 **Not covered.** The simulator's and the lab's clients send no nonce that runs once, so no seed tries M10 beside liars or faults.
 
+**A bound that may hold only for its seeds.** `a_new_owner_whose_leader_takes_no_slices…` failed under the first fix of [known-10](../clients/known-10-declined-after-a-top-up.md), and passes unchanged under the second. That page does not show that the fix caused the failure.
+
 ## Promises
 
 The numbers are those of [the list of promises](../../../independent/promises-list.md).
@@ -74,7 +79,7 @@ The numbers are those of [the list of promises](../../../independent/promises-li
 |---|---|---|
 | P44: safety needs nothing of clocks | It was narrowed to agreement and balances | **Weaker, and put back.** What breaks it is now a known issue, [K30](../clocks/K30-a-jump-frees-a-limit.md) |
 | P125: Python refuses keys from 10 s after they left | It was made 15 s after governance has heard | **Weaker, and put back.** The code now asks for a younger header. No test stages one |
-| P111: a refused gate honours nothing | A fare that was refused as too dear is honoured for cheaper rides | **Weaker for the operator,** as the cost of tills-2 and taps-x1: else a rider is shut out, or loses what was paid. Each ride counts toward the 1,000, and at the refused price the promise holds |
+| P111: a refused gate honours nothing | A fare that was refused as too dear is honoured for cheaper rides | **Weaker for the operator,** as the cost of tills-2 and taps-x1: else a rider is shut out, or loses what was paid. Each ride counts toward the 1,000, and at the refused price the promise holds. The manuals overstated it, and now say so |
 | A barrier opens for a receipt at this ride's price | Receipts add up to the price | As strong: no ride is cheaper, and no rider pays more |
 | P107: refunds | They need rules 6, and `--trust-archive` beyond the ledger's memory | **Less available,** as the cost of K3 and K13. A network with rules 5 can refund nothing until `admin upgrade`. The changelog says so |
 | A trusted gateway's "never executed" settles a fare | Only five validators' does | Safer, and less available: there is none under rules 5, or beyond the tombstones |
