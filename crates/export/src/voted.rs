@@ -4,7 +4,7 @@
 //! blocks that no disk calls final. They are found as a new leader finds them (S5).
 
 use node::Votes;
-use protocol::{BlockId, Hash, Height, QUORUM};
+use protocol::{BlockId, Hash, Height, QUORUM, SEATS};
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(crate) struct Choice {
@@ -23,6 +23,8 @@ pub(crate) fn choose(backups: &[(Height, &Votes)], top: Height, root: Option<Has
     let mut holders = Vec::from_iter(backups.iter().filter(holds_top).map(|&(_, votes)| votes));
     let Some(&highest) = holders.iter().max_by_key(|it| it.lock) else { return Choice::default() };
     let ((epoch, view, locked), mut height, mut choice) = (highest.lock, top, Choice::default());
+    // Otherwise the rest were a quorum, and may have dropped these blocks and gone on.
+    let has_stopped_here = SEATS - holders.len().min(SEATS) < QUORUM;
     loop {
         height = height.next();
         // What was final in an earlier view lies below this view's locks.
@@ -34,9 +36,10 @@ pub(crate) fn choose(backups: &[(Height, &Votes)], top: Height, root: Option<Has
             Some(block) if height <= locked => Some(block),
             _ => votes.iter().copied().max_by_key(support).filter(|it| 2 * support(it) >= witnesses),
         };
-        let Some(next) = next else {
+        let Some(next) = next.filter(|_| has_stopped_here) else {
             // Of five, one would have locked a block that was committed, and three would have voted for a fast one.
-            choice.is_in_doubt = witnesses == 0 || witnesses < QUORUM && votes.iter().any(|it| it.has_transactions);
+            let mut left = holders.iter().flat_map(|it| &it.blocks).filter(|it| it.id.height >= height);
+            choice.is_in_doubt = witnesses == 0 || witnesses < QUORUM && left.any(|it| it.has_transactions);
             return choice;
         };
         if next.has_transactions || choice.last.is_some() {
@@ -78,7 +81,8 @@ mod tests {
     fn every_block_that_may_have_been_final_is_chosen_or_doubted() {
         for (case, backups, expected) in [
             ("all voted", &["00ab"; 7][..], (Some('b'), false)),
-            ("one disk is left", &["00ab"], (Some('b'), false)),
+            ("three disks are left", &["00ab"; 3], (Some('b'), false)),
+            ("the other five may have gone on", &["00_b"; 2], (None, true)),
             ("only the leader had the last", &["00ab", "00a", "00a", "00a", "00a"], (Some('a'), false)),
             ("too few to tell", &["00ab", "00a", "00a"], (Some('a'), true)),
             ("two liars", &["00xy", "00xy", "00a", "00a", "00a"], (Some('a'), false)),

@@ -8,7 +8,7 @@
 If a block with transactions is left over and fewer than five backups can speak, or every newest log has lost its end, the shard is listed as `blocks-lost`.
 Without `--shortfalls-from` the network may still run, and drop such a block. It is then not counted, and the export is only a base.
 
-Only listing those blocks was weighed. It is simpler, but loses fares of a shard that lost no disk. Counting a block that never became final harms nobody: its payers had signed, had no answer, and are told by the cut that they paid.
+Only listing those blocks was weighed. It is simpler, but loses fares of a shard that lost no disk. Counting a block that never became final harms nobody: its payers had signed, had no answer, and are told by the cut that they paid. That was [wrong for a lone backup](cellars-1-a-lone-vote.md).
 
 **Cost.** One backup of each busy shard is read once more. An export from the backups of a busy network that still runs is `base-only`.
 
