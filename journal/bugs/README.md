@@ -1,7 +1,7 @@
 # Bugs
 
 One page each: how it showed, its cause, its fix, its test and its cost. [bugs.md](bugs.md) has the earliest, and why tests had missed them.
-Those that are open are among the [known issues](../../docs/known-issues.md).
+Those that are open are among the [known issues](../../docs/known-issues.md). [verdicts.md](verdicts.md) has a verdict for each that was known at `4eb78bfe`.
 
 ## Agreement
 
@@ -104,6 +104,19 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A recovered network's idle feed ended with `gap` (shelves-1)](archive/shelves-1-an-idle-feed-after-a-recovery.md)
 - [Totals of several days vouched for an unchecked first movement (shelves-3)](archive/shelves-3-totals-vouched-for-the-first-day.md)
 - [`statement --so-far` was `behind` for ever (shelves-4)](archive/shelves-4-so-far-was-behind-for-ever.md)
+- [The runbook's way back destroyed the history of every operation (depots-3)](archive/depots-3-going-back-destroyed-operations.md)
+- [With the old folder, `--so-far` was behind for ever (depots-4)](archive/depots-4-the-old-folder-was-behind-for-ever.md)
+- [With `--so-far`, a day said `closing` though it lacked payers (depots-7)](archive/depots-7-so-far-closed-an-incomplete-day.md)
+- [A recovered network's first statement hid the morning (depots-10)](archive/depots-10-a-recovered-statement-hid-the-morning.md)
+- [In a lost network, `--so-far` worked only once (depots-12)](archive/depots-12-so-far-worked-only-once.md)
+- [A flipped bit in a crashed archive's log shortened an export (depots-13)](archive/depots-13-a-flipped-bit-shortened-an-export.md)
+- [Nothing looked for damage in history files that nobody reads (K12)](archive/K12-damage-in-files-that-nobody-reads.md)
+- [No archive has kept up with rush hour (K50)](archive/K50-rush-hour.md)
+- [After a catch-up, a partition moves to files slowly (K51)](archive/K51-a-slow-move-after-a-catch-up.md)
+- [An archive whose clock went back by a day stopped (K61)](archive/K61-a-clock-that-goes-back-a-day.md)
+- [An archive signed for commits that its synchronous standby lacked (leads-a1)](archive/leads-a1-a-commit-without-its-standby.md)
+- [A feed stayed with a dead archive, in silence (turnstiles-1)](archive/turnstiles-1-a-feed-stayed-with-a-dead-archive.md)
+- [One archive's gap stopped a client that had a whole one too (turnstiles-14)](archive/turnstiles-14-one-gap-stopped-a-client.md)
 
 ## Clients
 
@@ -157,6 +170,10 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [Beside a stopped archive, a short-lived payment expired (after-6)](clients/after-6-a-stopped-archive-expired-a-payment.md)
 - [A stored order was said to have another `--valid-for` (after-7)](clients/after-7-an-old-order-had-another-valid-for.md)
 - [An overloaded shard with a low `shard_rate` charges riders, and tells nearly all of them `busy` (surge-1)](clients/surge-1-an-overload-at-a-low-rate.md)
+- [After a top-up, a fare from a key without `read` waits until a move has settled (K58)](clients/K58-a-fare-waits-for-a-move.md)
+- [A lying gateway got the honest one's lists refused (receipts-1)](clients/receipts-1-an-honest-gateway-was-banned.md)
+- [Beside a frozen archive, a short-lived payment always expires (turnstiles-6)](clients/turnstiles-6-a-frozen-archive-expires-a-payment.md)
+- [A new TypeScript client's batch flooded itself (turnstiles-15)](clients/turnstiles-15-a-new-clients-batch.md)
 
 ## Clocks
 
@@ -168,6 +185,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A leap of block time left governance without a spare standby (clocks-x6)](clocks/clocks-x6-a-leap-left-no-spare-standby.md)
 - [Leaps of the clocks gave governance's liars the longest timeout (clocks-x7)](clocks/clocks-x7-leaps-lengthened-the-timeout.md)
 - [Wrong clocks in governance can keep a dead seat empty (clocks-x8)](clocks/clocks-x8-answers-that-seem-early.md)
+- [Each jump of the clocks frees another period's limit (K30)](clocks/K30-a-jump-frees-a-limit.md)
 
 ## Console
 
@@ -181,6 +199,8 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [Another shard's Pause came under the pointer (console-8)](console/console-8-a-table-under-the-pointer.md)
 - [A verified balance lacked the transfer just verified (tills-7)](console/tills-7-a-balance-without-the-transfer.md)
 - [The only tab said that another had given the ride (taps-4)](console/taps-4-a-hold-too-old.md)
+- [The console's look-ups failed in a browser that keeps no data](console/look-ups-without-storage.md)
+- [Forgetting the token in mid-step froze the gate in every tab (turnstiles-8)](console/turnstiles-8-a-forgotten-token-froze-the-gate.md)
 
 ## Continuity
 
@@ -193,6 +213,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A debit that was carried over was taken for lost (after-5)](continuity/after-5-a-carried-debit-was-taken-for-lost.md)
 - [The advice for a lost refund or collection paid it twice (after-8)](continuity/after-8-the-advice-repeated-a-lost-job.md)
 - [A rehearsed recovery freed an order of the live network (after-9)](continuity/after-9-a-rehearsal-freed-a-live-order.md)
+- [`card replace` in a rehearsal freed an order in the live network](continuity/a-rehearsed-card-replacement.md)
 
 ## Disks
 
@@ -214,6 +235,8 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A read error that had passed left a shard stopped (links-1)](disks/links-1-a-read-error-that-had-passed.md)
 - [Blocks that could not be read were said to be gone (review-1)](disks/review-1-a-failed-read-was-called-gone.md)
 - [A validator went on beside a bookmark that it could neither open nor remove (review-2)](disks/review-2-a-bookmark-that-could-not-be-removed.md)
+- [No test failed a sync on the log's second thread (K85)](disks/K85-a-sync-that-fails-on-the-second-thread.md)
+- [A segment that a start could not read was overwritten (ledgers-3)](disks/ledgers-3-an-unreadable-segment-was-recycled.md)
 
 ## Export
 
@@ -231,6 +254,11 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [An export dropped a retired shard's last fares, which its backups held (tools-2)](export/tools-2-a-retired-shards-day.md)
 - [An export missed the credits that had moved to history files (tools-5)](export/tools-5-credits-in-files.md)
 - [After a second recovery, the first network's receipts were invalid (tools-6)](export/tools-6-a-second-recovery.md)
+- [An export counted a dropped block, by one crashed leader's vote (cellars-1)](export/cellars-1-a-lone-vote.md)
+- [An export from all seven backups lacked the last final fares, and said `whole` (depots-1)](export/depots-1-the-last-final-block.md)
+- [An export tried to write to an archive that had a gap (depots-6)](export/depots-6-an-export-wrote-to-its-source.md)
+- [An export said `whole`, though governance's backup showed later fares (depots-11)](export/depots-11-marks-were-ignored.md)
+- [A credit that two lost shards sent on is paid twice (export-x1)](export/export-x1-sent-on-by-two-lost-shards.md)
 
 ## Gates
 
@@ -261,6 +289,14 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [A gate opened on an owed hold that had seconds left (tills-11)](gates/tills-11-a-hold-that-ends-in-mid-journey.md)
 - [A refused gate had a card with change sign, and then gave the ride away (taps-2)](gates/taps-2-a-refused-gate-and-a-card-with-change.md)
 - [A fare that was paid unseen can lose its change (taps-x1)](gates/taps-x1-the-change-of-a-refused-fare.md)
+- [Whoever showed a card's address could have its withdrawn fare sent (gate-x4)](gates/gate-x4-a-stranger-sent-a-withdrawn-fare.md)
+- [An idle gateway could read nothing while governance was down (gate-x5)](gates/gate-x5-an-idle-gateway.md)
+- [A trusted gateway's "never executed" had no proof (K14)](gates/K14-never-executed-had-no-proof.md)
+- [A lost return could stay in doubt for ever (receipts-2)](gates/receipts-2-a-lost-return.md)
+- [A spare gateway that was cut off turned a healthy shard's riders away (turnstiles-4)](gates/turnstiles-4-a-spare-gateway-that-is-cut-off.md)
+- [The refusal of a read that had waited lacked its headers (turnstiles-5)](gates/turnstiles-5-a-late-refusal-lacked-its-headers.md)
+- [A key that took 91 s to sign rode free (turnstiles-7)](gates/turnstiles-7-a-slow-card-rode-free.md)
+- [With a slow clock, the Rust example gate kept moved riders out (turnstiles-13)](gates/turnstiles-13-a-slow-clock-and-a-move.md)
 
 ## History
 
@@ -272,6 +308,9 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [One silent peer kept the blocks below a gap from being copied (history-x6)](history/history-x6-a-silent-peer-above-a-gap.md)
 - [A standby was ready with blocks that it had only in memory (history-x7)](history/history-x7-ready-before-the-sync.md)
 - [A reserve never drops its log or its snapshots, and fills its disk (surge-3)](history/surge-3-a-reserve-never-drops-its-log.md)
+- [A start reads all the log that an archive lacks (K54)](history/K54-a-start-reads-all-unarchived-log.md)
+- [After a restart, retained log is not counted (K55)](history/K55-retained-log-after-a-restart.md)
+- [A dead seat was not replaced after `keep-history` (leads-a2)](history/leads-a2-a-dead-seat-after-keep-history.md)
 
 ## Leaders
 
@@ -376,6 +415,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [Power cuts had a whole sound shard replaced (muster-x32)](muster/muster-x32-power-cuts-replaced-a-sound-shard.md)
 - [The last two validators that saw many power cuts were replaced (muster-x33)](muster/muster-x33-the-last-two-that-saw-the-power-cuts.md)
 - [Power cuts that were dated ahead counted against two seats (muster-x34)](muster/muster-x34-power-cuts-dated-ahead.md)
+- [An archive's old word could be replayed (K16)](muster/K16-an-old-word-of-an-archive.md)
 
 ## Office
 
@@ -421,6 +461,11 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [Four faults of credentials (tills-leads)](operators/tills-leads-credentials.md)
 - [With no archive listed, a drain and a retirement gave a shard's history up (tools-7)](operators/tools-7-a-retirement-gave-history-up.md)
 - [The runbook's `archive --accept-gaps` took the other archive's key (tools-9)](operators/tools-9-accept-gaps-took-the-other-key.md)
+- [`credential check` passed for a gateway that lacked the revocation (depots-2, turnstiles-2)](operators/depots-2-a-check-by-the-number.md)
+- [`up` left the validators down that had stopped to be started anew (depots-5, ledgers-2)](operators/depots-5-up-restarts-no-validator.md)
+- [`cancel-moves` said done, and a filling shard ordered its moves again (depots-8)](operators/depots-8-cancelled-moves-came-back.md)
+- [A gateway that restarted without its issuers refused every gate, and was ready (depots-9)](operators/depots-9-a-restart-hid-a-missing-file.md)
+- [Sixteen places where two documents disagreed](operators/documents-that-disagreed.md)
 
 ## Promises
 
@@ -509,6 +554,16 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [An archive on a slow link never catches up (links-4)](stops/links-4-an-archive-on-a-slow-link-never-catches-up.md)
 - [A connection that a relay black-holes is never given up (links-5)](stops/links-5-a-black-holed-connection-is-kept.md)
 - [The growing timers were taken out again, on a wrong guess (links-2 to links-5, core-1)](stops/timers-taken-out.md)
+- [With a site lost, or on starved hosts, fares are given up as `busy` while no processor is full (K45)](stops/K45-slow-rounds-cap-a-shard.md)
+- [Bursts keep a shard saying `busy` below its rate (K49)](stops/K49-bursts-keep-a-shard-busy.md)
+- [Snapshots on a shared disk slow other validators' votes (K52)](stops/K52-snapshots-on-a-shared-disk.md)
+- [Memory rises with each snapshot (K53)](stops/K53-memory-rises-with-each-snapshot.md)
+- [Two flooding liars on a busy machine have honest leaders deposed (K63)](stops/K63-two-flooding-liars-depose-leaders.md)
+- [One stalled shard holds up every replacement (K67)](stops/K67-one-stalled-shard-holds-up-all-seats.md)
+- [A standby never gives up black-holed links to governance (ledgers-1)](stops/ledgers-1-a-standby-keeps-lost-links.md)
+- [A step's balances, authorizations and fingerprints go in one block (moves-x1)](stops/moves-x1-a-steps-balances-go-in-one-block.md)
+- [A payer that is held back stays `busy` while the receiver is stalled (moves-x2)](stops/moves-x2-a-payer-waits-for-a-stalled-receiver.md)
+- [An overload of over 10 s changes honest leaders (N4)](stops/N4-a-long-overload-changes-leaders.md)
 
 ## Tables
 
@@ -520,6 +575,9 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [An unknown heading was called a bad address (small-4)](tables/small-4-an-unknown-heading.md)
 - [The mended reader took a device with a comma in its name for a title (taps-1)](tables/taps-1-a-name-with-a-comma.md)
 - [A row of a French spreadsheet's errors was a comment (taps-3)](tables/taps-3-errors-with-a-space.md)
+- [A row without its payee passed for a title](tables/a-row-without-its-payee.md)
+- [A heading in a comment had references paid as amounts (turnstiles-9)](tables/turnstiles-9-a-heading-in-a-comment.md)
+- [A payout paid `1,200 kr` as 1, and dropped a row of `#VALEUR !` (turnstiles-11)](tables/turnstiles-11-other-units-and-errors.md)
 
 ## Tests
 
@@ -537,3 +595,4 @@ Those that are open are among the [known issues](../../docs/known-issues.md).
 - [After a leader falls silent among 16 shards, the slowest credit takes a second (timed-2)](tests/timed-2-credits-after-a-silent-leader.md)
 - [On an overloaded machine, those served wait over 200 ms (timed-3)](tests/timed-3-waits-on-an-overloaded-machine.md)
 - [Leads that nobody has followed yet](tests/leads.md)
+- [A review of the tests and promises that changed since 4eb78bfe](tests/review-of-changed-tests.md)
