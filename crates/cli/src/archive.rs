@@ -8,6 +8,7 @@ use archive::{Database, Indexer, Keeping, Location, Settings, Share, Watch};
 use fleet::Network;
 use protocol::{Seat, ShardId};
 use serde_json::json;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -120,7 +121,10 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         database: args.database.location(&network),
         share: args.share,
         key: key.map(|path| node::key_file::read(&path)).transpose()?,
-        validators_folder: network.validators().into_iter().map(|id| network.folder(id)).find(|it| it.exists()),
+        validators_device: network
+            .validators()
+            .into_iter()
+            .find_map(|id| Some(network.folder(id).metadata().ok()?.dev())),
         findings: Default::default(),
         opening: Box::new(move |shard| network.opening(shard)),
         checkpoint_every_bytes: args.checkpoint_every,

@@ -47,8 +47,8 @@ pub struct Settings {
     pub accept_gaps: bool,
     /// A gap waits until every validator but these has said that it lacks the blocks.
     pub without: Vec<(ShardId, Seat)>,
-    /// A validator's folder, if this machine has one.
-    pub validators_folder: Option<PathBuf>,
+    /// Of a validator's folder, if this machine has one.
+    pub validators_device: Option<u64>,
     pub findings: Arc<Findings>,
 }
 

@@ -39,7 +39,7 @@ pub(super) fn locate(sql: &mut dyn Connection, settings: &Settings, directory: &
     let (boot, place) = (std::fs::read_to_string(BOOT_ID).ok(), place(sql, &settings.database)?);
     let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
     let is_local_network = is_on_one_host(directory);
-    let of_validators = settings.validators_folder.as_deref().filter(|_| is_local_network).and_then(device);
+    let of_validators = settings.validators_device.filter(|_| is_local_network);
     let disk = |path: &Path| {
         let number = device(path).filter(|&number| Some(number) != of_validators)?;
         Some(format!("device {number} of {}", boot.as_ref()?))

@@ -1095,7 +1095,7 @@ fn settings(books: &Books, key: Option<SecretKey>) -> Settings {
         keeping: Default::default(),
         accept_gaps: true,
         without: Seat::all().map(|seat| (A, seat)).collect(),
-        validators_folder: None,
+        validators_device: None,
         findings: Arc::default(),
     }
 }

@@ -129,6 +129,23 @@ fn one_key_on_two_databases_is_noticed() {
     assert_archived(&rig, "first.sqlite", &payments);
 }
 
+#[test]
+fn archives_beside_the_validators_go_on_signing_when_one_validators_folder_is_deleted() {
+    let (rig, mut payments) = (start(2), Vec::new());
+    let _archives =
+        [(0, "first.sqlite"), (1, "second.sqlite")].map(|(key, at)| Service::start(&rig, &archive(key, at)));
+    pay_until_first_block_is_gone(&rig, &mut payments);
+    let first = rig.network.validators()[0];
+    rig.kill([first]);
+    fs::remove_dir_all(rig.network.folder(first)).unwrap();
+    let since = std::time::Instant::now();
+    // They compare their places every second.
+    while since.elapsed().as_secs() < 8 {
+        assert!(!status_says(&rig, "share a machine"));
+    }
+    pay_until_the_log_has_turned_over(&rig, &mut payments);
+}
+
 fn start_together(rig: &Rig, databases: [&str; 2]) -> ([Service; 2], Vec<Payment>) {
     let archives = [0, 1].map(|number| Service::start(rig, &archive(number, databases[number as usize])));
     let mut payments = pay_for_several_snapshots(rig);
