@@ -40,6 +40,9 @@ pub const FLOOR_CALL_INTERVAL: Duration = Duration::from_millis(200);
 /// R7: how long silent shards and archives are waited for. It is what each of them, when down, adds to a power cut.
 pub const FLOOR_PATIENCE: Duration = Duration::from_secs(10);
 
+/// R10: a whole shard that restarts beside its bookmarks waits this long for another's floors.
+pub const FLOOR_PATIENCE_AT_START: Duration = Duration::from_secs(2);
+
 /// R7: while the doubt lasts, a validator that has answered is called again this often, since a slice may reach it later.
 pub const FLOOR_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 

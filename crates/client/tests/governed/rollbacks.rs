@@ -188,6 +188,37 @@ fn nor_does_a_lone_shard_whose_only_trace_is_a_mark() {
     }
 }
 
+/// R10. No peer is left to remember the move, and every bookmark matches.
+#[test]
+fn nor_do_seven_that_move_together_and_fall_back_to_their_old_hosts() {
+    let mut network = start(1);
+    let ours = keys(&network, A);
+    let left_behind = copy(&network, &ours);
+    reboot(&mut network, &ours);
+    assert_goes_on(&mut network, &ours);
+    network.wait(secs(10));
+    network.open_gates();
+    network.wait(secs(3));
+    network.close_gates();
+    let newest = copy(&network, &ours);
+    network.kill(ours);
+    left_behind.into_iter().for_each(|(key, disk, _)| network.machine(key).disk = disk);
+    network.boot(ours);
+    assert_rolled_back(&mut network, A, Outsider::Shard(GOV));
+
+    put_back(&mut network, newest);
+    assert_goes_on(&mut network, &ours);
+}
+
+#[test]
+fn five_that_are_only_killed_go_on_without_governance() {
+    let mut network = start(1);
+    let five = keys(&network, A)[..5].to_vec();
+    network.kill(seated(&network));
+    network.boot(five.clone());
+    assert!(assert_goes_on(&mut network, &five) < secs(3));
+}
+
 #[test]
 fn nor_does_governance() {
     let mut network = start(1);

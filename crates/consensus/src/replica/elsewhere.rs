@@ -2,13 +2,52 @@
 //!
 //! It began there in doubt. If a rejoin cleared it, it signed nothing before that ended an epoch, and nobody gets past
 //! that end without seeing it. If a muster or an operator cleared it, it had told its peers of its **arrival**.
+//! If those have all fallen back with it, only another shard can tell.
 
 use super::Replica;
 use crate::Blocks;
-use protocol::wire::ConsensusMessage;
-use protocol::{Report, Seat};
+use protocol::wire::{ConsensusMessage, ValidatorState};
+use protocol::{Height, Moment, Report, Seat, WEAK_QUORUM};
+use std::collections::BTreeSet;
+
+/// What a start has learned of whether its whole shard has fallen back.
+#[derive(Default)]
+pub(super) struct Outside {
+    /// How far another shard has seen ours get.
+    height: Option<Height>,
+    /// Whether the roll call has begun again since. Earlier answers may be from peers that have gone on.
+    has_asked_again: bool,
+    /// Those that have said that they take part. Three have run on, or have asked for themselves.
+    pub active: BTreeSet<Seat>,
+}
 
 impl Replica {
+    pub fn needs_outside_height(&self) -> bool {
+        self.standing() == ValidatorState::Asking
+            && self.voting.marks().vote.is_some()
+            && self.outside.height.is_none()
+            && self.outside.active.len() < WEAK_QUORUM
+    }
+
+    pub fn set_outside_height(&mut self, height: Height) {
+        self.outside.height = Some(height);
+    }
+
+    /// For a roll call that has its four answers. Says whether it may end.
+    pub(super) fn meets_outside_height(&mut self, now: Moment) -> bool {
+        let (height, head) = (self.outside.height.unwrap_or_default(), self.voting.head().height);
+        let Some(roll_call) = self.presence.roll_call().filter(|it| it.falls_short_of(height, head)) else {
+            return !self.needs_outside_height();
+        };
+        if std::mem::replace(&mut self.outside.has_asked_again, true) {
+            self.doubt_disk();
+        } else {
+            roll_call.begin_again();
+            self.presence.greet(now);
+        }
+        false
+    }
+
     /// It leaves only once its mark is on disk, so it never tells against the folder that made it.
     pub(super) fn announce_arrival(&mut self, to: &[Seat]) {
         if let Some((seat, claim)) = self.seat.zip(self.voting.arrival()).filter(|_| !to.is_empty()) {

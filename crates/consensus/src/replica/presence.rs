@@ -68,6 +68,10 @@ impl Presence {
         !matches!(&self.phase, Phase::Asking(roll_call) if !roll_call.has_answered(peer))
     }
 
+    pub fn roll_call(&mut self) -> Option<&mut RollCall> {
+        if let Phase::Asking(roll_call) = &mut self.phase { Some(roll_call) } else { None }
+    }
+
     /// R6: a muster has told us all that a roll call could.
     pub fn end_roll_call(&mut self) {
         self.phase = Phase::Done;
@@ -142,10 +146,12 @@ impl Replica {
 
     /// R1.
     fn call_roll(&mut self, now: Moment) {
-        let Phase::Asking(roll_call) = &self.presence.phase else { return };
-        if let Some(target) = roll_call.catch_up_target(&self.committee).filter(|_| !self.voting.is_in_doubt()) {
+        let target = self.presence.roll_call().and_then(|it| it.catch_up_target(&self.committee));
+        if let Some(target) = target.filter(|_| !self.voting.is_in_doubt() && self.meets_outside_height(now)) {
             self.presence.phase = Phase::CatchingUp(target.max(self.known_final));
-        } else if now >= self.presence.roll_call_due {
+        } else if let Phase::Asking(roll_call) = &self.presence.phase
+            && now >= self.presence.roll_call_due
+        {
             let silent: Vec<_> =
                 self.others().filter(|&seat| !roll_call.has_answered(&self.committee.key(seat))).collect();
             self.send(silent.clone(), ConsensusMessage::RollCall { nonce: roll_call.nonce() });
@@ -274,6 +280,7 @@ impl Replica {
             self.send_heartbeat(from, blocks, now);
         }
         self.peers.set_active(from, heartbeat.active);
+        self.outside.active.extend(heartbeat.active.then_some(from));
         self.peers.set_final_height(from, heartbeat.final_height);
         self.peers.time_heartbeat(from, heartbeat, now);
         self.detector

@@ -63,7 +63,7 @@ pub fn suspect_honest_leader(stage: &mut Stage) {
 /// Ends the epoch for no reason, as any member may (R3).
 pub fn needless_rejoin(stage: &mut Stage) {
     let Some(seat) = stage.validator.replica().seat() else { return };
-    let nonce = stage.rng.u128(..).to_le_bytes();
+    let nonce = stage.rejoin_nonce();
     let message = PeerMessage::Forward(vec![Entry::Rejoin(Rejoin::sign(stage.committee(), seat, nonce, &stage.key))]);
     if stage.validator.replica().is_leader() {
         stage.whisper(message)

@@ -29,6 +29,13 @@ impl Stage {
         self.validator.chain()
     }
 
+    /// A nonce for a needless rejoin. R10: any but its own puts the validator within in doubt, and so silences it for a while.
+    pub fn rejoin_nonce(&mut self) -> [u8; 16] {
+        let drawn = self.rng.u128(..);
+        let own = self.validator.replica().rejoin().filter(|_| !drawn.is_multiple_of(8));
+        own.map_or(drawn.to_le_bytes(), |it| it.nonce)
+    }
+
     pub fn committee(&self) -> &Committee {
         self.validator.replica().committee()
     }

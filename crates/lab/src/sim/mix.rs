@@ -1,7 +1,7 @@
 //! All that a seed decides before it starts. Each seed leaves most kinds of fault out and leans on a few, which reaches
 //! deeper than a little of everything would.
 
-use super::faults::{FAULTS, Fault, Milestone, SLOW_FAULTS};
+use super::faults::{FAULTS, Fault, HOST_FAULTS, Milestone, SLOW_FAULTS};
 use super::government::{BRISK_REPORTS_MS, Government};
 use crate::workload::Lie;
 use clap::ValueEnum;
@@ -15,6 +15,8 @@ pub const FIRST_TO_KEEP_ACQUAINTANCES: u64 = 5_810_000;
 pub const FIRST_WITH_OPERATIONS: u64 = 7_000_000;
 /// From this seed on, moves take several batches, links are narrow and disks crawl.
 const FIRST_WITH_SLOW_WORK: u64 = 200_000_000;
+/// From this seed on, validators move to other hosts and fall back.
+const FIRST_WITH_OLD_HOSTS: u64 = 210_000_000;
 
 #[derive(Clone)]
 pub struct Mix {
@@ -164,6 +166,9 @@ impl Mix {
             let least = 100 * self.largest_burst as u32;
             self.government.policy.step_bytes = pick(&mut rng, &[700, 700, 3_000, 400_000]).max(least);
             self.faults.extend(SLOW_FAULTS.iter().filter(|_| rng.u8(..3) == 0).take(self.faults.len()));
+        }
+        if self.seed >= FIRST_WITH_OLD_HOSTS && rng.u8(..3) == 0 {
+            self.faults.extend(HOST_FAULTS.iter().take(self.faults.len()));
         }
         self
     }

@@ -75,8 +75,8 @@ async fn a_damaged_log_an_empty_disk_and_a_restored_backup_each_need_one_rejoin(
     let mut shard = seasoned_shard().await;
 
     shard.stop(1);
-    let segments = shard.files(1, "log-");
-    fs::remove_file(&segments[segments.len() - 2]).unwrap();
+    // The last may be a spare, and the one before may hold only the batch that the end mark gives back.
+    shard.files(1, "log-").iter().rev().take(3).for_each(|segment| fs::remove_file(segment).unwrap());
     shard.start(1);
     assert_eq!(shard.epoch_when_active(1).await, 1);
 

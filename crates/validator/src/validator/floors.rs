@@ -5,9 +5,13 @@ use crate::clients::Work;
 use crate::rations::Rationed;
 use crate::{ClientId, Event, Output};
 use chain::Chain;
-use flow::tuning::{FLOOR_CALL_INTERVAL, FLOOR_CALL_WHEN_STILL_FOR, FLOOR_PATIENCE, FLOOR_REFRESH_INTERVAL};
+use flow::tuning::{
+    FLOOR_CALL_INTERVAL, FLOOR_CALL_WHEN_STILL_FOR, FLOOR_PATIENCE, FLOOR_PATIENCE_AT_START, FLOOR_REFRESH_INTERVAL,
+};
 use protocol::wire::{FloorMessage, PeerMessage, Refusal, Reply, Witnessed};
-use protocol::{Committee, Height, Invalid, Moment, PublicKey, QUORUM, SEATS, Seat, ShardId, StreamCounts};
+use protocol::{
+    Committee, Height, Invalid, Moment, PublicKey, QUORUM, SEATS, Seat, ShardId, StreamCounts, WEAK_QUORUM,
+};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -26,13 +30,44 @@ pub(super) struct FloorCalls {
     has_warned: bool,
 }
 
+/// R10: the calls of a start that finds its shard stopped.
+#[derive(Default)]
+pub(super) struct StartCalls {
+    due: Moment,
+    waited: Duration,
+    heights: BTreeMap<PublicKey, Height>,
+}
+
 impl Validator {
     pub(super) fn floor_deadline(&self) -> Moment {
-        self.floor_calls.as_ref().map_or(Moment::NEVER, |calls| calls.due)
+        let at_start = self.start_calls.as_ref().map_or(Moment::NEVER, |calls| calls.due);
+        self.floor_calls.as_ref().map_or(at_start, |calls| calls.due)
+    }
+
+    /// R10: a ledger shard asks governance, which has its marks (R9). Governance asks the first ledger shard.
+    fn call_at_start(&mut self, now: Moment) {
+        if !self.replica.needs_outside_height() {
+            self.start_calls = None;
+            return;
+        }
+        let asked = self.other_shards().into_iter().min_by_key(|&(shard, _)| shard != ShardId::GOVERNANCE);
+        let call = FloorMessage::Call { shard: self.chain().shard(), nonce: self.floor_nonce() };
+        let (keys, calls) = (asked.into_iter().flat_map(|(_, keys)| keys), self.start_calls.get_or_insert_default());
+        let mut heights = Vec::from_iter(keys.clone().filter_map(|key| calls.heights.get(&key).copied()));
+        if heights.len() >= QUORUM || calls.waited > FLOOR_PATIENCE_AT_START {
+            heights.sort_unstable();
+            self.replica.set_outside_height(heights.into_iter().nth_back(WEAK_QUORUM - 1).unwrap_or_default());
+            self.start_calls = None;
+        } else if now >= calls.due {
+            (calls.due, calls.waited) = (now + FLOOR_CALL_INTERVAL, calls.waited + FLOOR_CALL_INTERVAL);
+            let silent = keys.filter(|key| !calls.heights.contains_key(key)).collect();
+            self.out.push(Output::Send(silent, PeerMessage::Floor(call)));
+        }
     }
 
     /// Comes before agreement's turn, in which a muster may then end.
     pub(super) fn call_for_floors(&mut self, now: Moment) {
+        self.call_at_start(now);
         if !self.replica.needs_floors() {
             (self.floor_calls, *self.replica.floors_mut()) = Default::default();
             return;
@@ -111,6 +146,9 @@ impl Validator {
             }
             FloorMessage::Answer { nonce, height, counts } => {
                 let is_ours = nonce == self.floor_nonce();
+                if let Some(calls) = self.start_calls.as_mut().filter(|_| is_ours) {
+                    calls.heights.insert(from, height);
+                }
                 if let Some(calls) = self.floor_calls.as_mut().filter(|_| is_ours) {
                     calls.answered_at.insert(from, now);
                     self.replica.floors_mut().hear(from, height, counts);

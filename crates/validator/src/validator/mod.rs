@@ -81,6 +81,7 @@ pub struct Validator {
     lookout: Lookout,
     /// R7: None unless it is in doubt, and has turned to the other shards.
     floor_calls: Option<FloorCalls>,
+    start_calls: Option<floors::StartCalls>,
     /// The leadership that the other parts were last told of.
     leadership: Option<Leadership>,
     /// Until when a follower may be waiting to learn that something it forwarded is final.
@@ -220,6 +221,7 @@ impl Validator {
             bulletins: Bulletins::default(),
             lookout: Lookout::new(now.moment),
             floor_calls: None,
+            start_calls: None,
             durability: Durability::new(config.snapshot_every_bytes, logged_bytes, entropy[0]),
             retention,
             archive_reports: ArchiveReports::default(),

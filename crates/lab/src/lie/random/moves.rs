@@ -202,7 +202,7 @@ impl Turn<'_> {
         let mut entries: Vec<_> =
             (0..count).filter_map(|_| stage.memory.entries.draw(&mut stage.rng, |_| true).cloned()).collect();
         if let Some(seat) = seat.filter(|_| self.mood.ends_epochs && stage.rng.bool()) {
-            let nonce = stage.rng.u128(..).to_le_bytes();
+            let nonce = stage.rejoin_nonce();
             entries.push(Entry::Rejoin(Rejoin::sign(stage.committee(), seat, nonce, &stage.key)));
         }
         entries

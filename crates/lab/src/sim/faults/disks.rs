@@ -7,6 +7,7 @@ use crate::sim::machine::Role;
 use crate::sim::mix::{ms, pick, span};
 use crate::sim::network::{Effect, Obstacle, Parties};
 use crate::sim::world::World;
+use node::Bookmark;
 use protocol::{FAULTS, QUORUM};
 use std::time::Duration;
 use store::{Disk, DiskFile, MemoryDisk, PAGE_BYTES, Page};
@@ -88,6 +89,44 @@ fn roll_back_within(world: &mut World, victim: usize, most: usize) {
         machine.disk.revive();
         world.checks.observe(Seen::DiskRolledBack(&machine.who));
     }
+}
+
+/// R10: it moves to another host, rejoins there, and falls back to the folder and the bookmark that it left.
+pub fn fall_back(world: &mut World, victim: usize) {
+    let is_active = world.machines[victim].validator().is_some_and(|it| it.replica().is_active());
+    if !is_active || !world.mix.has_reboots || world.is_faulty(&world.machines[victim]) {
+        return;
+    }
+    // A start shows what is on the disk.
+    world.stop(victim, true);
+    world.start(victim);
+    let voting = world.machines[victim].validator().map(|it| it.replica().voting());
+    if voting.is_none_or(|it| !it.is_cleared() || it.owes_rejoin()) {
+        return;
+    }
+    world.tell_of(&[victim], format_args!("moves to another host"));
+    world.stop(victim, true);
+    let machine = &mut world.machines[victim];
+    let left = (machine.disk.copy(), std::mem::take(&mut machine.bookmark));
+    world.start(victim);
+    fall_back_once_rejoined(world, victim, left);
+}
+
+/// After a muster only its peers' memory would tell, and the storm erases that.
+fn fall_back_once_rejoined(world: &mut World, victim: usize, left: (MemoryDisk, Bookmark)) {
+    let voting = world.machines[victim].validator().map(|it| it.replica().voting());
+    let Some(voting) = voting.filter(|it| !it.owes_rejoin()) else { return };
+    if !voting.is_cleared() {
+        return world.later_in_storm(ms(1), move |world| fall_back_once_rejoined(world, victim, left));
+    }
+    let stay = world.a_while();
+    world.later_in_storm(stay, move |world| {
+        if world.machines[victim].is_in_service() && take_out(world, victim, "falls back to its old host") {
+            let machine = &mut world.machines[victim];
+            (machine.disk, machine.bookmark) = left;
+            machine.disk.revive();
+        }
+    });
 }
 
 /// Flips a bit of a page that is in use, or removes a whole file.

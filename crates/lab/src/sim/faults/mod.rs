@@ -68,6 +68,7 @@ pub static FAULTS: &[Fault] = faults![
 
 /// Only later seeds draw these, so that earlier ones play as they did.
 pub static SLOW_FAULTS: &[Fault] = faults![links::narrow, disks::crawl];
+pub static HOST_FAULTS: &[Fault] = faults![disks::fall_back];
 
 #[derive(Default)]
 pub struct Storm {
