@@ -14,19 +14,24 @@ The bookmarks there match, and with those two peers they spend the money again.
 - *A rejoin that it did not ask for* puts a validator in doubt. The other process signed nothing in the epoch that its rejoin ended, so the old folder is right for that epoch, and nobody reaches the next
   without seeing the rejoin. That holds for any number of validators, and for a process that never stopped. The argument is not in the model, which has one process for each key.
 - *An arrival* covers the time between a muster or `trust-disk` and the rejoin. It is a report that no view can start from, so peers keep it and give it back as they do any other. No format changes.
+- *Another shard's floors* cover five or more that move together, and so have no peer who remembers. A final block has an honest signer among any five, whose lock is at most 8 blocks lower.
+  So a floor above that is a false alarm only if the answers are older than it, and the roll is called once more.
 - After `trust-disk` a validator now asks for a rejoin, as it does after a muster.
 
 **What went wrong on the way.** The first version heeded every rejoin of another process. But a leader keeps the request of a process that an operator has stopped to give a word, and makes it final just after.
 That undid the word, and `three_empty_disks_come_back_on_their_operators_word` failed. A validator that still owes its own rejoin now heeds no other.
 Both traces lead to doubt, and not to a lost disk: three that were only tried on new hosts would otherwise need an operator.
 
+**What stays open.** Five or more fall back while governance is silent for 2 s, or has fallen back too, or has seen at most 8 blocks more. Archives are not asked.
+The cure would be to treat every restart of a whole shard as a power cut. Five validators could then not go on after a kill, which is within the promises, to save a case that is beyond them. That was not built.
+`nor_do_they_if_governance_falls_back_too` is an expected failure. So is `five_that_fall_back_together_spend_no_money_twice`, whose governance has seen nothing.
+
 **K17.** A key that runs twice is covered if the second process began without a bookmark and rejoined: each rejoin shuts the other out. They then take turns, and governance replaces a seat that keeps rejoining.
 A machine that is put back or cloned with its memory is not covered. Its process has the same nonces as the true one and calls no roll, so its peers see a validator that was paused, or that equivocates.
 To notice in time it would have to ask five peers before every signature, and a copy from just after their answers would still sign. It is one of the two liars. So is a disk that is wrongly trusted.
 
-**Cost.** One signature, and a message to each silent peer, with each roll call in doubt. One rejoin after `trust-disk`. Nothing on a fare's path.
+**Cost.** One signature, and a message to each silent peer, with each roll call in doubt. One rejoin after `trust-disk`. A round trip to governance when a whole shard restarts, or 2 s if that is down. Nothing on a fare's path.
 
 **Tests.** `validator/tests/sieges/moved.rs`. Without the fix, `three_that_fall_back_are_stopped_by_their_rejoins` spends the money twice.
 The old expected failure is its first test. The stage now lets the arrival through before it separates the validators.
-
-**What stays.** Five that fall back together answer each other's roll calls. `five_that_fall_back_together_spend_no_money_twice` is the expected failure.
+`nor_do_seven_that_move_together_…` is in `client/tests/governed/rollbacks.rs`. The simulator has the fault `fall_back`.

@@ -4,8 +4,8 @@ From independent testers, and from reading while other bugs were mended. Each wa
 
 | Where | Lead |
 |---|---|
-| Validators | By reading, the fares that a shard keeps after a long outage can have an honest leader deposed for growth (M8). Seen once: governance's disks still grew after 26 minutes |
-| Validators | A snapshot that is larger than the room left may never be saved again |
+| Validators | By reading, the fares that a shard keeps after a long outage can have an honest leader deposed for growth (M8) |
+| Validators | A snapshot that is larger than the room left may never be saved again. The log goes only up to a saved snapshot, so a disk must hold two, and the log between them |
 | Tables | In a file of devices to revoke with several columns, a mistyped name above the heading passes for a title, as `Stolen, in January` must |
 | Console | A tab that is hidden in mid-tap draws nothing, and so may hold up the others until it is shown |
 | Recovery | A lost network's feed may wait for ever at a credit without its debit |

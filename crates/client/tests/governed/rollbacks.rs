@@ -189,25 +189,41 @@ fn nor_does_a_lone_shard_whose_only_trace_is_a_mark() {
 }
 
 /// R10. No peer is left to remember the move, and every bookmark matches.
-#[test]
-fn nor_do_seven_that_move_together_and_fall_back_to_their_old_hosts() {
-    let mut network = start(1);
-    let ours = keys(&network, A);
-    let left_behind = copy(&network, &ours);
-    reboot(&mut network, &ours);
-    assert_goes_on(&mut network, &ours);
+fn move_and_fall_back(network: &mut Network, keys: &[PublicKey]) -> Copies {
+    let left_behind = copy(network, keys);
+    reboot(network, keys);
+    assert_goes_on(network, keys);
     network.wait(secs(10));
     network.open_gates();
     network.wait(secs(3));
     network.close_gates();
-    let newest = copy(&network, &ours);
-    network.kill(ours);
+    let newest = copy(network, keys);
+    network.kill(keys.to_vec());
     left_behind.into_iter().for_each(|(key, disk, _)| network.machine(key).disk = disk);
-    network.boot(ours);
+    network.boot(keys.to_vec());
+    newest
+}
+
+#[test]
+fn nor_do_seven_that_move_together_and_fall_back_to_their_old_hosts() {
+    let mut network = start(1);
+    let ours = keys(&network, A);
+    let newest = move_and_fall_back(&mut network, &ours);
     assert_rolled_back(&mut network, A, Outsider::Shard(GOV));
 
     put_back(&mut network, newest);
     assert_goes_on(&mut network, &ours);
+}
+
+#[test]
+fn nor_do_they_if_governance_falls_back_too() {
+    let mut network = start(1);
+    let all = seated(&network);
+    move_and_fall_back(&mut network, &all);
+    network.wait(millis(200));
+    protocol::fixtures::expected_failure("muster-3", "it has gone on", || {
+        assert!(!keys(&network, A).iter().any(|&key| network.is_active(key)), "it has gone on");
+    });
 }
 
 #[test]
