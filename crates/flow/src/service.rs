@@ -36,10 +36,16 @@ pub struct Service {
     plain_until: Moment,
     /// When the last receipt came that took no hedge, and when the youngest fare that has had one began.
     served: Option<(Moment, Moment)>,
+    /// When the last receipt came, whatever it took.
+    receipt_at: Option<Moment>,
     large_block_at: Option<Moment>,
     /// The leader's.
     refusals: Streak,
     overload: Option<Overload>,
+    /// When the leader last said `Busy`.
+    refused_at: Moment,
+    /// By how many our open fares are below their peak, while refusals go on. A shard that has gained on them is catching up.
+    gained: u64,
     /// When the leader last said `Busy` in an overload that three followers have backed.
     backed_at: Option<Moment>,
     /// The same for one that is proven.
@@ -62,6 +68,8 @@ pub enum Effort {
     Resent,
     /// It was only late, and went once to each seat.
     Hedged,
+    /// It went to the followers, and was refused or sent again too.
+    Insisted,
 }
 
 /// A time in which one leader has seemed overloaded without a break, and our fares in it.
@@ -78,7 +86,9 @@ impl Overload {
     /// censor, whose followers need time to depose it.
     fn outlasts(&self, patience: Duration, now: Moment) -> bool {
         let serves_most = 3 * self.served > 2 * self.offered;
-        self.served <= self.offered && now.since(self.began) / if serves_most { 2 } else { 1 } >= patience
+        // Fares come at random, so a few may outrun their receipts by chance. That is seldom by twice their root.
+        let falls_behind = self.served + 2 * self.offered.isqrt() <= self.offered;
+        falls_behind && now.since(self.began) / if serves_most { 2 } else { 1 } >= patience
     }
 }
 
@@ -106,19 +116,21 @@ impl Service {
 
     /// A new fare, and no copy of an earlier one.
     pub fn record_offer(&mut self) {
+        self.gained = self.gained.saturating_sub(1);
         self.overload.iter_mut().for_each(|overload| overload.offered += 1);
     }
 
     /// What followers said under the last one no longer counts: the new leader may have been one of them.
     pub fn record_new_leader(&mut self) {
         (self.overload, self.said_busy_at, self.backed_at) = Default::default();
-        self.resumes_until = self.proven_at.take().map_or(Moment(0), |at| at + OVERLOAD_RESUMES_WITHIN);
+        self.resumes_until = self.proven_at.map_or(Moment(0), |at| at + OVERLOAD_RESUMES_WITHIN);
     }
 
     /// A fare that was `started` then has its receipt, in a block of so many `records`.
     pub fn record_receipt(&mut self, payer: Address, effort: Effort, records: u64, started: Moment, now: Moment) {
         self.overload.iter_mut().for_each(|overload| overload.served += 1);
-        if effort != Effort::Hedged {
+        (self.receipt_at, self.gained) = (Some(now), self.gained + 1);
+        if matches!(effort, Effort::SentOnce | Effort::Resent) {
             self.served = Some((now, self.served.map_or(started, |(_, youngest)| youngest.max(started))));
             self.large_block_at = (records >= LARGE_BLOCK).then_some(now).or(self.large_block_at);
         }
@@ -144,6 +156,9 @@ impl Service {
         let unbroken = self.overload.take().filter(|_| self.seems_overloaded(now));
         if is_leader {
             self.refusals.record(now);
+            if now.since(std::mem::replace(&mut self.refused_at, now)) > OVERLOAD_RESUMES_WITHIN {
+                self.gained = 0;
+            }
         } else {
             let said = &mut self.said_busy_at[seat.index()];
             *said =
@@ -170,12 +185,15 @@ impl Service {
     /// M4, after a `Busy`: at what age a fare that is turned away is given up. On the leader's word alone it never is. It
     /// takes three followers, of whom one is honest, or receipts that show an overload for all of the caller's `patience`.
     pub fn judge_busy(&mut self, patience: Duration, now: Moment) -> Option<Duration> {
-        if let Some(overload) = self.overload.as_mut().filter(|it| it.is_proven || it.outlasts(patience, now)) {
+        let is_shown = |it: &&mut Overload| it.is_proven || self.gained == 0 && it.outlasts(patience, now);
+        if let Some(overload) = self.overload.as_mut().filter(is_shown) {
             (overload.is_proven, self.proven_at) = (true, Some(now));
             return Some(Duration::ZERO);
         }
         // A shard that catches up after a stall is at its rate too. So while receipts come, those decide.
-        (self.followers_say_busy(Duration::ZERO, now) && !self.serves(now)).then_some(patience)
+        // What followers say just after the last one has lapsed by the time that this has.
+        let has_receipts = self.receipt_at.is_some_and(|at| now.since(at) <= BUSY_LASTS * 2);
+        (self.followers_say_busy(Duration::ZERO, now) && !has_receipts).then_some(patience)
     }
 
     /// A wait beyond this is unusual.
@@ -203,7 +221,7 @@ impl Service {
     }
 
     fn serves(&self, now: Moment) -> bool {
-        self.served.is_some_and(|(at, _)| now.since(at) <= MAX_USUAL_WAIT)
+        self.receipt_at.is_some_and(|at| now.since(at) <= BUSY_LASTS)
     }
 
     /// M7: one that gets receipt after receipt is not censored. Its other fares wait for its rate.

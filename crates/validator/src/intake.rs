@@ -82,6 +82,12 @@ impl Intake {
         self.cost(block, 0).min(self.per_entry * (paid * ENTRIES_PER_FARE) as u32)
     }
 
+    /// Whether it has half of what a throttled leader takes, or so much that its header hardly counts.
+    pub fn is_large(&self, block: &Block) -> bool {
+        self.cost(block, 0)
+            >= (throttled_interval(self.per_entry) / 2).min(self.per_entry * 10 * ENTRIES_PER_HEADER as u32)
+    }
+
     /// L3: for how long the rate alone may keep an honest leader from a forwarded fare, behind those of the other followers.
     pub fn longest_hold(&self) -> Duration {
         (throttled_interval(self.per_entry) + self.per_entry * (SEATS * FORWARDING_QUOTA) as u32).min(VOTERS_BURST)

@@ -71,7 +71,9 @@ impl Validator {
                     self.replica.detector_mut().count_paid(brought, others, now);
                 }
                 if let Some(block) = block.block() {
-                    self.clients.pool.saturation.count_block(self.blocks.intake.used_by(block, brought + others), now);
+                    let (used, is_large) =
+                        (self.blocks.intake.used_by(block, brought + others), self.blocks.intake.is_large(block));
+                    self.clients.pool.saturation.count_block(used, is_large, now);
                 }
                 self.relay.finalized(block, now);
                 self.reporter.finalized(block, now);

@@ -165,6 +165,30 @@ fn the_fares_that_have_waited_out_a_stall_are_not_taken_for_an_overload() {
     assert!(figures.wait_ms.max.ms().is_some_and(|longest| longest >= 2_000.0), "{figures}");
 }
 
+/// The followers then find the shard at its rate, and say `busy` too.
+#[test]
+fn nor_are_they_at_a_low_rate() {
+    let common = "--shards 1 --wallets 10000 --seconds 15 --rtt-ms 2 --policy stalled_after_ms=60000";
+    for (rate, gateways, stall_ms) in [(600, 1, 3_000), (600, 4, 6_000), (600, 12, 6_000), (2_000, 1, 3_000)] {
+        let faults = format!("3000,pause,0,4+5+6, {},resume,0,faulted,", 3_000 + stall_ms);
+        figures(&format!("{common} --gateways {gateways} --set shard_rate={rate} --rate {}", rate * 3 / 5), &faults);
+    }
+}
+
+#[test]
+fn nor_by_gateways_that_each_offer_ten_fares_a_second() {
+    let shard = "--shards 1 --set shard_rate=200 --policy stalled_after_ms=60000 --rtt-ms 20 --jitter-ms 3";
+    let options = format!("{shard} --rate 120 --wallets 10000 --merchants 500 --seconds 15");
+    let given_up = |seed| {
+        let figures =
+            try_to_play(&format!("{options} --seed {seed}"), "3000,pause,0,4+5+6, 9000,resume,0,faulted,").unwrap();
+        assert!(figures.violations.is_empty(), "{figures}");
+        figures.pays["unknown"]
+    };
+    let count: u64 = (1..=6).map(given_up).sum();
+    expected_failure("vaults-x1", "fares were given up", || assert!(count == 0, "{count} fares were given up"));
+}
+
 /// Its log grows by more than 256 KiB in a round trip. Only all seven make a fast receipt.
 #[test]
 fn a_follower_catches_up_with_a_fast_shard_far_away() {

@@ -1,0 +1,17 @@
+# At a low `shard_rate`, fares are given up as `busy` in and after a stall (vaults-1)
+
+**Found by** an independent tester of the fix of [surge-1](surge-1-an-overload-at-a-low-rate.md), which caused it.
+
+**How it showed.** At 60% of a rate of 600, a stall of 3 s had 51 to 440 fares given up after a second, though their callers would wait for 20 (P122). On the virtual clock, 18 of 24 such runs gave some up, at rates from 200 to 2,000. None had before.
+
+**Causes, and their fixes.**
+
+- On a near network, blocks of five fares filled the rate with their headers. So followers said `busy` just as the stall began. Saturation now needs a large block too.
+- The followers' word ended fares whenever the leader sent no receipts. After a stall, the first receipts are all of fares that went to the followers, and those were not counted. Every receipt now counts, and the word alone ends a fare only after 2 s without one.
+- A slow catch-up could look like an overload for two seconds, above all just after a new leader's burst. Now the client's open fares must be at their peak, and the shortfall must be over twice the root of what it offered.
+
+**A mistake on the way.** Leaving small blocks' headers out of the count made a true overload take 2 s longer to show.
+
+**What is left** (vaults-x1). Of 48 runs, two still give fares up. Both have a rate of 200 and twelve gateways of ten fares a second. Some of those then do fall behind for seconds, while the shard as a whole catches up.
+
+**Tests.** `nor_are_they_at_a_low_rate`, whose four cases each gave fares up before the fix. `nor_by_gateways_that_each_offer_ten_fares_a_second` is the expected failure.
