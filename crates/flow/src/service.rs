@@ -46,6 +46,8 @@ pub struct Service {
     refused_at: Moment,
     /// By how many our open fares are below their peak, while refusals go on. A shard that has gained on them is catching up.
     gained: u64,
+    /// Whether the last offer found them below it.
+    is_gaining: bool,
     /// When the leader last said `Busy` in an overload that three followers have backed.
     backed_at: Option<Moment>,
     /// The same for one that is proven.
@@ -116,7 +118,7 @@ impl Service {
 
     /// A new fare, and no copy of an earlier one.
     pub fn record_offer(&mut self) {
-        self.gained = self.gained.saturating_sub(1);
+        (self.is_gaining, self.gained) = (self.gained > 0, self.gained.saturating_sub(1));
         self.overload.iter_mut().for_each(|overload| overload.offered += 1);
     }
 
@@ -157,7 +159,7 @@ impl Service {
         if is_leader {
             self.refusals.record(now);
             if now.since(std::mem::replace(&mut self.refused_at, now)) > OVERLOAD_RESUMES_WITHIN {
-                self.gained = 0;
+                (self.is_gaining, self.gained) = (false, 0);
             }
         } else {
             let said = &mut self.said_busy_at[seat.index()];
@@ -185,7 +187,7 @@ impl Service {
     /// M4, after a `Busy`: at what age a fare that is turned away is given up. On the leader's word alone it never is. It
     /// takes three followers, of whom one is honest, or receipts that show an overload for all of the caller's `patience`.
     pub fn judge_busy(&mut self, patience: Duration, now: Moment) -> Option<Duration> {
-        let is_shown = |it: &&mut Overload| it.is_proven || self.gained == 0 && it.outlasts(patience, now);
+        let is_shown = |it: &&mut Overload| it.is_proven || !self.is_gaining && it.outlasts(patience, now);
         if let Some(overload) = self.overload.as_mut().filter(is_shown) {
             (overload.is_proven, self.proven_at) = (true, Some(now));
             return Some(Duration::ZERO);
@@ -193,7 +195,9 @@ impl Service {
         // A shard that catches up after a stall is at its rate too. So while receipts come, those decide.
         // What followers say just after the last one has lapsed by the time that this has.
         let has_receipts = self.receipt_at.is_some_and(|at| now.since(at) <= BUSY_LASTS * 2);
-        (self.followers_say_busy(Duration::ZERO, now) && !has_receipts).then_some(patience)
+        // When a stall ends, their word may outrun the first receipt.
+        let span = self.receipt_at.map_or(Duration::ZERO, |_| BUSY_LASTS);
+        (self.followers_say_busy(span, now) && !has_receipts).then_some(patience)
     }
 
     /// A wait beyond this is unusual.
@@ -278,6 +282,17 @@ mod tests {
         service.record_new_leader();
         service.record_busy(Seat::new(1), true, now);
         assert_eq!(service.judge_busy(patience, now), None);
+    }
+
+    #[test]
+    fn followers_that_say_busy_as_a_stall_ends_are_believed_only_if_no_receipt_follows() {
+        let (mut service, patience) = (Service::default(), Duration::from_secs(1));
+        service.record_receipt(Address(protocol::PublicKey([1; 32])), Effort::SentOnce, 1, Moment(0), Moment(0));
+        let verdicts = [3_000_000, 3_500_000, 4_000_000].map(Moment).map(|now| {
+            (1..=3).for_each(|seat| service.record_busy(Seat::new(seat), false, now));
+            service.judge_busy(patience, now)
+        });
+        assert_eq!(verdicts, [None, None, Some(patience)]);
     }
 
     #[test]

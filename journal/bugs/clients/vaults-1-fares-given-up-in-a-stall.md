@@ -9,6 +9,7 @@
 - On a near network, blocks of five fares filled the rate with their headers. So followers said `busy` just as the stall began. Saturation now needs a large block too.
 - The followers' word ended fares whenever the leader sent no receipts. After a stall, the first receipts are all of fares that went to the followers, and those were not counted. Every receipt now counts, and the word alone ends a fare only after 2 s without one.
 - A slow catch-up could look like an overload for two seconds, above all just after a new leader's burst. Now the client's open fares must be at their peak, and the shortfall must be over twice the root of what it offered.
+- With those three, one real run on a loaded machine still gave up about 450 fares in each stall. That count fits the followers' word coming just before the first receipt, though it was not traced. After a stall, their word must now last a second.
 
 **A mistake on the way.** Leaving small blocks' headers out of the count made a true overload take 2 s longer to show.
 
