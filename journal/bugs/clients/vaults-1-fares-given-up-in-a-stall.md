@@ -9,7 +9,9 @@
 - On a near network, blocks of five fares filled the rate with their headers. So followers said `busy` just as the stall began. Saturation now needs a large block too.
 - The followers' word ended fares whenever the leader sent no receipts. After a stall, the first receipts are all of fares that went to the followers, and those were not counted. Every receipt now counts, and the word alone ends a fare only after 2 s without one.
 - A slow catch-up could look like an overload for two seconds, above all just after a new leader's burst. Now the client's open fares must be at their peak, and the shortfall must be over twice the root of what it offered.
-- With those three, one real run on a loaded machine still gave up about 450 fares in each stall. That count fits the followers' word coming just before the first receipt, though it was not traced. After a stall, their word must now last a second.
+- By reading, the followers' word can come just before the first receipt after a stall. It must then last a second. This was added for real runs that still failed, but those turned out to use a stale build.
+
+The tester's case now gives up no fare in six stalls.
 
 **A mistake on the way.** Leaving small blocks' headers out of the count made a true overload take 2 s longer to show.
 
