@@ -48,18 +48,12 @@ fn bear(books: &mut Closed, claims: &Claims, bearer: Address) -> Result<()> {
     Ok(())
 }
 
-/// D9: a job will pay a `credit-spent` again. A lien keeps that for the bearer, with all else that its payee was given.
+/// D9: a credit that was spent and lost may be paid again, whether or not a source shows it. A lien keeps it for the bearer.
 fn add_liens(books: &mut Closed, claims: &Claims, bearer: Address, network: NetworkId) -> Result<()> {
-    let rows = |kind| {
-        claims
-            .debts
-            .iter()
-            .filter(move |it| it.kind == kind)
-            .filter_map(|it| Some((it.payee?, i128::from(it.amount.0))))
-    };
     let mut owed = BTreeMap::<_, i128>::new();
-    rows(DebtKind::CreditSpent).for_each(|(payee, units)| *owed.entry(payee).or_default() += units);
-    rows(DebtKind::Overdrawn).for_each(|(payee, units)| _ = owed.entry(payee).and_modify(|sum| *sum += units));
+    for debt in claims.debts.iter().filter(|it| matches!(it.kind, DebtKind::CreditSpent | DebtKind::Overdrawn)) {
+        *owed.entry(debt.payee.expect("a shortfall has one")).or_default() += i128::from(debt.amount.0);
+    }
     for (payee, sum) in owed {
         if payee != bearer && books.has_room_for_a_lien(payee) {
             let lien =

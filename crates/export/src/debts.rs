@@ -122,7 +122,7 @@ fn bound_to_one<'a>(jobs: impl Iterator<Item = &'a Jobs>, books: &Closed) -> Has
 }
 
 /// No account may open below zero, or below what it has locked. It keeps as many of its undone credits as that takes, and
-/// is given what it still lacks. One that keeps any needs the deposit of a lien too (D9).
+/// is given what it still lacks. Either way it needs the deposit of a lien too (D9).
 fn cover(debts: &mut Vec<Debt>, books: &Closed) -> Result<()> {
     let lacking = books.sums.par_iter().map(|&(account, sum)| (account, books.locked(account) - sum));
     let mut lacking: BTreeMap<_, _> = lacking.filter(|&(_, units)| units > 0).collect();
@@ -139,6 +139,8 @@ fn cover(debts: &mut Vec<Debt>, books: &Closed) -> Result<()> {
         }
     }
     for (account, units) in lacking.into_iter().filter(|&(_, units)| units > 0) {
+        let needs_deposit = books.has_room_for_a_lien(account) && !with_liens.contains(&account);
+        let units = units + if needs_deposit { DEPOSIT.0.into() } else { 0 };
         debts.push(Debt { payee: Some(account), ..Debt::new(DebtKind::Overdrawn, amount(units)?) });
     }
     Ok(())

@@ -15,3 +15,5 @@
 - **Tests:** in `lost_tails`, `a_wage_that_was_spent_…_repays_the_bearer_and_only_once`; `what_was_collected_or_captured_…` and `…_is_not_paid_again_by_the_library`, which were the expected failures; and
   `a_spent_wage_whose_hold_was_lost_…`. The last of the SDK's `office-recovered.test.ts`. All five were seen to fail with an export that makes no lien.
 - **Still open:** a payee with 16 open records gets no lien, since every verifier refuses a 17th. `a_payee_with_sixteen_records_…` is the expected failure.
+- **An independent tester of the fix** found that a payee who was paid within the lost shard, and then moved, got no lien (cellars-3). No stream shows such a credit, so its row is `overdrawn`.
+  Those rows now get a lien too. The test is `a_payee_that_moved_off_the_lost_shard_…`.

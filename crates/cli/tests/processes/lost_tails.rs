@@ -422,6 +422,25 @@ fn a_spent_wage_whose_hold_was_lost_is_paid_anew_and_only_the_bearer_can_have_it
 }
 
 #[test]
+fn a_payee_that_moved_off_the_lost_shard_gets_a_spent_credit_once() {
+    let rig = admin::start(2, 0);
+    let ([guest], [hotel, savings]) = (wallets(&rig, 0, 0), wallets(&rig, 0, WALLETS));
+    let hold = id_of(&rig, &format!("hold --signer {guest} --key {} --amount 1200 --valid-for 1h", guest.address()));
+    let capture = format!("capture {hold} --account {guest} --signer {guest} --to {hotel}=1200");
+    back_up(&rig, 0, "early");
+    run(&rig, &capture, 0);
+    admin(&rig, "move --from 0 --to 1 --percent 100");
+    run(&rig, &format!("pay --from {hotel} --to {savings} --amount 700"), 0);
+    back_up(&rig, 1, "late");
+    export(&rig, "last --backups early late");
+
+    let _new = open_anew(&rig, "last", "new");
+    run(&rig, &format!("{capture} --dir new"), 0);
+    let balance = |account| run(&rig, &format!("balance {account} --dir new"), 0)["balance"].clone();
+    assert_eq!([guest, hotel, savings, TREASURY].map(balance), [8_800, 500, 700, 10_000]);
+}
+
+#[test]
 fn a_payee_with_sixteen_records_gets_a_spent_credit_once() {
     let rig = Rig::start(2);
     let ([guest], [hotel, savings]) = (wallets(&rig, 0, 0), wallets(&rig, 1, WALLETS));
