@@ -115,6 +115,10 @@ fn every_top_up_of_a_batch_is_awaited_in_a_token_that_was_handed_on_as_text() {
     let expiry = now() + Duration::from_secs(110);
     let dear = Transfer { expiry, ..rig.transfer(riders[0], treasury, DEAR) }.sign(&riders[0].key());
     assert_eq!(kiosk.submit(&dear, 3000).json["reason"], "awaiting-credit");
+    let half = |_| Transfer { expiry, ..rig.transfer(riders[1], treasury, DEAR / 2) }.sign(&riders[1].key());
+    let halves = [0, 1].map(half);
+    std::thread::scope(|scope| halves.iter().for_each(|it| drop(scope.spawn(|| kiosk.submit(it, 3000)))));
     rig.restart(seats_of(SHARD));
+    assert_eq!(halves.map(|it| kiosk.pay(&it).status), [200; 2], "each alone needs no top-up, and both do");
     assert_eq!(kiosk.pay(&dear).status, 200);
 }

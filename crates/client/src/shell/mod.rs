@@ -8,6 +8,7 @@ mod contact;
 mod driver;
 mod folders;
 mod shortener;
+mod spending;
 mod top_ups;
 
 pub use attesting::AttestedRead;
@@ -57,6 +58,7 @@ const OF_ITS_KIND: &str = "a session hands out only the kind of reply that was a
 pub struct Client {
     commands: mpsc::Sender<Command>,
     heard: Arc<Mutex<Option<absence::Heard>>>,
+    spending: Arc<Mutex<spending::Spending>>,
 }
 
 impl Client {
@@ -74,7 +76,7 @@ impl Client {
     }
 
     fn over(commands: mpsc::Sender<Command>) -> Self {
-        Self { commands, heard: Arc::default() }
+        Self { commands, heard: Arc::default(), spending: Arc::default() }
     }
 
     /// Dials governance and every shard that it knows of. It then follows their committees even while it is idle.

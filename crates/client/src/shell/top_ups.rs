@@ -93,8 +93,12 @@ impl Client {
         }
         let began = Instant::now();
         let left = || patience.saturating_sub(began.elapsed());
+        let amount = match amount.filter(|_| has_unnamed) {
+            Some(amount) => Some(self.spending.lock().await.add(payer, amount, began)),
+            None => None,
+        };
         let available = self.available(payer, own.unwrap_or_else(|| token.without_counts()), patience).await?;
-        // Any credit may be the payer's. But one who has enough must not wait for a stranger's.
+        // Any credit may be the payer's. But one who has enough for all its fares must not wait for a stranger's.
         if has_unnamed && amount.zip(available).is_none_or(|(amount, available)| available < amount) {
             self.available(payer, token.for_account(payer), left()).await?;
         }
