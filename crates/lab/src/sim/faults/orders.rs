@@ -55,7 +55,12 @@ impl Part {
 
 impl Fault {
     pub fn named(name: &str) -> &'static Self {
-        FAULTS.iter().chain(SLOW_FAULTS).find(|fault| fault.name == name).expect("it is listed")
+        FAULTS
+            .iter()
+            .chain(SLOW_FAULTS)
+            .chain(super::HOST_FAULTS)
+            .find(|fault| fault.name == name)
+            .expect("it is listed")
     }
 }
 
