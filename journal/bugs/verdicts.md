@@ -28,7 +28,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | [clients-10](clients/clients-10-a-barred-card.md) | A long outage gives rides away, and then bars cards | **Fixed** once the outage is over. **Open** while it lasts, as P111 says. Review: holds, since a gate that hears nothing must open or bar | [example_gate.rs](../../crates/cli/tests/processes/example_gate.rs) |
 | [K13](office/K13-a-gateway-hides-a-refund.md) | A gateway hides a refund, which is paid again | **Fixed** under rules 6. **Open** for what was paid without a number, which P107 excepts: it needs your own archive. Review: holds for payments by hand. For older ones, a job could refuse, as it does for forgotten ones | [office.test.ts](../../sdk/typescript/test/office.test.ts) |
 | [K14](gates/K14-never-executed-had-no-proof.md) | "Never executed" has no proof | **Fixed** |  |
-| [muster-3](muster/muster-3-a-bookmark-left-behind.md) | Validators fall back to folders that a move left | **Fixed** for three. **Open** for five that fall back together, which is beyond two faults. Review: the old "impossible" did not hold. Nor does it for the rest: every start could muster, at the cost of availability | [moved.rs](../../crates/validator/tests/sieges/moved.rs) |
+| [muster-3](muster/muster-3-a-bookmark-left-behind.md) | Validators fall back to folders that a move left | **Fixed** for three, and for more if governance has seen over 8 blocks more. **Open** for five that fall back together otherwise, which is beyond two faults. Review: the old "impossible" did not hold. Nor does it for the rest: every start could muster, at the cost of availability | [moved.rs](../../crates/validator/tests/sieges/moved.rs) |
 | [agreement-1](agreement/agreement-1-old-disks.md) | Old disks fork a shard after a reboot | **Outside:** five liars and old disks in one shard. Review: holds for a shard that goes on unaided. To wait for every witness would narrow it, and cost P80 | [musters.rs](../../crates/validator/tests/sieges/musters.rs) |
 | K15 | Three old disks fork a shard after a short muster | **Outside:** three faults, and the operators' leave. Review: it is the argument of [agreement-1](agreement/agreement-1-old-disks.md) with two left out, and holds |  |
 | [K16](muster/K16-an-old-word-of-an-archive.md) | An archive's old word can be replayed | **Fixed** |  |

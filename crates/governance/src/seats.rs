@@ -260,9 +260,8 @@ impl Governance {
                 }
                 _ => false,
             };
-            if aware.is_none() && caught_up && lacks_grounds(self, &self.seatings[index]) {
-                self.seatings[index].since = self.time;
-            } else if aware.is_none() && (caught_up || sitting.contains(&incoming.key)) {
+            let is_due = caught_up && !lacks_grounds(self, &self.seatings[index]);
+            if aware.is_none() && (is_due || sitting.contains(&incoming.key)) {
                 // Governance knows at once.
                 self.seatings[index].aware = Some(vec![ShardId::GOVERNANCE]);
                 self.tell_to_set_aside(index, if shard == ShardId::GOVERNANCE { None } else { Some(shard) });

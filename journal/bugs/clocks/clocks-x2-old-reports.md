@@ -147,11 +147,11 @@ A second reader agrees with that argument for the *decision*, which is what the 
 
 **Cause.** After the decision, the seating went on unless it heard something against it.
 
-**Fix** (rules 6, `lacks_grounds` in `governance/src/policy.rs`). The key is set aside only while current reports still show the validator dead. The standby's report is younger than the suspension,
-and theirs must count at the same time. If four peers report and it is not dead by them, the seating is called off, so a validator that never reports cannot keep the shard's seats busy.
+**Fix** (rules 6, `lacks_grounds` in `governance/src/policy.rs`). The key is set aside only while current reports still miss the validator. The standby's report is younger than the suspension,
+and theirs must count at the same time. If they do not by the end of the standby's time to catch up, the seating is called off, so a validator that never reports cannot keep the shard's seats busy.
 
 **What stays.** A standby that had caught up before the validator returned, such as a reserve. The argument holds for that: some report is the last.
 
-**Cost.** A seating can be called off because peers have just restarted, and miss nobody yet. It begins again after `dead_after_ms`, with the same standby.
+**Cost.** A seating waits a few seconds for peers that have just restarted. The first version [called it off](vaults-3-a-dead-validator-was-said-to-be-back.md).
 
 **Test.** `liars_that_hide_a_validators_return_…`, in `client/tests/misled/challenges.rs`. Without the fix, the validator is replaced in both of its cases.

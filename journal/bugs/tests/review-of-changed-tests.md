@@ -18,6 +18,8 @@ No seed was changed. Renames, new numbers of versions, moved helpers and added a
 
 | Test | Change | Judgement |
 |---|---|---|
+| The lab's liars | Seven needless rejoins in eight have the nonce of the liar's own process | As strict: the draws are the same, and a liar stays active more |
+| `a_damaged_log_an_empty_disk_and_a_restored_backup_…` | It removes the last three segments, where it removed one that was not always the newest | A little less strict, and accepted: `a_log_that_is_cut_short_anywhere_…` keeps the fine cases |
 | `archive/salvage.rs`, and six in `retirements.rs` | The archive is given `--without` for every seat | They ask all that they did, but only after the operator's word. Without it, one dead or lying seat now holds up a gap (archive-x23). New tests hold the default. The guarantees lacked that limit, and have it now |
 | `a_liar_who_alone_has_a_base_…` | The seat must change hands only once the leaver has failed | One liar can now hold up a replacement that is not urgent (archive-x21). The guarantees lacked that too |
 | `two_keys_cannot_share_a_postgres_database_…` | It says `lose-history` once both databases are on one server | They no longer count as two (K11). Its check that nothing is dropped comes before that word, and its twin on SQLite has none |

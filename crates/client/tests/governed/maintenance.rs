@@ -125,3 +125,18 @@ fn a_dead_validator_is_replaced_while_another_shard_is_stalled() {
     network.boot([stalled[0], stalled[1], stalled[2]]);
     network.see_through(decision);
 }
+
+#[test]
+fn peers_that_restart_while_the_standby_catches_up_do_not_call_a_replacement_off() {
+    for pause in [1, 3, 6].map(secs) {
+        let mut network = Network::start(Setting::unpaused(1, 2));
+        let keys = network.committee(A).keys();
+        stay_away(&mut network, keys[1]);
+        network.kill(keys[3..].to_vec());
+        network.boot(keys[3..].to_vec());
+        network.wait(pause);
+        network.meddle(|_, _, _| true);
+        network.until("it is replaced", |it| it.state().totals().seats_replaced == 1);
+        assert!(!causes(&network).contains(&"back"), "after {pause:?}");
+    }
+}
