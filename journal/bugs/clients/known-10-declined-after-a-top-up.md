@@ -62,10 +62,11 @@ If one says yes, its slice is fetched as for a read. Followers hold such a fare 
 Over 64 seeds the mean was 4.3 s with and without the wait, and the longest 7.5 s and 6.4 s. With it, 7 of 320 seeds were over 7 s; without it, that run broke off at a seed that does not meet the story's premise. So we do not know whether the tail was chance.
 A shard that has let the time run out is now not waited for until it answers again, and the story passes.
 
-**Tests.** The last three of `crates/client/tests/governed/top_ups.rs`; the first fails without the wait. None of the tester's 60 taps is declined now.
+**Tests.** `a_cards_fare_waits_for_a_top_up_that_its_gate_has_not_seen` in `crates/client/tests/governed/top_ups.rs`, and the two after it. It fails without the wait. None of the tester's 60 taps is declined now.
 
 **Cost.** A fare that can be paid passes one more branch. While fares are being declined, a leader of 48 shards sends up to 500 small questions a second, and answers as many. A decline there waits up to 94 ms for its round.
 
 **What stays.** The wait ends after 500 ms. So the fare is still declined if the top-up's shard is down, or its leader lies or is being replaced, or 256 fares wait already.
 To wait longer is to decline nobody while any one of 48 shards is silent: a gate would tell every empty card to tap again, and its probes would get no receipts.
 The expected failure is `top_ups::a_cards_fare_is_not_declined_while_the_shard_of_its_final_top_up_is_down`.
+Two fares that arrive together, and need the top-up only together, do not wait either. That is the expected failure `two_fares_at_once_wait_for_a_top_up_that_they_need_only_together`; no fix was tried.

@@ -27,4 +27,4 @@ So the first must act, by a key that moves money or by writing to the card. Both
 An independent tester showed that it also takes a receipt (receipts-6). A gate that is cut off for 90 s, from a gateway without an archive, gets none, and the card then only has its ride. Giving back without one would pay out fares that were never paid.
 
 **Test.** In `crates/client/tests/cases.json`, the four rides with a `till`. In `crates/cli/tests/processes/client_gates.rs`, `a_rider_who_walks_to_another_gate_after_unknown_pays_once`.
-The same story without a till is the expected failure beside it.
+The same story without a till is an expected failure beside it, as is `a_till_gives_back_a_fare_that_was_paid_unseen_though_there_is_no_archive`.

@@ -221,8 +221,8 @@ impl Ledger for Limited {
     }
 }
 
-#[test]
-fn a_fare_that_was_paid_unseen_keeps_its_change_though_the_gate_may_no_longer_take_as_much() {
+/// Wallet 0 has paid 600. The gate's folder has that fare as unsettled, and its shard has forgotten it.
+fn after_a_fare_was_paid_unseen() -> Rig {
     let rig = Rig::start(1);
     let mut paid = None;
     eventually("a fare that expires soon is paid", || {
@@ -233,6 +233,22 @@ fn a_fare_that_was_paid_unseen_keeps_its_change_though_the_gate_may_no_longer_ta
     leave(&rig, 0, &paid);
     eventually("its grace is over", || is_past_grace(&paid.clone().into()));
     eventually("its shard has forgotten it", || rig.pay(std::slice::from_ref(&paid))[0].receipt().is_none());
+    rig
+}
+
+#[test]
+fn a_till_gives_back_a_fare_that_was_paid_unseen_though_there_is_no_archive() {
+    let rig = after_a_fare_was_paid_unseen();
+    let options = GateOptions { till: Some(Wallet(2).key()), ..options(&rig) };
+    let gate = Gate::open(&rig.shell.path("gate"), rig.client.clone(), options).unwrap();
+    (0..3).for_each(|_| rig.block_on(gate.ask_after_unsettled(|_, _| ())).unwrap());
+    let debited = debited(&rig, 0);
+    expected_failure("K2", "left: 600", || assert_eq!(debited, 0));
+}
+
+#[test]
+fn a_fare_that_was_paid_unseen_keeps_its_change_though_the_gate_may_no_longer_take_as_much() {
+    let rig = after_a_fare_was_paid_unseen();
     let gate = Gate::open(&rig.shell.path("gate"), Limited(rig.client.clone()), options(&rig)).unwrap();
     let tap = |wallet, price| {
         let sign = |fare: Transfer| Ok(fare.sign(&Wallet(wallet).key()));

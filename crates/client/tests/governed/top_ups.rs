@@ -182,3 +182,23 @@ fn a_shard_that_does_not_answer_slows_only_the_first_decline() {
     });
     assert!((millis(500)..millis(600)).contains(&first) && second < millis(50), "{first:?}, {second:?}");
 }
+
+#[test]
+fn two_fares_at_once_wait_for_a_top_up_that_they_need_only_together() {
+    let mut network = Network::start(Setting::paused(2, 0));
+    let home = |account: u64| network.genesis.directory.shard_of(&address(account));
+    let [treasury, rider] = [A, B].map(|shard| RIDERS.clone().find(|&it| home(it) == shard).unwrap());
+    let balance = network.balance(rider);
+    network.meddle(|_, _, message| !matches!(message, PeerMessage::Relay(Relay::Slice(_))));
+    assert!(matches!(pay(&mut network, treasury, rider, balance), Outcome::Paid(_)));
+    let now = network.now();
+    let fares = [0, 1].map(|nonce| {
+        let transfer = fixtures::transfer(rider, treasury, balance, nonce).transfer;
+        let fare = Transfer { expiry: now.time + secs(30), ..transfer }.sign(&fixtures::wallet(rider));
+        network.gate.session.start(Operation::Pay(fare), secs(30), now)
+    });
+    network.wait(millis(300));
+    network.meddle(|_, _, _| true);
+    let words = fares.map(|op| if let Done::Pay(payment) = network.finish(op) { payment.word() } else { panic!() });
+    fixtures::expected_failure("known-10", "declined", || assert_eq!(words, ["paid"; 2]));
+}
