@@ -29,6 +29,8 @@ pub(super) struct Reporter<'a> {
 enum Verdict {
     Clear,
     Faulty(Fault),
+    /// As `Unknown`. Nobody has compared it with the others, and validators take its word as soon as it is listed.
+    Unlisted,
     /// The last verdict stands, also across a restart, or an outage of governance or of another archive would fill disks.
     Unknown,
 }
@@ -45,7 +47,13 @@ impl<'a> Reporter<'a> {
             let why = match self.judge().and_then(|verdict| Ok((self.record(&verdict)?, verdict))) {
                 Ok((may_sign, verdict)) => {
                     *lock(&findings.may_sign) = may_sign;
-                    if let Verdict::Faulty(fault) = verdict { fault.to_string() } else { UNHEARD.into() }
+                    match verdict {
+                        Verdict::Faulty(fault) => fault.to_string(),
+                        Verdict::Unlisted => {
+                            format!("it is not listed. Run `ridgeline admin add-archive {}`", self.key.public())
+                        }
+                        Verdict::Clear | Verdict::Unknown => UNHEARD.into(),
+                    }
                 }
                 Err(error @ Error::Setup(_)) => return Err(error),
                 Err(error) => error.to_string(),
@@ -69,7 +77,8 @@ impl<'a> Reporter<'a> {
         let archive = self.key.public();
         if self.rules < Rules::V6 || !directory.archives.contains(&archive) {
             let is_informed = runtime.block_on(client.has_heard_governance());
-            return Ok(if is_informed { Verdict::Clear } else { Verdict::Unknown });
+            let verdict = if self.rules < Rules::V6 { Verdict::Clear } else { Verdict::Unlisted };
+            return Ok(if is_informed { verdict } else { Verdict::Unknown });
         }
         let (storage, time) = (database.with(|sql| storage::locate(sql, settings, &directory))?, calendar::now());
         self.database.take_if(|(known, _)| *known != storage.database);
@@ -119,7 +128,9 @@ impl<'a> Reporter<'a> {
         let write = |statement| database.transaction(Durability::Synced, |sql| sql.query(statement, &row));
         match verdict {
             Verdict::Clear if !was_clear => write(signing::UPSERT).map(|_| true),
-            Verdict::Clear | Verdict::Unknown => Ok(was_clear),
+            Verdict::Clear | Verdict::Unknown | Verdict::Unlisted => Ok(was_clear),
+            // The other may be this one before a restart of its server, which has not moved it.
+            Verdict::Faulty(Fault::TwoDatabases(_)) => Ok(false),
             Verdict::Faulty(_) => {
                 *lock(&settings.findings.may_sign) = false;
                 was_clear.then(|| write(WITHDRAW)).transpose()?;

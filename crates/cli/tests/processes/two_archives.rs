@@ -3,6 +3,7 @@
 use crate::admin::{self, admin};
 use crate::archives::{assert_archived, has_first_block, short_log};
 use crate::history::{DATABASE, key, pay_until_first_block_is_gone, replace_database, wait_for_archive};
+use crate::monitoring::Monitored;
 use crate::rig::{DEADLINE, MERCHANTS, Rig, SHARD, WALLETS, eventually, seat, seats_of};
 use crate::service::Service;
 use crate::shell::Shell;
@@ -16,6 +17,8 @@ use protocol::{Height, ShardId};
 use rustix::process::Signal;
 use serde_json::json;
 use std::fs;
+
+const NOT_APART: &str = "ridgeline_archive_not_apart";
 
 /// A real network, whose genesis lists that many archives. `0.key` to `2.key` hold archives' keys.
 pub fn start(archives: u64) -> Rig {
@@ -144,6 +147,28 @@ fn archives_beside_the_validators_go_on_signing_when_one_validators_folder_is_de
         assert!(!status_says(&rig, "share a machine"));
     }
     pay_until_the_log_has_turned_over(&rig, &mut payments);
+}
+
+#[test]
+fn an_archive_that_is_not_listed_yet_does_not_count_as_lying_apart() {
+    let (rig, front) = (start(1), Monitored::anywhere());
+    let _unlisted = Service::start(&rig, &format!("{} --monitor {}", archive(1, "second.sqlite"), front.0));
+    (0..5).for_each(|_| crate::recovery::await_archive(&rig, "second.sqlite", &[SHARD]));
+    assert_eq!(front.figure(NOT_APART), 1.0);
+}
+
+#[test]
+fn an_archive_signs_again_after_a_restart_of_its_server_though_the_other_is_down() {
+    let (rig, front, server) = (start(2), Monitored::anywhere(), Postgres::start());
+    let other = Service::start(&rig, &archive(0, "first.sqlite"));
+    let _ours = Service::start(&rig, &format!("{} --monitor {}", archive(1, &server.url()), front.0));
+    pay_until_first_block_is_gone(&rig, &mut Vec::new());
+    other.stop();
+    std::thread::sleep(protocol::wire::ArchiveReport::LIFETIME);
+    server.stop();
+    server.restart();
+    eventually("it waits until its own last report has lapsed", || front.figure(NOT_APART) == 1.0);
+    eventually("it signs again", || front.figure(NOT_APART) == 0.0);
 }
 
 fn start_together(rig: &Rig, databases: [&str; 2]) -> ([Service; 2], Vec<Payment>) {
