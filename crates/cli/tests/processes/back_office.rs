@@ -216,6 +216,7 @@ fn an_archive_with_a_gap_lets_nothing_be_paid_that_may_lie_in_it_and_no_hold_sta
     });
     let _archive = Service::start(&rig, "archive --accept-gaps");
     let new = id_of(&rig, "pay --from w999 --to m0 --amount 250");
+    crate::recovery::await_archive(&rig, "network/archive.sqlite", &[SHARD]);
     run(&rig, &format!("lookup {new}"), 0);
     rig.shell.says(&format!("{} --timeout 100", refund(&old, 1, "a")), 6, "lacks");
     run(&rig, &refund(&new, 1, "a"), 0);
