@@ -64,6 +64,9 @@ fn may_be_one_number(high: &str, low: &str) -> bool {
     let is_currency = |unit: &str| unit.len() == 3 && unit.bytes().all(|it| it.is_ascii_uppercase());
     let low = low.rsplit_once(' ').filter(|(_, unit)| is_currency(unit)).map_or(low, |(number, _)| number);
     let low = low.trim_end_matches([' ', '€', '$', '£']);
+    // After two digits, such a word may be a month.
+    let is_short_word = |unit: &str| unit.chars().count() <= 3 && unit.chars().all(char::is_alphabetic);
+    let low = low.split_at_checked(3).filter(|(_, unit)| is_short_word(unit.trim())).map_or(low, |it| it.0);
     let (group, fraction) = low.split_once('.').unwrap_or((low, "0"));
     let is_thousands = group.len() == 3 && high.len() <= 3;
     (is_thousands || low.len() == 2) && is_digits(group) && is_digits(fraction) && whole_number(high).is_ok()
