@@ -117,6 +117,9 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [An archive signed for commits that its synchronous standby lacked (leads-a1)](archive/leads-a1-a-commit-without-its-standby.md)
 - [A feed stayed with a dead archive, in silence (turnstiles-1)](archive/turnstiles-1-a-feed-stayed-with-a-dead-archive.md)
 - [One archive's gap stopped a client that had a whole one too (turnstiles-14)](archive/turnstiles-14-one-gap-stopped-a-client.md)
+- [Deleting a retired validator's folder stopped both archives from signing (cellars-2)](archive/cellars-2-a-deleted-folder.md)
+- [A restart of PostgreSQL made an archive forget that it lies apart (cellars-4)](archive/cellars-4-a-restart-of-postgresql.md)
+- [An archive that ran before it was listed signed without lying apart (cellars-5)](archive/cellars-5-an-unlisted-archive.md)
 
 ## Clients
 
@@ -174,6 +177,8 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [A lying gateway got the honest one's lists refused (receipts-1)](clients/receipts-1-an-honest-gateway-was-banned.md)
 - [Beside a frozen archive, a short-lived payment always expires (turnstiles-6)](clients/turnstiles-6-a-frozen-archive-expires-a-payment.md)
 - [A new TypeScript client's batch flooded itself (turnstiles-15)](clients/turnstiles-15-a-new-clients-batch.md)
+- [Two fares at once did not wait for their top-up (receipts-3)](clients/receipts-3-two-fares-at-once.md)
+- [At a low `shard_rate`, fares are given up as `busy` in and after a stall (vaults-1)](clients/vaults-1-fares-given-up-in-a-stall.md)
 
 ## Clocks
 
@@ -186,6 +191,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [Leaps of the clocks gave governance's liars the longest timeout (clocks-x7)](clocks/clocks-x7-leaps-lengthened-the-timeout.md)
 - [Wrong clocks in governance can keep a dead seat empty (clocks-x8)](clocks/clocks-x8-answers-that-seem-early.md)
 - [Each jump of the clocks frees another period's limit (K30)](clocks/K30-a-jump-frees-a-limit.md)
+- [A dead validator was said to be back (vaults-3)](clocks/vaults-3-a-dead-validator-was-said-to-be-back.md)
 
 ## Console
 
@@ -564,6 +570,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [A step's balances, authorizations and fingerprints go in one block (moves-x1)](stops/moves-x1-a-steps-balances-go-in-one-block.md)
 - [A payer that is held back stays `busy` while the receiver is stalled (moves-x2)](stops/moves-x2-a-payer-waits-for-a-stalled-receiver.md)
 - [An overload of over 10 s changes honest leaders (N4)](stops/N4-a-long-overload-changes-leaders.md)
+- [Copies of credits choke a slow link between two shards (vaults-2)](stops/vaults-2-copies-of-credits-choke-a-slow-link.md)
 
 ## Tables
 
@@ -596,3 +603,4 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [On an overloaded machine, those served wait over 200 ms (timed-3)](tests/timed-3-waits-on-an-overloaded-machine.md)
 - [Leads that nobody has followed yet](tests/leads.md)
 - [A review of the tests and promises that changed since 4eb78bfe](tests/review-of-changed-tests.md)
+- [Three runs with moves failed together on a starved machine (tests-x-moves)](tests/tests-x-three-moves-on-a-starved-machine.md)
