@@ -63,8 +63,6 @@ fn no_row_is_dropped_in_silence() {
         ("address,balance,limit\n# address,limit,balance\n", "2: this comment may be a heading"),
         ("address;balance;name\n#VALEUR !;;Depot\n", "2: #VALEUR !="),
         ("address;balance;name\n#VALEUR !;Err:502;Depot\n", "2: #VALEUR !=Err:502"),
-        ("address,balance,name\ntoll1a,1,200 kr\n", "2: `1,200 kr` may be one number or two"),
-        ("address,balance,name\ntoll1a,1,200EUR\n", "2: `1,200EUR` may be one number or two"),
         ("#NV;700\naddress;balance\n", "1: #NV=700"),
         ("address,700\n", "1: address=700"),
         ("address,balance,name\n,,Depot\n", "2: ="),
@@ -139,5 +137,13 @@ fn an_amount_with_any_unit_or_fraction_is_doubted_if_its_row_is_longer_than_anot
         let read = |other: &str| rows(format!("address,balance,name\ntoll1a,{amount}\n{other}\n").as_bytes());
         assert!(read("toll1b,500").iter().any(|it| it.starts_with(&format!("2: `{amount}` may be one"))), "{amount}");
         assert_eq!(read("toll1b,500,Kiosk").len(), 2, "{amount}");
+    }
+}
+
+#[test]
+fn thousands_with_a_short_unit_are_refused_even_in_a_files_only_row() {
+    for amount in ["1,200 kr", "1,200EUR"] {
+        let read = rows(format!("address,balance,name\ntoll1a,{amount}\n").as_bytes());
+        assert!(read.last().unwrap().starts_with(&format!("2: `{amount}` may be one")), "{read:?}");
     }
 }
