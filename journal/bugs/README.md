@@ -265,6 +265,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [An export tried to write to an archive that had a gap (depots-6)](export/depots-6-an-export-wrote-to-its-source.md)
 - [An export said `whole`, though governance's backup showed later fares (depots-11)](export/depots-11-marks-were-ignored.md)
 - [A credit that two lost shards sent on is paid twice (export-x1)](export/export-x1-sent-on-by-two-lost-shards.md)
+- [The seeded test of recoveries fails on `4eb78bfe`](export/the-seeded-test-on-4eb78bfe.md)
 
 ## Gates
 
