@@ -82,6 +82,7 @@ mod tests {
         for (case, backups, expected) in [
             ("all voted", &["00ab"; 7][..], (Some('b'), false)),
             ("three disks are left", &["00ab"; 3], (Some('b'), false)),
+            ("one disk is left", &["00ab"], (None, true)),
             ("the other five may have gone on", &["00_b"; 2], (None, true)),
             ("only the leader had the last", &["00ab", "00a", "00a", "00a", "00a"], (Some('a'), false)),
             ("too few to tell", &["00ab", "00a", "00a"], (Some('a'), true)),

@@ -142,8 +142,9 @@ fn an_amount_with_any_unit_or_fraction_is_doubted_if_its_row_is_longer_than_anot
 
 #[test]
 fn thousands_with_a_short_unit_are_refused_even_in_a_files_only_row() {
-    for amount in ["1,200 kr", "1,200EUR"] {
-        let read = rows(format!("address,balance,name\ntoll1a,{amount}\n").as_bytes());
+    let others = ["", "toll1b,500", "toll1b,500,Kiosk"];
+    for (amount, other) in others.into_iter().flat_map(|it| [("1,200 kr", it), ("1,200EUR", it)]) {
+        let read = rows(format!("address,balance,name\ntoll1a,{amount}\n{other}\n").as_bytes());
         assert!(read.last().unwrap().starts_with(&format!("2: `{amount}` may be one")), "{read:?}");
     }
 }

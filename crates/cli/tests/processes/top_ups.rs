@@ -119,6 +119,6 @@ fn every_top_up_of_a_batch_is_awaited_in_a_token_that_was_handed_on_as_text() {
     let halves = [0, 1].map(half);
     std::thread::scope(|scope| halves.iter().for_each(|it| drop(scope.spawn(|| kiosk.submit(it, 3000)))));
     rig.restart(seats_of(SHARD));
-    assert_eq!(halves.map(|it| kiosk.pay(&it).status), [200; 2], "each alone needs no top-up, and both do");
     assert_eq!(kiosk.pay(&dear).status, 200);
+    assert_eq!(halves.map(|it| kiosk.pay(&it).status), [200; 2], "each alone needs no top-up, and both do");
 }
