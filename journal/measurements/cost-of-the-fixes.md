@@ -12,3 +12,26 @@ On a 32-core EPYC that ran nothing else, on 2027-01-09. The two builds took turn
 | The whole machine's CPU, s | 181, 172, 165 | 177, 167, 162 |
 
 No difference shows. The run has validators and the Rust client. The rows with faults, gateways, gates and the archive were not timed.
+
+## With running once, absences, top-up questions and the log's third file
+
+The same command and machine, later that day, with the cases `healthy`, `silent` and `leaders`. Three runs each, in turn. Times are in ms.
+
+| | `4eb78bfe` | `bbca3211` | Target |
+|---|---|---|---|
+| Fares' p99 | 42, 42, 42 | 43, 43, 43 | 45 |
+| Credits' p99 | 195, 197, 196 | 195, 195, 197 | 300 |
+| p99 with silent followers | 59, 59, 58 | 61, 59, 63 | 58 |
+| p99 with flapping ones | 57, 56, 61 | 60, 58, 60 | 58 |
+| Reads' p99, with two silent | 110, 106, 105 | 106, 106, 105 | 150 |
+| Longest wait: a leader killed | 117, 115, 115 | 126, 116, 122 | 110 |
+| paused | 189, 156, 154 | 156, 160, 161 | 170 |
+| cut off | 146, 144, 253 | 155, 155, 147 | 170 |
+| paused with its successor | 202, 202, 205 | 215, 211, 400 | 220 |
+| p99 from a second after a leader's fault | 55, 54, 54 | 61, 60, 63 | 58 |
+| Credits with a leader lost, worst quarter second | 707, 706, 718 | 699, 864, 921 | 1,000 |
+| Refused or unanswered | 0, 0, 0 | 0, 0, 0 | 0 |
+| The whole machine's CPU, s | 633, 615, 626 | 632, 636, 624 | |
+
+A healthy fare costs 1 ms more. After a leader's fault the p99 is about 7 ms higher, and now misses its target. Which fix costs that was not traced.
+Gateways and gates were not timed. [K20's page](../bugs/archive/K20-a-lost-write.md) has the archive's cost.

@@ -6,6 +6,6 @@
 
 **Fix.** Digits with any unit, or a single digit, are doubted if that row has more cells than another. A spreadsheet saves rows of one length, so a reference such as `12 March` is still read. A second tester showed that a lone `1,200 kr` then still paid 1, so three digits with up to three letters are doubted as `200 EUR` is. A first cell in capitals beside other cells is no remark.
 
-**Cost.** A typed file with uneven rows and such a reference is refused by its line. A file in which every row has an amount like `12,5` and no reference cannot be told from one with references.
+**Cost.** A typed file with uneven rows and such a reference is refused by its line. So is any file with commas in which a reference such as `221b` follows an amount under 1,000. A file in which every row has an amount like `12,5` and no reference cannot be told from one with references.
 
 **Test.** `an_amount_with_any_unit_or_fraction_is_doubted_…`, and two cases of `no_row_is_dropped_in_silence`. Both failed before.

@@ -73,6 +73,19 @@ No seed was changed. Renames, new numbers of versions, moved helpers and added a
 
 **A bound that may hold only for its seeds.** `a_new_owner_whose_leader_takes_no_slices…` failed under the first fix of [known-10](../clients/known-10-declined-after-a-top-up.md), and passes unchanged under the second. That page does not show that the fix caused the failure.
 
+## From `5399eb6f` to `bbca3211`
+
+A second review read these. No seed or numeric bound was changed.
+
+| Test | Change | Judgement |
+|---|---|---|
+| `every_block_that_may_have_been_final_is_chosen_or_doubted` | A lone disk's vote no longer counts | Accepted: the old case pinned cellars-1. It is back, with the right verdict |
+| `an_amount_with_any_unit_or_fraction_is_doubted_…` | `1,200 kr` and `1,200EUR` moved to a test that wants them refused | Stricter about refusing. That test now has them beside other rows too |
+| `an_archive_with_a_gap_lets_nothing_be_paid_…` | It waits for the archive before the first look-up | A little looser, and accepted. It had once failed since the database did not exist yet, and every assertion is the same |
+| `every_top_up_of_a_batch_is_awaited_…` | Two new fares were paid before the last assertion | A little looser, and put back |
+| `refunds_never_exceed_a_fare_…` | It stands for the test of a dead till's hold | No test now asks for the words "safe to run this again", or that a refund with `--timeout 3` ends within 30 s. **Not put back yet** |
+| The simulator's `fall_back`, and a shared half of `a_fare_that_was_paid_unseen_…` | | As strict |
+
 ## Promises
 
 The numbers are those of [the list of promises](../../../independent/promises-list.md).
