@@ -201,7 +201,7 @@ class Decoder:
         fixed = self.fields("32sQHQI")
         kind = self.number(1, 11)
         is_sealed, outcome, route = 3 <= kind < 6, ((PAID, DECLINED, EXPIRED) * 3 + (DONE, DENIED))[kind], None
-        denial = DENIALS[self.number(1, 8)] if outcome == DENIED else None
+        denial = DENIALS[self.number(1, len(DENIALS))] if outcome == DENIED else None
         if outcome == PAID:
             route = Route(self.number(2), self.option(lambda: self.number(8)), self.number(4))
         seal = (self.take(16), self.number(8)) if is_sealed else None
