@@ -88,3 +88,7 @@ Counted before the log had an end mark, which adds changes to every write.
 | a replacement ends the epoch | 228 | 530 |
 | a bucket moves | 225 | 553 |
 | a rescue | 665 | 1,499 |
+
+## On `bbca3211`
+
+Seeds 210001000..210021000 all passed, in 14 minutes on 32 cores. They have narrow links, crawling disks, moves in batches, and validators that fall back to old folders.

@@ -11,6 +11,9 @@ An independent tester played the run of abb4ee88 again, on 4eb78bfe. Seeds 14102
 - **`rides-in-doubt`** tapped before the gateway's two seconds for a new token had passed. It now waits for them.
 - **No story held an export from the middle of a move,** since the two that had met one retry. `exported-in-a-move` stages it, and requires the refusal, and then the exact balances with `--shortfalls-from`.
 
+On `298d8892`, before these mends, all 83 stories were played with seed 20101: 80 passed, two failed as expected, and `rides-in-doubt` failed. It passed once mended.
+`run.py` has not been played since `4eb78bfe`. On `bbca3211` its verifier refused the vectors of the two new denials, which is mended.
+
 ## On abb4ee88: not finished, and not passed
 
 An independent review began to repeat the check on a release build of `abb4ee88`, on 2027-01-09. It ran up to 13 networks at once on 8 cores of a busy machine, which was too many:
