@@ -83,7 +83,7 @@ A second review read these. No seed or numeric bound was changed.
 | `an_amount_with_any_unit_or_fraction_is_doubted_…` | `1,200 kr` and `1,200EUR` moved to a test that wants them refused | Stricter about refusing. That test now has them beside other rows too |
 | `an_archive_with_a_gap_lets_nothing_be_paid_…` | It waits for the archive before the first look-up | A little looser, and accepted. It had once failed since the database did not exist yet, and every assertion is the same |
 | `every_top_up_of_a_batch_is_awaited_…` | Two new fares were paid before the last assertion | A little looser, and put back |
-| `refunds_never_exceed_a_fare_…` | It stands for the test of a dead till's hold | No test now asks for the words "safe to run this again", or that a refund with `--timeout 3` ends within 30 s. **Not put back yet** |
+| `refunds_never_exceed_a_fare_…` | It stands for the test of a dead till's hold | It lacked the words "safe to run this again", and the bound of 30 s on a refund with `--timeout 3`. Both are back |
 | The simulator's `fall_back`, and a shared half of `a_fare_that_was_paid_unseen_…` | | As strict |
 
 ## Promises

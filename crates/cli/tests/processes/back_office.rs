@@ -201,6 +201,9 @@ fn refunds_never_exceed_a_fare_or_a_leg_whatever_the_tills_and_the_archive_do() 
     // An archive that lacks a refund or a fare says that it is behind, and not that there is none.
     archive.stop();
     let unseen = id_of(&rig, &format!("pay --from m0 --to w0 --amount 20 --reference {fare}"));
+    let began = std::time::Instant::now();
+    rig.shell.says(&format!("{} --timeout 3", refund(&fare, 20, "g")), 6, "safe to run this again");
+    assert!(began.elapsed().as_secs() < 30);
     [fare, unseen].iter().for_each(|id| rig.shell.says(&format!("{} --timeout 2", refund(id, 20, "g")), 6, "unknown"));
     assert_eq!(books(&rig, "m0"), json!([100_000_010, 1]));
 }
