@@ -3,9 +3,23 @@
 use crate::{Chain, Executed};
 use ledger::Account;
 use protocol::wire::Refusal;
-use protocol::{AbsenceClaim, Entry, Invalid, Parcel, StreamEntry};
+use protocol::{AbsenceClaim, Entry, Fate, Invalid, Outcome, Parcel, StreamEntry};
 
 impl Chain {
+    /// What is certain of the transaction that the claim names.
+    pub fn fate(&self, claim: &AbsenceClaim) -> Result<Fate, Refusal> {
+        match self.check_absence(claim) {
+            Err(Refusal::Gone) if self.has_paid(claim) => Ok(Fate::Paid),
+            checked => checked.map(|()| Fate::NeverRan),
+        }
+    }
+
+    fn has_paid(&self, claim: &AbsenceClaim) -> bool {
+        let Some(at) = self.recall(&claim.id) else { return self.memory.tombstones.was_paid(&claim.id, claim.expiry) };
+        let settlement = self.memory.minutes(at.height).expect("it is remembered").settlement(at.record as usize);
+        settlement.expiry == claim.expiry && matches!(settlement.outcome, Outcome::Paid(_))
+    }
+
     /// Whether the claim is certain at the tip. It then holds for ever, since a closed expiry goes wherever the bucket does.
     pub fn check_absence(&self, claim: &AbsenceClaim) -> Result<(), Refusal> {
         let bucket = Account::new(claim.account).bucket();

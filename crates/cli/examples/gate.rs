@@ -16,8 +16,8 @@ use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use client::gate::{Charge, Gate, GateOptions, Ledger, Verdict, is_past_grace, is_refusal, save_whole};
 use client::{AnyReceipt, SavedReceipt};
 use protocol::{
-    Address, Amount, AttestedAbsence, Committees, Directory, Epoch, Genesis, Header, Height, HistoryRoot, Reading,
-    SecretKey, ShardId, Time, Transaction, Transfer, Verified, Zip215, codec,
+    Address, Amount, AttestedAbsence, AttestedPayment, Committees, Directory, Epoch, Genesis, Header, Height,
+    HistoryRoot, Reading, SecretKey, ShardId, Time, Transaction, Transfer, Verified, Zip215, codec,
 };
 use serde_json::{Value, json};
 use std::io::{self, Write};
@@ -135,6 +135,11 @@ impl Ledger for Remote {
         let mut trust = self.trust();
         trust.directory.is_some() || trust.try_governance(WAIT_MS)
     }
+
+    async fn prove_paid(&self, fare: &Transaction) -> Option<Verified<AttestedPayment>> {
+        let payment: AttestedPayment = decode(&self.gateways.attested("payments", fare).ok()?).ok()?;
+        payment.verify(self.trust().recent_directory().ok()?, &Zip215).ok()
+    }
 }
 
 impl Remote {
@@ -154,10 +159,8 @@ impl Remote {
 
     /// M9: it counts only by the keys that sit now.
     fn prove_absence(&self, fare: &Transaction) -> Result<Verified<AttestedAbsence>> {
-        let (account, id, expiry) = (fare.account(), fare.id(), archive::calendar::show(fare.expiry()));
-        let path = format!("/v1/accounts/{account}/absences/{id}?expiry={expiry}&wait_ms={WAIT_MS}");
-        let (absence, mut trust): (AttestedAbsence, _) = (decode(&self.gateways.get(&path)?)?, self.trust());
-        Ok(absence.verify(trust.recent_directory()?, &Zip215)?)
+        let absence: AttestedAbsence = decode(&self.gateways.attested("absences", fare)?)?;
+        Ok(absence.verify(self.trust().recent_directory()?, &Zip215)?)
     }
 
     fn judge(&self, fare: &Transaction, status: u16, answer: &Value, is_refused: bool) -> Result<Verdict> {
@@ -307,6 +310,11 @@ impl Gateways {
         let request = self.http.get(format!("{url}{path}/{id}?expiry={expiry}&network={network}&wait_ms={WAIT_MS}"));
         // A receipt shows the rider's balance, so it is only for whoever has the signed fare.
         read(self.with_headers(request).header("Transfer-Signature", fare.signature().to_string()).call()?)
+    }
+
+    fn attested(&self, kind: &str, fare: &Transaction) -> Result<Value> {
+        let (account, id, expiry) = (fare.account(), fare.id(), archive::calendar::show(fare.expiry()));
+        self.get(&format!("/v1/accounts/{account}/{kind}/{id}?expiry={expiry}&wait_ms={WAIT_MS}"))
     }
 
     fn get(&self, path: &str) -> Result<Value> {

@@ -1,4 +1,4 @@
-//! M9: a shard's word that a transfer or an operation never ran, and never will.
+//! M9: a shard's word that a transfer or an operation never ran, and never will; or that it was paid.
 
 use crate::certificate::distinct_signers;
 use crate::error::require;
@@ -22,9 +22,30 @@ impl AbsenceClaim {
         Self { network: signed.network(), account: signed.account(), id: signed.id(), expiry: signed.expiry() }
     }
 
-    pub fn digest(&self, scope: &Scope) -> Hash {
-        scope.digest(Domain::Absence, self)
+    pub fn digest(&self, fate: Fate, scope: &Scope) -> Hash {
+        scope.digest(if fate == Fate::Paid { Domain::Payment } else { Domain::Absence }, self)
     }
+
+    fn verify(
+        &self,
+        fate: Fate,
+        signatures: &[(Seat, Signature)],
+        directory: &Directory,
+        verifier: &dyn Verifier,
+    ) -> Result<(), Invalid> {
+        let committee = directory.committee(directory.shard_of(&self.account)).ok_or(Invalid::WrongCommittee)?;
+        require(self.network == committee.scope.network, Invalid::WrongNetwork)?;
+        let checks = distinct_signers(signatures, self.digest(fate, &committee.scope), committee)?;
+        require(checks.len() >= QUORUM, Invalid::NoQuorum)?;
+        verifier.require(&checks)
+    }
+}
+
+/// What a validator can sign of the transaction that a claim names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    NeverRan,
+    Paid,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,12 +58,21 @@ pub struct AttestedAbsence {
 impl AttestedAbsence {
     /// `directory` must be a recent one of governance's own. See for yourself that the claim is of your transaction.
     pub fn verify(self, directory: &Directory, verifier: &dyn Verifier) -> Result<Verified<Self>, Invalid> {
-        let committee = directory.committee(directory.shard_of(&self.claim.account));
-        let committee = committee.ok_or(Invalid::WrongCommittee)?;
-        require(self.claim.network == committee.scope.network, Invalid::WrongNetwork)?;
-        let checks = distinct_signers(&self.signatures, self.claim.digest(&committee.scope), committee)?;
-        require(checks.len() >= QUORUM, Invalid::NoQuorum)?;
-        verifier.require(&checks)?;
-        Ok(Verified(self))
+        self.claim.verify(Fate::NeverRan, &self.signatures, directory, verifier).map(|()| Verified(self))
+    }
+}
+
+/// "The transaction of this id and expiry was paid." It stands in for a receipt that the shard has forgotten.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AttestedPayment {
+    /// Its account only says which shard signs.
+    pub claim: AbsenceClaim,
+    pub signatures: Vec<(Seat, Signature)>,
+}
+
+impl AttestedPayment {
+    /// As [`AttestedAbsence::verify`].
+    pub fn verify(self, directory: &Directory, verifier: &dyn Verifier) -> Result<Verified<Self>, Invalid> {
+        self.claim.verify(Fate::Paid, &self.signatures, directory, verifier).map(|()| Verified(self))
     }
 }

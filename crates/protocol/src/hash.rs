@@ -66,6 +66,7 @@ pub enum Domain {
     ArchiveReport = 45,
     Absence = 48,
     WitnessedFor = 49,
+    Payment = 52,
     // Never sent or stored.
     Derived = 64,
 }

@@ -55,7 +55,7 @@ pub mod version;
 mod view_change;
 pub mod wire;
 
-pub use absence::{AbsenceClaim, AttestedAbsence};
+pub use absence::{AbsenceClaim, AttestedAbsence, AttestedPayment, Fate};
 pub use address::{Address, AddressError, Place};
 pub use attestation::{Attestation, AttestedHeader};
 pub use attested_balance::{AttestedBalance, BalanceClaim, BalanceProof};

@@ -24,7 +24,7 @@ It asks nothing of cards, and trusts none. It stays open for a gate without a ti
 So the first must act, by a key that moves money or by writing to the card. Both need something that only the operator can give it.
 
 **Cost.** The rider is short of one fare for about 30 s. A stolen gate loses its till. A credential that is bound to payees cannot send such a transfer.
-An independent tester showed that it also takes a receipt (receipts-6). A gate that is cut off for 90 s, from a gateway without an archive, gets none, and the card then only has its ride. Giving back without one would pay out fares that were never paid.
+It also takes [a proof that the fare was paid](receipts-6-paid-unseen.md).
 
 **Test.** In `crates/client/tests/cases.json`, the four rides with a `till`. In `crates/cli/tests/processes/client_gates.rs`, `a_rider_who_walks_to_another_gate_after_unknown_pays_once`.
-The same story without a till is an expected failure beside it, as is `a_till_gives_back_a_fare_that_was_paid_unseen_though_there_is_no_archive`.
+The same story without a till is an expected failure beside it.

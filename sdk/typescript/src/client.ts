@@ -1,6 +1,6 @@
 // Pays and reads through gateways, trusting only the genesis.
 
-import { AttestedAbsence, verifyAbsence } from "./absence.js";
+import { AttestedAbsence, type Fate, verifyFate } from "./absence.js";
 import { type Address, bucketOf, parseAddress } from "./account.js";
 import { Absent } from "./answer.js";
 import { Archive, nullIfAbsent } from "./archive/index.js";
@@ -172,6 +172,16 @@ export class Client {
     return nullIfAbsent(this.#askArchive(patience, attempt));
   }
 
+  /**
+   * M9: five validators' signatures that it was paid, verified, for when its shard has forgotten the receipt and there is no
+   * archive. Throws `Unknown` without them, which says nothing of whether it was paid.
+   */
+  attestedPayment(signed: Transaction, patience: Patience = {}): Promise<Uint8Array> {
+    return this.#persist({ ...patience, topic: "forgotten" }, (it) =>
+      this.#attested("payment", signed, it, ABSENCE_MS),
+    );
+  }
+
   /** A proven, recent balance that includes all that the read token has seen. Throws `Unknown` if there is none. */
   async balance(account: Address, patience: Patience = {}): Promise<Balance> {
     const read = new BalanceRead(parseAddress(account), this.readToken, this.#trust, this.#isStale);
@@ -327,15 +337,20 @@ export class Client {
     }
   }
 
+  async #attested(fate: Fate, signed: Transaction, gateway: Gateway, turnMs: number): Promise<Uint8Array> {
+    const head = headOf(signed);
+    const path = `/v1/accounts/${head.account}/${fate}s/${idOf(signed)}?expiry=${expiryOf(head)}`;
+    const bytes = (await gateway.ask(path, { turnMs })).bytes();
+    verifyFate(fate, decode(AttestedAbsence, bytes), signed, await this.#trust.recentDirectory(gateway));
+    return bytes;
+  }
+
   /** M9: whether the gateway proves that it never ran. */
   async #isAbsent(signed: Transaction, gateway: Gateway): Promise<boolean> {
-    const head = headOf(signed);
     // If its shard is down, an archive may still have its receipt.
     const turnMs = Math.min(ABSENCE_MS, ((gateway.patience.patienceMs ?? 0) * 3) / 4);
     try {
-      const path = `/v1/accounts/${head.account}/absences/${idOf(signed)}?expiry=${expiryOf(head)}`;
-      const absence = decode(AttestedAbsence, (await gateway.ask(path, { turnMs })).bytes());
-      verifyAbsence(absence, signed, await this.#trust.recentDirectory(gateway));
+      await this.#attested("absence", signed, gateway, turnMs);
       return true;
     } catch (error) {
       if (error instanceof Hung || !(error instanceof Unknown || error instanceof Invalid)) throw error;

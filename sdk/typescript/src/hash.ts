@@ -31,6 +31,7 @@ const DOMAINS = {
   balance: 41,
   operation: 43,
   absence: 48,
+  payment: 52,
   derived: 64,
 } as const;
 

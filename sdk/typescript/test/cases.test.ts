@@ -13,6 +13,7 @@ import { fileURLToPath } from "node:url";
 import { isDeepStrictEqual } from "node:util";
 import { AttestedAbsence } from "../src/absence.js";
 import * as sdk from "../src/index.js";
+import { expiryOf, isPastGrace } from "../src/transfer.js";
 import { BINARY, eventually, Network, PATIENT } from "./processes.js";
 import { CASES, ROOT } from "./repository.js";
 
@@ -38,11 +39,12 @@ type Step =
   | { idle: true }
   | { late: string }
   | { pays_elsewhere: number; price: number }
+  | { paid_unseen: number; price: number }
   | { until_charged: number[] }
   | { loses_return: "paid" | "unsent" }
   | { until_receipts: number }
   | { restart: true; disk_is_full?: boolean; honours_a_day?: number };
-type Ride = { absences?: string; till?: number; folder: Kept[]; steps: Step[]; charged: number[] };
+type Ride = { absences?: string; payments?: string; till?: number; folder: Kept[]; steps: Step[]; charged: number[] };
 
 const network = new Network();
 let [url, token, wallets] = ["", "", 0];
@@ -71,11 +73,26 @@ async function absence(kind: string | undefined, path: string, id: string): Prom
   return { status: 200, body: { bytes: Buffer.from(sdk.encode(AttestedAbsence, proof)).toString("base64") } };
 }
 
+/** The same, when it is asked to prove that a fare was paid. */
+async function payment(kind: string | undefined, path: string, id: string): Promise<{ status: number; body: object }> {
+  if (kind === "an absence") return absence("true", path.replace("/payments/", "/absences/"), id);
+  if (kind !== "another fare's" && kind !== "rewritten") return absence(kind, path, id);
+  const [payer, payee] = [
+    sdk.Wallet.demo(client.genesis, "merchant", 1),
+    sdk.Wallet.demo(client.genesis, "merchant", 2),
+  ];
+  const other = await client.sign(payer, { to: payee.address, amount: 1n });
+  await client.pay(other, PATIENT);
+  const asked = `/v1/accounts/${payer.address}/payments/${sdk.idOf(other)}?expiry=${expiryOf(other.transfer)}`;
+  return absence(kind, asked, id);
+}
+
 /** While there is a fault, it gives that answer to every request, or to each fare above an amount. */
 async function proxy(
   context: TestContext,
   fault: () => Fault & { payer?: string },
   absences?: string,
+  payments?: string,
 ): Promise<string> {
   const server = createServer(async (request, reply) => {
     const [{ passes_on, only_above = 0, ...given }, sent] = [fault(), await text(request).catch(() => "")];
@@ -86,8 +103,8 @@ async function proxy(
     const isCheap = only_above > 0 && Number(fare?.amount ?? 0) <= only_above;
     const answer = isCheap || (given.payer && given.payer !== fare?.payer) ? null : given.answer;
     const passOn = async () => {
-      const [path, id] = /^.*\/absences\/(\w+).*$/.exec(request.url ?? "") ?? [];
-      if (path && id) return absence(absences, path, id);
+      const [path, fate, id] = /^.*\/(absences|payments)\/(\w+).*$/.exec(request.url ?? "") ?? [];
+      if (path && id) return fate === "absences" ? absence(absences, path, id) : payment(payments, path, id);
       const [body, headers] = [sent || undefined, request.headers as Record<string, string>];
       const passed = await fetch(url + request.url, { method: request.method, headers, body });
       return { status: passed.status, body: await passed.text() };
@@ -105,7 +122,7 @@ async function proxy(
 async function play(
   context: TestContext,
   program: string[],
-  { absences, till, folder, steps, charged }: Ride,
+  { absences, payments, till, folder, steps, charged }: Ride,
 ): Promise<void> {
   const [first, bystander] = [wallets, 3];
   wallets += bystander + 1;
@@ -115,7 +132,7 @@ async function play(
   const payer = () => (fault.only_from === undefined ? undefined : wallet(fault.only_from).address);
   const command = [
     ...program,
-    await proxy(context, () => ({ ...fault, payer: payer() }), absences),
+    await proxy(context, () => ({ ...fault, payer: payer() }), absences, payments),
     "network/genesis.json",
     state,
     to,
@@ -175,6 +192,14 @@ async function play(
     writeFileSync(join(state, "returning", id), sdk.encode(sdk.SignedTransfer, await sign(-120_000)));
     if (isPaid) await client.pay(await sign(110_000), PATIENT);
   };
+  /** As if the gate had been cut off from just after it sent the fare until its grace was over. */
+  const payUnseen = async (card: number, price: number): Promise<void> => {
+    const fare = await client.sign(wallet(card), { to, amount: BigInt(price), lifetimeMs: 3_000 });
+    if ((await client.pay(fare, PATIENT)).outcome === "expired") return payUnseen(card, price);
+    await eventually("its grace is over", () => isPastGrace(fare.transfer, Date.now() - 5_000));
+    writeFileSync(join(state, "draft"), sdk.encode(sdk.SignedTransfer, fare));
+    renameSync(join(state, "draft"), join(state, "unsettled", wallet(card).address));
+  };
   const receipts = () => readdirSync(join(state, "receipts")).length;
 
   await tap({ tap: bystander, price: 1, told: "open" });
@@ -185,6 +210,7 @@ async function play(
     else if ("idle" in step) await idle();
     else if ("late" in step) while ((await gate.line()) !== `late: ${step.late}`);
     else if ("pays_elsewhere" in step) await pay(step.pays_elsewhere, step.price);
+    else if ("paid_unseen" in step) await payUnseen(step.paid_unseen, step.price);
     else if ("loses_return" in step) await loseReturn(step.loses_return === "paid");
     else if ("until_receipts" in step) await eventually("it has the receipts", () => receipts() >= step.until_receipts);
     else if ("until_charged" in step) {

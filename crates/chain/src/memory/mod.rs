@@ -18,7 +18,7 @@ pub use steady_clock::{MAX_STEP, MAX_STEP_WHILE_AHEAD, PROBATION};
 
 use index::Index;
 use protocol::merkle::{Frontier, Log};
-use protocol::{Hash, Height, TransferId};
+use protocol::{Hash, Height, Outcome, TransferId};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use tombstones::Tombstones;
@@ -63,7 +63,9 @@ impl Memory {
     pub fn forget_before(&mut self, height: Height) {
         for (_, minutes) in self.blocks.drain(..(height.0 - self.history.kept().start) as usize) {
             self.index.forget(minutes.records.len());
-            minutes.settlements().for_each(|it| self.tombstones.add(&it.id, it.expiry));
+            for it in minutes.settlements() {
+                self.tombstones.add(&it.id, it.expiry, matches!(it.outcome, Outcome::Paid(_)));
+            }
         }
         self.history.forget_before(height.0);
     }

@@ -241,9 +241,11 @@ fn a_till_gives_back_a_fare_that_was_paid_unseen_though_there_is_no_archive() {
     let rig = after_a_fare_was_paid_unseen();
     let options = GateOptions { till: Some(Wallet(2).key()), ..options(&rig) };
     let gate = Gate::open(&rig.shell.path("gate"), rig.client.clone(), options).unwrap();
-    (0..3).for_each(|_| rig.block_on(gate.ask_after_unsettled(|_, _| ())).unwrap());
-    let debited = debited(&rig, 0);
-    expected_failure("K2", "left: 600", || assert_eq!(debited, 0));
+    eventually("it is given back", || {
+        rig.block_on(gate.ask_after_unsettled(|_, _| ())).unwrap();
+        debited(&rig, 0) == 0
+    });
+    assert_eq!(debited(&rig, 2), 600);
 }
 
 #[test]

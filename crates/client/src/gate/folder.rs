@@ -9,11 +9,12 @@
 //! returning/ID          the till's transfer that gives back what is owed of that fare, until it is settled
 //! withdrawn/ID          an unsettled fare that is sent again only at its card's tap
 //! receipts/ID           every receipt, as `ridgeline verify` reads it
+//! attested/ID           the validators' word that a fare was paid, where no receipt could be had
 //! ```
 
 use super::fare::{self, held_until, is_past_grace, is_stale, price_of};
 use crate::{AnyReceipt, SavedReceipt, lock_folder, now};
-use protocol::{Address, Amount, NetworkId, Transaction, TransferId};
+use protocol::{Address, Amount, AttestedPayment, NetworkId, Transaction, TransferId, codec};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -29,6 +30,7 @@ pub(super) struct Folder {
     withdrawn: PathBuf,
     receipts: PathBuf,
     returning: PathBuf,
+    attested: PathBuf,
     _lock: File,
 }
 
@@ -59,14 +61,14 @@ impl Folder {
     pub fn open(path: &Path) -> io::Result<Self> {
         let path = &std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|it| !it.exists()).count();
-        let folders = ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts", "returning"]
+        let folders = ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts", "returning", "attested"]
             .map(|name| path.join(name));
         folders.iter().try_for_each(fs::create_dir_all)?;
         // A new folder outlasts a power cut only once the one that names it is synced.
         path.ancestors().take(missing + 1).try_for_each(sync)?;
-        let [unsettled, owed, honoured, refused, withdrawn, receipts, returning] = folders;
+        let [unsettled, owed, honoured, refused, withdrawn, receipts, returning, attested] = folders;
         let _lock = lock_folder(path, Duration::ZERO)?;
-        Ok(Self { unsettled, owed, honoured, refused, withdrawn, receipts, returning, _lock })
+        Ok(Self { unsettled, owed, honoured, refused, withdrawn, receipts, returning, attested, _lock })
     }
 
     pub fn file_of(&self, card: Address) -> PathBuf {
@@ -98,6 +100,16 @@ impl Folder {
 
     pub fn keep_receipt(&self, id: TransferId, receipt: &SavedReceipt<impl AnyReceipt>) -> io::Result<()> {
         save_whole(&self.receipts.join(id.to_string()), &serde_json::to_vec_pretty(receipt)?)
+    }
+
+    pub fn keep_attested(&self, proof: &AttestedPayment) -> io::Result<()> {
+        save_whole(&self.attested.join(proof.claim.id.to_string()), &codec::encode(proof))
+    }
+
+    fn is_proven_paid(&self, fare: TransferId) -> bool {
+        let receipt = fs::read(self.receipts.join(fare.to_string())).unwrap_or_default();
+        serde_json::from_slice::<serde_json::Value>(&receipt).is_ok_and(|it| it["summary"]["outcome"] == "paid")
+            || self.attested.join(fare.to_string()).exists()
     }
 
     pub fn forget(&self, fare: &Transaction) -> io::Result<()> {
@@ -217,8 +229,7 @@ impl Folder {
     pub fn unclaimed(&self, network: NetworkId) -> io::Result<Vec<(Owed, Address)>> {
         let with_account = |owed: Owed| {
             let fare = load(&self.path_of(&owed)).filter(|it| it.id() == owed.id && it.network() == network)?;
-            let receipt = fs::read(self.receipts.join(owed.id.to_string())).ok()?;
-            let is_paid = serde_json::from_slice::<serde_json::Value>(&receipt).ok()?["summary"]["outcome"] == "paid";
+            let is_paid = self.is_proven_paid(owed.id);
             let is_due = is_paid && fare.expiry() < now() && !self.return_of(owed.id).try_exists().ok()?;
             is_due.then(|| (owed, fare.account()))
         };

@@ -3,7 +3,7 @@
 use super::is_past_grace;
 use crate::{AnyReceipt, Client, Payment, SavedReceipt, Submission, Unknown, now};
 use protocol::wire::Refusal;
-use protocol::{AbsenceClaim, AttestedAbsence, OperationReceipt, Receipt, Transaction, Verified};
+use protocol::{AbsenceClaim, AttestedAbsence, AttestedPayment, OperationReceipt, Receipt, Transaction, Verified};
 use serde_json::Value;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -21,6 +21,11 @@ pub trait Ledger {
 
     /// G1: a rider is not charged by a gate that could believe no receipt.
     fn can_verify(&self) -> impl Future<Output = bool>;
+
+    /// M9: for a fare that is past its grace, and of which [`Self::ask`] has found nothing.
+    fn prove_paid(&self, _fare: &Transaction) -> impl Future<Output = Option<Verified<AttestedPayment>>> {
+        async { None }
+    }
 }
 
 /// Rule 4: what settles a fare.
@@ -77,6 +82,10 @@ impl Ledger for Client {
             }
         };
         timeout(PATIENCE, heard).await.is_ok()
+    }
+
+    async fn prove_paid(&self, fare: &Transaction) -> Option<Verified<AttestedPayment>> {
+        self.attested_payment(AbsenceClaim::of(fare), PATIENCE).await.ok()
     }
 }
 

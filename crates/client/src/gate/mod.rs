@@ -112,13 +112,30 @@ impl<L: Ledger> Gate<L> {
             if !self.may_ask_after(fare)? {
                 continue;
             }
-            let Some(verdict) = self.ledger.ask(fare).await else { continue };
+            let Some(verdict) = self.ledger.ask(fare).await else {
+                if is_past_grace(fare) && self.settle_without_receipt(fare).await? {
+                    settled(fare, Charge::Paid);
+                }
+                continue;
+            };
             let turn = self.turn.lock().await;
             let charge = self.record(fare, verdict)?;
             drop(turn);
             charge.into_iter().filter(|&it| it != Charge::Refused).for_each(|charge| settled(fare, charge));
         }
         self.give_back(round).await
+    }
+
+    /// M9: says whether the fare is now settled as paid. No tap waits for this, since rule 5 gives that ride anyway.
+    async fn settle_without_receipt(&self, fare: &Transaction) -> io::Result<bool> {
+        let proof = self.ledger.prove_paid(fare).await.filter(|it| it.claim == AbsenceClaim::of(fare));
+        let Some(proof) = proof else { return Ok(false) };
+        let _turn = self.turn.lock().await;
+        if !self.folder.keeps(fare) {
+            return Ok(false);
+        }
+        self.folder.keep_attested(&proof)?;
+        self.folder.owe(fare).map(|()| true)
     }
 
     /// While its card is not there. Of a damaged fare, "never executed" would be the answer to another question.

@@ -1,11 +1,12 @@
-//! M9: has a shard's validators sign that a transaction never ran.
+//! M9: has a shard's validators sign that a transaction never ran, or that it was paid.
 
 use super::OF_ITS_KIND;
 use crate::{Client, Question, Unknown};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use protocol::wire::{Refusal, Reply};
 use protocol::{
-    AbsenceClaim, AttestedAbsence, Check, Directory, FAULTS, Invalid, QUORUM, Rules, Seat, Verified, Verifier, Zip215,
+    AbsenceClaim, AttestedAbsence, AttestedPayment, Check, Directory, FAULTS, Fate, QUORUM, Rules, Seat, Signature,
+    Verified, Verifier, Zip215,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +26,30 @@ impl Client {
     /// Proves that it never ran and never will, so that it is safe to sign anew. It needs governance, and five validators
     /// of the account's shard that have followed it since the grace ended. An error says nothing of whether it ran.
     pub async fn absence(&self, claim: AbsenceClaim, patience: Duration) -> Result<Verified<AttestedAbsence>, Unknown> {
-        let asking = async { self.gather_absence(claim, &*self.attesters(patience).await?, patience).await };
+        let (signatures, directory) = self.attest_fate(claim, Fate::NeverRan, patience).await?;
+        AttestedAbsence { claim, signatures }.verify(&directory, &Zip215).map_err(Unknown::BadAnswer)
+    }
+
+    /// Proves that it was paid, where no receipt can be had. It needs the same, and an error says as little.
+    pub async fn attested_payment(
+        &self,
+        claim: AbsenceClaim,
+        patience: Duration,
+    ) -> Result<Verified<AttestedPayment>, Unknown> {
+        let (signatures, directory) = self.attest_fate(claim, Fate::Paid, patience).await?;
+        AttestedPayment { claim, signatures }.verify(&directory, &Zip215).map_err(Unknown::BadAnswer)
+    }
+
+    async fn attest_fate(
+        &self,
+        claim: AbsenceClaim,
+        fate: Fate,
+        patience: Duration,
+    ) -> Result<(Vec<(Seat, Signature)>, Arc<Directory>), Unknown> {
+        let asking = async {
+            let directory = self.attesters(patience).await?;
+            Ok((self.gather_fate(claim, fate, &directory, patience).await?, directory))
+        };
         timeout(patience, asking).await.unwrap_or(Err(Unknown::TimedOut))
     }
 
@@ -43,20 +67,22 @@ impl Client {
     }
 
     /// Asks all seven at once, so that two which are silent or lie cost no time.
-    async fn gather_absence(
+    async fn gather_fate(
         &self,
         claim: AbsenceClaim,
+        fate: Fate,
         directory: &Directory,
         patience: Duration,
-    ) -> Result<Verified<AttestedAbsence>, Unknown> {
+    ) -> Result<Vec<(Seat, Signature)>, Unknown> {
         let shard = directory.shard_of(&claim.account);
         let committee = directory.committee(shard).ok_or(Unknown::NoSuchShard(shard))?;
-        let digest = claim.digest(&committee.scope);
+        let digest = claim.digest(fate, &committee.scope);
         let signature_of = |seat| async move {
             let reply = self.ask(shard, seat, Question::AttestAbsence(claim), patience).await?;
             let Reply::AbsenceAttested { signature, .. } = reply else { unreachable!("{OF_ITS_KIND}") };
             let holds = Zip215.all_valid(&[Check { key: committee.key(seat), digest, signature }]);
-            holds.then_some((seat, signature)).ok_or(Unknown::BadAnswer(Invalid::BadSignature))
+            // It may have signed the other fate.
+            holds.then_some((seat, signature)).ok_or(Unknown::Refused(Refusal::Gone))
         };
         let mut answers: FuturesUnordered<_> = Seat::all().map(signature_of).collect();
         let (mut signatures, mut failures) = (Vec::new(), 0);
@@ -68,6 +94,6 @@ impl Client {
             }
         }
         signatures.sort_unstable_by_key(|&(seat, _)| seat);
-        AttestedAbsence { claim, signatures }.verify(directory, &Zip215).map_err(Unknown::BadAnswer)
+        Ok(signatures)
     }
 }

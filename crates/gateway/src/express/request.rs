@@ -70,7 +70,7 @@ fn has_short_answer(path: &str) -> bool {
     let ends = ["/genesis", "/directory", "/committees", "/history-proof", "/reading", "/balance"];
     let is_known =
         path.starts_with(FARES) || path.starts_with(OPERATIONS) || ends.iter().any(|end| path.ends_with(end));
-    path.starts_with("/v1/") && (is_known || path.contains("/absences/"))
+    path.starts_with("/v1/") && (is_known || path.contains("/absences/") || path.contains("/payments/"))
 }
 
 #[derive(Default)]

@@ -1,4 +1,4 @@
-//! M9: the validators' word that a transfer or an operation never ran.
+//! M9: the validators' word that a transfer or an operation never ran, or was paid.
 
 use crate::Gateway;
 use crate::access::Caller;
@@ -51,4 +51,32 @@ pub async fn absence(
     let expiry = calendar::parse(&expiry).map_err(|why| Problem::malformed("expiry", why))?;
     let claim = AbsenceClaim { network: gateway.genesis.network, account, id, expiry };
     Ok(Json(AttestedAbsence { bytes: Bytes::of(&*gateway.reader.absence(claim, patience).await?) }))
+}
+
+/// As an absence, but signed as paid.
+#[derive(Serialize, ToSchema)]
+pub struct AttestedPayment {
+    bytes: Bytes,
+}
+
+/// Prove that an account's transfer or debit was paid, though its shard has forgotten the receipt
+///
+/// Check that all four parts of the claim are those of what was signed. It needs no archive. Scope: `pay`.
+#[utoipa::path(get, path = "/v1/accounts/{address}/payments/{id}", tag = "pay", security(("token" = [])),
+    params(("address" = Address, Path), ("id" = TransferId, Path), Expiry, Wait),
+    responses(
+        (status = 200, description = "It was paid", body = AttestedPayment),
+        (status = 504, description = "`unknown`: it may not have been paid, or fewer than five validators can tell"),
+    ))]
+pub async fn attested_payment(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    Path((Address(account), TransferId(id))): Path<(Address, TransferId)>,
+    Query(Expiry { expiry }): Query<Expiry>,
+    Patience(patience): Patience,
+) -> Result<Json<AttestedPayment>, Problem> {
+    caller.require(Scope::Pay)?;
+    let expiry = calendar::parse(&expiry).map_err(|why| Problem::malformed("expiry", why))?;
+    let claim = AbsenceClaim { network: gateway.genesis.network, account, id, expiry };
+    Ok(Json(AttestedPayment { bytes: Bytes::of(&*gateway.reader.attested_payment(claim, patience).await?) }))
 }

@@ -57,6 +57,7 @@ fn api() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(submissions::submit_operation))
         .routes(routes!(transfers::look_up))
         .routes(routes!(absences::absence))
+        .routes(routes!(absences::attested_payment))
         .routes(routes!(balances::balance))
         .routes(routes!(balances::reading))
         .routes(routes!(network::genesis))

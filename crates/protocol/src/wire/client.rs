@@ -92,7 +92,8 @@ pub enum Request {
         ticket: u64,
         own: Option<Box<SignedArchiveReport>>,
     },
-    /// M9, from rules 6: sign this. Refused as behind until its expiry is closed, and as gone if it may have run.
+    /// M9, from rules 6: sign this, or else that it was paid. Refused as behind until its expiry is closed, and as gone if
+    /// neither is certain.
     AttestAbsence {
         ticket: u64,
         claim: AbsenceClaim,

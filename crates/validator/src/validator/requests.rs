@@ -174,8 +174,8 @@ impl Validator {
     ) -> Result<(), Refusal> {
         self.ready(now)?;
         self.clients.afford(client, Work::Attestation, now)?;
-        self.chain().check_absence(claim)?;
-        let signature = self.setup.key.sign(&claim.digest(&self.chain().committee().scope));
+        let fate = self.chain().fate(claim)?;
+        let signature = self.setup.key.sign(&claim.digest(fate, &self.chain().committee().scope));
         self.out.reply(client, Reply::AbsenceAttested { ticket, signature });
         Ok(())
     }

@@ -84,7 +84,8 @@ export class BaseGate {
     for (const fare of fares.filter((fare) => fare === chosen || !this.#isPastGrace(fare))) {
       if (!(await this.#mayAskAfter(fare))) continue;
       const answer = await this.ask(fare);
-      const charge = await this.store.inTurn(() => this.#record(fare, answer));
+      let charge = await this.store.inTurn(() => this.#record(fare, answer));
+      if (charge === "unknown" && this.#isPastGrace(fare)) charge = await this.#settleWithoutReceipt(fare);
       if (charge !== "unknown" && charge !== "refused") yield { fare, charge };
     }
     await this.#till.giveBack(this.#rounds);
@@ -127,6 +128,23 @@ export class BaseGate {
   #send(fare: Transaction): Promise<Payment | Submission> {
     const { patienceMs } = this.#terms;
     return "transfer" in fare ? this.client.pay(fare, { patienceMs }) : this.client.submit(fare, { patienceMs });
+  }
+
+  /** M9. No tap waits for this, since rule 5 gives that ride anyway. */
+  async #settleWithoutReceipt(fare: Transaction): Promise<Charge> {
+    const proof = await this.client
+      .attestedPayment(fare, { patienceMs: this.#terms.patienceMs })
+      .catch((error) => (error instanceof Unknown ? undefined : Promise.reject(error)));
+    if (!proof) return "unknown";
+    return this.store.inTurn(async () => {
+      if (!(await this.#state.keeps(fare))) return "unknown";
+      const id = idOf(fare);
+      await this.#tryToKeep(`the proof of ${id}`, async () => {
+        await this.#state.keepAttested(id, proof);
+        await this.#state.owe(fare);
+      });
+      return (await this.#state.keeps(fare)) ? "unknown" : "paid";
+    });
   }
 
   /** While its card is not there. Of a damaged fare, "never executed" would be the answer to another question. */

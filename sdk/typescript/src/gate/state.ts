@@ -8,6 +8,7 @@
 //     returning/ID          the till's transfer that gives back what is owed of that fare, until it is settled
 //     withdrawn/ID          an unsettled fare that is sent again only at its card's tap
 //     receipts/ID           every receipt, as `ridgeline verify` and `client.verifyAny` read it
+//     attested/ID           the validators' word that a fare was paid, where no receipt could be had
 
 import type { Address } from "../account.js";
 import type { Hex } from "../borsh.js";
@@ -16,7 +17,7 @@ import { isPastGrace, millisOf, type SignedTransfer } from "../transfer.js";
 import { cardOf, heldUntil, isStale, networkOf, priceOf } from "./fare.js";
 
 const DAY_MS = 86_400_000;
-export const PARTS = ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts", "returning"];
+export const PARTS = ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts", "returning", "attested"];
 
 /** Files, or what stands for them. Every change is whole, and safe from a power cut when it returns. */
 export interface GateStore {
@@ -82,6 +83,10 @@ export class GateState {
 
   keepReceipt(id: Hex, text: string): Promise<void> {
     return this.store.write(`receipts/${id}`, new TextEncoder().encode(text));
+  }
+
+  keepAttested(id: Hex, proof: Uint8Array): Promise<void> {
+    return this.store.write(`attested/${id}`, proof);
   }
 
   receiptOf(id: Hex): Promise<Uint8Array | undefined> {
@@ -217,6 +222,7 @@ export class GateState {
   }
 
   async #isPaid(fare: Hex): Promise<boolean> {
+    if (await this.#has(`attested/${fare}`)) return true;
     try {
       return JSON.parse(new TextDecoder().decode(await this.receiptOf(fare))).summary.outcome === "paid";
     } catch {
