@@ -13,7 +13,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | Bug | What happens | Verdict | Expected failure |
 |---|---|---|---|
 | [K1](clients/k1-an-order-from-a-second-folder.md) | The same order pays again from a second folder | **Fixed** under rules 6. **Open** once its bucket has forgotten it, with no archive at hand. That is outside P28, which is for one folder. Review: a fix exists, which is to refuse as refunds do, and makes such orders depend on an archive | [fingerprints.rs](../../crates/chain/tests/chain/fingerprints.rs) |
-| [K2](gates/K2-a-rider-who-walks-away.md) | A rider pays at two gates | **Fixed** for a gate with a till. **Open** without one, which the gate's rules excepted. Review: holds, since only the first gate knows, and it needs a key to act | [client_gates.rs](../../crates/cli/tests/processes/client_gates.rs) |
+| [K2](gates/K2-a-rider-who-walks-away.md) | A rider pays at two gates | **Fixed** for a gate with a till, which the examples have by default, and [with no archive](gates/receipts-6-paid-unseen.md). **Open** without one until `give-back` is run, which the gate's rules excepted. Review: holds, since only the first gate knows, and it needs a key to act | [client_gates.rs](../../crates/cli/tests/processes/client_gates.rs) |
 | [K3](office/K3-two-tills-refund-twice.md) | Two tills refund one fare twice | **Fixed** |  |
 | [K4](gates/K4-two-gates-on-one-folder.md) | Two gates share a folder without `flock` | **Fixed** |  |
 | [K5](office/K5-a-payout-after-a-recovery.md) | A payout is paid again after a recovery | **Fixed** |  |

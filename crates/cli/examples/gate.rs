@@ -8,7 +8,8 @@
 //! rules of "One ride, one charge" (docs/gateway.md) are in `client::gate`. This file reaches a gateway for it, and
 //! verifies the answers. It adds `directory` to the gate's folder, so that it can start while governance is down.
 //!
-//! `RIDGELINE_TILL` is the number of a demo wallet, from which it gives back fares that got no ride.
+//! `RIDGELINE_TILL` is the number of a demo wallet, from which it gives back fares that got no ride, or `none`. By
+//! default a demo merchant pays those itself. A real gate has a key of its own for that, and never the merchant's.
 //! `RIDGELINE_HONOURS_A_DAY` is how many rides it may give for fares that nobody can settle.
 
 use anyhow::{Context, Result, bail, ensure};
@@ -35,6 +36,8 @@ const RECENT: Duration = Duration::from_secs(10);
 /// The gate asks governance this often, since a thief would tell it no news. A rider waits this little for that.
 const REFRESH: Duration = Duration::from_secs(60);
 const REFRESH_WAIT_MS: u64 = 200;
+/// So many are known by their addresses.
+const DEMO_MERCHANTS: u64 = 100;
 
 struct Remote {
     gateways: Gateways,
@@ -88,8 +91,15 @@ fn main() -> Result<()> {
     if let Some(count) = setting("RIDGELINE_HONOURS_A_DAY") {
         options.honours_a_day = count.parse().context("RIDGELINE_HONOURS_A_DAY must be a whole number")?;
     }
-    if let Some(wallet) = setting("RIDGELINE_TILL") {
-        options.till = Some(SecretKey::derived("wallet", wallet.parse().context("RIDGELINE_TILL must be a number")?));
+    options.till = match setting("RIDGELINE_TILL").as_deref() {
+        Some("none") => None,
+        Some(wallet) => Some(SecretKey::derived("wallet", wallet.parse().context("RIDGELINE_TILL must be a number")?)),
+        None => (0..DEMO_MERCHANTS)
+            .map(|number| SecretKey::derived("merchant", number))
+            .find(|key| genesis.derived_keys && Address(key.public()) == options.merchant),
+    };
+    if options.till.is_none() {
+        eprintln!("this gate has no till: set RIDGELINE_TILL, or run `ridgeline give-back` on its folder");
     }
     // Ahead of the first rider. A new gate can charge nobody before that, so it tries harder, and again at each tap.
     let (tries, wait_ms) = if trust.directory.is_some() { (1, REFRESH_WAIT_MS) } else { (10, WAIT_MS) };

@@ -16,6 +16,7 @@ mod export;
 mod gate;
 mod gateway;
 mod gateway_check;
+mod give_back;
 mod history;
 mod init;
 mod jobs;
@@ -107,6 +108,7 @@ enum Command {
     Collect(jobs::CollectArgs),
     Payout(jobs::PayoutArgs),
     Refund(jobs::RefundArgs),
+    GiveBack(give_back::Args),
     Verify(verify::Args),
     Status(status::Args),
     Audit(audit::Args),
@@ -178,6 +180,7 @@ fn main() -> ExitCode {
         Command::Collect(args) => jobs::collect(args, &terminal),
         Command::Payout(args) => jobs::payout(args, &terminal),
         Command::Refund(args) => jobs::refund(args, &terminal),
+        Command::GiveBack(args) => give_back::run(args, &terminal),
         Command::Verify(args) => verify::run(args, &terminal),
         Command::Status(args) => status::run(args, &terminal),
         Command::Export(args) => export::run(args, &terminal),

@@ -23,8 +23,12 @@ It asks nothing of cards, and trusts none. It stays open for a gate without a ti
 **Why no default can mend it.** The second gate sees the same card and the same ledger, whether the first has opened or not. Only the first gate knows. If the second takes the card's word, every card rides twice for one fare.
 So the first must act, by a key that moves money or by writing to the card. Both need something that only the operator can give it.
 
+**The default.** The example gates take only demo wallets, so they can have one: the demo merchant's own key. A library cannot make up a key that has money.
+For its gates without a till, `ridgeline give-back` runs the till's own code on the stopped gate's folder. Refunds by hand, which the manual advised, left the ride owed too.
+With that, two tills may work on one folder. The ledger pays a return once only for one payer, so a return in doubt is now signed anew only by its own till.
+
 **Cost.** The rider is short of one fare for about 30 s. A stolen gate loses its till. A credential that is bound to payees cannot send such a transfer.
 It also takes [a proof that the fare was paid](receipts-6-paid-unseen.md).
 
-**Test.** In `crates/client/tests/cases.json`, the four rides with a `till`. In `crates/cli/tests/processes/client_gates.rs`, `a_rider_who_walks_to_another_gate_after_unknown_pays_once`.
+**Test.** In `crates/client/tests/cases.json`, the rides with a `till`, and "with no setting, a gate gives back…". In `crates/cli/tests/processes/client_gates.rs`, `a_rider_who_walks_to_another_gate_after_unknown_pays_once`.
 The same story without a till is an expected failure beside it.

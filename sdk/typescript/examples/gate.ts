@@ -5,7 +5,8 @@
 // Each line of input is a tap: a demo wallet's number, and the fare. Each line of output is what the gate does. The
 // rules of "One ride, one charge" (docs/gateway.md) are in the SDK's `Gate`.
 //
-// RIDGELINE_TILL is the number of a demo wallet, from which it gives back fares that got no ride.
+// RIDGELINE_TILL is the number of a demo wallet, from which it gives back fares that got no ride, or `none`. By
+// default a demo merchant pays those itself. A real gate has a key of its own for that, and never the merchant's.
 // RIDGELINE_HONOURS_A_DAY is how many rides it may give for fares that nobody can settle.
 
 import fs from "node:fs";
@@ -16,6 +17,8 @@ import { Gate } from "@ridgeline/sdk/gate";
 
 /** Between two rounds of asking after the unsettled fares. */
 const PAUSE_MS = 1_000;
+/** So many are known by their addresses. */
+const DEMO_MERCHANTS = 100;
 
 const [url, genesisFile, folder, merchant] = process.argv.slice(2);
 const bearer = process.env.RIDGELINE_TOKEN;
@@ -28,7 +31,7 @@ const genesis = genesisFromJson(fs.readFileSync(genesisFile, "utf8"));
 const gate = new Gate(genesis, {
   gateways: url,
   honoursADay: honours ? Number(honours) : undefined,
-  till: till ? Wallet.demo(genesis, "wallet", Number(till)) : undefined,
+  till: chooseTill(merchant),
   bearer,
   folder,
   merchant,
@@ -46,6 +49,15 @@ for await (const line of createInterface({ input: process.stdin })) {
   if (charge !== "paid" && charge !== "honoured") await say(`closed: ${await gate.advice(card.address, charge)}`);
 }
 process.exit();
+
+function chooseTill(merchant: string): Wallet | undefined {
+  if (till && till !== "none") return Wallet.demo(genesis, "wallet", Number(till));
+  for (let number = 0; !till && genesis.derivedKeys && number < DEMO_MERCHANTS; number++) {
+    const own = Wallet.demo(genesis, "merchant", number);
+    if (own.address === merchant.toLowerCase()) return own;
+  }
+  console.error("this gate has no till: set RIDGELINE_TILL, or run `ridgeline give-back` on its folder");
+}
 
 /** It runs beside the taps, so that no rider waits for another's fare. */
 async function askAfterUnsettled(): Promise<void> {

@@ -41,10 +41,18 @@ type Step =
   | { pays_elsewhere: number; price: number }
   | { paid_unseen: number; price: number }
   | { until_charged: number[] }
-  | { loses_return: "paid" | "unsent" }
+  | { loses_return: "paid" | "unsent"; by?: number }
+  | { operator_gives_back_from: number }
   | { until_receipts: number }
   | { restart: true; disk_is_full?: boolean; honours_a_day?: number };
-type Ride = { absences?: string; payments?: string; till?: number; folder: Kept[]; steps: Step[]; charged: number[] };
+type Ride = {
+  absences?: string;
+  payments?: string;
+  till?: number | "none";
+  folder: Kept[];
+  steps: Step[];
+  charged: number[];
+};
 
 const network = new Network();
 let [url, token, wallets] = ["", "", 0];
@@ -141,7 +149,7 @@ async function play(
   const start = (blocks = "unlimited", honours = 1000) =>
     network.spawn("sh", ["-c", `trap "" XFSZ; ulimit -f ${blocks}; exec "$0" "$@"`, ...command], {
       RIDGELINE_TOKEN: token,
-      RIDGELINE_TILL: till === undefined ? "" : `${first + till}`,
+      RIDGELINE_TILL: typeof till === "number" ? `${first + till}` : (till ?? ""),
       RIDGELINE_HONOURS_A_DAY: `${honours}`,
     });
   let gate = start();
@@ -184,11 +192,11 @@ async function play(
     10_000 - Number((await client.balance(wallet(card).address, PATIENT)).balance);
   const charges = () => Promise.all(charged.map((_, card) => debited(card)));
   /** As if the gate had signed card 0's return long ago, and heard no more of it. */
-  const loseReturn = async (isPaid: boolean) => {
+  const loseReturn = async (isPaid: boolean, by = Number(till)) => {
     const [, amount = "", id = ""] = readdirSync(join(state, "owed"))[0]?.split("-") ?? [];
     const nonce = Buffer.from("once:").toString("hex").padEnd(32, "0");
     const order = { to: wallet(0).address, amount: BigInt(amount), reference: `unused/${id.slice(0, 32)}`, nonce };
-    const sign = (lifetimeMs: number) => client.sign(wallet(till ?? 0), { ...order, lifetimeMs });
+    const sign = (lifetimeMs: number) => client.sign(wallet(by), { ...order, lifetimeMs });
     writeFileSync(join(state, "returning", id), sdk.encode(sdk.SignedTransfer, await sign(-120_000)));
     if (isPaid) await client.pay(await sign(110_000), PATIENT);
   };
@@ -211,10 +219,14 @@ async function play(
     else if ("late" in step) while ((await gate.line()) !== `late: ${step.late}`);
     else if ("pays_elsewhere" in step) await pay(step.pays_elsewhere, step.price);
     else if ("paid_unseen" in step) await payUnseen(step.paid_unseen, step.price);
-    else if ("loses_return" in step) await loseReturn(step.loses_return === "paid");
+    else if ("loses_return" in step) await loseReturn(step.loses_return === "paid", step.by);
     else if ("until_receipts" in step) await eventually("it has the receipts", () => receipts() >= step.until_receipts);
     else if ("until_charged" in step) {
       await eventually("it is given back", async () => isDeepStrictEqual(await charges(), step.until_charged));
+    } else if ("operator_gives_back_from" in step) {
+      await gate.stop();
+      await network.run(`give-back ${state} --till w${first + step.operator_gives_back_from} --timeout 110`);
+      gate = start();
     } else {
       await gate.stop("SIGKILL");
       gate = start(step.disk_is_full ? "1" : undefined, step.honours_a_day);

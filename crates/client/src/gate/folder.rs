@@ -13,8 +13,8 @@
 //! ```
 
 use super::fare::{self, held_until, is_past_grace, is_stale, price_of};
-use crate::{AnyReceipt, SavedReceipt, lock_folder, now};
-use protocol::{Address, Amount, AttestedPayment, NetworkId, Transaction, TransferId, codec};
+use crate::{AnyReceipt, SavedReceipt, lock_folder};
+use protocol::{Address, Amount, AttestedPayment, NetworkId, Time, Transaction, TransferId, codec};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -225,15 +225,19 @@ impl Folder {
         sync(&self.owed)
     }
 
-    /// Rule 8: what is owed of expired fares that are proven paid, each with the account that paid.
-    pub fn unclaimed(&self, network: NetworkId) -> io::Result<Vec<(Owed, Address)>> {
+    /// Rule 8: what is owed of fares that are proven paid and expire before `due`, each with the account that paid.
+    pub fn unclaimed(&self, network: NetworkId, due: Time) -> io::Result<Vec<(Owed, Address)>> {
         let with_account = |owed: Owed| {
             let fare = load(&self.path_of(&owed)).filter(|it| it.id() == owed.id && it.network() == network)?;
             let is_paid = self.is_proven_paid(owed.id);
-            let is_due = is_paid && fare.expiry() < now() && !self.return_of(owed.id).try_exists().ok()?;
+            let is_due = is_paid && fare.expiry() < due && !self.return_of(owed.id).try_exists().ok()?;
             is_due.then(|| (owed, fare.account()))
         };
         Ok(self.owed_from("")?.into_iter().filter_map(with_account).collect())
+    }
+
+    pub fn count_owed(&self) -> io::Result<usize> {
+        Ok(self.owed_from("")?.len())
     }
 
     /// Each with the id of its fare.

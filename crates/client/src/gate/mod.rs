@@ -12,13 +12,14 @@ pub use fare::{Card, HoldTerms, is_past_grace};
 pub use folder::save_whole;
 pub use ledger::{Ledger, Verdict, blames_gate, is_refusal};
 pub use options::GateOptions;
+pub use till::Backlog;
 
 use crate::{AnyReceipt, SavedReceipt, now};
 use fare::{is_postdated, is_stale, is_well_signed, penniless_key, price_of};
 use folder::{Credit, Folder};
 use protocol::{
-    AbsenceClaim, AccountOperation, Address, Amount, DEFAULT_LIFETIME, MAX_CARD_HOLD, OperationId, Outcome,
-    SignedOperation, SignedTransfer, Time, Transaction, Transfer, Verified,
+    AbsenceClaim, AccountOperation, Address, Amount, AttestedPayment, DEFAULT_LIFETIME, MAX_CARD_HOLD, OperationId,
+    Outcome, SignedOperation, SignedTransfer, Time, Transaction, Transfer, Verified,
 };
 use std::io::{self, ErrorKind::InvalidInput};
 use std::path::Path;
@@ -109,27 +110,33 @@ impl<L: Ledger> Gate<L> {
         let (old, young): (Vec<_>, Vec<_>) = self.folder.unsettled()?.into_iter().partition(is_past_grace);
         let round = self.rounds.fetch_add(1, Relaxed);
         for fare in young.iter().chain(old.get(round % old.len().max(1))) {
-            if !self.may_ask_after(fare)? {
-                continue;
-            }
-            let Some(verdict) = self.ledger.ask(fare).await else {
-                if is_past_grace(fare) && self.settle_without_receipt(fare).await? {
-                    settled(fare, Charge::Paid);
-                }
-                continue;
-            };
-            let turn = self.turn.lock().await;
-            let charge = self.record(fare, verdict)?;
-            drop(turn);
-            charge.into_iter().filter(|&it| it != Charge::Refused).for_each(|charge| settled(fare, charge));
+            self.ask_after(fare).await?.into_iter().for_each(|charge| settled(fare, charge));
         }
         self.give_back(round).await
     }
 
+    /// None if it stays unsettled.
+    async fn ask_after(&self, fare: &Transaction) -> io::Result<Option<Charge>> {
+        if !self.may_ask_after(fare)? {
+            return Ok(None);
+        }
+        let Some(verdict) = self.ledger.ask(fare).await else {
+            return Ok(self.settle_without_receipt(fare).await?.then_some(Charge::Paid));
+        };
+        let _turn = self.turn.lock().await;
+        Ok(self.record(fare, verdict)?.filter(|&it| it != Charge::Refused))
+    }
+
+    async fn attested_payment(&self, signed: &Transaction) -> Option<Verified<AttestedPayment>> {
+        if !is_past_grace(signed) {
+            return None;
+        }
+        self.ledger.prove_paid(signed).await.filter(|it| it.claim == AbsenceClaim::of(signed))
+    }
+
     /// M9: says whether the fare is now settled as paid. No tap waits for this, since rule 5 gives that ride anyway.
     async fn settle_without_receipt(&self, fare: &Transaction) -> io::Result<bool> {
-        let proof = self.ledger.prove_paid(fare).await.filter(|it| it.claim == AbsenceClaim::of(fare));
-        let Some(proof) = proof else { return Ok(false) };
+        let Some(proof) = self.attested_payment(fare).await else { return Ok(false) };
         let _turn = self.turn.lock().await;
         if !self.folder.keeps(fare) {
             return Ok(false);

@@ -1,35 +1,85 @@
 //! Rule 8: a gate gives back what a card has paid it, and has not ridden for.
 
-use super::fare::{is_past_grace, penniless_key};
+use super::fare::{is_past_grace, penniless_key, price_of};
 use super::folder::Owed;
 use super::{Charge, Gate, Ledger, Verdict};
 use crate::{new_operation, now, random_nonce};
 use protocol::{
-    Address, Amount, DEFAULT_LIFETIME, Debit, Denial, Hour, Leg, Outcome, SecretKey, Serial, Transaction, Transfer,
-    TransferId, once_only,
+    Address, Amount, DEFAULT_LIFETIME, Debit, Denial, Hour, Leg, Outcome, SecretKey, Serial, Time, Transaction,
+    Transfer, TransferId, once_only,
 };
 use std::io;
 use std::time::{Duration, Instant};
 
-/// After a return that was not paid, as from an empty till.
+/// After a return that was declined.
 const PAUSE: Duration = Duration::from_secs(60);
 
+/// What [`Gate::give_back_all`] has left in the folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct Backlog {
+    /// Fares that may have been paid.
+    pub unsettled: usize,
+    /// Paid fares that have yet to be given back.
+    pub unclaimed: usize,
+    /// Returns that may have been paid.
+    pub returning: usize,
+    /// Owed rides that no till gives back: holds, fares of another network, and what is left of honoured ones.
+    pub kept: usize,
+    /// Whether a return has just been declined.
+    #[serde(skip)]
+    pub is_paused: bool,
+}
+
 impl<L: Ledger> Gate<L> {
+    /// Asks once after each fare that is past its grace, and gives back all that is due. It sends no fare that could still be
+    /// paid. `given` is told of each fare that is given back.
+    pub async fn give_back_all(&self, mut given: impl FnMut(TransferId, Amount)) -> io::Result<Backlog> {
+        let (mut paused_until, network) = (self.till_paused_until.lock().await, self.options.network);
+        for fare in self.folder.unsettled()?.iter().filter(|it| is_past_grace(it)) {
+            self.ask_after(fare).await?;
+        }
+        for (fare, back) in self.folder.returns()? {
+            if self.settle_return(fare, &back, &mut paused_until).await? {
+                given(fare, price_of(&back));
+            }
+        }
+        for (owed, account) in self.folder.unclaimed(network, now())? {
+            if self.make_return(&owed, account, &mut paused_until).await? {
+                given(owed.id, Amount(owed.amount));
+            }
+        }
+        let (unsettled, returning) = (self.folder.unsettled()?.len(), self.folder.returns()?.len());
+        let unclaimed = self.folder.unclaimed(network, Time(u64::MAX))?.len();
+        let kept = self.folder.count_owed()?.saturating_sub(unclaimed + returning);
+        Ok(Backlog { unsettled, unclaimed, returning, kept, is_paused: Instant::now() < *paused_until })
+    }
+
     /// In each round it asks after one return, and begins another.
     pub(super) async fn give_back(&self, round: usize) -> io::Result<()> {
         let Ok(mut paused_until) = self.till_paused_until.try_lock() else { return Ok(()) };
         if let Some((fare, back)) = in_turn(self.folder.returns()?, round) {
             self.settle_return(fare, &back, &mut paused_until).await?;
         }
-        let Some(till) = self.options.till.as_ref().filter(|_| *paused_until <= Instant::now()) else { return Ok(()) };
-        let Some((owed, account)) = in_turn(self.folder.unclaimed(self.options.network)?, round) else { return Ok(()) };
+        if self.options.till.is_some()
+            && let Some((owed, account)) = in_turn(self.folder.unclaimed(self.options.network, now())?, round)
+        {
+            self.make_return(&owed, account, &mut paused_until).await?;
+        }
+        Ok(())
+    }
+
+    /// Says whether it is paid.
+    async fn make_return(&self, owed: &Owed, account: Address, paused_until: &mut Instant) -> io::Result<bool> {
+        let Some(till) = self.options.till.as_ref().filter(|_| *paused_until <= Instant::now()) else {
+            return Ok(false);
+        };
         // While it could not be sent, the card had better keep its ride.
-        let Some(is_once_only) = self.probe_return(account, Amount(owed.amount)).await else { return Ok(()) };
+        let Some(is_once_only) = self.probe_return(account, Amount(owed.amount)).await else { return Ok(false) };
         let nonce = if is_once_only { once_only(random_nonce()) } else { random_nonce() };
-        let (back, turn) = (self.transfer_back(till, &owed, account, nonce), self.turn.lock().await);
-        let is_begun = self.folder.begin_return(&owed, &back)?;
+        let (back, turn) = (self.transfer_back(till, owed, account, nonce), self.turn.lock().await);
+        let is_begun = self.folder.begin_return(owed, &back)?;
         drop(turn);
-        if is_begun { self.settle_return(owed.id, &back, &mut paused_until).await } else { Ok(()) }
+        Ok(is_begun && self.settle_return(owed.id, &back, paused_until).await?)
     }
 
     /// None without a receipt. Otherwise whether the ledger runs a once-only transfer once (M10).
@@ -49,21 +99,32 @@ impl<L: Ledger> Gate<L> {
         Transfer { network, payer, payee, amount, nonce, reference, expiry }.sign(from).into()
     }
 
-    async fn settle_return(&self, fare: TransferId, back: &Transaction, paused_until: &mut Instant) -> io::Result<()> {
+    /// Says whether it is paid.
+    async fn settle_return(
+        &self,
+        fare: TransferId,
+        back: &Transaction,
+        paused_until: &mut Instant,
+    ) -> io::Result<bool> {
+        let is_own = self.options.till.as_ref().is_some_and(|till| Address(till.public()) == back.account());
         let verdict = self.ledger.ask(back).await;
         let charge = match verdict.as_ref().and_then(|it| self.outcome(back, it)) {
             Some(_) if matches!(&verdict, Some(Verdict::Receipt(proven)) if proven.0.is_repeat()) => Charge::Paid,
             Some(charge) => charge,
-            // M10: it can be signed anew, paid or not.
-            None if is_past_grace(back) && back.fingerprint().is_some() => Charge::Unknown,
-            None => return Ok(()),
+            None if self.attested_payment(back).await.is_some() => Charge::Paid,
+            // M10: the same till can sign it anew, paid or not.
+            None if is_own && is_past_grace(back) && back.fingerprint().is_some() => Charge::Unknown,
+            None => return Ok(false),
         };
         if !matches!(charge, Charge::Paid | Charge::Unknown) {
             tracing::warn!("the till has not given back the fare {fare}: {charge}");
+        }
+        // One that only came too late is made anew at once.
+        if charge == Charge::Declined {
             *paused_until = Instant::now() + PAUSE;
         }
         let _turn = self.turn.lock().await;
-        self.folder.end_return(fare, charge == Charge::Paid)
+        self.folder.end_return(fare, charge == Charge::Paid).map(|()| charge == Charge::Paid)
     }
 }
 

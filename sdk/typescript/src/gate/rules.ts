@@ -14,7 +14,7 @@ import { ADVICE, type Charge } from "./charge.js";
 import { cardOf, heldUntil, isPostdated, isStale, isWellSigned, networkOf, priceOf } from "./fare.js";
 import { type Credit, GateState, type GateStore, pathOf } from "./state.js";
 import { type FullTerms, type GateTerms, MAX_HOLD_MS, type Payer, penniless, pinned, signFare } from "./terms.js";
-import { Till } from "./till.js";
+import { provePaid, Till } from "./till.js";
 
 /** Rule 2: the expiry of a fare that only shows who has the card's key. It is in 1970, so no shard can execute it. */
 const LONG_EXPIRED_MS = 86_400_000;
@@ -132,9 +132,7 @@ export class BaseGate {
 
   /** M9. No tap waits for this, since rule 5 gives that ride anyway. */
   async #settleWithoutReceipt(fare: Transaction): Promise<Charge> {
-    const proof = await this.client
-      .attestedPayment(fare, { patienceMs: this.#terms.patienceMs })
-      .catch((error) => (error instanceof Unknown ? undefined : Promise.reject(error)));
+    const proof = await provePaid(this.client, fare, this.#terms.patienceMs);
     if (!proof) return "unknown";
     return this.store.inTurn(async () => {
       if (!(await this.#state.keeps(fare))) return "unknown";

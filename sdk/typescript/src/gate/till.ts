@@ -3,14 +3,16 @@
 import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Hex } from "../borsh.js";
 import type { Client } from "../client.js";
+import { Unknown } from "../errors.js";
 import { PROBE, serial } from "../office/serial.js";
 import type { Receipt } from "../receipt.js";
+import type { Transaction } from "../transaction.js";
 import { isPastGrace, type SignedTransfer } from "../transfer.js";
 import { type Signer, Wallet } from "../wallet.js";
 import type { GateState, GateStore } from "./state.js";
 import type { FullTerms } from "./terms.js";
 
-/** After a return that was not paid, as from an empty till. */
+/** After a return that was declined. */
 const PAUSE_MS = 60_000;
 /** M10: how the nonce begins of a transfer that is paid once, however often it is signed. */
 const ONCE = bytesToHex(utf8ToBytes("once:"));
@@ -18,6 +20,12 @@ const ONCE = bytesToHex(utf8ToBytes("once:"));
 /** Of a declined transfer: only one that was paid before shows no balance. */
 const isRepeat = ({ settlement }: Receipt): boolean => settlement.balance === null && !settlement.seal;
 const inTurn = <T>(all: T[], round: number): T | undefined => all[round % all.length];
+
+/** M9. Undefined says nothing of whether it was paid. */
+export const provePaid = (client: Client, signed: Transaction, patienceMs: number): Promise<Uint8Array | undefined> =>
+  client
+    .attestedPayment(signed, { patienceMs })
+    .catch((error) => (error instanceof Unknown ? undefined : Promise.reject(error)));
 
 export class Till {
   #pausedUntil = 0;
@@ -68,13 +76,17 @@ export class Till {
     const answer = await this.client.pay(back, { patienceMs });
     if (answer.outcome === "unknown" || answer.outcome === "invalid") {
       warn(`returning/${fare}: ${answer.detail}`);
-      const maySignAnew = back.transfer.nonce.startsWith(ONCE) && isPastGrace(back.transfer, this.terms.now());
-      return maySignAnew ? this.store.inTurn(() => this.state.endReturn(fare, false)) : undefined;
+      if (!isPastGrace(back.transfer, this.terms.now())) return;
+      const isPaid = (await provePaid(this.client, back, patienceMs)) !== undefined;
+      // M10: the same till can sign it anew, paid or not.
+      const maySignAnew = back.transfer.nonce.startsWith(ONCE) && back.transfer.payer === this.terms.till?.address;
+      return isPaid || maySignAnew ? this.store.inTurn(() => this.state.endReturn(fare, isPaid)) : undefined;
     }
     const isPaid = answer.outcome === "paid" || (answer.outcome === "declined" && isRepeat(answer.receipt));
     if (!isPaid) {
       warn(`the till has not given back the fare ${fare}: ${answer.outcome}`);
-      this.#pausedUntil = performance.now() + PAUSE_MS;
+      // One that only came too late is made anew at once.
+      if (answer.outcome === "declined") this.#pausedUntil = performance.now() + PAUSE_MS;
     }
     await this.store.inTurn(async () => {
       if ("receipt" in answer) {
