@@ -159,9 +159,12 @@ def one_outcome(facts):
 
 def validity(facts):
     first_sent = facts.first_sent()
-    for row, _, valid in facts.sent:
+    for row, transfer, valid in facts.sent:
         status = row.get("status")
-        if status is not None and status not in ((200, 402, 410, 504) if valid else (422,)):
+        if status is not None and transfer.network != facts.verifier.network:
+            if (status, row["answer"].get("code")) != (504, "other-network"):
+                yield f"line {row['line']}: a transfer of another network got status {status}, or another code"
+        elif status is not None and status not in ((200, 402, 410, 504) if valid else (422,)):
             yield f"line {row['line']}: a transfer that is {'valid' if valid else 'invalid'} got status {status}"
         if status in (422, 504) and row["answer"].get("outcome") != ("invalid" if status == 422 else "unknown"):
             yield f"line {row['line']}: status {status} comes with another outcome"

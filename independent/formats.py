@@ -68,6 +68,7 @@ Receipt = namedtuple("Receipt", "transfer settlement proof certified ancestor")
 Roots = namedtuple("Roots", "machine counts directory raw")
 AccountProof = namedtuple("AccountProof", "account page within_bucket generation owners above_bucket digests own")
 AttestedBalance = namedtuple("AttestedBalance", "height hash account balance generation owners claim signatures own")
+Absence = namedtuple("Absence", "network account id expiry claim signatures")
 Reading = namedtuple("Reading", "at roots counts account")
 Succession = namedtuple("Succession", "end next")
 Charter = namedtuple("Charter", "number committee start author raw")
@@ -234,6 +235,10 @@ class Decoder:
         (own,), fixed = self.marked(self.authorization), (*fixed, self.number(4))
         owners, claim = self.list(lambda: self.number(2)), self.since(start)
         return AttestedBalance(*fixed, owners, claim, self.list(lambda: (self.number(1, 7), self.take(64))), own)
+
+    def absence(self):
+        start, fixed = self.at, self.fields("16s32s32sQ")
+        return Absence(*fixed, self.since(start), self.list(lambda: (self.number(1, 7), self.take(64))))
 
     def succession(self):
         return Succession(self.final_header(), self.committee())

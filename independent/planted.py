@@ -157,6 +157,12 @@ def a_good_transfer_called_invalid(facts):
 
 
 @caught_by("validity")
+def a_transfer_of_another_network_called_invalid(facts):
+    sent = first(facts.sent, lambda sent: sent.transfer.network != facts.verifier.network)
+    facts.sent.append(sent._replace(row=sent.row | {"status": 422, "answer": {"outcome": "invalid"}}))
+
+
+@caught_by("validity")
 def a_forgery_paid(facts):
     paid = a_receipt(facts).proof.transfer
     facts.sent = [sent._replace(valid=False) if sent.transfer == paid else sent for sent in facts.sent]

@@ -263,6 +263,20 @@ class Verifier:
         for seat, signature in attested.signatures:
             require(signature_is_good(committee.keys[seat], message, signature), "BadSignature")
 
+    def absence(self, absence):
+        """After the fact, so it takes the keys of any committee that a ledger shard has had."""
+        seats = [seat for seat, _ in absence.signatures]
+        require(absence.network == self.network, "WrongNetwork")
+        require(seats == sorted(set(seats)), "RepeatedSigner")
+        require(len(seats) >= 5, "NoQuorum")
+
+        def is_by(committee):
+            message = digest(48, committee.network + struct.pack("<H", committee.shard) + absence.claim)
+            return all(signature_is_good(committee.keys[seat], message, it) for seat, it in absence.signatures)
+
+        committees = [it for shard, lineage in self.lineages.items() if shard != GOV for it in lineage]
+        require(any(map(is_by, {(it.shard, it.keys): it for it in committees}.values())), "BadSignature")
+
     def directory(self, directory, reading):
         self.reading(reading)
         charters = root_of([digest(16, charter.raw) for charter in directory.charters])

@@ -89,13 +89,15 @@ class Holder(Client):
             "signatures": len(certificate.signatures),
         } | ({"time": anchored(whole).time} if is_its_own_block else {})
 
-    def sign_operation(self, account: str, signer: Account, action: Action, lasts: float = 110) -> dict:
-        expiry = in_seconds(lasts)
-        fixed = struct.pack("<16s32s32s16sQ", self.network.id, KEYS[account].key, signer.key, os.urandom(16), expiry)
+    def sign_operation(
+        self, account: str, signer: Account, action: Action, lasts: float = 110, nonce: bytes | None = None
+    ) -> dict:
+        expiry, nonce = in_seconds(lasts), nonce or os.urandom(16)
+        fixed = struct.pack("<16s32s32s16sQ", self.network.id, KEYS[account].key, signer.key, nonce, expiry)
         id = digest(43, fixed + action[0])
         signed = {"id": id.hex(), "payer": account, "signer": signer.key.hex(), "expiry": expiry, **action[1]}
         signed["bytes"] = base64.b64encode(fixed + action[0] + signer.sign(id)).decode()
-        self.network.note("signed", **signed)
+        self.network.note("signed", **signed, nonce=nonce.hex())
         return signed
 
     def send(self, fare: dict, wait_ms: int = 2000) -> dict:

@@ -8,7 +8,8 @@ import random
 import re
 import time
 
-from replay import legs_of, replay
+from once import check_orders
+from replay import STATUS, legs_of, replay
 from riders import Client
 from telling import Unfit, wait_for
 from wire import ACCOUNTS, FINAL, OPENING
@@ -34,10 +35,7 @@ def violations(rows):
                 found["P7 two outcomes"].append(row)
             if entries.setdefault(tuple(row["settled"][1:4]), row["id"]) != row["id"]:
                 found["P3 two transfers at one position"].append(row)
-            if (
-                row["what"] == "pay"
-                and row["status"] != FINAL[("paid", "declined", "expired").index(row["settled"][0])]
-            ):
+            if row["what"] == "pay" and row["status"] != STATUS.get(row["settled"][0], 402):
                 found["P19 the status is not the outcome"].append(row)
     for row in of["pay"]:
         if row["status"] not in (*FINAL, 504, None):
@@ -89,6 +87,9 @@ def violations(rows):
             found["P61, P62 not found, but final"].append(row)
         if row["status"] == 409:
             found["P65 a gap in an archive that has a key"].append(row)
+    for row in of["absence"]:
+        if row["status"] == 200 and (row["id"] in settled or row["id"] in moved):
+            found["M9 an absence of a transfer that ran"].append(row)
 
     # Each client's answers, in its own order. `least` is how far into an account's feed it has seen.
     least, positions = collections.defaultdict(int), {name: [item[0][:2] for item in it] for name, it in feeds.items()}
@@ -113,7 +114,7 @@ def violations(rows):
             if [item[0] for item in row["items"][:1]] < newest:
                 found["P59 history leaves out what its client has seen"].append(row)
 
-    found.update(replay(rows))
+    found.update(replay(rows) | check_orders(rows))
     found["P99 a receipt or a reading does not verify"] = of["unverified"]
     for row in of["closing"]:
         if None in row["balances"].values():

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from judge import violations
+from once import series_of
 from replay import legs_of
 from telling import Unfit
 
@@ -64,6 +65,34 @@ def plants(rows: list[dict]) -> Iterator[tuple[str, str, list[dict]]]:
     yield "done, with 402", "P99 the status", changed(made, status=402)
     archived = first(lambda it: it["what"] == "archived-authorization")
     yield "an archived total is wrong", "P106", changed(archived, total=archived["total"] + 1)
+
+    again = first(lambda it: ended(it, "repeated"))
+    yield "a random nonce is denied as repeated", RULES, changed(again, nonce="00" * 16)
+    yield "a repeat gets another denial", RULES, answered(again, "lapsed", None)
+    numbered = [it for it in signed.values() if ended(it, "done") and series_of(it)[0]]
+    later = first(lambda it: ended(it, "done") and any(is_before(other, it) for other in numbered))
+    yield "a number is used twice", RULES, changed(later, nonce=b"next:".ljust(16, b"\0").hex())
+    fares = {row["id"]: row for row in rows if row["what"] == "signed" and "action" not in row}
+
+    def paid(row: dict) -> dict:
+        return fares[row["id"]] if row["what"] == "pay" and row["status"] == 200 else {}
+
+    order = paid(first(lambda it: paid(it) and series_of(paid(it))[0] and paid(it)["payer"][0] == "m"))
+    other = paid(first(lambda it: paid(it).get("payer") == order["payer"] and it["id"] != order["id"]))
+    yield "an order is paid twice", "M10 an order is paid twice", changed(other, **order | {"id": other["id"]})
+    refused = first(lambda it: it["what"] == "pay" and it.get("settled", [None])[0] == "repeated")
+    yield "another order is refused", "M10 an order is said", changed(fares[refused["id"]], reference="another")
+    declined = {"settled": ["declined", *refused["settled"][1:4], 0], "generation": 2**30}
+    yield "a paid order shows as declined", "M10 an order that is paid", changed(refused, **declined)
+    yield "a plain fare is refused as a repeat", RULES, changed(fares[refused["id"]], nonce="00" * 16)
+    absence = first(lambda it: it["what"] == "absence")
+    yield "a paid fare is absent", "M9", changed(absence, id=order["id"], status=200)
+
+
+def is_before(one: dict, other: dict) -> bool:
+    """In the same series."""
+    (series, number), (others, higher) = series_of(one), series_of(other)
+    return (one["payer"], series) == (other["payer"], others) and number < higher
 
 
 def require_that_plants_are_noticed(rows: list[dict]) -> int:

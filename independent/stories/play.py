@@ -35,6 +35,7 @@ import of_privacy  # noqa: F401
 import of_reads  # noqa: F401
 import of_records  # noqa: F401
 import of_recovery  # noqa: F401
+import of_repeats  # noqa: F401
 import of_restores  # noqa: F401
 import of_riders  # noqa: F401
 import of_seats  # noqa: F401

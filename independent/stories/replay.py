@@ -3,6 +3,7 @@
 import bisect
 import collections
 
+from once import PROBE, series_of
 from wire import KEYS, OPENING
 
 DEPOSIT, LONGEST_HOLD_US = 5, 48 * 3600 * 10**6
@@ -83,7 +84,8 @@ def allowed(records: Records, signed: dict, time: int, balance: int) -> dict[str
     """The right outcomes, each with the records after it. Only the close of a hold can have two."""
     available = balance - locked(records)
     if "action" not in signed:
-        return {"paid" if signed["amount"] <= available else "declined": records, "expired": records}
+        outcomes = ["paid" if signed["amount"] <= available else "declined", "expired"]
+        return dict.fromkeys(outcomes + ["repeated"] * bool(series_of(signed)[0]), records)  # see `check_orders`
     is_owner = signed["signer"] == KEYS[signed["payer"]].key.hex()
     if time > signed["expiry"]:
         return {"expired": records}
@@ -98,7 +100,8 @@ class Books:
     """One account. Its balances come from its feed, and its records from our own rules alone."""
 
     def __init__(self, name: str, feed: list[list], found: Findings) -> None:
-        self.name, self.found = name, found
+        self.name, self.found, self.has_forgotten = name, found, False
+        self.numbers: dict[tuple, int] = {}  # the highest that has succeeded in each series
         self.blocks = [tuple(item[0][:2]) for item in feed]
         self.balances = [OPENING[name[0]], *(item[3] for item in feed)]
         self.first_debit = {item[4]: at for at, item in reversed(list(enumerate(feed))) if item[1] == "debit"}
@@ -115,10 +118,26 @@ class Books:
             return [self.balances[self.first_debit[id]]]
         return self.balances[bisect.bisect_left(self.blocks, block) : bisect.bisect_right(self.blocks, block) + 1]
 
+    def allowed(self, signed: dict, time: int, balance: int) -> dict[str, Records]:
+        """M10 comes before every other reason."""
+        records, (series, number) = self.states[-1], series_of(signed)
+        otherwise = allowed(records, signed, time, balance)
+        if not series or "action" not in signed or "expired" in otherwise:
+            return otherwise
+        if number == PROBE:
+            return {"repeated": records}
+        is_stranger = {"not-authorized", "not-permitted", "wrong-payees"} & set(otherwise)
+        if is_stranger and series[0] not in ("expected", "debit"):
+            return otherwise
+        if number <= self.numbers.get(series, -1):
+            return {"repeated": records}
+        since_1970 = signed["nonce"].startswith(b"next:\0\0\0".hex())
+        return {"forgotten": records} if self.has_forgotten and since_1970 else otherwise
+
     def execute(self, signed: dict, row: dict) -> None:
         outcome, _, height, _, shown = row["settled"]
         block, records = (row["generation"], height), self.states[-1]
-        cases = {it: allowed(records, signed, row.get("time", 0), it) for it in self.balances_before(row["id"], block)}
+        cases = {it: self.allowed(signed, row.get("time", 0), it) for it in self.balances_before(row["id"], block)}
         if not (fitting := [balance for balance, outcomes in cases.items() if outcome in outcomes]):
             due = sorted({it for outcomes in cases.values() for it in outcomes})
             self.found["P100 to P103 an outcome is against the rules"].append([outcome, due, signed, row, records])
@@ -129,6 +148,8 @@ class Books:
             if shown not in ([balance - spent for balance in fitting] if may_show else [None]):
                 self.found["P105 a receipt shows the wrong balance"].append([fitting, signed, row])
             self.totals[signed["under"]] += sum(amount for _, amount in legs_of(signed)) * (outcome == "paid")
+            if outcome in ("paid", "done"):
+                self.numbers.update([series_of(signed)])
             self.changed_in.append(block)
             self.states.append(cases[fitting[0]][outcome])
 
@@ -152,6 +173,8 @@ def replay(rows: list[dict]) -> Findings:
     found: Findings = collections.defaultdict(list)
     sent = {row["id"]: row for row in rows if row["what"] == "signed"}
     books = {row["account"]: Books(row["account"], row["items"], found) for row in rows if row["what"] == "whole-feed"}
+    for payer in {sent[row["id"]]["payer"] for row in rows if row["what"] == "crowded-out"} & set(books):
+        books[payer].has_forgotten = True
     receipts = {row["id"]: row for row in rows if "settled" in row and row["id"] in sent}
     receipts |= {row["id"]: row for row in rows if "settled" in row and "time" in row}
     for row in sorted(receipts.values(), key=lambda row: (row["generation"], *row["settled"][2:4])):

@@ -60,17 +60,17 @@ class Client:
     def take_apart(self, receipt):
         return Bytes(receipt["bytes"]).receipt(self.network.sent)
 
-    def sign(self, payer, payee, amount, lasts=30, reference=""):
-        expiry, text = int((time.time() + lasts) * 1e6), reference.encode()
+    def sign(self, payer, payee, amount, lasts=30, reference="", nonce=None):
+        expiry, text, nonce = int((time.time() + lasts) * 1e6), reference.encode(), nonce or os.urandom(16)
         fixed = struct.pack(
-            "<16s32s32sQ16sI", self.network.id, KEYS[payer].key, KEYS[payee].key, amount, os.urandom(16), len(text)
+            "<16s32s32sQ16sI", self.network.id, KEYS[payer].key, KEYS[payee].key, amount, nonce, len(text)
         )
         transfer = fixed + text + struct.pack("<Q", expiry)
         id = digest(32, transfer)
         signed = base64.b64encode(transfer + KEYS[payer].sign(id)).decode()
         fare = {"id": id.hex(), "payer": payer, "payee": payee, "amount": amount, "expiry": expiry, "bytes": signed}
         self.network.sent[fare["id"]] = fare
-        self.network.note("signed", **fare)
+        self.network.note("signed", **fare, nonce=nonce.hex(), reference=reference)
         return fare
 
     def send(self, fare, wait_ms=2000):
@@ -92,8 +92,7 @@ class Client:
     def look_up(self, id, for_good=False, wait_ms=500):
         path = f"/v1/transfers/{id}?wait_ms={wait_ms}"
         if for_good:
-            expiry = datetime.datetime(1970, 1, 1) + datetime.timedelta(microseconds=self.network.sent[id]["expiry"])
-            path += expiry.strftime("&expiry=%Y-%m-%dT%H:%M:%S.%fZ")
+            path += "&expiry=" + timestamp(self.network.sent[id]["expiry"])
         return self.ask("lookup", path, id=id, for_good=for_good)
 
     def list(self, what, account, query):
@@ -151,6 +150,12 @@ class Client:
                 path = f"/v1/accounts/{KEYS[account].address}/statements/{day}?zone={zone}&wait_ms=0"
                 self.ask("statement", path, account=account, day=number)
                 time.sleep(0.5)
+
+
+def timestamp(microseconds: int) -> str:
+    return (datetime.datetime(1970, 1, 1) + datetime.timedelta(microseconds=microseconds)).strftime(
+        "%Y-%m-%dT%H:%M:%S.%fZ"
+    )
 
 
 def lean(line):

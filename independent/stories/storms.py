@@ -12,6 +12,7 @@ from harness import Validator, kill_at_once
 from holders import Holders
 from judge import close, verdict
 from plants import require_that_plants_are_noticed
+from repeaters import start_repeaters
 from riders import Client
 from telling import Unfit, story, wait_for
 from wire import ACCOUNTS, KEYS, WALLETS
@@ -201,6 +202,7 @@ def play_storm(network, steered, pace=1, reboots=False, liars=False, kind=Storm)
     for _ in range(3):
         network.spawn(Client(network, None).inquire)
     holders = Holders(network)
+    start_repeaters(network, holders)
     network.spawn(storm.watch)
     network.spawn(storm.operate, seed)
     for n in range(3):

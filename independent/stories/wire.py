@@ -106,6 +106,13 @@ class Bytes:
         self.take("104x")
         self.skip_list(1)
         id, *position, outcome = self.take("8x32s8xHQIB")
+        if outcome == 7:  # declined with no balance, since its order was paid before
+            (generation,) = self.take("2xI16x")
+            self.skip_list(32)
+            shown = {"of": id.hex(), "settled": ["repeated", *position, None], "generation": generation}
+            return shown | self.final_header()
+        if outcome > 5:
+            raise ValueError(f"a transfer has the outcome {outcome}")
         is_sealed, outcome = divmod(outcome, 3)
         if outcome == 0 and self.take("2xB")[0]:
             self.take("8x")

@@ -14,6 +14,19 @@ An independent tester played the run of abb4ee88 again, on 4eb78bfe. Seeds 14102
 On `298d8892`, before these mends, all 83 stories were played with seed 20101: 80 passed, two failed as expected, and `rides-in-doubt` failed. It passed once mended.
 `run.py` has not been played since `4eb78bfe`. On `bbca3211` its verifier refused the vectors of the two new denials, which is mended.
 
+## Rules 6
+
+A review that wrote none of Ridgeline brought the check up to rules 6, on `58c35c7f`. It had read some of the code, for the fuzz targets.
+
+**One alarm was the check's.** Seed 15102 of `run.py` failed `validity` 348 times: a transfer of another network now gets 504, as the changelog says. The check now demands exactly that status
+and the code `other-network`, and a new plant shows that it would notice a 422. M4's table still called it `invalid`, and was put right.
+
+**The storms now judge M9 and M10,** with eight more plants. Three stories are new: `full-bucket`, `absences` and `top-ups-of-cards`. No story makes a lien (D9).
+
+**The documents were not quite enough.** In the first storm, 12 of 4,854 operations were denied for another reason than the replay expected. payments.md spoke of "a signer without the right",
+which we took to mean `not-authorized`. Two more guesses were wrong, and we then read the code: it means `not-permitted` and `wrong-payees` too, and an order's own signer always learns that it was paid.
+The page now says so. The replay still allows just one reason for each.
+
 ## On abb4ee88: not finished, and not passed
 
 An independent review began to repeat the check on a release build of `abb4ee88`, on 2027-01-09. It ran up to 13 networks at once on 8 cores of a busy machine, which was too many:
