@@ -7,7 +7,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 seconds=$1 jobs=$2
 shift 2
-[ $# -gt 0 ] || set -- liars government signatures snapshot session proofs text wire log opening
+[ $# -gt 0 ] || set -- liars government signatures snapshot session proofs text wire log opening table
 
 cargo +nightly --version >/dev/null 2>&1 || rustup toolchain install nightly --profile minimal
 cargo fuzz --version >/dev/null 2>&1 || cargo install cargo-fuzz --locked

@@ -29,13 +29,16 @@ pub fn wire(input: &[u8]) {
         [7, bytes @ ..] => canonical::<Parcel>(bytes),
         [8, bytes @ ..] => canonical::<Entry>(bytes),
         [9, bytes @ ..] => canonical::<StreamEntry>(bytes),
+        [10, bytes @ ..] => canonical::<fleet::Claims>(bytes),
         _ => {}
     }
 }
 
 pub fn wire_seeds() -> Vec<Vec<u8>> {
     let records = SAMPLES.records.iter().map(|record| [&[3], &record[..]].concat()).collect();
-    let genesis = [tagged(4, [&**genesis()]), tagged(5, [&Governance::from_genesis(genesis())])].concat();
+    let roles = vec![(fixtures::access_key().public(), protocol::Roles::READ)];
+    let recovered = Genesis { roles, continues: vec![protocol::NetworkId([1; 16])], ..(**genesis()).clone() };
+    let genesis = [tagged(4, [&**genesis(), &recovered]), tagged(5, [&Governance::from_genesis(genesis())])].concat();
     let mut closed = ClosedExpiries::default();
     for expiry in [fixtures::START, fixtures::START + 2 * GRACE] {
         closed.close(expiry..=expiry, fixtures::START);

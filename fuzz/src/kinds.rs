@@ -147,12 +147,29 @@ fn authorized() -> (Address, Vec<Authorization>) {
 }
 
 /// The outcomes that only operations have, and records on their way to another shard.
-fn parcels() -> [Parcel; 3] {
+fn parcels() -> [Parcel; 5] {
     let settled = Settlement { balance: PayerBalance::Withheld, ..SAMPLES.receipts[0].settlement };
     let outcomes =
         [settled.outcome, Outcome::Declined, Outcome::Expired, Outcome::Done, Outcome::Denied(Denial::Lapsed)];
     let memory = Parcel::Memory(outcomes.map(|outcome| Settlement { outcome, ..settled }).to_vec());
-    [Parcel::Accounts(Vec::new()), Parcel::Authorizations(vec![authorized()]), memory]
+    let title = Parcel::Title { closed: Default::default(), steady_time: fixtures::START, buckets: Vec::new() };
+    let fingerprints = Parcel::Fingerprints(vec![fingerprints()]);
+    [Parcel::Accounts(Vec::new()), Parcel::Authorizations(vec![authorized()]), memory, fingerprints, title]
+}
+
+fn fingerprints() -> (Bucket, Fingerprints) {
+    let hour = Hour::of(fixtures::START);
+    let kept = SAMPLES.fares.iter().filter_map(|fare| Some((hour, fare.transfer.fingerprint()?))).collect();
+    (Bucket::new(1), Fingerprints { whole_since: hour, kept })
+}
+
+/// An export's `claims.bin`.
+fn claims() -> fleet::Claims {
+    let (bearer, tip) = (Some(fixtures::address(0)), SAMPLES.chain.tip().id());
+    let debt = fleet::Debt { payee: bearer, ..fleet::Debt::new(fleet::DebtKind::CreditSpent, Amount(9)) };
+    let history = fleet::KeptHistory { blocks: [(tip.height, tip.hash)].into(), ..Default::default() };
+    let carried = fleet::Carried { fingerprints: [fingerprints()].into(), ..Default::default() };
+    fleet::Claims { bearer, debts: vec![debt], histories: vec![history], carried }
 }
 
 fn reading_with_records() -> Box<Reading> {
@@ -300,6 +317,7 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         tagged(3, &records()),
         tagged(8, &entries()),
         tagged(9, &stream_entries()),
+        tagged(10, [&claims()]),
     ]
     .concat()
 }
@@ -320,7 +338,7 @@ fn every_kind_has_a_seed() {
         check::<Reply>(2, &[&[]], &seeds),
         check::<Stored>(3, &[&[]], &seeds),
         check::<Entry>(8, &[&[]], &seeds),
-        check::<StreamEntry>(9, &[&[], &[2], &[3], &[4]], &seeds),
+        check::<StreamEntry>(9, &[&[], &[1], &[2], &[3], &[4]], &seeds),
     ];
     assert_eq!(lacking.concat(), Vec::<Vec<u8>>::new(), "no seed of `wire` begins with these bytes");
 }

@@ -11,6 +11,7 @@ mod proofs;
 mod samples;
 mod shard;
 mod signatures;
+mod tables;
 
 pub struct Target {
     pub name: &'static str,
@@ -18,9 +19,10 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 10] = [
+pub const TARGETS: [Target; 11] = [
     Target { name: "wire", run: decoders::wire, seeds: decoders::wire_seeds },
     Target { name: "text", run: decoders::text, seeds: decoders::text_seeds },
+    Target { name: "table", run: tables::table, seeds: tables::table_seeds },
     Target { name: "opening", run: decoders::opening, seeds: decoders::opening_seeds },
     Target { name: "log", run: disks::log, seeds: dice::random_seeds },
     Target { name: "snapshot", run: disks::snapshot, seeds: disks::snapshot_seeds },

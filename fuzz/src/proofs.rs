@@ -2,15 +2,15 @@
 //! the code behind the signatures; there it only must not panic.
 
 use crate::samples::{SAMPLES, tagged};
-use crate::shard::{NEIGHBOUR, Remembering, SHARD, genesis, key};
+use crate::shard::{NEIGHBOUR, Remembering, SHARD, genesis, key, secret};
 use client::{Checkpoint, Done, Operation, Options, Output, ReadToken, Session, Subject};
 use protocol::merkle::{Frontier, Log, Proof};
 use protocol::wire::Reply;
 use protocol::{
-    AlreadyChecked, Bulletin, Committees, Epoch, Hash, Moment, Now, Reading, Receipt, SEATS, ShardId, Slice,
-    SuccessionPage, Verifier, codec, fixtures,
+    AbsenceClaim, AlreadyChecked, AttestedAbsence, Bulletin, Committees, Epoch, Hash, Moment, Now, QUORUM, Reading,
+    Receipt, SEATS, Seat, ShardId, Slice, SuccessionPage, TransferId, Verifier, codec, fixtures,
 };
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 const LEAVES: u8 = 21;
@@ -88,9 +88,26 @@ pub fn proofs(input: &[u8]) {
             }
             assert!(!slice.checks(SHARD, &sender).is_ok_and(holds), "a preview is taken for a slice");
         }
+        8 if let Ok(absence) = codec::decode::<AttestedAbsence>(bytes) => {
+            assert_eq!(codec::encode(&absence), bytes);
+            if let Ok(absence) = absence.clone().verify(&genesis().directory, &Remembering) {
+                assert_eq!(*absence, *TRUE_ABSENCE);
+            }
+            let _ = absence.verify(&genesis().directory, &AlreadyChecked);
+        }
         _ => {}
     }
 }
+
+/// M9: with no signature to spare.
+static TRUE_ABSENCE: LazyLock<AttestedAbsence> = LazyLock::new(|| {
+    let claim = AbsenceClaim { id: TransferId([1; 32]), ..AbsenceClaim::of(&SAMPLES.fares[0].clone().into()) };
+    let digest = claim.digest(&fixtures::committee(SHARD).scope);
+    let signatures = (0..QUORUM).map(|seat| (Seat::new(seat), secret(seat).sign(&digest))).collect();
+    let absence = AttestedAbsence { claim, signatures };
+    assert!(absence.clone().verify(&genesis().directory, &Remembering).is_ok());
+    absence
+});
 
 pub fn true_checkpoint() -> Checkpoint {
     let directory = Some((genesis().directory.clone(), SAMPLES.chain.read(None).unwrap()));
@@ -114,6 +131,7 @@ pub fn proof_seeds() -> Vec<Vec<u8>> {
         tagged(5, [&SAMPLES.page]),
         tagged(6, [&true_checkpoint()]),
         tagged(7, [&SAMPLES.preview]),
+        tagged(8, [&*TRUE_ABSENCE]),
     ]
     .concat()
 }
