@@ -30,7 +30,7 @@ def before_call(context, case, kwargs):
             case.path_parameters[name] = random.choice(values)
     if "zone" in (case.query or {}):
         case.query["zone"] = "UTC"
-    if case.body and case.method == "POST":
+    if case.body and case.method == "POST" and case.operation.path in REAL:
         transfer = bytearray.fromhex(random.choice(REAL[case.operation.path]))
         if random.random() < 0.5:
             transfer[random.randrange(len(transfer))] ^= 1 << random.randrange(8)
