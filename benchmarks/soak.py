@@ -3,7 +3,7 @@
 
     cargo build --release
     benchmarks/soak.py --out DIR [--minutes 30] [--seed 1] [--shards 48] [--default-policy] [--reboots]
-        [options of `ridgeline-lab run`]
+        [--wallets 1000000] [--rate 1500] [other options of `ridgeline-lab run`]
 
 Every 30 s it notes each validator's memory, disk and file descriptors in DIR/samples.csv. The figures are in
 journal/measurements/soak.md.
@@ -38,7 +38,7 @@ BY_SEAT = {"empty-disk", "old-disk", "corrupt-disk", "replace", *LIES}
 REST_MS, BOUT_MS = (45_000, 135_000), (2_000, 12_000)
 SAMPLE_SECONDS = 30
 SETTINGS = [
-    "--wallets=1000000", "--rate=1500", "--set=shortest_block_interval_ms=100", "--set=snapshot_every_bytes=4000000",
+    "--set=shortest_block_interval_ms=100", "--set=snapshot_every_bytes=4000000",
     "--set=store.retain_bytes=6000000", "--set=store.segment_bytes=1048576",
 ]
 # The policy stays on, but must not spend the standbys on those who will be back, nor mind a busy machine.
@@ -165,6 +165,8 @@ def main():
     parser.add_argument("--minutes", type=int, default=30)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--shards", type=int, default=48)
+    parser.add_argument("--wallets", type=int, default=1_000_000)
+    parser.add_argument("--rate", type=int, default=1500, help="fares a second")
     parser.add_argument("--default-policy", action="store_true", help="leave governance's policy as it is by default")
     parser.add_argument("--reboots", action="store_true", help="every restart erases the bookmark, and shards lose power")
     parser.add_argument("--lab", default="target/release/ridgeline-lab")
@@ -179,7 +181,8 @@ def main():
     policy = [] if options.default_policy else MILD_POLICY
     lab = subprocess.Popen([
         options.lab, "run", f"--out={out / 'run'}", f"--faults={out / 'faults.csv'}", f"--shards={options.shards}",
-        f"--seconds={seconds}", f"--seed={options.seed}", f"--standbys={standbys}", *SETTINGS, *policy, *rest,
+        f"--seconds={seconds}", f"--seed={options.seed}", f"--standbys={standbys}",
+        f"--wallets={options.wallets}", f"--rate={options.rate}", *SETTINGS, *policy, *rest,
     ])
     began = time.monotonic()
     with open(out / "samples.csv", "w", newline="", buffering=1) as file:
