@@ -62,20 +62,24 @@ impl Commas {
 
 fn may_be_one_number(high: &str, low: &str) -> bool {
     let is_currency = |unit: &str| unit.len() == 3 && unit.bytes().all(|it| it.is_ascii_uppercase());
-    let low = low.rsplit_once(' ').filter(|(_, unit)| is_currency(unit)).map_or(low, |(number, _)| number);
-    let low = low.trim_end_matches([' ', '€', '$', '£']);
-    // After two digits, such a word may be a month.
-    let is_short_word = |unit: &str| unit.chars().count() <= 3 && unit.chars().all(char::is_alphabetic);
-    let low = low.split_at_checked(3).filter(|(_, unit)| is_short_word(unit.trim())).map_or(low, |it| it.0);
-    let (group, fraction) = low.split_once('.').unwrap_or((low, "0"));
+    let (number, unit) = split_unit(low);
+    let (group, fraction) = number.split_once('.').unwrap_or((number, "0"));
     let is_thousands = group.len() == 3 && high.len() <= 3;
-    (is_thousands || low.len() == 2) && is_digits(group) && is_digits(fraction) && whole_number(high).is_ok()
+    // After two digits, another word may be a month.
+    let is_cents = number.len() == 2 && (is_currency(unit) || !unit.contains(char::is_alphabetic));
+    (is_thousands || is_cents) && is_digits(group) && is_digits(fraction) && whole_number(high).is_ok()
 }
 
 /// It may as well be an amount and a reference such as `12 March`.
 fn may_be_one_amount(high: &str, low: &str) -> bool {
-    let number = low.trim_end_matches(|it: char| !it.is_ascii_digit());
+    let (number, _) = split_unit(low);
     may_be_one_number(high, number) || number.len() == 1 && whole_number(high).is_ok()
+}
+
+/// Up to the last digit, and whatever follows it.
+fn split_unit(cell: &str) -> (&str, &str) {
+    let number = cell.trim_end_matches(|it: char| !it.is_ascii_digit());
+    (number, cell[number.len()..].trim())
 }
 
 fn is_digits(text: &str) -> bool {

@@ -133,7 +133,7 @@ fn a_row_that_lacks_only_its_payee_is_no_title() {
 
 #[test]
 fn an_amount_with_any_unit_or_fraction_is_doubted_if_its_row_is_longer_than_another() {
-    for amount in ["1,200 kronor", "12,5", "12,50 zł"] {
+    for amount in ["12,5", "12,50 zł"] {
         let read = |other: &str| rows(format!("address,balance,name\ntoll1a,{amount}\n{other}\n").as_bytes());
         assert!(read("toll1b,500").iter().any(|it| it.starts_with(&format!("2: `{amount}` may be one"))), "{amount}");
         assert_eq!(read("toll1b,500,Kiosk").len(), 2, "{amount}");
@@ -141,9 +141,10 @@ fn an_amount_with_any_unit_or_fraction_is_doubted_if_its_row_is_longer_than_anot
 }
 
 #[test]
-fn thousands_with_a_short_unit_are_refused_even_in_a_files_only_row() {
-    let others = ["", "toll1b,500", "toll1b,500,Kiosk"];
-    for (amount, other) in others.into_iter().flat_map(|it| [("1,200 kr", it), ("1,200EUR", it)]) {
+fn thousands_with_any_unit_are_refused_even_in_a_files_only_row() {
+    let others = ["", "toll1b,500", "toll1b,500,Kiosk", "toll1b,3,400 kr."];
+    let amounts = ["1,200 kr", "1,200EUR", "1,200 kronor", "1,200 kr.", "1,200.50 kr", "1,200:-", "1,200¥", "12,50¥"];
+    for (amount, other) in others.into_iter().flat_map(|other| amounts.map(|it| (it, other))) {
         let read = rows(format!("address,balance,name\ntoll1a,{amount}\n{other}\n").as_bytes());
         assert!(read.last().unwrap().starts_with(&format!("2: `{amount}` may be one")), "{read:?}");
     }

@@ -9,3 +9,6 @@
 **Cost.** A typed file with uneven rows and such a reference is refused by its line. So is any file with commas in which a reference such as `221b` follows an amount under 1,000. A file in which every row has an amount like `12,5` and no reference cannot be told from one with references.
 
 **Test.** `an_amount_with_any_unit_or_fraction_is_doubted_…`, and two cases of `no_row_is_dropped_in_silence`. Both failed before.
+
+**A third tester** (kiosks-4) got `1,200 kr.`, `1,200:-` and `1,200¥` paid as 1. Listing units was the mistake. Now whatever follows the last digit of three is a unit, so a reference such as `200 Main Street`
+beside an amount under 1,000 needs semicolons. The test is `thousands_with_any_unit_are_refused_…`.
