@@ -8,4 +8,4 @@
 
 **Cost.** One more step.
 
-**Test.** None in CI, which has no old build. `two_archives` shows that `keep-history` takes the key off the list.
+**Test.** `two_archives::the_runbook_for_going_back_to_format_4_leaves_no_waiver_listed` takes its commands from the runbook, and fails without that step. CI has no old build, so it checks the list that the old build reads.
