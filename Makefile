@@ -19,7 +19,7 @@ guided:
 console: node_modules/.package-lock.json
 	npm run --silent build --workspaces
 
-# The SDK alone. `npm pack --ignore-scripts=false` calls this, and `npm ci` must not inherit that flag.
+# The SDK alone. `npm pack` calls this.
 sdk: node_modules/.package-lock.json
 	npm run --silent build --workspace sdk/typescript
 

@@ -34,16 +34,7 @@ test("npm pack in a fresh clone gives a package that pays and verifies a fare", 
   const filter = (path: string) => !["dist", "node_modules"].includes(basename(path));
   for (const source of SOURCES) cpSync(join(ROOT, source), join(clone, source), { recursive: true, filter });
 
-  const [plain] = JSON.parse(await run(clone, "npm", "pack", "--dry-run", "--json", "--workspace", "sdk/typescript"));
-  assert.throws(
-    () => assert.ok(JSON.stringify(plain.files).includes("dist/src/index.js"), "a plain pack has no code"),
-    /has no code/,
-    "small-5 no longer shows: make this an ordinary assertion, and take it off docs/known-issues.md",
-  );
-
-  const pack = ["pack", "--ignore-scripts=false", "--workspace", "sdk/typescript"];
-  const packed = await run(clone, "npm", ...pack, "--silent", "--prefer-offline");
-  assert.equal(await run(clone, "npm", "config", "get", "ignore-scripts"), "true");
+  const packed = await run(clone, "npm", "pack", "--workspace", "sdk/typescript", "--silent", "--prefer-offline");
   mkdirSync(app);
   writeFileSync(join(app, "package.json"), "{}");
   writeFileSync(join(app, "fare.mjs"), PROGRAM);
@@ -57,4 +48,12 @@ test("npm pack in a fresh clone gives a package that pays and verifies a fare", 
   await network.up();
   const { url } = await network.gateway("--anonymous pay");
   assert.equal(await run(app, process.execPath, "fare.mjs", network.genesisJson, url), "paid 9750 Gate");
+});
+
+test("every dependency that has an install script is denied it", () => {
+  const read = (file: string) => JSON.parse(readFileSync(join(ROOT, file), "utf8"));
+  const { packages } = read("package-lock.json");
+  const scripted = Object.keys(packages).filter((path) => packages[path].hasInstallScript);
+  const denials = scripted.map((path) => [path.replace(/.*node_modules\//, ""), false]);
+  assert.deepEqual(read("package.json").allowScripts, Object.fromEntries(denials));
 });
