@@ -4,7 +4,10 @@
 
 **Cause.** A record keeps only its latest period, and starts afresh in any other.
 
-**Fix.** Open. None was built. A shard cannot tell the jump ahead from an outage ([clocks-x1](clocks-x1-expired-and-run-once.md)). The jump back could be refused, by never leaving the highest period. But a card that was used while clocks were a year ahead would then have one day's limit for that year.
+**Fix.** Open. A shard cannot tell the jump ahead from an outage ([clocks-x1](clocks-x1-expired-and-run-once.md)). The jump back could be refused, by never leaving the highest period. But a card that was used while clocks were a year ahead would then have one day's limit for that year.
+
+**That was tried,** as `>=` for `==` in `Authorization::remaining`. The card spends 200, and not 300, so the jump ahead still breaks its limit. And `clocks_that_are_ten_years_ahead_…` fails, as its card stays over its limit
+once the clocks are right, which breaks P143. So it was not kept. P143 itself allows one period's limit for each jump.
 
 **Cost.** None.
 
