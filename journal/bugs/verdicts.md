@@ -67,14 +67,14 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | [clocks-x1](clocks/clocks-x1-expired-and-run-once.md) | An expired fare runs once | **Open** under P18 and P44, though it takes three wrong clocks. Refusing all below the highest time was built for governance, and refused fresh commands. Review: holds, unless a person checks the clocks after every outage | [clocks.rs](../../crates/chain/tests/chain/clocks.rs) |
 | [clocks-x3](clocks/clocks-x3-movements-on-another-day.md) | A movement is on the wrong day | **Open** under P44, though it takes three wrong clocks. An earlier rule stopped fares. Review: holds, since two histories write one log | [misdated.rs](../../crates/archive/tests/archive/misdated.rs) |
 | [clocks-x2](clocks/clocks-x2-old-reports.md) | Governance replaces a validator that is back | **Fixed** for the seat, unless its standby had caught up already. **Open** for the late decision. Review: holds, since some report is the last | [challenges.rs](../../crates/client/tests/misled/challenges.rs) |
-| [K30](clocks/K30-a-jump-frees-a-limit.md) | A jump of the clocks frees a card's limit | **Open** under P44, though it takes three wrong clocks, and the rules of payments state it. No fix was built. Review: none exists for a jump ahead. One for a jump back costs availability | [authorizations.rs](../../crates/chain/tests/chain/authorizations.rs) |
+| [K30](clocks/K30-a-jump-frees-a-limit.md) | A jump of the clocks frees a card's limit | **Open** under P44, though it takes three wrong clocks, and the rules of payments state it. Review: no fix exists for a jump ahead. One for a jump back was tried, and broke P143 | [authorizations.rs](../../crates/chain/tests/chain/authorizations.rs) |
 | K31 | A header that was dated ahead passes for fresh | **Outside:** three wrong clocks and a liar, and a client without a token |  |
 
 ## Security
 
 | Bug | What happens | Verdict | Expected failure |
 |---|---|---|---|
-| [K32](operators/k32-a-gateway-without-the-new-file.md) | A revoked credential works where the list has not come | **Outside** P109, which is for a gateway that can fetch the list. A command now names the others. Review: not impossible; lists could expire, at the cost of availability | [credentials.rs](../../crates/cli/tests/processes/credentials.rs) |
+| [K32](operators/k32-a-gateway-without-the-new-file.md) | A revoked credential works where the list has not come | **Outside** P109, which is for a gateway that can fetch the list. The revocation now fails and names the others, if it is given their addresses. Review: not impossible; lists could expire, at the cost of availability | [credentials.rs](../../crates/cli/tests/processes/credentials.rs) |
 | K33 | A removed token works where the file is old | **Outside** P86, which is for a gateway's own file. A command and an alert now show it ([K32](operators/k32-a-gateway-without-the-new-file.md)). Review: holds for a copy. A gateway that cannot read its file could refuse all | [tokens.rs](../../crates/cli/tests/processes/tokens.rs) |
 | [K34](operators/k34-rights-that-no-stream-brings.md) | Stalled and retired shards keep old roles | **Fixed** under rules 6. Under all rules the command now fails until every seat has the change |  |
 | K35 | Replaced operators can order a short muster | **Fixed** under rules 6 ([K34](operators/k34-rights-that-no-stream-brings.md)). Rules 4, and an old disk while governance is down, are **outside**: a stated limit. Review: holds for a validator that can hear nobody |  |
@@ -141,4 +141,4 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | Bug | What happens | Verdict | Expected failure |
 |---|---|---|---|
 | K76 | An export is refused while an archive has one side of a move | **Refuted:** the refusal says to try again, and with `--shortfalls-from` it exports. The story `exported-in-a-move` asks for both. [A review](tests/review-of-changed-tests.md) found the stories' retry as strict |  |
-| [small-5](operators/small-5-a-package-without-code.md) | A plain `npm pack` packs no code | **Open,** though every guide gives a command that works. Review: not impossible; allowing scripts mends it, and lets those of dependencies run | [pack.test.ts](../../sdk/typescript/test/pack.test.ts) |
+| [small-5](operators/small-5-a-package-without-code.md) | A plain `npm pack` packs no code | **Fixed** |  |

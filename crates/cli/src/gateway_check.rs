@@ -2,7 +2,7 @@
 
 use crate::seconds;
 use crate::terminal::{Code, Terminal};
-use serde_json::json;
+use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -15,28 +15,70 @@ pub struct Gateways {
     /// Each gateway's --monitor address
     #[arg(value_name = "HOST:PORT", required = true)]
     monitors: Vec<String>,
-    /// How long they get
+    #[command(flatten)]
+    patience: Patience,
+}
+
+/// For a command that takes access away.
+#[derive(clap::Args)]
+pub struct Check {
+    /// Each gateway's --monitor address. Waits until they have the change, and otherwise exits with 6, and names them
+    #[arg(long, env = "RIDGELINE_GATEWAY_MONITORS", value_name = "HOST:PORT", value_delimiter = ',')]
+    check: Vec<String>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+#[derive(clap::Args)]
+struct Patience {
+    /// How long the gateways get
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = seconds)]
     timeout: Duration,
 }
 
+/// A version of a file, which a gateway shows as the value of one series.
+pub struct Version {
+    pub name: String,
+    pub series: String,
+    pub checksum: f64,
+}
+
+impl Check {
+    /// Tells of an edit, by these `fields` and this `text`, and whether the gateways have it.
+    pub fn report(self, version: &Version, mut fields: Value, text: &str, terminal: &Terminal) -> Code {
+        if self.check.is_empty() {
+            fields["gateways"] = "unknown".into();
+            let doubt = "It is unknown which gateways have it. Name them in --check, or to the verb `check`.";
+            terminal.result(fields, format!("{text}\n{doubt}"));
+            // A script copies or publishes the file only if this has succeeded.
+            return Code::Done;
+        }
+        terminal.warn(text);
+        Gateways { monitors: self.check, patience: self.patience }.confirm(version, fields, terminal)
+    }
+}
+
 impl Gateways {
-    /// Waits until each shows `wanted` for this series, and so has `what`.
-    pub fn confirm(&self, series: &str, wanted: f64, what: &str, terminal: &Terminal) -> Code {
+    /// Waits until each has that version, and says so beside these `fields`.
+    pub fn confirm(&self, version: &Version, mut fields: Value, terminal: &Terminal) -> Code {
+        let (what, series, wanted) = (&version.name, &version.series, version.checksum);
         let doubts: BTreeMap<_, _> = thread::scope(|scope| {
             let asking = self.monitors.iter().map(|it| (it, scope.spawn(move || self.doubt(it, series, wanted))));
             let asked = Vec::from_iter(asking).into_iter();
             asked.filter_map(|(monitor, asked)| Some((monitor, asked.join().expect("it does not panic")?))).collect()
         });
         if doubts.is_empty() {
-            terminal.result(json!({ "outcome": "done" }), format!("Each of those gateways has {what}."));
+            fields["outcome"] = "done".into();
+            terminal.result(fields, format!("Each of those gateways has {what}."));
             return Code::Done;
         }
         let lines = String::from_iter(doubts.iter().map(|(monitor, why)| format!("\n  {monitor}: {why}")));
         let text = format!(
             "unknown: these gateways were not seen to have {what}, so what you took away may work there:{lines}"
         );
-        terminal.result(json!({ "outcome": "unknown", "gateways": doubts }), text);
+        fields["outcome"] = "unknown".into();
+        fields["gateways"] = json!(doubts);
+        terminal.result(fields, text);
         Code::Unknown
     }
 
@@ -55,7 +97,7 @@ impl Gateways {
                 Ok(None) => format!("it shows no {series}"),
                 Err(why) => format!("it does not answer ({why})"),
             };
-            if began.elapsed() >= self.timeout {
+            if began.elapsed() >= self.patience.timeout {
                 return Some(why);
             }
             thread::sleep(POLL_INTERVAL);

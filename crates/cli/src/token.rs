@@ -1,12 +1,12 @@
 //! `ridgeline token`.
 
 use crate::NetworkDir;
-use crate::gateway_check::Gateways;
+use crate::gateway_check::{Check, Gateways, Version};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result, ensure};
 use gateway::{Scope, Tokens};
 use serde_json::json;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 const EXAMPLES: &str = "\
 Scopes:
@@ -18,7 +18,7 @@ Scopes:
 Examples:
   ridgeline token add gate-17 --scope pay
   ridgeline token add corner-shop --scope history:$(ridgeline address m0)
-  ridgeline token remove gate-17";
+  ridgeline token remove gate-17 --check gateway-1:8444,gateway-2:8444";
 
 /// Make, list and remove the gateway's bearer tokens
 ///
@@ -50,6 +50,8 @@ enum Verb {
     /// Revoke a token
     Remove {
         name: String,
+        #[command(flatten)]
+        check: Check,
         #[command(flatten)]
         place: Place,
     },
@@ -108,21 +110,22 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
                 terminal.answer(json!({ "name": name, "scopes": scopes }), format!("{name:20} {}", words.join(" ")))?;
             }
         }
-        Verb::Check { gateways, place } => {
-            let path = place.path();
-            let (checksum, what) = (Tokens::load(&path)?.checksum(), format!("the tokens of {}", path.display()));
-            return Ok(gateways.confirm("ridgeline_gateway_tokens_checksum", checksum.into(), &what, terminal));
-        }
-        Verb::Remove { name, place } => {
+        Verb::Check { gateways, place } => return Ok(gateways.confirm(&version(&place.path())?, json!({}), terminal)),
+        Verb::Remove { name, check, place } => {
             let path = place.path();
             ensure!(Tokens::edit(&path, |tokens| tokens.remove(&name))?, "there is no token named {name}");
             let text = format!(
                 "removed the token of {name} from {}\nIt goes on working at a gateway that has a copy of that file, or \
-                 cannot read it. `ridgeline token check` finds those.",
+                 cannot read it.",
                 path.display()
             );
-            terminal.result(json!({ "removed": name }), text);
+            return Ok(check.report(&version(&path)?, json!({ "removed": name }), &text, terminal));
         }
     }
     Ok(Code::Done)
+}
+
+fn version(path: &Path) -> Result<Version> {
+    let (name, checksum) = (format!("the tokens of {}", path.display()), Tokens::load(path)?.checksum().into());
+    Ok(Version { name, series: "ridgeline_gateway_tokens_checksum".into(), checksum })
 }

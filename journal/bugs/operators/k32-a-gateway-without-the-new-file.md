@@ -14,3 +14,6 @@
 
 **A review checked that argument.** It holds for the commands, and for a file of tokens, which has no date. It does not show that no fix exists: a list could carry a signed expiry, so that an old copy would not look current.
 That costs an issuer that must sign again and again, and every gate when it does not. The promises are only for a gateway that can fetch the list or read the file, so this is a choice within them.
+
+**Second fix.** The commands that take access away do that check themselves, given `--check` or `RIDGELINE_GATEWAY_MONITORS`. With neither they say `unknown` of the gateways, and still exit with 0.
+Exiting with 6 there would do harm: `revoke && publish`, as scripts have it, would never publish. The tests are `a_removal_fails_and_names_…` and `a_revocation_fails_and_names_…`. The two expected failures stay, for a command that is given no gateways.

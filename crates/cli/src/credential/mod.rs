@@ -5,7 +5,7 @@ mod folder;
 
 use crate::NetworkDir;
 use crate::accounts::Account;
-use crate::gateway_check::Gateways;
+use crate::gateway_check::{Check, Gateways, Version};
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Context, Error, Result, ensure};
 use fleet::Network;
@@ -103,21 +103,24 @@ struct Revoke {
     /// Also take devices and ids that the folder has no record of, such as those issued after the backup that it is from
     #[arg(long)]
     unrecorded: bool,
+    #[command(flatten)]
+    check: Check,
 }
 
 pub fn run(Args { verb, issuer }: Args, terminal: &Terminal) -> Result<Code> {
     match verb {
         Verb::NewIssuer(args) => new_issuer(args, issuer, terminal)?,
         Verb::Issue(args) => issue(args, &Folder::open(issuer)?, terminal)?,
-        Verb::Revoke(args) => revoke(args, &Folder::open(issuer)?, terminal)?,
-        Verb::Check(gateways) => {
-            let folder = Folder::open(issuer)?;
-            let series = format!("ridgeline_gateway_revocations_checksum{{issuer=\"{}\"}}", folder.name);
-            let list = folder.latest_list()?;
-            return Ok(gateways.confirm(&series, list.checksum().into(), &format!("list {}", list.number), terminal));
-        }
+        Verb::Revoke(args) => return revoke(args, &Folder::open(issuer)?, terminal),
+        Verb::Check(gateways) => return Ok(gateways.confirm(&version(&Folder::open(issuer)?)?, json!({}), terminal)),
     }
     Ok(Code::Done)
+}
+
+fn version(folder: &Folder) -> Result<Version> {
+    let series = format!("ridgeline_gateway_revocations_checksum{{issuer=\"{}\"}}", folder.name);
+    let list = folder.latest_list()?;
+    Ok(Version { name: format!("list {}", list.number), series, checksum: list.checksum().into() })
 }
 
 fn new_issuer(args: NewIssuer, folder: PathBuf, terminal: &Terminal) -> Result<()> {
@@ -154,7 +157,7 @@ fn issue(args: Issue, folder: &Folder, terminal: &Terminal) -> Result<()> {
     Ok(())
 }
 
-fn revoke(args: Revoke, folder: &Folder, terminal: &Terminal) -> Result<()> {
+fn revoke(args: Revoke, folder: &Folder, terminal: &Terminal) -> Result<Code> {
     let mut names = BTreeSet::from_iter(args.names);
     if let Some(file) = &args.from_file {
         names.extend(
@@ -166,10 +169,10 @@ fn revoke(args: Revoke, folder: &Folder, terminal: &Terminal) -> Result<()> {
     let (revoked, number) = folder.revoke(&names, &args.from_list, unrecorded_s).context("nothing was revoked")?;
     let (list, url) = (folder.list_file(), &folder.issuer.revocations);
     let text = format!(
-        "list {number} revokes {} more: {}\nGateways refuse them within 15 s of when {url} serves it. `ridgeline credential check` finds those that do not.",
+        "list {number} revokes {} more: {}\nGateways refuse them within 15 s of when {url} serves it.",
         grouped(revoked),
         list.display()
     );
-    terminal.result(json!({ "revoked": revoked, "number": number, "list": list.to_string_lossy() }), text);
-    Ok(())
+    let fields = json!({ "revoked": revoked, "number": number, "list": list.to_string_lossy() });
+    Ok(args.check.report(&version(folder)?, fields, &text, terminal))
 }

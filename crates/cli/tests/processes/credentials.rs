@@ -282,14 +282,37 @@ fn a_gateway_that_starts_with_an_old_list_waits_for_its_first_fetch() {
 }
 
 #[test]
-fn a_check_names_the_gateway_that_has_not_been_served_the_latest_list() {
+fn a_revocation_fails_and_names_the_gateway_where_the_device_still_pays() {
     let (rig, front, web) = (Rig::start(1), Monitored::anywhere(), Shell::new());
+    let publish = issuer_served_from(&rig, &web);
+    let (issued, (_gateway, api)) = (issue(&rig, GATES), gateway(&rig, &format!("--monitor {}", front.0)));
+    let (gate, revoke) = (api.bearing(&issued["gate-17"].1), format!("credential revoke gate-17 --check {}", front.0));
+    let doubt = rig.shell.json(&format!("{revoke} --timeout 1"), 6);
+    assert!(doubt["gateways"][&front.0].is_string() && doubt["revoked"] == 1, "{doubt}");
+
+    let mut again = rig.shell.command(&format!("{revoke} --timeout 100")).spawn().unwrap();
+    crate::rig::eventually("it ends once its list is published", || {
+        publish();
+        again.try_wait().unwrap().is_some()
+    });
+    assert_eq!((again.wait().unwrap().code(), status(&rig, &gate)), (Some(0), 401));
+}
+
+/// Returns what copies its latest list to that server.
+fn issuer_served_from(rig: &Rig, web: &Shell) -> impl Fn() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     rig.shell.run(&format!("credential new-issuer metro --revocations http://{}", listener.local_addr().unwrap()), 0);
     fs::create_dir_all(web.path("issuer/public")).unwrap();
     let publish = || web.write(LIST, &rig.shell.read(LIST));
     publish();
-    serve_list(listener, &web);
+    serve_list(listener, web);
+    publish
+}
+
+#[test]
+fn a_check_names_the_gateway_that_has_not_been_served_the_latest_list() {
+    let (rig, front, web) = (Rig::start(1), Monitored::anywhere(), Shell::new());
+    let publish = issuer_served_from(&rig, &web);
     let (issued, (_gateway, api)) = (issue(&rig, GATES), gateway(&rig, &format!("--monitor {}", front.0)));
     let (gate, backup) = (api.bearing(&issued["gate-17"].1), rig.shell.read(LIST));
 

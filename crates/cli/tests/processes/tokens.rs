@@ -59,6 +59,22 @@ fn a_gateway_whose_token_file_has_gone_keeps_its_gates_and_is_not_ready() {
 }
 
 #[test]
+fn a_removal_fails_and_names_the_gateway_where_the_token_still_works() {
+    let (rig, current, stale) = (Rig::start(1), Monitored::anywhere(), Monitored::anywhere());
+    let tokens = ["first", "second", "third"].map(|name| add_token(&rig, name, "pay"));
+    rig.shell.write("copy.json", &rig.shell.read("network/tokens.json"));
+    let (_current, api) = gateway(&rig, &format!("--monitor {}", current.0));
+    let _stale = gateway(&rig, &format!("--tokens copy.json --monitor {}", stale.0));
+
+    let done = rig.shell.json(&format!("token remove first --check {} --timeout 100", current.0), 0);
+    assert_eq!(done, serde_json::json!({ "removed": "first", "outcome": "done" }));
+    assert_eq!(api.bearing(&tokens[0]).pay(&rig.fares(1)[0]).status, 401);
+    let doubt = rig.shell.json(&format!("token remove second --check {},{} --timeout 3", current.0, stale.0), 6);
+    assert!(doubt["gateways"][&stale.0].is_string() && doubt["removed"] == "second", "{doubt}");
+    assert_eq!(rig.shell.json("token remove third", 0)["gateways"], "unknown");
+}
+
+#[test]
 fn a_check_names_the_gateway_that_has_an_older_copy_of_the_file() {
     let (rig, front) = (Rig::start(1), Monitored::anywhere());
     let token = add_token(&rig, "gate", "pay");
