@@ -9,7 +9,7 @@
 **A review checked that argument.** A fix exists: take `ignore-scripts` out of `.npmrc`, since the Makefile passes that flag itself. It costs that an `npm install` by hand runs dependencies' scripts, today only esbuild's.
 So this is a choice. No data is lost, and every guide gives a command that works.
 
-**Fix.** That one. `allowScripts` denies each dependency its script instead, and `strict-allow-scripts` refuses a new one.
+**Fix.** That one. `allowScripts` denies each dependency its script instead. `strict-allow-scripts` was left out: npm hands it to child processes, so it failed the tutorial's install.
 
 **Cost.** An npm that does not know those settings runs esbuild's script at an `npm ci` by hand. `make` never does.
 
