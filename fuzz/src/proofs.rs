@@ -102,7 +102,7 @@ pub fn proofs(input: &[u8]) {
 /// M9: with no signature to spare.
 static TRUE_ABSENCE: LazyLock<AttestedAbsence> = LazyLock::new(|| {
     let claim = AbsenceClaim { id: TransferId([1; 32]), ..AbsenceClaim::of(&SAMPLES.fares[0].clone().into()) };
-    let digest = claim.digest(&fixtures::committee(SHARD).scope);
+    let digest = claim.digest(protocol::Fate::NeverRan, &fixtures::committee(SHARD).scope);
     let signatures = (0..QUORUM).map(|seat| (Seat::new(seat), secret(seat).sign(&digest))).collect();
     let absence = AttestedAbsence { claim, signatures };
     assert!(absence.clone().verify(&genesis().directory, &Remembering).is_ok());
