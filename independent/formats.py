@@ -123,11 +123,11 @@ class Decoder:
         return values
 
     def marked(self, *items):
-        """One list of each item."""
+        """One list for each pair of an item and the most that there may be."""
         if not self.data.startswith(b"\xff" * 4, self.at):
             return [() for _ in items]
         self.take(4)
-        lists = [self.short_list(item, 16) for item in items]
+        lists = [self.short_list(item, most) for item, most in items]
         require(any(lists), "Malformed")
         return lists
 
@@ -222,7 +222,8 @@ class Decoder:
 
     def account_proof(self):
         account, page = self.hash(), self.list(lambda: self.fields("32sQ"))
-        within, records = self.list(self.hash), self.marked(lambda: self.fields("32s32s"), self.authorization)
+        within = self.list(self.hash)
+        records = self.marked((lambda: self.fields("32s32s"), 16), (self.authorization, 32))
         generation, owners = self.number(4), self.list(lambda: self.number(2))
         return AccountProof(account, page, within, generation, owners, self.fields("32s" * 14), *records)
 
@@ -232,7 +233,7 @@ class Decoder:
 
     def attested_balance(self):
         start, fixed = self.at, self.fields("Q32s32sQ")
-        (own,), fixed = self.marked(self.authorization), (*fixed, self.number(4))
+        (own,), fixed = self.marked((self.authorization, 32)), (*fixed, self.number(4))
         owners, claim = self.list(lambda: self.number(2)), self.since(start)
         return AttestedBalance(*fixed, owners, claim, self.list(lambda: (self.number(1, 7), self.take(64))), own)
 

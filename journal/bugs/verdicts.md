@@ -18,7 +18,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | [K4](gates/K4-two-gates-on-one-folder.md) | Two gates share a folder without `flock` | **Fixed** |  |
 | [K5](office/K5-a-payout-after-a-recovery.md) | A payout is paid again after a recovery | **Fixed** |  |
 | [K6](export/K6-a-strangers-mandate.md) | An export undoes strangers' credits | **Fixed** for records that could not have paid them. The rest is **outside**: all of a shard's disks are lost, and P123 says so. Each such credit is listed as a debt. Review: holds for today's credits; one that named its payer would mend it, at the cost of a format |  |
-| [K7](export/K7-a-spent-wage.md) | A spent credit is paid again after a recovery | **Fixed,** by a lien. **Open** for a payee with 16 open records, which has no room for one. P123 excepts a payee who is listed as owing. Review: a fix exists, at the cost of a format | [lost_tails.rs](../../crates/cli/tests/processes/lost_tails.rs) |
+| [K7](export/K7-a-spent-wage.md) | A spent credit is paid again after a recovery | **Fixed,** by a lien, also for a payee with 16 open records. That cost a format: a reading has up to 32 | [lost_tails.rs](../../crates/cli/tests/processes/lost_tails.rs) |
 | [K8](export/K8-credits-that-were-sent-on.md) | A cut inside a move miscounts a credit | **Fixed.** One that two lost shards sent on is still listed as a debt, which is **outside**: it takes all disks of two shards |  |
 | [K9](export/K9-debits-after-a-lost-one.md) | Debits after a lost one are made again | **Fixed** |  |
 | [K10](export/K10-a-closed-card.md) | A recovery loses the last fares, and reopens a closed card | **Fixed** wherever a source shows them, also by [depots-1](export/depots-1-the-last-final-block.md). The rest is **outside**: all of a shard's disks are lost. Review: "impossible" holds only for the export. Votes could wait for an archive | [lost_tails.rs](../../crates/cli/tests/processes/lost_tails.rs) |

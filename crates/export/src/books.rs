@@ -1,5 +1,6 @@
 //! D2: the balances and authorizations after the transactions that are counted. A credit counts with its debit.
 
+use crate::Remains;
 use crate::records::{Records, fingerprint_of};
 use crate::sums::{Sum, Sums};
 use anyhow::{Context, Result, ensure};
@@ -8,7 +9,7 @@ use fleet::{Carried, Completeness, DebtKind, Export, KeptHistory, Network, OnPro
 use ledger::Ledger;
 use protocol::{
     AccountAction, AccountOperation, Address, Amount, Authorization, Bucket, Credit, Fingerprints, Hash,
-    MAX_AUTHORIZATIONS, OperationId, ShardId,
+    MAX_WITH_LIENS, OperationId, ShardId,
 };
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -55,16 +56,23 @@ impl Books {
         Ok(Base { books, ends: vec![ShardEnd::default(); genesis.openings.len()], ..Base::default() })
     }
 
-    pub fn of_export(folder: &Path, network: &Network, progress: OnProgress) -> Result<Base> {
+    pub fn of_export(folder: &Path, network: &Network, remains: &Remains, progress: OnProgress) -> Result<Base> {
         let export = Export::read(folder, progress)?;
-        let listed_credits = export.listed_credits(folder)?;
+        let (listed_credits, tabled) = (export.listed_credits(folder)?, export.shortfalls_of_layout_5(folder)?);
         let Export { mut cut, balances, records, claims } = export;
         ensure!(cut.genesis == **network.genesis(), "it is an export of another network");
-        ensure!(
-            cut.completeness != Completeness::Final,
-            "an account has borne its shortfalls, so it is no base. Give the export that it was made from"
-        );
         let books = Self::default();
+        if cut.completeness == Completeness::Final {
+            // D9: layout 5 made no liens, so its shortfalls are given back, and borne anew. Nothing else may be counted.
+            let is_alone = remains.archives.is_empty() && remains.backups.is_empty();
+            let bearer = remains.bearer.filter(|_| is_alone && !tabled.is_empty()).context(
+                "an account has borne its shortfalls, so it is no base. Give the export that it was made from",
+            )?;
+            for (_, Credit { payee, amount }) in tabled {
+                books.sums.add(payee, -i128::from(amount.0));
+                books.credit(bearer, amount);
+            }
+        }
         balances.into_par_iter().for_each(|(address, balance)| books.credit(address, balance));
         records.overdrawn.into_iter().for_each(|(address, debt)| books.sums.add(address, -i128::from(debt.0)));
         records.authorized.into_iter().for_each(|(address, records)| books.authorize(address, records));
@@ -151,7 +159,7 @@ impl Closed {
     }
 
     pub fn has_room_for_a_lien(&self, account: Address) -> bool {
-        self.buckets[account.bucket().index()].authorized.get(&account).is_none_or(|it| it.len() < MAX_AUTHORIZATIONS)
+        self.buckets[account.bucket().index()].authorized.get(&account).is_none_or(|it| it.len() < MAX_WITH_LIENS)
     }
 
     /// M10: the newest of each bucket.

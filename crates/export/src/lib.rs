@@ -81,7 +81,8 @@ pub fn from_remains(network: &Network, remains: &Remains, scratch: &Path, progre
     let archives = remains.archives.iter().map(open).collect::<Result<Vec<_>>>()?;
     let mut sources = Sources::open(&archives, network, remains, scratch, progress)?;
     let earlier = |path: &PathBuf| {
-        Books::of_export(path, network, progress).with_context(|| format!("cannot begin from {}", path.display()))
+        Books::of_export(path, network, remains, progress)
+            .with_context(|| format!("cannot begin from {}", path.display()))
     };
     let base = match remains.from.as_ref().map(earlier).transpose()? {
         Some(earlier) if sources.bridge(&earlier.ends)? => earlier,

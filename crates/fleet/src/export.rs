@@ -107,11 +107,16 @@ impl Cut {
             .doubtful_shards()
             .into_iter()
             .map(|it| format!(" It may lack the last payments of retired shard {it}."));
+        let liens = (self.completeness == Completeness::Final).then_some(
+            ". It has no liens, so a job may pay a spent credit again. Without its sources, add them with `ridgeline export \
+             NEW --from THIS --shortfalls-from ACCOUNT`, naming the account that has borne its shortfalls, if it lists any",
+        );
         self.claims.is_none().then(|| {
             format!(
                 "this export is of format 5, which does not list all that it leaves out, even if it says `whole`.{} If you \
-                 still have its sources, export from them again before this network takes payments",
-                String::from_iter(doubts)
+                 still have its sources, export from them again before this network takes payments{}",
+                String::from_iter(doubts),
+                liens.unwrap_or_default()
             )
         })
     }
@@ -256,22 +261,29 @@ impl Export {
 
     /// The credits without debits whose place in their stream is not known, by sender. Layout 5 has them in its table.
     pub fn listed_credits(&self, folder: &Path) -> Result<Vec<(ShardId, Credit)>> {
+        let unplaced = self.claims.debts.iter().filter(|it| it.sent_to.is_none() && it.payer.is_none());
+        let unplaced = unplaced.filter_map(|it| Some((it.shard, Credit { payee: it.payee?, amount: it.amount })));
+        let all = unplaced.chain(self.shortfalls_of_layout_5(folder)?);
+        Ok(all.filter_map(|(sender, credit)| Some((sender?, credit))).collect())
+    }
+
+    /// Each with its sender, if it is a credit without its debit. A later layout gives none.
+    pub fn shortfalls_of_layout_5(&self, folder: &Path) -> Result<Vec<(Option<ShardId>, Credit)>> {
         let path = folder.join(SHORTFALLS_FILE);
         if self.cut.claims.is_some() || !path.exists() {
-            let unplaced = self.claims.debts.iter().filter(|it| it.sent_to.is_none() && it.payer.is_none());
-            return Ok(unplaced
-                .filter_map(|it| Some((it.shard?, Credit { payee: it.payee?, amount: it.amount })))
-                .collect());
+            return Ok(Vec::new());
         }
         let credit = |row: &str| {
-            let [payee, amount, _, shard] = Vec::from_iter(row.split(','))[..] else {
+            let [payee, amount, kind, shard] = Vec::from_iter(row.split(','))[..] else {
                 anyhow::bail!("{row} is no row")
             };
-            Ok((ShardId(shard.parse()?), Credit { payee: payee.parse()?, amount: Amount(amount.parse()?) }))
+            let sender = (kind == DebtKind::CreditWithoutDebit.word()).then(|| shard.parse().map(ShardId));
+            Ok((sender.transpose()?, Credit { payee: payee.parse()?, amount: Amount(amount.parse()?) }))
         };
         let read = || -> Result<_> {
             let text = input::text(&*fs::read(&path)?)?;
-            text.lines().filter(|row| row.contains(DebtKind::CreditWithoutDebit.word())).map(credit).collect()
+            let kinds = [DebtKind::CreditWithoutDebit, DebtKind::Overdrawn];
+            text.lines().filter(|row| kinds.iter().any(|it| row.contains(it.word()))).map(credit).collect()
         };
         read().with_context(|| format!("cannot read {} as it was exported; copy it again", path.display()))
     }

@@ -4,8 +4,10 @@ use crate::{Address, Amount, Domain, Hash, OperationId, PublicKey, Time};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
 
-/// The most that an account has open.
+/// An account that has so many open can make no more.
 pub const MAX_AUTHORIZATIONS: usize = 16;
+/// D9: the most that it has. Each recovery may add one lien, however many are open.
+pub const MAX_WITH_LIENS: usize = 32;
 /// The most open holds that one card has made. Holds outlive a stolen card, and must leave room for its successor's.
 pub const MAX_HOLDS_OF_A_CARD: usize = 8;
 /// How far ahead the `until` of a card's hold may be.

@@ -61,6 +61,7 @@ pub use attestation::{Attestation, AttestedHeader};
 pub use attested_balance::{AttestedBalance, BalanceClaim, BalanceProof};
 pub use authorization::{
     Authorization, AuthorizationKind, DEPOSIT, Denial, MAX_AUTHORIZATIONS, MAX_CARD_HOLD, MAX_HOLDS_OF_A_CARD,
+    MAX_WITH_LIENS,
 };
 pub use block::{Block, BlockId, Body, Entry, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Rejoin, StateRoots};
 pub use block_time::{CLOCK_TOLERANCE, MIN_SETBACK};

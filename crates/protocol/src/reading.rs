@@ -8,7 +8,7 @@ use crate::codec::{read_at_most, read_marked, write_marked};
 use crate::error::require;
 use crate::{
     Address, Amount, Authorization, Bucket, Committees, Domain, FinalHeader, Generation, Hash, Height, Invalid,
-    MAX_AUTHORIZATIONS, Place, Plan, Planned, ShardId, StateRoots, StreamCounts, Verified, Verifier,
+    MAX_WITH_LIENS, Place, Plan, Planned, ShardId, StateRoots, StreamCounts, Verified, Verifier,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::cell::Cell;
@@ -83,7 +83,7 @@ pub struct PageRecords {
     #[borsh(deserialize_with = "read_at_most::<PAGE_CAPACITY, _>")]
     pub digests: Vec<(Address, Hash)>,
     /// Those of the account in question.
-    #[borsh(deserialize_with = "read_at_most::<MAX_AUTHORIZATIONS, _>")]
+    #[borsh(deserialize_with = "read_at_most::<MAX_WITH_LIENS, _>")]
     pub own: Vec<Authorization>,
 }
 

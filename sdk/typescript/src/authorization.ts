@@ -7,6 +7,8 @@ import { Hash } from "./hash.js";
 /** What each locks until it is closed. */
 export const DEPOSIT = 5n;
 export const MOST_AUTHORIZATIONS = 16;
+/** D9: each recovery may add one lien, however many are open. */
+const MOST_WITH_LIENS = 32;
 export const MOST_HOLDS_OF_A_CARD = 8;
 /** The `until` of one that never lapses. */
 export const NEVER = (1n << 64n) - 1n;
@@ -29,7 +31,7 @@ export const Authorization = struct({
 });
 export type Authorization = Value<typeof Authorization>;
 
-export const Authorizations = atMost(MOST_AUTHORIZATIONS, "authorizations", Authorization);
+export const Authorizations = atMost(MOST_WITH_LIENS, "authorizations", Authorization);
 
 /** Of a record, or of the action that makes one. */
 export function kindOf({

@@ -440,26 +440,66 @@ fn a_payee_that_moved_off_the_lost_shard_gets_a_spent_credit_once() {
     assert_eq!([guest, hotel, savings, TREASURY].map(balance), [8_800, 500, 700, 10_000]);
 }
 
+/// The archive lacks a capture of 1,200. It shows its payee spend 700 of that, and issue so many cards. Returns the capture.
+fn lose_a_spent_capture(rig: &Rig, cards: u32) -> (String, [Derived; 4]) {
+    let ([guest], [hotel, savings]) = (wallets(rig, 0, 0), wallets(rig, 1, WALLETS));
+    let [lagging, _other] = [0, 1].map(|shard| share(rig, DATABASE, shard, 2));
+    let hold = id_of(rig, &format!("hold --signer {guest} --key {} --amount 1200 --valid-for 1h", guest.address()));
+    let capture = format!("capture {hold} --account {guest} --signer {guest} --to {hotel}=1200");
+    await_archive(rig, DATABASE, &BOTH);
+    drop(lagging);
+    let cards =
+        (1..=cards).map(|limit| format!("card issue --owner {hotel} --key {} --limit {limit}", guest.address()));
+    for line in [capture.clone(), format!("pay --from {hotel} --to {savings} --amount 700")].into_iter().chain(cards) {
+        run(rig, &line, 0);
+    }
+    await_archive(rig, DATABASE, &BOTH[1..]);
+    (capture, [guest, hotel, savings, TREASURY])
+}
+
 #[test]
 fn a_payee_with_sixteen_records_gets_a_spent_credit_once() {
     let rig = Rig::start(2);
-    let ([guest], [hotel, savings]) = (wallets(&rig, 0, 0), wallets(&rig, 1, WALLETS));
-    let [lagging, _other] = [0, 1].map(|shard| share(&rig, DATABASE, shard, 2));
-    let hold = id_of(&rig, &format!("hold --signer {guest} --key {} --amount 1200 --valid-for 1h", guest.address()));
-    let capture = format!("capture {hold} --account {guest} --signer {guest} --to {hotel}=1200");
-    await_archive(&rig, DATABASE, &BOTH);
-    drop(lagging);
-    let cards = (1..=16).map(|limit| format!("card issue --owner {hotel} --key {} --limit {limit}", guest.address()));
-    for line in [capture.clone(), format!("pay --from {hotel} --to {savings} --amount 700")].into_iter().chain(cards) {
-        run(&rig, &line, 0);
-    }
-    await_archive(&rig, DATABASE, &BOTH[1..]);
+    let (capture, accounts @ [guest, hotel, ..]) = lose_a_spent_capture(&rig, 16);
     export(&rig, &format!("last {ARCHIVE}"));
 
     let _new = open_anew(&rig, "last", "new");
+    let anew = |line: &str, code| run(&rig, &format!("{line} --dir new"), code);
+    let records = || anew(&format!("authorizations {hotel}"), 0)["authorizations"].as_array().unwrap().len();
+    assert_eq!(records(), 17);
+    let refusal = anew(&format!("card issue --owner {hotel} --key {} --limit 17", guest.address()), 3);
+    assert!(refusal.to_string().contains("too-many"), "{refusal}");
+    rig.shell.run("audit --dir new", 0);
+    anew(&capture, 0);
+    assert_eq!(accounts.map(|it| anew(&format!("balance {it}"), 0)["balance"].clone()), [8_800, 500, 700, 10_000]);
+    assert_eq!(records(), 16);
+}
+
+#[test]
+fn a_final_export_of_layout_5_gets_its_liens_without_its_sources() {
+    let rig = Rig::start(2);
+    let (capture, accounts @ [_, hotel, ..]) = lose_a_spent_capture(&rig, 0);
+    export(&rig, &format!("last {ARCHIVE}"));
+    // That layout let the payee keep the credit, with no lien.
+    let fleet::Export { cut, balances, mut records, mut claims } =
+        fleet::Export::read(&rig.shell.path("last"), &|_| ()).unwrap();
+    records.authorized.retain(|(account, _)| *account != hotel.address());
+    claims.debts.retain(|it| it.kind == fleet::DebtKind::CreditSpent);
+    claims.debts[0].kind = fleet::DebtKind::CreditWithoutDebit;
+    fs::create_dir(rig.shell.path("old")).unwrap();
+    let old = fleet::Export::new(cut.genesis, cut.shards, cut.completeness, balances, records, claims);
+    old.write(&rig.shell.path("old"), &|_| ()).unwrap();
+    rewrite_in_layout_5(&rig, "old", &[]);
+
+    assert_eq!(export(&rig, "mended --from old")["shortfall"], 1200);
+    rig.shell.says("init --dir unmended --balances old", 0, "It has no liens");
+    for sources in [format!("old {ARCHIVE}"), "mended".into()] {
+        rig.shell.says(&format!("export no --from {sources} --shortfalls-from {}", TREASURY.address()), 1, "no base");
+    }
+    let _new = open_anew(&rig, "mended", "new");
     run(&rig, &format!("{capture} --dir new"), 0);
-    let got = run(&rig, &format!("balance {hotel} --dir new"), 0)["balance"].as_u64().unwrap() + 700;
-    protocol::fixtures::expected_failure("K7", "has got 2400", || assert!(got == 1200, "{hotel} has got {got}"));
+    let balance = |account| run(&rig, &format!("balance {account} --dir new"), 0)["balance"].clone();
+    assert_eq!(accounts.map(balance), [8_800, 500, 700, 10_000]);
 }
 
 #[test]

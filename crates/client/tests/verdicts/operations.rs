@@ -161,7 +161,7 @@ pub fn holdings(balance: Amount, available: Amount, records: &[Authorization]) -
 
 pub fn readings() -> Vec<Value> {
     let case = |name: &str, verdict: &str, bytes: String, shows: Value| json!({ "name": name, "verdict": verdict, "bytes": bytes, "shows": shows });
-    let good = with_records(records());
+    let (good, most) = (with_records(records()), vec![records()[0]; 32]);
     let altered =
         |change: fn(&mut PageRecords)| hex(&with(&good, |it| change(&mut it.account.as_mut().unwrap().records)));
     let forged = |name, change| case(name, "BadProof", altered(change), Value::Null);
@@ -180,7 +180,8 @@ pub fn readings() -> Vec<Value> {
             it.own[1].total.0 += 1;
             it.digests[1].1 = Authorization::digest(&it.own);
         }),
-        case("17 records", "Malformed", altered(|it| it.own.resize(17, it.own[0])), Value::Null),
+        case("32 records", "ok", hex(&with_records(most.clone())), holdings(Amount(1000), Amount(840), &most)),
+        case("33 records", "Malformed", altered(|it| it.own.resize(33, it.own[0])), Value::Null),
         case("a marker before no records", "Malformed", marked_in_vain, Value::Null),
     ]
 }
