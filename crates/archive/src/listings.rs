@@ -2,7 +2,7 @@
 //! has one more row for each list that a transfer is in, and a reader requires all of those. A lost credit needs none: the
 //! balances show it, unless debits are lost too.
 //!
-//! Such a row's `id` is a hash of the list's name, and then the start of its cursor. Rows that older builds wrote have none.
+//! Such a row's `id` is a hash of the list's name, and then the start of its cursor. The housekeeper adds those of older builds.
 
 use crate::progress::Coverage;
 use crate::query::Listing;

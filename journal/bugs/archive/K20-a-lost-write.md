@@ -1,6 +1,6 @@
 # A lost write hid a transfer from the search by reference (K20)
 
-**Found by** a review, and reproduced. **Fixed** for the rows that this build writes.
+**Found by** a review, and reproduced. **Fixed.**
 
 **Cause.** The disk acknowledges a write, and keeps the older page, whose checksum is good. In an index, that hid a transfer from its list. In `movements`, it hid lines whose amounts cancel out.
 
@@ -12,6 +12,10 @@ Credits need none, since they cancel out only with a debit. The rows go where `i
 **Cost.** Up to three more rows for each fare, and one more query for each page of a list. Writing 60,000 fares with references to SQLite took 4.4, 5.0 and 4.4 s, against 3.2, 3.7 and 3.3 s without them: 35% longer.
 That was a test build on a busy machine. PostgreSQL and reading were not timed.
 
-**What stays.** Two lost writes that hit both copies of one transfer still hide it, as with the two tables of ids. Any number of copies has that limit. Rows that `4eb78bfe` wrote have no second entry.
+**Older rows** get their entries from the housekeeper (`housekeeper/relisting.rs`). It reads the table by its primary key, so an index that had lost a write earlier is found out too.
+A step of the migrations was rejected: it would stop the archive for hours, shut `4eb78bfe` out, and miss what that build writes later. So each start looks at the blocks since the last look, and a row of `ids` says how far that has come.
+The cost is one more read of each row of `transfers`, after the next start, at a quarter of one connection's time.
 
-**Tests.** Two that begin `a_write_that_the_disk_has_lost_hides_no_`, and `rows_that_postgres_has_lost_hide_no_order_…`, in `archive/checksums.rs`.
+**What stays.** Two lost writes that hit both copies of one transfer still hide it, as with the two tables of ids. Any number of copies has that limit. A row that was lost before it had a second entry leaves no trace.
+
+**Tests.** Two that begin `a_write_that_the_disk_has_lost_hides_no_`, and `rows_that_postgres_has_lost_hide_no_order_…`, in `archive/checksums.rs`. `archive/relisting.rs` has those of older rows.

@@ -20,11 +20,34 @@ pub(super) fn start(shared: &Arc<Shared>, stop: &Arc<Stop>, threads: &mut JoinSe
         let (housekeeper, shared, stop) = (housekeeper.clone(), shared.clone(), stop.clone());
         move || work(&housekeeper, &shared, &stop)
     });
+    threads.spawn_blocking({
+        let (housekeeper, stop) = (housekeeper.clone(), stop.clone());
+        move || {
+            add_second_entries(&housekeeper, &stop);
+            Ok(())
+        }
+    });
     let stop = stop.clone();
     threads.spawn_blocking(move || {
         repeat(&stop, "open a new partition", || housekeeper.roll());
         Ok(())
     });
+}
+
+fn add_second_entries(housekeeper: &Housekeeper, stop: &Stop) {
+    let mut pause = INTERVAL;
+    while let Err(why) = housekeeper.add_second_entries(&|span| rest(stop, span))
+        && rest(stop, pause)
+    {
+        tracing::warn!("cannot give older rows their second entries: {why}");
+        pause = (2 * pause).min(MAX_RETRY_PAUSE);
+    }
+}
+
+/// Says whether to go on.
+fn rest(stop: &Stop, span: Duration) -> bool {
+    stop.sleep(span);
+    !stop.is_asked()
 }
 
 fn require_own_files(
@@ -76,13 +99,7 @@ fn detach(
     chore: impl Fn(&Folder, Pause) -> Result<bool, Error> + Send + 'static,
 ) {
     let (folder, stop) = (folder.clone(), stop.clone());
-    std::thread::spawn(move || {
-        let pause = |span| {
-            stop.sleep(span);
-            !stop.is_asked()
-        };
-        repeat(&stop, name, || chore(&folder, &pause));
-    });
+    std::thread::spawn(move || repeat(&stop, name, || chore(&folder, &|span| rest(&stop, span))));
 }
 
 /// `chore` says whether it found something to do.

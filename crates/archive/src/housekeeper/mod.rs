@@ -4,6 +4,7 @@ mod exporting;
 mod folder;
 mod merging;
 mod owner;
+mod relisting;
 mod scrubbing;
 mod tidying;
 

@@ -203,6 +203,10 @@ impl Database {
         }))
     }
 
+    pub(crate) fn network(&self) -> NetworkId {
+        self.network
+    }
+
     /// PostgreSQL's log is its server's to check.
     pub(crate) fn require_whole_log(&self) -> Result<(), Error> {
         if let Location::Sqlite(path) = &self.location { sqlite::require_whole_log(path) } else { Ok(()) }

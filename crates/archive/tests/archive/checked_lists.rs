@@ -185,7 +185,7 @@ fn a_damaged_file_of_opening_balances_is_not_held_against_the_database() {
 }
 
 /// Otherwise a lost debit is noticed at once.
-const AS_4EB78BFE_WROTE_IT: &str = "DELETE FROM ids WHERE length(id) < 32";
+pub const AS_4EB78BFE_WROTE_IT: &str = "DELETE FROM ids WHERE length(id) < 32";
 
 #[test]
 fn a_busy_account_is_checked_without_waiting_for_the_next_write_and_no_loss_passes() {

@@ -20,6 +20,7 @@ mod misdated;
 mod model;
 mod operations;
 mod partitions;
+mod relisting;
 mod restoring;
 mod retirements;
 mod salvage;
