@@ -308,6 +308,7 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         Reply::ArchiveReports { ticket, reports: vec![report] },
         Reply::Reading { ticket, reading: reading_with_records() },
         Reply::AbsenceAttested { ticket, signature: SAMPLES.fares[0].signature },
+        Reply::Moving { ticket, moving: Box::default() },
         Reply::BalanceAttested { ticket, signature: SAMPLES.fares[0].signature },
     ];
     [

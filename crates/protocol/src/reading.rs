@@ -160,6 +160,10 @@ pub struct Floor {
 }
 
 impl Floor {
+    /// V4: a count that demands nothing. With it a client says that it can read [`Moving`](crate::wire::Moving), in a way that
+    /// a validator which cannot send that overlooks.
+    pub const ASKS_FOR_OWNERS: (ShardId, StreamCounts) = (ShardId(0xfffe), StreamCounts { sent: 0, received: 0 });
+
     /// `table` is a shard's counts with all its peers, in the order of their slots.
     pub fn is_met(&self, height: Height, table: &[StreamCounts]) -> bool {
         height >= self.height

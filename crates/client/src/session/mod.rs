@@ -297,6 +297,7 @@ impl Session {
             | Reply::Archived { ticket }
             | Reply::AbsenceAttested { ticket, .. }
             | Reply::BalanceAttested { ticket, .. }
+            | Reply::Moving { ticket, .. }
             | Reply::Refused { ticket, .. } => self.on_answer(OpId(ticket), from, reply, now),
         }
     }

@@ -88,6 +88,7 @@ impl Session {
             (Purpose::Read(reader), Reply::Refused { why: Refusal::Withheld { directory_version }, .. }) => {
                 Err(Unknown::Refused(reader.judge_withheld(directory_version)))
             }
+            (Purpose::Read(_), Reply::Moving { moving, .. }) => self.on_moving(op, from, *moving, now.moment),
             (_, Reply::Refused { why, .. }) => Err(Unknown::Refused(why)),
             (Purpose::Read(_), Reply::Reading { reading, .. }) => self.on_reading(op, from, *reading, now),
             (Purpose::Directory, Reply::Directory { reading, directory, .. }) => {
@@ -217,7 +218,7 @@ impl Session {
         };
         if let Some(seat) = seat {
             let request = match &query.purpose {
-                Purpose::Read(reader) => reader.request(op.0, query.shard),
+                Purpose::Read(reader) => reader.request(op.0, query.shard, query.why.is_some()),
                 Purpose::Directory => Request::Directory { ticket: op.0 },
                 Purpose::Govern(command) => Request::Governance { ticket: op.0, command: command.clone() },
                 Purpose::Question(_, question) => request(op.0, question),

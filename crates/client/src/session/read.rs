@@ -3,10 +3,10 @@
 use super::query::Purpose;
 use super::{Sender, Session};
 use crate::{Done, OpId, Read, ReadToken, Subject, Unknown};
-use protocol::wire::{Refusal, Request};
+use protocol::wire::{Moving, Refusal, Request};
 use protocol::{
-    AccessRole, Address, Directory, Generation, Invalid, Moment, Now, Owners, Reading, Route, SEATS, Seat, ShardId,
-    WEAK_QUORUM,
+    AccessRole, Address, Directory, Floor, Generation, Invalid, Moment, Now, Owners, Reading, Route, SEATS, Seat,
+    ShardId, WEAK_QUORUM,
 };
 
 pub(super) struct Reader {
@@ -20,14 +20,18 @@ pub(super) struct Reader {
     /// G2: where each seat of the shard that is being asked says that the account has gone.
     pointers: [Option<ShardId>; SEATS],
     hops: u32,
+    /// V4: the owners that seats of that shard name, to a key that gets no proof of them.
+    named: Vec<(Seat, Owners)>,
 }
 
 /// While a bucket is on its way, each of two shards points to the other. After this many hops the timer sets the pace.
 const HASTY_HOPS: u32 = 2;
 
 impl Reader {
-    pub fn request(&self, ticket: u64, shard: ShardId) -> Request {
-        Request::Read { ticket, account: self.account(), floor: self.token.floor(shard) }
+    pub fn request(&self, ticket: u64, shard: ShardId, was_refused: bool) -> Request {
+        let mut floor = self.token.floor(shard);
+        floor.counts.extend(self.account().filter(|_| was_refused).map(|_| Floor::ASKS_FOR_OWNERS));
+        Request::Read { ticket, account: self.account(), floor }
     }
 
     pub fn account(&self) -> Option<Address> {
@@ -66,8 +70,8 @@ impl Session {
     }
 
     pub(super) fn start_read(&mut self, op: OpId, subject: Subject, token: ReadToken, give_up: Moment, now: Moment) {
-        let (owners, visited, pointers, hops) = Default::default();
-        let reader = Reader { subject, token, step: subject, owners, visited, pointers, hops };
+        let (owners, visited, pointers, hops, named) = Default::default();
+        let reader = Reader { subject, token, step: subject, owners, visited, pointers, hops, named };
         self.start_query(op, Purpose::Read(Box::new(reader)), self.first_to_ask(self.shard_of(subject)), give_up, now);
     }
 
@@ -130,6 +134,28 @@ impl Session {
         Ok(())
     }
 
+    /// Q3 for a key that may not read. It visits the earlier owners that three seats name, and the answer then counts as withheld.
+    pub(super) fn on_moving(&mut self, op: OpId, from: Sender, moving: Moving, now: Moment) -> Result<(), Unknown> {
+        let (Moving { owners, directory_version, height, counts }, reader) = (moving, self.reader(op));
+        // It may answer a request from before the last visit.
+        if reader.account().is_none() || !reader.token.floor(from.shard).is_met(height, &counts) {
+            return Err(Unknown::Refused(Refusal::Behind));
+        }
+        let Some((_, owner)) = owners.earlier().find(|&(generation, _)| generation > reader.visited) else {
+            return Err(Unknown::Refused(reader.judge_withheld(directory_version)));
+        };
+        reader.named.retain(|(seat, _)| *seat != from.seat);
+        reader.named.push((from.seat, owners.clone()));
+        if reader.named.iter().filter(|(_, named)| *named == owners).count() < WEAK_QUORUM
+            || self.directory.is_retired(owner)
+        {
+            return Err(Unknown::Refused(Refusal::Behind));
+        }
+        self.reader(op).owners = owners;
+        self.take_step(op, Subject::Counts(owner), now);
+        Ok(())
+    }
+
     /// Q5: what the token has seen of moves that have settled, it holds only as a version of the directory. So either the
     /// header is from after that version, or we hold as new a one, and the header is from after the flush that it lists.
     /// A ledger shard's copy can claim any version (G1). So it can refuse a reading, but never make up for governance's own.
@@ -170,6 +196,7 @@ impl Session {
 
     fn read_at(&mut self, op: OpId, shard: ShardId, now: Moment) {
         self.reader(op).pointers = [None; SEATS];
+        self.reader(op).named.clear();
         self.point_query(op, self.first_to_ask(shard), now);
     }
 

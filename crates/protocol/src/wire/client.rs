@@ -4,8 +4,8 @@ use super::{Archived, FinalRun, FloorCheck, PartId, SignedArchiveReport, Snapsho
 use crate::merkle::Proof;
 use crate::{
     AbsenceClaim, AccessRole, Address, Anchor, BalanceProof, Directory, Epoch, Floor, Hash, Header, Height,
-    Introduction, Invalid, Process, PublicKey, Reading, Seat, Settlement, ShardId, Signature, SignedCommand,
-    SignedOperation, SignedStatement, SignedTransfer, Time, TransferId, View,
+    Introduction, Invalid, Owners, Process, PublicKey, Reading, Seat, Settlement, ShardId, Signature, SignedCommand,
+    SignedOperation, SignedStatement, SignedTransfer, StreamCounts, Time, TransferId, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -178,6 +178,20 @@ pub enum Reply {
         ticket: u64,
         signature: Signature,
     },
+    /// Only to a connection that has sent [`Floor::ASKS_FOR_OWNERS`].
+    Moving {
+        ticket: u64,
+        moving: Box<Moving>,
+    },
+}
+
+/// V4: in place of an account whose bucket has earlier owners (Q3). It is one validator's word.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Moving {
+    pub owners: Owners,
+    pub directory_version: u64,
+    pub height: Height,
+    pub counts: Vec<StreamCounts>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

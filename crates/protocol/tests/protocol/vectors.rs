@@ -104,6 +104,18 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("snapshot", Reply::Snapshot { ticket: TICKET, part: snapshot_part() }),
         ("refused", Reply::Refused { ticket: TICKET, why: Refusal::Behind }),
         ("archived", Reply::Archived { ticket: TICKET }),
+        (
+            "moving",
+            Reply::Moving {
+                ticket: TICKET,
+                moving: Box::new(Moving {
+                    owners: Owners::of(&[ShardId(0), ShardId(1)]),
+                    directory_version: 3,
+                    height: Height(9),
+                    counts: vec![StreamCounts { sent: 1, received: 2 }],
+                }),
+            },
+        ),
         ("absence_attested", Reply::AbsenceAttested { ticket: TICKET, signature: key(0).sign(&Hash::ZERO) }),
         ("balance_attested", Reply::BalanceAttested { ticket: TICKET, signature: key(0).sign(&Hash::ZERO) }),
         ("proposed", Reply::Proposed { header: Box::new(header()), settlements: vec![(settlement, proof)] }),

@@ -3,14 +3,16 @@
 
 use crate::{ClientId, Output};
 use chain::Chain;
-use protocol::wire::{Refusal, Reply, Request, Rights};
-use protocol::{AccessRole, PublicKey, Reading};
-use std::collections::BTreeMap;
+use protocol::wire::{Moving, Refusal, Reply, Request, Rights};
+use protocol::{AccessRole, Floor, PublicKey, Reading};
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Access {
     /// The access key of each connection.
     keys: BTreeMap<ClientId, PublicKey>,
+    /// The connections that can be told of a bucket's earlier owners.
+    follow_moves: BTreeSet<ClientId>,
     /// By governance's own word, beside the stream.
     told: Option<Rights>,
 }
@@ -22,6 +24,13 @@ impl Access {
 
     pub fn forget(&mut self, client: ClientId) {
         self.keys.remove(&client);
+        self.follow_moves.remove(&client);
+    }
+
+    pub fn note_floor(&mut self, client: ClientId, floor: &Floor) {
+        if floor.counts.last() == Some(&Floor::ASKS_FOR_OWNERS) && self.keys.contains_key(&client) {
+            self.follow_moves.insert(client);
+        }
     }
 
     pub fn learn(&mut self, rights: Rights) {
@@ -58,21 +67,28 @@ impl Access {
                 && let Some((ticket, role)) = needed_to_see(reply)
                 && let Err(why) = self.require(*client, role, chain)
             {
-                let why = match (&*reply, why) {
-                    (Reply::Reading { reading, .. }, Refusal::Lacks(_)) => in_place_of(reading),
-                    _ => why,
+                *reply = match (&*reply, why) {
+                    (Reply::Reading { reading, .. }, Refusal::Lacks(_)) => {
+                        in_place_of(reading, ticket, self.follow_moves.contains(client))
+                    }
+                    _ => Reply::Refused { ticket, why },
                 };
-                *reply = Reply::Refused { ticket, why };
             }
         }
     }
 }
 
 /// Q6: a withheld answer releases a fare. Until a move settles, its top-up may still be passing through an earlier owner.
-fn in_place_of(reading: &Reading) -> Refusal {
-    let is_moving = reading.account.iter().any(|proof| proof.owners.earlier().next().is_some());
-    let directory_version = reading.at.header.directory_version;
-    if is_moving { Refusal::Behind } else { Refusal::Withheld { directory_version } }
+fn in_place_of(reading: &Reading, ticket: u64, follows_moves: bool) -> Reply {
+    let (directory_version, height) = (reading.at.header.directory_version, reading.at.header.height);
+    match reading.account.as_ref().map(|proof| &proof.owners).filter(|owners| owners.earlier().next().is_some()) {
+        None => Reply::Refused { ticket, why: Refusal::Withheld { directory_version } },
+        Some(_) if !follows_moves => Reply::Refused { ticket, why: Refusal::Behind },
+        Some(owners) => {
+            let moving = Moving { owners: owners.clone(), directory_version, height, counts: reading.counts.clone() };
+            Reply::Moving { ticket, moving: Box::new(moving) }
+        }
+    }
 }
 
 /// With the ticket. Neither match has a catch-all arm, so that no new message goes unjudged.
@@ -118,6 +134,7 @@ fn needed_to_see(reply: &Reply) -> Option<(u64, AccessRole)> {
         | Reply::Archived { .. }
         | Reply::ArchiveReports { .. }
         | Reply::AbsenceAttested { .. }
+        | Reply::Moving { .. }
         | Reply::Refused { .. } => None,
     }
 }

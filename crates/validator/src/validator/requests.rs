@@ -147,6 +147,7 @@ impl Validator {
     fn on_read(&mut self, read: Read, now: Moment) -> Result<(), Refusal> {
         self.ready(now)?;
         self.clients.afford(read.client, Work::Read, now)?;
+        self.clients.access.note_floor(read.client, &read.floor);
         self.clients.reads.ask(read, self.blocks.chain(), now, &mut self.out);
         Ok(())
     }
