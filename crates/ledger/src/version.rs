@@ -76,6 +76,11 @@ impl Version {
         self.changes.get(account).map(|change| change.after).or_else(|| self.sealed.balance(account))
     }
 
+    /// P14. None unless the account has been [warmed](Self::warm) or changed.
+    pub fn available(&self, account: &Account) -> Option<Amount> {
+        self.changes.get(account).map(|change| change.after.checked_sub(change.locked).unwrap_or_default())
+    }
+
     /// P15: the account's open ones, oldest first.
     pub fn authorizations(&self, account: &Account) -> Vec<Authorization> {
         self.records.get(account).cloned().unwrap_or_else(|| self.sealed.records(account))

@@ -91,6 +91,10 @@ impl Proposer {
         let entries: Vec<_> = taken.iter().map(|(_, transfer)| Entry::from(transfer.clone())).collect();
         draft.warm(&entries);
         for ((id, transfer), entry) in taken.into_iter().zip(entries) {
+            // Q9: another fare has taken the money since this one came.
+            if draft.lacks_money(id, &transfer) && clients.await_top_up(id, &transfer, chain, now) {
+                continue;
+            }
             if let Err(why) = draft.add(entry, &AlreadyChecked) {
                 clients.rejected(id, transfer, why, chain, now.moment, out);
             }

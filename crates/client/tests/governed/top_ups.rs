@@ -92,6 +92,8 @@ fn a_key_that_only_pays_waits_for_a_top_up_that_follows_its_rider() {
     let decision = network.order(move_account(rider, C));
     network.see_through(decision);
     assert!(!is_released(&mut network, rider));
+    cut_stream(&mut network, B, C);
+    assert!(!is_released(&mut network, rider));
     assert_eq!(network.foremost(C).chain().balance(&address(rider)), Some(Amount::ZERO));
 
     network.meddle(|_, _, _| true);
@@ -114,8 +116,7 @@ fn a_key_that_only_pays_does_not_wait_for_a_move_to_settle() {
     network.see_through(decision);
     network.wait(secs(5));
     assert!(has_landed(&network, C) && !network.state().has_settled());
-    let is_sent = is_released(&mut network, rider);
-    fixtures::expected_failure("K58", "the fare waits", || assert!(is_sent, "the fare waits"));
+    assert!(is_released(&mut network, rider), "the fare waits");
 }
 
 #[test]
@@ -138,7 +139,10 @@ fn two_liars_and_a_validator_with_an_old_directory_release_no_fare() {
 
 /// Slices are lost for so long after the top-up's receipt. Returns what became of the rider's fare, and how long that took.
 fn tap_at_once(amount: u64, lost_for: Duration) -> (Outcome, Duration) {
-    let mut network = Network::start(Setting::paused(3, 0));
+    tap_at_once_in(Network::start(Setting::paused(3, 0)), amount, lost_for)
+}
+
+fn tap_at_once_in(mut network: Network, amount: u64, lost_for: Duration) -> (Outcome, Duration) {
     let home = |account: u64| network.genesis.directory.shard_of(&address(account));
     let treasury = RIDERS.clone().find(|&it| home(it) == A).unwrap();
     let rider = MERCHANTS.clone().find(|&it| home(it) == B).unwrap();
@@ -200,5 +204,66 @@ fn two_fares_at_once_wait_for_a_top_up_that_they_need_only_together() {
     network.wait(millis(300));
     network.meddle(|_, _, _| true);
     let words = fares.map(|op| if let Done::Pay(payment) = network.finish(op) { payment.word() } else { panic!() });
-    fixtures::expected_failure("known-10", "declined", || assert_eq!(words, ["paid"; 2]));
+    assert_eq!(words, ["paid"; 2]);
+}
+
+#[test]
+fn a_fare_waits_for_seconds_if_three_seats_say_that_its_credit_is_coming() {
+    assert!(matches!(tap_at_once(1000, secs(3)), (Outcome::Paid(_), took) if took < millis(3200)));
+}
+
+/// The top-up's leader is cut off, with its links still up, before it has sent the credit.
+fn tap_as_the_leader_is_lost(amount: u64) -> (Outcome, Duration) {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let home = |account: u64| network.genesis.directory.shard_of(&address(account));
+    let treasury = RIDERS.clone().find(|&it| home(it) == A).unwrap();
+    let rider = MERCHANTS.clone().find(|&it| home(it) == B).unwrap();
+    network.balance(rider);
+    network.meddle(|_, _, message| !matches!(message, PeerMessage::Relay(Relay::Slice(_))));
+    if amount > 0 {
+        assert!(matches!(pay(&mut network, treasury, rider, amount), Outcome::Paid(_)));
+    }
+    let leader = network.committee(A).key(network.foremost(A).status().leadership.leader);
+    network.meddle(move |from, to, _| from != leader && to != leader);
+    let began = network.now().moment;
+    let outcome = pay(&mut network, rider, treasury, 250);
+    assert_eq!(network.foremost(B).status().view_changes, 0);
+    (outcome, network.now().moment.since(began))
+}
+
+#[test]
+fn a_change_of_leader_in_the_shard_of_a_top_up_declines_nobody() {
+    let (outcome, took) = tap_as_the_leader_is_lost(1000);
+    assert!(matches!(outcome, Outcome::Paid(_)) && took < secs(1), "{outcome:?} after {took:?}");
+    let (outcome, took) = tap_as_the_leader_is_lost(0);
+    assert!(outcome == Outcome::Declined && took < millis(200), "{outcome:?} after {took:?}");
+}
+
+#[test]
+fn a_shard_that_was_silent_once_is_waited_for_again() {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let penniless = MERCHANTS.clone().find(|&it| network.genesis.directory.shard_of(&address(it)) == B).unwrap();
+    network.meddle(|_, _, message| !matches!(message, PeerMessage::Relay(Relay::Payees { .. })));
+    assert_eq!(pay(&mut network, penniless, RIDERS.start, 1), Outcome::Declined);
+    network.meddle(|_, _, _| true);
+    network.wait(millis(200));
+    assert!(matches!(tap_at_once_in(network, 1000, millis(300)), (Outcome::Paid(_), _)));
+}
+
+#[test]
+fn two_liars_who_promise_a_credit_hold_up_a_decline_for_only_half_a_second() {
+    let mut network = Network::start(Setting::paused(2, 0));
+    let penniless = MERCHANTS.clone().find(|&it| network.genesis.directory.shard_of(&address(it)) == B).unwrap();
+    network.balance(penniless);
+    let (committee, leader) = (network.committee(A), network.foremost(A).status().leadership.leader);
+    let liars = [leader, leader.after(1)].map(|seat| committee.key(seat));
+    network.meddle(move |from, _, message| {
+        if let (PeerMessage::Relay(Relay::Payees { payees, .. }), true) = (message, liars.contains(&from)) {
+            payees.push(protocol::wire::PayeeTag::of(&address(penniless)));
+        }
+        true
+    });
+    let began = network.now().moment;
+    assert_eq!(pay(&mut network, penniless, RIDERS.start, 1), Outcome::Declined);
+    assert!((millis(500)..millis(600)).contains(&network.now().moment.since(began)));
 }

@@ -153,9 +153,14 @@ impl ClientService {
         let unfunded = (!is_funded && !self.pool.contains(&id)).then(|| signed.clone());
         let taken = !self.disk_low && self.pool.submit(client, id, signed, is_funded, now.moment);
         if taken && let Some(signed) = unfunded {
-            self.top_ups.hold(id, signed, &mut self.pool, admission.chain(), now);
+            self.await_top_up(id, &signed, admission.chain(), now);
         }
         if taken { Ok(()) } else { Err(Refusal::Busy) }
+    }
+
+    /// Q9: for a transfer of the pool that cannot be paid, and is in no block. Says whether it now waits.
+    pub fn await_top_up(&mut self, id: TransferId, signed: &Transaction, chain: &Chain, now: Now) -> bool {
+        self.pool.hold_if(&id, || self.top_ups.hold(id, signed, chain, now))
     }
 
     /// The next verified transfers of the pool. Whoever sent a forged one is told so, and pays for it.

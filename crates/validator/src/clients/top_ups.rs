@@ -1,16 +1,23 @@
 //! Q9: before a fare is declined, its leader asks the other shards whether a credit to its payer is on its way.
 //!
 //! Their answers need no proof. A false one costs a fare half a second, or leaves it to be declined as it stands.
+//! A fare waits longer only on the word of three seats.
 
 use crate::mempool::Mempool;
 use chain::Chain;
 use protocol::wire::PayeeTag;
-use protocol::{Moment, Now, Rules, ShardId, Transaction, TransferId};
+use protocol::{Moment, Now, Rules, SEATS, Seat, ShardId, Transaction, TransferId, WEAK_QUORUM};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A gate waits for a second, and must still get the decline.
 const MAX_WAIT: Duration = Duration::from_millis(500);
+/// For a credit that is known to be held up, as by a change of leader. "Tap again" is then better than a decline.
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// While a fare waits, the shards are asked again this often. Those that it waits for then have more seats asked.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(120);
+/// A stream that is being fetched, and brings nothing for so long, is held up. Otherwise a busy payee would never be declined.
+const HELD_UP_AFTER: Duration = Duration::from_millis(200);
 /// Further fares do not wait.
 const MAX_WAITING: usize = 256;
 const MAX_OF_A_PAYER: usize = 4;
@@ -26,51 +33,131 @@ pub struct TopUps {
     /// The last that has begun.
     round: u64,
     next_round: Moment,
-    /// The last round that each shard has answered.
-    answered: BTreeMap<ShardId, u64>,
+    began_round: Moment,
+    peers: BTreeMap<ShardId, Peer>,
     /// These have let a fare's time run out, and have not answered since. One such must not slow every decline.
+    /// They are asked on while no fare waits, so that the next one waits for those that are back.
     silent: BTreeSet<ShardId>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// The last round that its leader has answered, or three of its seats. A follower may lack the top-up's block.
+    answered: u64,
+    answered_by: [u64; SEATS],
+    /// How much of its stream we have, and since when.
+    received: (u64, Moment),
+}
+
+/// A leader's question to the other shards.
+pub struct Round {
+    pub number: u64,
+    pub payers: Vec<PayeeTag>,
+    /// The shards whose leaders may be lost.
+    pub doubted: BTreeSet<ShardId>,
+    /// The payers whose credits are held up. Our followers must wait for those too.
+    pub held_up: Vec<PayeeTag>,
 }
 
 struct Waiting {
     id: TransferId,
     signed: Transaction,
     payer: PayeeTag,
+    since: Moment,
     until: Moment,
     /// The first that began after it came.
     round: u64,
-    /// The shards that have a credit for its payer.
-    senders: BTreeSet<ShardId>,
+    /// Who says that its shard has a credit for the payer.
+    senders: BTreeSet<(ShardId, Seat)>,
+}
+
+impl Waiting {
+    fn is_funded(&self, chain: &Chain) -> bool {
+        chain.admission([&self.signed].into_iter()).1[0].is_funded
+    }
+
+    fn prolong(&mut self, now: Moment) {
+        self.until = (now + MAX_WAIT).min(self.since + LONGEST_WAIT);
+    }
 }
 
 impl TopUps {
-    /// For a fare that has just entered the pool, and cannot be paid. A follower asks nobody, and only gives its leader time.
-    pub fn hold(&mut self, id: TransferId, signed: Transaction, pool: &mut Mempool, chain: &Chain, now: Now) {
+    /// Says whether a fare that cannot be paid is to wait. A follower asks nobody, and only gives its leader time.
+    pub fn hold(&mut self, id: TransferId, signed: &Transaction, chain: &Chain, now: Now) -> bool {
         let payer = PayeeTag::of(&signed.account());
         let may_help = signed.needs_money() && now.time <= signed.expiry() && senders(chain).next().is_some();
         let has_room = self.waiting.len() < MAX_WAITING
             && self.waiting.iter().filter(|it| it.payer == payer).count() < MAX_OF_A_PAYER;
-        if may_help && has_room && chain.tip().rules() >= Rules::V6 {
-            pool.hold(&id);
-            let (until, round) = (now.moment + MAX_WAIT, self.round + 1);
-            self.waiting.push(Waiting { id, signed, payer, until, round, senders: BTreeSet::new() });
+        let waits = may_help && has_room && chain.tip().rules() >= Rules::V6;
+        if waits {
+            let (signed, since, round) = (signed.clone(), now.moment, self.round + 1);
+            let (until, senders) = (since + MAX_WAIT, BTreeSet::new());
+            self.waiting.push(Waiting { id, signed, payer, since, until, round, senders });
         }
+        waits
     }
 
-    /// A leader's next question, if one is due: its round, and the payers.
-    pub fn begin_round(&mut self, chain: &Chain, now: Moment) -> Option<(u64, Vec<PayeeTag>)> {
-        (self.round_due() <= now).then(|| {
-            self.round += 1;
-            self.next_round = now + LEAST_SPACING.max(SPACING * senders(chain).count() as u32);
-            (self.round, self.waiting.iter().map(|it| it.payer).collect())
-        })
+    /// A leader's next question, if one is due.
+    pub fn begin_round(&mut self, chain: &Chain, now: Moment) -> Option<Round> {
+        if now < self.round_due() {
+            return None;
+        }
+        self.silent.retain(|&silent| senders(chain).any(|it| it == silent));
+        for shard in senders(chain) {
+            let (peer, received) = (self.peers.entry(shard).or_default(), chain.tip().counts(shard).received);
+            if peer.received.0 != received {
+                peer.received = (received, now);
+            }
+        }
+        let (doubted, held_up) = (self.doubted(chain, now), self.held_up(now));
+        self.prolong(&held_up, chain, now);
+        self.round += 1;
+        self.began_round = now;
+        self.next_round = now + LEAST_SPACING.max(SPACING * senders(chain).count() as u32);
+        Some(Round { number: self.round, payers: self.waiting.iter().map(|it| it.payer).collect(), doubted, held_up })
     }
 
-    pub fn on_answer(&mut self, sender: ShardId, round: u64, payees: &[PayeeTag]) {
-        self.silent.remove(&sender);
-        self.answered.insert(sender, round.min(self.round));
-        for payee in payees.iter().take(MAX_WAITING) {
-            self.waiting.iter_mut().filter(|it| it.payer == *payee).for_each(|it| _ = it.senders.insert(sender));
+    fn doubted(&self, chain: &Chain, now: Moment) -> BTreeSet<ShardId> {
+        let old = || self.waiting.iter().filter(|it| it.round <= self.round && now.since(it.since) >= ASK_AGAIN_AFTER);
+        let owed = old().map(|it| it.round).max().unwrap_or(0);
+        let is_late = |shard: &ShardId| self.answered(shard) < owed || self.silent.contains(shard);
+        let mut doubted = BTreeSet::from_iter(senders(chain).filter(is_late));
+        // If most are late, it is we who are slow, and each further seat may cost a handshake.
+        if doubted.len() > senders(chain).count() / 2 + 1 {
+            doubted.clear();
+        }
+        doubted.extend(old().flat_map(|it| &it.senders).map(|&(shard, _)| shard));
+        doubted
+    }
+
+    fn held_up(&self, now: Moment) -> Vec<PayeeTag> {
+        let is_held_up = |it: &&Waiting| {
+            it.senders.iter().any(|(shard, _)| {
+                Seat::all().filter(|&seat| it.senders.contains(&(*shard, seat))).count() >= WEAK_QUORUM
+                    && self.peers.get(shard).is_some_and(|peer| now.since(peer.received.1) >= HELD_UP_AFTER)
+            })
+        };
+        self.waiting.iter().filter(is_held_up).map(|it| it.payer).collect()
+    }
+
+    /// The credits of these payers are held up, by our own finding or by our leader's.
+    pub fn prolong(&mut self, payers: &[PayeeTag], chain: &Chain, now: Moment) {
+        let payers = BTreeSet::from_iter(payers.iter().take(MAX_WAITING));
+        let concerned = self.waiting.iter_mut().filter(|it| payers.contains(&it.payer) && !it.is_funded(chain));
+        concerned.for_each(|it| it.prolong(now));
+    }
+
+    pub fn on_answer(&mut self, from: (ShardId, Seat), is_leader: bool, round: u64, payees: &[PayeeTag]) {
+        let (peer, round) = (self.peers.entry(from.0).or_default(), round.min(self.round));
+        peer.answered_by[from.1.index()] = round;
+        let is_enough = is_leader || peer.answered_by.iter().filter(|&&it| it >= round).count() >= WEAK_QUORUM;
+        if is_enough && round > peer.answered {
+            peer.answered = round;
+            self.silent.remove(&from.0);
+        }
+        let payees = BTreeSet::from_iter(payees.iter().take(MAX_WAITING));
+        for it in &mut self.waiting {
+            _ = if payees.contains(&it.payer) { it.senders.insert(from) } else { it.senders.remove(&from) };
         }
     }
 
@@ -79,18 +166,14 @@ impl TopUps {
         if self.waiting.is_empty() {
             return;
         }
-        let last_answer = |shard: &ShardId| self.answered.get(shard).copied().unwrap_or(0);
-        if let Some(late) = self.waiting.first().filter(|it| it.until <= now && it.round <= self.round) {
-            self.silent.extend(senders(chain).filter(|shard| last_answer(shard) < late.round));
+        if let Some(late) = self.waiting.iter().find(|it| it.until <= now && it.round <= self.round) {
+            self.silent.extend(Vec::from_iter(senders(chain).filter(|shard| self.answered(shard) < late.round)));
         }
         // Whoever no longer leads gets no answers, and must go on waiting.
         let heeded = senders(chain).filter(|shard| !self.silent.contains(shard));
-        let answered = heeded.map(|shard| last_answer(&shard)).min().unwrap_or(self.round);
+        let answered = heeded.map(|shard| self.answered(&shard)).min().unwrap_or(self.round);
         self.waiting.retain(|it| {
-            let is_awaiting = || match it.senders.is_empty() {
-                true => answered < it.round,
-                false => !chain.admission([&it.signed].into_iter()).1[0].is_funded,
-            };
+            let is_awaiting = || if it.senders.is_empty() { answered < it.round } else { !it.is_funded(chain) };
             let waits = now < it.until && pool.contains(&it.id) && is_awaiting();
             if !waits {
                 pool.release(&it.id);
@@ -99,18 +182,35 @@ impl TopUps {
         });
     }
 
+    pub fn has_question_for(&self, shard: ShardId) -> bool {
+        !self.waiting.is_empty() || self.silent.contains(&shard)
+    }
+
+    /// Whoever does not lead cannot find out that they are back.
+    pub fn forget_silences(&mut self) {
+        self.silent.clear();
+    }
+
+    fn answered(&self, shard: &ShardId) -> u64 {
+        self.peers.get(shard).map_or(0, |peer| peer.answered)
+    }
+
     /// X3: the shards whose credits a fare is waiting for.
     pub fn awaited(&self) -> impl Iterator<Item = ShardId> {
-        self.waiting.iter().flat_map(|it| it.senders.iter().copied())
+        self.waiting.iter().flat_map(|it| &it.senders).map(|&(shard, _)| shard)
     }
 
     pub fn deadline(&self, is_leader: bool) -> Moment {
-        let end = self.waiting.first().map_or(Moment::NEVER, |it| it.until);
+        let end = self.waiting.iter().map(|it| it.until).min().unwrap_or(Moment::NEVER);
         if is_leader { end.min(self.round_due()) } else { end }
     }
 
     fn round_due(&self) -> Moment {
-        if self.waiting.last().is_some_and(|it| it.round > self.round) { self.next_round } else { Moment::NEVER }
+        match self.waiting.last() {
+            Some(newest) if newest.round > self.round => self.next_round,
+            None if self.silent.is_empty() => Moment::NEVER,
+            _ => self.next_round.max(self.began_round + ASK_AGAIN_AFTER),
+        }
     }
 }
 

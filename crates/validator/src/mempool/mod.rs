@@ -78,6 +78,7 @@ pub struct Pending {
     /// It is in a block of ours, or with the leader.
     taken: bool,
     held: Option<Held>,
+    was_held: bool,
 }
 
 /// Q9: a transfer that waits for a credit, unless a follower forwards it.
@@ -205,6 +206,7 @@ impl Mempool {
             vouched_by: None,
             taken: false,
             held: None,
+            was_held: false,
         };
         self.pending.entry(id).or_insert_with(fresh)
     }
@@ -244,9 +246,13 @@ impl Mempool {
         }
     }
 
-    /// For a transfer that has just been submitted.
-    pub fn hold(&mut self, id: &TransferId) {
-        self.pending.get_mut(id).expect("it is in the pool").held = Some(Held::InItsQueue);
+    /// For a transfer that has just been submitted or taken. Each waits once at most, and none that a follower has forwarded.
+    pub fn hold_if(&mut self, id: &TransferId, is_to_wait: impl FnOnce() -> bool) -> bool {
+        let may_wait = |it: &&mut Pending| !it.was_held && it.vouched_by.is_none() && is_to_wait();
+        let Some(pending) = self.pending.get_mut(id).filter(may_wait) else { return false };
+        let place = if std::mem::take(&mut pending.taken) { Held::PastItsTurn } else { Held::InItsQueue };
+        (pending.held, pending.was_held) = (Some(place), true);
+        true
     }
 
     pub fn release(&mut self, id: &TransferId) {

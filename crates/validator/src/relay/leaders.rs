@@ -13,10 +13,12 @@ use std::time::Duration;
 const ASK_AFTER: Duration = Duration::from_millis(250);
 
 impl Relay {
-    /// As far as we know.
-    pub fn leader_of(&self, peer: ShardId, chain: &Chain) -> Option<PublicKey> {
-        let committee = chain.tip().peer_committee(peer)?;
-        Some(committee.key(self.outflows.get(&peer).map_or(committee.first_leader, |it| it.target_in(committee))))
+    /// Its leader as far as we know, and then those who would lead next.
+    pub fn leaders_of<'c>(&self, peer: ShardId, chain: &'c Chain) -> impl Iterator<Item = PublicKey> + use<'c> {
+        let committee = chain.tip().peer_committee(peer);
+        let first =
+            committee.map(|it| (it, self.outflows.get(&peer).map_or(it.first_leader, |flow| flow.target_in(it))));
+        first.into_iter().flat_map(|(committee, first)| first.round().map(|seat| committee.key(seat)))
     }
 
     /// Asks the seats that would lead next, one at each review. Each may cost a handshake, so a slow machine does not.
