@@ -28,10 +28,8 @@ impl Seen {
     }
 
     /// Says whether the gateway is still believed.
-    pub fn hear(&mut self, mut word: ReadToken) -> bool {
+    pub fn hear(&mut self, word: ReadToken) -> bool {
         if !self.has_lied {
-            // They are our own, as a rule, and we know their payees.
-            word.forget_unnamed_credits();
             self.word.merge(&word);
             self.token.merge(&word);
         }

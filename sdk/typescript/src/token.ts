@@ -92,9 +92,10 @@ export class ReadToken {
       received: received.sorted(),
       directoryVersion: this.#directoryVersion,
     };
-    return this.#credits.latest.length === 0
+    const credits = this.#credits.forText();
+    return credits.length === 0
       ? PREFIX + base64urlnopad.encode(encode(Encoded, bounds))
-      : PREFIX_WITH_CREDITS + base64urlnopad.encode(encode(WithCredits, [bounds, this.#credits.forText()]));
+      : PREFIX_WITH_CREDITS + base64urlnopad.encode(encode(WithCredits, [bounds, credits]));
   }
 
   toJSON(): string {
@@ -113,6 +114,7 @@ export class ReadToken {
     for (const table of TABLES) this.#least[table].hear(other.#least[table]);
     if (other.#directoryVersion > this.#directoryVersion) this.#directoryVersion = other.#directoryVersion;
     this.#addCreditsWithinBounds(other.#credits);
+    this.#addCredits(other.#credits.rest());
   }
 
   /** Drops the bounds that `other` has too. */

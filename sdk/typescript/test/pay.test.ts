@@ -199,3 +199,13 @@ test("a new client's batch hears governance once", async () => {
   await client.payAll(Array<typeof FARE>(50).fill(FARE), (it) => ended.push(it.outcome), PATIENT);
   assert.deepEqual([ended, calls.filter((it) => it.path === "/v1/directory").length], [Array(50).fill("paid"), 1]);
 });
+
+test("a top-up that a text does not name is awaited by the gateway too, also if a list gave that text", () => {
+  const [token, paid, reader] = [new ReadToken(), receipt("7 votes"), new ReadToken()];
+  const riders = Array.from({ length: 20 }, (_, number) => Wallet.demo(GENESIS, "wallet", number).address);
+  for (const payee of riders) token.observeReceipt({ ...paid, transfer: { ...paid.transfer, payee } });
+  reader.hear(ReadToken.parse(`${token}`));
+  const sent = (it: ReadToken, rider: string) => ReadToken.parse(`${it.awaitedBy(rider, NOW) ?? new ReadToken()}`);
+  const awaiting = (it: ReadToken) => riders.filter((rider) => sent(it, rider).awaitedBy(rider, NOW)).length;
+  assert.deepEqual([ReadToken.parse(`${token}`), reader].map(awaiting), [20, 20]);
+});

@@ -112,6 +112,14 @@ fn every_top_up_of_a_batch_is_awaited_in_a_token_that_was_handed_on_as_text() {
     rig.wait_ready();
 
     assert_eq!(kiosk.pay(&rig.fare(bystander, treasury, 1)).status, 200, "whoever has enough waits for nobody");
+    let most = rig.fare(bystander, treasury, 6000);
+    for fare in [&most, &most, &rig.fare(bystander, treasury, 250)] {
+        assert_eq!(
+            kiosk.submit(fare, 20_000).status,
+            200,
+            "a settled fare, or a copy, has counted against the balance"
+        );
+    }
     let expiry = now() + Duration::from_secs(110);
     let dear = Transfer { expiry, ..rig.transfer(riders[0], treasury, DEAR) }.sign(&riders[0].key());
     assert_eq!(kiosk.submit(&dear, 3000).json["reason"], "awaiting-credit");

@@ -2,7 +2,10 @@
 
 use crate::{Client, Payment, ReadToken, Submission, Unknown};
 use protocol::wire::Refusal;
-use protocol::{AccountAction, Address, Amount, SignedOperation, SignedTransfer, Time, Transaction, Transfer, Zip215};
+use protocol::{
+    AccountAction, Address, Amount, Settlement, SignedOperation, SignedTransfer, Time, Transaction, Transfer,
+    TransferId, Zip215,
+};
 use std::time::{Duration, SystemTime};
 use tokio::time::Instant;
 
@@ -21,7 +24,10 @@ impl Client {
             }
         };
         let payment = self.pay(signed, patience).await;
-        payment.receipt().inspect(|receipt| token.observe_receipt(receipt));
+        if let Some(receipt) = payment.receipt() {
+            token.observe_receipt(receipt);
+            self.note_settled(receipt.transfer.payer, &receipt.settlement).await;
+        }
         payment
     }
 
@@ -33,8 +39,16 @@ impl Client {
             Ok(left) => self.submit(signed, left).await,
             Err(why) => signed.verify(network, &Zip215).map_or_else(Submission::Invalid, |_| Submission::Unknown(why)),
         };
-        submission.receipt().inspect(|receipt| token.observe_operation(receipt));
+        if let Some(receipt) = submission.receipt() {
+            token.observe_operation(receipt);
+            self.note_settled(receipt.operation.account, receipt.settlement()).await;
+        }
         submission
+    }
+
+    /// For a fare that has been through [`Self::await_credits`]. It then no longer counts beside its payer's next ones.
+    pub async fn note_settled(&self, payer: Address, settlement: &Settlement) {
+        self.spending.lock().await.settle(payer, settlement);
     }
 
     /// The first half of [`Self::pay_after`]. Returns what is left of `patience`.
@@ -44,7 +58,7 @@ impl Client {
         token: &mut ReadToken,
         patience: Duration,
     ) -> Result<Duration, Unknown> {
-        self.await_funds(transfer.payer, Some(transfer.amount), transfer.expiry, token, patience).await
+        self.await_funds(transfer.payer, Some((transfer.id(), transfer.amount)), transfer.expiry, token, patience).await
     }
 
     /// The same for a transfer or an operation.
@@ -63,7 +77,7 @@ impl Client {
                 AccountAction::Close(_) => return Ok(patience),
             },
         };
-        self.await_funds(signed.account(), amount, signed.expiry(), token, patience).await
+        self.await_funds(signed.account(), amount.map(|it| (signed.id(), it)), signed.expiry(), token, patience).await
     }
 
     /// The same for whatever spends from `payer`, and has this expiry.
@@ -80,7 +94,7 @@ impl Client {
     async fn await_funds(
         &self,
         payer: Address,
-        amount: Option<Amount>,
+        offer: Option<(TransferId, Amount)>,
         expiry: Time,
         token: &mut ReadToken,
         patience: Duration,
@@ -93,11 +107,13 @@ impl Client {
         }
         let began = Instant::now();
         let left = || patience.saturating_sub(began.elapsed());
-        let amount = match amount.filter(|_| has_unnamed) {
-            Some(amount) => Some(self.spending.lock().await.add(payer, amount, began)),
-            None => None,
-        };
-        let available = self.available(payer, own.unwrap_or_else(|| token.without_counts()), patience).await?;
+        let (mut own, mut amount) = (own.unwrap_or_else(|| token.without_counts()), None);
+        if let Some((id, offered)) = offer.filter(|_| has_unnamed) {
+            let (unsettled, heights) = self.spending.lock().await.add(payer, id, offered, began);
+            own.observe_dependencies(&heights, 0);
+            amount = Some(unsettled);
+        }
+        let available = self.available(payer, own, patience).await?;
         // Any credit may be the payer's. But one who has enough for all its fares must not wait for a stranger's.
         if has_unnamed && amount.zip(available).is_none_or(|(amount, available)| available < amount) {
             self.available(payer, token.for_account(payer), left()).await?;

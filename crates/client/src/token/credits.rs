@@ -59,7 +59,7 @@ impl PartialEq for Credits {
 
 impl Credits {
     pub fn is_empty(&self) -> bool {
-        self.latest.is_empty()
+        self.latest.is_empty() && self.unnamed == Time(0)
     }
 
     pub fn add(&mut self, credit: Credit) {

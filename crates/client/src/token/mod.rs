@@ -78,10 +78,6 @@ impl ReadToken {
         self.credits.unnamed > Time(0) && now.since(self.credits.unnamed) < UNNAMED_FOR
     }
 
-    pub fn forget_unnamed_credits(&mut self) {
-        self.credits.unnamed = Time(0);
-    }
-
     /// It waits for no other shard.
     pub(crate) fn without_counts(&self) -> Self {
         Self { heights: self.heights.clone(), directory_version: self.directory_version, ..Self::default() }

@@ -147,7 +147,14 @@ async fn pay(
             Err(why) => return Ending::Unknown(why),
         }
     }
-    gateway.payers.pay(signed, turn, patience).await
+    let payer = signed.account();
+    let ending = gateway.payers.pay(signed, turn, patience).await;
+    match &ending {
+        Ending::Transfer(receipt) if may_wait => gateway.reader.note_settled(payer, &receipt.settlement).await,
+        Ending::Operation(receipt) if may_wait => gateway.reader.note_settled(payer, receipt.settlement()).await,
+        _ => {}
+    }
+    ending
 }
 
 /// Q6. Returns what is left of `patience`, or none for a forgery, which gets no balance read.
