@@ -83,3 +83,31 @@ test("a tap does not wipe out an outcome that has not been drawn", NEEDS_CHROMIU
   await page.evaluate("new Promise((done) => setTimeout(done))");
   assert.match(await page.getByRole("status").innerText(), /^Open/);
 });
+
+test(
+  "a tab that is hidden in mid-tap holds up no other, and its ride is given once",
+  NEEDS_CHROMIUM,
+  async (context) => {
+    const network = new Network();
+    let close = async () => {};
+    context.after(() => close().finally(() => network.close()));
+    await network.init("--shards 1");
+    await network.up();
+    const { url, genesis } = await network.gateway("--anonymous pay,balance:all,operate --console", CONSOLE);
+    const browser = await Window.open();
+    close = () => browser.close();
+    const [hidden, other] = [browser.page, await browser.page.context().newPage()];
+    // A headless browser hides no tab.
+    await hidden.addInitScript("window.requestAnimationFrame = () => 0");
+    await hidden.goto(`${url}/?genesis=${genesis}#gate`);
+    await ride(hidden);
+    await hidden.evaluate(`Object.defineProperty(document, "hidden", { value: true });
+    document.dispatchEvent(new Event("visibilitychange"))`);
+
+    await other.goto(`${url}/?genesis=${genesis}#gate`);
+    await ride(other);
+    assert.doesNotMatch(await hidden.getByRole("status").innerText(), /^Open/);
+    await network.run("pay --from w99 --to m1 --amount 1 --timeout 100");
+    assert.equal((await network.run<{ balance: number }>("balance w0 --timeout 100")).balance, 9_750);
+  },
+);

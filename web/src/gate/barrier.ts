@@ -92,6 +92,7 @@ export class PageGate extends sdk.BaseGate {
 
 type Latest = Awaited<ReturnType<PageGate["latestOf"]>>;
 
+const HIDDEN = new Error("the tab is hidden, so its barrier has not opened");
 const pause = (ms: number) => new Promise((done) => setTimeout(done, ms));
 
 export const merchantOf = ({ genesis }: sdk.Client) => sdk.Wallet.demo(genesis, "merchant", 0).address;
@@ -146,24 +147,29 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
     };
   }, [gate, watched, isBusy]);
 
-  /** Its `show` returns once that is on the screen. */
-  const run = async (step: (show: (shown: Shown) => Promise<void>) => Promise<void>) => {
+  /** Its `show` returns once that is on the screen. A hidden tab draws nothing, and must not hold up the others. */
+  const run = async (step: (show: (shown: Shown, ifHidden?: () => void) => Promise<void>) => Promise<void>) => {
     const [began, least] = [performance.now(), pause(LEAST_STEP_MS)];
-    const show = async (shown: Shown) => {
+    const show = async (shown: Shown, ifHidden?: () => void) => {
       const ms = performance.now() - began;
       await kept.share(client.readToken);
       left.signal.throwIfAborted();
-      await new Promise<void>((onDrawn, fail) => {
+      const waiting = new AbortController();
+      const isDrawn = await new Promise<boolean>((done, fail) => {
         left.signal.onabort = () => fail(left.signal.reason);
-        setShown({ ...shown, ms, onDrawn });
-      });
+        const look = () => document.hidden && done(false);
+        document.addEventListener("visibilitychange", look, { signal: waiting.signal });
+        setShown({ ...shown, ms, onDrawn: () => done(true) });
+        look();
+      }).finally(() => waiting.abort());
+      if (!isDrawn) ifHidden?.();
     };
     setBusy(true);
     setShown(undefined);
     await kept
       .oneTabAtATime(() => step(show))
       .then(after)
-      .catch((why) => (why === left.signal.reason ? undefined : Promise.reject(why)))
+      .catch((why) => (why === left.signal.reason || why === HIDDEN ? undefined : Promise.reject(why)))
       .finally(() => least.then(() => setBusy(false)));
   };
 
@@ -180,14 +186,24 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
       const charge = await gate.tap(card, earlier?.pending ?? price, async (id) => {
         told.ended.set(address, id);
         await kept.write(`ridden/${address}`, new TextEncoder().encode(id)).catch(console.warn);
+        const keepOwed = () => {
+          told.ended.set(address, "");
+          [told.unknown, told.news] = [id, ""];
+          setShown({ charge: "paid", words: PAID_LATE });
+          throw HIDDEN;
+        };
         const file = await gate.receiptOf(id);
         if (!file && !(await kept.read(`honoured/${id}`))) {
-          return show({ charge: "paid", words: words.paid, detail: "it was verified, and could not be kept" });
+          return show(
+            { charge: "paid", words: words.paid, detail: "it was verified, and could not be kept" },
+            keepOwed,
+          );
         }
-        if (!file) return show({ charge: "honoured", detail: "no gateway has proved what became of the fare" });
+        if (!file)
+          return show({ charge: "honoured", detail: "no gateway has proved what became of the fare" }, keepOwed);
         const { receipt } = sdk.parseAnyReceipt(file);
         client.readToken.observeReceipt(receipt);
-        await show({ charge: "paid", words: words.paid, receipt });
+        await show({ charge: "paid", words: words.paid, receipt }, keepOwed);
       });
       if (charge === "paid" || charge === "honoured") return;
       const { id, pending } = await gate.latestOf(address);
