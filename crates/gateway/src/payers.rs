@@ -200,15 +200,39 @@ mod tests {
     use super::*;
     use protocol::{Amount, Hash, Opening, SecretKey, fixtures};
 
-    /// On a busy core, each of this task's turns stands for one of thousands of connections.
-    #[tokio::test]
-    async fn a_long_queue_is_served_in_a_few_turns_of_the_other_tasks() {
+    /// Its validators take connections, and say nothing.
+    fn unanswered_client() -> (std::net::TcpListener, Client) {
         let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let mut genesis = fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }]);
         for member in genesis.directory.committees.iter_mut().flat_map(|committee| &mut committee.members) {
             member.endpoint = silent.local_addr().unwrap().to_string();
         }
-        let client = Client::new(&genesis, SecretKey::derived("access", 0), Options::default());
+        let options = Options { stalled_patience: Duration::from_secs(60), ..Options::default() };
+        (silent, Client::new(&genesis, SecretKey::derived("access", 0), options))
+    }
+
+    #[tokio::test]
+    async fn the_time_in_the_queue_counts_towards_wait_ms() {
+        let ((_silent, client), fares, patience) =
+            (unanswered_client(), Arc::<Fares>::default(), Duration::from_secs(4));
+        let ((queue, queued), fare) = (mpsc::channel(QUEUED), Transaction::Transfer(fixtures::transfer(0, 1, 5, 0)));
+        let directory = watch::channel(client.directory().await.unwrap()).1;
+        let payers = Payers { payers: vec![Payer { client: client.clone(), queue }], directory };
+        let turn = fares.admit(None, payers.shard_of(&fare), fare.id()).unwrap();
+        let paying = tokio::spawn(async move { payers.pay(fare, turn, patience).await });
+        tokio::time::sleep(patience).await;
+
+        let taken_at = Instant::now();
+        tokio::spawn(check_and_pay(client, fares, queued));
+
+        assert_eq!(paying.await.unwrap().word(), "unknown");
+        assert!(taken_at.elapsed() < patience * 3 / 4, "it has waited {:?} more", taken_at.elapsed());
+    }
+
+    /// On a busy core, each of this task's turns stands for one of thousands of connections.
+    #[tokio::test]
+    async fn a_long_queue_is_served_in_a_few_turns_of_the_other_tasks() {
+        let (_silent, client) = unanswered_client();
         let ((queue, queued), fare) = (mpsc::channel(QUEUED), Transaction::Transfer(fixtures::transfer(0, 1, 5, 0)));
         while queue.try_send((fare.clone(), Purpose::Tell(oneshot::channel().0))).is_ok() {}
 

@@ -60,6 +60,8 @@ class StatementLine:
     transfer: str | None
     paid_at: datetime | None
     unchecked: bool
+    # When a recovered network opened, if the days began before that. They then lack the earlier network's movements.
+    whole_since: datetime | None = None
 
 
 def moment(microseconds: int) -> datetime:
@@ -128,12 +130,15 @@ class Archive:
         line = None
         with self._gateway.get("accounts", account, "statements", str(day), **query) as answer:
             self._link.hear(answer.headers["Read-Token"])
-            unchecked = {"unchecked": answer.headers["Unchecked"] != "false"}
+            caveats = {
+                "unchecked": answer.headers["Unchecked"] != "false",
+                "whole_since": answer.headers["Whole-Since"],
+            }
             for text in answer:
                 if not text.endswith(b"\n"):
                     line = None
                     break
-                yield (line := record(StatementLine, json.loads(text) | unchecked))
+                yield (line := record(StatementLine, json.loads(text) | caveats))
         if line is None or line.kind not in ("closing", "so far"):
             raise Error("unreachable", "the statement broke off before its last line; ask again")
 

@@ -205,6 +205,38 @@ class Network(unittest.TestCase):
         self.assertEqual((again.outcome, again.code), ("unknown", "other-network"))
         self.fails("other-network", new.verify, paid.receipt.file)
 
+    def test_a_statement_says_when_its_day_began_before_a_recovery(self):
+        listener, opened = self.enterContext(socket.create_server(("127.0.0.1", 0))), "2027-01-09T12:00:00.000000Z"
+
+        def answer():
+            with listener.accept()[0] as caller:
+                caller.recv(1 << 16)
+                head = f"HTTP/1.1 200 OK\r\nRead-Token: {client.read_token()}\r\nWhole-Since: {opened}\r\n\r\n"
+                caller.sendall(f"{head}{json.dumps({'time': opened, 'kind': 'so far'})}\n".encode())
+
+        threading.Thread(target=answer, daemon=True).start()
+        recovered = Client("network", gateway=f"http://127.0.0.1:{listener.getsockname()[1]}")
+        [line] = recovered.archive.statement(Key.generate().address, datetime.now(UTC).date())
+        self.assertEqual(line.whole_since, datetime.fromisoformat(opened))
+
+    def test_no_receipt_is_verified_on_a_word_of_governance_that_may_be_over_ten_seconds_old(self):
+        run(f"init --dir mute --shards 1 --host {private_host()} --wallets 3 --ignore-size")
+        with ExitStack() as quorum:
+            for seat in range(7):
+                start(
+                    f"node mute/validators/shard-gov-seat-{seat}",
+                    None,
+                    quorum.callback if seat > 3 else self.addCleanup,
+                )
+                start(f"node mute/validators/shard-0-seat-{seat}", None, self.addCleanup)
+            run(f"status --dir mute --wait {PATIENCE}")
+            patient = Client("mute", timeout=PATIENCE)
+            paid = patient.pay(patient.sign(patient.demo_key("w0"), patient.demo_key("m0").address, 250))
+            self.assertEqual(patient.verify(paid.receipt.file).outcome, "paid")
+        # Four still show governance's last header. Its leader may have dated that 5 s ahead.
+        time.sleep(5.5)
+        self.fails("stale", Client("mute", timeout=10).verify, paid.receipt.file)
+
     def test_a_card_taps_in_and_out_until_it_is_closed(self):
         (owner, metro), chip, office = keys("w3", "m3"), Key.generate(), Key.generate()
         issue = client.pay(client.sign_authorization(owner, chip.address, 2000))

@@ -227,3 +227,27 @@ test("a job's list comes from the gateway whose archive has no gap", async () =>
   assert.equal((await list(["http://a", "http://b"])).wholeSince, null);
   await assert.rejects(list(["http://a"]), { reason: "gap" });
 });
+
+test("totals and statements say when their days began before a recovery", async (context) => {
+  const recovered = createServer(async (request, reply) => {
+    const answer = await fetch(`${access.gateways}${request.url}`, {
+      headers: request.headers as Record<string, string>,
+    });
+    const headers = {
+      "read-token": answer.headers.get("read-token") ?? "",
+      "whole-since": "1970-01-01T00:00:07.000000Z",
+    };
+    reply.writeHead(answer.status, headers).end(await answer.text());
+  });
+  await once(recovered.listen(0, "127.0.0.1"), "listening");
+  context.after(() => recovered.close().closeAllConnections());
+  const caveatsAt = async (gateways: string) => {
+    const { archive } = new sdk.Client(client.genesis, { ...access, gateways });
+    const account = merchant(0).address;
+    const lists = [await archive.totals(account, day, PATIENT), await all(archive.statement(account, day, PATIENT))];
+    return lists.map((lines) => lines.at(-1)?.wholeSince);
+  };
+  const port = (recovered.address() as AddressInfo).port;
+  assert.deepEqual(await caveatsAt(`http://127.0.0.1:${port}`), [7_000_000n, 7_000_000n]);
+  assert.deepEqual(await caveatsAt(`${access.gateways}`), [undefined, undefined]);
+});

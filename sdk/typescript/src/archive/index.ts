@@ -10,7 +10,17 @@ import { parseId } from "../hash.js";
 import type { Hearsay } from "../hearsay.js";
 import { parseExactly } from "../json.js";
 import { Operation } from "../operation.js";
-import { ArchivedTransfer, flag, Movement, type Page, pageOf, type Shape, StatementLine, Total } from "./shapes.js";
+import {
+  ArchivedTransfer,
+  flag,
+  Movement,
+  type Page,
+  pageOf,
+  type Shape,
+  StatementLine,
+  Total,
+  time,
+} from "./shapes.js";
 
 /** A gateway that is stopping answers a poll at once. */
 const IDLE_PAUSE_MS = 100;
@@ -191,10 +201,12 @@ export class Archive {
     let isWhole = false;
     try {
       this.hearsay.hear(url, sent, header("read-token") ?? "");
+      const since = header("whole-since");
+      const caveats = { unchecked: header("unchecked") !== "false", ...(since && { wholeSince: time(since) }) };
       for await (const text of lines) {
         const line = shape(parsing("a line is not JSON", () => parseExactly(text)));
         isWhole = line.kind === "closing" || line.kind === "so far";
-        yield isWhole ? { ...line, unchecked: header("unchecked") !== "false" } : line;
+        yield isWhole ? { ...line, ...caveats } : line;
       }
     } catch (error) {
       throw asUnknown(error);

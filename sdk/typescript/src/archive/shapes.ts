@@ -26,7 +26,7 @@ const among =
 export const flag = among(true, false);
 
 /** In microseconds since 1970, which a `Date` would round. */
-const time: Shape<bigint> = (json) => {
+export const time: Shape<bigint> = (json) => {
   const [, seconds, fraction = ""] = /^([^.]{19})(?:\.(\d{1,6}))?Z$/.exec(text(json)) ?? [];
   const millis = Date.parse(`${seconds}Z`);
   ensure(millis >= 0, "Malformed", ODD);
@@ -105,8 +105,14 @@ export const StatementLine = fields({
   transfer: orNull(text),
   paidAt: orNull(time),
 });
-/** `unchecked` is as in a page, and only the last line has it. */
-export type StatementLine = ReturnType<typeof StatementLine> & { unchecked?: boolean };
+/** Only lines of the kinds `closing` and `so far` have these. */
+interface Caveats {
+  /** As in a page. */
+  unchecked?: boolean;
+  /** When a recovered network opened, if the days began before that. They then lack the earlier network's movements. */
+  wholeSince?: bigint;
+}
+export type StatementLine = ReturnType<typeof StatementLine> & Caveats;
 
 export const Total = fields({
   day: text,
@@ -119,4 +125,4 @@ export const Total = fields({
   openingBalance: orNull(whole),
   balance: orNull(whole),
 });
-export type Total = ReturnType<typeof Total> & { unchecked?: boolean };
+export type Total = ReturnType<typeof Total> & Caveats;
