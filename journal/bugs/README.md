@@ -173,6 +173,11 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [Beside a stopped archive, a short-lived payment expired (after-6)](clients/after-6-a-stopped-archive-expired-a-payment.md)
 - [A stored order was said to have another `--valid-for` (after-7)](clients/after-7-an-old-order-had-another-valid-for.md)
 - [An overloaded shard with a low `shard_rate` charges riders, and tells nearly all of them `busy` (surge-1)](clients/surge-1-an-overload-at-a-low-rate.md)
+- [A shard that had been silent once was not waited for (kiosks-2, tunnels-1)](clients/kiosks-2-a-shard-that-stayed-silent.md)
+- [The SDKs lost the mark for top-ups that a token does not name (kiosks-1, kiosks-7)](clients/kiosks-1-unnamed-top-ups-were-dropped.md)
+- [A payer with enough money waited for strangers' credits (kiosks-3)](clients/kiosks-3-settled-fares-counted-twice.md)
+- [The SDKs dropped the warning about a recovered network's first day](clients/totals-x1-a-dropped-warning.md)
+- [A card's fare was declined after its top-up, while its bucket moved (tunnels-4)](clients/tunnels-4-a-top-up-during-a-move.md)
 - [After a top-up, a fare from a key without `read` waits until a move has settled (K58)](clients/K58-a-fare-waits-for-a-move.md)
 - [A lying gateway got the honest one's lists refused (receipts-1)](clients/receipts-1-an-honest-gateway-was-banned.md)
 - [Beside a frozen archive, a short-lived payment always expires (turnstiles-6)](clients/turnstiles-6-a-frozen-archive-expires-a-payment.md)
@@ -300,6 +305,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [An idle gateway could read nothing while governance was down (gate-x5)](gates/gate-x5-an-idle-gateway.md)
 - [A trusted gateway's "never executed" had no proof (K14)](gates/K14-never-executed-had-no-proof.md)
 - [A lost return could stay in doubt for ever (receipts-2)](gates/receipts-2-a-lost-return.md)
+- [A tab that was hidden in mid-tap held up the others](gates/console-x9-a-hidden-tab.md)
 - [A till gave nothing back of a fare that was paid unseen (receipts-6)](gates/receipts-6-paid-unseen.md)
 - [A spare gateway that was cut off turned a healthy shard's riders away (turnstiles-4)](gates/turnstiles-4-a-spare-gateway-that-is-cut-off.md)
 - [The refusal of a read that had waited lacked its headers (turnstiles-5)](gates/turnstiles-5-a-late-refusal-lacked-its-headers.md)

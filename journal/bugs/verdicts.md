@@ -49,7 +49,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 
 | Bug | What happens | Verdict | Expected failure |
 |---|---|---|---|
-| [known-10](clients/known-10-declined-after-a-top-up.md) | A card's fare is declined just after its top-up | **Fixed** under rules 6 while the top-up's shard is well. **Open** if its credit takes over half a second, though P83 is only for a payer with a token. Review: a fix exists, which is to decline nobody while any shard is silent | [top_ups.rs](../../crates/cli/tests/processes/top_ups.rs) |
+| [known-10](clients/known-10-declined-after-a-top-up.md) | A card's fare is declined just after its top-up | **Fixed** under rules 6 while the top-up's shard is well or changes its leader. **Open** if it is down, or its credit takes over 5 s, though P83 is only for a payer with a token. Review: a fix exists, which is to decline nobody while any shard is silent | [top_ups.rs](../../crates/cli/tests/processes/top_ups.rs) |
 | [K19](clients/k19-the-17th-top-up.md) | A token forgets the 17th top-up | **Fixed.** A token's text still misses a credit that is over ten minutes late, or from a fifth shard, and a receipt's balance is still no read. Those are **outside**: stated limits of promise 4 |  |
 | [K20](archive/K20-a-lost-write.md) | A lost write hides a transfer from a list | **Fixed,** for older rows too. Two lost writes that hit both copies, and a row that was lost before the upgrade, are **outside**: a stated limit of P82. Review: holds for any number of copies | [relisting.rs](../../crates/archive/tests/archive/relisting.rs) |
 | [K21](archive/K21-first-movements.md) | A list lacks its first or last movements | **Fixed:** it says `unchecked`, or `damaged` by [K20](archive/K20-a-lost-write.md)'s second entries, which older rows get too | [checked_lists.rs](../../crates/archive/tests/archive/checked_lists.rs) |
@@ -109,7 +109,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | [clocks-x5](clocks/clocks-x5-denials-after-an-outage.md) | "Never executed" comes late after an outage | **Outside:** a stated limit, after a stall of over 20 s. Review: holds for a rule that reads only the log. Operators could sign that the outage was real | [misdated.rs](../../crates/archive/tests/archive/misdated.rs) |
 | [K56](office/K56-a-spare-hold.md) | A killed `prepare` leaves a spare hold | **Fixed** |  |
 | K57 | Leaving `6ab2237` stops everything at once, and old gates bar cards | **Outside:** P89 and rule U7 name that one stop, and the changelog has gates changed first. From `4eb78bfe` on, builds roll |  |
-| [K58](clients/K58-a-fare-waits-for-a-move.md) | A fare waits for a move to settle | **Open,** though P83 allows the wait, and rule V4 states it. No fix was tried | [top_ups.rs](../../crates/client/tests/governed/top_ups.rs) |
+| [K58](clients/K58-a-fare-waits-for-a-move.md) | A fare waits for a move to settle | **Fixed** | [top_ups.rs](../../crates/client/tests/governed/top_ups.rs) |
 | K59 | Returning validators and paused leaders cost hundreds of ms | The returning validators are **outside**: a stated limit. The rest is **open**: each was seen in one run, was not traced, and has no test. The bound holds on the virtual clock |  |
 | K60 | A silent standby loses its key; a seat stays empty for hours | **Outside:** both are the stated policy (G3, G4) |  |
 | [K61](archive/K61-a-clock-that-goes-back-a-day.md) | An archive stops if its clock goes back a day | **Fixed** |  |

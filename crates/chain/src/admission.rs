@@ -5,7 +5,9 @@ use crate::ids::Ids;
 use crate::places::Places;
 use crate::state::Occasion;
 use protocol::wire::Refusal;
-use protocol::{Amount, Credit, MAX_SLICE_ENTRIES, ShardId, StreamEntry, Time, Transaction, Transfer, TransferId};
+use protocol::{
+    Address, Amount, Credit, MAX_SLICE_ENTRIES, ShardId, StreamEntry, Time, Transaction, Transfer, TransferId,
+};
 
 /// What was worked out ahead for some transfers. It is good until the chain changes.
 pub struct Admission<'a> {
@@ -65,6 +67,11 @@ impl Chain {
         let above = self.above.values().flat_map(|block| &block.sent.entries).filter(move |(peer, _)| *peer == to);
         let all = sent.chain(above.map(|(_, entry)| entry));
         all.filter_map(|entry| if let StreamEntry::Credit(credit) = entry { Some(credit) } else { None })
+    }
+
+    /// Q3: the shards through which a credit to the account may still pass.
+    pub fn earlier_owners(&self, account: &Address) -> Vec<ShardId> {
+        self.tip().state.machine.ledger().map_or_else(Vec::new, |it| it.rough_earlier_owners(account.bucket()))
     }
 
     fn next_block(&self, clock: Time) -> Result<Occasion, Refusal> {

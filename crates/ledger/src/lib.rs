@@ -78,6 +78,11 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// Q3: the shards through which a credit to the bucket may still pass.
+    pub fn earlier_owners(&self, bucket: Bucket) -> Vec<protocol::ShardId> {
+        self.served(bucket).iter().flat_map(|holding| holding.owners.earlier()).map(|(_, shard)| shard).collect()
+    }
+
     /// Q3: how many owners the bucket has had. None if it is not held here.
     pub fn generation(&self, bucket: Bucket) -> Option<Generation> {
         self.served(bucket).map(|holding| holding.owners.generation)

@@ -128,6 +128,11 @@ impl Version {
             .collect()
     }
 
+    /// Likewise, [`Ledger::earlier_owners`].
+    pub fn rough_earlier_owners(&self, bucket: Bucket) -> Vec<protocol::ShardId> {
+        self.sealed.find(|_| None, |it| it.earlier_owners(bucket))
+    }
+
     /// At most, since the changes were last applied.
     pub fn changed_accounts(&self) -> usize {
         self.changes.len()

@@ -4,8 +4,12 @@
 
 **Cause.** Such a key may not have the proof that would lead it through the bucket's earlier owners (Q3). So validators say that they are behind.
 
-**Fix.** Open. None was built. The promise allows the wait: the fare ends as `unknown`, and unsent. A key with `read` does not wait.
+**Fix.** In place of the account, a validator names the bucket's owners, with its own counts. The client visits the owners that three name alike, as a reader does. Any key may read their counts.
+Three such answers that meet the raised token then release the fare.
 
-**Cost.** None.
+An older client would close the link on that reply, and an older validator on a new request. So the client asks for it by a count of zero in its read, which an older validator overlooks.
+Governance also knows the earlier owners, but not their order, and may be down. That way was only weighed.
 
-**Test.** `a_key_that_only_pays_does_not_wait_for_a_move_to_settle`, in `governed/top_ups.rs`, is an expected failure.
+**Cost.** One more kind of reply. The fare still waits while an earlier owner is down, as one from a key with `read` does.
+
+**Tests.** `a_key_that_only_pays_does_not_wait_for_a_move_to_settle`, in `governed/top_ups.rs`, was an expected failure. The test before it now holds up each leg of the credit in turn.

@@ -66,7 +66,28 @@ A shard that has let the time run out is now not waited for until it answers aga
 
 **Cost.** A fare that can be paid passes one more branch. While fares are being declined, a leader of 48 shards sends up to 500 small questions a second, and answers as many. A decline there waits up to 94 ms for its round.
 
-**What stays.** The wait ends after 500 ms. So the fare is still declined if the top-up's shard is down, or its leader lies or is being replaced, or 256 fares wait already.
-To wait longer is to decline nobody while any one of 48 shards is silent: a gate would tell every empty card to tap again, and its probes would get no receipts.
+## A change of leader, and two fares at once
+
+Only the other shard's leader was asked, and only once. If it was lost just then, the fare was declined after 500 ms. Now the question is repeated every 120 ms, to five seats of a shard that is late.
+On the word of three, so of an honest one, the wait goes on while their stream brings nothing, up to 5 s. The leader tells its followers, which would otherwise forward the fare.
+
+In simulated time:
+
+| | Before | Now |
+|---|---|---|
+| The top-up's leader is cut off | declined | paid within 1 s |
+| An empty card, while another shard's leader is cut off | declined after 500 ms | declined within 200 ms |
+| The credit is lost for 3 s | declined | paid within 3.2 s |
+| An empty card, while two liars promise a credit | declined after 500 ms | the same |
+
+Two fares that need the top-up only together each looked funded when they came. The leader now looks again as it puts each into a block.
+That costs it one look-up in a warm table for each transfer, and a second judgement of each operation. Neither was timed.
+
+The tests are in `governed/top_ups.rs`.
+
+**What stays.** The fare is still declined if fewer than three seats of the top-up's shard answer, or its credit takes over 5 s, or its leader lies, or 256 fares wait already.
+So is the second of two at once, if a follower forwards it before it has seen the first in a block.
+
+A review proposed to decline nobody while any shard is silent. That was weighed, and not built. It saves the riders whose top-ups were final in the last 0.7 s before their shard went down, and only from a decline: they still cannot ride.
+For the whole outage, in all 47 other shards, each empty card would be told to tap again, and no gate's probe would get a receipt. So no refused gate could return to service, and no till could give back.
 The expected failure is `top_ups::a_cards_fare_is_not_declined_while_the_shard_of_its_final_top_up_is_down`.
-Two fares that arrive together, and need the top-up only together, do not wait either. That is the expected failure `two_fares_at_once_wait_for_a_top_up_that_they_need_only_together`; no fix was tried.

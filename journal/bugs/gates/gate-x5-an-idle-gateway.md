@@ -10,4 +10,4 @@
 
 **Test.** `a_gateway_that_was_idle_while_its_only_shard_retired_reads_without_governance` in `crates/cli/tests/processes/gateway_threads.rs`.
 
-**The same tester's other lead** was that `wait_ms` began only after the payers' queue. That was so, by the code, and it now begins before. The tester's bursts could not tell that wait from a starved machine, so it has no test.
+**The same tester's other lead** was that `wait_ms` began only after the payers' queue. That was so, by the code, and it now begins before. The test is `the_time_in_the_queue_counts_towards_wait_ms`, in `crates/gateway/src/payers.rs`.

@@ -17,6 +17,6 @@
 | 11 | When a gate opens | for a proven fare, or one that it honours |
 | 12 | Who believes "never executed" | One table of cases says so, for every language |
 | 13 | A refused key or token | the code `unauthorized` everywhere. `docs/errors.md` gives each language's outcome |
-| 14 | How long retired keys are believed online | A header's 10 s of age and its 5 s of lead made 15 s, in both SDKs. Python's promise of 10 s was first weakened to that, which a review refused. It now takes a header of 5 s at most. No test stages such a header |
+| 14 | How long retired keys are believed online | A header's 10 s of age and its 5 s of lead made 15 s, in both SDKs. Python's promise of 10 s was first weakened to that, which a review refused. It now takes a header of 5 s at most. Python's `test_no_receipt_is_verified_on_a_word_of_governance…` shows that |
 | 15 | Whether safety needs clocks | Agreement and balances do not. A limit for each period does, and three wrong clocks free it early (K30) |
 | 16 | "Stalled", and a shard that is 12 s ahead | Governance and the console mark a stall at 3 s, and `status` fails at 10. `WRONG TIME` comes at 10 s, and clients and `/ready` refuse at 15 |

@@ -7,11 +7,9 @@ From independent testers, and from reading while other bugs were mended. Each wa
 | Validators | By reading, the fares that a shard keeps after a long outage can have an honest leader deposed for growth (M8) |
 | Validators | A snapshot that is larger than the room left may never be saved again. The log goes only up to a saved snapshot, so a disk must hold two, and the log between them |
 | Tables | In a file of devices to revoke with several columns, a mistyped name above the heading passes for a title, as `Stolen, in January` must |
-| Console | A tab that is hidden in mid-tap draws nothing, and so may hold up the others until it is shown |
 | Recovery | A lost network's feed may wait for ever at a credit without its debit |
 | Validators | A leader that hangs just after slow syncs may be borne with for 15 s |
 | Archive | Seen once: with one key on two databases, a restart of the rightful archive makes it the later one, which stops |
-| Archive | The SDKs' `totals` do not pass on the warning that a recovered network's first day lacks earlier fares |
 | Recovery | Seen once: resending a repeat that was refused says a bare `declined` |
 | Office | `refund` does not count what a gate's till has given back. If the card is closed meanwhile, a refused `payout prepare` says "no line is paid" on the archive's word |
 | Office | Shown: after 2,049 orders in a bucket, new payouts and refunds need `--not-before` or `--trust-archive`, and a stranger can cause that. Such transfers then cost validators 4 to 6 times the CPU |

@@ -205,6 +205,13 @@ class Network(unittest.TestCase):
         self.assertEqual((again.outcome, again.code), ("unknown", "other-network"))
         self.fails("other-network", new.verify, paid.receipt.file)
 
+    def test_a_list_of_more_top_ups_than_a_text_names_leaves_the_mark_for_the_rest(self):
+        mark = struct.pack("<32x2HQQ?", 0, 0, 0, time.time_ns() // 1000, False)
+        text = "seen2." + urlsafe_b64encode(struct.pack("<3IQI", 0, 0, 0, 0, 1) + mark).decode().rstrip("=")
+        reader = Client("network")
+        reader.archive._link.hear(text)
+        self.assertEqual(reader.read_token(), text)
+
     def test_a_statement_says_when_its_day_began_before_a_recovery(self):
         listener, opened = self.enterContext(socket.create_server(("127.0.0.1", 0))), "2027-01-09T12:00:00.000000Z"
 

@@ -267,3 +267,20 @@ fn two_liars_who_promise_a_credit_hold_up_a_decline_for_only_half_a_second() {
     assert_eq!(pay(&mut network, penniless, RIDERS.start, 1), Outcome::Declined);
     assert!((millis(500)..millis(600)).contains(&network.now().moment.since(began)));
 }
+
+#[test]
+fn a_cards_fare_waits_for_a_top_up_that_goes_by_way_of_its_old_shard() {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let rider = top_up(&mut network);
+    cut_stream(&mut network, A, B);
+    let decision = network.order(move_account(rider, C));
+    network.see_through(decision);
+    let (now, transfer) = (network.now(), fixtures::transfer(rider, RIDERS.start, 250, 0).transfer);
+    let fare = Transfer { expiry: now.time + secs(30), ..transfer }.sign(&fixtures::wallet(rider));
+    let op = network.gate.session.start(Operation::Pay(fare), secs(30), now);
+    network.wait(millis(100));
+    network.meddle(|_, _, _| true);
+    // The stream has been cut for long, so it would be slow to try again by itself.
+    network.perform(Operation::Read(Subject::Counts(B), network.gate.token.clone()));
+    assert!(matches!(network.finish(op), Done::Pay(payment) if payment.word() == "paid"));
+}

@@ -12,6 +12,8 @@ use std::time::Duration;
 
 /// A gate waits for a second, and must still get the decline.
 const MAX_WAIT: Duration = Duration::from_millis(500);
+/// After a move, a credit may be on its way to an earlier owner. Nobody is asked of that, and a turn of the streams takes 0.7 s.
+const WAIT_AFTER_A_MOVE: Duration = Duration::from_millis(800);
 /// For a credit that is known to be held up, as by a change of leader. "Tap again" is then better than a decline.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// While a fare waits, the shards are asked again this often. Those that it waits for then have more seats asked.
@@ -69,6 +71,7 @@ struct Waiting {
     round: u64,
     /// Who says that its shard has a credit for the payer.
     senders: BTreeSet<(ShardId, Seat)>,
+    earlier_owners: Vec<ShardId>,
 }
 
 impl Waiting {
@@ -77,7 +80,7 @@ impl Waiting {
     }
 
     fn prolong(&mut self, now: Moment) {
-        self.until = (now + MAX_WAIT).min(self.since + LONGEST_WAIT);
+        self.until = (now + MAX_WAIT).clamp(self.until, self.since + LONGEST_WAIT);
     }
 }
 
@@ -91,8 +94,9 @@ impl TopUps {
         let waits = may_help && has_room && chain.tip().rules() >= Rules::V6;
         if waits {
             let (signed, since, round) = (signed.clone(), now.moment, self.round + 1);
-            let (until, senders) = (since + MAX_WAIT, BTreeSet::new());
-            self.waiting.push(Waiting { id, signed, payer, since, until, round, senders });
+            let (earlier_owners, senders) = (chain.earlier_owners(&signed.account()), BTreeSet::new());
+            let until = since + if earlier_owners.is_empty() { MAX_WAIT } else { WAIT_AFTER_A_MOVE };
+            self.waiting.push(Waiting { id, signed, payer, since, until, round, senders, earlier_owners });
         }
         waits
     }
@@ -173,7 +177,13 @@ impl TopUps {
         let heeded = senders(chain).filter(|shard| !self.silent.contains(shard));
         let answered = heeded.map(|shard| self.answered(&shard)).min().unwrap_or(self.round);
         self.waiting.retain(|it| {
-            let is_awaiting = || if it.senders.is_empty() { answered < it.round } else { !it.is_funded(chain) };
+            let is_awaiting = || {
+                if it.senders.is_empty() && it.earlier_owners.is_empty() {
+                    answered < it.round
+                } else {
+                    !it.is_funded(chain)
+                }
+            };
             let waits = now < it.until && pool.contains(&it.id) && is_awaiting();
             if !waits {
                 pool.release(&it.id);
@@ -197,7 +207,7 @@ impl TopUps {
 
     /// X3: the shards whose credits a fare is waiting for.
     pub fn awaited(&self) -> impl Iterator<Item = ShardId> {
-        self.waiting.iter().flat_map(|it| &it.senders).map(|&(shard, _)| shard)
+        self.waiting.iter().flat_map(|it| it.senders.iter().map(|(shard, _)| shard).chain(&it.earlier_owners)).copied()
     }
 
     pub fn deadline(&self, is_leader: bool) -> Moment {
