@@ -41,7 +41,7 @@ type Step =
   | { pays_elsewhere: number; price: number }
   | { paid_unseen: number; price: number }
   | { until_charged: number[] }
-  | { loses_return: "paid" | "unsent"; by?: number }
+  | { loses_return: "paid" | "unsent"; by?: number; damaged?: true }
   | { operator_gives_back_from: number }
   | { until_receipts: number }
   | { restart: true; disk_is_full?: boolean; honours_a_day?: number };
@@ -192,12 +192,14 @@ async function play(
     10_000 - Number((await client.balance(wallet(card).address, PATIENT)).balance);
   const charges = () => Promise.all(charged.map((_, card) => debited(card)));
   /** As if the gate had signed card 0's return long ago, and heard no more of it. */
-  const loseReturn = async (isPaid: boolean, by = Number(till)) => {
+  const loseReturn = async (isPaid: boolean, by = Number(till), isDamaged = false) => {
     const [, amount = "", id = ""] = readdirSync(join(state, "owed"))[0]?.split("-") ?? [];
     const nonce = Buffer.from("once:").toString("hex").padEnd(32, "0");
     const order = { to: wallet(0).address, amount: BigInt(amount), reference: `unused/${id.slice(0, 32)}`, nonce };
     const sign = (lifetimeMs: number) => client.sign(wallet(by), { ...order, lifetimeMs });
-    writeFileSync(join(state, "returning", id), sdk.encode(sdk.SignedTransfer, await sign(-120_000)));
+    const lost = await sign(-120_000);
+    if (isDamaged) lost.transfer.expiry ^= 1n << 55n;
+    writeFileSync(join(state, "returning", id), sdk.encode(sdk.SignedTransfer, lost));
     if (isPaid) await client.pay(await sign(110_000), PATIENT);
   };
   /** As if the gate had been cut off from just after it sent the fare until its grace was over. */
@@ -219,7 +221,7 @@ async function play(
     else if ("late" in step) while ((await gate.line()) !== `late: ${step.late}`);
     else if ("pays_elsewhere" in step) await pay(step.pays_elsewhere, step.price);
     else if ("paid_unseen" in step) await payUnseen(step.paid_unseen, step.price);
-    else if ("loses_return" in step) await loseReturn(step.loses_return === "paid", step.by);
+    else if ("loses_return" in step) await loseReturn(step.loses_return === "paid", step.by, step.damaged);
     else if ("until_receipts" in step) await eventually("it has the receipts", () => receipts() >= step.until_receipts);
     else if ("until_charged" in step) {
       await eventually("it is given back", async () => isDeepStrictEqual(await charges(), step.until_charged));

@@ -12,7 +12,7 @@
 //! attested/ID           the validators' word that a fare was paid, where no receipt could be had
 //! ```
 
-use super::fare::{self, held_until, is_past_grace, is_stale, price_of};
+use super::fare::{self, held_until, is_past_grace, is_stale, is_well_signed, price_of};
 use crate::{AnyReceipt, SavedReceipt, lock_folder};
 use protocol::{Address, Amount, AttestedPayment, NetworkId, Time, Transaction, TransferId, codec};
 use std::fs::{self, File};
@@ -198,7 +198,7 @@ impl Folder {
         for owed in self.owed_to(card)? {
             match load(&self.path_of(&owed)).filter(|fare| held_until(fare).is_some()) {
                 // Rule 8: once nobody can tell whether it was given back, the operator bears that risk.
-                _ if load(&self.return_of(owed.id)).is_some_and(|back| !is_past_grace(&back)) => {}
+                _ if load(&self.return_of(owed.id)).is_some_and(|it| !is_past_grace(&it) && is_well_signed(&it)) => {}
                 Some(hold) if is_stale(&hold) => remove(&self.path_of(&owed))?,
                 Some(hold) if held.is_some_and(|account| account != hold.account()) => {}
                 hold if owed.amount == price.0 || (held.is_none() && hold.is_none()) => usable.push(owed),
@@ -240,10 +240,9 @@ impl Folder {
         Ok(self.owed_from("")?.len())
     }
 
-    /// Each with the id of its fare.
-    pub fn returns(&self) -> io::Result<Vec<(TransferId, Transaction)>> {
-        let read =
-            |file: &PathBuf| file.file_name()?.to_str()?.parse().ok().zip(load(file).filter(fare::is_well_signed));
+    /// Each with the id of its fare. None if its file cannot be read.
+    pub fn returns(&self) -> io::Result<Vec<(TransferId, Option<Transaction>)>> {
+        let read = |file: &PathBuf| Some((file.file_name()?.to_str()?.parse().ok()?, load(file)));
         Ok(files_in(&self.returning)?.iter().filter_map(read).collect())
     }
 

@@ -1,6 +1,6 @@
 //! Rule 8: a gate gives back what a card has paid it, and has not ridden for.
 
-use super::fare::{is_past_grace, penniless_key, price_of};
+use super::fare::{is_past_grace, is_well_signed, penniless_key, price_of};
 use super::folder::Owed;
 use super::{Charge, Gate, Ledger, Verdict};
 use crate::{new_operation, now, random_nonce};
@@ -39,8 +39,8 @@ impl<L: Ledger> Gate<L> {
             self.ask_after(fare).await?;
         }
         for (fare, back) in self.folder.returns()? {
-            if self.settle_return(fare, &back, &mut paused_until).await? {
-                given(fare, price_of(&back));
+            if self.settle_return(fare, back.as_ref(), &mut paused_until).await? {
+                back.iter().for_each(|back| given(fare, price_of(back)));
             }
         }
         for (owed, account) in self.folder.unclaimed(network, now())? {
@@ -58,7 +58,7 @@ impl<L: Ledger> Gate<L> {
     pub(super) async fn give_back(&self, round: usize) -> io::Result<()> {
         let Ok(mut paused_until) = self.till_paused_until.try_lock() else { return Ok(()) };
         if let Some((fare, back)) = in_turn(self.folder.returns()?, round) {
-            self.settle_return(fare, &back, &mut paused_until).await?;
+            self.settle_return(fare, back.as_ref(), &mut paused_until).await?;
         }
         if self.options.till.is_some()
             && let Some((owed, account)) = in_turn(self.folder.unclaimed(self.options.network, now())?, round)
@@ -79,7 +79,7 @@ impl<L: Ledger> Gate<L> {
         let (back, turn) = (self.transfer_back(till, owed, account, nonce), self.turn.lock().await);
         let is_begun = self.folder.begin_return(owed, &back)?;
         drop(turn);
-        Ok(is_begun && self.settle_return(owed.id, &back, paused_until).await?)
+        Ok(is_begun && self.settle_return(owed.id, Some(&back), paused_until).await?)
     }
 
     /// None without a receipt. Otherwise whether the ledger runs a once-only transfer once (M10).
@@ -103,17 +103,23 @@ impl<L: Ledger> Gate<L> {
     async fn settle_return(
         &self,
         fare: TransferId,
-        back: &Transaction,
+        back: Option<&Transaction>,
         paused_until: &mut Instant,
     ) -> io::Result<bool> {
-        let is_own = self.options.till.as_ref().is_some_and(|till| Address(till.public()) == back.account());
+        // M10: the same till can sign it anew, paid or not.
+        let till = self.options.till.as_ref().map(|till| Address(till.public()));
+        let may_sign_anew = back.is_some_and(|it| Some(it.account()) == till && it.fingerprint().is_some());
+        let Some(back) = back.filter(|it| is_well_signed(it)) else {
+            tracing::warn!("returning/{fare} is damaged");
+            let _turn = self.turn.lock().await;
+            return if may_sign_anew { self.folder.end_return(fare, false).map(|()| false) } else { Ok(false) };
+        };
         let verdict = self.ledger.ask(back).await;
         let charge = match verdict.as_ref().and_then(|it| self.outcome(back, it)) {
             Some(_) if matches!(&verdict, Some(Verdict::Receipt(proven)) if proven.0.is_repeat()) => Charge::Paid,
             Some(charge) => charge,
             None if self.attested_payment(back).await.is_some() => Charge::Paid,
-            // M10: the same till can sign it anew, paid or not.
-            None if is_own && is_past_grace(back) && back.fingerprint().is_some() => Charge::Unknown,
+            None if may_sign_anew && is_past_grace(back) => Charge::Unknown,
             None => return Ok(false),
         };
         if !matches!(charge, Charge::Paid | Charge::Unknown) {

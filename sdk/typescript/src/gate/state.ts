@@ -14,7 +14,7 @@ import type { Address } from "../account.js";
 import type { Hex } from "../borsh.js";
 import { decodeTransaction, encodeTransaction, headOf, idOf, type Transaction } from "../transaction.js";
 import { isPastGrace, millisOf, type SignedTransfer } from "../transfer.js";
-import { cardOf, heldUntil, isStale, networkOf, priceOf } from "./fare.js";
+import { cardOf, heldUntil, isStale, isWellSigned, networkOf, priceOf } from "./fare.js";
 
 const DAY_MS = 86_400_000;
 export const PARTS = ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts", "returning", "attested"];
@@ -177,7 +177,7 @@ export class GateState {
     for (const owed of (await this.#owed()).filter((it) => it.card === card)) {
       // Rule 8: once nobody can tell whether it was given back, the operator bears that risk.
       const back = await this.#load(returnOf(owed.id));
-      if (back && !isPastGrace(headOf(back), now)) continue;
+      if (back && !isPastGrace(headOf(back), now) && isWellSigned(back)) continue;
       const fare = await this.#load(owedPath(owed));
       const held = fare && heldUntil(fare) !== undefined ? headOf(fare).account : undefined;
       if (fare && isStale(fare, now)) await this.store.remove(owedPath(owed));
@@ -230,11 +230,12 @@ export class GateState {
     }
   }
 
-  async returns(): Promise<{ fare: Hex; back: SignedTransfer }[]> {
+  /** Without `back` if its file cannot be read. */
+  async returns(): Promise<{ fare: Hex; back: SignedTransfer | undefined }[]> {
     const all = [];
     for (const path of await this.store.list("returning")) {
       const back = await this.#load(path);
-      if (back && "transfer" in back) all.push({ fare: path.slice(returnOf("").length), back });
+      all.push({ fare: path.slice(returnOf("").length), back: back && "transfer" in back ? back : undefined });
     }
     return all;
   }

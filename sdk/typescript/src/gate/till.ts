@@ -9,6 +9,7 @@ import type { Receipt } from "../receipt.js";
 import type { Transaction } from "../transaction.js";
 import { isPastGrace, type SignedTransfer } from "../transfer.js";
 import { type Signer, Wallet } from "../wallet.js";
+import { isWellSigned } from "./fare.js";
 import type { GateState, GateStore } from "./state.js";
 import type { FullTerms } from "./terms.js";
 
@@ -71,15 +72,19 @@ export class Till {
     if (await this.store.inTurn(() => this.state.beginReturn(owed, back))) await this.#settle(owed.id, back);
   }
 
-  async #settle(fare: Hex, back: SignedTransfer): Promise<void> {
-    const { patienceMs, warn } = this.terms;
+  async #settle(fare: Hex, back: SignedTransfer | undefined): Promise<void> {
+    const { patienceMs, warn, till } = this.terms;
+    // M10: the same till can sign it anew, paid or not.
+    const maySignAnew = back?.transfer.nonce.startsWith(ONCE) && back.transfer.payer === till?.address;
+    if (!back || !isWellSigned(back)) {
+      warn(`returning/${fare} is damaged`);
+      return maySignAnew ? this.store.inTurn(() => this.state.endReturn(fare, false)) : undefined;
+    }
     const answer = await this.client.pay(back, { patienceMs });
     if (answer.outcome === "unknown" || answer.outcome === "invalid") {
       warn(`returning/${fare}: ${answer.detail}`);
       if (!isPastGrace(back.transfer, this.terms.now())) return;
       const isPaid = (await provePaid(this.client, back, patienceMs)) !== undefined;
-      // M10: the same till can sign it anew, paid or not.
-      const maySignAnew = back.transfer.nonce.startsWith(ONCE) && back.transfer.payer === this.terms.till?.address;
       return isPaid || maySignAnew ? this.store.inTurn(() => this.state.endReturn(fare, isPaid)) : undefined;
     }
     const isPaid = answer.outcome === "paid" || (answer.outcome === "declined" && isRepeat(answer.receipt));
