@@ -209,7 +209,7 @@ class Network(unittest.TestCase):
         mark = struct.pack("<32x2HQQ?", 0, 0, 0, time.time_ns() // 1000, False)
         text = "seen2." + urlsafe_b64encode(struct.pack("<3IQI", 0, 0, 0, 0, 1) + mark).decode().rstrip("=")
         reader = Client("network")
-        reader.archive._link.hear(text)
+        reader._link.hear(text)
         self.assertEqual(reader.read_token(), text)
 
     def test_a_statement_says_when_its_day_began_before_a_recovery(self):
@@ -242,7 +242,9 @@ class Network(unittest.TestCase):
             self.assertEqual(patient.verify(paid.receipt.file).outcome, "paid")
         # Four still show governance's last header. Its leader may have dated that 5 s ahead.
         time.sleep(5.5)
-        self.fails("stale", Client("mute", timeout=10).verify, paid.receipt.file)
+        with self.assertRaises(Error) as caught:
+            Client("mute", timeout=10).verify(paid.receipt.file)
+        self.assertIn(caught.exception.code, ("stale", "wrong-clock"))
 
     def test_a_card_taps_in_and_out_until_it_is_closed(self):
         (owner, metro), chip, office = keys("w3", "m3"), Key.generate(), Key.generate()

@@ -218,7 +218,9 @@ impl Session {
         };
         if let Some(seat) = seat {
             let request = match &query.purpose {
-                Purpose::Read(reader) => reader.request(op.0, query.shard, query.why.is_some()),
+                Purpose::Read(reader) => {
+                    reader.request(op.0, query.shard, query.why == Some(Unknown::Refused(Refusal::Behind)))
+                }
                 Purpose::Directory => Request::Directory { ticket: op.0 },
                 Purpose::Govern(command) => Request::Governance { ticket: op.0, command: command.clone() },
                 Purpose::Question(_, question) => request(op.0, question),

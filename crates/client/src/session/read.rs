@@ -28,9 +28,9 @@ pub(super) struct Reader {
 const HASTY_HOPS: u32 = 2;
 
 impl Reader {
-    pub fn request(&self, ticket: u64, shard: ShardId, was_refused: bool) -> Request {
+    pub fn request(&self, ticket: u64, shard: ShardId, was_behind: bool) -> Request {
         let mut floor = self.token.floor(shard);
-        floor.counts.extend(self.account().filter(|_| was_refused).map(|_| Floor::ASKS_FOR_OWNERS));
+        floor.counts.extend(self.account().filter(|_| was_behind).map(|_| Floor::ASKS_FOR_OWNERS));
         Request::Read { ticket, account: self.account(), floor }
     }
 
