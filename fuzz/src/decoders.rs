@@ -51,7 +51,10 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         crate::kinds::wire_seeds(),
         genesis,
         tagged(6, [&crate::proofs::true_checkpoint()]),
-        tagged(7, [&Parcel::Title { closed, steady_time: fixtures::START, buckets: Vec::new() }]),
+        tagged(
+            7,
+            [&Parcel::Title { fingerprints_since: None, closed, steady_time: fixtures::START, buckets: Vec::new() }],
+        ),
     ]
     .concat()
 }

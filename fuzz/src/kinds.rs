@@ -147,20 +147,35 @@ fn authorized() -> (Address, Vec<Authorization>) {
 }
 
 /// The outcomes that only operations have, and records on their way to another shard.
-fn parcels() -> [Parcel; 5] {
+fn parcels() -> [Parcel; 6] {
     let settled = Settlement { balance: PayerBalance::Withheld, ..SAMPLES.receipts[0].settlement };
     let outcomes =
         [settled.outcome, Outcome::Declined, Outcome::Expired, Outcome::Done, Outcome::Denied(Denial::Lapsed)];
     let memory = Parcel::Memory(outcomes.map(|outcome| Settlement { outcome, ..settled }).to_vec());
-    let title = Parcel::Title { closed: Default::default(), steady_time: fixtures::START, buckets: Vec::new() };
+    let title = |fingerprints_since| Parcel::Title {
+        fingerprints_since,
+        closed: Default::default(),
+        steady_time: fixtures::START,
+        buckets: Vec::new(),
+    };
     let fingerprints = Parcel::Fingerprints(vec![fingerprints()]);
-    [Parcel::Accounts(Vec::new()), Parcel::Authorizations(vec![authorized()]), memory, fingerprints, title]
+    [
+        Parcel::Accounts(Vec::new()),
+        Parcel::Authorizations(vec![authorized()]),
+        memory,
+        fingerprints,
+        title(None),
+        title(Some(Second::of(fixtures::START))),
+    ]
 }
 
 fn fingerprints() -> (Bucket, Fingerprints) {
-    let hour = Hour::of(fixtures::START);
-    let kept = SAMPLES.fares.iter().filter_map(|fare| Some((hour, fare.transfer.fingerprint()?))).collect();
-    (Bucket::new(1), Fingerprints { whole_since: hour, kept })
+    let mut kept = Fingerprints::default();
+    for once in SAMPLES.fares.iter().filter_map(|fare| fare.transfer.once()) {
+        kept.keep_in_pool(Hour::of(fixtures::START), once.fingerprint);
+        kept.keep(once.list, Second::of(fixtures::START), once.fingerprint);
+    }
+    (Bucket::new(1), kept)
 }
 
 /// An export's `claims.bin`.

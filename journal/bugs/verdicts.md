@@ -12,7 +12,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 
 | Bug | What happens | Verdict | Expected failure |
 |---|---|---|---|
-| [K1](clients/k1-an-order-from-a-second-folder.md) | The same order pays again from a second folder | **Fixed** under rules 6. **Open** once its bucket has forgotten it, with no archive at hand. That is outside P28, which is for one folder. Review: a fix exists, which is to refuse as refunds do, and makes such orders depend on an archive | [fingerprints.rs](../../crates/chain/tests/chain/fingerprints.rs) |
+| [K1](clients/k1-an-order-from-a-second-folder.md) | The same order pays again from a second folder | **Fixed** for all that this command pays, also once it is forgotten. **Open** for an order that was paid with a random nonce, with no archive at hand. That is outside P28, which is for one folder | [fingerprints.rs](../../crates/chain/tests/chain/fingerprints.rs) |
 | [K2](gates/K2-a-rider-who-walks-away.md) | A rider pays at two gates | **Fixed** for a gate with a till, which the examples have by default, and [with no archive](gates/receipts-6-paid-unseen.md). **Open** without one until `give-back` is run, which the gate's rules excepted. Review: holds, since only the first gate knows, and it needs a key to act | [client_gates.rs](../../crates/cli/tests/processes/client_gates.rs) |
 | [K3](office/K3-two-tills-refund-twice.md) | Two tills refund one fare twice | **Fixed** |  |
 | [K4](gates/K4-two-gates-on-one-folder.md) | Two gates share a folder without `flock` | **Fixed** |  |
@@ -26,7 +26,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | [files-2](archive/files-2-a-dump-as-the-first-partition-moves.md) | A replica's dump lacks rows | **Fixed** |  |
 | [K12](archive/K12-damage-in-files-that-nobody-reads.md) | Damage to unread history files goes unnoticed | **Fixed** |  |
 | [clients-10](clients/clients-10-a-barred-card.md) | A long outage gives rides away, and then bars cards | **Fixed** once the outage is over. **Open** while it lasts, as P111 says. Review: holds, since a gate that hears nothing must open or bar | [example_gate.rs](../../crates/cli/tests/processes/example_gate.rs) |
-| [K13](office/K13-a-gateway-hides-a-refund.md) | A gateway hides a refund, which is paid again | **Fixed** under rules 6. **Open** for what was paid without a number, which P107 excepts: it needs your own archive. Review: holds for payments by hand. For older ones, a job could refuse, as it does for forgotten ones | [office.test.ts](../../sdk/typescript/test/office.test.ts) |
+| [K13](office/K13-a-gateway-hides-a-refund.md) | A gateway hides a refund, which is paid again | **Fixed,** also for what is older than the switch of rules. **Open** for what was paid since without a number, which P107 excepts: it needs your own archive. Review: holds for payments by hand | [office.test.ts](../../sdk/typescript/test/office.test.ts) |
 | [K14](gates/K14-never-executed-had-no-proof.md) | "Never executed" has no proof | **Fixed** |  |
 | [muster-3](muster/muster-3-a-bookmark-left-behind.md) | Validators fall back to folders that a move left | **Fixed** for three, and for more if governance has seen over 8 blocks more. **Open** for five that fall back together otherwise, which is beyond two faults. Review: the old "impossible" did not hold. Nor does it for the rest: every start could muster, at the cost of availability | [moved.rs](../../crates/validator/tests/sieges/moved.rs) |
 | [agreement-1](agreement/agreement-1-old-disks.md) | Old disks fork a shard after a reboot | **Outside:** five liars and old disks in one shard. Review: holds for a shard that goes on unaided. To wait for every witness would narrow it, and cost P80 | [musters.rs](../../crates/validator/tests/sieges/musters.rs) |

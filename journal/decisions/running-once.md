@@ -23,3 +23,28 @@ once in 2^39. It then leaves a useless fingerprint, or, if it is an operation in
 
 **Cost.** Each success with such a nonce hashes its bucket's fingerprints and two lists of hashes: at most 46 KB. That was not timed. A shard that has any also hashes 37 more bytes in each block.
 The lab's clients send no such nonce, so its checkers do not model them.
+
+## Rules 7
+
+**The problem.** An order that was forgotten ran again (K1). Refusing it would have let a stranger stop every order of a bucket, as one already could its payouts ([receipts-5](../bugs/office/receipts-5-a-stranger-fills-a-bucket.md)).
+And the ledger claimed to remember the time before rules 6 (K13).
+
+| Option | Verdict |
+|---|---|
+| A Bloom filter of what is forgotten | not built. With 32 KB, 100,000 free orders make two thirds of all new ones seem paid |
+| The command asks what is forgotten, and then sends a plain order | not built. The answer can be outdated by then |
+| Change rules 6 | not built. A fingerprint does not name its account, so every state hash would change, and logs of `58c35c7f` would not replay |
+| New nonces within rules 6 | not built. A validator of `58c35c7f` would execute them otherwise, and its log would not replay either |
+| When 256 lists exist, drop the least recently used | not built. Many accounts of one stranger could then wipe out a merchant's list |
+| **New rules, with a list for each account and kind** | built |
+
+**The rule** is that somebody must answer for all of an order's past. The nonce says until when the signer does, by the archive or by `--not-before`, and the ledger refuses unless it remembers the rest.
+That time is in seconds: with hours, a payer of 2,048 orders an hour would be refused even with a current archive.
+
+**The switch** is one time for each shard, which a title carries along. A time for each bucket would have added up to 16,384 items to every snapshot.
+At first only networks from before rules 6 sent it. A test then moved a bucket to a shard that still had rules 6, which paid a forgotten order. Now every switched shard's title switches its receiver.
+
+**A refused transfer** has one encoding for "repeated" and "forgotten", since a new outcome would change every verifier. The command asks which it was with a second operation.
+
+**Cost.** Lists take up to 41 KB a bucket, beside what rules 6 have left. The link version stays 6, since `4eb78bfe` speaks to none later. So `admin upgrade` does not notice a validator of `58c35c7f`,
+which stops at the switch until it is rolled. Any key that may pay can learn the time of an account's last forgotten order.

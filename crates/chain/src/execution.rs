@@ -140,6 +140,8 @@ pub(crate) struct Execution<'a> {
     pub state: State,
     pub places: Places,
     pub transfers: TransferIds,
+    /// M10: they enter the state when the block is closed.
+    pub changed_fingerprints: std::collections::BTreeMap<protocol::Bucket, protocol::Fingerprints>,
     pub records: Vec<Record>,
     /// Empty until the block is closed.
     sent: Sent,
@@ -183,6 +185,7 @@ impl<'a> Execution<'a> {
             state: parent.state.clone(),
             places: Places::default(),
             transfers: TransferIds::default(),
+            changed_fingerprints: Default::default(),
             records: Vec::new(),
             sent: Sent::default(),
             unsealed: Vec::new(),
@@ -399,12 +402,12 @@ impl<'a> Execution<'a> {
             Checked::Operation(id, signed) => self.operate(id, signed, position),
             Checked::Transfer(id, admitted, signature) => {
                 let (payer, payee) = (admitted.payer, admitted.transfer.payee);
-                let fingerprint = self.heeded(admitted.transfer.fingerprint());
-                let is_repeat = fingerprint.is_some_and(|it| self.has_fingerprint(payer.bucket(), it));
+                let once = self.heeded(admitted.transfer.once());
+                let is_repeat = once.is_some_and(|it| self.denial_of_order(payer.bucket(), it).is_some());
                 let (machine, mut outbox) = self.state.machine_and_outbox();
                 let settlement = machine.settle(id, admitted, is_repeat, position, &mut outbox);
-                if let Some(fingerprint) = fingerprint.filter(|_| settlement.outcome.is_success()) {
-                    self.keep_fingerprint(payer.bucket(), fingerprint);
+                if let Some(once) = once.filter(|_| settlement.outcome.is_success()) {
+                    self.keep_fingerprint(payer.bucket(), once);
                 }
                 self.records.push(Record::Settlement(settlement));
                 self.transfers.insert(id);
@@ -484,6 +487,7 @@ impl<'a> Execution<'a> {
         self.seal_balances();
         self.advance_departures();
         self.close_duties();
+        self.close_fingerprints();
         self.mark();
         self.forget();
         self.sent = self.state.streams.take_sent();

@@ -3,7 +3,7 @@
 use crate::departure::Departures;
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::codec::refuse;
-use protocol::{Genesis, Hash, Operators, RoleTable};
+use protocol::{Genesis, Hash, Operators, RoleTable, Second};
 use std::io::{self, Read};
 
 /// The bookkeeping root covers it, and it ends a snapshot's head.
@@ -24,20 +24,25 @@ pub(crate) struct Added {
     pub departures: Departures,
     /// M10, from rules 6 on: their root, if there are any.
     pub fingerprints: Option<Hash>,
+    /// M10, from rules 7 on, in a network that began before them: what ran earlier may have left no fingerprint.
+    pub fingerprints_since: Option<Second>,
 }
 
 impl Added {
     fn needs_rules_6(&self) -> bool {
-        !self.departures.is_empty() || self.fingerprints.is_some()
+        !self.departures.is_empty() || self.fingerprints.is_some() || self.fingerprints_since.is_some()
     }
 }
 
 /// U2: what rules 6 have added takes no bytes while there is none of it, as under rules 5.
 impl BorshSerialize for Added {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { owes_mark, roles, is_suspended, operators, departures, fingerprints } = self;
+        let Self { owes_mark, roles, is_suspended, operators, departures, fingerprints, fingerprints_since } = self;
         (owes_mark, roles, is_suspended, operators).serialize(writer)?;
-        if self.needs_rules_6() { (departures, fingerprints).serialize(writer) } else { Ok(()) }
+        if self.needs_rules_6() {
+            (departures, fingerprints).serialize(writer)?;
+        }
+        fingerprints_since.map_or(Ok(()), |since| since.serialize(writer))
     }
 }
 
@@ -48,7 +53,10 @@ impl BorshDeserialize for Added {
         if reader.read(&mut first)? == 0 {
             return Ok(added);
         }
-        (added.departures, added.fingerprints) = BorshDeserialize::deserialize_reader(&mut first.chain(reader))?;
+        (added.departures, added.fingerprints) = BorshDeserialize::deserialize_reader(&mut first.chain(&mut *reader))?;
+        if reader.read(&mut first)? > 0 {
+            added.fingerprints_since = Some(Second::deserialize_reader(&mut first.chain(reader))?);
+        }
         if added.needs_rules_6() { Ok(added) } else { refuse("what rules 6 have added has no bytes while it is empty") }
     }
 }

@@ -5,7 +5,7 @@ use crate::execution::Execution;
 use crate::state::State;
 use crate::{BadSnapshot, Chain};
 use protocol::{
-    AccountAction, AccountOperation, Bucket, Denial, Domain, Fingerprint, Fingerprints, Hash, Hour, Rules, Serial,
+    AccountAction, AccountOperation, Bucket, Denial, Domain, Fingerprints, Hash, Hour, Once, Rules, Second, Serial,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -70,47 +70,108 @@ impl State {
         self.fingerprints.set(bucket, kept.map(Arc::new));
         self.extension.fingerprints = root_of(self.fingerprints.0.values().map(|&(hash, _)| hash).collect());
     }
+}
 
-    pub(crate) fn change_fingerprints(&mut self, bucket: Bucket, change: impl FnOnce(&mut Fingerprints)) {
-        let mut kept = self.fingerprints.get(bucket).cloned().unwrap_or_default();
-        change(&mut kept);
-        self.set_fingerprints(bucket, Some(kept));
+impl Execution<'_> {
+    fn fingerprints_of(&self, bucket: Bucket) -> Option<&Fingerprints> {
+        self.changed_fingerprints.get(&bucket).or_else(|| self.state.fingerprints.get(bucket))
+    }
+
+    pub(crate) fn fingerprints_mut(&mut self, bucket: Bucket) -> &mut Fingerprints {
+        let before = || self.state.fingerprints.get(bucket).cloned().unwrap_or_default();
+        self.changed_fingerprints.entry(bucket).or_insert_with(before)
+    }
+
+    /// After the last entry. So a block copies and hashes a bucket's once, however many it adds.
+    pub(crate) fn close_fingerprints(&mut self) {
+        for (bucket, kept) in std::mem::take(&mut self.changed_fingerprints) {
+            self.state.set_fingerprints(bucket, Some(kept));
+        }
     }
 
     /// G2.
     pub(crate) fn give_up_fingerprints(&mut self, bucket: Bucket) -> Option<Fingerprints> {
-        self.fingerprints.get(bucket).cloned().inspect(|_| self.set_fingerprints(bucket, None))
+        let kept = self.changed_fingerprints.remove(&bucket).or_else(|| self.state.fingerprints.get(bucket).cloned());
+        kept.inspect(|_| self.state.set_fingerprints(bucket, None))
     }
-}
 
-impl Execution<'_> {
+    /// U4.
+    pub(crate) fn raise_rules(&mut self, rules: Rules) {
+        let reaches_7 = self.state.extension.rules() < Rules::V7 && rules >= Rules::V7;
+        self.state.extension.raise(rules);
+        let has_buckets = |ledger: &ledger::Version| Bucket::all().any(|it| ledger.generation(it).is_some());
+        if reaches_7 && self.state.machine.ledger().is_some_and(has_buckets) {
+            self.date_fingerprints(None);
+        }
+    }
+
+    /// Some buckets here have fingerprints only `since` then. With none, they may have had earlier rules until now.
+    pub(crate) fn date_fingerprints(&mut self, since: Option<Second>) {
+        if self.state.extension.rules() >= Rules::V7 && self.chain.genesis().rules() < Rules::V7 {
+            let has_all = self.chain.genesis().rules() >= Rules::V6;
+            let since = since.unwrap_or(if has_all { Second::default() } else { Second::of(self.time).next() });
+            self.state.extension.fingerprints_since = self.state.extension.fingerprints_since.max(Some(since));
+        }
+    }
+
     /// U4: under earlier rules a nonce means nothing.
-    pub(crate) fn heeded(&self, fingerprint: Option<Fingerprint>) -> Option<Fingerprint> {
-        fingerprint.filter(|_| self.state.extension.rules() >= Rules::V6)
+    pub(crate) fn heeded(&self, once: Option<Once>) -> Option<Once> {
+        once.filter(|_| self.state.extension.rules() >= Rules::V6)
     }
 
-    pub(crate) fn has_fingerprint(&self, bucket: Bucket, fingerprint: Fingerprint) -> bool {
-        self.state.fingerprints.get(bucket).is_some_and(|it| it.contains(fingerprint))
+    pub(crate) fn keep_fingerprint(&mut self, bucket: Bucket, Once { list, fingerprint, .. }: Once) {
+        let time = self.time;
+        if self.state.extension.rules() >= Rules::V7 {
+            self.fingerprints_mut(bucket).keep(list, Second::of(time), fingerprint);
+        } else {
+            self.fingerprints_mut(bucket).keep_in_pool(Hour::of(time), fingerprint);
+        }
     }
 
-    pub(crate) fn keep_fingerprint(&mut self, bucket: Bucket, fingerprint: Fingerprint) {
-        self.state.change_fingerprints(bucket, |it| it.push(Hour::of(self.time), fingerprint));
+    fn has_fingerprint(&self, bucket: Bucket, once: Once) -> bool {
+        self.fingerprints_of(bucket).is_some_and(|it| it.contains(once))
+    }
+
+    fn has_forgotten(&self, bucket: Bucket, Once { list, since, .. }: Once) -> bool {
+        self.fingerprints_of(bucket).is_some_and(|it| it.has_forgotten(list, since))
+    }
+
+    fn predates_fingerprints(&self, once: Once) -> bool {
+        Some(once.since) < self.state.extension.fingerprints_since
+    }
+
+    /// A series is held only to its list. Its signer has an archive, and may believe that of the time before the switch.
+    fn may_lack_order(&self, bucket: Bucket, once: Once) -> bool {
+        self.predates_fingerprints(once) || self.has_forgotten(bucket, once)
+    }
+
+    /// Why a transfer or a debit that is to run once does not. Rules 6 run one that they have forgotten.
+    pub(crate) fn denial_of_order(&self, bucket: Bucket, once: Once) -> Option<Denial> {
+        if self.has_fingerprint(bucket, once) {
+            return Some(Denial::Repeated);
+        }
+        (self.state.extension.rules() >= Rules::V7 && self.may_lack_order(bucket, once)).then_some(Denial::Forgotten)
     }
 
     /// It comes before any other reason. A stranger learns only of an authorization's series, whose id it must know.
     pub(crate) fn denial_by_fingerprint(
         &self,
         operation: &AccountOperation,
-        (bucket, fingerprint): (Bucket, Fingerprint),
+        (bucket, once): (Bucket, Once),
         is_stranger: bool,
     ) -> Option<Denial> {
-        let whole_since = self.state.fingerprints.get(bucket).map(|it| it.whole_since).unwrap_or_default();
         let is_of_authorization = matches!(&operation.action, AccountAction::Debit(it) if it.expected.is_some());
         match Serial::of(&operation.nonce) {
-            Some(serial) if serial.number == Serial::PROBE => Some(Denial::Repeated),
+            None if operation.is_probe_of_orders() && self.state.extension.rules() >= Rules::V7 => {
+                Some(if self.may_lack_order(bucket, once) { Denial::Forgotten } else { Denial::Repeated })
+            }
+            None => self.denial_of_order(bucket, once),
+            Some(serial) if serial.number == Serial::PROBE => {
+                Some(if self.predates_fingerprints(once) { Denial::Forgotten } else { Denial::Repeated })
+            }
             Some(_) if is_stranger && !is_of_authorization => None,
-            _ if self.has_fingerprint(bucket, fingerprint) => Some(Denial::Repeated),
-            serial => serial.filter(|it| it.since < whole_since).map(|_| Denial::Forgotten),
+            Some(_) if self.has_fingerprint(bucket, once) => Some(Denial::Repeated),
+            Some(_) => self.has_forgotten(bucket, once).then_some(Denial::Forgotten),
         }
     }
 }

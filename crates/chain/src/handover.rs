@@ -5,8 +5,7 @@ use crate::Effect;
 use crate::execution::Execution;
 use ledger::Account;
 use protocol::{
-    Bucket, Confirmation, Fingerprints, Height, Owners, Parcel, Record, Route, Rules, Run, Settlement, ShardId,
-    StreamEntry,
+    Bucket, Confirmation, Height, Owners, Parcel, Record, Route, Rules, Run, Settlement, ShardId, StreamEntry,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -38,16 +37,17 @@ impl Execution<'_> {
         accounts.chain(records).for_each(|parcel| self.send_parcel(to, parcel));
         self.send_fingerprints(run, to);
         self.send_memory(to, memory);
-        self.send_parcel(to, Parcel::Title { closed, steady_time, buckets });
+        let fingerprints_since = self.state.extension.fingerprints_since;
+        self.send_parcel(to, Parcel::Title { closed, steady_time, buckets, fingerprints_since });
     }
 
     fn send_fingerprints(&mut self, run: Run, to: ShardId) {
         let (most, mut pieces) = (self.capacity(Parcel::MAX_FINGERPRINTS), Vec::new());
         for bucket in run.buckets() {
-            let Fingerprints { whole_since, kept } = self.state.give_up_fingerprints(bucket).unwrap_or_default();
-            pieces.extend(kept.chunks(most).map(|some| (bucket, Fingerprints { whole_since, kept: some.to_vec() })));
+            let kept = self.give_up_fingerprints(bucket).unwrap_or_default();
+            pieces.extend(kept.pieces(most).map(|piece| (bucket, piece)));
         }
-        for some in pack(pieces.chunks(1), |it| it[0].1.kept.len(), most) {
+        for some in pack(pieces.chunks(1), |it| it[0].1.weight(), most) {
             self.send_parcel(to, Parcel::Fingerprints(some));
         }
     }
@@ -94,14 +94,14 @@ impl Execution<'_> {
                 accounts.iter().for_each(|(address, records)| ledger.stow_records(&Account::new(*address), records));
             }),
             Parcel::Fingerprints(of) => {
-                of.iter().for_each(|(bucket, some)| self.state.change_fingerprints(*bucket, |it| it.append(some)))
+                of.iter().for_each(|(bucket, some)| self.fingerprints_mut(*bucket).append(some))
             }
             // Attested anew, with their original positions, so that a resend gets the same result with a proof.
             Parcel::Memory(settlements) => {
                 self.transfers.extend(settlements.iter().map(|settlement| settlement.id));
                 self.records.extend(settlements.iter().copied().map(Record::Settlement));
             }
-            Parcel::Title { closed, steady_time, buckets } => {
+            Parcel::Title { closed, steady_time, buckets, fingerprints_since } => {
                 let horizon = &mut self.state.horizon;
                 horizon.clock.catch_up(*steady_time, self.time);
                 let now = horizon.elapsed_until(self.time);
@@ -110,6 +110,7 @@ impl Execution<'_> {
                     version.rearrange(|ledger| ledger.take_title(*bucket, owners));
                     Arc::make_mut(&mut self.state.duties).departed.remove(bucket);
                 }
+                self.date_fingerprints(*fingerprints_since);
                 let held = |(bucket, owners): &(Bucket, Owners)| (*bucket, owners.generation);
                 self.confirm(Confirmation::Holds(buckets.iter().map(held).collect()));
             }

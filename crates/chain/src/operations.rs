@@ -39,15 +39,14 @@ impl Execution<'_> {
             verdict,
             Err(NotAllowed::Denied(Denial::NotAuthorized | Denial::NotPermitted | Denial::WrongPayees))
         );
-        let fingerprint = self.heeded(operation.fingerprint());
-        let denial =
-            fingerprint.and_then(|it| self.denial_by_fingerprint(operation, (account.bucket(), it), is_stranger));
+        let once = self.heeded(operation.once());
+        let denial = once.and_then(|it| self.denial_by_fingerprint(operation, (account.bucket(), it), is_stranger));
         match denial.map_or(verdict, |why| Err(NotAllowed::Denied(why))) {
             _ if Timing::of(operation.expiry, self.time) == Timing::InGrace => steps[0].outcome = Outcome::Expired,
             Err(NotAllowed::Denied(why)) => steps[0].outcome = Outcome::Denied(why),
             Err(NotAllowed::Declined) => steps[0].outcome = Outcome::Declined,
             Ok(allowed) => {
-                fingerprint.into_iter().for_each(|it| self.keep_fingerprint(account.bucket(), it));
+                once.into_iter().for_each(|it| self.keep_fingerprint(account.bucket(), it));
                 self.note_records(position.index, &account, &allowed);
                 self.carry_out(operation, &account, allowed, &mut steps);
             }

@@ -56,7 +56,7 @@ impl Execution<'_> {
     /// X2, X4: applies the next entry of a stream. It cannot fail. The sender had sent it by `height`.
     pub(crate) fn receive(&mut self, sender: ShardId, height: Height, entry: &StreamEntry) {
         // U4: whoever sent it had switched, so the operators' command is final.
-        self.state.extension.raise(entry.rules());
+        self.raise_rules(entry.rules());
         match entry {
             StreamEntry::Credit(credit) => {
                 let (machine, mut outbox) = self.state.machine_and_outbox();

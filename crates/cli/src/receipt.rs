@@ -87,13 +87,20 @@ pub trait Described: AnyReceipt {
     fn describe(&self, settlement: &Settlement, after: &str) -> Vec<String>;
     /// The payee, the amount and the outcome of each payment in it.
     fn payments(&self) -> Vec<(Address, Amount, Outcome)>;
-    /// M10: whether it was refused because its order was paid before.
+    /// M10: whether it was refused because its order was paid before, or may have been.
     fn is_repeat(&self) -> bool;
+    fn is_surely_repeat(&self) -> bool {
+        self.is_repeat()
+    }
 }
 
 impl Described for Receipt {
     fn is_repeat(&self) -> bool {
         Receipt::is_repeat(self)
+    }
+
+    fn is_surely_repeat(&self) -> bool {
+        self.is_repeat() && protocol::since_of(&self.transfer.nonce).is_none()
     }
 
     fn payments(&self) -> Vec<(Address, Amount, Outcome)> {
@@ -108,7 +115,8 @@ impl Described for Receipt {
                 format!("paid {amount}, from shard {} to shard {}", settlement.position.shard, route.shard)
             }
             Outcome::Declined if self.is_repeat() => {
-                "declined: another transfer has paid this order. This one moved no money.".into()
+                let has = if self.is_surely_repeat() { "has" } else { "has, or may have," };
+                format!("declined: another transfer {has} paid this order. This one moved no money.")
             }
             Outcome::Declined => format!("declined: the payer has less than {amount}. No money moved."),
             Outcome::Expired => {

@@ -92,7 +92,7 @@ impl Books {
     }
 
     pub fn add_fingerprints(&self, bucket: Bucket, some: &Fingerprints) {
-        lock(&self.buckets[bucket.index()]).fingerprints.extend(&some.kept);
+        lock(&self.buckets[bucket.index()]).base_fingerprints.merge(some);
     }
 
     pub fn add_ledger(&self, ledger: &Ledger) {
@@ -165,12 +165,12 @@ impl Closed {
     /// M10: the newest of each bucket.
     pub fn fingerprints(&self) -> BTreeMap<Bucket, Fingerprints> {
         let newest = |(index, records): (usize, &Records)| {
-            let (mut all, mut kept) = (records.fingerprints.clone(), Fingerprints::default());
-            all.sort_by_key(|&(hour, _)| hour);
-            all.into_iter().for_each(|(hour, it)| kept.push(hour, it));
+            let (mut all, mut kept) = (records.fingerprints.clone(), records.base_fingerprints.clone());
+            all.sort_by_key(|&(at, _)| at);
+            all.into_iter().for_each(|(at, it)| kept.keep(it.list, at, it.fingerprint));
             (Bucket::new(index), kept)
         };
-        self.buckets.par_iter().enumerate().filter(|(_, it)| !it.fingerprints.is_empty()).map(newest).collect()
+        self.buckets.par_iter().enumerate().map(newest).filter(|(_, it)| it.count() > 0).collect()
     }
 
     pub fn open_payee_lists(&self) -> Vec<Vec<Address>> {

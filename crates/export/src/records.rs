@@ -5,8 +5,8 @@ use archive::{Effective, Signed};
 use fleet::{Debt, DebtKind};
 use ledger::Clocks;
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Authorization, Authorize, Debit, Fingerprint, Generation, Hash,
-    Height, Hour, MAX_HOLDS_OF_A_CARD, OperationId, Time,
+    AccountAction, AccountOperation, Address, Amount, Authorization, Authorize, Debit, Fingerprints, Generation, Hash,
+    Height, MAX_HOLDS_OF_A_CARD, Once, OperationId, Second, Time,
 };
 use std::collections::{BTreeMap, HashMap};
 
@@ -26,23 +26,35 @@ pub(crate) struct Records {
     pub undone: Vec<Effective>,
     /// What the others show to be lost.
     pub lost: BTreeMap<OperationId, Debt>,
-    /// M10: of all that is counted.
-    pub fingerprints: Vec<(Hour, Fingerprint)>,
+    /// M10: those of the base, and of all that is counted on top of it.
+    pub base_fingerprints: Fingerprints,
+    pub fingerprints: Vec<(Second, Once)>,
 }
 
 impl Default for Records {
     fn default() -> Self {
         let (authorized, later, made, payee_lists, misfits, undone, lost, fingerprints) = Default::default();
-        Self { authorized, generation: Generation(1), later, made, payee_lists, misfits, undone, lost, fingerprints }
+        Self {
+            authorized,
+            generation: Generation(1),
+            later,
+            made,
+            payee_lists,
+            misfits,
+            undone,
+            lost,
+            fingerprints,
+            base_fingerprints: Fingerprints::default(),
+        }
     }
 }
 
-pub(crate) fn fingerprint_of(effective: &Effective) -> Option<(Hour, Fingerprint)> {
+pub(crate) fn fingerprint_of(effective: &Effective) -> Option<(Second, Once)> {
     let fingerprint = match &effective.signed {
-        Signed::Transfer(it) => it.fingerprint(),
-        Signed::Operation(it) => it.fingerprint(),
+        Signed::Transfer(it) => it.once(),
+        Signed::Operation(it) => it.once(),
     };
-    fingerprint.map(|it| (Hour::of(effective.time), it))
+    fingerprint.map(|it| (Second::of(effective.time), it))
 }
 
 impl Records {

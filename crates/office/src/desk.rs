@@ -5,7 +5,7 @@ use archive::{Absence, Archive, ArchivedOperation, ArchivedTransfer, Cursor, Dir
 use client::{Read, ReadToken, Submission, Unknown, fresh, new_operation};
 use protocol::{
     AccountAction, AccountOperation, Address, Amount, Authorization, AuthorizationKind, DEPOSIT, Debit, Denial, Hour,
-    Leg, OperationId, Reference, SecretKey, Serial, Time, TransferId,
+    Leg, NO_AUTHORIZATION, OperationId, Reference, SecretKey, Serial, Time,
 };
 use std::time::{Duration, Instant};
 
@@ -116,7 +116,7 @@ impl<'a> Desk<'a> {
 
     fn debit_under_nothing(&self, account: Address, key: &SecretKey) -> AccountOperation {
         let legs = vec![Leg { payee: account, amount: Amount(1), reference: Reference::default() }];
-        self.debit_of(Authority { account, id: TransferId([0; 32]), key }, Amount::ZERO, false, legs)
+        self.debit_of(Authority { account, id: NO_AUTHORIZATION, key }, Amount::ZERO, false, legs)
     }
 
     /// Fails unless the archive can prove this row. The token then has it.
@@ -235,6 +235,18 @@ impl<'a> Desk<'a> {
         since: Time,
     ) -> Result<Vec<ArchivedTransfer>, Error> {
         let party = (account, Direction::Debit);
+        self.whole_list(since, move |archive, before, token| archive.search(party, &reference, before, PAGE, token))
+            .await
+    }
+
+    /// The same for what was sent to an account, as far as the archive has come.
+    pub async fn received(
+        &self,
+        account: Address,
+        reference: Reference,
+        since: Time,
+    ) -> Result<Vec<ArchivedTransfer>, Error> {
+        let party = (account, Direction::Credit);
         self.whole_list(since, move |archive, before, token| archive.search(party, &reference, before, PAGE, token))
             .await
     }

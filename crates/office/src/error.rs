@@ -13,9 +13,7 @@ pub enum Error {
     Archive(#[from] archive::Error),
     #[error("the archive lacks blocks from before {}, so it cannot tell whether this was paid already", show(*.0))]
     Gap(Time),
-    #[error(
-        "the ledger no longer remembers all the time in which this may have been paid, so only the archive can tell"
-    )]
+    #[error("the ledger does not remember all the time in which this may have been paid, so only the archive can tell")]
     Forgotten,
     #[error("{0}")]
     Denied(Denial),
@@ -73,6 +71,12 @@ pub enum Error {
         Vec::from_iter(.holds.iter().map(ToString::to_string)).join(", ")
     )]
     PartlyPrepared { holds: Vec<OperationId>, reserved: Amount, cause: Box<Error> },
+    #[error(
+        "{cause}. This key may make no hold, so the ledger cannot say whether any line is paid. Close these holds, and \
+         prepare the same lines under the same name with a key that may: {}",
+        Vec::from_iter(.holds.iter().map(ToString::to_string)).join(", ")
+    )]
+    Unconfirmed { holds: Vec<OperationId>, cause: Box<Error> },
     /// `unpaid` and `unknown` have the numbers of lines. The holds of the first were closed, and `cause` hides the others' fate.
     #[error("{paid} lines are known to be paid, {} stay unpaid, and {} may or may not be paid: {cause}", .unpaid.len(), .unknown.len())]
     Unfinished { paid: usize, unpaid: Vec<u64>, unknown: Vec<u64>, cause: Box<Error> },
@@ -101,7 +105,9 @@ impl Error {
             | Self::NotCarriedOver(_)
             | Self::MayBeOldFare(_)
             | Self::MayBeOldPayout { .. } => ErrorCode::Gap,
-            Self::PartlyPrepared { cause, .. } | Self::Unfinished { cause, .. } => cause.code(),
+            Self::PartlyPrepared { cause, .. } | Self::Unconfirmed { cause, .. } | Self::Unfinished { cause, .. } => {
+                cause.code()
+            }
             Self::Denied(_) | Self::Tampered(_) | Self::NoSuchAuthorization(_) => ErrorCode::Denied,
             Self::Declined => ErrorCode::Declined,
             Self::Expired => ErrorCode::Expired,

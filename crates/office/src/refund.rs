@@ -82,7 +82,8 @@ impl Refund<'_> {
                 }
                 return Ok(Refunded { id: same.id(), payee, amount, is_new: false });
             }
-            let refunded = earlier.iter().map(|it| u128::from(it.transfer.amount.0)).sum();
+            let returns = self.returns(desk).await?;
+            let refunded = earlier.iter().chain(&returns).map(|it| u128::from(it.transfer.amount.0)).sum();
             if refunded + u128::from(amount.0) > self.paid {
                 return Err(Error::ExceedsFare { paid: self.paid, refunded });
             }
@@ -121,6 +122,17 @@ impl Refund<'_> {
             desk.verify(refund.clone()).await?;
         }
         Ok(earlier)
+    }
+
+    /// What gates have given back of the fare. A till may be any account.
+    async fn returns(&self, desk: &mut Desk<'_>) -> Result<Vec<ArchivedTransfer>, Error> {
+        let reference = format!("unused/{:.32}", self.leg.reference.as_str()).parse().expect("it is short enough");
+        let mut returns = desk.received(self.leg.payee, reference, self.paid_at).await?;
+        returns.retain(is_paid);
+        for back in &returns {
+            desk.verify(back.clone()).await?;
+        }
+        Ok(returns)
     }
 }
 

@@ -1,11 +1,14 @@
 //! M10: what runs once however often it is signed. Its nonce asks for that, and its bucket keeps its fingerprint.
 
-use crate::codec::read_at_most;
-use crate::{AccountAction, AccountOperation, Domain, Hash, Time, Transaction, Transfer};
+use crate::{AccountAction, AccountOperation, Address, Domain, Hash, Time, Transaction, Transfer, TransferId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 const ONCE: &[u8; 5] = b"once:";
+const ONCE_SINCE: &[u8; 10] = b"once:since";
 const SERIAL: &[u8; 5] = b"next:";
+
+/// No authorization has this id, so a debit under it can only be denied.
+pub const NO_AUTHORIZATION: TransferId = TransferId([0; 32]);
 
 /// It covers the account and not the network, so it is the same after a recovery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -18,6 +21,67 @@ pub struct Fingerprint {
 impl Fingerprint {
     fn of(series: &impl BorshSerialize, number: u16) -> Self {
         Self { series: *Hash::of(Domain::Fingerprint, series).0.first_chunk().expect("a hash is longer"), number }
+    }
+
+    pub(crate) fn is_of_series_of(self, other: Self) -> bool {
+        self.series == other.series
+    }
+
+    pub(crate) fn covers(self, other: Self) -> bool {
+        self.is_of_series_of(other) && self.number >= other.number
+    }
+}
+
+/// Within a bucket: a kind of fingerprint, and the start of its account's address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ListId(Kind, [u8; 8]);
+
+/// An account's many orders must not make the ledger forget its few payouts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Kind {
+    Any,
+    Orders,
+    Refunds,
+    Payouts,
+}
+
+impl ListId {
+    pub(crate) const SHARED: Self = Self(Kind::Any, [0; 8]);
+
+    fn of(kind: Kind, account: &Address) -> Self {
+        Self(kind, *account.0.0.first_chunk().expect("an address is longer"))
+    }
+}
+
+/// What a nonce asks for: to run only if that list has not had this fingerprint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Once {
+    pub list: ListId,
+    pub fingerprint: Fingerprint,
+    /// The signer answers for the time before this. It does not run if the list has forgotten anything since.
+    pub since: Second,
+}
+
+/// Counted from 1970.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Second(u32);
+
+impl Second {
+    /// Nothing from it on is ever forgotten.
+    pub const NEVER: Self = Self(u32::MAX);
+
+    pub fn of(time: Time) -> Self {
+        Self(time.since(Time(0)).as_secs().min(u64::from(Self::NEVER.0) - 1) as u32)
+    }
+
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+impl From<Hour> for Second {
+    fn from(hour: Hour) -> Self {
+        Self(hour.0.saturating_mul(3600))
     }
 }
 
@@ -32,6 +96,10 @@ impl Hour {
     pub fn of(time: Time) -> Self {
         Self((time.since(Time(0)).as_secs() / 3600).min(u64::from(Self::NEVER.0) - 1) as u32)
     }
+
+    pub(crate) fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
 }
 
 /// The nonce of a transfer or a debit that is refused if the same, with any such nonce and any expiry, was paid before.
@@ -40,11 +108,27 @@ pub fn once_only(mut random: [u8; 16]) -> [u8; 16] {
     random
 }
 
+/// The same for one that was not paid before `since`. From rules 7 on, it is also refused if the ledger has forgotten any of
+/// its account's orders from then on.
+pub fn once_since(since: Second, random: [u8; 16]) -> [u8; 16] {
+    [&ONCE_SINCE[..], &since.0.to_le_bytes(), &random[14..]].concat().try_into().expect("they have 16 bytes")
+}
+
+/// None unless the nonce is [`once_since`].
+pub fn since_of(nonce: &[u8; 16]) -> Option<Second> {
+    Some(Second(u32::from_le_bytes(*nonce.strip_prefix(ONCE_SINCE)?.first_chunk()?)))
+}
+
+fn order_of(account: &Address, nonce: &[u8; 16], terms: &impl BorshSerialize) -> Once {
+    let since = since_of(nonce).unwrap_or(Second::NEVER);
+    Once { list: ListId::of(Kind::Orders, account), fingerprint: Fingerprint::of(terms, 0), since }
+}
+
 /// The nonce of an operation that is denied unless its number is above all that have succeeded in its series, whoever signed
-/// them. [`AccountOperation::fingerprint`] says what makes a series.
+/// them. [`AccountOperation::once`] says what makes a series.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Serial {
-    /// The series did not begin earlier. It is denied if its bucket has forgotten anything from this hour on.
+    /// The series did not begin earlier. It is denied if its list has forgotten anything from this hour on.
     pub since: Hour,
     pub number: u16,
     /// The signer's own.
@@ -53,6 +137,7 @@ pub struct Serial {
 
 impl Serial {
     /// It is denied as repeated before anything else is looked at. By that a client tells rules 6 from rules 5.
+    /// Rules 7 deny it as forgotten if `since` is before the shard kept fingerprints.
     pub const PROBE: u16 = u16::MAX;
 
     pub fn of(nonce: &[u8; 16]) -> Option<Self> {
@@ -68,76 +153,58 @@ impl Serial {
 }
 
 impl Transfer {
-    /// None unless its nonce is [`once_only`].
+    /// None unless its nonce is [`once_only`] or [`once_since`].
     #[inline]
-    pub fn fingerprint(&self) -> Option<Fingerprint> {
+    pub fn once(&self) -> Option<Once> {
         let Self { payer, payee, amount, reference, nonce, .. } = self;
-        nonce.starts_with(ONCE).then(|| Fingerprint::of(&(0u8, payer, payee, amount, reference), 0))
+        nonce.starts_with(ONCE).then(|| order_of(payer, nonce, &(0u8, payer, payee, amount, reference)))
     }
 }
 
 impl AccountOperation {
-    /// None unless its nonce is [`once_only`] or a [`Serial`].
-    pub fn fingerprint(&self) -> Option<Fingerprint> {
+    /// None unless its nonce is [`once_only`], [`once_since`] or a [`Serial`].
+    pub fn once(&self) -> Option<Once> {
         let Self { account, signer, nonce, action, .. } = self;
-        Some(match (action, Serial::of(nonce)) {
-            (AccountAction::Debit(debit), _) if nonce.starts_with(ONCE) => {
-                Fingerprint::of(&(1u8, account, signer, debit), 0)
+        if let AccountAction::Debit(debit) = action
+            && nonce.starts_with(ONCE)
+        {
+            return Some(order_of(account, nonce, &(1u8, account, signer, debit)));
+        }
+        let Serial { since, number, .. } = Serial::of(nonce)?;
+        let (kind, fingerprint) = match action {
+            AccountAction::Debit(debit) if debit.expected.is_some() => {
+                (Kind::Payouts, Fingerprint::of(&(2u8, account, debit.authorization), number))
             }
-            (AccountAction::Debit(debit), Some(serial)) if debit.expected.is_some() => {
-                Fingerprint::of(&(2u8, account, debit.authorization), serial.number)
-            }
-            (AccountAction::Debit(debit), Some(serial)) => {
+            AccountAction::Debit(debit) => {
                 let legs = Vec::from_iter(debit.legs.iter().map(|leg| (leg.payee, &leg.reference)));
-                Fingerprint::of(&(3u8, account, legs), serial.number)
+                (Kind::Refunds, Fingerprint::of(&(3u8, account, legs), number))
             }
-            (AccountAction::Authorize(terms), Some(serial)) => {
-                Fingerprint::of(&(4u8, account, &terms.reference), serial.number)
+            AccountAction::Authorize(terms) => {
+                (Kind::Payouts, Fingerprint::of(&(4u8, account, &terms.reference), number))
             }
-            _ => return None,
-        })
+            AccountAction::Close(_) => return None,
+        };
+        Some(Once { list: ListId::of(kind, account), fingerprint, since: since.into() })
+    }
+
+    /// Whether it only asks if the ledger has all the account's orders [since](once_since) some time. Any key may sign that.
+    /// Rules 7 deny it as repeated if so, and otherwise as forgotten. Earlier rules deny it as not authorized.
+    pub fn is_probe_of_orders(&self) -> bool {
+        let is_under_nothing =
+            matches!(&self.action, AccountAction::Debit(it) if it.authorization == Some(NO_AUTHORIZATION));
+        is_under_nothing && since_of(&self.nonce).is_some()
     }
 }
 
 impl Transaction {
-    pub fn fingerprint(&self) -> Option<Fingerprint> {
+    pub fn once(&self) -> Option<Once> {
         match self {
-            Self::Transfer(signed) => signed.transfer.fingerprint(),
-            Self::Operation(signed) => signed.operation.fingerprint(),
+            Self::Transfer(signed) => signed.transfer.once(),
+            Self::Operation(signed) => signed.operation.once(),
         }
     }
-}
 
-/// Those of the last orders and series that have succeeded in one bucket.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Fingerprints {
-    /// None from this hour on is forgotten.
-    pub whole_since: Hour,
-    /// Oldest first, each with the hour of its block.
-    #[borsh(deserialize_with = "read_at_most::<{ Fingerprints::MAX }, _>")]
-    pub kept: Vec<(Hour, Fingerprint)>,
-}
-
-impl Fingerprints {
-    pub const MAX: usize = 2048;
-
-    /// Whether its series has come as far.
-    pub fn contains(&self, Fingerprint { series, number }: Fingerprint) -> bool {
-        self.kept.iter().any(|(_, it)| it.series == series && it.number >= number)
-    }
-
-    /// It takes the place of its series' last.
-    pub fn push(&mut self, hour: Hour, fingerprint: Fingerprint) {
-        self.kept.retain(|(_, it)| it.series != fingerprint.series);
-        self.append(&Self { kept: vec![(hour, fingerprint)], ..Self::default() });
-    }
-
-    /// The oldest make room.
-    pub fn append(&mut self, later: &Self) {
-        self.kept.reserve_exact(later.kept.len());
-        self.kept.extend(&later.kept);
-        let forgotten = self.kept.drain(..self.kept.len().saturating_sub(Self::MAX));
-        let ends = forgotten.map(|(hour, _)| Hour(hour.0.saturating_add(1)));
-        self.whole_since = ends.fold(self.whole_since.max(later.whole_since), Hour::max);
+    pub fn fingerprint(&self) -> Option<Fingerprint> {
+        self.once().map(|it| it.fingerprint)
     }
 }

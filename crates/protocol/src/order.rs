@@ -3,7 +3,7 @@
 
 use crate::{
     Address, Amount, Authorization, Bucket, ClosedExpiries, Committee, Fingerprints, Generation, Height, HistoryRoot,
-    Member, Operators, Owners, PublicKey, RoleTable, Rules, Run, SEATS, Seat, Settlement, ShardId, Time,
+    Member, Operators, Owners, PublicKey, RoleTable, Rules, Run, SEATS, Seat, Second, Settlement, ShardId, Time,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -100,7 +100,7 @@ impl Confirmation {
 }
 
 /// G2: a part of a handover. Anyone can grind keys into one bucket, so a handover may be of any size; a parcel is not.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Parcel {
     Accounts(Vec<(Address, Amount)>),
     /// M3: the results of the transfers that could still execute, were they forgotten.
@@ -113,11 +113,49 @@ pub enum Parcel {
         steady_time: Time,
         /// Each with its owners, of which the receiver is the last.
         buckets: Vec<(Bucket, Owners)>,
+        /// M10: what ran in them before this may have left no fingerprint. Only a shard that has switched to rules 7 says
+        /// so, and that switches the receiver too.
+        fingerprints_since: Option<Second>,
     },
     /// P15: all the records of each of these accounts. They come after the accounts, and before the title.
     Authorizations(Vec<(Address, Vec<Authorization>)>),
     /// M10: the next of each of these buckets. They come before the title too.
     Fingerprints(Vec<(Bucket, Fingerprints)>),
+}
+
+/// U2: a title that has `fingerprints_since` is stored as a variant of its own.
+impl BorshSerialize for Parcel {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        match self {
+            Self::Accounts(accounts) => (0u8, accounts).serialize(writer),
+            Self::Memory(settlements) => (1u8, settlements).serialize(writer),
+            Self::Title { closed, steady_time, buckets, fingerprints_since: None } => {
+                (2u8, closed, steady_time, buckets).serialize(writer)
+            }
+            Self::Authorizations(of) => (3u8, of).serialize(writer),
+            Self::Fingerprints(of) => (4u8, of).serialize(writer),
+            Self::Title { closed, steady_time, buckets, fingerprints_since: Some(since) } => {
+                (5u8, closed, steady_time, buckets, since).serialize(writer)
+            }
+        }
+    }
+}
+
+impl BorshDeserialize for Parcel {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            0 => Vec::deserialize_reader(reader).map(Self::Accounts),
+            1 => Vec::deserialize_reader(reader).map(Self::Memory),
+            3 => Vec::deserialize_reader(reader).map(Self::Authorizations),
+            4 => Vec::deserialize_reader(reader).map(Self::Fingerprints),
+            tag @ (2 | 5) => {
+                let (closed, steady_time, buckets) = BorshDeserialize::deserialize_reader(reader)?;
+                let fingerprints_since = (tag == 5).then(|| Second::deserialize_reader(reader)).transpose()?;
+                Ok(Self::Title { closed, steady_time, buckets, fingerprints_since })
+            }
+            tag => crate::codec::refuse(&format!("Unexpected variant tag: {tag}")),
+        }
+    }
 }
 
 impl Parcel {
@@ -135,9 +173,10 @@ impl Parcel {
     /// U4: the first that have all that it holds.
     pub fn rules(&self) -> Rules {
         match self {
+            Self::Title { fingerprints_since: Some(_), .. } => Rules::V7,
             Self::Accounts(_) | Self::Title { .. } => Rules::V4,
             Self::Authorizations(_) => Rules::V5,
-            Self::Fingerprints(_) => Rules::V6,
+            Self::Fingerprints(of) => of.iter().map(|(_, it)| it.rules()).fold(Rules::V6, Rules::max),
             Self::Memory(settlements) => settlements.iter().map(Settlement::rules).fold(Rules::V4, Rules::max),
         }
     }

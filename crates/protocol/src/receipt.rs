@@ -191,7 +191,8 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    /// M10: whether it was declined because the same order was paid before. No other transfer's balance is withheld.
+    /// M10: whether it was declined because the same order was paid before, or, with [`once_since`](crate::once_since), may
+    /// have been. No other transfer's balance is withheld.
     pub fn is_repeat(&self) -> bool {
         (self.settlement.outcome, self.settlement.balance) == (Outcome::Declined, PayerBalance::Withheld)
     }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// In the hello of every link. It rises when the messages change, and with new rules, by one in a release. A build
-/// speaks the last release's too (U6). What version 6 adds is sent only under rules 6.
+/// speaks the last release's too (U6). What version 6 adds is sent only from rules 6 on. Rules 6 and 7 are of one release.
 pub const LINK_VERSION: u16 = 6;
 
 /// The rules by which a shard's blocks execute. A genesis's `version` names those of height 0, and operators raise
@@ -19,8 +19,9 @@ impl Rules {
     pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
     pub const V6: Self = Self(6);
+    pub const V7: Self = Self(7);
     /// The last that this build knows. New networks open with them.
-    pub const NEWEST: Self = Self::V6;
+    pub const NEWEST: Self = Self::V7;
 }
 
 impl fmt::Display for Rules {
@@ -41,7 +42,7 @@ pub const OPENING_LAYOUT: u16 = 5;
 /// Of a backup's manifest.
 pub const BACKUP_LAYOUT: u16 = 4;
 /// Of an export's folder.
-pub const EXPORT_LAYOUT: u16 = 6;
+pub const EXPORT_LAYOUT: u16 = 7;
 /// Of a receipt that is saved as JSON.
 pub const RECEIPT_LAYOUT: u16 = 5;
 

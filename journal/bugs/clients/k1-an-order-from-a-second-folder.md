@@ -19,8 +19,14 @@ Refusing to pay without a current archive would make every payment depend on one
 **Second fix.** The ledger refuses the order ([M10, and the options](../../decisions/running-once.md)). "Must keep every one for ever" above was a wrong guess: a bounded number serves all retries, and the archive the rest.
 The wait for the archive is deleted, and with it the use of this machine's clock, which left a part of after-4's window. One search stays, for what the ledger does not know. After a recovery the export's fingerprints answer.
 
-**What stays.** An order that 2,048 later ones have pushed out of its bucket, on a machine with no archive that shows it. No bounded state can know all orders, and refusing every order in such a bucket
-would make payments depend on an archive. Without a reference, two folders make two orders by design.
+**Third fix.** That left an order that its bucket had forgotten, or that was paid under rules 5, where no archive was at hand. A review said to refuse those, as refunds are.
+Under [rules 7](../../decisions/running-once.md#rules-7) the ledger does, unless the archive or `--not-before` covers what it lacks. Under earlier rules the command waits for the archive.
+After a recovery it refuses an order if the export has forgotten some of the payer's, or the cut is missing. Its tests are in `forgotten.rs`.
+
+**Cost.** Without an archive, a new order needs `--not-before` from a payer with over 2,048 orders, and in a network that began before rules 6. In any network that began before rules 7, a folder's first order takes one more round trip.
+
+**What stays.** An order that was paid with a random nonce, by an SDK, `4eb78bfe` or `--allow-duplicate`, on a machine with no archive that shows it. It looks like any fare, and the ledger cannot keep those.
+Without a reference, two folders make two orders by design.
 
 **Tests.** In `paying_once`: `an_order_is_not_paid_from_a_second_folder_that_has_no_archive`, which was the expected failure; `an_order_that_several_folders_run_at_once_…`; and `an_order_that_the_archive_shows_as_paid_…`.
 The expected failure for what stays is in the chain's `fingerprints.rs`.

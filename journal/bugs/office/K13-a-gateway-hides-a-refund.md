@@ -19,7 +19,7 @@ And a closed hold's total could be understated, so that paid lines were called u
 
 **Cost.** A new refund needs rules 6, and a look-up for each earlier one. Once a bucket has forgotten part of the time in question, the job needs `--trust-archive`.
 
-**What stays.** What was paid without a number: by hand, under rules 5, or by `4eb78bfe`. No state of the ledger depends on those, so only all blocks since the fare could prove a list of them whole.
+**What stays.** What was paid without a number: by hand, or by `4eb78bfe` after the switch of rules; and from before it, if the liar is the user's own archive. No state of the ledger depends on those, so only all blocks since the fare could prove a list of them whole.
 
 **Tests.** In the SDK's `office.test.ts`: "the only gateway, which hides a refund…", which was the expected failure, and the three after it. The expected failure for what stays follows them. For the commands, `tills::an_archive_that_hides_…`.
 
@@ -30,6 +30,14 @@ And a closed hold's total could be understated, so that paid lines were called u
 | receipts-4 | a later time for the fare, so that a forgotten refund seemed remembered | Rust goes by the fare's signed expiry |
 | receipts-7 | made-up closed holds in a recovered plan, whose lines then seemed unpaid | a closed hold needs its receipt |
 | receipts-8 | all holds but one hidden, so that a paid payout seemed abandoned | the ledger is asked about the part that seems to have no hold |
-| receipts-5 | none: a new payout is refused once its bucket has overflowed | not changed, since nothing tells it from a hidden one. The changelog and the message name the step |
+| receipts-5 | none: a new payout is refused once its bucket has overflowed | [lists by account](receipts-5-a-stranger-fills-a-bucket.md) |
 
-Their tests are `tills::an_archive_that_postdates_…`, and "a gateway gets no paid payout called abandoned…". If the card is closed meanwhile, a refusal half-way still says on the archive's word that no line is paid.
+Their tests are `tills::an_archive_that_postdates_…`, and "a gateway gets no paid payout called abandoned…".
+
+**A later review** found two more.
+
+- What was paid under rules 5 could be hidden. Under [rules 7](../../decisions/running-once.md#rules-7) a job asks whether the time in question is before the switch, and until then it assumes so.
+  It then believes only the user's own archive. At first it needed `--trust-archive`, but every payout of an upgraded network would have needed that for ever, and people would pass it blindly.
+  The cost is two more round trips through another's gateway. The test is the SDK's `office-upgraded.test.ts`.
+- If its card was closed meanwhile, a refusal half-way said on the archive's word that no line is paid. The ledger tells a stranger nothing, so the job now says that it cannot tell, and how to find out.
+  The test is the SDK's "a payout whose card is closed half-way…".

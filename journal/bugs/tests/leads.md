@@ -10,8 +10,5 @@ From independent testers, and from reading while other bugs were mended. Each wa
 | Recovery | A lost network's feed may wait for ever at a credit without its debit |
 | Validators | A leader that hangs just after slow syncs may be borne with for 15 s |
 | Archive | Seen once: with one key on two databases, a restart of the rightful archive makes it the later one, which stops |
-| Recovery | Seen once: resending a repeat that was refused says a bare `declined` |
-| Office | `refund` does not count what a gate's till has given back. If the card is closed meanwhile, a refused `payout prepare` says "no line is paid" on the archive's word |
-| Office | Shown: after 2,049 orders in a bucket, new payouts and refunds need `--not-before` or `--trust-archive`, and a stranger can cause that. Such transfers then cost validators 4 to 6 times the CPU |
 | Validators | Unreadable pages of the current log segment may lack protection once it is rotated. A folder that owes a rejoin ignores a foreign one |
 | Simulator | It sends no transfer that runs once (M10), and knows no liens (D9) |

@@ -64,6 +64,7 @@ export class Client {
   readonly readToken: ReadToken;
   /** History, the feed, statements and totals. */
   readonly archive: Archive;
+  readonly hasTrustedGateway: boolean;
   readonly #gateways: Gateways;
   readonly #trust: Trust;
   readonly #hearsay: Hearsay;
@@ -80,6 +81,7 @@ export class Client {
   ) {
     this.readToken = options.readToken ?? new ReadToken();
     this.#gateways = new Gateways(options, genesis.network);
+    this.hasTrustedGateway = Boolean(options.trustedGateway);
     this.#now = options.now ?? Date.now;
     this.#maxHeaderAgeMs = options.maxHeaderAgeMs ?? 10_000;
     const clock = { now: this.#now, maxHeaderAgeMs: this.#maxHeaderAgeMs };

@@ -320,21 +320,58 @@ test("a gateway gets no paid payout called abandoned, and no made-up hold into i
   await assert.rejects(deceived.recoverPlan(lines, funding), /cannot prove it/);
 });
 
+test("a refund counts what a gate has given back", async () => {
+  const [till, payer] = [await issue(merchant(7), 600n), rider(79)];
+  const paid = await submit(payer, { kind: "debit", to: till.account, amount: 250n });
+  assert.ok(paid.outcome === "paid");
+  const claim = { fare: sdk.settlementOf(paid.receipt).id, idempotencyKey: "a" };
+  const back = { to: payer.address, amount: 200n, reference: `unused/${claim.fare.slice(0, 32)}` };
+  assert.equal((await submit(rider(80), { kind: "debit", ...back })).outcome, "paid");
+  await assert.rejects(office.refund(till, { ...claim, amount: 51n }), { reason: "exceeds-fare" });
+  await office.refund(till, { ...claim, amount: 50n });
+  assert.equal(await balance(payer), 10_000n);
+});
+
+test("a payout whose card is closed half-way is not called unpaid on the archive's word", async () => {
+  const [owner, lines] = [rider(81), Array(300).fill({ to, amount: 1n })];
+  const card = await issue(owner, 600n);
+  const closing: sdk.OperationSigner = {
+    address: card.signer.address,
+    async signOperation(operation) {
+      if (operation.action.kind === "authorize" && operation.action.reference.endsWith("/1"))
+        await submit(owner, { kind: "close", authorization: card.authorization });
+      return card.signer.signOperation(operation);
+    },
+  };
+  const until = inAnHour();
+  await assert.rejects(
+    office.preparePayout(lines, { from: { ...card, signer: closing }, until }),
+    /cannot say whether/,
+  );
+  for (const { id } of (await client.balance(owner.address, PATIENT)).authorizations)
+    await submit({ ...card, authorization: id }, { kind: "close", authorization: id });
+  await assert.rejects(office.preparePayout(lines, { from: owner, until }), { reason: "abandoned" });
+});
+
 test("what the ledger has forgotten is refunded or paid out only if the archive is trusted", async () => {
   const [shop, payer] = [merchant(6), rider(76)];
   const [till, paid] = [await issue(shop), await submit(payer, { kind: "debit", to: shop.address, amount: 250n })];
   assert.ok(paid.outcome === "paid");
-  const nonce = Buffer.from("once:".padEnd(16)).toString("hex");
+  // Each takes the number 0 of a series of its own, whatever is forgotten.
+  const common = { nonce: `${Buffer.from("next:").toString("hex")}ffffff`.padEnd(32, "0"), lifetimeMs: 110_000 };
+  await Promise.all(
+    Array.from({ length: 15 }, async (_, lane) => {
+      for (let at = 0; at < 69; at++) {
+        const terms = { key: shop.address, payees: [], until: inAnHour(), amount: 1n, reference: `${lane}/${at}` };
+        const held = await submit(shop, { kind: "hold", ...terms, ...common });
+        assert.ok(held.outcome === "done");
+        await submit(shop, { kind: "close", authorization: sdk.settlementOf(held.receipt).id });
+      }
+    }),
+  );
   async function* orders() {
-    for (let at = 0; at <= 2048; at++) {
-      yield client.signOperation(shop, {
-        kind: "debit",
-        to: shop.address,
-        amount: 1n,
-        reference: `${at}`,
-        nonce,
-        lifetimeMs: 110_000,
-      });
+    for (let at = 0; at <= 1024; at++) {
+      yield client.signOperation(shop, { kind: "debit", to: shop.address, amount: 1n, reference: `${at}`, ...common });
     }
   }
   await client.payAll(orders(), ({ outcome }) => assert.equal(outcome, "paid"), PATIENT);

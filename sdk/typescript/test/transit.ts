@@ -1,6 +1,8 @@
 // A real network of two shards with an archive, for the tests of cards and of back offices.
 
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import * as sdk from "../src/index.js";
 import { Network, PATIENT } from "./processes.js";
 import { GENESIS } from "./stage.js";
@@ -10,10 +12,14 @@ export const merchant = (number: number) => sdk.Wallet.demo(GENESIS, "merchant",
 export const newKey = () => new sdk.Wallet(sdk.Wallet.newSeed());
 export const inAnHour = () => new Date(Date.now() + 3_600_000);
 
-export async function transit(scope: { after(end: () => unknown): void }) {
+export async function transit(scope: { after(end: () => unknown): void }, rules?: number) {
   const network = new Network();
   scope.after(() => network.close());
   await network.init("--shards 2 --archive");
+  if (rules) {
+    const genesis = network.genesisJson.replace(/"version": ?\d+/, `"version": ${rules}`);
+    writeFileSync(join(network.folder, "network/genesis.json"), genesis);
+  }
   const bearer = await network.token("office", "pay,balance:all,history:all");
   await network.up();
   network.start("archive");

@@ -4,16 +4,24 @@ use crate::authorizations::*;
 use crate::authorized_moves::{commit_all, move_rider};
 use crate::handovers::{Parties, RIDER, deliver};
 use crate::network::*;
-use crate::upgrades::{ordered, restored, upgrade_to};
+use crate::upgrades::{opening_with, ordered, restored, upgrade_to};
 use protocol::fixtures::{self, START};
 use protocol::*;
 use ridgeline_chain::Chain;
 
 fn order(chain: &mut Chain, amount: u64, attempt: u8) -> &'static str {
+    order_with(chain, amount, once_since(Second::default(), [attempt; 16]))
+}
+
+fn order_with(chain: &mut Chain, amount: u64, nonce: [u8; 16]) -> &'static str {
     let Entry::Transfer(plain) = pay(RIDER, BUS, amount, 0) else { unreachable!() };
-    let signed = Transfer { nonce: once_only([attempt; 16]), ..plain.transfer }.sign(key(RIDER));
-    let settlement = chain.commit([Entry::Transfer(signed)])[0];
-    if settlement.balance == PayerBalance::Withheld { "repeated" } else { settlement.outcome.word() }
+    let settlement = chain.commit([Entry::Transfer(Transfer { nonce, ..plain.transfer }.sign(key(RIDER)))])[0];
+    if settlement.balance == PayerBalance::Withheld { "refused" } else { settlement.outcome.word() }
+}
+
+fn upgrade(all: &mut Parties, rules: Rules) {
+    all.governance.commit([upgrade_to(&all.governance, rules)]);
+    deliver(&all.governance, &mut all.a, START);
 }
 
 fn numbered(
@@ -41,21 +49,71 @@ fn flood(chain: &mut Chain, count: usize) {
 }
 
 #[test]
-fn an_order_is_paid_once_through_moves_and_snapshots_until_its_bucket_has_had_too_many() {
+fn an_order_is_paid_once_through_moves_and_snapshots_also_once_it_is_forgotten() {
     let mut all = Parties::new();
     assert_eq!([0, 1].map(|attempt| order(&mut all.a, OPENING + 1, attempt)), ["declined"; 2]);
-    assert_eq!([0, 1].map(|attempt| order(&mut all.a, 100, attempt)), ["paid", "repeated"]);
+    assert_eq!([0, 1].map(|attempt| order(&mut all.a, 100, attempt)), ["paid", "refused"]);
     flood(&mut all.a, Fingerprints::MAX - 1);
     move_rider(&mut all, 1);
-    assert_eq!((order(&mut all.b, 100, 2), all.a.fingerprints().count()), ("repeated", 0));
+    assert_eq!((order(&mut all.b, 100, 2), all.a.fingerprints().count()), ("refused", 0));
     assert_eq!(all.b.funds().0, OPENING - 100);
 
     flood(&mut all.b, 1);
-    assert_eq!(numbered(&mut all.b, RIDER, debit(None, &[(BUS, 1)]), 0, Hour::of(START)), "forgotten");
-    assert_eq!(numbered(&mut all.b, RIDER, debit(None, &[(BUS, 1)]), 0, Hour::of(seconds(3600))), "paid");
-    let again = order(&mut all.b, 100, 3);
-    fixtures::expected_failure("K1", "it is paid", || assert!(again == "repeated", "it is {again}"));
-    assert_eq!(Vec::from_iter(all.b.fingerprints().map(|it| it.1.kept.len())), [Fingerprints::MAX]);
+    assert_eq!(order(&mut all.b, 100, 3), "refused");
+    assert_eq!(order_with(&mut all.b, 101, once_since(Second::of(START), [0; 16])), "refused");
+    assert_eq!(order_with(&mut all.b, 101, once_since(Second::of(seconds(1)), [0; 16])), "paid");
+    assert_eq!(order_with(&mut all.b, 102, once_only([0; 16])), "paid");
+    assert_eq!(Vec::from_iter(all.b.fingerprints().map(|it| it.1.count())), [Fingerprints::MAX]);
+}
+
+#[test]
+fn an_order_that_was_paid_with_a_random_nonce_is_not_paid_again() {
+    let mut a = open(A);
+    assert_eq!(order_with(&mut a, 100, [1; 16]), "paid");
+    let again = order(&mut a, 100, 0);
+    fixtures::expected_failure("K1", "it is paid", || assert!(again == "refused", "it is {again}"));
+}
+
+#[test]
+fn orders_make_the_ledger_forget_no_refund_or_payout() {
+    let mut a = open(A);
+    let refund = |a: &mut Chain, payee, units| numbered(a, RIDER, debit(None, &[(payee, units)]), 0, Hour::default());
+    assert_eq!(refund(&mut a, BUS, 1), "paid");
+    flood(&mut a, Fingerprints::MAX + 1);
+    assert_eq!([refund(&mut a, BUS, 2), refund(&mut a, TRAM, 2)], ["repeated", "paid"]);
+    assert_eq!(numbered(&mut a, RIDER, hold(None, 10), 0, Hour::default()), "done");
+}
+
+#[test]
+fn what_rules_6_have_kept_or_forgotten_stays_so_under_rules_7() {
+    for (later, new) in [(0, "paid"), (Fingerprints::MAX, "refused")] {
+        let mut all = opening_with(Rules::V6);
+        assert_eq!(order(&mut all.a, 100, 0), "paid");
+        flood(&mut all.a, later);
+        upgrade(&mut all, Rules::V7);
+        move_rider(&mut all, 1);
+        assert_eq!([order(&mut all.b, 100, 1), order(&mut all.b, 101, 1)], ["refused", new]);
+    }
+}
+
+#[test]
+fn the_time_before_a_switch_counts_as_forgotten_wherever_the_bucket_goes() {
+    let mut all = ordered();
+    deliver(&all.governance, &mut all.a, START);
+    assert_eq!(order(&mut all.a, 100, 0), "paid");
+    all.governance.commit([upgrade_to(&all.governance, Rules::V7)]);
+    deliver(&all.governance, &mut all.b, START);
+    deliver(&all.governance, &mut all.a, seconds(2));
+    let check = |chain: &mut Chain, attempt: u8| {
+        let since = |at| once_since(Second::of(seconds(at)), [attempt; 16]);
+        assert_eq!([2, 3].map(|at| order_with(chain, attempt.into(), since(at))), ["refused", "paid"]);
+        let refund = debit(None, &[(BUS, 1)]);
+        let ends = [START, seconds(3600)].map(|at| numbered(chain, RIDER, refund.clone(), Serial::PROBE, Hour::of(at)));
+        assert_eq!(ends, ["forgotten", "repeated"]);
+    };
+    check(&mut all.a, 1);
+    move_rider(&mut all, 1);
+    check(&mut all.b, 2);
 }
 
 #[test]
@@ -87,9 +145,8 @@ fn a_nonce_means_nothing_until_rules_6() {
     assert_eq!([0, 1].map(|attempt| order(&mut all.a, 100, attempt)), ["paid"; 2]);
     assert_eq!(numbered(&mut all.a, STRANGER, debit(None, &[(BUS, 1)]), Serial::PROBE, Hour::NEVER), "not-authorized");
     assert_eq!(all.a.fingerprints().count(), 0);
-    all.governance.commit([upgrade_to(&all.governance, Rules::V6)]);
-    deliver(&all.governance, &mut all.a, START);
-    assert_eq!([2, 3].map(|attempt| order(&mut all.a, 100, attempt)), ["paid", "repeated"]);
+    upgrade(&mut all, Rules::V6);
+    assert_eq!([2, 3].map(|attempt| order(&mut all.a, 100, attempt)), ["paid", "refused"]);
 }
 
 #[test]
@@ -101,7 +158,7 @@ fn a_snapshot_with_another_fingerprint_is_refused() {
         let mut parts = parts(&a);
         let at = |part: &Vec<u8>| part.windows(bytes.len()).position(|it| it == bytes);
         let (at, part) = parts.iter_mut().find_map(|part| at(part).zip(Some(part))).unwrap();
-        part[at + bytes.len() - 3] ^= 1;
+        part[at + bytes.len() - 11] ^= 1;
         assert!(restored(&a, &parts).is_err());
     }
 }

@@ -10,7 +10,11 @@ use ridgeline_chain::{BadSnapshot, Chain, Rejected, Restore};
 use std::sync::Arc;
 
 pub fn at_rules_4() -> Parties {
-    let genesis = Arc::new(Genesis { version: Rules::V4.0, ..Genesis::clone(&genesis()) });
+    opening_with(Rules::V4)
+}
+
+pub fn opening_with(rules: Rules) -> Parties {
+    let genesis = Arc::new(Genesis { version: rules.0, ..Genesis::clone(&genesis()) });
     let open = |shard| Chain::from_genesis(genesis.clone(), shard, opening_file(shard)).unwrap();
     Parties { governance: open(ShardId::GOVERNANCE), a: open(A), b: open(B) }
 }
@@ -79,7 +83,7 @@ fn an_upgrade_to_unknown_or_present_rules_enters_no_block() {
         other => panic!("{other}"),
     };
     let (old, new) = (at_rules_4(), ordered());
-    assert_eq!([refusal(&old, 7), refusal(&new, 7)], [WrongRules::Unknown(Rules(7)); 2]);
+    assert_eq!([refusal(&old, 8), refusal(&new, 8)], [WrongRules::Unknown(Rules(8)); 2]);
     assert_eq!([refusal(&old, 3), refusal(&old, 4)], [WrongRules::Reached(Rules::V4); 2]);
     assert_eq!([refusal(&new, 4), refusal(&new, 5)], [WrongRules::Reached(Rules::V5); 2]);
     assert_eq!([Action::GoOnWithout { shard: A }, Action::Upgrade { rules: Rules::V5 }].map(|it| it.rules().0), [4, 5]);
@@ -89,12 +93,12 @@ fn an_upgrade_to_unknown_or_present_rules_enters_no_block() {
 fn an_order_of_a_later_release_gets_no_vote() {
     let all = ordered();
     let mut slice = all.governance.slice_for(&all.a);
-    slice.entries = vec![StreamEntry::Order(Box::new(Order::Rules(Rules(7))))];
+    slice.entries = vec![StreamEntry::Order(Box::new(Order::Rules(Rules(8))))];
     (slice.link.stream, slice.link.counts.sent) = (slice.entries[0].hash(), 1);
     slice.link_proof = Proof { len: 1, start: 0, outside: Vec::new() };
     slice.entries_proof = slice.link_proof.clone();
     slice.source.header.links = Frontier::from_iter([slice.link.hash()]).root();
-    assert_eq!(all.a.rejection(entry(&fixtures::attested(slice))), Rejected::TooNew(Rules(7)));
+    assert_eq!(all.a.rejection(entry(&fixtures::attested(slice))), Rejected::TooNew(Rules(8)));
 }
 
 #[test]
@@ -111,8 +115,8 @@ fn a_snapshot_has_the_layout_of_its_rules_and_cannot_hide_them() {
 
         parts[0][0] = 9 - layout;
         assert!(matches!(restored(chain, &parts), Err(BadSnapshot::Mismatch("version"))));
-        parts[0][0] = 7;
-        assert!(matches!(restored(chain, &parts), Err(BadSnapshot::Version(7))));
+        parts[0][0] = 8;
+        assert!(matches!(restored(chain, &parts), Err(BadSnapshot::Version(8))));
     }
 
     let mut parts = parts(&new.a);

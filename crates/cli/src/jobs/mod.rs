@@ -75,7 +75,9 @@ impl<'a> Desk<'a> {
             (Ok(()), Ok(result)) => return show(result),
         };
         let cause = match &error {
-            Error::PartlyPrepared { cause, .. } | Error::Unfinished { cause, .. } => cause,
+            Error::PartlyPrepared { cause, .. }
+            | Error::Unconfirmed { cause, .. }
+            | Error::Unfinished { cause, .. } => cause,
             other => other,
         };
         // None of these says that nothing was paid: an earlier run, or an earlier step of this one, may have paid.

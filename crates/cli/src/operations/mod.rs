@@ -82,10 +82,14 @@ impl Sending {
     fn send_signed(&self, signed: Transaction, gate: &Gate, terminal: &Terminal) -> Result<Code> {
         let sender = self.sender(gate, terminal)?;
         let code = sender.send_new(signed, self.save_operation.as_deref(), self.allow_duplicate)?;
+        Ok(self.ended(code, terminal))
+    }
+
+    fn ended(&self, code: Code, terminal: &Terminal) -> Code {
         if self.quiet && code != Code::Done {
             terminal.warn("no success was proven. Standard output has the outcome, in place of an id");
         }
-        Ok(code)
+        code
     }
 }
 

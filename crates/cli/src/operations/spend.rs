@@ -3,7 +3,7 @@
 use super::{Party, Sending};
 use crate::accounts::Account;
 use crate::gate::{Gate, GateArgs};
-use crate::pay::{nonce, units};
+use crate::pay::{NotBefore, units};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Result, ensure};
 use protocol::{AccountAction, AccountOperation, Amount, Debit, Leg, MAX_LEGS, OperationId, Reference};
@@ -56,6 +56,8 @@ struct Order {
     #[arg(long, value_name = "UNITS", value_parser = units, requires = "under")]
     expected: Option<Amount>,
     #[command(flatten)]
+    not_before: NotBefore,
+    #[command(flatten)]
     sending: Sending,
     #[command(flatten)]
     gate: GateArgs,
@@ -100,10 +102,16 @@ fn send(order: Order, authorization: Option<OperationId>, close: bool, terminal:
     };
     let legs = order.to.iter().map(leg).collect::<Result<_>>()?;
     let debit = Debit { authorization, expected: order.expected, close, legs };
-    let ((account, key), nonce) = (order.party.open(gate.genesis())?, nonce(&reference, order.sending.allow_duplicate));
-    let operation = client::new_operation(gate.genesis().network, account, key.public(), debit.into());
-    let payees = operation.paying_legs().map(|leg| leg.payee).collect();
-    let code = order.sending.send_signed(AccountOperation { nonce, ..operation }.sign(&key).into(), &gate, terminal)?;
+    let ((account, key), sending) = (order.party.open(gate.genesis())?, &order.sending);
+    let operation = || client::new_operation(gate.genesis().network, account, key.public(), debit.clone().into());
+    let payees = operation().paying_legs().map(|leg| leg.payee).collect();
+    let code = sending.sender(&gate, terminal)?.sign_and_send(
+        |nonce| Ok(AccountOperation { nonce, ..operation() }.sign(&key).into()),
+        (&reference, order.not_before),
+        sending.save_operation.as_deref(),
+        sending.allow_duplicate,
+    )?;
+    let code = sending.ended(code, terminal);
     if code == Code::Done {
         crate::jobs::repay_liens(&gate, &order.sending.database, payees, &key);
     }

@@ -68,6 +68,9 @@ fn show<R: Described>(
     kept: &KeptCut,
     (receipt, committees): (Verified<R>, Committees),
 ) -> Result<Code> {
+    if let Some(code) = sending.refused_as_repeat(&receipt, receipt.is_surely_repeat()) {
+        return Ok(code);
+    }
     let settlement = R::settled(&receipt);
     let is_undone = kept.claims()?.is_some_and(|it| it.has_undone(settlement.id));
     let at = settlement.position;

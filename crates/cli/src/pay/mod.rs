@@ -7,7 +7,7 @@ mod sending;
 pub mod unsettled;
 
 pub use earlier_network::inherit_orders;
-pub use order::nonce;
+pub use elsewhere::NotBefore;
 pub use sending::{Sender, Shown};
 
 use crate::accounts::{Account, Signer};
@@ -37,8 +37,8 @@ With 1 or 2, this run has paid nothing.";
 /// An order is its payer, payee, amount and reference, and is paid once from one --state folder, however often it is
 /// run, and across a recovery. To pay the same again, give it a --reference of its own.
 ///
-/// With a --reference, the ledger also refuses it from any other folder or machine, for as long as it is among the last
-/// 2,048 such orders of the payer's bucket. That needs rules 6. Without one, two folders make two payments.
+/// With a --reference, it is refused from any other folder or machine too. So is one of which neither the ledger nor the
+/// archive can tell whether it was paid. Without a reference, two folders make two payments.
 ///
 /// After a recovery, --resend settles a transfer of the old network by the old archive, which --database must name.
 #[derive(clap::Args)]
@@ -52,6 +52,8 @@ pub struct Args {
     /// Save the receipt to this new file, for `ridgeline verify`
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
+    #[command(flatten)]
+    not_before: NotBefore,
     #[command(flatten)]
     database: DatabaseArg,
     #[command(flatten)]
@@ -88,7 +90,7 @@ pub fn units(text: &str) -> Result<Amount, String> {
 }
 
 impl Order {
-    fn sign(&self, key: &SecretKey, gate: &Gate) -> Result<SignedTransfer> {
+    fn sign(&self, key: &SecretKey, nonce: [u8; 16], gate: &Gate) -> Result<SignedTransfer> {
         let payee = self.to.payee(gate.genesis())?;
         let now = Time(0) + UNIX_EPOCH.elapsed().context("this machine's clock is set before 1970")?;
         let reference = self.reference.clone().unwrap_or_default();
@@ -97,7 +99,7 @@ impl Order {
             payer: Address(key.public()),
             payee,
             amount: self.amount,
-            nonce: nonce(&reference, self.allow_duplicate),
+            nonce,
             reference,
             expiry: now + self.expires_in.map_or(DEFAULT_LIFETIME, Duration::from_secs),
         };
@@ -110,8 +112,9 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let sender = Sender::new(&gate, args.receipt, &args.database, terminal)?;
     if let Some(order) = &args.order {
         let key = order.from.key(gate.genesis())?;
-        let sign = || Ok(order.sign(&key, &gate)?.into());
-        return sender.sign_and_send(sign, order.save_transfer.as_deref(), order.allow_duplicate);
+        let sign = |nonce| Ok(order.sign(&key, nonce, &gate)?.into());
+        let terms = (&order.reference.clone().unwrap_or_default(), args.not_before);
+        return sender.sign_and_send(sign, terms, order.save_transfer.as_deref(), order.allow_duplicate);
     }
     let file = args.resend.context("name a payment, or --resend")?;
     sender.resend(unsettled::load_or_follow(&file)?, file)

@@ -49,6 +49,12 @@ pub fn is_named(signed: &Transaction) -> bool {
     }
 }
 
+/// False if its authorization denies it once it has been paid.
+pub fn can_repeat(signed: &Transaction) -> bool {
+    let Transaction::Operation(it) = signed else { return true };
+    !matches!(&it.operation.action, AccountAction::Debit(debit) if debit.close || debit.expected.is_some())
+}
+
 /// M10: the ledger pays an order with a reference once. Without one, the same payment from elsewhere is another order.
 pub fn nonce(reference: &Reference, may_duplicate: bool) -> [u8; 16] {
     let random = client::random_nonce();

@@ -1,6 +1,7 @@
 //! M2 to M4: sending a transfer or an operation so that it runs at most once, and showing what became of it.
 
-use super::{earlier_network, elsewhere, unsettled};
+use super::elsewhere::{self, Memory, NotBefore};
+use super::{earlier_network, order, unsettled};
 use crate::archive::DatabaseArg;
 use crate::connection::explain;
 use crate::gate::Gate;
@@ -11,7 +12,9 @@ use anyhow::{Result, bail, ensure};
 use archive::{Absence, Archive, Location, calendar, patiently};
 use client::{Client, ErrorCode, Payment, ReadToken, SavedReceipt, Submission, Unknown};
 use protocol::wire::Refusal;
-use protocol::{Committees, GRACE, Invalid, Timing, Transaction, Verified, Zip215};
+use protocol::{
+    Committees, Denial, GRACE, Invalid, Outcome, Reference, Second, Time, Timing, Transaction, Verified, Zip215,
+};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -62,25 +65,31 @@ impl<'a> Sender<'a> {
 
     /// See [`unsettled::record`].
     pub fn send_new(&self, signed: Transaction, copy: Option<&Path>, may_duplicate: bool) -> Result<Code> {
-        self.sign_and_send(|| Ok(signed.clone()), copy, may_duplicate)
+        self.sign_and_send(|_| Ok(signed.clone()), (&Reference::default(), NotBefore::default()), copy, may_duplicate)
     }
 
-    /// The same for one that may be short-lived. What is sent is signed only after the checks, which may wait.
+    /// The same for an order, which `sign` gives a nonce. What is sent is signed only after the checks, which may wait.
     pub fn sign_and_send(
         &self,
-        sign: impl Fn() -> Result<Transaction>,
+        sign: impl Fn([u8; 16]) -> Result<Transaction>,
+        (reference, not_before): (&Reference, NotBefore),
         copy: Option<&Path>,
         may_duplicate: bool,
     ) -> Result<Code> {
-        let signed = sign()?;
+        let mut nonce = order::nonce(reference, may_duplicate);
+        let signed = sign(nonce)?;
         if let Err(why) = signed.verify(self.gate.genesis().network, &Zip215) {
             return Ok(invalid(why, self.terminal));
         }
         if !may_duplicate {
             earlier_network::forget_if_lost(&signed, self.gate, self.terminal)?;
-            elsewhere::require_unpaid(&signed, self.archive.as_ref(), self.gate, self.terminal)?;
+            let since =
+                elsewhere::unpaid_until(&signed, not_before, (self.archive.as_ref(), self.gate), self.terminal)?;
+            if since != Time::NEVER {
+                nonce = protocol::once_since(Second::of(since), client::random_nonce());
+            }
         }
-        let new = sign()?;
+        let new = sign(nonce)?;
         let (signed, file) = unsettled::record(self.gate, new.clone(), copy, may_duplicate, self.terminal)?;
         let is_new = signed == new;
         self.send(signed, file, is_new)
@@ -200,11 +209,19 @@ impl Sending<'_> {
 
     async fn answered(&self, receipt: Option<&Verified<impl Described>>, seen: &ReadToken, client: &Client) -> Code {
         let receipt = receipt.expect("every final outcome has one");
-        self.settled(receipt, seen, client.save(receipt).await.map_err(Into::into))
+        let was_paid_before = match self.signed.once() {
+            // A transfer's receipt does not say why it was refused. But what is remembered now was remembered then.
+            Some(once) if receipt.is_repeat() && !receipt.is_surely_repeat() => {
+                let memory = elsewhere::ask_ledger(self.gate, client, self.signed.account(), once.since).await;
+                matches!(memory, Ok(Memory::Whole | Memory::Unchecked(Some(_))))
+            }
+            _ => receipt.is_surely_repeat(),
+        };
+        self.settled((receipt, was_paid_before), seen, client.save(receipt).await.map_err(Into::into))
     }
 
     fn archived(&self, (receipt, committees): (Verified<impl Described>, Committees), seen: &ReadToken) -> Code {
-        self.settled(&receipt, seen, Ok(SavedReceipt::whole(&receipt, &committees)))
+        self.settled((&receipt, receipt.is_surely_repeat()), seen, Ok(SavedReceipt::whole(&receipt, &committees)))
     }
 
     /// M3: fails unless the archive has the transfer, or has every block that could have executed it.
@@ -233,7 +250,12 @@ impl Sending<'_> {
         unsettled::forget(self.gate, &self.signed);
     }
 
-    fn settled<R: Described>(&self, receipt: &Verified<R>, seen: &ReadToken, saved: Result<SavedReceipt<R>>) -> Code {
+    fn settled<R: Described>(
+        &self,
+        (receipt, was_paid_before): (&Verified<R>, bool),
+        seen: &ReadToken,
+        saved: Result<SavedReceipt<R>>,
+    ) -> Code {
         let (mut seen, settlement) = (seen.clone(), R::settled(receipt));
         R::add_to(receipt, &mut seen);
         if let Err(why) = self.gate.remember(&seen, &self.gate.genesis().directory) {
@@ -243,8 +265,8 @@ impl Sending<'_> {
                 "Mend that first, so that a later balance includes the transfer.",
             );
         }
-        if R::is_repeat(receipt) {
-            return self.repeated();
+        if let Some(code) = self.refused_as_repeat::<R>(receipt, was_paid_before) {
+            return code;
         }
         let kept = self.keep(saved);
         let balance = settlement.balance.open(self.signed.signature());
@@ -268,6 +290,14 @@ impl Sending<'_> {
     }
 
     /// M10. The exit code of `declined` would tell a script that the order is unpaid.
+    pub fn refused_as_repeat<R: Described>(&self, receipt: &Verified<R>, was_paid_before: bool) -> Option<Code> {
+        if was_paid_before {
+            return Some(self.repeated());
+        }
+        (receipt.is_repeat() || R::settled(receipt).outcome == Outcome::Denied(Denial::Forgotten))
+            .then(|| self.in_doubt())
+    }
+
     fn repeated(&self) -> Code {
         self.forget();
         let text = format!(
@@ -278,6 +308,17 @@ impl Sending<'_> {
             elsewhere::ADVICE
         );
         self.terminal.error(ErrorCode::Other, &text);
+        Code::Failed
+    }
+
+    fn in_doubt(&self) -> Code {
+        self.forget();
+        let text = format!(
+            "the ledger has refused this order, since it may have been paid before: only an archive knows all of this \
+             payer's orders. This run has paid nothing.\n{}",
+            elsewhere::ADVICE_IN_DOUBT
+        );
+        self.terminal.error(ErrorCode::Gap, &text);
         Code::Failed
     }
 

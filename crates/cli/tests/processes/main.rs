@@ -27,6 +27,7 @@ mod disasters;
 mod disks;
 mod example_gate;
 mod exports;
+mod forgotten;
 mod full_disks;
 mod gateway;
 mod gateway_operations;

@@ -179,7 +179,14 @@ fn an_order_that_the_archive_shows_as_paid_is_not_paid_from_a_second_folder() {
         let order = format!("{order} --timeout 100 --reference order-1");
         let first = rig.shell.json(&order, 0);
         await_archive(&rig, "network/archive.sqlite", &[SHARD]);
+        let token = || {
+            let files = fs::read_dir(rig.shell.path("second")).into_iter().flatten().flatten();
+            let tokens = files.filter(|it| it.file_name().to_string_lossy().starts_with("read-token"));
+            Vec::from_iter(tokens.flat_map(|it| fs::read(it.path()).unwrap()))
+        };
+        let before = token();
         rig.shell.says(&format!("{order} --state second"), 1, first["id"].as_str().unwrap());
+        assert_ne!(token(), before, "it is called paid, and is not in the read token");
         rig.shell.json(&format!("{order}0 --state second"), 0);
         rig.shell.json(&format!("{order} --state second --allow-duplicate"), 0);
     }
@@ -211,6 +218,7 @@ fn an_order_that_several_folders_run_at_once_is_paid_once_and_stays_so_through_a
     let from = rig.shard_of(Wallet(0)).0;
     admin::admin(&rig, &format!("move --from {from} --to {} --percent 100", 1 - from));
     orders.iter().for_each(|it| rig.shell.says(&format!("{it} {unaided} moved"), 1, "the ledger shows"));
+    rig.shell.says(&format!("{} {unaided} saved --save-transfer repeat.json", orders[0]), 1, "paid before");
     assert_eq!(debited(&rig), 500);
 
     await_archive(&rig, "network/archive.sqlite", &[0, 1].map(protocol::ShardId));
@@ -223,6 +231,11 @@ fn an_order_that_several_folders_run_at_once_is_paid_once_and_stays_so_through_a
             rig.shell.says(&format!("{order} --dir new-{export} --state fresh"), 1, "paid before, in the network");
         }
     }
+    for network in ["network", "new-rolled"] {
+        let resend =
+            format!("pay --resend repeat.json --dir {network} --state saved --database network/archive.sqlite");
+        rig.shell.says(&resend, 1, "paid before");
+    }
 }
 
 #[test]
@@ -232,4 +245,14 @@ fn a_new_transfer_is_sent_without_asking_an_archive_that_may_hang() {
     rig.shell.json(&format!("pay --from w0 --to m0 --amount 250 --timeout 100 --database {database}"), 0);
     frozen.set_nonblocking(true).unwrap();
     assert!(frozen.accept().is_err(), "it has asked the archive");
+}
+
+/// The search would take 30 s, which is as long as a debit lives.
+#[test]
+fn an_archive_that_hangs_neither_expires_an_order_nor_outlasts_its_timeout() {
+    let (rig, frozen) = (Rig::start(1), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let database = format!("postgres://archive@{}/archive?connect_timeout=100", frozen.local_addr().unwrap());
+    let began = Instant::now();
+    rig.shell.json(&format!("debit --signer w0 --to m0=250 --reference a --timeout 16 --database {database}"), 0);
+    assert!(began.elapsed().as_secs() < 28, "it took {:?}", began.elapsed());
 }

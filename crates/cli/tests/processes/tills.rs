@@ -18,6 +18,16 @@ fn a_fare_is_refunded_once_for_each_key_and_never_beyond_it_whichever_cards_are_
 }
 
 #[test]
+fn a_refund_counts_what_a_gate_has_given_back() {
+    let (_archive, rig) = with_archive(1);
+    let (refund, fare) = (till(&rig, "till.key"), id_of(&rig, "pay --from w0 --to m0 --amount 250"));
+    run(&rig, &format!("pay --from m1 --to w0 --amount 200 --reference unused/{fare:.32}"), 0);
+    rig.shell.says(&format!("{} --timeout 100", refund(&fare, 51, "a")), 1, "200 was refunded already");
+    run(&rig, &refund(&fare, 50, "a"), 0);
+    assert_eq!(books(&rig, "w0")[0], 10_000);
+}
+
+#[test]
 fn a_refund_needs_no_spare_unit_and_no_free_record() {
     let (_archive, rig) = with_archive(1);
     let key = keygen(&rig, "till.key");
@@ -80,13 +90,7 @@ fn an_archive_that_postdates_a_fare_gets_no_forgotten_refund_paid_again() {
     let (archive, rig) = with_archive(1);
     let refund = till(&rig, "till.key")(&id_of(&rig, "pay --from w0 --to m0 --amount 250"), 250, "a");
     run(&rig, &refund, 0);
-    let order = |amount| {
-        let transfer = rig.transfer(Merchant(0), Merchant(0), amount);
-        protocol::Transfer { nonce: protocol::once_only(transfer.nonce), ..transfer }.sign(&Merchant(0).key())
-    };
-    for first in (1000..3100).step_by(50) {
-        assert!(rig.pay(&Vec::from_iter((first..first + 50).map(order))).iter().all(|it| it.word() == "paid"));
-    }
+    crate::forgotten::flood_with_refunds(&rig, Merchant(0));
     run(&rig, "history m0", 0);
     archive.stop();
     let lies = "UPDATE transfers SET time = time + 86400000000 WHERE amount = 250 AND length(reference) = 0;

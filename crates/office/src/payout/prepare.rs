@@ -185,10 +185,12 @@ impl<'a> Preparation<'a> {
         let (Error::Abandoned(_) | Error::PartlyPrepared { .. }, Some(part)) = (&refusal, missing) else {
             return Err(refusal);
         };
-        match (self.desk.submit(self.hold_of(part, Time(0)), self.from.key).await, &refusal) {
+        match (self.desk.submit(self.hold_of(part, Time(0)), self.from.key).await, refusal) {
             (Ok(()) | Err(Error::Denied(Denial::Repeated)), _) => Ok(part),
-            (Err(Error::Denied(Denial::Lapsed)), _) | (Err(Error::Denied(_)), Error::PartlyPrepared { .. }) => {
-                Err(refusal)
+            (Err(Error::Denied(Denial::Lapsed)), refusal) => Err(refusal),
+            // The ledger tells a stranger nothing.
+            (Err(Error::Denied(_)), Error::PartlyPrepared { holds, cause, .. }) => {
+                Err(Error::Unconfirmed { holds, cause })
             }
             (Err(why), _) => Err(why),
         }

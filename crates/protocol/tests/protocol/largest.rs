@@ -42,7 +42,12 @@ fn the_largest_slices_fit_a_block() {
     let parcels = [
         Parcel::Accounts(vec![(fixtures::address(0), Amount(1)); Parcel::MAX_ACCOUNTS]),
         Parcel::Memory(vec![samples::settlement(); Parcel::MAX_SETTLEMENTS]),
-        Parcel::Title { closed, steady_time: Time(0), buckets: vec![(Bucket::new(0), owners); 1024] },
+        Parcel::Title {
+            fingerprints_since: None,
+            closed,
+            steady_time: Time(0),
+            buckets: vec![(Bucket::new(0), owners); 1024],
+        },
     ];
     // Ten times Tollway's shards, with all the standbys and access keys that governance lists, and no two buckets alike.
     let mut directory = samples::genesis().directory;

@@ -4,6 +4,7 @@ mod addresses;
 mod certificates;
 mod decoding;
 mod expected_failures;
+mod fingerprints;
 mod genesis;
 mod governance;
 mod largest;

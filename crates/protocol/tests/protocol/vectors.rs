@@ -239,6 +239,7 @@ fn stream_entries() -> Vec<(&'static str, StreamEntry)> {
         (
             "title",
             parcel(Parcel::Title {
+                fingerprints_since: None,
                 closed,
                 steady_time: fixtures::START + GRACE,
                 buckets: vec![(run.first, Owners::of(&[SHARD, PEER]))],

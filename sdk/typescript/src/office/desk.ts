@@ -16,7 +16,7 @@ import type { Denial } from "../settlement.js";
 import type { Authority, Intent } from "../signing.js";
 import { idOf } from "../transaction.js";
 import type { OperationSigner } from "../wallet.js";
-import { PROBE, serial } from "./serial.js";
+import { PROBE, probeOfOrders, serial } from "./serial.js";
 
 /** No authorization has this id. */
 const NOTHING = "00".repeat(32);
@@ -78,6 +78,12 @@ export function requireKey({ id, key, card, isOpen }: Standing, { signer }: Pick
 export const hidden = (what: string): Unknown =>
   new Unknown("bad-answer", `the archive leaves out ${what} that the ledger remembers`);
 
+const forgotten = (): Unknown =>
+  new Unknown(
+    "gap",
+    "the ledger does not remember all the time in which this may have been paid. If the archive is your own, give `trustArchive`",
+  );
+
 export const isGap = (error: unknown): error is Unknown => error instanceof Unknown && error.reason === "gap";
 
 export class Desk {
@@ -128,6 +134,27 @@ export class Desk {
     return (await this.attempt(signed, ["repeated", "not-authorized"])) === "repeated";
   }
 
+  /**
+   * M10: a network that began before rules 6 knows nothing of that time, so only the user's own gateway is believed of it.
+   * The first probe shows rules 7, under which the second tells whether `since` is after the switch.
+   */
+  async requireMemorySince(
+    since: bigint,
+    by: Omit<Authority, "authorization">,
+    to: Address = by.account,
+  ): Promise<void> {
+    if (this.trustsArchive || this.client.hasTrustedGateway || this.client.genesis.version >= 6) return;
+    for (const nonce of [probeOfOrders(), serial(PROBE, since)]) {
+      const under = { account: by.account, signer: by.signer, authorization: NOTHING };
+      const signed = await this.client.signOperation(under, { kind: "debit", to, amount: 1n, nonce });
+      if ((await this.attempt(signed, ["repeated", "forgotten", "not-authorized"])) === "repeated") continue;
+      throw new Unknown(
+        "gap",
+        "this may have been paid before the ledger checked that. If the gateway is your own, name it as `trustedGateway`",
+      );
+    }
+  }
+
   /** Null if it succeeds. Otherwise, which of the `borne` ways it failed in. */
   async attempt(signed: SignedOperation, borne: Why[]): Promise<Why | null> {
     return this.send(signed, []).then(
@@ -176,12 +203,7 @@ export class Desk {
     if (ended.outcome === "unknown") throw new Unknown(ended.reason, ended.detail, ended.code);
     const why = ended.outcome === "denied" ? ended.denial : ended.outcome === "declined" ? "declined" : "expired";
     if (borne.includes(why)) return null;
-    if (why === "forgotten") {
-      throw new Unknown(
-        "gap",
-        "the ledger no longer remembers all the time in which this may have been paid. If the archive is your own, give `trustArchive`",
-      );
-    }
+    if (why === "forgotten") throw forgotten();
     throw new Stopped(why, `the ${signed.operation.action.kind} ${idOf(signed)} changed nothing: ${why}`);
   }
 
@@ -203,6 +225,11 @@ export class Desk {
   /** The transfers and legs that the account has sent with this reference, whatever their outcomes. */
   sent({ account }: Proven, reference: string, since: bigint): Promise<ArchivedTransfer[]> {
     return this.#wholeList(since, (it) => this.client.archive.search(account, reference, { ...it, outgoing: true }));
+  }
+
+  /** The same for what was sent to an account, as far as the archive has come. */
+  received(account: Address, reference: string, since: bigint): Promise<ArchivedTransfer[]> {
+    return this.#wholeList(since, (it) => this.client.archive.search(account, reference, it));
   }
 
   /** Every page of a list that goes back in time. It fails if the archive may lack an item from after `since`. */

@@ -97,6 +97,7 @@ async function runPart(desk: Desk, hold: Authority, lines: Line[]): Promise<Line
     }
     if (!standing.isOpen && next < lines.length) {
       // M10: its total is the gateway's word. The ledger says whether the next debit was ever paid.
+      await desk.requireMemorySince(0n, hold);
       const failure = await debit(0n);
       if (failure === "repeated") throw hidden("a debit of this payout");
       if (failure && !(await desk.read(hold.account)).authorizations.some((it) => it.id === hold.authorization)) break;

@@ -64,9 +64,18 @@ export async function preparePayout(desk: Desk, payout: Payout, funding: Funding
       made = await makeHolds(desk, parts, funding, made.has(0));
     } catch (error) {
       if (!(error instanceof Stopped) || holdsOf(parts).length === 0) throw error;
-      if ((await probeMissing(desk, parts, funding, ["not-authorized", "not-permitted"])) === "repeated") {
+      const denial = await probeMissing(desk, parts, funding, ["not-authorized", "not-permitted"]);
+      if (denial === "repeated") {
         made = new Set([parts.findIndex((it) => !it.hold)]);
         continue;
+      }
+      // The ledger tells a stranger nothing.
+      if (denial !== "lapsed") {
+        throw new Stopped(
+          error.reason,
+          `${error.message}. This key may make no hold, so the ledger cannot say whether any line is paid. Close these ` +
+            `holds, and prepare the same lines under the same name with a key that may: ${idsOf(parts).join(", ")}`,
+        );
       }
       throw new Stopped(
         error.reason,
@@ -137,6 +146,7 @@ async function requireMade(desk: Desk, account: Address, hold: Hex): Promise<voi
 async function probeMissing(desk: Desk, parts: Part[], source: Source, borne: Why[] = []): Promise<Why | null> {
   const missing = parts.find((it) => !it.hold);
   if (!missing) return null;
+  await desk.requireMemorySince(sinceOf(source), holderOf(source));
   const terms = {
     key: holderOf(source).signer.address,
     payees: [],
@@ -192,6 +202,7 @@ async function makeHolds(desk: Desk, parts: Part[], funding: Funding, hasMadeFir
   const isModel =
     hasMadeFirst && first?.signer === signer.address && millisOf(first.expiry) > Date.now() + LEAST_LIFETIME_MS;
   const made = new Set<number>();
+  await desk.requireMemorySince(sinceOf(funding), holderOf(funding));
   for (const [part, { reference, amount, hold }] of parts.entries()) {
     if (hold || (part > 0 && !first)) continue;
     const sign = async (): Promise<SignedOperation> => {

@@ -4,6 +4,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { type Address, parseAddress } from "../account.js";
+import type { ArchivedTransfer } from "../archive/shapes.js";
 import type { Hex } from "../borsh.js";
 import { ensure, Unknown } from "../errors.js";
 import { sumOf } from "../operation.js";
@@ -50,8 +51,9 @@ export async function refund(desk: Desk, card: Authority, order: RefundOrder): P
   const { to, amount, reference, tag } = terms;
   const isChecked = await desk.heedsNumbers(card, to);
   for (let taken = -1; ; ) {
-    const earlier = await earlierOf(desk, card, terms, time);
-    const [same, refunded] = [earlier.find((it) => it.tag === tag), sumOf(earlier)];
+    const proven = await desk.read(card.account);
+    const earlier = await provenAmong(desk, await desk.sent(proven, reference, time), terms, proven.account);
+    const same = earlier.find((it) => it.tag === tag);
     if (same?.amount === amount) return { id: same.id, isNew: false };
     if (same) {
       throw new Stopped(
@@ -59,6 +61,7 @@ export async function refund(desk: Desk, card: Authority, order: RefundOrder): P
         `this key has refunded ${same.amount} of that fare. Another refund needs another key`,
       );
     }
+    const refunded = sumOf(earlier) + sumOf(await returnsOf(desk, proven, terms, time));
     if (refunded + amount > paid) {
       throw new Stopped(
         "exceeds-fare",
@@ -71,6 +74,7 @@ export async function refund(desk: Desk, card: Authority, order: RefundOrder): P
     if (number <= taken) throw hidden("a refund of that fare");
 
     requireKey(await desk.standing(card, to), card);
+    await desk.requireMemorySince(time - SKEW_MICROS, card, to);
     const nonce = desk.numbered(number, time - SKEW_MICROS, tag);
     const id = await desk.submit(card, { kind: "debit", to, amount, reference, nonce }, ["repeated"]);
     if (id !== null) return { id, isNew: true };
@@ -94,16 +98,31 @@ async function termsOf(
   return { terms: { to: accountOf(receipt), amount, reference, tag }, paid, time: anchoredHeader(receipt).time };
 }
 
-/** The fare's refunds, as far as the gateway lists them. */
-async function earlierOf(desk: Desk, card: Authority, { to, reference }: Terms, since: bigint): Promise<Earlier[]> {
-  const [proven, earlier]: [Proven, Earlier[]] = [await desk.read(card.account), []];
-  const listed = (await desk.sent(proven, reference, since)).filter((it) => it.outcome === "paid" && it.payee === to);
+/** What gates have given back of the fare. A till may be any account, but a token for one shows only the merchant's own. */
+async function returnsOf(desk: Desk, merchant: Proven, terms: Terms, since: bigint): Promise<Earlier[]> {
+  const reference = `unused/${terms.reference.slice(0, 32)}`;
+  const rows = await desk.received(terms.to, reference, since).catch((error) => {
+    if (error instanceof Unknown && error.reason === "unauthorized") return desk.sent(merchant, reference, since);
+    throw error;
+  });
+  return provenAmong(desk, rows, { ...terms, reference });
+}
+
+/** Those that paid the rider with this reference, by their receipts, and `from` that account if one is named. */
+async function provenAmong(
+  desk: Desk,
+  rows: ArchivedTransfer[],
+  { to, reference }: Terms,
+  from?: Address,
+): Promise<Earlier[]> {
+  const earlier: Earlier[] = [];
+  const listed = rows.filter((it) => it.outcome === "paid" && it.payee === to);
   for (const id of new Set(listed.map((it) => it.id))) {
     const receipt = await desk.client.lookUp(id, desk.patience);
     if (receipt === null)
       throw new Unknown("bad-answer", `the archive lists the refund ${id}, and has no receipt of it`);
     const amount = sumOf(legsOf(receipt).filter((it) => it.payee === to && it.reference === reference));
-    if (amount > 0n && accountOf(receipt) === proven.account && settlementOf(receipt).outcome.kind === "paid") {
+    if (amount > 0n && (!from || accountOf(receipt) === from) && settlementOf(receipt).outcome.kind === "paid") {
       earlier.push({ id, amount, ...placeOf(receipt) });
     }
   }

@@ -19,6 +19,9 @@ export function serial(number: number, since: bigint | null, tag: Hex = bytesToH
   return PREFIX + bytesToHex(hour) + bytesToHex(encode(u16, number)) + tag;
 }
 
+/** Under rules 7, a debit with this nonce under the id of all zeros is denied as repeated. */
+export const probeOfOrders = (): Hex => `${bytesToHex(utf8ToBytes("once:since"))}ffffffff${bytesToHex(randomBytes(2))}`;
+
 export function numberOf(nonce: Hex): number | null {
   return nonce.startsWith(PREFIX) ? decode(u16, hexToBytes(nonce.slice(16, 20))) : null;
 }

@@ -283,7 +283,7 @@ impl Books {
                 let true_ones = found.iter().filter(|it| due.contains(&it.id) && self.fates[&it.id].is(it));
                 found.len() == *count && true_ones.map(|it| it.id).collect::<BTreeSet<_>>().len() == *count
             }
-            (Parcel::Title { closed, steady_time, buckets }, Item::Title(run, forgotten, due_time, _)) => {
+            (Parcel::Title { closed, steady_time, buckets, .. }, Item::Title(run, forgotten, due_time, _)) => {
                 steady_time == due_time
                     && forgotten.iter().all(|&expiry| closed.contains(expiry))
                     && buckets.iter().map(|(bucket, _)| *bucket).eq(run.buckets())
