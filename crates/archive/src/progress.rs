@@ -8,6 +8,7 @@ use protocol::{
     CLOCK_TOLERANCE, ClosedExpiries, Epoch, GRACE, Genesis, Height, NetworkId, Position, ShardId, StreamCounts, Time,
     codec,
 };
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -338,6 +339,24 @@ impl Coverage {
         let gaps = sql.query("SELECT count(*) FROM gaps", &[])?.pop().expect("a count has a row").number()?;
         let Progress { shard, time, .. } = self.slowest();
         if gaps == self.gaps.len() as u64 { Ok(()) } else { Err(Error::Behind { shard, time }) }
+    }
+
+    /// For a reader that asks several times. A failover or a restore may have put another database in the place of the first.
+    pub fn require_all_of(&self, earlier: &Self) -> Result<(), Error> {
+        for &Progress { shard, height, .. } in &earlier.shards {
+            let holes = |of: &Self| {
+                let gaps = of.gaps.iter().map(|it| (it.shard, it.after, it.until.0));
+                let all = gaps.chain(of.unproven.iter().map(|it| (it.mark.shard, it.mark.height, it.last.0)));
+                BTreeSet::from_iter(all.filter(|&(whose, after, _)| whose == shard && after < height))
+            };
+            if self.of(shard).height < height || holes(self) != holes(earlier) {
+                return Err(Error::Database(format!(
+                    "it no longer has the blocks of shard {shard} that it had at first, as after a failover or a restore; \
+                     try again"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// The end of the last gap among the shards that `matter`.

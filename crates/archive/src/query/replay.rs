@@ -230,7 +230,7 @@ impl Replay {
 
     /// The root of the shard's history up to a block that is written, or at which a gap ends.
     pub fn history(&self, shard: ShardId, height: Height) -> Result<Option<Hash>, Error> {
-        self.archive.database.with(|sql| {
+        self.look(|sql| {
             let is_written = height > Height(0) && subtrees::has_block(sql, shard, height)?;
             if is_written { subtrees::root(sql, shard, height) } else { Ok(None) }
         })
@@ -241,7 +241,7 @@ impl Replay {
         let (committees, mut tallied, mut tally) = (self.archive.committees(stretch.shard)?, stretch, Tally::default());
         for after in (stretch.after.0..stretch.until.0).step_by(BLOCKS_AT_ONCE as usize) {
             let heights = Height(after + 1)..=stretch.until.min(Height(after + BLOCKS_AT_ONCE));
-            let (blocks, is_in_files) = self.archive.ask(|sql, coverage| {
+            let (blocks, is_in_files) = self.ask(|sql, coverage| {
                 let mut searcher = Searcher { sql, coverage };
                 let rows = searcher.in_blocks(stretch.shard, &heights)?;
                 let height = |row: &ArchivedTransfer| row.settlement.position.height;
@@ -324,11 +324,27 @@ impl Replay {
         &self,
         question: impl FnMut(&mut dyn Connection, &Coverage) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        within(SCAN_PATIENCE, || self.archive.ask(question))
+        within(SCAN_PATIENCE, || self.ask(question))
     }
 
     pub(super) fn scan(&self, query: &str) -> Result<Vec<Row>, Error> {
-        within(SCAN_PATIENCE, || self.archive.database.with(|sql| sql.query(query, &[])))
+        within(SCAN_PATIENCE, || self.look(|sql| sql.query(query, &[])))
+    }
+
+    /// Blocks that a database lacks read as empty ones, so each use must find all that the first did.
+    fn ask<T>(&self, mut question: impl FnMut(&mut dyn Connection, &Coverage) -> Result<T, Error>) -> Result<T, Error> {
+        self.archive.ask(|sql, now| now.require_all_of(&self.coverage).and_then(|()| question(sql, now)))
+    }
+
+    /// The same for one that needs no catalog. It may take hours, so a new partition does not begin it again.
+    fn look<T>(&self, mut question: impl FnMut(&mut dyn Connection) -> Result<T, Error>) -> Result<T, Error> {
+        let Archive { database, genesis, catalog, .. } = &self.archive;
+        database.with(|sql| {
+            sql.begin_reading()?;
+            let is_whole = Coverage::load(sql, genesis, catalog).and_then(|now| now.require_all_of(&self.coverage));
+            let (answer, ended) = (is_whole.and_then(|()| question(sql)), sql.end_reading());
+            answer.and_then(|it| ended.map(|()| it))
+        })
     }
 }
 

@@ -2,8 +2,8 @@
 
 use crate::world::*;
 use client::ReadToken;
-use protocol::{NetworkId, fixtures};
-use ridgeline_archive::{Archive, Cursor, Error, Location, restore};
+use protocol::{Height, NetworkId, fixtures};
+use ridgeline_archive::{Archive, Cursor, Error, Location, Stretch, restore};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
@@ -110,4 +110,42 @@ fn a_restore_that_is_refused_changes_nothing() {
     assert_eq!(fares(&two.reader(&two.lost)), Ok(2));
     let names = fs::read_dir(&two.folder).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
     assert_eq!(Vec::from_iter(names.filter(|it| it.contains(".re"))), [""; 0]);
+}
+
+#[test]
+fn a_replay_answers_nothing_once_its_database_has_gone_back_or_has_a_new_gap() {
+    for skips in [false, true] {
+        let (two, shard) = (Two::new(), World::new().genesis.directory.shard_of(&fixtures::address(0)));
+        let replay = two.reader(&two.good).replay().unwrap();
+        let stretch =
+            Stretch { shard, after: Height(0), until: replay.reach(shard, Height(0)).unwrap().unwrap().height };
+        let read = || {
+            let mut fares = 0;
+            replay.read(stretch, &mut |_| fares += 1).map(|()| fares)
+        };
+        restore(&two.lost, &two.good, two.world.genesis.network).unwrap();
+        let mut books = Books::at(Location::Sqlite(two.good.clone()), &two.world);
+        if skips {
+            books.skip(&two.world, shard).unwrap();
+        }
+        assert!(read().is_err(), "{:?} of 20 fares", read());
+        let others = [replay.history(shard, stretch.until).err(), replay.forwards().err(), replay.check().err()];
+        assert!(others.iter().all(Option::is_some) && replay.last_transfer(stretch).is_err(), "{others:?}");
+        books.catch_up(&two.world, SHARDS);
+        assert_eq!(read().ok(), (!skips).then_some(20));
+    }
+}
+
+#[test]
+fn a_search_does_not_go_on_in_a_copy_that_ends_before_its_cursor() {
+    let (mut world, order, none) = (World::new(), "order".parse().unwrap(), ReadToken::default());
+    let [behind, ahead] = [1, 2].map(|fares| {
+        let mut books = Books::in_sqlite(&world);
+        (0..fares).for_each(|_| drop(world.pay(0, 1, 1, "order")));
+        books.catch_up(&world, SHARDS);
+        books
+    });
+    let page = |books: &Books, before| books.archive.by_reference(fixtures::address(1), &order, before, 1, &none);
+    let second = page(&behind, page(&ahead, Cursor::END).unwrap().next.unwrap());
+    assert!(matches!(second, Err(Error::Behind { .. })), "the second of three is skipped: {second:?}");
 }
