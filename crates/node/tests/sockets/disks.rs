@@ -135,6 +135,31 @@ fn a_segment_that_a_start_could_not_read_is_kept_until_a_snapshot_covers_all_tha
     }
 }
 
+/// Only voting states follow the block that it cannot read.
+#[test]
+fn the_newest_segment_is_kept_for_its_unreadable_pages_once_it_is_full() {
+    let config = || Config { retain_bytes: 0, segment_bytes: 4 * PAGE_BYTES as u64, ..Config::default() };
+    fn append(log: &mut Log<impl Disk>, heights: &[u64]) {
+        heights.iter().for_each(|&it| log.append([(Height(it), &[0][..])]).and_then(|()| log.do_chore()).unwrap());
+    }
+    let disk = MemoryDisk::default();
+    append(&mut Log::open(disk.clone(), config(), |_, _| {}).unwrap().0, &[1, 2, 1]);
+    let (mut log, _) =
+        Log::open(BadSector { inner: disk.clone(), file: OLDEST, page: 1 }, config(), |_, _| {}).unwrap();
+    log.prune(Height(1));
+    append(&mut log, &[1; 12]);
+
+    let (mut heights, mut unreadable) = (Vec::new(), None);
+    Log::open(disk.copy(), config(), |height, _| heights.push(height.0)).unwrap();
+    assert!(heights.contains(&2), "block 2 is overwritten");
+    log.read(Height(2), 1).run_noting(&mut unreadable).unwrap();
+    assert!(unreadable.is_some(), "that page is not tried again");
+
+    log.prune(Height(3));
+    append(&mut log, &[3; 12]);
+    assert!(disk.open(OLDEST).is_err(), "it is kept for ever");
+}
+
 #[test]
 fn control_a_bad_sector_in_the_newest_batch_does_not_pass_for_a_torn_write() {
     let refuses = |file, found: Result<_, String>| {

@@ -225,15 +225,21 @@ impl Survey {
         self.last_gap.iter_mut().for_each(|gap| gap.spares_the_newest = !self.is_mixed);
     }
 
-    /// N3: they may hold the only copy of blocks that the archives lack. The last is being written, and so stays anyway.
+    /// N3: they may hold the only copy of blocks that the archives lack.
     fn keep_unreadable_segments(&mut self, covered: Option<Height>) {
         let at_most = self.segments.iter().map(|it| it.highest).fold(covered, Option::max).unwrap_or_default().next();
         let mut following = self.segments.back().and_then(Segment::early_height).or(Some(at_most));
         for segment in self.segments.iter_mut().rev().skip(1) {
             if self.unreadable_files.contains(&segment::name(segment.number)) {
                 segment.allow_for_unreadable_pages(following, at_most);
+                segment.used = segment.length;
             }
             following = segment.early_height().or(following);
+        }
+        if let Some(last) = self.segments.back_mut().filter(|it| it.highest.is_some())
+            && self.unreadable_files.contains(&segment::name(last.number))
+        {
+            last.allow_for_unreadable_pages(Some(at_most), at_most);
         }
     }
 

@@ -63,7 +63,7 @@ impl Segment {
     /// segment stays until a snapshot covers `at_most`.
     pub fn allow_for_unreadable_pages(&mut self, likely: Option<Height>, at_most: Height) {
         self.spans = vec![(0, self.highest.max(likely))];
-        (self.used, self.highest) = (self.length, Some(at_most));
+        self.highest = Some(at_most);
     }
 
     /// The highest record of its first few batches.
