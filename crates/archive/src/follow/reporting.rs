@@ -22,8 +22,15 @@ pub(super) struct Reporter<'a> {
     shared: &'a Shared,
     key: &'a SecretKey,
     rules: Rules,
-    /// The one that it reports, and since when.
-    database: Option<(Hash, Time)>,
+    database: Option<Reported>,
+}
+
+#[derive(Clone, Copy)]
+struct Reported {
+    database: Hash,
+    /// Since when some process has reported it, with no pause in which another could have begun to sign.
+    since: Time,
+    by_us_since: Time,
 }
 
 enum Verdict {
@@ -81,25 +88,39 @@ impl<'a> Reporter<'a> {
             return Ok(if is_informed { verdict } else { Verdict::Unknown });
         }
         let (storage, time) = (database.with(|sql| storage::locate(sql, settings, &directory))?, calendar::now());
-        self.database.take_if(|(known, _)| *known != storage.database);
+        self.database.take_if(|known| known.database != storage.database);
+        let mut since = time;
         if self.database.is_none() {
             // A key that is about to be refused must not keep the rightful one from signing.
             signing::claim(database, &settings.database, archive, &directory.archives)?;
+            let asking = client.archive_reports(genesis.network, None, PATIENCE);
+            let Some(earlier) = runtime.block_on(asking) else { return Ok(Verdict::Unknown) };
+            let ours = earlier.iter().filter(|it| (it.archive, it.storage.database) == (archive, storage.database));
+            since = ours.filter(|it| it.is_recent(time)).map(|it| it.since).fold(time, Time::min);
         }
-        let (_, since) = *self.database.get_or_insert((storage.database, time));
+        let Reported { since, by_us_since, .. } =
+            *self.database.get_or_insert(Reported { database: storage.database, since, by_us_since: time });
         let has_damaged_files = !lock(&settings.findings.damaged_files).is_empty();
         let ours = ArchiveReport { archive, time, since, storage, has_damaged_files };
         let asking = client.archive_reports(genesis.network, Some(ours.sign(genesis.network, self.key)), PATIENCE);
-        runtime.block_on(asking).map_or(Ok(Verdict::Unknown), |all| self.compare(&ours, &all, &directory.archives))
+        runtime
+            .block_on(asking)
+            .map_or(Ok(Verdict::Unknown), |all| self.compare(&ours, by_us_since, &all, &directory.archives))
     }
 
-    fn compare(&self, ours: &ArchiveReport, all: &[ArchiveReport], listed: &[PublicKey]) -> Result<Verdict, Error> {
+    fn compare(
+        &self,
+        ours: &ArchiveReport,
+        began: Time,
+        all: &[ArchiveReport],
+        listed: &[PublicKey],
+    ) -> Result<Verdict, Error> {
         let (genesis, us) = (&self.shared.genesis, ours.archive);
         let recent = || all.iter().filter(|it| it.is_recent(ours.time) && listed.contains(&it.archive));
         let is_elder = |it: &&ArchiveReport| it.storage.database != ours.storage.database && it.since <= ours.since;
         match recent().filter(|it| it.archive == us && !genesis.derived_keys).filter(is_elder).map(|it| it.time).max() {
             // No difference of clocks explains that. So this database is not just the other's successor.
-            Some(time) if time > ours.since + 2 * ArchiveReport::LIFETIME => {
+            Some(time) if time > began + 2 * ArchiveReport::LIFETIME => {
                 return Err(Error::Setup(format!("{}. This one came second, and stops", Fault::TwoDatabases(us))));
             }
             Some(_) => return Ok(Verdict::Faulty(Fault::TwoDatabases(us))),

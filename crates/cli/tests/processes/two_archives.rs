@@ -133,6 +133,22 @@ fn one_key_on_two_databases_is_noticed() {
 }
 
 #[test]
+fn an_archive_that_restarts_beside_a_second_database_with_its_key_is_still_the_first() {
+    let rig = start(2);
+    let first = Service::start(&rig, &archive(0, "first.sqlite"));
+    let _second = Service::start(&rig, &archive(1, "second.sqlite"));
+    pay_until_first_block_is_gone(&rig, &mut Vec::new());
+    let mut twin = Service::start(&rig, &format!("{} --share 2/2", archive(0, "twin.sqlite")));
+    eventually("status says so", || status_says(&rig, "is in use on two databases"));
+
+    drop(first);
+    let mut first = Service::start(&rig, &archive(0, "first.sqlite"));
+    let mut have_stopped = || [&mut first, &mut twin].map(|it| it.child.try_wait().unwrap().is_some());
+    eventually("one stops", || have_stopped().contains(&true));
+    assert_eq!(have_stopped(), [false, true]);
+}
+
+#[test]
 fn archives_beside_the_validators_go_on_signing_when_one_validators_folder_is_deleted() {
     let (rig, mut payments) = (start(2), Vec::new());
     let _archives =
