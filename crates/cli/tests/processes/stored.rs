@@ -27,9 +27,13 @@ pub struct Stored {
 
 impl Stored {
     pub fn unpack(format: u16) -> Self {
-        let (mut shell, host, file) = (Shell::new(), private_host(), format!("format-{format}.tar.xz"));
+        Self::of(&format!("format-{format}.tar.xz"))
+    }
+
+    pub fn of(file: &str) -> Self {
+        let (mut shell, host) = (Shell::new(), private_host());
         let succeed = |command: &mut Command| assert!(command.current_dir(STORED).status().unwrap().success());
-        succeed(Command::new("tar").args(["--no-same-owner", "-xf", &file, "-C"]).arg(shell.path("")));
+        succeed(Command::new("tar").args(["--no-same-owner", "-xf", file, "-C"]).arg(shell.path("")));
         succeed(Command::new("cc").args(["-shared", "-fPIC", "elsewhere.c", "-o"]).arg(shell.path("elsewhere.so")));
         shell.env = vec![
             ("LD_PRELOAD", shell.path("elsewhere.so").into()),

@@ -5,6 +5,7 @@ use crate::credentials::serve_list;
 use crate::rig::eventually;
 use crate::service::Caller;
 use crate::stored::{Stored, WAIT_S};
+use archive::fixtures::Postgres;
 use serde_json::json;
 use std::net::TcpListener;
 
@@ -71,4 +72,31 @@ fn its_export_opens_a_network_and_is_what_its_archive_and_history_files_give() {
     assert_eq!(shell.json(&format!("export next --from export --archive {DATABASE}"), 0)["completeness"], "whole");
     shell.says("init --dir new --balances export", 0, "does not list all that it leaves out");
     shell.says(&format!("verify receipts/split.json --dir new --database {DATABASE}"), 0, "\ncarried over");
+}
+
+/// `tests/stored/make_postgres_5.py` wrote it.
+#[test]
+fn a_postgres_archive_of_that_release_gives_its_balances_and_history_and_then_notices_a_lost_row() {
+    let (stored, postgres) = (Stored::of("postgres-5.tar.xz"), Postgres::start());
+    let (shell, url) = (&stored.shell, postgres.url());
+    postgres.execute(&shell.read("postgres.sql"));
+    assert_eq!(shell.json(&format!("export last --archive {url}"), 0)["completeness"], "whole");
+    let exported = shell.read("last/balances.csv");
+    stored.each("balances").iter().for_each(|(account, due)| assert!(exported.contains(&format!("{account},{due}\n"))));
+
+    let _validators = stored.start_validators();
+    let _archive = stored.start(&format!("archive --database {url} --sign-after 1 --files history --keep 99years"));
+    let fare = shell.json(&format!("pay --from w2 --to m1 --amount 7 --timeout {WAIT_S}"), 0);
+    stored.read_the_history(&url, &fare);
+
+    let search = |reference| format!("history m0 --reference {reference} --database {url} --timeout {WAIT_S}");
+    for (reference, count) in [("early", 5), ("split", 1), ("capture", 1)] {
+        assert_eq!(shell.json(&search(reference), 0)["items"].as_array().unwrap().len(), count, "{reference}");
+    }
+    let lose_it_once_it_is_listed = "DELETE FROM transfers t WHERE reference = 'capture'
+        AND EXISTS (SELECT FROM ids WHERE shard = t.shard + 65536 AND height = t.height)";
+    eventually("the search notices", || {
+        postgres.execute(lose_it_once_it_is_listed);
+        String::from_utf8(shell.command(&search("capture")).output().unwrap().stderr).unwrap().contains("lost a line")
+    });
 }
