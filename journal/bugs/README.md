@@ -84,6 +84,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [The manual gave `tcp_user_timeout` in seconds (deps-3)](archive/deps-3-tcp-user-timeout.md)
 - [A restore that lacked a partition's movements passed for whole (deps-5)](archive/deps-5-a-half-restored-partition.md)
 - [Two archives that are not apart (K11)](archive/K11-archives-that-are-not-apart.md)
+- [A restart made the rightful archive the later one (K11-x1)](archive/K11-x1-a-restart-lost-its-place.md)
 - [A lost write hides a transfer from the search by reference (K20)](archive/K20-a-lost-write.md)
 - [A list could lack an account's first movements, and pass for checked (K21)](archive/K21-first-movements.md)
 - [A flipped bit in SQLite's log went unnoticed (K22)](archive/K22-a-flipped-bit-in-the-log.md)
@@ -109,6 +110,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [With `--so-far`, a day said `closing` though it lacked payers (depots-7)](archive/depots-7-so-far-closed-an-incomplete-day.md)
 - [A recovered network's first statement hid the morning (depots-10)](archive/depots-10-a-recovered-statement-hid-the-morning.md)
 - [In a lost network, `--so-far` worked only once (depots-12)](archive/depots-12-so-far-worked-only-once.md)
+- [A lost network's feed waits at a credit without its debit (feeds-x1)](archive/feeds-x1-a-lost-networks-feed.md)
 - [A flipped bit in a crashed archive's log shortened an export (depots-13)](archive/depots-13-a-flipped-bit-shortened-an-export.md)
 - [Nothing looked for damage in history files that nobody reads (K12)](archive/K12-damage-in-files-that-nobody-reads.md)
 - [No archive has kept up with rush hour (K50)](archive/K50-rush-hour.md)
@@ -248,11 +250,14 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [A validator went on beside a bookmark that it could neither open nor remove (review-2)](disks/review-2-a-bookmark-that-could-not-be-removed.md)
 - [No test failed a sync on the log's second thread (K85)](disks/K85-a-sync-that-fails-on-the-second-thread.md)
 - [A segment that a start could not read was overwritten (ledgers-3)](disks/ledgers-3-an-unreadable-segment-was-recycled.md)
+- [A disk with no room for a second snapshot keeps its log (core-x1)](disks/core-x1-no-room-for-a-snapshot.md)
+- [The newest segment's unreadable pages were overwritten (review-3)](disks/review-3-the-current-segments-unreadable-pages.md)
 
 ## Export
 
 - [A stranger's mandate undid other people's credits (K6)](export/K6-a-strangers-mandate.md)
 - [A payee who had spent an undone credit was paid again (K7)](export/K7-a-spent-wage.md)
+- [A failover during an export left final fares out (yards-1)](export/yards-1-a-failover-during-an-export.md)
 - [A credit that a move sent on was counted twice, or missed (K8)](export/K8-credits-that-were-sent-on.md)
 - [Debits that followed a lost one were made again (K9)](export/K9-debits-after-a-lost-one.md)
 - [A closed card was open again, though a source showed its close (K10)](export/K10-a-closed-card.md)

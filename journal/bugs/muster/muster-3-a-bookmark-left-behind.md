@@ -26,6 +26,10 @@ Both traces lead to doubt, and not to a lost disk: three that were only tried on
 The cure would be to treat every restart of a whole shard as a power cut. Five validators could then not go on after a kill, which is within the promises, to save a case that is beyond them. That was not built.
 `nor_do_they_if_governance_falls_back_too` is an expected failure. So is `five_that_fall_back_together_spend_no_money_twice`, whose governance has seen nothing.
 
+A review found one more case. A folder that is left while it owes a rejoin takes the other host's for one of its own earlier processes. Both are signed for the same epoch, with the same first token.
+Only the roll call stops it then, and not if its four answers remember nothing of that key. To heed every rejoin was tried, as above. To tell them apart, the voting state would have to list each process's token, which is a new format, and was not built.
+`a_folder_that_owes_a_rejoin_…` is the expected failure.
+
 **K17.** A key that runs twice is covered if the second process began without a bookmark and rejoined: each rejoin shuts the other out. They then take turns, and governance replaces a seat that keeps rejoining.
 A machine that is put back or cloned with its memory is not covered. Its process has the same nonces as the true one and calls no roll, so its peers see a validator that was paused, or that equivocates.
 To notice in time it would have to ask five peers before every signature, and a copy from just after their answers would still sign. It is one of the two liars. So is a disk that is wrongly trusted.

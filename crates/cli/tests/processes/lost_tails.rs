@@ -476,6 +476,18 @@ fn a_payee_with_sixteen_records_gets_a_spent_credit_once() {
 }
 
 #[test]
+fn history_gives_all_that_follows_the_credit_at_which_a_lost_networks_feed_waits() {
+    let rig = Rig::start(2);
+    let (_, [_, hotel, ..]) = lose_a_spent_capture(&rig, 0);
+    let history = rig.shell.json(&format!("history {hotel} --state fresh --database {DATABASE}"), 0);
+    let [debit, credit] = &history["items"].as_array().unwrap()[..] else { panic!("{history}") };
+    assert_eq!([&debit["amount"], &credit["amount"]], [700, 1200]);
+    let cursor = credit["cursor"].as_str().unwrap();
+    let feed = format!("feed {hotel} --cursor {cursor} --count 1 --state fresh --database {DATABASE}");
+    assert_eq!(&rig.shell.json(&feed, 0), debit);
+}
+
+#[test]
 fn a_final_export_of_layout_5_gets_its_liens_without_its_sources() {
     let rig = Rig::start(2);
     let (capture, accounts @ [_, hotel, ..]) = lose_a_spent_capture(&rig, 0);

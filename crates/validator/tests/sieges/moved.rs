@@ -144,3 +144,37 @@ fn a_rejoin_that_was_asked_for_before_an_operators_word_does_not_undo_it() {
     assert!(pays_within(&mut shard, SECOND * 5, &ALL));
     assert!(!shard.validator(3).replica().awaits_clearing(), "no rejoin shuts out the folder that it came from");
 }
+
+/// It moved after an operator's word, and before its own rejoin.
+#[test]
+fn a_folder_that_owes_a_rejoin_is_stopped_once_its_key_has_run_elsewhere() {
+    let signs_again = |owes: bool, peers_remember: bool| {
+        let mut shard = Shard::honest();
+        let hold_rejoins = |shard: &mut Shard| shard.set_network(|_, _, it| !matches!(it, PeerMessage::Forward(_)));
+        shard.wait(SECOND / 2);
+        hold_rejoins(&mut shard);
+        if owes {
+            shard.reboot(3, shard.disk(3));
+            shard.vouch(3, Word::Current).unwrap();
+        }
+        shard.wait(SECOND);
+        let left_behind = shard.disk(3);
+        shard.reboot(3, shard.disk(3));
+        shard.heal();
+        shard.wait(SECOND * 5);
+        assert!(!shard.validator(3).replica().awaits_clearing());
+
+        hold_rejoins(&mut shard);
+        shard.tamper(move |_, _, message| {
+            if !peers_remember && let PeerMessage::Consensus(ConsensusMessage::RollAnswer(answer)) = message {
+                (answer.ballots, answer.report) = Default::default();
+            }
+            Some(Duration::ZERO)
+        });
+        shard.restore_with_memory(3, left_behind);
+        shard.wait(SECOND * 3);
+        shard.validator(3).replica().is_active()
+    };
+    assert!(!signs_again(false, false) && !signs_again(true, true));
+    expected_failure("muster-3", "old folder", || assert!(!signs_again(true, false), "it signs from an old folder"));
+}
