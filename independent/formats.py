@@ -241,6 +241,8 @@ class Decoder:
         start, fixed = self.at, self.fields("16s32s32sQ")
         return Absence(*fixed, self.since(start), self.list(lambda: (self.number(1, 7), self.take(64))))
 
+    payment = absence
+
     def succession(self):
         return Succession(self.final_header(), self.committee())
 

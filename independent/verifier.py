@@ -263,7 +263,7 @@ class Verifier:
         for seat, signature in attested.signatures:
             require(signature_is_good(committee.keys[seat], message, signature), "BadSignature")
 
-    def absence(self, absence):
+    def absence(self, absence, domain=48):
         """After the fact, so it takes the keys of any committee that a ledger shard has had."""
         seats = [seat for seat, _ in absence.signatures]
         require(absence.network == self.network, "WrongNetwork")
@@ -271,11 +271,14 @@ class Verifier:
         require(len(seats) >= 5, "NoQuorum")
 
         def is_by(committee):
-            message = digest(48, committee.network + struct.pack("<H", committee.shard) + absence.claim)
+            message = digest(domain, committee.network + struct.pack("<H", committee.shard) + absence.claim)
             return all(signature_is_good(committee.keys[seat], message, it) for seat, it in absence.signatures)
 
         committees = [it for shard, lineage in self.lineages.items() if shard != GOV for it in lineage]
         require(any(map(is_by, {(it.shard, it.keys): it for it in committees}.values())), "BadSignature")
+
+    def payment(self, payment):
+        self.absence(payment, 52)
 
     def directory(self, directory, reading):
         self.reading(reading)

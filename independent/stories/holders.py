@@ -52,10 +52,17 @@ def authorize(
     return b"\0" + encoded, {"action": "authorize", "under": card, "terms": terms, "bound_to": payees}
 
 
-def debit(under: str | None, legs: list[tuple[str, int]], expected: int | None = None, closes: bool = False) -> Action:
+def debit(
+    under: str | None,
+    legs: list[tuple[str, int]],
+    expected: int | None = None,
+    closes: bool = False,
+    has_references: bool = True,
+) -> Action:
     encoded = optional(under and bytes.fromhex(under))
     encoded += optional(None if expected is None else struct.pack("<Q", expected)) + bytes([closes])
-    encoded += listed([KEYS[to].key + struct.pack("<Q", units) + text(f"{to}/".ljust(64, "x")) for to, units in legs])
+    references = {to: text(f"{to}/".ljust(64, "x") * has_references) for to, _ in legs}
+    encoded += listed([KEYS[to].key + struct.pack("<Q", units) + references[to] for to, units in legs])
     terms = {"legs": legs, "payees": hash_of([to for to, _ in legs]), "expected": expected, "close": closes}
     return b"\1" + encoded, {"action": "debit", "under": under, **terms}
 

@@ -90,6 +90,9 @@ def violations(rows):
     for row in of["absence"]:
         if row["status"] == 200 and (row["id"] in settled or row["id"] in moved):
             found["M9 an absence of a transfer that ran"].append(row)
+    for row in of["payment"]:
+        if row["status"] == 200 and sent[row["id"]]["payer"] in feeds and not moved.get(row["id"]):
+            found["M9 a proof of a payment that was not made"].append(row)
 
     # Each client's answers, in its own order. `least` is how far into an account's feed it has seen.
     least, positions = collections.defaultdict(int), {name: [item[0][:2] for item in it] for name, it in feeds.items()}

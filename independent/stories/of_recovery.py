@@ -1,12 +1,14 @@
 """Stories of a new network that opens with an old one's money, as docs/recovery.md says."""
 
 import csv
+import json
 import pathlib
 import shutil
 import time
 
 from harness import RIDGELINE, Network, Process, kill_at_once
-from holders import Holders
+from holders import Holder, Holders, authorize, debit
+from holders import close as closing
 from judge import close, verdict
 from of_operating import judge
 from of_riders import disturb
@@ -149,3 +151,43 @@ def exported_in_a_move(network: Network) -> tuple[bool, str]:
     gains = {name: gain for name, (balance, _) in after.items() if (gain := balance - OPENING[name[0]])}
     holds = was_refused and gains == {payer: -7, payee: 7} and len(after[payer][1]) == 1
     return holds, f"refused at first: {was_refused}; gains {gains}; the payer has {len(after[payer][1])} cards"
+
+
+@story
+def lien(network: Network) -> tuple[bool, str]:
+    """A payee has spent a credit whose debit is lost. When that is made again, it can go only to the bearer."""
+    network.start(2, archive=True)
+    payer, payee, shop = network.wallet_in(0), network.wallet_in(1), network.wallet_in(1, 1)
+    office, rider, stranger = Holder(network, "office"), Client(network, "rider"), KEYS["w0"]
+    mandate = office.operate(payer, KEYS[payer], authorize(None, KEYS[payee].key.hex(), [payee], 900))["id"]
+    until("the archive has the mandate", lambda: office.ask("find", f"/v1/operations/{mandate}")["status"] == 200)
+    network.archive.kill()
+    office.operate(payer, KEYS[payee], collection := debit(mandate, [(payee, 500)], 0))
+    rider.token = office.token
+    rider.pay(payee, shop, 10_500)
+    kill_at_once(network.seats("0"))
+    network.archive.start()
+    until("the archive has what was spent", lambda: Client(network, None).list("feed", shop, "limit=1").get("items"))
+    kill_at_once(network.processes())
+    network.must(f"export last --archive network/archive.sqlite --shortfalls-from {KEYS['m5'].address}")
+    liens = open_anew(network, "last")[payee][1]
+    if [it["limit"] for it in liens] != [505]:  # with its deposit, which the bearer has lent too
+        return False, f"the payee opens with {liens}"
+    network.id = bytes.fromhex(json.loads(pathlib.Path(network.folder, "new/genesis.json").read_text())["network"])
+    office, rider, id = Holder(network, "office"), Client(network, "rider"), liens[0]["id"]
+    again = office.operate(payer, KEYS[payee], collection)
+    rider.token = office.token
+    rows = [
+        again,
+        until("a fare has an outcome", lambda: rider.settle(rider.sign(payee, shop, 1))),
+        office.operate(payee, KEYS[payee], closing(id)),
+        office.operate(payee, stranger, closing(id)),
+        office.operate(payee, KEYS[payee], debit(id, [(shop, 505)], has_references=False)),
+        office.operate(payee, stranger, debit(id, [("m5", 505)], has_references=False)),
+    ]
+    until("the bearer's credit has landed", lambda: office.read("m5")["status"] == 200)
+    after = accounts(network)
+    gains = {name: gain for name, (balance, _) in after.items() if (gain := balance - OPENING[name[0]])}
+    holds = [row["status"] for row in rows] == [200, 402, 402, 402, 402, 200] and not after[payee][1]
+    seen = f"the outcomes are {[row['settled'][0] for row in rows]}, and the gains {gains}"
+    return holds and gains == {payer: -500, payee: -10_000, shop: 10_500}, seen

@@ -6,7 +6,7 @@ import time
 from harness import Network, kill_at_once
 from holders import Holder, Holders, debit
 from of_operating import judge
-from repeaters import NEVER_FORGOTTEN, Doubter, Orderer, serial
+from repeaters import NEVER_FORGOTTEN, PROOFS, Doubter, Orderer, serial
 from riders import Client
 from telling import Unfit, story, until, wait_for
 from wire import KEYS
@@ -53,7 +53,7 @@ def full_bucket(network: Network) -> tuple[bool, str]:
 
 @story
 def absences(network: Network) -> tuple[bool, str]:
-    """Validators sign that an unsent fare never ran, and never of a forgotten one, also after a move or a restart."""
+    """Validators sign what became of a fare past its grace, and nothing false, also after a move or a restart."""
     network.start(2, archive=True)
     holders = Holders(network)
     holders.clients.append(doubter := Doubter(network, "doubter"))
@@ -61,10 +61,11 @@ def absences(network: Network) -> tuple[bool, str]:
     paid, declined, unsent = (rider.sign(payer, "m0", amount, lasts=10) for amount in (1, 10**6, 2))
     if [rider.settle(it)["status"] for it in (paid, declined)] != [200, 402]:
         raise Unfit("the fares expired")
-    early = [unsent] * doubter.ask_for_absence(unsent)
+    early = [unsent] * doubter.ask_for("absence", unsent)
     time.sleep(unsent["expiry"] / 1e6 + 60 - time.time())
-    is_proven = wait_for(lambda: doubter.ask_for_absence(unsent), 60)
+    is_proven = wait_for(lambda: doubter.ask_for("absence", unsent), 60)
     until("the shard forgets the fare", lambda: rider.send(paid, 500)["status"] == 504, 120)
+    is_proven = is_proven and wait_for(lambda: doubter.ask_for("payment", paid), 30)
 
     def restart() -> None:
         kill_at_once(seats := network.seats("1"))
@@ -75,10 +76,11 @@ def absences(network: Network) -> tuple[bool, str]:
     for event in (lambda: None), lambda: network.must(f"admin place {KEYS[payer].address} --to 1"), restart:
         event()
         for fare in paid, declined, unsent:
-            doubter.ask_for_absence(fare, 2000)
+            for proof in PROOFS:
+                doubter.ask_for(proof, fare, 1000)
             rider.send(fare, 500)
     holders.verify()
-    broken = {"M9 an absence of what may still run": early, "M9 no absence is signed": [unsent] * (not is_proven)}
+    broken = {"M9 an absence of what may still run": early, "M9 a proof is not signed": [unsent] * (not is_proven)}
     return judge(network, broken, "a paid, a declined and an unsent fare were asked about")
 
 

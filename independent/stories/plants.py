@@ -60,7 +60,8 @@ def plants(rows: list[dict]) -> Iterator[tuple[str, str, list[dict]]]:
     yield "what is locked is available", "P104 a reading", changed(read, available=read["balance"])
     made = first(lambda it: it.get("client") and it.get("settled", [0])[0] == "done" and "terms" in signed[it["id"]])
     stale = {"client": made["client"], "account": signed[made["id"]]["payer"], "generation": 0, "records": []}
-    yield "a stale read", "P104 a read leaves out", [*rows, read | stale]
+    stale["block"], after = [made["block"][0], 0, ""], rows.index(made) + 1  # later, it may have no record again
+    yield "a stale read", "P104 a read leaves out", [*rows[:after], read | stale, *rows[after:]]
     yield "a second outcome", "P7", [*rows, made | {"settled": ["too-many", *made["settled"][1:]]}]
     yield "done, with 402", "P99 the status", changed(made, status=402)
     archived = first(lambda it: it["what"] == "archived-authorization")
@@ -87,6 +88,7 @@ def plants(rows: list[dict]) -> Iterator[tuple[str, str, list[dict]]]:
     yield "a plain fare is refused as a repeat", RULES, changed(fares[refused["id"]], nonce="00" * 16)
     absence = first(lambda it: it["what"] == "absence")
     yield "a paid fare is absent", "M9", changed(absence, id=order["id"], status=200)
+    yield "a refused fare is proven paid", "M9 a proof", changed(absence, what="payment", id=refused["id"], status=200)
 
 
 def is_before(one: dict, other: dict) -> bool:

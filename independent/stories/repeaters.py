@@ -14,6 +14,7 @@ from wire import ACCOUNTS, KEYS, WALLETS, Account
 PAYERS = ACCOUNTS[6:12] + ACCOUNTS[WALLETS:]
 MOST = 1000  # of orders, and of series: together fewer than one bucket remembers
 NEVER_FORGOTTEN = 0xFFFFFF
+PROOFS = "absence", "payment"
 Order = tuple[str, str, int, str]  # payer, payee, amount and reference
 
 
@@ -75,13 +76,13 @@ class Numberer(Holder):
 
 
 class Doubter(Holder):
-    def ask_for_absence(self, fare: dict, wait_ms: int = 500) -> bool:
+    def ask_for(self, proof: str, fare: dict, wait_ms: int = 500) -> bool:
         address, expiry = KEYS[fare["payer"]].address, timestamp(fare["expiry"])
-        path = f"/v1/accounts/{address}/absences/{fare['id']}?expiry={expiry}&wait_ms={wait_ms}"
-        if self.ask("absence", path, id=fare["id"])["status"] != 200:
+        path = f"/v1/accounts/{address}/{proof}s/{fare['id']}?expiry={expiry}&wait_ms={wait_ms}"
+        if self.ask(proof, path, id=fare["id"])["status"] != 200:
             return False
         absence = self.decode("absence", base64.b64decode(self.last_answer["bytes"]))
-        self.proofs.append(("absence", absence))
+        self.proofs.append((proof, absence))
         if (absence.account, absence.id.hex(), absence.expiry) != (KEYS[fare["payer"]].key, fare["id"], fare["expiry"]):
             self.network.note("unverified", why="WrongSubject", proof=repr(absence))
         return True
@@ -94,10 +95,10 @@ class Doubter(Holder):
             fares = list(self.network.sent.values())
             forgotten = [it for it in fares if it["expiry"] / 1e6 + 62 < time.time()]
             if fares and rng.random() < 0.7:
-                self.ask_for_absence(rng.choice(rng.random() < 0.8 and forgotten or fares), 200)
+                self.ask_for(rng.choice(PROOFS), rng.choice(rng.random() < 0.8 and forgotten or fares), 200)
             else:
                 fare = sender.sign(*rng.sample(PAYERS, 2), 1, rng.uniform(-63, -58))
-                self.ask_for_absence(fare)
+                self.ask_for("absence", fare)
                 sender.send(fare, 300)
 
 
