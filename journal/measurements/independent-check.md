@@ -21,7 +21,14 @@ A review that wrote none of Ridgeline brought the check up to rules 6, on `58c35
 **One alarm was the check's.** Seed 15102 of `run.py` failed `validity` 348 times: a transfer of another network now gets 504, as the changelog says. The check now demands exactly that status
 and the code `other-network`, and a new plant shows that it would notice a 422. M4's table still called it `invalid`, and was put right.
 
-**The storms now judge M9 and M10,** with eight more plants. Three stories are new: `full-bucket`, `absences` and `top-ups-of-cards`. No story makes a lien (D9).
+**The storms now judge M9 and M10,** with nine more plants. Four stories are new: `full-bucket`, `absences`, `top-ups-of-cards` and `lien`. None of the four was tried on a faulty build.
+
+**One alarm was the product's.** In `hail-with-reboots`, with seed 15105, the archive said that a page differed from its checksum, and then exited at every start. Four pages had stale checksums.
+The storm had put a backup back through SQLite's own interface, which leaves pages in the `-wal` with their checksums. If the archive changes those, is killed, and plain SQLite then moves them
+into the file, the old checksums go with them. A script of just those steps failed three times of three, and passed twice without the restore.
+
+**One plant was no fault.** `storm-with-restores` was void, since "a stale read" went unnoticed. It stood at the record's end, and is stale only if the account has a record open there.
+It now follows the receipt that opens one, and the same record shows all 29 plants.
 
 **The documents were not quite enough.** In the first storm, 12 of 4,854 operations were denied for another reason than the replay expected. payments.md spoke of "a signer without the right",
 which we took to mean `not-authorized`. Two more guesses were wrong, and we then read the code: it means `not-permitted` and `wrong-payees` too, and an order's own signer always learns that it was paid.
