@@ -1,12 +1,13 @@
-"""Stories of rules 6: orders that run once, proofs that a fare never ran, and top-ups of cards."""
+"""Stories of rules 6 and 7: orders that run once, proofs that a fare never ran, and top-ups of cards."""
 
 import concurrent.futures
+import struct
 import time
 
 from harness import Network, kill_at_once
 from holders import Holder, Holders, debit
 from of_operating import judge
-from repeaters import NEVER_FORGOTTEN, PROOFS, Doubter, Orderer, serial
+from repeaters import PROOFS, Doubter, Orderer, serial
 from riders import Client
 from telling import Unfit, story, until, wait_for
 from wire import KEYS
@@ -16,7 +17,7 @@ REMEMBERED = 2048
 
 @story
 def full_bucket(network: Network) -> tuple[bool, str]:
-    """A bucket remembers its last 2,048 orders, through a move and a power cut, and says when it has forgotten any."""
+    """A bucket remembers its last 2,048 orders, through a move and a power cut, and refuses older ones by date."""
     network.start(2, archive=True, snapshot_every_bytes=300_000)
     orderer, holder = Orderer(network, "orderer"), Holder(network, "holder")
 
@@ -29,9 +30,9 @@ def full_bucket(network: Network) -> tuple[bool, str]:
         with concurrent.futures.ThreadPoolExecutor(16) as pool:
             return [row for row in pool.map(order, range(1, REMEMBERED + 1)) if row["settled"][0] != outcome]
 
-    def numbered(since: int, outcome: str) -> list[dict]:
-        signed = holder.sign_operation("m0", KEYS["m0"], debit(None, [("w1", 1)]), nonce=serial(0, since))
-        row = until("a debit has an outcome", lambda: holder.settle(signed))
+    def dated(reference: str, since: float, outcome: str) -> list[dict]:
+        fare = orderer.sign("m0", "w0", 1, 110, reference, b"once:since" + struct.pack("<I2x", int(since)))
+        row = until("an order has an outcome", lambda: orderer.settle(fare))
         return [row] * (row["settled"][0] != outcome)
 
     first, unpaid = order(0), others("paid")
@@ -42,11 +43,15 @@ def full_bucket(network: Network) -> tuple[bool, str]:
         validator.lose_memory()
         validator.start()
     until("the account is read again", lambda: network.is_whole() and orderer.read("m0")["status"] == 200)
+    not_refused = others("repeated")
+    refund = holder.sign_operation("m0", KEYS["m0"], debit(None, [("w1", 1)]), nonce=serial(0, 0))
+    refunded = until("a debit has an outcome", lambda: holder.settle(refund))
     broken = {
         "M10 a new order is not paid": unpaid,
-        "M10 one of the last 2,048 orders is not refused": others("repeated"),
-        "M10 a bucket does not say that it has forgotten": numbered(0, "forgotten"),
-        "M10 a series of any age is denied": numbered(NEVER_FORGOTTEN, "paid"),
+        "M10 one of the last 2,048 orders is not refused": not_refused,
+        "M10 a dated order runs again once it is forgotten": dated("order 0", first["asked"] - 1, "repeated"),
+        "M10 an order of a later date is refused": dated("later", time.time(), "paid"),
+        "M10 orders crowd a refund out": [refunded] * (refunded["status"] != 200),
     }
     return judge(network, broken, f"{REMEMBERED} orders were signed again; the one before is {order(0)['settled'][0]}")
 

@@ -100,7 +100,7 @@ class Books:
     """One account. Its balances come from its feed, and its records from our own rules alone."""
 
     def __init__(self, name: str, feed: list[list], found: Findings) -> None:
-        self.name, self.found, self.has_forgotten = name, found, False
+        self.name, self.found = name, found
         self.numbers: dict[tuple, int] = {}  # the highest that has succeeded in each series
         self.blocks = [tuple(item[0][:2]) for item in feed]
         self.balances = [OPENING[name[0]], *(item[3] for item in feed)]
@@ -129,10 +129,7 @@ class Books:
         is_stranger = {"not-authorized", "not-permitted", "wrong-payees"} & set(otherwise)
         if is_stranger and series[0] not in ("expected", "debit"):
             return otherwise
-        if number <= self.numbers.get(series, -1):
-            return {"repeated": records}
-        since_1970 = signed["nonce"].startswith(b"next:\0\0\0".hex())
-        return {"forgotten": records} if self.has_forgotten and since_1970 else otherwise
+        return {"repeated": records} if number <= self.numbers.get(series, -1) else otherwise
 
     def execute(self, signed: dict, row: dict) -> None:
         outcome, _, height, _, shown = row["settled"]
@@ -173,8 +170,6 @@ def replay(rows: list[dict]) -> Findings:
     found: Findings = collections.defaultdict(list)
     sent = {row["id"]: row for row in rows if row["what"] == "signed"}
     books = {row["account"]: Books(row["account"], row["items"], found) for row in rows if row["what"] == "whole-feed"}
-    for payer in {sent[row["id"]]["payer"] for row in rows if row["what"] == "crowded-out"} & set(books):
-        books[payer].has_forgotten = True
     receipts = {row["id"]: row for row in rows if "settled" in row and row["id"] in sent}
     receipts |= {row["id"]: row for row in rows if "settled" in row and "time" in row}
     for row in sorted(receipts.values(), key=lambda row: (row["generation"], *row["settled"][2:4])):
