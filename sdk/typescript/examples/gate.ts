@@ -63,7 +63,11 @@ function chooseTill(merchant: string): Wallet | undefined {
 async function askAfterUnsettled(): Promise<void> {
   for (;;) {
     await sleep(PAUSE_MS);
-    for await (const { charge } of gate.askAfterUnsettled()) await say(`late: ${charge.replace("-", " ")}`);
+    try {
+      for await (const { charge } of gate.askAfterUnsettled()) await say(`late: ${charge.replace("-", " ")}`);
+    } catch (error) {
+      console.error(`${error}`);
+    }
   }
 }
 

@@ -9,6 +9,7 @@ import type { AddressInfo } from "node:net";
 import { dirname, join } from "node:path";
 import { text } from "node:stream/consumers";
 import { after, before, describe, type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { isDeepStrictEqual } from "node:util";
 import { AttestedAbsence } from "../src/absence.js";
@@ -43,8 +44,9 @@ type Step =
   | { until_charged: number[] }
   | { loses_return: "paid" | "unsent"; by?: number; damaged?: true }
   | { operator_gives_back_from: number }
+  | { waits_s: number }
   | { until_receipts: number }
-  | { restart: true; disk_is_full?: boolean; honours_a_day?: number };
+  | { restart: true; disk_is_full?: boolean | "to the last byte"; honours_a_day?: number };
 type Ride = {
   absences?: string;
   payments?: string;
@@ -221,6 +223,7 @@ async function play(
     else if ("late" in step) while ((await gate.line()) !== `late: ${step.late}`);
     else if ("pays_elsewhere" in step) await pay(step.pays_elsewhere, step.price);
     else if ("paid_unseen" in step) await payUnseen(step.paid_unseen, step.price);
+    else if ("waits_s" in step) await sleep(1000 * step.waits_s);
     else if ("loses_return" in step) await loseReturn(step.loses_return === "paid", step.by, step.damaged);
     else if ("until_receipts" in step) await eventually("it has the receipts", () => receipts() >= step.until_receipts);
     else if ("until_charged" in step) {
@@ -231,7 +234,7 @@ async function play(
       gate = start();
     } else {
       await gate.stop("SIGKILL");
-      gate = start(step.disk_is_full ? "1" : undefined, step.honours_a_day);
+      gate = start(step.disk_is_full ? (step.disk_is_full === true ? "1" : "0") : undefined, step.honours_a_day);
     }
   }
   await gate.stop();

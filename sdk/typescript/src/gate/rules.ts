@@ -88,7 +88,8 @@ export class BaseGate {
       if (charge === "unknown" && this.#isPastGrace(fare)) charge = await this.#settleWithoutReceipt(fare);
       if (charge !== "unknown" && charge !== "refused") yield { fare, charge };
     }
-    await this.#till.giveBack(this.#rounds);
+    // As on a full disk. The card keeps its ride, and the gate must be there to give it.
+    await this.#till.giveBack(this.#rounds).catch((error) => this.#terms.warn(`the till cannot work: ${error}`));
   }
 
   /** The price of a fare of this key's that is unsettled, or that it has not had its ride for. */
