@@ -241,25 +241,28 @@ impl Replay {
         let (committees, mut tallied, mut tally) = (self.archive.committees(stretch.shard)?, stretch, Tally::default());
         for after in (stretch.after.0..stretch.until.0).step_by(BLOCKS_AT_ONCE as usize) {
             let heights = Height(after + 1)..=stretch.until.min(Height(after + BLOCKS_AT_ONCE));
-            let (blocks, is_in_files) = self.ask(|sql, coverage| {
+            let (blocks, last_filed) = self.ask(|sql, coverage| {
                 let mut searcher = Searcher { sql, coverage };
                 let rows = searcher.in_blocks(stretch.shard, &heights)?;
                 let height = |row: &ArchivedTransfer| row.settlement.position.height;
                 let with_block =
                     |rows: &[_]| Ok((searcher.block(stretch.shard, height(&rows[0]), true)?, rows.to_vec()));
                 let blocks = rows.chunk_by(|a, b| height(a) == height(b)).map(with_block);
-                Ok((blocks.collect::<Result<Vec<_>, Error>>()?, is_in_files(coverage, stretch.shard, *heights.start())))
+                let last_filed =
+                    (after + 1..=heights.end().0).map(Height).rfind(|&it| is_in_files(coverage, stretch.shard, it));
+                Ok((blocks.collect::<Result<Vec<_>, Error>>()?, last_filed))
             })?;
+            // Files lose no row unnoticed.
+            if let Some(height) = last_filed {
+                (tallied.after, tally) = (height, Tally::default());
+            }
             for (block, rows) in blocks {
+                let tally = if block.height > tallied.after { &mut tally } else { &mut Tally::default() };
                 tally.ids += rows.len() as u64;
                 for effective in verified(&block, rows, &committees)? {
                     tally.debits += effective.signed.movements().count() as u64;
                     give(effective);
                 }
-            }
-            // Files lose no row unnoticed.
-            if is_in_files {
-                (tallied.after, tally) = (*heights.end(), Tally::default());
             }
         }
         lock(&self.read).push((tallied, tally));

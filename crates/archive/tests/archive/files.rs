@@ -416,3 +416,24 @@ fn no_answer_needs_the_first_partitions_rows_once_its_files_are_listed() {
         server.execute(&format!("INSERT INTO {table} TABLE kept; DROP TABLE kept"));
     }
 }
+
+#[test]
+fn a_replay_notices_a_lost_row_just_after_the_files() {
+    in_both_databases(|mut world, mut books| {
+        let (folder, payer) = (TempDir::new().unwrap(), world.wallet_in(SHARDS[0]));
+        world.pay(payer, payer, 8, "");
+        books.catch_up(&world, SHARDS);
+        export(&books, folder.path(), ALL_STEPS).unwrap();
+        assert_rows(&books, "transfers", 0);
+        [9, 7].into_iter().for_each(|amount| drop(world.pay(payer, payer, amount, "")));
+        books.catch_up(&world, SHARDS);
+        let replay = || {
+            let (replay, shard, after) = (books.archive.clone().replay()?, SHARDS[0], Height(0));
+            let until = replay.reach(shard, after)?.unwrap().height;
+            replay.read(ridgeline_archive::Stretch { shard, after, until }, &mut drop).and_then(|()| replay.check())
+        };
+        assert_eq!(replay(), Ok(()));
+        books.execute("DELETE FROM transfers WHERE amount = 9");
+        assert!(matches!(replay(), Err(Error::Damaged(_))), "{:?}", replay());
+    });
+}
