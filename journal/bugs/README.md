@@ -84,6 +84,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [The manual gave `tcp_user_timeout` in seconds (deps-3)](archive/deps-3-tcp-user-timeout.md)
 - [A restore that lacked a partition's movements passed for whole (deps-5)](archive/deps-5-a-half-restored-partition.md)
 - [Two archives that are not apart (K11)](archive/K11-archives-that-are-not-apart.md)
+- [A page that SQLite's own tool had restored kept its checksum (storms-1)](archive/storms-1-a-restored-page-kept-its-checksum.md)
 - [A restart made the rightful archive the later one (K11-x1)](archive/K11-x1-a-restart-lost-its-place.md)
 - [A lost write hides a transfer from the search by reference (K20)](archive/K20-a-lost-write.md)
 - [A list could lack an account's first movements, and pass for checked (K21)](archive/K21-first-movements.md)
@@ -258,6 +259,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [A stranger's mandate undid other people's credits (K6)](export/K6-a-strangers-mandate.md)
 - [A payee who had spent an undone credit was paid again (K7)](export/K7-a-spent-wage.md)
 - [A failover during an export left final fares out (yards-1)](export/yards-1-a-failover-during-an-export.md)
+- [An export missed a lost row just after the history files (yards-4)](export/yards-4-a-lost-row-after-the-files.md)
 - [A credit that a move sent on was counted twice, or missed (K8)](export/K8-credits-that-were-sent-on.md)
 - [Debits that followed a lost one were made again (K9)](export/K9-debits-after-a-lost-one.md)
 - [A closed card was open again, though a source showed its close (K10)](export/K10-a-closed-card.md)

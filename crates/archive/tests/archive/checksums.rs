@@ -300,3 +300,24 @@ fn a_flipped_bit_in_a_crashed_archives_log_does_not_shorten_an_export() {
     restore(&folder.path().join("flipped"), &copy, world.genesis.network).unwrap();
     assert!(Archive::new(sqlite(&copy), world.genesis.clone()).replay().is_ok());
 }
+
+#[test]
+fn pages_that_sqlite3_has_restored_through_the_log_do_not_keep_their_old_checksums() {
+    let folder = TempDir::new().unwrap();
+    let [file, crashed] = ["file", "crashed"].map(|it| folder.path().join(it));
+    let (mut world, _) = write(sqlite(&file));
+    // As `.restore` does, this puts a page into the log just as it lies in a file.
+    let restorer = rusqlite::Connection::open(&file).unwrap();
+    restorer.execute_batch(&"UPDATE shards SET seal = ~seal;".repeat(2)).unwrap();
+    let mut books = Books::at(sqlite(&file), &world);
+    world.pay(2, 3, 9, "");
+    world.deliver();
+    books.catch_up(&world, SHARDS);
+    let truth = lists(&world, sqlite(&file)).unwrap();
+    for suffix in ["", "-wal"] {
+        fs::copy(format!("{}{suffix}", file.display()), format!("{}{suffix}", crashed.display())).unwrap();
+    }
+    // As it closes, it moves the log into the file.
+    rusqlite::Connection::open(&crashed).unwrap().execute_batch("SELECT count(*) FROM sqlite_schema").unwrap();
+    assert_eq!(lists(&world, sqlite(&crashed)), Ok(truth));
+}

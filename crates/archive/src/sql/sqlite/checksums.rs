@@ -144,6 +144,8 @@ struct Layer {
     layout: Option<Layout>,
     /// Of a log: whether this connection has written frames that it has not committed.
     has_open_frames: bool,
+    /// The main file, which outlives its log.
+    main: *mut sqlite3_file,
 }
 
 fn default_vfs() -> *mut sqlite3_vfs {
@@ -178,7 +180,8 @@ unsafe extern "C" fn open(
                 ..base
             };
             let layer = file.byte_add(layer_offset()).cast::<Layer>();
-            layer.write(Layer { methods, base, layout: None, has_open_frames: false });
+            let main = if is_log { ffi::sqlite3_database_file_object(name) } else { file };
+            layer.write(Layer { methods, base, layout: None, has_open_frames: false, main });
             (*file).pMethods = layer.cast();
         }
         code

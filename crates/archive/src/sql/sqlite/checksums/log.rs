@@ -1,7 +1,7 @@
 //! SQLite sums each frame of its write-ahead log, but looks at those sums only after a crash. This checks them whenever a page is
 //! read from there, and so before it gets its checksum in the main file. See "WAL File Format" in SQLite's manual.
 
-use super::{layer, read_plainly};
+use super::{CHECKSUM_BYTES, checksum, layer, layout, read_plainly};
 use rusqlite::ffi::{self, sqlite3_file};
 use std::ffi::{c_int, c_void};
 use std::io::{self, ErrorKind};
@@ -62,6 +62,15 @@ pub(in crate::sql) fn hides_commits(log: &File) -> io::Result<bool> {
     Ok(false)
 }
 
+/// SQLite's own restore puts pages into the log with their checksums. One that stayed would be stale after the next change.
+/// Other bytes are kept: the backup may be of a file that has rows there.
+fn clear_checksum(frame_header: &[u8], page: &mut [u8]) {
+    let (number, bytes) = (u32::from_be_bytes(frame_header.as_chunks().0[0]), page.len());
+    if page.ends_with(&checksum(page, (i64::from(number) - 1) * bytes as i64)) {
+        page[bytes - CHECKSUM_BYTES..].fill(0);
+    }
+}
+
 pub(super) unsafe extern "C" fn read(file: *mut sqlite3_file, buffer: *mut c_void, bytes: c_int, offset: i64) -> c_int {
     let (frame, page_bytes) = (offset - i64::from(FRAME_HEADER_BYTES), i64::from(bytes));
     let is_page = bytes >= 512 && (bytes as usize).is_power_of_two() && frame >= LOG_HEADER_BYTES;
@@ -70,16 +79,19 @@ pub(super) unsafe extern "C" fn read(file: *mut sqlite3_file, buffer: *mut c_voi
     // SAFETY: SQLite lends `buffer` for this call, and a read that succeeds has filled it. The other two have their lengths.
     unsafe {
         let code = read_plainly(file, buffer, bytes, offset);
-        // A transaction that outgrows its cache writes over its own frames, and sums them only as it commits.
-        if code != ffi::SQLITE_OK || !is_page || (*layer(file)).has_open_frames {
+        if code != ffi::SQLITE_OK || !is_page {
             return code;
         }
         let codes = [
             read_plainly(file, header.as_mut_ptr().cast(), FRAME_HEADER_BYTES, frame),
             read_plainly(file, before.as_mut_ptr().cast(), SUM_BYTES, sum_before),
         ];
-        let is_sound =
-            header.ends_with(&sum_of_frame(before, &header, slice::from_raw_parts(buffer.cast(), bytes as usize)));
+        let page = slice::from_raw_parts_mut(buffer.cast(), bytes as usize);
+        // A transaction that outgrows its cache writes over its own frames, and sums them only as it commits.
+        let is_sound = (*layer(file)).has_open_frames || header.ends_with(&sum_of_frame(before, &header, page));
+        if !page.ends_with(&[0; CHECKSUM_BYTES]) && layout((*layer(file)).main).is_ok_and(|it| it.guards(page.len())) {
+            clear_checksum(&header, page);
+        }
         let verdict = if is_sound { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_DATA };
         codes.into_iter().find(|&code| code != ffi::SQLITE_OK).unwrap_or(verdict)
     }
