@@ -273,6 +273,9 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [An export missed the credits that had moved to history files (tools-5)](export/tools-5-credits-in-files.md)
 - [After a second recovery, the first network's receipts were invalid (tools-6)](export/tools-6-a-second-recovery.md)
 - [An export counted a dropped block, by one crashed leader's vote (cellars-1)](export/cellars-1-a-lone-vote.md)
+- [Backups of emptied disks outvoted the intact ones, and an export lost final fares (yards-2)](export/yards-2-emptied-disks-outvote-the-intact.md)
+- [A backup hid that its log had lost its end (yards-3)](export/yards-3-a-backup-hid-a-lost-end.md)
+- [A flipped bit in a base's cut dropped a day's fares (yards-5)](export/yards-5-a-flipped-bit-in-a-cut.md)
 - [An export from all seven backups lacked the last final fares, and said `whole` (depots-1)](export/depots-1-the-last-final-block.md)
 - [An export tried to write to an archive that had a gap (depots-6)](export/depots-6-an-export-wrote-to-its-source.md)
 - [An export said `whole`, though governance's backup showed later fares (depots-11)](export/depots-11-marks-were-ignored.md)

@@ -39,6 +39,10 @@ pub fn back_up(args: BackupArgs, terminal: &Terminal) -> Result<Code> {
     // Votes come first. If this is refused, the work is done all the same.
     let _ = rustix::process::nice(10);
     let backup = node::back_up(&args.folder, &args.to)?;
+    if backup.lacks_end {
+        terminal
+            .warn("this log has lost its end, and so perhaps final blocks. Back up other validators of its shard too");
+    }
     terminal.result(backup, format!("Backed up {} to {}", extent(&backup), args.to.display()));
     Ok(Code::Done)
 }

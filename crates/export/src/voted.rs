@@ -5,6 +5,8 @@
 
 use node::Votes;
 use protocol::{BlockId, Hash, Height, QUORUM, SEATS};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(crate) struct Choice {
@@ -21,17 +23,21 @@ pub(crate) fn choose(backups: &[(Height, &Votes)], top: Height, root: Option<Has
         (*height == top || votes.at(top).is_some()) && follows
     };
     let mut holders = Vec::from_iter(backups.iter().filter(holds_top).map(|&(_, votes)| votes));
-    let Some(&highest) = holders.iter().max_by_key(|it| it.lock) else { return Choice::default() };
+    // Of two backups of one validator, the later counts.
+    holders.sort_by_key(|it| Reverse((it.lock, it.blocks.last().map(|it| it.id.height))));
+    let mut keys = BTreeSet::new();
+    holders.retain(|it| it.witness.is_none_or(|key| keys.insert(key)));
+    let Some(&highest) = holders.first() else { return Choice::default() };
     let ((epoch, view, locked), mut height, mut choice) = (highest.lock, top, Choice::default());
     // Otherwise the rest were a quorum, and may have dropped these blocks and gone on.
-    let has_stopped_here = SEATS - holders.len().min(SEATS) < QUORUM;
+    let has_stopped_here = SEATS - keys.len().min(SEATS) < QUORUM;
     loop {
         height = height.next();
         // What was final in an earlier view lies below this view's locks.
         let of_the_view = holders.iter().filter(|it| (it.lock.0, it.lock.1) == (epoch, view));
         let votes = Vec::from_iter(of_the_view.filter_map(|it| it.at(height)));
         let support = |block: &_| votes.iter().filter(|&it| it == block).count();
-        let witnesses = holders.iter().filter(|it| !it.may_lack_some).count();
+        let witnesses = holders.iter().filter(|it| it.witness.is_some()).count();
         let next = match highest.at(height) {
             Some(block) if height <= locked => Some(block),
             _ => votes.iter().copied().max_by_key(support).filter(|it| 2 * support(it) >= witnesses),
@@ -53,14 +59,16 @@ pub(crate) fn choose(backups: &[(Height, &Votes)], top: Height, root: Option<Has
 mod tests {
     use super::*;
     use node::Voted;
-    use protocol::{Epoch, View};
+    use protocol::{Epoch, SecretKey, View};
 
     const TOP: Height = Height(10);
 
     /// Each backup is `VIEW LOCKED BLOCKS`, with a letter for each block above the top. `_` has no transaction.
+    /// One that begins with `?` is no witness, and one with `=` is of the first one's validator.
     fn chosen(backups: &[&str]) -> (Option<char>, bool) {
-        let votes = |text: &&str| {
-            let [view, locked, blocks @ ..] = text.as_bytes() else { panic!() };
+        let votes = |(text, number): (&&str, u64)| {
+            let key = SecretKey::derived("voter", if text.starts_with('=') { 0 } else { number }).public();
+            let [view, locked, blocks @ ..] = text.trim_start_matches(['?', '=']).as_bytes() else { panic!() };
             let voted = |(&name, height)| Voted {
                 id: BlockId { height: Height(height), hash: Hash([name; 32]) },
                 history: Hash([u8::from(name == b'!'); 32]),
@@ -69,10 +77,10 @@ mod tests {
             Votes {
                 lock: (Epoch(0), View((view - b'0').into()), Height(TOP.0 + u64::from(locked - b'0'))),
                 blocks: blocks.iter().zip(TOP.0 + 1..).map(voted).collect(),
-                may_lack_some: false,
+                witness: (!text.starts_with('?')).then_some(key),
             }
         };
-        let votes = Vec::from_iter(backups.iter().map(votes));
+        let votes = Vec::from_iter(backups.iter().zip(0..).map(votes));
         let choice = choose(&Vec::from_iter(votes.iter().map(|it| (TOP, it))), TOP, Some(Hash::ZERO));
         (choice.last.map(|it| it.hash.0[0].into()), choice.is_in_doubt)
     }
@@ -90,6 +98,10 @@ mod tests {
             ("one lock outweighs votes", &["01a", "00x", "00x", "00", "00"], (Some('a'), false)),
             ("a later view outweighs a lock", &["02xy", "02xy", "10a"], (None, true)),
             ("which all took part in", &["02xy", "10a", "10a"], (Some('a'), false)),
+            ("emptied disks outvote nobody", &["00a", "00a", "00a", "?00", "?00", "?00", "?00"], (Some('a'), false)),
+            ("nor do they end a doubt", &["00a", "00a", "?00", "?00", "?00", "?00", "?00"], (None, true)),
+            ("one validator counts once", &["00a", "=00a", "=00a"], (None, true)),
+            ("by its later backup", &["00", "=00a", "00a", "00a"], (Some('a'), false)),
             ("nothing was paid", &["00__"; 7], (None, false)),
             ("a branch that was dropped", &["00!b"], (None, false)),
         ] {
@@ -99,7 +111,8 @@ mod tests {
 
     #[test]
     fn a_log_that_has_lost_its_end_vouches_for_no_end() {
-        let [whole, cut] = [false, true].map(|may_lack_some| Votes { may_lack_some, ..Votes::default() });
+        let [whole, cut] =
+            [Some(SecretKey::derived("voter", 0).public()), None].map(|witness| Votes { witness, ..Votes::default() });
         assert!(choose(&[(TOP, &cut)], TOP, None).is_in_doubt);
         assert!(!choose(&[(TOP, &cut), (TOP, &whole)], TOP, None).is_in_doubt);
     }

@@ -7,7 +7,7 @@
 //! shortfalls.csv   those of them that the bearer pays
 //! claims.bin       the same debts, and the hashes by which old receipts are checked (D7)
 //! earlier/         the cut and the claims from which the old network opened, if it did, and so on
-//! cut.json         the old genesis, how far each shard is counted, and hashes of the balances and both `.bin`; written last
+//! cut.json         the old genesis, how far each shard is counted, and hashes of the balances, both `.bin` and itself; written last
 //! ```
 
 use crate::balances::read_table;
@@ -53,6 +53,10 @@ pub struct Cut {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[borsh(serialize_with = "write_if_any")]
     pub claims: Option<Hash>,
+    /// Of all the rest. Only the file has it, from layout 7 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    checksum: Option<Hash>,
 }
 
 /// So a cut of layout 5 keeps its hash, which is a network's id.
@@ -127,8 +131,16 @@ impl Cut {
         NetworkId(*hash.0.first_chunk().expect("an id is shorter than a hash"))
     }
 
-    fn read(path: &Path) -> Result<Self> {
-        Ok(node::read_json("read the cut", "cut", EXPORT_LAYOUT, path)?)
+    /// Also says whether it matches its checksum.
+    fn read(path: &Path) -> Result<(Self, bool)> {
+        let mut cut: Self = node::read_json("read the cut", "cut", EXPORT_LAYOUT, path)?;
+        let is_intact = cut.checksum.take().is_none_or(|it| it == Hash::of(Domain::Export, &cut));
+        Ok((cut, is_intact))
+    }
+
+    fn write(&self, path: &Path) -> Result<()> {
+        let summed = Self { checksum: Some(Hash::of(Domain::Export, self)), ..self.clone() };
+        write_synced(path, &serde_json::to_vec_pretty(&summed)?)
     }
 }
 
@@ -142,7 +154,7 @@ impl KeptCut {
     /// The one in `folder`, which must be that from which `genesis` opened.
     fn of(genesis: &Genesis, folder: PathBuf) -> Result<Option<Self>> {
         let path = folder.join(CUT_FILE);
-        let Some(cut) = path.exists().then(|| Cut::read(&path)).transpose()? else { return Ok(None) };
+        let Some((cut, _)) = path.exists().then(|| Cut::read(&path)).transpose()? else { return Ok(None) };
         ensure!(
             cut.network_id(genesis.time, genesis.directory.committees[0].members[0].key) == genesis.network,
             "{} is not the cut from which this network opened; copy it again from the network's first folder",
@@ -235,7 +247,8 @@ impl Export {
         claims: Claims,
     ) -> Self {
         let (contents, hash) = (digest(&balances, &records), Hash::of(Domain::Export, &codec::encode(&claims)));
-        let cut = Cut { version: EXPORT_LAYOUT, completeness, contents, shards, genesis, claims: Some(hash) };
+        let cut =
+            Cut { version: EXPORT_LAYOUT, completeness, contents, shards, genesis, claims: Some(hash), checksum: None };
         Self { cut, balances, records, claims }
     }
 
@@ -248,7 +261,8 @@ impl Export {
     pub fn read(folder: &Path, progress: OnProgress) -> Result<Self> {
         let name = folder.display();
         ensure!(folder.join(CUT_FILE).exists(), "{name} has no {CUT_FILE}, so it is no export, or an unfinished one");
-        let (cut, path) = (Cut::read(&folder.join(CUT_FILE))?, folder.join(RECORDS_FILE));
+        let ((cut, is_intact), path) = (Cut::read(&folder.join(CUT_FILE))?, folder.join(RECORDS_FILE));
+        ensure!(is_intact, "{CUT_FILE} in {name} is not as it was exported; copy the folder again, or export anew");
         let records = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let records = borsh::from_slice(&records).with_context(|| format!("{} is damaged", path.display()))?;
         let balances = read_table(&folder.join(BALANCES_FILE), progress)?;
@@ -305,7 +319,7 @@ impl Export {
             let line = |text: &mut String, it: &&Debt| it.write_shortfall(text);
             write_table(&folder.join(SHORTFALLS_FILE), Debt::SHORTFALLS_HEADER, &shortfalls, line, &meter)?;
         }
-        write_synced(&folder.join(CUT_FILE), &serde_json::to_vec_pretty(&self.cut)?)
+        self.cut.write(&folder.join(CUT_FILE))
     }
 }
 

@@ -33,6 +33,9 @@ pub struct Backup {
     pub height: Height,
     pub time: Time,
     pub bytes: u64,
+    /// The validator had written more than its log still holds.
+    #[serde(default)]
+    pub lacks_end: bool,
 }
 
 impl Backup {
@@ -72,7 +75,7 @@ pub fn back_up(folder: &Path, to: &Path) -> Result<Backup, Error> {
         let first = copy()?;
         // What is written during a copy may be in it only in part. But all that the first names is there for a second.
         let due = first.1.named;
-        let (bytes, Reach { height, time, .. }) = if first.1.height < due { copy()? } else { first };
+        let (bytes, Reach { height, time, lacks_end, .. }) = if first.1.height < due { copy()? } else { first };
         if height < due {
             let why = format!(
                 "it has had height {due}, and yields only {height}: its snapshot or a part of its log is damaged or \
@@ -80,7 +83,7 @@ pub fn back_up(folder: &Path, to: &Path) -> Result<Backup, Error> {
             );
             return Err(Error::invalid("data folder", &data, why));
         }
-        let backup = Backup { version: BACKUP_LAYOUT, validator, height, time, bytes };
+        let backup = Backup { version: BACKUP_LAYOUT, validator, height, time, bytes, lacks_end };
         let manifest = serde_json::to_vec_pretty(&backup).expect("a manifest is JSON");
         write(&manifest[..], &to.join(MANIFEST_FILE))?;
         Ok(backup)
@@ -115,7 +118,8 @@ pub fn restore(from: &Path, folder: &Path) -> Result<Backup, Error> {
 }
 
 fn remove_copy(data: &Path) -> Result<(), Error> {
-    let copied = names(data)?.into_iter().filter(|name| store::FileKind::of(name).is_some());
+    let is_copied = |name: &String| store::FileKind::of(name).is_some() || store::END_FILES.contains(&name.as_str());
+    let copied = names(data)?.into_iter().filter(is_copied);
     copied.map(|name| data.join(name)).try_for_each(|path| fs::remove_file(&path).map_err(Error::file("remove", &path)))
 }
 
@@ -132,6 +136,12 @@ fn copy_disk(from: &Path, to: &Path) -> Result<u64, Error> {
         Err(error) if error.kind() == io::ErrorKind::NotFound && !from.join(name).is_symlink() => Ok(None),
         Err(error) => Err(Error::file("read", &from.join(name))(error)),
     };
+    // Without these, a log that has lost its end would pass for whole. One that cannot be read proves nothing.
+    for name in store::END_FILES {
+        if let Ok(evidence) = fs::read(from.join(name)) {
+            write(&evidence[..], &to.join(name))?;
+        }
+    }
     let mut bytes = 0;
     for segment in of_kind(store::FileKind::Segment)? {
         bytes += copy(&segment)?.unwrap_or(0);
@@ -152,6 +162,7 @@ struct Reach {
     time: Time,
     /// The highest that its log or its snapshot's name shows to have been final.
     named: Height,
+    lacks_end: bool,
 }
 
 /// Starts from the copy as the validator would, which verifies its snapshot and executes its blocks.
@@ -161,7 +172,9 @@ fn reach(folder: &Path, config: &NodeConfig, copy: Folder) -> Result<Reach, Erro
     let snapshot = store::snapshots(&copy)?.first().copied().unwrap_or(Height(0));
     let recovered = crate::recover(copy, config.store.clone(), &genesis, config.shard, opening, || ())?;
     let tip = recovered.replay.chain().tip();
-    Ok(Reach { height: tip.id().height, time: tip.time(), named: recovered.replay.named_final().max(snapshot) })
+    let (named, lacks_end) =
+        (recovered.replay.named_final().max(snapshot), recovered.damage.is_some_and(|it| !it.spares_the_newest));
+    Ok(Reach { height: tip.id().height, time: tip.time(), named, lacks_end })
 }
 
 /// In order.

@@ -2,7 +2,7 @@
 
 use chain::Chain;
 use consensus::VotingState;
-use protocol::{Block, BlockId, Entry, Epoch, Hash, Height, View, Zip215};
+use protocol::{Block, BlockId, Entry, Epoch, Hash, Height, PublicKey, View, Zip215};
 use std::sync::Arc;
 
 #[derive(Clone, Debug, Default)]
@@ -11,8 +11,8 @@ pub struct Votes {
     pub lock: (Epoch, View, Height),
     /// From the child of its final block on. Each passes S1's checks.
     pub blocks: Vec<Voted>,
-    /// The end of its log is gone, so it may have voted for more.
-    pub may_lack_some: bool,
+    /// Its validator, if that has a seat, and can have voted for nothing more: it has lost neither a disk nor the end of its log.
+    pub witness: Option<PublicKey>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,7 +42,7 @@ impl Votes {
                 .any(|it| matches!(it, Entry::Transfer(_) | Entry::Operation(_))),
         };
         let blocks = newest_first.into_iter().rev().take_while(is_valid).map(voted).collect();
-        Self { lock: (committee.epoch, view, height), blocks, may_lack_some: false }
+        Self { lock: (committee.epoch, view, height), blocks, witness: None }
     }
 
     pub fn at(&self, height: Height) -> Option<Voted> {

@@ -9,3 +9,5 @@
 **Cost.** It signs only once it has heard the other archive.
 
 **Test.** `an_archive_that_is_not_listed_yet_does_not_count_as_lying_apart`, which failed before.
+
+**An independent tester of this fix** (yards-6) found a further cost: an archive that only `node.toml` names never signs, so the log grows. No manual has that setting. Such an archive cannot be compared with the others, so that stays. Its log says what to run, and the changelog has the step.

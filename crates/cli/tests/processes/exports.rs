@@ -149,6 +149,46 @@ fn end_before_the_certificate(backup: &Path, height: Height) {
 }
 
 #[test]
+fn a_backup_of_a_log_that_has_lost_its_end_says_so_and_its_export_lists_the_shard() {
+    let rig = Rig::start(1);
+    let (shell, id) = (&rig.shell, seat(3));
+    let log = format!("network/validators/{id}/data");
+    let segments = || {
+        let files = fs::read_dir(shell.path(&log)).unwrap().map(Result::unwrap);
+        files.filter(|it| store::FileKind::of(&it.file_name().to_string_lossy()).is_some()).map(|it| it.path())
+    };
+    let earlier = Vec::from_iter(segments().map(|path| (fs::read(&path).unwrap(), path)));
+    (1..=5).for_each(|amount| drop(run(&rig, &format!("pay --from w0 --to w1 --amount {amount}"), 0)));
+    rig.wait_until_all_are_current(SHARD);
+    assert_eq!(shell.json(&format!("backup network/validators/{id} sound"), 0)["lacks_end"], false);
+    rig.kill(seats_of(SHARD));
+    earlier.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+
+    shell.says(&format!("backup network/validators/{id} cut"), 0, "has lost its end");
+    shell.run(&format!("export last --backups cut --shortfalls-from {}", TREASURY.address()), 0);
+    assert!(shell.read("last/debts.csv").contains("blocks-lost"));
+}
+
+#[test]
+fn a_validator_that_came_back_on_an_empty_disk_vouches_for_no_end() {
+    let rig = Rig::start(1);
+    let (shell, emptied) = (&rig.shell, [0, 1, 2, 3].map(seat));
+    let paid = run(&rig, "pay --from w0 --to w1 --amount 9", 0);
+    rig.wait_until_all_are_current(SHARD);
+    rig.kill(emptied);
+    emptied.iter().for_each(|&id| fs::remove_dir_all(rig.network.data(id)).unwrap());
+    rig.restart(emptied);
+    eventually("it has fetched the fare", || {
+        drop(fs::remove_dir_all(shell.path("emptied")));
+        let made = shell.command(&format!("backup network/validators/{} emptied --json", seat(0))).output().unwrap();
+        serde_json::from_slice::<node::Backup>(&made.stdout)
+            .is_ok_and(|it| Some(it.height.0) >= paid["height"].as_u64())
+    });
+    shell.run(&format!("export last --backups emptied --shortfalls-from {}", TREASURY.address()), 0);
+    assert!(shell.read("last/debts.csv").contains("blocks-lost"));
+}
+
+#[test]
 fn a_fare_is_counted_whose_validators_all_stopped_before_they_logged_its_certificate() {
     let rig = Rig::start(1);
     let (shell, archive) = (&rig.shell, Service::start(&rig, "archive"));

@@ -73,7 +73,7 @@ fn rewrite_in_layout_5(rig: &Rig, export: &str, retired: &[usize]) {
     let file = format!("{export}/cut.json");
     let mut cut: serde_json::Value = serde_json::from_str(&rig.shell.read(&file)).unwrap();
     cut["version"] = 5.into();
-    cut.as_object_mut().unwrap().remove("claims");
+    cut.as_object_mut().unwrap().retain(|key, _| key != "claims" && key != "checksum");
     retired.iter().for_each(|&shard| cut["shards"][shard]["retired"] = true.into());
     rig.shell.write(&file, &cut.to_string());
     fs::remove_file(rig.shell.path(export).join("claims.bin")).unwrap();

@@ -28,7 +28,7 @@ use crate::{Disk, DiskFile, Error, Page, Write};
 use protocol::version::FIRST_LAYOUT;
 use std::io::ErrorKind;
 
-const NAME: &str = "end-mark";
+pub(super) const NAME: &str = "end-mark";
 const COUNTS: Home = Home { magic: *b"RE", number: 0 };
 const COPIES: Home = Home { magic: *b"RC", number: 0 };
 /// One that a start has made. Unlike the others, it is never of a torn batch whose number another has taken.

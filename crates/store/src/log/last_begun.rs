@@ -13,7 +13,7 @@ use crate::{Disk, DiskFile, Error, Page};
 use protocol::version::FIRST_LAYOUT;
 use std::io::ErrorKind;
 
-const NAME: &str = "last-begun";
+pub(super) const NAME: &str = "last-begun";
 const HOME: Home = Home { magic: *b"RB", number: 0 };
 
 pub(super) struct LastBegun<D: Disk> {

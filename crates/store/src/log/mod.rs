@@ -30,6 +30,9 @@ use segment::Segment;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
+/// The files that show where the log ends. Copied in this order and before the segments, they claim no more than those hold.
+pub const END_FILES: [&str; 2] = [last_begun::NAME, end_mark::NAME];
+
 /// Of the log that is only retained, no more than this is claimed. A start need not read the rest.
 const MAX_CLAIMED_BYTES: u64 = 8 << 20;
 
