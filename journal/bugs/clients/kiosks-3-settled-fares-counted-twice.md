@@ -11,3 +11,5 @@
 **Cost.** An id is kept for up to a minute, for each fare that comes with such a token.
 
 **Test.** `every_top_up_of_a_batch_is_awaited_in_a_token_that_was_handed_on_as_text`, in `crates/cli/tests/processes/top_ups.rs`.
+
+The tester also read that a hold or a new card always waited with such a token, whatever the balance. It now counts as its deposit and what it reserves. The same test shows that.

@@ -112,6 +112,24 @@ fn every_top_up_of_a_batch_is_awaited_in_a_token_that_was_handed_on_as_text() {
     rig.wait_ready();
 
     assert_eq!(kiosk.pay(&rig.fare(bystander, treasury, 1)).status, 200, "whoever has enough waits for nobody");
+    let (key, until) = (bystander.key(), now() + Duration::from_secs(3600));
+    let (payees, limit, reference) = (vec![treasury.address()], protocol::Amount(900), Default::default());
+    let hold = protocol::Authorize {
+        card: None,
+        key: treasury.address().0,
+        payees,
+        limit,
+        period_s: 0,
+        until,
+        reserve: true,
+        reference,
+    };
+    let hold = client::new_operation(rig.network.genesis().network, bystander.address(), key.public(), hold.into());
+    let mut token = kiosk.pay(&rig.fare(bystander, treasury, 1)).json["read_token"].as_str().unwrap().parse().unwrap();
+    assert_eq!(
+        rig.block_on(rig.client.submit_after(hold.sign(&key), &mut token, Duration::from_secs(25))).word(),
+        "done"
+    );
     let most = rig.fare(bystander, treasury, 6000);
     for fare in [&most, &most, &rig.fare(bystander, treasury, 250)] {
         assert_eq!(

@@ -3,7 +3,7 @@
 use crate::{Client, Payment, ReadToken, Submission, Unknown};
 use protocol::wire::Refusal;
 use protocol::{
-    AccountAction, Address, Amount, Settlement, SignedOperation, SignedTransfer, Time, Transaction, Transfer,
+    AccountAction, Address, Amount, DEPOSIT, Settlement, SignedOperation, SignedTransfer, Time, Transaction, Transfer,
     TransferId, Zip215,
 };
 use std::time::{Duration, SystemTime};
@@ -72,7 +72,8 @@ impl Client {
             Transaction::Transfer(it) => Some(it.transfer.amount),
             Transaction::Operation(it) => match &it.operation.action {
                 AccountAction::Debit(debit) => debit.sum(),
-                AccountAction::Authorize(_) => None,
+                AccountAction::Authorize(terms) if terms.reserve => terms.limit.checked_add(DEPOSIT),
+                AccountAction::Authorize(_) => Some(DEPOSIT),
                 // A lost card is closed at once: that takes no money.
                 AccountAction::Close(_) => return Ok(patience),
             },

@@ -284,3 +284,18 @@ fn a_cards_fare_waits_for_a_top_up_that_goes_by_way_of_its_old_shard() {
     network.perform(Operation::Read(Subject::Counts(B), network.gate.token.clone()));
     assert!(matches!(network.finish(op), Done::Pay(payment) if payment.word() == "paid"));
 }
+
+#[test]
+fn a_shard_that_is_back_is_waited_for_though_governance_cannot_say_so() {
+    let mut network = Network::start(Setting::paused(3, 0));
+    network.balance(RIDERS.start);
+    let three = network.committee(A).keys()[4..].to_vec();
+    network.kill(three.clone());
+    network.until("it is marked", |it| it.foremost(B).chain().directory().is_stalled(A));
+    network.balance(MERCHANTS.clone().find(|&it| network.genesis.directory.shard_of(&address(it)) == B).unwrap());
+    network.wait(secs(1));
+    network.kill(network.committee(GOV).keys());
+    network.boot(three);
+    network.wait(secs(5));
+    assert!(matches!(tap_at_once_in(network, 1000, millis(300)), (Outcome::Paid(_), _)));
+}

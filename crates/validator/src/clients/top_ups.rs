@@ -224,10 +224,10 @@ impl TopUps {
     }
 }
 
-/// The shards that are worth asking.
+/// The shards that are asked. One that is marked as stalled may be back, while governance is down.
 pub fn senders(chain: &Chain) -> impl Iterator<Item = ShardId> {
     let directory = chain.directory();
-    directory.shards().filter(|&it| it != chain.shard() && it != ShardId::GOVERNANCE && !directory.is_stalled(it))
+    directory.shards().filter(|&it| it != chain.shard() && it != ShardId::GOVERNANCE)
 }
 
 /// Those of `asked` whom our stream to `peer` pays, from that position on.
