@@ -80,6 +80,9 @@ In simulated time:
 | The credit is lost for 3 s | declined | paid within 3.2 s |
 | An empty card, while two liars promise a credit | declined after 500 ms | the same |
 
+On real processes, with two shards, the top-up's leader was paused at its receipt 12 times. Neither build declined a tap: the earlier one paid after 509 to 542 ms, as its wait ran out, and this one after 32 to 447 ms.
+So that run does not show the decline, which takes a credit that is later still.
+
 Two fares that need the top-up only together each looked funded when they came. The leader now looks again as it puts each into a block.
 That costs it one look-up in a warm table for each transfer, and a second judgement of each operation. Neither was timed.
 
