@@ -12,5 +12,5 @@
 
 **Test.** `a_shard_that_was_silent_once_is_waited_for_again`, in `governed/top_ups.rs`.
 
-A shard that governance had marked as stalled was not asked at all (kiosks-12). If it came back while governance was down, 20 to 24 of 50 such taps were declined. It is now asked like any other.
-That costs each leader's first decline of a stall half a second. The test is `a_shard_that_is_back_is_waited_for_though_governance_cannot_say_so`.
+A shard that governance had marked as stalled was not asked at all (kiosks-12). If it came back while governance was down, 20 to 24 of 50 such taps were declined. It now counts as silent, and so is asked until it answers.
+A first version waited for it like any other, and the simulator's story that a marked shard slows no other failed. The test is `a_shard_that_is_back_is_waited_for_though_governance_cannot_say_so`.

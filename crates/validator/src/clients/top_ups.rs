@@ -40,6 +40,8 @@ pub struct TopUps {
     /// These have let a fare's time run out, and have not answered since. One such must not slow every decline.
     /// They are asked on while no fare waits, so that the next one waits for those that are back.
     silent: BTreeSet<ShardId>,
+    /// The last directory whose stalled shards were taken for silent.
+    directory_version: Option<u64>,
 }
 
 #[derive(Default)]
@@ -103,6 +105,12 @@ impl TopUps {
 
     /// A leader's next question, if one is due.
     pub fn begin_round(&mut self, chain: &Chain, now: Moment) -> Option<Round> {
+        let directory = chain.directory();
+        if chain.tip().rules() >= Rules::V6
+            && self.directory_version.replace(directory.version) != Some(directory.version)
+        {
+            self.silent.extend(senders(chain).filter(|&it| directory.is_stalled(it)));
+        }
         if now < self.round_due() {
             return None;
         }
@@ -199,6 +207,7 @@ impl TopUps {
     /// Whoever does not lead cannot find out that they are back.
     pub fn forget_silences(&mut self) {
         self.silent.clear();
+        self.directory_version = None;
     }
 
     fn answered(&self, shard: &ShardId) -> u64 {
