@@ -6,10 +6,13 @@ use std::io::{self, BufRead, IoSlice, Write};
 use std::mem;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 
 const LENGTH_BYTES: usize = 4;
+/// N2: well within the silence for which a sender gives a link up.
+const SIGN_OF_LIFE_EVERY: Duration = Duration::from_secs(3);
 
 pub(crate) struct Link {
     socket: TcpStream,
@@ -20,6 +23,8 @@ pub(crate) struct Link {
     outbox: Vec<u8>,
     /// The size of the last outbox, while the socket has not taken all of it.
     leaving_bytes: usize,
+    /// Since when bytes have come that have made no whole frame, and that we have not answered.
+    crossing_since: Option<Instant>,
 }
 
 /// Returns the length of what `write` has appended.
@@ -37,7 +42,11 @@ impl Link {
         crate::socket::tune(&socket)?;
         // Our own limit is on the outbox, where whole frames can be dropped.
         tls.set_buffer_limit(None);
-        Ok(Self { socket, tls, inbox: Vec::new(), outbox: Vec::new(), leaving_bytes: 0 })
+        Ok(Self { socket, tls, inbox: Vec::new(), outbox: Vec::new(), leaving_bytes: 0, crossing_since: None })
+    }
+
+    pub fn bear_with_slowness(&self) {
+        crate::socket::bear_with_slowness(&self.socket);
     }
 
     pub fn tls(&self) -> &Connection {
@@ -93,6 +102,18 @@ impl Link {
         Poll::Ready(self.decrypt(buffer.filled()).map(|()| buffer.filled().len()))
     }
 
+    /// For when bytes have come, and no whole frame. On a slow link, its sender would take us for silent before we had anything to
+    /// answer. A TLS key update is a few bytes that every peer accepts, and that are no frame.
+    pub fn show_life(&mut self, context: &mut Context) -> Result<(), LinkError> {
+        let since = self.crossing_since.get_or_insert_with(Instant::now);
+        if since.elapsed() >= SIGN_OF_LIFE_EVERY {
+            self.crossing_since = None;
+            self.tls.refresh_traffic_keys()?;
+            let _later_if_full = self.poll_flush(context)?;
+        }
+        Ok(())
+    }
+
     fn decrypt(&mut self, mut encrypted: &[u8]) -> Result<(), LinkError> {
         self.inbox.reserve(encrypted.len());
         loop {
@@ -140,7 +161,7 @@ impl Link {
 
     fn discard(&mut self, bytes: usize) {
         if bytes > 0 {
-            self.inbox = self.inbox[bytes..].to_vec();
+            (self.inbox, self.crossing_since) = (self.inbox[bytes..].to_vec(), None);
         }
     }
 }

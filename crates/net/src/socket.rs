@@ -10,6 +10,8 @@ use tokio::net::TcpStream;
 const BACKLOG: i32 = 1024;
 const PROBE_WHEN_IDLE_FOR: Duration = Duration::from_secs(2);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// A proxy in front of a slow link takes nothing for seconds at a time, which the kernel counts as no answer.
+const SLOW_LINK_FAILS_AFTER: Duration = Duration::from_secs(30);
 
 /// Binds `host:port`. It needs no runtime, so that a process can find its port taken before it changes anything.
 pub fn listen(address: &str) -> io::Result<TcpListener> {
@@ -37,4 +39,10 @@ pub(crate) fn tune(stream: &TcpStream) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(PROBE_WHEN_IDLE_FOR + 2 * PROBE_EVERY))?;
     Ok(())
+}
+
+pub(crate) fn bear_with_slowness(stream: &TcpStream) {
+    // A socket that refuses this is closed already.
+    #[cfg(target_os = "linux")]
+    let _ = SockRef::from(stream).set_tcp_user_timeout(Some(SLOW_LINK_FAILS_AFTER));
 }

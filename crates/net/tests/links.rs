@@ -467,3 +467,33 @@ fn a_port_in_use_is_an_error() {
     let second = listen(&first.local_addr().unwrap().to_string());
     assert_eq!(second.unwrap_err().kind(), std::io::ErrorKind::AddrInUse);
 }
+
+/// It takes 12 s, and a silent link is given up after 8.
+#[tokio::test]
+async fn a_link_is_kept_while_one_frame_crosses_it_slowly() {
+    let (mut a, mut b) = two_validators();
+    let door = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let behind = std::mem::replace(&mut b.member.endpoint, door.local_addr().unwrap().to_string());
+    a.know(&b);
+    tokio::spawn(async move {
+        let (mut from_a, mut to_a) = door.accept().await.unwrap().0.into_split();
+        let (mut from_b, mut to_b) = TcpStream::connect(behind).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_b, &mut to_a).await });
+        let mut buffer = [0; 2_000];
+        while let Ok(count @ 1..) = from_a.read(&mut buffer).await {
+            to_b.write_all(&buffer[..count]).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+    a.links.bear_with_slowness(b.member.key);
+    a.links.send(b.remote(), &[7; 240_000]);
+    until([&mut a, &mut b], |[a, b]| {
+        a.links.expect_word(b.member.key);
+        assert!(a.downs.is_empty(), "{:?}", a.downs);
+        !b.frames.is_empty()
+    })
+    .await;
+    b.links.send(a.remote(), b"thanks");
+    until([&mut a, &mut b], |[a, _]| !a.frames.is_empty()).await;
+    assert_eq!((a.ups.len(), &a.frames[0].1[..]), (1, &b"thanks"[..]));
+}

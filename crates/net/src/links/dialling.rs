@@ -27,6 +27,7 @@ pub(super) struct Peer {
     /// Frames that wait for the dial.
     pub waiting: Vec<u8>,
     pub silence: Silence,
+    pub may_be_slow: bool,
     dialling: bool,
     pause: Duration,
     not_before: Option<Instant>,

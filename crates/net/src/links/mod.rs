@@ -175,6 +175,9 @@ impl Links {
             Role::Client => (Remote::Client(id), Vec::new()),
             Role::Validator => {
                 let peer = self.peers.get_mut(&key).expect("the key is listed");
+                if peer.may_be_slow {
+                    link.bear_with_slowness();
+                }
                 link.outbox().append(&mut mem::take(&mut peer.waiting));
                 (Remote::Validator(key), peer.gain_link(id))
             }

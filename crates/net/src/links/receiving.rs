@@ -122,17 +122,24 @@ impl Open {
             false if blocked => return Ok(Turn { bytes: 0, more: false }),
             false => (CLIENT_TURN_BYTES, MAX_REQUEST_BYTES),
         };
-        let mut bytes = 0;
+        let (mut bytes, mut has_frame) = (0, false);
         loop {
             // Frames first: some may have come with the hello.
-            self.link.take_frames(frame_limit, |frame| Ok(handle(Event::Frame(self.remote, frame))?))?;
+            self.link.take_frames(frame_limit, |frame| {
+                has_frame = true;
+                Ok(handle(Event::Frame(self.remote, frame))?)
+            })?;
             if bytes >= share {
                 return Ok(Turn { bytes, more: true });
             }
             match self.link.poll_fill(context, scratch)? {
                 Poll::Ready(read) => bytes += read,
-                Poll::Pending => return Ok(Turn { bytes, more: false }),
+                Poll::Pending => break,
             }
         }
+        if bytes > 0 && !has_frame {
+            self.link.show_life(context)?;
+        }
+        Ok(Turn { bytes, more: false })
     }
 }

@@ -20,6 +20,14 @@ pub(super) struct Silence {
 }
 
 impl Links {
+    /// For one who may send a validator more than its link carries in seconds. From now on the kernel waits longer for it.
+    pub fn bear_with_slowness(&mut self, key: PublicKey) {
+        if let Some(peer) = self.peers.get_mut(&key).filter(|peer| !peer.may_be_slow) {
+            peer.may_be_slow = true;
+            peer.links.iter().for_each(|id| self.open[id].link.bear_with_slowness());
+        }
+    }
+
     /// Whether word has been expected of a validator, and not a byte has come since.
     pub fn awaits_word(&self, key: PublicKey) -> bool {
         self.peers.get(&key).is_some_and(|peer| !peer.links.is_empty() && peer.silence.unanswered > 0)

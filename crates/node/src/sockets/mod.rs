@@ -104,6 +104,9 @@ impl Network for Sockets {
                     if expects_word(&message) {
                         self.links.expect_word(key);
                     }
+                    if let PeerMessage::Relay(Relay::Slice(_)) = message {
+                        self.links.bear_with_slowness(key);
+                    }
                     self.floor_links.sending(key, &message, || self.links.is_up(key), || self.clock.moment());
                 }
                 let to = validators.into_iter().map(Remote::Validator);

@@ -90,9 +90,7 @@ fn a_backlog_of_credits_crosses_a_slow_link() {
     });
     assert_eq!(world.checks.violation, None);
     assert!(backlogs[0] > 2_000, "{backlogs:?}");
-    fixtures::expected_failure("vaults-2", "still unacknowledged", || {
-        assert!(backlogs[1] < 10, "{} credits are still unacknowledged", backlogs[1]);
-    });
+    assert!(backlogs[1] < 10, "{} credits are still unacknowledged", backlogs[1]);
 }
 
 fn narrow_each_uplink(world: &mut World, kbit_per_s: u64) {
