@@ -24,6 +24,10 @@ const BUSY_LASTS: Duration = Duration::from_secs(1);
 const BACKING_TAKES: Duration = Duration::from_millis(250);
 /// A new leader takes a burst before it turns anyone away. An overload that is back within this time is the same one.
 const OVERLOAD_RESUMES_WITHIN: Duration = Duration::from_secs(3);
+/// A fare that waits this long, with no receipt for any other, has met a stall.
+const STALL: Duration = Duration::from_secs(2);
+/// At two thirds of its rate, a shard takes twice as long to catch up as it has stalled. It is given no more than this.
+const LONGEST_CATCH_UP: Duration = Duration::from_secs(40);
 
 /// What a leader has done for one client lately.
 #[derive(Default)]
@@ -38,6 +42,9 @@ pub struct Service {
     served: Option<(Moment, Moment)>,
     /// When the last receipt came, whatever it took.
     receipt_at: Option<Moment>,
+    /// When the first fare since then was offered.
+    unserved_since: Option<Moment>,
+    catches_up_until: Moment,
     large_block_at: Option<Moment>,
     /// The leader's.
     refusals: Streak,
@@ -86,10 +93,12 @@ struct Overload {
 impl Overload {
     /// A leader that serves more than is offered is catching up after a stall. One that serves most of it looks the same as a
     /// censor, whose followers need time to depose it.
-    fn outlasts(&self, patience: Duration, now: Moment) -> bool {
+    fn outlasts(&self, patience: Duration, follows_stall: bool, now: Moment) -> bool {
         let serves_most = 3 * self.served > 2 * self.offered;
         // Fares come at random, so a few may outrun their receipts by chance. That is seldom by twice their root.
-        let falls_behind = self.served + 2 * self.offered.isqrt() <= self.offered;
+        // After a stall, clients' backlogs also take turns by chance.
+        let roots = if follows_stall { 4 } else { 2 };
+        let falls_behind = self.served + roots * self.offered.isqrt() <= self.offered;
         falls_behind && now.since(self.began) / if serves_most { 2 } else { 1 } >= patience
     }
 }
@@ -117,7 +126,8 @@ impl Service {
     }
 
     /// A new fare, and no copy of an earlier one.
-    pub fn record_offer(&mut self) {
+    pub fn record_offer(&mut self, now: Moment) {
+        self.unserved_since.get_or_insert(now);
         (self.is_gaining, self.gained) = (self.gained > 0, self.gained.saturating_sub(1));
         self.overload.iter_mut().for_each(|overload| overload.offered += 1);
     }
@@ -132,6 +142,9 @@ impl Service {
     pub fn record_receipt(&mut self, payer: Address, effort: Effort, records: u64, started: Moment, now: Moment) {
         self.overload.iter_mut().for_each(|overload| overload.served += 1);
         (self.receipt_at, self.gained) = (Some(now), self.gained + 1);
+        if let Some(stall) = self.unserved_since.take().map(|since| now.since(since)).filter(|&it| it >= STALL) {
+            self.catches_up_until = self.catches_up_until.max(now + (stall * 2).min(LONGEST_CATCH_UP));
+        }
         if matches!(effort, Effort::SentOnce | Effort::Resent) {
             self.served = Some((now, self.served.map_or(started, |(_, youngest)| youngest.max(started))));
             self.large_block_at = (records >= LARGE_BLOCK).then_some(now).or(self.large_block_at);
@@ -187,7 +200,9 @@ impl Service {
     /// M4, after a `Busy`: at what age a fare that is turned away is given up. On the leader's word alone it never is. It
     /// takes three followers, of whom one is honest, or receipts that show an overload for all of the caller's `patience`.
     pub fn judge_busy(&mut self, patience: Duration, now: Moment) -> Option<Duration> {
-        let is_shown = |it: &&mut Overload| it.is_proven || !self.is_gaining && it.outlasts(patience, now);
+        let follows_stall = now < self.catches_up_until;
+        let is_shown =
+            |it: &&mut Overload| it.is_proven || !self.is_gaining && it.outlasts(patience, follows_stall, now);
         if let Some(overload) = self.overload.as_mut().filter(is_shown) {
             (overload.is_proven, self.proven_at) = (true, Some(now));
             return Some(Duration::ZERO);
@@ -260,7 +275,7 @@ mod tests {
             if ms == leader_changes_at {
                 service.record_new_leader();
             }
-            (0..100).for_each(|_| service.record_offer());
+            (0..100).for_each(|_| service.record_offer(now));
             (0..served).for_each(|_| service.record_receipt(payer, Effort::Resent, LARGE_BLOCK, now, now));
             (0..10).for_each(|_| service.record_busy(Seat::default(), true, now));
             service.judge_busy(Duration::from_secs(1), now).is_some()

@@ -186,7 +186,7 @@ fn nor_by_gateways_that_each_offer_ten_fares_a_second() {
         figures.pays["unknown"]
     };
     let count: u64 = (1..=6).map(given_up).sum();
-    expected_failure("vaults-x1", "fares were given up", || assert!(count == 0, "{count} fares were given up"));
+    assert!(count == 0, "{count} fares were given up");
 }
 
 /// Its log grows by more than 256 KiB in a round trip. Only all seven make a fast receipt.
