@@ -135,11 +135,16 @@ impl Peers {
         self.0[seat.index()].ballot_time
     }
 
-    /// How many say that their disks crawl.
-    pub(crate) fn crawling(&self, now: Moment) -> usize {
-        let crawls = |peer: &&Peer| peer.ballot_time == Duration::from_millis(CRAWLING_BALLOT_MS.into());
-        let is_there = |peer: &&Peer| !peer.link_down && now.since(peer.heard_at) < flow::tuning::CRAWLING_TIMEOUT;
-        self.0.iter().filter(crawls).filter(is_there).count()
+    /// How many of the others say that their disks crawl, and how many more are gone.
+    pub(crate) fn crawling_and_gone(&self, others: impl Iterator<Item = Seat>, now: Moment) -> (usize, usize) {
+        let (mut crawling, mut gone) = (0, 0);
+        for peer in others.map(|seat| &self.0[seat.index()]) {
+            let crawls = peer.ballot_time == Duration::from_millis(CRAWLING_BALLOT_MS.into());
+            let longest_silence = if crawls { flow::tuning::CRAWLING_TIMEOUT } else { GOSSIP_INTERVAL * 3 };
+            let is_gone = peer.link_down || now.since(peer.heard_at) >= longest_silence;
+            (crawling, gone) = (crawling + usize::from(crawls && !is_gone), gone + usize::from(is_gone));
+        }
+        (crawling, gone)
     }
 
     /// The most by which recent round trips to two peers, the leader apart, have exceeded the network's share.

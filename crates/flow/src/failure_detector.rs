@@ -196,9 +196,10 @@ impl FailureDetector {
         self.crawling_syncs >= 2
     }
 
-    /// So many peers say that their disks crawl. Of three, one is honest.
-    pub fn set_crawling_peers(&mut self, count: usize) {
-        self.quorum_crawls = count + usize::from(self.disk_crawls()) >= protocol::WEAK_QUORUM;
+    /// So many peers say that their disks crawl, and so many more are `gone`. Of three, one is honest.
+    pub fn set_crawling_peers(&mut self, count: usize, gone: usize) {
+        let crawling = count + usize::from(self.disk_crawls());
+        self.quorum_crawls = gone <= protocol::FAULTS && crawling + gone >= protocol::WEAK_QUORUM;
     }
 
     pub fn quorum_crawls(&self) -> bool {
@@ -208,6 +209,11 @@ impl FailureDetector {
     /// Those whose disks are quick may replace a leader that crawls. If they are too few for that, its successor would crawl too.
     pub fn bears_with_crawling_leader(&self) -> bool {
         self.quorum_crawls && self.disk_crawls()
+    }
+
+    /// A leader that hangs gives us nothing to sync, so we would not learn that our disk is quick again.
+    pub fn needs_sync_timed(&self, now: Moment) -> bool {
+        self.bears_with_crawling_leader() && now.since(self.heard_at) > self.silence_timeout()
     }
 
     fn for_disks(&self, timeout: Duration) -> Duration {

@@ -64,7 +64,8 @@ impl Replica {
             self.change.conviction.get_or_insert(self.change.suspecting.unwrap_or(Reason::Joined));
         }
         self.detector.set_followers_delay(self.peers.second_worst_delay(leader, now));
-        self.detector.set_crawling_peers(self.peers.crawling(now));
+        let (crawling, gone) = self.peers.crawling_and_gone(self.others(), now);
+        self.detector.set_crawling_peers(crawling, gone);
         let overdue = self.detector.verdict(leading, now).map(Reason::from);
         // Just after our own start, a leader that is missing may only be starting too.
         let judge_presence = !leading && now >= self.presence.active_since + self.detector.grace();

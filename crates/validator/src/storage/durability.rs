@@ -128,6 +128,13 @@ impl Durability {
         self.held.extend(waiting.into_iter().take(room).map(|message| (self.issued, message)));
     }
 
+    /// L3: has the next write repeat the voting state, so that there is a sync to time. One that is under way will do.
+    pub fn time_a_sync(&mut self, now: Moment) {
+        if self.unsynced.is_empty() {
+            (self.written, self.write_due) = (None, now);
+        }
+    }
+
     /// Says how long a write has taken, if one was timed.
     pub fn on_synced(&mut self, write: WriteId, now: Moment) -> Option<Duration> {
         self.synced = self.synced.max(write);

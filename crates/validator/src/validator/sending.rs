@@ -27,6 +27,9 @@ impl Validator {
             self.server.holdings.file(&piece);
             self.blocks.backfill(piece);
         }
+        if !self.replica.is_leader() && self.replica.detector().needs_sync_timed(now) {
+            self.durability.time_a_sync(now);
+        }
         self.durability.write(
             &mut self.blocks,
             self.replica.voting(),

@@ -119,6 +119,28 @@ fn a_leader_under_which_the_memory_of_transfers_keeps_growing_is_deposed() {
     assert!(shard.notes.iter().any(|note| matches!(note, Note::Suspected(_, Reason::Bloats))), "after {sent}");
 }
 
+/// M3: after an outage the shard forgets nothing for as long again. Its riders offer 60% of its rate.
+#[test]
+fn an_honest_leader_is_not_deposed_for_the_fares_that_are_kept_after_an_outage() {
+    let is_blamed_after = |outage| {
+        let mut shard = Shard::honest_with(Config { shard_rate: 100, ..Config::default() });
+        shard.wait(Duration::from_secs(1));
+        shard.sleep(outage);
+        for nonce in 0..12_000 {
+            let expiry = shard.now().time + Duration::from_secs(10);
+            let fare = Transfer { expiry, ..fixtures::transfer(0, 0, 1, nonce).transfer }.sign(&fixtures::wallet(0));
+            shard.submit(&fare, [shard.status(2).leadership.leader.index()]);
+            if nonce % 30 == 29 {
+                shard.wait(Duration::from_millis(500));
+            }
+        }
+        shard.notes.iter().any(|note| matches!(note, Note::Suspected(_, Reason::Bloats)))
+    };
+    let [without, with] = [0, 600].map(Duration::from_secs).map(is_blamed_after);
+    assert!(!without);
+    fixtures::expected_failure("stops-x40", "is blamed", || assert!(!with, "an honest leader is blamed"));
+}
+
 /// M8: an honest leader that is offered twice the shard's rate keeps to it, and its followers keep voting.
 #[test]
 fn an_honest_leader_keeps_to_the_shards_rate_and_is_not_suspected() {

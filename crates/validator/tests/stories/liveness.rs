@@ -134,3 +134,18 @@ fn validators_say_that_they_refuse_transfers_for_as_long_as_a_fresh_expiry_is_cl
     shard.wait_until("the closed expiries are past", |shard| refusing(shard) == 0);
     assert!(is_paid(&mut shard));
 }
+
+/// First leaders are spread over the servers, and later ones are not.
+#[test]
+fn a_first_leader_that_is_back_from_a_restart_leads_again() {
+    let mut shard = Shard::honest();
+    shard.wait(Duration::from_secs(1));
+    let first = shard.status(1).leadership.leader;
+    shard.kill(first.index());
+    shard.wait(Duration::from_secs(2));
+    shard.restart(first.index(), shard.disk(first.index()));
+    (0..3).for_each(|_| shard.wait(Duration::from_secs(20)));
+    assert!(shard.validator(first.index()).replica().is_active());
+    let leader = shard.status(1).leadership.leader;
+    fixtures::expected_failure("K48", "still leads", || assert!(leader == first, "{leader:?} still leads"));
+}
