@@ -41,6 +41,25 @@ impl Floors {
         self.answered.contains(key) && self.heard[key].0 >= height
     }
 
+    /// The validators that have not answered.
+    pub fn silent(&self) -> impl Iterator<Item = PublicKey> {
+        self.shards.iter().flat_map(|&(_, keys)| keys).filter(|key| !self.answered.contains(key))
+    }
+
+    pub fn has_five_of_each(&self) -> bool {
+        self.shards.iter().all(|(_, keys)| keys.iter().filter(|key| self.answered.contains(key)).count() >= QUORUM)
+    }
+
+    /// The greatest height that three of one shard have seen.
+    pub(crate) fn height(&self) -> Height {
+        let of_shard = |(_, keys): &(ShardId, [PublicKey; SEATS])| {
+            let mut heights = keys.map(|key| self.heard.get(&key).map_or(Height(0), |&(height, _)| height));
+            heights.sort_unstable();
+            heights[SEATS - WEAK_QUORUM]
+        };
+        self.shards.iter().map(of_shard).max().unwrap_or_default()
+    }
+
     /// Whether a chain of this height, with these counts by slot, may go on.
     pub(crate) fn are_met(&self, height: Height, table: &[StreamCounts]) -> bool {
         !self.shards.is_empty() && self.check(height, table) == FloorCheck::default()

@@ -3,8 +3,8 @@
 use crate::{Mark, Marks};
 use protocol::wire::RollAnswer;
 use protocol::{
-    Certificate, Check, Committee, Height, Kind, PublicKey, QUORUM, Report, ReportClaim, SEATS, Scope, Seat, Signature,
-    SignedStatement, Verifier, WEAK_QUORUM, WINDOW,
+    BlockId, Certificate, Check, Committee, Height, Kind, PublicKey, QUORUM, Report, ReportClaim, SEATS, Scope, Seat,
+    Signature, SignedStatement, Verifier, WEAK_QUORUM,
 };
 use std::collections::BTreeMap;
 
@@ -64,22 +64,25 @@ pub struct RollCall {
     found: Marks,
     /// Each answering peer's final height.
     answers: BTreeMap<PublicKey, Height>,
-    /// The highest lock or final block that an answer names.
-    reach: Height,
+    /// The locks and final blocks of the answers.
+    named: Vec<BlockId>,
 }
 
 impl RollCall {
     pub fn new(nonce: [u8; 16], found: Marks) -> Self {
-        Self { nonce, found, answers: BTreeMap::new(), reach: Height(0) }
+        Self { nonce, found, answers: BTreeMap::new(), named: Vec::new() }
     }
 
     pub fn begin_again(&mut self) {
         *self = Self::new(u128::from_le_bytes(self.nonce).wrapping_add(1).to_le_bytes(), self.found);
     }
 
-    /// R10: whether those who answered, and we with our `head`, are too far back to have made such a block final.
-    pub fn falls_short_of(&self, height: Height, head: Height) -> bool {
-        height.0 > self.reach.max(head).0.saturating_add(WINDOW as u64)
+    pub fn named(&self) -> &[BlockId] {
+        &self.named
+    }
+
+    pub fn highest_final(&self) -> Height {
+        self.answers.values().copied().max().unwrap_or_default()
     }
 
     pub fn nonce(&self) -> [u8; 16] {
@@ -102,8 +105,7 @@ impl RollCall {
         if answer.nonce != self.nonce || self.answers.insert(from, answer.final_height).is_some() {
             return None;
         }
-        let named = answer.certificates.iter().map(|certificate| certificate.block().height);
-        self.reach = named.fold(self.reach.max(answer.final_height), Height::max);
+        self.named.extend(answer.certificates.iter().take(2).map(|certificate| certificate.block()));
         let above = |ballot: &&SignedStatement| match ballot.statement.kind {
             Kind::Vote => Some(Mark::of(&ballot.statement)) > self.found.vote,
             Kind::Open => Some(Mark::of(&ballot.statement)) > self.found.open,

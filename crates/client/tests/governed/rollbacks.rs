@@ -190,13 +190,19 @@ fn nor_does_a_lone_shard_whose_only_trace_is_a_mark() {
 
 /// R10. No peer is left to remember the move, and every bookmark matches.
 fn move_and_fall_back(network: &mut Network, keys: &[PublicKey]) -> Copies {
+    move_for(network, keys, |network| {
+        network.wait(secs(10));
+        network.open_gates();
+        network.wait(secs(3));
+        network.close_gates();
+    })
+}
+
+fn move_for(network: &mut Network, keys: &[PublicKey], work: impl FnOnce(&mut Network)) -> Copies {
     let left_behind = copy(network, keys);
     reboot(network, keys);
     assert_goes_on(network, keys);
-    network.wait(secs(10));
-    network.open_gates();
-    network.wait(secs(3));
-    network.close_gates();
+    work(network);
     let newest = copy(network, keys);
     network.kill(keys.to_vec());
     left_behind.into_iter().for_each(|(key, disk, _)| network.machine(key).disk = disk);
@@ -213,6 +219,36 @@ fn nor_do_seven_that_move_together_and_fall_back_to_their_old_hosts() {
 
     put_back(&mut network, newest);
     assert_goes_on(&mut network, &ours);
+}
+
+/// R9: governance then has no mark. Credits that the shard has only taken leave no height anywhere.
+#[test]
+fn nor_do_they_if_only_another_ledger_shard_has_seen_one_fare() {
+    for (from, to) in [(A, B), (B, A)] {
+        let mut network = start(2);
+        let ours = keys(&network, A);
+        move_for(&mut network, &ours, |network| {
+            pay(network, from, to);
+            network.until("it is acknowledged", |it| it.foremost(from).chain().acknowledged(to).entries > 0);
+        });
+        assert_rolled_back(&mut network, A, Outsider::Shard(B));
+    }
+}
+
+#[test]
+fn five_that_are_killed_under_load_are_not_taken_for_fallen_back() {
+    for after_ms in (500..900).step_by(37) {
+        let mut network = start(2);
+        let ours = keys(&network, A);
+        network.open_gates();
+        network.wait(millis(after_ms));
+        network.kill(vec![ours[6]]);
+        network.wait(millis(after_ms % 3 * 100));
+        network.kill(ours[..6].to_vec());
+        network.wait(millis(300));
+        network.boot(ours[2..].to_vec());
+        assert!(assert_goes_on(&mut network, &ours[2..]) < secs(3));
+    }
 }
 
 #[test]

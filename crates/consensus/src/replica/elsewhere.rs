@@ -5,16 +5,18 @@
 //! If those have all fallen back with it, only another shard can tell.
 
 use super::Replica;
-use crate::Blocks;
+use crate::restart::RollCall;
+use crate::{Blocks, Floors};
+use flow::tuning::FLOOR_PATIENCE_AT_START;
 use protocol::wire::{ConsensusMessage, ValidatorState};
-use protocol::{Height, Moment, Report, Seat, WEAK_QUORUM};
+use protocol::{BlockId, Height, Moment, Report, Seat, WEAK_QUORUM, WINDOW};
 use std::collections::BTreeSet;
 
 /// What a start has learned of whether its whole shard has fallen back.
 #[derive(Default)]
 pub(super) struct Outside {
-    /// How far another shard has seen ours get.
-    height: Option<Height>,
+    /// How far the other shards have seen ours get.
+    floors: Option<Floors>,
     /// Whether the roll call has begun again since. Earlier answers may be from peers that have gone on.
     has_asked_again: bool,
     /// Those that have said that they take part. Three have run on, or have asked for themselves.
@@ -22,22 +24,34 @@ pub(super) struct Outside {
 }
 
 impl Replica {
-    pub fn needs_outside_height(&self) -> bool {
+    pub fn needs_outside_floors(&self) -> bool {
+        self.finds_shard_stopped() && self.outside.floors.is_none()
+    }
+
+    fn finds_shard_stopped(&self) -> bool {
         self.standing() == ValidatorState::Asking
             && self.voting.marks().vote.is_some()
-            && self.outside.height.is_none()
             && self.outside.active.len() < WEAK_QUORUM
     }
 
-    pub fn set_outside_height(&mut self, height: Height) {
-        self.outside.height = Some(height);
+    /// The first four to answer may all have fallen back with us. One that cannot be dialled is not waited for.
+    fn awaits_witness(&self, now: Moment) -> bool {
+        let may_answer = |seat| !self.presence.has_heard(&self.committee.key(seat)) && !self.peers.is_link_down(seat);
+        self.finds_shard_stopped()
+            && now.since(self.presence.started_at) < FLOOR_PATIENCE_AT_START
+            && self.others().any(may_answer)
+    }
+
+    pub fn set_outside_floors(&mut self, floors: Floors) {
+        self.outside.floors = Some(floors);
     }
 
     /// For a roll call that has its four answers. Says whether it may end.
-    pub(super) fn meets_outside_height(&mut self, now: Moment) -> bool {
-        let (height, head) = (self.outside.height.unwrap_or_default(), self.voting.head().height);
-        let Some(roll_call) = self.presence.roll_call().filter(|it| it.falls_short_of(height, head)) else {
-            return !self.needs_outside_height();
+    pub(super) fn meets_outside_floors(&mut self, blocks: &impl Blocks, now: Moment) -> bool {
+        let (floors, head) = (self.outside.floors.as_ref(), self.voting.head());
+        let is_short = |it: &&mut RollCall| floors.is_some_and(|floors| falls_short(it, head, floors, blocks));
+        let Some(roll_call) = self.presence.roll_call().filter(is_short) else {
+            return !self.needs_outside_floors() && !self.awaits_witness(now);
         };
         if std::mem::replace(&mut self.outside.has_asked_again, true) {
             self.doubt_disk();
@@ -81,4 +95,19 @@ impl Replica {
             self.muster.begin_epoch();
         }
     }
+}
+
+/// Whether those who answered, and we with our `head`, cannot have made final all that the floors show.
+///
+/// A block that seven votes made final is under our head. One that five commits did is under the lock of an honest one of us five.
+/// So if we hold all that is named, one of those blocks meets the floors. Otherwise only heights can be compared.
+fn falls_short(roll_call: &RollCall, head: BlockId, floors: &Floors, blocks: &impl Blocks) -> bool {
+    let named = || roll_call.named().iter().copied().chain([head, blocks.tip()]);
+    let reach = named().map(|block| block.height).fold(roll_call.highest_final(), Height::max);
+    let misses = |block: BlockId| {
+        let (height, counts) = blocks.counts_after(block);
+        height >= block.height && !floors.check(height, &counts).seen_more.is_empty()
+    };
+    floors.height().0 > reach.0.saturating_add(WINDOW as u64)
+        || named().any(|block| block.height == reach) && named().all(misses)
 }

@@ -20,6 +20,7 @@ pub(super) struct Presence {
     pub process: [u8; 16],
     /// R3: the second is new in this process. The first is the one that the disk held or that a seating has brought, if any.
     rejoin_nonce: [Token; 2],
+    pub started_at: Moment,
     stopped_since: Option<Moment>,
     noted: Option<ValidatorState>,
     /// Since when we have been taking part, and running without a stall of our own.
@@ -52,6 +53,7 @@ impl Presence {
             phase: Phase::Asking(RollCall::new(nonces[0], voting.marks())),
             process: nonces[0],
             rejoin_nonce: [voting.cleared_by().unwrap_or(tokens[0]), tokens[1]],
+            started_at: now,
             stopped_since: None,
             noted: None,
             active_since: now,
@@ -110,11 +112,11 @@ impl Replica {
 
     pub(super) fn update_standing(&mut self, blocks: &impl Blocks, now: Moment) {
         match self.standing() {
-            ValidatorState::Asking => self.call_roll(now),
+            ValidatorState::Asking => self.call_roll(blocks, now),
             ValidatorState::Recovering => self.look_for_rejoin(blocks),
             ValidatorState::InDoubt => {
                 self.look_for_rejoin(blocks);
-                self.call_roll(now);
+                self.call_roll(blocks, now);
             }
             ValidatorState::Active if self.voting.owes_rejoin() => self.look_for_rejoin(blocks),
             _ => {}
@@ -145,9 +147,9 @@ impl Replica {
     }
 
     /// R1.
-    fn call_roll(&mut self, now: Moment) {
+    fn call_roll(&mut self, blocks: &impl Blocks, now: Moment) {
         let target = self.presence.roll_call().and_then(|it| it.catch_up_target(&self.committee));
-        if let Some(target) = target.filter(|_| !self.voting.is_in_doubt() && self.meets_outside_height(now)) {
+        if let Some(target) = target.filter(|_| !self.voting.is_in_doubt() && self.meets_outside_floors(blocks, now)) {
             self.presence.phase = Phase::CatchingUp(target.max(self.known_final));
         } else if let Phase::Asking(roll_call) = &self.presence.phase
             && now >= self.presence.roll_call_due

@@ -5,13 +5,12 @@ use crate::clients::Work;
 use crate::rations::Rationed;
 use crate::{ClientId, Event, Output};
 use chain::Chain;
+use consensus::Floors;
 use flow::tuning::{
     FLOOR_CALL_INTERVAL, FLOOR_CALL_WHEN_STILL_FOR, FLOOR_PATIENCE, FLOOR_PATIENCE_AT_START, FLOOR_REFRESH_INTERVAL,
 };
 use protocol::wire::{FloorMessage, PeerMessage, Refusal, Reply, Witnessed};
-use protocol::{
-    Committee, Height, Invalid, Moment, PublicKey, QUORUM, SEATS, Seat, ShardId, StreamCounts, WEAK_QUORUM,
-};
+use protocol::{Committee, Height, Invalid, Moment, PublicKey, QUORUM, SEATS, Seat, ShardId, StreamCounts};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -34,8 +33,9 @@ pub(super) struct FloorCalls {
 #[derive(Default)]
 pub(super) struct StartCalls {
     due: Moment,
-    waited: Duration,
-    heights: BTreeMap<PublicKey, Height>,
+    round: VecDeque<PublicKey>,
+    waited: Option<Duration>,
+    floors: Floors,
 }
 
 impl Validator {
@@ -44,24 +44,24 @@ impl Validator {
         self.floor_calls.as_ref().map_or(at_start, |calls| calls.due)
     }
 
-    /// R10: a ledger shard asks governance, which has its marks (R9). Governance asks the first ledger shard.
+    /// R10: any other shard may be the only one that has seen our last blocks. Governance has no marks of those that sent credits (R9).
     fn call_at_start(&mut self, now: Moment) {
-        if !self.replica.needs_outside_height() {
+        if !self.replica.needs_outside_floors() {
             self.start_calls = None;
             return;
         }
-        let asked = self.other_shards().into_iter().min_by_key(|&(shard, _)| shard != ShardId::GOVERNANCE);
         let call = FloorMessage::Call { shard: self.chain().shard(), nonce: self.floor_nonce() };
-        let (keys, calls) = (asked.into_iter().flat_map(|(_, keys)| keys), self.start_calls.get_or_insert_default());
-        let mut heights = Vec::from_iter(keys.clone().filter_map(|key| calls.heights.get(&key).copied()));
-        if heights.len() >= QUORUM || calls.waited > FLOOR_PATIENCE_AT_START {
-            heights.sort_unstable();
-            self.replica.set_outside_height(heights.into_iter().nth_back(WEAK_QUORUM - 1).unwrap_or_default());
+        let (shards, calls) = (self.other_shards(), self.start_calls.get_or_insert_default());
+        calls.floors.expect(shards, Vec::new());
+        if calls.floors.has_five_of_each() || calls.waited >= Some(FLOOR_PATIENCE_AT_START) {
+            self.replica.set_outside_floors(std::mem::take(&mut calls.floors));
             self.start_calls = None;
         } else if now >= calls.due {
-            (calls.due, calls.waited) = (now + FLOOR_CALL_INTERVAL, calls.waited + FLOOR_CALL_INTERVAL);
-            let silent = keys.filter(|key| !calls.heights.contains_key(key)).collect();
-            self.out.push(Output::Send(silent, PeerMessage::Floor(call)));
+            calls.due = now + FLOOR_CALL_INTERVAL;
+            if calls.round.is_empty() {
+                calls.round = calls.floors.silent().collect();
+            }
+            self.out.push(Output::Send(next_calls(&mut calls.round, &mut calls.waited), PeerMessage::Floor(call)));
         }
     }
 
@@ -87,9 +87,7 @@ impl Validator {
                 |key: &_| calls.answered_at.get(key).is_some_and(|&at| now.since(at) < FLOOR_REFRESH_INTERVAL);
             calls.round = shards.iter().flat_map(|&(_, keys)| keys).filter(|key| !is_fresh(key)).collect();
         }
-        let called = Vec::from_iter(calls.round.drain(..calls.round.len().min(CALLS_AT_A_TIME)));
-        let first_round_is_over = calls.round.is_empty().then_some(Duration::ZERO);
-        calls.waited = calls.waited.map(|waited| waited + FLOOR_CALL_INTERVAL).or(first_round_is_over);
+        let called = next_calls(&mut calls.round, &mut calls.waited);
 
         let floors = self.replica.floors_mut();
         floors.expect(shards, self.retention.archives().collect());
@@ -147,7 +145,7 @@ impl Validator {
             FloorMessage::Answer { nonce, height, counts } => {
                 let is_ours = nonce == self.floor_nonce();
                 if let Some(calls) = self.start_calls.as_mut().filter(|_| is_ours) {
-                    calls.heights.insert(from, height);
+                    calls.floors.hear(from, height, counts);
                 }
                 if let Some(calls) = self.floor_calls.as_mut().filter(|_| is_ours) {
                     calls.answered_at.insert(from, now);
@@ -180,6 +178,13 @@ impl Validator {
         self.out.reply(client, Reply::Archived { ticket });
         Ok(())
     }
+}
+
+/// The wait counts from the end of the first round.
+fn next_calls(round: &mut VecDeque<PublicKey>, waited: &mut Option<Duration>) -> Vec<PublicKey> {
+    let called = Vec::from_iter(round.drain(..round.len().min(CALLS_AT_A_TIME)));
+    *waited = waited.map(|waited| waited + FLOOR_CALL_INTERVAL).or(round.is_empty().then_some(Duration::ZERO));
+    called
 }
 
 /// The most that any block that we hold shows of `shard`. Those above the tip count: after a power cut one of them may be

@@ -28,8 +28,10 @@ fn a_bookmark_that_a_move_left_behind_does_not_vouch_for_the_folder_beside_it() 
         let newest = shard.disk(2);
 
         shard.restore_with_memory(2, left_behind);
+        shard.wait(SECOND * 3);
         assert!(!shard.validator(2).replica().is_active(), "it signs from an old folder");
         shard.restore_with_memory(2, newest);
+        shard.wait(SECOND * 3);
         assert!(shard.validator(2).replica().is_active(), "its own arrival tells against the newest folder");
     }
 }
@@ -90,9 +92,8 @@ fn three_that_fall_back_before_they_have_rejoined_are_stopped_by_their_arrivals(
     three_fall_back(false);
 }
 
-/// They answer each other's roll calls, before they hear the two that remember their arrivals.
-#[test]
-fn five_that_fall_back_together_spend_no_money_twice() {
+/// They answer each other's roll calls at once. What the other two say comes `late`, or never. Says whether money is spent twice.
+fn five_fall_back(late: Option<Duration>) -> bool {
     let (mut shard, movers) = (Shard::honest(), [0, 1, 2, 3, 4]);
     let is_paid = |shard: &mut Shard, amount| {
         shard.wait(SECOND * 5);
@@ -109,8 +110,21 @@ fn five_that_fall_back_together_spend_no_money_twice() {
     assert!(is_paid(&mut shard, 600));
 
     movers.into_iter().for_each(|seat| shard.kill(seat));
+    shard.set_network(|_, _, _| true);
+    shard.tamper(move |from, to, _| if from < 5 && to < 5 { Some(Duration::ZERO) } else { late });
     left_behind.into_iter().for_each(|(seat, disk)| shard.restore_with_memory(seat, disk));
-    expected_failure("muster-3", "spent twice", || assert!(!is_paid(&mut shard, 700), "the money is spent twice"));
+    is_paid(&mut shard, 700)
+}
+
+#[test]
+fn five_that_fall_back_together_spend_no_money_twice() {
+    let is_spent_twice = five_fall_back(None);
+    expected_failure("muster-3", "spent twice", || assert!(!is_spent_twice, "the money is spent twice"));
+}
+
+#[test]
+fn five_that_fall_back_together_wait_for_the_two_that_remember() {
+    assert!(!five_fall_back(Some(SECOND / 2)), "the money is spent twice");
 }
 
 /// Its process has never ended, so it calls no roll.
