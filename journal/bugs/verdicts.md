@@ -28,7 +28,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | [clients-10](clients/clients-10-a-barred-card.md) | A long outage gives rides away, and then bars cards | **Fixed** once the outage is over. **Open** while it lasts, as P111 says. Review: holds, since a gate that hears nothing must open or bar | [example_gate.rs](../../crates/cli/tests/processes/example_gate.rs) |
 | [K13](office/K13-a-gateway-hides-a-refund.md) | A gateway hides a refund, which is paid again | **Fixed,** also for what is older than the switch of rules. **Open** for what was paid since without a number, which P107 excepts: it needs your own archive. Review: holds for payments by hand | [office.test.ts](../../sdk/typescript/test/office.test.ts) |
 | [K14](gates/K14-never-executed-had-no-proof.md) | "Never executed" has no proof | **Fixed** |  |
-| [muster-3](muster/muster-3-a-bookmark-left-behind.md) | Validators fall back to folders that a move left | **Fixed** for three, and for more if governance has seen over 8 blocks more. **Open** for five that fall back together otherwise, which is beyond two faults. Review: the old "impossible" did not hold. Nor does it for the rest: every start could muster, at the cost of availability | [moved.rs](../../crates/validator/tests/sieges/moved.rs) |
+| [muster-3](muster/muster-3-a-bookmark-left-behind.md) | Validators fall back to folders that a move left | **Fixed** for three, and for more if a peer or another shard that has seen more answers. **Open** for five that fall back together otherwise, which is beyond two faults. Review: the old "impossible" did not hold. For the rest, a muster at every start was built: it stops five that were only killed, and not a network that falls back whole | [moved.rs](../../crates/validator/tests/sieges/moved.rs) |
 | [agreement-1](agreement/agreement-1-old-disks.md) | Old disks fork a shard after a reboot | **Outside:** five liars and old disks in one shard. Review: holds for a shard that goes on unaided. To wait for every witness would narrow it, and cost P80 | [musters.rs](../../crates/validator/tests/sieges/musters.rs) |
 | K15 | Three old disks fork a shard after a short muster | **Outside:** three faults, and the operators' leave. Review: it is the argument of [agreement-1](agreement/agreement-1-old-disks.md) with two left out, and holds |  |
 | [K16](muster/K16-an-old-word-of-an-archive.md) | An archive's old word can be replayed | **Fixed** |  |
@@ -96,7 +96,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | [K45](stops/K45-slow-rounds-cap-a-shard.md) | Fares are given up with a site lost | **Open.** Traced to the pacer. Three fixes were built, and each broke another bound | [slowness.rs](../../crates/lab/src/sim/timed/slowness.rs) |
 | K46 | Fares are given up with no limit reached | **Open,** as a case of [K45](stops/K45-slow-rounds-cap-a-shard.md) | [slowness.rs](../../crates/lab/src/sim/timed/slowness.rs) |
 | K47 | Rush hour's slowest fares take about a second | **Open** under P14. [Work on gateways](../decisions/paying-side.md) did not end it, and nothing has been tried since. It has no test, since it takes all of rush hour |  |
-| K48 | Leaders pile up on a few servers | **Open,** though no promise says who leads. No fix was tried, and it has no test |  |
+| K48 | Leaders pile up on a few servers | **Open,** though no promise says who leads. No fix was tried | [liveness.rs](../../crates/validator/tests/stories/liveness.rs) |
 | [K49](stops/K49-bursts-keep-a-shard-busy.md) | Bursts keep a shard `busy`; overload deposes leaders | **Fixed** for bursts. The rest is **open** as [N4](stops/N4-a-long-overload-changes-leaders.md), and a stated limit. Review: holds, since a leader that fills its own blocks looks the same | [loads.rs](../../crates/lab/src/sim/timed/loads.rs) |
 | [K50](archive/K50-rush-hour.md) | No archive keeps up with rush hour | **Open.** No fix was tried, since any is work on speed. Nothing is lost | [capacity.rs](../../crates/archive/tests/archive/capacity.rs) |
 | [K51](archive/K51-a-slow-move-after-a-catch-up.md) | A partition moves to files slowly | **Open.** Traced; no fix was tried. Nothing is lost | [capacity.rs](../../crates/archive/tests/archive/capacity.rs) |
@@ -110,7 +110,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | [K56](office/K56-a-spare-hold.md) | A killed `prepare` leaves a spare hold | **Fixed** |  |
 | K57 | Leaving `6ab2237` stops everything at once, and old gates bar cards | **Outside:** P89 and rule U7 name that one stop, and the changelog has gates changed first. From `4eb78bfe` on, builds roll |  |
 | [K58](clients/K58-a-fare-waits-for-a-move.md) | A fare waits for a move to settle | **Fixed** | [top_ups.rs](../../crates/client/tests/governed/top_ups.rs) |
-| K59 | Returning validators and paused leaders cost hundreds of ms | The returning validators are **outside**: a stated limit. The rest is **open**: each was seen in one run, was not traced, and has no test. The bound holds on the virtual clock |  |
+| K59 | Returning validators and paused leaders cost hundreds of ms | The returning validators are **outside**: a stated limit. The rest is **open**: [one slow sync](stops/K59-a-slow-sync-lengthens-the-timeout.md) shows the paused leader. The late credit was not traced | [slowness.rs](../../crates/lab/src/sim/timed/slowness.rs) |
 | K60 | A silent standby loses its key; a seat stays empty for hours | **Outside:** both are the stated policy (G3, G4) |  |
 | [K61](archive/K61-a-clock-that-goes-back-a-day.md) | An archive stops if its clock goes back a day | **Fixed** |  |
 | [muster-x31](muster/muster-x31-a-seating-overtakes-the-rejoins.md) | A seat changes hands at a power cut, and the shard stops again | **Open.** It is mended in part, and the page has the attempts | [power_cuts.rs](../../crates/client/tests/governed/power_cuts.rs) |

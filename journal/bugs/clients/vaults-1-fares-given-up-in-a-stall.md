@@ -15,6 +15,7 @@ The tester's case now gives up no fare in six stalls.
 
 **A mistake on the way.** Leaving small blocks' headers out of the count made a true overload take 2 s longer to show.
 
-**What is left** (vaults-x1). Of 48 runs, two still give fares up. Both have a rate of 200 and twelve gateways of ten fares a second. Some of those then do fall behind for seconds, while the shard as a whole catches up.
+**What was left** (vaults-x1). Of 48 runs, two still gave fares up. Both had a rate of 200 and twelve gateways of ten fares a second. Some of those do fall behind for seconds, while the shard as a whole catches up.
+A client that has had no receipt for 2 s now asks for a shortfall of four roots, for twice as long as that stall, and at most 40 s. A true overload just after a stall so takes a small client longer to see.
 
-**Tests.** `nor_are_they_at_a_low_rate`, whose four cases each gave fares up before the fix. `nor_by_gateways_that_each_offer_ten_fares_a_second` is the expected failure.
+**Tests.** `nor_are_they_at_a_low_rate`, whose four cases each gave fares up before the fix. `nor_by_gateways_that_each_offer_ten_fares_a_second` was the expected failure.

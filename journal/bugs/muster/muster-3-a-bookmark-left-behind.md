@@ -22,9 +22,22 @@ The bookmarks there match, and with those two peers they spend the money again.
 That undid the word, and `three_empty_disks_come_back_on_their_operators_word` failed. A validator that still owes its own rejoin now heeds no other.
 Both traces lead to doubt, and not to a lost disk: three that were only tried on new hosts would otherwise need an operator.
 
-**What stays open.** Five or more fall back while governance is silent for 2 s, or has fallen back too, or has seen at most 8 blocks more. Archives are not asked.
-The cure would be to treat every restart of a whole shard as a power cut. Five validators could then not go on after a kill, which is within the promises, to save a case that is beyond them. That was not built.
-`nor_do_they_if_governance_falls_back_too` is an expected failure. So is `five_that_fall_back_together_spend_no_money_twice`, whose governance has seen nothing.
+**Later.** Every shard is asked, and not only governance ([tunnels-5](tunnels-5-governance-had-no-marks.md)). And a start that finds its shard stopped waits up to 2 s for every peer that can be dialled:
+five used to answer each other before the two that remember them. `five_that_fall_back_together_wait_for_the_two_that_remember` spent the money twice without that.
+
+**What stays open.** Five or more fall back, and nobody who has seen more answers within 2 s. Archives are not asked.
+`nor_do_they_if_governance_falls_back_too` and `five_that_fall_back_together_spend_no_money_twice` are expected failures.
+
+**The attempt at that.** Every start that finds its shard stopped was put in doubt, as after a power cut. It is one line, where `meets_outside_floors` returns true.
+
+| Case | With it |
+|---|---|
+| five fall back, and cannot reach the other two | no fork |
+| the whole network falls back | still goes on, since seven old folders muster each other |
+| five are only killed, beside two that are dead | never go on |
+| an operator vouches for a disk, beside two that are dead | the shard still does not pay |
+
+The third breaks the promise for two faults, so it was not kept. No rule can have both the first and the third: in each, five processes find the same folders and bookmarks, and hear nobody else.
 
 A review found one more case. A folder that is left while it owes a rejoin takes the other host's for one of its own earlier processes. Both are signed for the same epoch, with the same first token.
 Only the roll call stops it then, and not if its four answers remember nothing of that key. To heed every rejoin was tried, as above. To tell them apart, the voting state would have to list each process's token, which is a new format, and was not built.

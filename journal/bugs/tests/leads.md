@@ -5,7 +5,5 @@ From independent testers, and from reading while other bugs were mended. Each wa
 | Where | Lead |
 |---|---|
 | Gates | A gate asks after its fares one at a time, so many of a stalled shard's could push a healthy one past its grace. It would then be settled late, by M9 |
-| Validators | By reading, the fares that a shard keeps after a long outage can have an honest leader deposed for growth (M8) |
 | Tables | In a file of devices to revoke with several columns, a mistyped name above the heading passes for a title, as `Stolen, in January` must |
-| Validators | A leader that hangs just after slow syncs may be borne with for 15 s |
 | Simulator | It sends no transfer that runs once (M10), and knows no liens (D9) |

@@ -28,10 +28,8 @@ fn a_bookmark_that_a_move_left_behind_does_not_vouch_for_the_folder_beside_it() 
         let newest = shard.disk(2);
 
         shard.restore_with_memory(2, left_behind);
-        shard.wait(SECOND * 3);
         assert!(!shard.validator(2).replica().is_active(), "it signs from an old folder");
         shard.restore_with_memory(2, newest);
-        shard.wait(SECOND * 3);
         assert!(shard.validator(2).replica().is_active(), "its own arrival tells against the newest folder");
     }
 }
