@@ -4,11 +4,16 @@
 use crate::execution::Execution;
 use crate::state::State;
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Bucket, Height, MAX_BLOCK_ENTRIES, Record, Run, Settlement, ShardId, TransferId};
+use protocol::{Bucket, Height, MAX_BLOCK_ENTRIES, Record, Rules, Run, Settlement, ShardId, TransferId};
 use std::collections::BTreeSet;
 
 /// Passing over a record of another bucket costs about this many times less than sending one.
 pub const READ_PER_SENT: usize = 128;
+/// A step may weigh this much for each settlement of its batch, which makes it twice the policy's `step_bytes`.
+const STEP_BYTES_PER_SETTLEMENT: usize = 180;
+const ACCOUNT_BYTES: usize = 40;
+const RECORD_BYTES: usize = 200;
+const FINGERPRINT_BYTES: usize = 20;
 
 /// Buckets that are ordered away, and still served.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -58,8 +63,22 @@ impl State {
 impl Execution<'_> {
     pub(crate) fn begin_departure(&mut self, run: Run, to: ShardId, batch: u32) {
         let (batch, ordered_at) = (batch.clamp(1, MAX_BLOCK_ENTRIES as u32), self.height());
+        let run = if self.state.extension.rules() >= Rules::V7 { self.start_that_fits(run, batch) } else { run };
         let departure = Departure { run, to, batch, ordered_at, next: (Height(0), 0), sent_until: [0; 2] };
         self.state.extension.departures.0.push(departure);
+    }
+
+    /// Governance sizes a step as if all buckets were alike, and knows nothing of fingerprints. It orders the rest anew.
+    fn start_that_fits(&mut self, run: Run, batch: u32) -> Run {
+        let ledger = self.state.machine.ledger_mut();
+        let sizes = ledger.rearrange(|ledger| Vec::from_iter(run.buckets().map(|bucket| ledger.size_of(bucket))));
+        let mut bytes = 0;
+        let fitting = run.buckets().zip(sizes).take_while(|&(bucket, (accounts, records))| {
+            let fingerprints = self.fingerprints_of(bucket).map_or(0, |it| it.weight());
+            bytes += accounts * ACCOUNT_BYTES + records * RECORD_BYTES + fingerprints * FINGERPRINT_BYTES;
+            bytes <= batch as usize * STEP_BYTES_PER_SETTLEMENT
+        });
+        Run { len: fitting.count().max(1) as u16, ..run }
     }
 
     /// After the last entry, once the balances are sealed, and before the block forgets anything.

@@ -73,7 +73,7 @@ impl State {
 }
 
 impl Execution<'_> {
-    fn fingerprints_of(&self, bucket: Bucket) -> Option<&Fingerprints> {
+    pub(crate) fn fingerprints_of(&self, bucket: Bucket) -> Option<&Fingerprints> {
         self.changed_fingerprints.get(&bucket).or_else(|| self.state.fingerprints.get(bucket))
     }
 

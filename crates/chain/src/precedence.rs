@@ -85,8 +85,11 @@ impl Holdings<'_> {
 fn awaits(governance: &Governance, sender: ShardId, entry: &StreamEntry, confirmed: &mut BTreeSet<usize>) -> bool {
     let StreamEntry::Confirmation(confirmation) = entry else { return true };
     let Confirmation::Holds(buckets) = &**confirmation else { return true };
+    // The old owner may have cut the step short.
+    let most = if governance.rules() >= protocol::Rules::V7 { buckets.len().max(1) } else { usize::MAX };
     let is_it = |it: &Move| {
-        it.to == sender && it.under_way.is_some_and(|run| run.buckets().eq(buckets.iter().map(|&(bucket, _)| bucket)))
+        let held = buckets.iter().map(|&(bucket, _)| bucket);
+        it.to == sender && it.under_way.is_some_and(|run| run.buckets().take(most).eq(held))
     };
     governance.moves().iter().position(is_it).is_some_and(|index| confirmed.insert(index))
 }

@@ -86,11 +86,15 @@ impl Governance {
             }
             let most = self.buckets_per_step(from);
             if let Some(run) = self.moves[index].take_step(most) {
-                let batch = u32::try_from(self.step_bytes(from) / SETTLEMENT_BYTES).unwrap_or(u32::MAX);
-                let order = Order::HandOverInBatches { run, to, batch: batch.max(MAX_LEGS as u32) };
-                self.order(from, if order.rules() <= self.rules() { order } else { Order::HandOver { run, to } });
+                self.order_step(run, from, to);
             }
         }
+    }
+
+    fn order_step(&mut self, run: Run, from: ShardId, to: ShardId) {
+        let batch = u32::try_from(self.step_bytes(from) / SETTLEMENT_BYTES).unwrap_or(u32::MAX);
+        let order = Order::HandOverInBatches { run, to, batch: batch.max(MAX_LEGS as u32) };
+        self.order(from, if order.rules() <= self.rules() { order } else { Order::HandOver { run, to } });
     }
 
     /// A shard takes in one step at a time; but one that waits for a stalled sender must not hold up all others.
@@ -133,10 +137,15 @@ impl Governance {
         }
         self.change(Change::Routes(neighbours.map(route).collect()));
         self.totals.buckets_moved += buckets.len() as u64;
-        for planned in &mut self.moves {
-            let is_confirmed = |run: &mut Run| buckets.first().is_some_and(|&(first, _)| run.first == first);
-            if let Some(run) = planned.under_way.take_if(is_confirmed) {
-                self.settling.add_step(run, planned.from);
+        for index in 0..self.moves.len() {
+            let Move { from, to, under_way, .. } = self.moves[index];
+            let is_confirmed = |run: &Run| buckets.first().is_some_and(|&(first, _)| run.first == first);
+            let Some(run) = under_way.filter(is_confirmed) else { continue };
+            self.settling.add_step(Run { len: buckets.len() as u16, ..run }, from);
+            // The old owner has kept what did not fit.
+            self.moves[index].under_way = Run::covering(run.buckets().skip(buckets.len())).pop();
+            if let Some(rest) = self.moves[index].under_way {
+                self.order_step(rest, from, to);
             }
         }
         self.moves.retain(|it| it.left() > 0);

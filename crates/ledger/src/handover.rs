@@ -15,6 +15,11 @@ impl Ledger {
         contents
     }
 
+    /// How many accounts with money a bucket has here, and how many records.
+    pub fn size_of(&self, bucket: Bucket) -> (usize, usize) {
+        self.served(bucket).map_or((0, 0), |holding| (holding.accounts.len(), holding.accounts.record_count()))
+    }
+
     /// Keeps an account of a bucket whose title is yet to come.
     pub fn stow(&mut self, account: &Account, balance: Amount) {
         self.arriving(account.bucket()).accounts.set(account, balance);

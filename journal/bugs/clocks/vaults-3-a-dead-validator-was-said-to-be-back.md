@@ -11,3 +11,6 @@
 **Cost.** A validator that is back and never reports keeps its shard's seats busy for those two minutes.
 
 **Test.** `peers_that_restart_while_the_standby_catches_up_…`, in `client/tests/governed/maintenance.rs`.
+
+**This fix caused another** (tunnels-3), which an independent tester found. It dropped the condition that four peers report, so a shard that was out of touch for two minutes also missed nobody, and its dead validator was "back".
+Rules 7 have that condition again, at no cost. The test is `nor_does_a_shard_that_is_out_of_touch_meanwhile`.

@@ -105,21 +105,45 @@ fn a_payer_that_is_held_back_pays_again_while_the_new_owner_is_stalled() {
     assert_eq!((all.b.memory_size().1, all.b.holds(RIDER)), (30_001, OPENING - 1));
 }
 
-/// Governance sizes a step by what the shard has reported, as if all its buckets were alike. This one should have 100 accounts.
-#[test]
-fn no_block_hands_over_much_more_than_a_step_of_accounts() {
-    let (mut all, run) = (Parties::new(), Run { first: Bucket::new(0), len: 1024 });
-    all.command(Action::SetPolicy { policy: Policy { step_bytes: 4_000, ..Policy::default() } }, START);
-    let crowd = (1_000..).map(|it| Address(fixtures::wallet(it).public())).filter(|it| run.contains(it.bucket()));
-    all.a.commit_unsigned(crowd.take(900).map(|payee| Transfer { payee, amount: Amount(1), ..fare(0) }));
+/// Moves a run that so many accounts crowd. Returns the most that one block sent.
+fn move_crowded(run: Run, accounts: usize, step_bytes: u32) -> usize {
+    let mut all = Parties::new();
+    all.command(Action::SetPolicy { policy: Policy { step_bytes, ..Policy::default() } }, START);
+    let crowd = (0u64..).map(|it| Address(PublicKey(Hash::of(Domain::Bookkeeping, &it).0)));
+    let crowd = crowd.filter(|it| run.contains(it.bucket()) && it.0.is_usable());
+    let crowd = Vec::from_iter(crowd.take(accounts));
+    all.a.commit_unsigned(crowd.iter().map(|&payee| Transfer { payee, amount: Amount(1), ..fare(0) }));
     all.command(Action::MoveRun { run, to: B }, seconds(1));
-    deliver(&all.governance, &mut all.a, seconds(1));
     let count = |entry: &StreamEntry| match entry {
         StreamEntry::Parcel(parcel) if let Parcel::Accounts(accounts) = &**parcel => accounts.len(),
         _ => 0,
     };
-    let sent: usize = all.a.unacknowledged(B).map(count).sum();
-    fixtures::expected_failure("moves-x1", "in one block", || assert!(sent <= 200, "{sent} accounts in one block"));
+    let mut most = 0;
+    for _ in 0..10 {
+        if !all.governance.governance().unwrap().moves().is_empty() {
+            deliver(&all.governance, &mut all.a, seconds(1));
+            most = most.max(all.a.unacknowledged(B).map(count).sum());
+            round_trip(&mut all.a, &mut all.b, seconds(1));
+            deliver(&all.b, &mut all.governance, seconds(1));
+        }
+    }
+    assert_eq!(all.governance.governance().unwrap().moves(), []);
+    assert!(run.buckets().all(|bucket| all.governance.directory().placement.route(bucket).shard == B));
+    assert!(crowd.iter().all(|it| (all.a.balance(it), all.b.balance(it)) == (None, Some(Amount(1)))));
+    most
+}
+
+/// Governance sizes a step by what the shard has reported, as if all its buckets were alike. This one should have 100 accounts.
+#[test]
+fn no_block_hands_over_much_more_than_a_step_of_accounts() {
+    let sent = move_crowded(Run { first: Bucket::new(0), len: 1024 }, 900, 4_000);
+    assert!(sent <= 200, "{sent} accounts in one block");
+}
+
+#[test]
+fn nor_does_it_if_they_crowd_one_bucket() {
+    let sent = move_crowded(Run::of(Bucket::new(0)), 60, 800);
+    fixtures::expected_failure("moves-x1", "in one block", || assert!(sent <= 40, "{sent} accounts in one block"));
 }
 
 #[test]

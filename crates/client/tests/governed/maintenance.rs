@@ -140,3 +140,20 @@ fn peers_that_restart_while_the_standby_catches_up_do_not_call_a_replacement_off
         assert!(!causes(&network).contains(&"back"), "after {pause:?}");
     }
 }
+
+#[test]
+fn nor_does_a_shard_that_is_out_of_touch_meanwhile() {
+    let mut network = Network::start(Setting::unpaused(1, 2));
+    let (keys, governors) = (network.committee(A).keys(), network.committee(GOV).keys());
+    let standbys = [0, 1].map(|number| standby(number).1.key);
+    stay_away(&mut network, keys[1]);
+    let passes = move |from, to| !(keys.contains(&from) && governors.contains(&to));
+    network.meddle(move |from, to, _| passes(from, to) && !(keys.contains(&from) && standbys.contains(&to)));
+    network.wait(secs(7));
+    network.meddle(move |from, to, _| passes(from, to));
+    network.wait(secs(10 + u64::from(network.state().policy().catch_up_limit_ms) / 1_000));
+    assert!(!causes(&network).contains(&"back"), "{:?}", causes(&network));
+    network.meddle(|_, _, _| true);
+    network.until("it is replaced", |it| it.state().totals().seats_replaced == 1);
+    assert!(!causes(&network).contains(&"back"), "{:?}", causes(&network));
+}

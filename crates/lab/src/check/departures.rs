@@ -83,6 +83,18 @@ impl Departure {
     }
 }
 
+/// Under rules 7, the start of an ordered run that leaves. `size` gives a bucket's funded accounts and its records.
+pub fn leaving(run: Run, batch: u32, rules: Rules, size: impl Fn(Bucket) -> (usize, usize)) -> Run {
+    let mut room = 180 * (batch as usize).clamp(1, MAX_BLOCK_ENTRIES);
+    for (taken, (accounts, records)) in (0..).zip(run.buckets().filter(|_| rules >= Rules::V7).map(size)) {
+        let Some(left) = room.checked_sub(40 * accounts + 200 * records) else {
+            return Run { len: taken.max(1), ..run };
+        };
+        room = left;
+    }
+    run
+}
+
 /// Each is filled as far as the next item fits.
 pub fn parcels<T>(items: impl IntoIterator<Item = T>, size: impl Fn(&T) -> usize, most: usize) -> Vec<Vec<T>> {
     let (mut parcels, mut filled) = (Vec::<Vec<T>>::new(), most);

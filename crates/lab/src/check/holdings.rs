@@ -112,20 +112,27 @@ impl<'a> Holdings<'a> {
     pub fn release(&mut self, run: Run, to: ShardId) -> BTreeMap<Bucket, Released> {
         let mut released = BTreeMap::new();
         for bucket in run.buckets() {
-            let Some(Holding { mut owners, changed, mut records }) = self.held.remove(&bucket) else { continue };
-            let is_first = owners.generation == Generation(1);
-            let mut accounts: BTreeMap<_, _> = self.opening.within(bucket).filter(|_| is_first).collect();
-            for (&account, card) in accounts.keys().filter_map(|it| Some((it, self.opening.card(it)?))) {
-                records.entry(account).or_insert_with(|| vec![card]);
-            }
-            records.retain(|_, records| !records.is_empty());
-            accounts.extend(changed.into_iter().map(|(address, account)| (address, account.balance)));
-            accounts.retain(|_, balance| *balance > Amount::ZERO);
+            let Some(Released { mut owners, accounts, records }) = self.contents(bucket) else { continue };
+            self.held.remove(&bucket);
             owners.hand_to(to);
             self.handed_over.insert(bucket, Route { shard: to, generation: owners.generation });
             released.insert(bucket, Released { owners, accounts, records });
         }
         released
+    }
+
+    /// With this shard as the last owner.
+    pub fn contents(&self, bucket: Bucket) -> Option<Released> {
+        let Holding { owners, changed, records } = self.held.get(&bucket)?;
+        let (is_first, mut records) = (owners.generation == Generation(1), records.clone());
+        let mut accounts: BTreeMap<_, _> = self.opening.within(bucket).filter(|_| is_first).collect();
+        for (&account, card) in accounts.keys().filter_map(|it| Some((it, self.opening.card(it)?))) {
+            records.entry(account).or_insert_with(|| vec![card]);
+        }
+        records.retain(|_, records| !records.is_empty());
+        accounts.extend(changed.iter().map(|(&address, account)| (address, account.balance)));
+        accounts.retain(|_, balance| *balance > Amount::ZERO);
+        Some(Released { owners: owners.clone(), accounts, records })
     }
 
     /// Q3: governance has said that these have settled with the owners that the directory names.

@@ -10,7 +10,7 @@ pub use payments::malformed;
 
 use super::certificates::Judge;
 use super::claims::{Claim, Replayed, Source};
-use super::departures::Departures;
+use super::departures::{Departures, leaving};
 use super::executions::Execution;
 use super::handovers::Owed;
 use super::holdings::Holdings;
@@ -280,7 +280,14 @@ impl Books<'_> {
             },
             StreamEntry::Order(order) if is_word_of_governance => match **order {
                 Order::HandOver { run, to } => self.hand_over(run, to, &[]),
-                Order::HandOverInBatches { run, to, batch } => self.departures.begin(run, to, batch),
+                Order::HandOverInBatches { run, to, batch } => {
+                    let size = |bucket| {
+                        self.holdings
+                            .contents(bucket)
+                            .map_or((0, 0), |it| (it.accounts.len(), it.records.values().map(Vec::len).sum()))
+                    };
+                    self.departures.begin(leaving(run, batch, self.rules, size), to, batch)
+                }
                 _ => {}
             },
             StreamEntry::Confirmation(_) if self.replay.shard == ShardId::GOVERNANCE => {}

@@ -320,7 +320,7 @@ impl Books {
                 self.hand_over_at_once(run, to, header)?
             }
             StreamEntry::Order(order) if let Order::HandOverInBatches { run, to, batch } = **order => {
-                self.departures.entry(header.shard).or_default().begin(run, to, batch)
+                self.begin_departure(run, to, batch, header)
             }
             StreamEntry::Change(change) if let Change::Routes(routes) = &**change => {
                 routes.iter().for_each(|&(run, route)| self.tell(header.shard, run, route));

@@ -1,13 +1,24 @@
 //! G2: what a handover must send, and in which blocks.
 
 use super::{Books, Item};
-use crate::check::departures::parcels;
+use crate::check::departures::{leaving, parcels};
 use crate::sim::checks::Verdict;
 use protocol::{Amount, Generation, Header, Parcel, Route, Run, ShardId, TransferId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 impl Books {
+    pub(super) fn begin_departure(&mut self, run: Run, to: ShardId, batch: u32, header: &Header) {
+        let mut sizes = BTreeMap::<_, (usize, usize)>::new();
+        for account in self.accounts().filter(|it| run.contains(it.bucket())) {
+            let is_funded = self.holding(account, header.shard, header.height).is_some_and(|it| it.1 > Amount::ZERO);
+            let size = sizes.entry(account.bucket()).or_default();
+            *size = (size.0 + usize::from(is_funded), size.1 + self.records(account, usize::MAX).len());
+        }
+        let run = leaving(run, batch, self.rules(header.shard), |it| sizes.get(&it).copied().unwrap_or_default());
+        self.departures.entry(header.shard).or_default().begin(run, to, batch);
+    }
+
     /// After a block's last entry.
     pub(super) fn advance_departures(&mut self, header: &Header) -> Verdict {
         let Some(mut departures) = self.departures.remove(&header.shard) else { return Ok(()) };
