@@ -593,7 +593,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [A step's balances, authorizations and fingerprints go in one block (moves-x1)](stops/moves-x1-a-steps-balances-go-in-one-block.md)
 - [A payer that is held back stays `busy` while the receiver is stalled (moves-x2)](stops/moves-x2-a-payer-waits-for-a-stalled-receiver.md)
 - [An overload of over 10 s changes honest leaders (N4)](stops/N4-a-long-overload-changes-leaders.md)
-- [A crawling disk beside dead validators, and a leader that hangs after slow syncs (tunnels-2)](stops/tunnels-2-a-crawling-disk-beside-the-dead.md)
+- [A crawling disk beside dead validators, and a leader that hangs after slow syncs (tunnels-2, tunnels-6)](stops/tunnels-2-a-crawling-disk-beside-the-dead.md)
 - [Fares that are kept after an outage have honest leaders deposed (stops-x40)](stops/stops-x40-growth-after-an-outage.md)
 - [Leaders pile up on a few servers (K48)](stops/K48-leaders-pile-up.md)
 - [One slow sync lengthens the wait for a paused leader (K59)](stops/K59-a-slow-sync-lengthens-the-timeout.md)

@@ -23,7 +23,9 @@ A seat is asked once at a time, and rests after a late answer. Links that carry 
 
 The simulator passed with the second row already, since it closes no links. An earlier attempt only cut the followers' own slices, and failed too.
 
+**A mistake on the way.** Requests were at first held back with no backlog too. One lost answer then cost a top-up 2 s, and `a_cards_fare_waits_for_a_top_up_that_its_gate_has_not_seen` failed.
+
 **Cost.** A read that is served by a follower gets about 20 credits at first if over 90 wait, and four times as many with each request. A dead link between shards is found after 8 to 30 s, and not 4.
-A link that does break still costs two copies of the backlog.
+Just after answers were lost, a read may wait for its stream's ordinary turn. A link that does break still costs two copies of the backlog.
 
 **Tests.** `a_backlog_of_credits_crosses_a_slow_link` was the expected failure. `a_link_is_kept_while_one_frame_crosses_it_slowly` was seen to fail with the kernel's 4 s.

@@ -75,7 +75,11 @@ pub struct Requests([Request; SEATS]);
 
 #[derive(Default)]
 struct Request {
+    /// How long the stream was, when it last brought only a part of it. Once that has landed, answers are small and we ask freely.
+    backlog_until: u64,
     unanswered_since: Option<Moment>,
+    /// Our cursor when a read last made a fresh request. If the stream moves on without the answer, that is queued behind it.
+    hurried_from: u64,
     patience: Patience,
     rests_until: Moment,
     /// Whether its last slice went beyond our final state.
@@ -90,10 +94,19 @@ impl Request {
 
 impl Requests {
     /// For a read that waits. A slow link cannot be hurried.
-    pub fn may_hurry(&mut self, seat: Seat, now: Moment) -> bool {
+    pub fn may_hurry(&mut self, seat: Seat, cursor: u64, now: Moment) -> bool {
+        let is_busy = |it: &Request| match cursor < it.backlog_until {
+            true => it.is_awaited(now) || now < it.rests_until,
+            false => it.is_awaited(now) && cursor > it.hurried_from,
+        };
         // One of three is honest, so it is the link that keeps them.
-        let is_slow = self.0.iter().filter(|it| it.is_awaited(now) || now < it.rests_until).count() >= WEAK_QUORUM;
-        !is_slow && now >= self.0[seat.index()].rests_until && self.ask(seat, now)
+        if is_busy(&self.0[seat.index()]) || self.0.iter().filter(|it| is_busy(it)).count() >= WEAK_QUORUM {
+            return false;
+        }
+        if self.ask(seat, now) {
+            self.0[seat.index()].hurried_from = cursor;
+        }
+        true
     }
 
     /// For the rest of a stream. However slow, a seat that brings news may be the only one that does.
@@ -102,6 +115,7 @@ impl Requests {
         (request.had_news || now >= request.rests_until) && self.ask(seat, now)
     }
 
+    /// Notes a request, unless one is awaited.
     fn ask(&mut self, seat: Seat, now: Moment) -> bool {
         let request = &mut self.0[seat.index()];
         if request.is_awaited(now) {
@@ -117,6 +131,9 @@ impl Requests {
     pub fn answered(&mut self, seat: Seat, slice: &Slice, cursor: u64, now: Moment) {
         let request = &mut self.0[seat.index()];
         request.had_news = slice.span().end > cursor;
+        if slice.span().end < slice.link.counts.sent {
+            request.backlog_until = slice.link.counts.sent;
+        }
         let Some(took) = request.unanswered_since.take().map(|at| now.since(at)) else { return };
         request.patience.answered(took, LOST_AFTER);
         if took >= LATE && slice.span().end < slice.link.counts.sent {
