@@ -18,8 +18,9 @@ A seat is asked once at a time, and rests after a late answer. Links that carry 
 |---|---|---|---|
 | before | 7,718 left after 82 s | 2.1 MB | 244 |
 | starts of 8 KiB, the kernel's 4 s, and requests repeated while nothing landed | 4,495 left after 81 s | 2.0 MB | 213 |
-| now | none after 39 s | 0.87 MB | 43 |
-| now, 5,054 credits after a black hole of 17 s | none 32 s after it | 0.76 MB | 183, of which 140 in the hole |
+| requests always held back | none after 39 s | 0.87 MB | 43 |
+| the same, with 5,054 credits after a black hole of 17 s | none 32 s after it | 0.76 MB | 183, of which 140 in the hole |
+| now | none after 49 s | 1.18 MB | 52 |
 
 The simulator passed with the second row already, since it closes no links. An earlier attempt only cut the followers' own slices, and failed too.
 
