@@ -28,7 +28,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | [clients-10](clients/clients-10-a-barred-card.md) | A long outage gives rides away, and then bars cards | **Fixed** once the outage is over. **Open** while it lasts, as P111 says. Review: holds, since a gate that hears nothing must open or bar | [example_gate.rs](../../crates/cli/tests/processes/example_gate.rs) |
 | [K13](office/K13-a-gateway-hides-a-refund.md) | A gateway hides a refund, which is paid again | **Fixed,** also for what is older than the switch of rules. **Open** for what was paid since without a number, which P107 excepts: it needs your own archive. Review: holds for payments by hand | [office.test.ts](../../sdk/typescript/test/office.test.ts) |
 | [K14](gates/K14-never-executed-had-no-proof.md) | "Never executed" has no proof | **Fixed** |  |
-| [muster-3](muster/muster-3-a-bookmark-left-behind.md) | Validators fall back to folders that a move left | **Fixed** for three, and for more if a peer or another shard that has seen more answers. **Open** for five that fall back together otherwise, which is beyond two faults. Review: the old "impossible" did not hold. For the rest, a muster at every start was built: it stops five that were only killed, and not a network that falls back whole | [moved.rs](../../crates/validator/tests/sieges/moved.rs) |
+| [muster-3](muster/muster-3-a-bookmark-left-behind.md) | Validators fall back to folders that a move left | **Fixed** for three, and for more if a peer or another shard that has seen more answers. **Open** for five that fall back together otherwise, and for three that still owed a rejoin and that no peer remembers. Both are beyond two faults. Review: the old "impossible" did not hold. For the rest, a muster at every start was built: it stops five that were only killed, and not a network that falls back whole | [moved.rs](../../crates/validator/tests/sieges/moved.rs) |
 | [agreement-1](agreement/agreement-1-old-disks.md) | Old disks fork a shard after a reboot | **Outside:** five liars and old disks in one shard. Review: holds for a shard that goes on unaided. To wait for every witness would narrow it, and cost P80 | [musters.rs](../../crates/validator/tests/sieges/musters.rs) |
 | K15 | Three old disks fork a shard after a short muster | **Outside:** three faults, and the operators' leave. Review: it is the argument of [agreement-1](agreement/agreement-1-old-disks.md) with two left out, and holds |  |
 | [K16](muster/K16-an-old-word-of-an-archive.md) | An archive's old word can be replayed | **Fixed** |  |
@@ -67,7 +67,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | [clocks-x1](clocks/clocks-x1-expired-and-run-once.md) | An expired fare runs once | **Open** under P18 and P44, though it takes three wrong clocks. Refusing all below the highest time was built for governance, and refused fresh commands. Review: holds, unless a person checks the clocks after every outage | [clocks.rs](../../crates/chain/tests/chain/clocks.rs) |
 | [clocks-x3](clocks/clocks-x3-movements-on-another-day.md) | A movement is on the wrong day | **Open** under P44, though it takes three wrong clocks. An earlier rule stopped fares. Review: holds, since two histories write one log | [misdated.rs](../../crates/archive/tests/archive/misdated.rs) |
 | [clocks-x2](clocks/clocks-x2-old-reports.md) | Governance replaces a validator that is back | **Fixed** for the seat, unless its standby had caught up already. **Open** for the late decision. Review: holds, since some report is the last | [challenges.rs](../../crates/client/tests/misled/challenges.rs) |
-| [K30](clocks/K30-a-jump-frees-a-limit.md) | A jump of the clocks frees a card's limit | **Open** under P44, though it takes three wrong clocks, and the rules of payments state it. Review: no fix exists for a jump ahead. One for a jump back was tried, and broke P143 | [authorizations.rs](../../crates/chain/tests/chain/authorizations.rs) |
+| [K30](clocks/K30-a-jump-frees-a-limit.md) | A jump of the clocks frees a card's limit | **Open** under P44, though it takes three wrong clocks, and the rules of payments state it. Review: no fix exists for a jump ahead. One for a jump back was tried, and kept a card over its limit once the clocks were right | [authorizations.rs](../../crates/chain/tests/chain/authorizations.rs) |
 | K31 | A header that was dated ahead passes for fresh | **Outside:** three wrong clocks and a liar, and a client without a token |  |
 
 ## Security
