@@ -53,7 +53,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 
     let mut lines = Vec::from_iter(given.iter().map(|(fare, sum)| format!("gave back {} of {fare}", grouped(sum.0))));
     let rest = [
-        (left.unclaimed, "paid, and not given back yet"),
+        (left.unclaimed, "paid, and not given back yet. One with a file in `doubted` needs the till that signed that"),
         (left.returning, "perhaps given back. Their files are in `returning`"),
         (left.unsettled, "perhaps paid. Their files are in `unsettled`"),
         (left.kept, "still owed a ride, since this network has not proved a payment"),

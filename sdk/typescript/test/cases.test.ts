@@ -44,6 +44,7 @@ type Step =
   | { until_charged: number[] }
   | { loses_return: "paid" | "unsent"; by?: number; damaged?: true }
   | { operator_gives_back_from: number }
+  | { takes_till: number }
   | { waits_s: number }
   | { until_receipts: number }
   | { restart: true; disk_is_full?: boolean | "to the last byte"; honours_a_day?: number };
@@ -228,6 +229,11 @@ async function play(
     else if ("until_receipts" in step) await eventually("it has the receipts", () => receipts() >= step.until_receipts);
     else if ("until_charged" in step) {
       await eventually("it is given back", async () => isDeepStrictEqual(await charges(), step.until_charged));
+    } else if ("takes_till" in step) {
+      await eventually("it has given its return up", () => readdirSync(join(state, "returning")).length === 0);
+      await gate.stop();
+      till = step.takes_till;
+      gate = start();
     } else if ("operator_gives_back_from" in step) {
       await gate.stop();
       await network.run(`give-back ${state} --till w${first + step.operator_gives_back_from} --timeout 110`);

@@ -7,6 +7,7 @@
 //! honoured/ID-SUM       an unsettled fare that has got cheaper rides for that sum so far
 //! refused/AMOUNT        a fare of this amount was refused, and none as large has been executed since
 //! returning/ID          the till's transfer that gives back what is owed of that fare, until it is settled
+//! doubted/ID            such a transfer that was never settled, so that only its own till signs another
 //! withdrawn/ID          an unsettled fare that is sent again only at its card's tap
 //! receipts/ID           every receipt, as `ridgeline verify` reads it
 //! attested/ID           the validators' word that a fare was paid, where no receipt could be had
@@ -31,6 +32,7 @@ pub(super) struct Folder {
     receipts: PathBuf,
     returning: PathBuf,
     attested: PathBuf,
+    doubted: PathBuf,
     _lock: File,
 }
 
@@ -61,14 +63,15 @@ impl Folder {
     pub fn open(path: &Path) -> io::Result<Self> {
         let path = &std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|it| !it.exists()).count();
-        let folders = ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts", "returning", "attested"]
-            .map(|name| path.join(name));
+        let folders =
+            ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts", "returning", "attested", "doubted"]
+                .map(|name| path.join(name));
         folders.iter().try_for_each(fs::create_dir_all)?;
         // A new folder outlasts a power cut only once the one that names it is synced.
         path.ancestors().take(missing + 1).try_for_each(sync)?;
-        let [unsettled, owed, honoured, refused, withdrawn, receipts, returning, attested] = folders;
+        let [unsettled, owed, honoured, refused, withdrawn, receipts, returning, attested, doubted] = folders;
         let _lock = lock_folder(path, Duration::ZERO)?;
-        Ok(Self { unsettled, owed, honoured, refused, withdrawn, receipts, returning, attested, _lock })
+        Ok(Self { unsettled, owed, honoured, refused, withdrawn, receipts, returning, attested, doubted, _lock })
     }
 
     pub fn file_of(&self, card: Address) -> PathBuf {
@@ -259,6 +262,16 @@ impl Folder {
             remove(&self.path_of(owed))?;
         }
         set_mark(&self.return_of(fare), false)
+    }
+
+    /// It makes room for the next.
+    pub fn doubt_return(&self, fare: TransferId) -> io::Result<()> {
+        fs::rename(self.return_of(fare), self.doubted.join(fare.to_string()))?;
+        sync(&self.doubted).and_then(|()| sync(&self.returning))
+    }
+
+    pub fn doubted_return(&self, fare: TransferId) -> Option<Transaction> {
+        load(&self.doubted.join(fare.to_string()))
     }
 
     fn return_of(&self, fare: TransferId) -> PathBuf {

@@ -73,6 +73,15 @@ impl<L: Ledger> Gate<L> {
         let Some(till) = self.options.till.as_ref().filter(|_| *paused_until <= Instant::now()) else {
             return Ok(false);
         };
+        // M10: the ledger would pay another till's return beside this one's.
+        if let Some(earlier) = self.folder.doubted_return(owed.id).filter(|it| it.account() != Address(till.public())) {
+            if self.attested_payment(&earlier).await.is_none() {
+                tracing::warn!("the till {} may have given back the fare {}", earlier.account(), owed.id);
+                return Ok(false);
+            }
+            let _turn = self.turn.lock().await;
+            return self.folder.end_return(owed.id, true).map(|()| true);
+        }
         // While it could not be sent, the card had better keep its ride.
         let Some(is_once_only) = self.probe_return(account, Amount(owed.amount)).await else { return Ok(false) };
         let nonce = if is_once_only { once_only(random_nonce()) } else { random_nonce() };
@@ -112,17 +121,20 @@ impl<L: Ledger> Gate<L> {
         let Some(back) = back.filter(|it| is_well_signed(it)) else {
             tracing::warn!("returning/{fare} is damaged");
             let _turn = self.turn.lock().await;
-            return if may_sign_anew { self.folder.end_return(fare, false).map(|()| false) } else { Ok(false) };
+            return if may_sign_anew { self.folder.doubt_return(fare).map(|()| false) } else { Ok(false) };
         };
         let verdict = self.ledger.ask(back).await;
         let charge = match verdict.as_ref().and_then(|it| self.outcome(back, it)) {
             Some(_) if matches!(&verdict, Some(Verdict::Receipt(proven)) if proven.0.is_repeat()) => Charge::Paid,
             Some(charge) => charge,
             None if self.attested_payment(back).await.is_some() => Charge::Paid,
-            None if may_sign_anew && is_past_grace(back) => Charge::Unknown,
+            None if may_sign_anew && is_past_grace(back) => {
+                let _turn = self.turn.lock().await;
+                return self.folder.doubt_return(fare).map(|()| false);
+            }
             None => return Ok(false),
         };
-        if !matches!(charge, Charge::Paid | Charge::Unknown) {
+        if charge != Charge::Paid {
             tracing::warn!("the till has not given back the fare {fare}: {charge}");
         }
         // One that only came too late is made anew at once.

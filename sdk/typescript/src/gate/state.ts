@@ -6,6 +6,7 @@
 //     honoured/ID-SUM       an unsettled fare that has got cheaper rides for that sum so far
 //     refused/AMOUNT        a fare of this amount was refused, and none as large has been executed since
 //     returning/ID          the till's transfer that gives back what is owed of that fare, until it is settled
+//     doubted/ID            such a transfer that was never settled, so that only its own till signs another
 //     withdrawn/ID          an unsettled fare that is sent again only at its card's tap
 //     receipts/ID           every receipt, as `ridgeline verify` and `client.verifyAny` read it
 //     attested/ID           the validators' word that a fare was paid, where no receipt could be had
@@ -17,7 +18,17 @@ import { isPastGrace, millisOf, type SignedTransfer } from "../transfer.js";
 import { cardOf, heldUntil, isStale, isWellSigned, networkOf, priceOf } from "./fare.js";
 
 const DAY_MS = 86_400_000;
-export const PARTS = ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts", "returning", "attested"];
+export const PARTS = [
+  "unsettled",
+  "owed",
+  "honoured",
+  "refused",
+  "withdrawn",
+  "receipts",
+  "returning",
+  "attested",
+  "doubted",
+];
 
 /** Files, or what stands for them. Every change is whole, and safe from a power cut when it returns. */
 export interface GateStore {
@@ -245,6 +256,15 @@ export class GateState {
     const isOwed = await this.#has(owedPath(owed));
     if (isOwed) await this.store.write(returnOf(owed.id), encodeTransaction(back));
     return isOwed;
+  }
+
+  /** It makes room for the next. */
+  doubtReturn(fare: Hex): Promise<void> {
+    return this.store.rename(returnOf(fare), `doubted/${fare}`);
+  }
+
+  doubtedReturn(fare: Hex): Promise<Transaction | null | undefined> {
+    return this.#load(`doubted/${fare}`);
   }
 
   async endReturn(fare: Hex, isPaid: boolean): Promise<void> {

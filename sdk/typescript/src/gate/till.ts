@@ -6,7 +6,7 @@ import type { Client } from "../client.js";
 import { Unknown } from "../errors.js";
 import { PROBE, serial } from "../office/serial.js";
 import type { Receipt } from "../receipt.js";
-import type { Transaction } from "../transaction.js";
+import { headOf, type Transaction } from "../transaction.js";
 import { isPastGrace, type SignedTransfer } from "../transfer.js";
 import { type Signer, Wallet } from "../wallet.js";
 import { isWellSigned } from "./fare.js";
@@ -57,6 +57,13 @@ export class Till {
     const { patienceMs, now, warn } = this.terms;
     const owed = inTurn(await this.state.unclaimed(this.client.genesis.network, now()), round);
     if (!owed) return;
+    // M10: the ledger would pay another till's return beside this one's.
+    const earlier = await this.state.doubtedReturn(owed.id);
+    if (earlier && headOf(earlier).account !== till.address) {
+      if (await provePaid(this.client, earlier, patienceMs))
+        return this.store.inTurn(() => this.state.endReturn(owed.id, true));
+      return warn(`the till ${headOf(earlier).account} may have given back the fare ${owed.id}`);
+    }
     const order = { to: owed.account, amount: owed.amount, reference: `unused/${owed.id.slice(0, 32)}` };
     // While it could not be sent, the card had better keep its ride.
     const debit = { ...order, kind: "debit", nonce: serial(PROBE, null) } as const;
@@ -78,14 +85,15 @@ export class Till {
     const maySignAnew = back?.transfer.nonce.startsWith(ONCE) && back.transfer.payer === till?.address;
     if (!back || !isWellSigned(back)) {
       warn(`returning/${fare} is damaged`);
-      return maySignAnew ? this.store.inTurn(() => this.state.endReturn(fare, false)) : undefined;
+      return maySignAnew ? this.store.inTurn(() => this.state.doubtReturn(fare)) : undefined;
     }
     const answer = await this.client.pay(back, { patienceMs });
     if (answer.outcome === "unknown" || answer.outcome === "invalid") {
       warn(`returning/${fare}: ${answer.detail}`);
       if (!isPastGrace(back.transfer, this.terms.now())) return;
       const isPaid = (await provePaid(this.client, back, patienceMs)) !== undefined;
-      return isPaid || maySignAnew ? this.store.inTurn(() => this.state.endReturn(fare, isPaid)) : undefined;
+      if (isPaid) return this.store.inTurn(() => this.state.endReturn(fare, true));
+      return maySignAnew ? this.store.inTurn(() => this.state.doubtReturn(fare)) : undefined;
     }
     const isPaid = answer.outcome === "paid" || (answer.outcome === "declined" && isRepeat(answer.receipt));
     if (!isPaid) {
