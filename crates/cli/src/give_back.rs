@@ -43,7 +43,11 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         let gate = client::gate::Gate::open(&args.folder, client, options)
             .with_context(|| format!("cannot use {shown}. If its gate runs, stop that first"))?;
         loop {
-            let left = gate.give_back_all(|fare, amount| given.push((fare, amount))).await?;
+            let pass = gate.give_back_all(|fare, amount| given.push((fare, amount)));
+            let left = match tokio::time::timeout(office.patience.saturating_sub(began.elapsed()), pass).await {
+                Ok(left) => left?,
+                Err(_) => gate.backlog().await?,
+            };
             if ending(left).0 != Code::Unknown || began.elapsed() >= office.patience {
                 return anyhow::Ok(left);
             }
@@ -55,7 +59,10 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let rest = [
         (left.unclaimed, "paid, and not given back yet. One with a file in `doubted` needs the till that signed that"),
         (left.returning, "perhaps given back. Their files are in `returning`"),
-        (left.unsettled, "perhaps paid. Their files are in `unsettled`"),
+        (
+            left.unsettled,
+            "perhaps paid. Their files are in `unsettled`. If they stay, run the gate first, at a gateway with an archive",
+        ),
         (left.kept, "still owed a ride, since this network has not proved a payment"),
     ];
     lines.extend(rest.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{count} {what}")));

@@ -8,7 +8,7 @@
 
 **Fix.** A leader goes on asking a silent shard, every 120 ms. Its followers now answer for a lost leader, too.
 
-**Cost.** Up to 42 small messages a second from each leader to a silent shard.
+**Cost.** Up to 58 small messages a second from each leader to a silent shard.
 
 **Test.** `a_shard_that_was_silent_once_is_waited_for_again`, in `governed/top_ups.rs`.
 

@@ -68,7 +68,7 @@ A shard that has let the time run out is now not waited for until it answers aga
 
 ## A change of leader, and two fares at once
 
-Only the other shard's leader was asked, and only once. If it was lost just then, the fare was declined after 500 ms. Now the question is repeated every 120 ms, to five seats of a shard that is late.
+Only the other shard's leader was asked, and only once. If it was lost just then, the fare was declined after 500 ms. Now the question is repeated every 120 ms, to all seats of a shard that is late.
 On the word of three, so of an honest one, the wait goes on while their stream brings nothing, up to 5 s. The leader tells its followers, which would otherwise forward the fare.
 
 In simulated time:

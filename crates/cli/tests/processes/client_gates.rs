@@ -297,3 +297,13 @@ fn a_fare_that_has_expired_by_the_time_that_it_is_signed_is_not_kept() {
     assert_eq!(rig.block_on(tap).unwrap(), Charge::Expired);
     assert_eq!(std::fs::read_dir(rig.shell.path("gate/unsettled")).unwrap().count(), 0);
 }
+
+#[test]
+fn give_back_keeps_to_its_timeout_however_many_fares_are_in_doubt() {
+    let rig = Rig::stopped(1, |_| ());
+    drop(gate_in(&rig, "gate", rig.client.clone()));
+    (0..60).for_each(|wallet| leave(&rig, wallet, &never_sent(&rig, wallet)));
+    let began = std::time::Instant::now();
+    assert_eq!(rig.shell.json("give-back gate --till m0 --timeout 2", 6)["left"]["unsettled"], 60);
+    assert!(began.elapsed() < Duration::from_secs(30), "it took {:?}", began.elapsed());
+}

@@ -31,13 +31,10 @@ pub struct Backlog {
 }
 
 impl<L: Ledger> Gate<L> {
-    /// Asks once after each fare that is past its grace, and gives back all that is due. It sends no fare that could still be
+    /// Gives back all that is due, and asks once after each fare that is past its grace. It sends no fare that could still be
     /// paid. `given` is told of each fare that is given back.
     pub async fn give_back_all(&self, mut given: impl FnMut(TransferId, Amount)) -> io::Result<Backlog> {
         let (mut paused_until, network) = (self.till_paused_until.lock().await, self.options.network);
-        for fare in self.folder.unsettled()?.iter().filter(|it| is_past_grace(it)) {
-            self.ask_after(fare).await?;
-        }
         for (fare, back) in self.folder.returns()? {
             if self.settle_return(fare, back.as_ref(), &mut paused_until).await? {
                 back.iter().for_each(|back| given(fare, price_of(back)));
@@ -48,6 +45,15 @@ impl<L: Ledger> Gate<L> {
                 given(owed.id, Amount(owed.amount));
             }
         }
+        for fare in self.folder.unsettled()?.iter().filter(|it| is_past_grace(it)) {
+            self.ask_after(fare).await?;
+        }
+        drop(paused_until);
+        self.backlog().await
+    }
+
+    pub async fn backlog(&self) -> io::Result<Backlog> {
+        let (paused_until, network) = (self.till_paused_until.lock().await, self.options.network);
         let (unsettled, returning) = (self.folder.unsettled()?.len(), self.folder.returns()?.len());
         let unclaimed = self.folder.unclaimed(network, Time(u64::MAX))?.len();
         let kept = self.folder.count_owed()?.saturating_sub(unclaimed + returning);

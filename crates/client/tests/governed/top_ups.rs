@@ -299,3 +299,55 @@ fn a_shard_that_is_back_is_waited_for_though_governance_cannot_say_so() {
     network.wait(secs(5));
     assert!(matches!(tap_at_once_in(network, 1000, millis(300)), (Outcome::Paid(_), _)));
 }
+
+/// An empty wallet of B is topped up from each of these shards, and sends a fare for each. The credits are lost for now.
+fn fares_for_top_ups_from(network: &mut Network, shards: &[protocol::ShardId]) -> Vec<ridgeline_client::OpId> {
+    let directory = network.genesis.directory.clone();
+    let home = |account: u64| directory.shard_of(&address(account));
+    let rider = MERCHANTS.clone().find(|&it| home(it) == B).unwrap();
+    network.balance(rider);
+    network.meddle(|_, _, message| !matches!(message, PeerMessage::Relay(Relay::Slice(_))));
+    for &shard in shards {
+        let treasury = RIDERS.clone().find(|&it| home(it) == shard).unwrap();
+        assert!(matches!(pay(network, treasury, rider, 250), Outcome::Paid(_)));
+    }
+    let now = network.now();
+    Vec::from_iter((0..shards.len() as u64).map(|nonce| {
+        let fare = Transfer {
+            expiry: now.time + secs(30),
+            ..fixtures::transfer(rider, RIDERS.start, 250, nonce as _).transfer
+        };
+        network.gate.session.start(Operation::Pay(fare.sign(&fixtures::wallet(rider))), secs(30), now)
+    }))
+}
+
+fn assert_paid_once_all_is_well(mut network: Network, fares: Vec<ridgeline_client::OpId>) {
+    network.meddle(|_, _, _| true);
+    for op in fares {
+        assert!(matches!(network.finish(op), Done::Pay(payment) if payment.word() == "paid"));
+    }
+}
+
+#[test]
+fn a_fare_waits_for_a_second_top_up_if_another_has_taken_the_first() {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let fares = fares_for_top_ups_from(&mut network, &[A, C]);
+    network.wait(millis(20));
+    cut_stream(&mut network, C, B);
+    network.wait(millis(250));
+    assert_paid_once_all_is_well(network, fares);
+}
+
+#[test]
+fn any_three_seats_of_a_top_ups_shard_keep_its_fare_waiting() {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let fares = fares_for_top_ups_from(&mut network, &[A]);
+    let (committee, leader) = (network.committee(A), network.foremost(A).status().leadership.leader);
+    let mute = [1, 2, 3].map(|steps| committee.key(leader.after(steps)));
+    network.meddle(move |from, _, message| match message {
+        PeerMessage::Relay(Relay::Payees { .. }) => !mute.contains(&from),
+        other => !matches!(other, PeerMessage::Relay(Relay::Slice(_))),
+    });
+    network.wait(secs(1));
+    assert_paid_once_all_is_well(network, fares);
+}

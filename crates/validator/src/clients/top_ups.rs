@@ -194,7 +194,7 @@ impl TopUps {
             };
             let waits = now < it.until && pool.contains(&it.id) && is_awaiting();
             if !waits {
-                pool.release(&it.id);
+                pool.release(&it.id, it.is_funded(chain));
             }
             waits
         });

@@ -34,6 +34,8 @@ const MAX_THROTTLED: u32 = 16;
 /// All the payers of a connection who cannot pay share this fraction of one payer's rate.
 const UNFUNDED_SHARE: u32 = 8;
 const MAX_STAY: Duration = Duration::from_secs(10);
+/// Q9: so often, another fare of its payer's may take the credit that a transfer has waited for.
+const MAX_WAITS: u8 = 4;
 const MAX_WAITERS: usize = 8;
 /// One forgery has a whole batch checked again, signature by signature.
 const FORGER_SHUNNED_FOR: Duration = Duration::from_secs(10);
@@ -78,7 +80,7 @@ pub struct Pending {
     /// It is in a block of ours, or with the leader.
     taken: bool,
     held: Option<Held>,
-    was_held: bool,
+    waits_left: u8,
 }
 
 /// Q9: a transfer that waits for a credit, unless a follower forwards it.
@@ -206,7 +208,7 @@ impl Mempool {
             vouched_by: None,
             taken: false,
             held: None,
-            was_held: false,
+            waits_left: MAX_WAITS,
         };
         self.pending.entry(id).or_insert_with(fresh)
     }
@@ -246,16 +248,20 @@ impl Mempool {
         }
     }
 
-    /// For a transfer that has just been submitted or taken. Each waits once at most, and none that a follower has forwarded.
+    /// For a transfer that has just been submitted or taken. None waits that a follower has forwarded.
     pub fn hold_if(&mut self, id: &TransferId, is_to_wait: impl FnOnce() -> bool) -> bool {
-        let may_wait = |it: &&mut Pending| !it.was_held && it.vouched_by.is_none() && is_to_wait();
+        let may_wait = |it: &&mut Pending| it.waits_left > 0 && it.vouched_by.is_none() && is_to_wait();
         let Some(pending) = self.pending.get_mut(id).filter(may_wait) else { return false };
         let place = if std::mem::take(&mut pending.taken) { Held::PastItsTurn } else { Held::InItsQueue };
-        (pending.held, pending.was_held) = (Some(place), true);
+        (pending.held, pending.waits_left) = (Some(place), pending.waits_left - 1);
         true
     }
 
-    pub fn release(&mut self, id: &TransferId) {
+    /// One that has waited in vain waits no more.
+    pub fn release(&mut self, id: &TransferId, is_funded: bool) {
+        if let Some(pending) = self.pending.get_mut(id).filter(|_| !is_funded) {
+            pending.waits_left = 0;
+        }
         if self.pending.get_mut(id).and_then(|pending| pending.held.take()) == Some(Held::PastItsTurn) {
             self.ready.push(Source::Returned, *id);
         }

@@ -3,7 +3,7 @@
 use super::Validator;
 use crate::clients::top_ups::{Round, senders};
 use protocol::wire::{PeerMessage, Relay};
-use protocol::{Moment, QUORUM};
+use protocol::{Moment, SEATS};
 
 impl Validator {
     pub(super) fn await_top_ups(&mut self, now: Moment) {
@@ -15,8 +15,7 @@ impl Validator {
         {
             for peer in senders(chain).filter(|&it| clients.top_ups.has_question_for(it)) {
                 let from = chain.tip().counts(peer).received;
-                // Of five, three answer.
-                for seat in relay.leaders_of(peer, chain).take(if doubted.contains(&peer) { QUORUM } else { 1 }) {
+                for seat in relay.leaders_of(peer, chain).take(if doubted.contains(&peer) { SEATS } else { 1 }) {
                     out.send(seat, PeerMessage::Relay(Relay::WantPayees { round, from, payees: payers.clone() }));
                 }
             }
