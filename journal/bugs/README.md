@@ -613,7 +613,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [A row of a French spreadsheet's errors was a comment (taps-3)](tables/taps-3-errors-with-a-space.md)
 - [A row without its payee passed for a title](tables/a-row-without-its-payee.md)
 - [A heading in a comment had references paid as amounts (turnstiles-9)](tables/turnstiles-9-a-heading-in-a-comment.md)
-- [A payout paid `1,200 kr` as 1, and dropped a row of `#VALEUR !` (turnstiles-11, kiosks-4)](tables/turnstiles-11-other-units-and-errors.md)
+- [A payout paid `1,200 kr` as 1, and dropped a row of `#VALEUR !` (turnstiles-11, kiosks-4, wages-10)](tables/turnstiles-11-other-units-and-errors.md)
 
 ## Tests
 

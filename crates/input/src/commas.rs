@@ -10,6 +10,8 @@ use crate::number::whole_number;
 pub(crate) struct Commas {
     /// The line of the first row that can be read in both ways, and its refusal.
     doubt: Option<(u64, String)>,
+    /// The same for the first with a unit, which nothing settles.
+    unit_doubt: Option<(u64, String)>,
     /// The same for the longest row that could be an amount with some unit or a short fraction, and its count of cells.
     slight_doubt: Option<(usize, u64, String)>,
     fewest_cells: Option<usize>,
@@ -48,6 +50,10 @@ impl Commas {
         if !fits || low == "000" || !is_low_read && low.len() == 3 && low.starts_with('0') {
             return Err(why());
         }
+        // Numbers in other rows explain only a cell that is a number too.
+        if !split_unit(low).1.is_empty() {
+            self.unit_doubt.get_or_insert_with(|| (line, why()));
+        }
         self.doubt.get_or_insert_with(|| (line, why()));
         Ok(())
     }
@@ -56,7 +62,7 @@ impl Commas {
     pub fn take_unsettled(&mut self) -> Option<(u64, String)> {
         let longer = self.slight_doubt.take().filter(|it| Some(it.0) > self.fewest_cells);
         let doubt = self.doubt.take().filter(|_| self.is_ragged || self.lacks_a_number && !self.has_a_sure_number);
-        doubt.or(longer.map(|(_, line, why)| (line, why)))
+        doubt.or(self.unit_doubt.take()).or(longer.map(|(_, line, why)| (line, why)))
     }
 }
 
@@ -66,19 +72,20 @@ fn may_be_one_number(high: &str, low: &str) -> bool {
     let (group, fraction) = number.split_once('.').unwrap_or((number, "0"));
     let is_thousands = group.len() == 3 && high.len() <= 3;
     // After two digits, another word may be a month.
-    let is_cents = number.len() == 2 && (is_currency(unit) || !unit.contains(char::is_alphabetic));
+    let is_cents = number.len() == 2 && (is_currency(unit) || !unit.contains(char::is_alphanumeric));
     (is_thousands || is_cents) && is_digits(group) && is_digits(fraction) && whole_number(high).is_ok()
 }
 
 /// It may as well be an amount and a reference such as `12 March`.
 fn may_be_one_amount(high: &str, low: &str) -> bool {
-    let (number, _) = split_unit(low);
+    let number = low.trim_end_matches(|it: char| !it.is_ascii_digit());
     may_be_one_number(high, number) || number.len() == 1 && whole_number(high).is_ok()
 }
 
-/// Up to the last digit, and whatever follows it.
+/// Its first number, and whatever follows. A reference such as `101-2027` is one number, and no amount.
 fn split_unit(cell: &str) -> (&str, &str) {
-    let number = cell.trim_end_matches(|it: char| !it.is_ascii_digit());
+    let first = cell.split(|it| !matches!(it, '0'..='9' | '.' | '-' | '/')).next().unwrap_or_default();
+    let number = first.trim_end_matches(['.', '-', '/']);
     (number, cell[number.len()..].trim())
 }
 

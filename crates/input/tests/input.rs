@@ -142,10 +142,27 @@ fn an_amount_with_any_unit_or_fraction_is_doubted_if_its_row_is_longer_than_anot
 
 #[test]
 fn thousands_with_any_unit_are_refused_even_in_a_files_only_row() {
-    let others = ["", "toll1b,500", "toll1b,500,Kiosk", "toll1b,3,400 kr."];
-    let amounts = ["1,200 kr", "1,200EUR", "1,200 kronor", "1,200 kr.", "1,200.50 kr", "1,200:-", "1,200¥", "12,50¥"];
+    let others = ["", "toll1b,500", "toll1b,500,Kiosk", "toll1b,3,400 kr.", "toll1b,500,1042"];
+    let amounts = [
+        "1,200 kr",
+        "1,200EUR",
+        "1,200 kronor",
+        "1,200 kr.",
+        "1,200.50 kr",
+        "1,200:-",
+        "1,200¥",
+        "12,50¥",
+        "1,200:50",
+        "1,200 (week 3)",
+    ];
     for (amount, other) in others.into_iter().flat_map(|other| amounts.map(|it| (it, other))) {
         let read = rows(format!("address,balance,name\ntoll1a,{amount}\n{other}\n").as_bytes());
         assert!(read.last().unwrap().starts_with(&format!("2: `{amount}` may be one")), "{read:?}");
     }
+}
+
+#[test]
+fn references_of_joined_numbers_are_no_amounts() {
+    let read = rows("address,balance,name\ntoll1a,1,101-2027\ntoll1b,2,200/7\ntoll1c,3,12:30\n".as_bytes());
+    assert!(read.len() == 3 && !read.concat().contains("may be"), "{read:?}");
 }

@@ -12,3 +12,4 @@
 
 **A third tester** (kiosks-4) got `1,200 kr.`, `1,200:-` and `1,200¥` paid as 1. Listing units was the mistake. Now whatever follows the last digit of three is a unit, so a reference such as `200 Main Street`
 beside an amount under 1,000 needs semicolons. The test is `thousands_with_any_unit_are_refused_…`.
+A fourth (wages-10) passed that with `1,200 (week 3)`, and with a numeric reference in another row. So the unit is all that follows the first number, and no other row excuses it.
