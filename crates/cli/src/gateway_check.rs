@@ -36,11 +36,12 @@ struct Patience {
     timeout: Duration,
 }
 
-/// A version of a file, which a gateway shows as the value of one series.
-pub struct Version {
+/// The latest version of a file, whose checksum a gateway shows as the value of one series.
+pub struct Version<'a> {
     pub name: String,
     pub series: String,
-    pub checksum: f64,
+    /// Reads it anew, since a gateway may skip to somebody else's later edit.
+    pub checksum: Box<dyn Fn() -> anyhow::Result<f64> + Sync + 'a>,
 }
 
 impl Check {
@@ -61,9 +62,9 @@ impl Check {
 impl Gateways {
     /// Waits until each has that version, and says so beside these `fields`.
     pub fn confirm(&self, version: &Version, mut fields: Value, terminal: &Terminal) -> Code {
-        let (what, series, wanted) = (&version.name, &version.series, version.checksum);
+        let what = &version.name;
         let doubts: BTreeMap<_, _> = thread::scope(|scope| {
-            let asking = self.monitors.iter().map(|it| (it, scope.spawn(move || self.doubt(it, series, wanted))));
+            let asking = self.monitors.iter().map(|it| (it, scope.spawn(move || self.doubt(it, version))));
             let asked = Vec::from_iter(asking).into_iter();
             asked.filter_map(|(monitor, asked)| Some((monitor, asked.join().expect("it does not panic")?))).collect()
         });
@@ -82,7 +83,7 @@ impl Gateways {
         Code::Unknown
     }
 
-    fn doubt(&self, monitor: &str, series: &str, wanted: f64) -> Option<String> {
+    fn doubt(&self, monitor: &str, Version { series, checksum, .. }: &Version) -> Option<String> {
         let agent: ureq::Agent =
             ureq::Agent::config_builder().proxy(None).timeout_global(Some(ANSWER_PATIENCE)).build().into();
         let figure = |text: String| {
@@ -92,8 +93,11 @@ impl Gateways {
         loop {
             let answer = agent.get(format!("http://{monitor}/metrics")).call();
             let why = match answer.and_then(|mut it| it.body_mut().read_to_string()).map(figure) {
-                Ok(Some(found)) if found == wanted => return None,
-                Ok(Some(_)) => "it has another version".into(),
+                Ok(Some(found)) => match checksum() {
+                    Ok(wanted) if wanted == found => return None,
+                    Ok(_) => "it has another version".into(),
+                    Err(why) => format!("{why:#}"),
+                },
                 Ok(None) => format!("it shows no {series}"),
                 Err(why) => format!("it does not answer ({why})"),
             };

@@ -125,7 +125,9 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     Ok(Code::Done)
 }
 
-fn version(path: &Path) -> Result<Version> {
-    let (name, checksum) = (format!("the tokens of {}", path.display()), Tokens::load(path)?.checksum().into());
+fn version(path: &Path) -> Result<Version<'_>> {
+    Tokens::load(path)?;
+    let name = format!("the tokens of {}", path.display());
+    let checksum = Box::new(|| Ok(Tokens::load(path)?.checksum().into()));
     Ok(Version { name, series: "ridgeline_gateway_tokens_checksum".into(), checksum })
 }

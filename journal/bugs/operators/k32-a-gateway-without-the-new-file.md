@@ -17,3 +17,5 @@ That costs an issuer that must sign again and again, and every gate when it does
 
 **Second fix.** The commands that take access away do that check themselves, given `--check` or `RIDGELINE_GATEWAY_MONITORS`. With neither they say `unknown` of the gateways, and still exit with 0.
 Exiting with 6 there would do harm: `revoke && publish`, as scripts have it, would never publish. The tests are `a_removal_fails_and_names_…` and `a_revocation_fails_and_names_…`. The two expected failures stay, for a command that is given no gateways.
+
+**An independent tester of that** (wages-9) had the check fail since the gateway had skipped to a later edit. It now reads the file at each look. The test is `a_removal_is_confirmed_by_…`.

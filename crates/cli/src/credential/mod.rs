@@ -117,10 +117,10 @@ pub fn run(Args { verb, issuer }: Args, terminal: &Terminal) -> Result<Code> {
     Ok(Code::Done)
 }
 
-fn version(folder: &Folder) -> Result<Version> {
+fn version(folder: &Folder) -> Result<Version<'_>> {
     let series = format!("ridgeline_gateway_revocations_checksum{{issuer=\"{}\"}}", folder.name);
-    let list = folder.latest_list()?;
-    Ok(Version { name: format!("list {}", list.number), series, checksum: list.checksum().into() })
+    let checksum = Box::new(|| Ok(folder.latest_list()?.checksum().into()));
+    Ok(Version { name: format!("list {}", folder.latest_list()?.number), series, checksum })
 }
 
 fn new_issuer(args: NewIssuer, folder: PathBuf, terminal: &Terminal) -> Result<()> {

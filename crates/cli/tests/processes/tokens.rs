@@ -75,6 +75,22 @@ fn a_removal_fails_and_names_the_gateway_where_the_token_still_works() {
 }
 
 #[test]
+fn a_removal_is_confirmed_by_a_gateway_that_has_skipped_to_a_later_file() {
+    let (rig, front) = (Rig::start(1), Monitored::anywhere());
+    add_token(&rig, "stolen", "pay");
+    let copy = || rig.shell.write("copy.json", &rig.shell.read("network/tokens.json"));
+    copy();
+    let _gateway = gateway(&rig, &format!("--tokens copy.json --monitor {}", front.0));
+    let mut removal = rig.shell.command(&format!("token remove stolen --check {} --timeout 60", front.0));
+    let mut removal = removal.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    // It speaks once it has edited the file.
+    std::io::Read::read_exact(removal.stderr.as_mut().unwrap(), &mut [0]).unwrap();
+    add_token(&rig, "spare", "pay");
+    copy();
+    assert_eq!(removal.wait().unwrap().code(), Some(0));
+}
+
+#[test]
 fn a_check_names_the_gateway_that_has_an_older_copy_of_the_file() {
     let (rig, front) = (Rig::start(1), Monitored::anywhere());
     let token = add_token(&rig, "gate", "pay");
