@@ -12,7 +12,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 
 | Bug | What happens | Verdict | Expected failure |
 |---|---|---|---|
-| [K1](clients/k1-an-order-from-a-second-folder.md) | The same order pays again from a second folder | **Fixed** for all that this command pays, also once it is forgotten. **Open** for an order that was paid with a random nonce, with no archive at hand. That is outside P28, which is for one folder | [fingerprints.rs](../../crates/chain/tests/chain/fingerprints.rs) |
+| [K1](clients/k1-an-order-from-a-second-folder.md) | The same order pays again from a second folder | **Fixed** under rules 7 for all that this command pays, also once it is forgotten. **Open** for two folders at once under rules 5, and for an order that was paid with a random nonce, with no archive at hand. That is outside P28, which is for one folder | [fingerprints.rs](../../crates/chain/tests/chain/fingerprints.rs) |
 | [K2](gates/K2-a-rider-who-walks-away.md) | A rider pays at two gates | **Fixed** for a gate with a till, which the examples have by default, and [with no archive](gates/receipts-6-paid-unseen.md). **Open** without one until `give-back` is run, which the gate's rules excepted. Review: holds, since only the first gate knows, and it needs a key to act | [client_gates.rs](../../crates/cli/tests/processes/client_gates.rs) |
 | [K3](office/K3-two-tills-refund-twice.md) | Two tills refund one fare twice | **Fixed** |  |
 | [K4](gates/K4-two-gates-on-one-folder.md) | Two gates share a folder without `flock` | **Fixed** |  |

@@ -86,6 +86,25 @@ A second review read these. No seed or numeric bound was changed.
 | `refunds_never_exceed_a_fare_…` | It stands for the test of a dead till's hold | It lacked the words "safe to run this again", and the bound of 30 s on a refund with `--timeout 3`. Both are back |
 | The simulator's `fall_back`, and a shared half of `a_fare_that_was_paid_unseen_…` | | As strict |
 
+## From `58c35c7f` to `aa69d2dc`
+
+A third review read these, and ran nothing. No seed or bound of time was loosened, and no expected failure went while its bug remained.
+It found no change of execution outside rules 7. Only reading shows that: no test opens what `58c35c7f` stored.
+
+| Test | Change | Judgement |
+|---|---|---|
+| `an_order_is_paid_once_through_moves_and_snapshots_…` | It plays rules 7, with dated orders | **Less strict by itself.** It lost the hour at which a series is forgotten, and how rules 6 run a full bucket. Those need a test of their own |
+| Two tests of forgotten refunds | They flood with refunds, and not orders | As strict: orders no longer crowd refunds out, which has its own test |
+| The expected failures of K7, K58, small-5, vaults-2 and vaults-x1, and one each of K1, K2, known-10 and moves-x1 | They became tests | As strict. K2's now waits for the return. The last four bugs keep another |
+| `five_that_fall_back_together_spend_no_money_twice` | The other two are never heard | It still shows the bug. A new test has them heard late |
+| The validator's stage | A restarted validator learns at once which peers do not run | A little looser, and accepted. A silent host costs up to 2 s more, which is a recorded cost |
+| The verdict "17 records" | 32 are good, and 33 malformed | As strict, for K7's new format |
+| `1,200 kronor` | It moved to the test that always wants it refused | Stricter |
+| `pack.test.ts` | It asks for `allowScripts`, and not `ignore-scripts` | Looser for a plain `npm ci` with an older npm. The changelog says so |
+| The lab's two checkers | They cut a heavy step as rules 7 do | As strict. The one for real runs counts no fingerprints, so it can blame a right cut if any are sent |
+| `independent/`: `validity`, and the planted stale read | Another network's transfer must be `unknown`; the plant comes earlier | As strict. The first pinned gate-9 |
+| The gateway's fuzzer | Only routes that take a transfer are given a real one | As strict |
+
 ## Promises
 
 The numbers are those of [the list of promises](../../../independent/promises-list.md).
@@ -101,3 +120,7 @@ The numbers are those of [the list of promises](../../../independent/promises-li
 | P120: an export has exactly the verified balances of its cut | It may count a block that had not become final | The cost of depots-1, where final fares were lost. The limit is stated |
 | P96: overload | A low `shard_rate` misses it | The promise stands, and that is a known issue with an expected failure |
 | P23: riders notice nothing while governance is down | The runbook names two exceptions | The guarantees had both |
+| U6: `admin upgrade` refuses while a validator is too old | It does not notice one of `58c35c7f` | **Weaker.** It is now a known issue, and has no test |
+| P101: at most 16 records | Liens may bring them to 32 | **Weaker,** as the cost of K7. The changelog says so, and the list still has 16 |
+| P20: another network's transfer is `invalid` | The list now says `unknown` | Safer (gate-9), and the list says that it was reworded |
+| `pay --reference` needs no archive | In an upgraded network it needs one, or `--not-before` | **Less available,** as the cost of K1. The changelog has the step |
