@@ -158,6 +158,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [One flipped bit in an archive's record of how much it holds denied a paid fare (clients-x34)](clients/clients-x34-damage-to-the-archives-other-tables.md)
 - [Silent damage to an archive's database dropped a line from a list (clients-x35)](clients/clients-x35-a-list-can-lack-a-damaged-line.md)
 - [Declined with a top-up's receipt in hand (known-10)](clients/known-10-declined-after-a-top-up.md)
+- [Declined after a stall of the rider's own shard (ramps-7)](clients/ramps-7-a-stall-of-the-riders-shard.md)
 - [A false checkpoint made a true receipt invalid (second-x1)](clients/second-x1-a-short-receipt-and-a-false-checkpoint.md)
 - [`card replace` closed the card and issued none (cards-5)](clients/cards-5-replace-left-no-card.md)
 - [A `card replace` that was cut short never ended after 90 s (cards-8)](clients/cards-8-replace-could-not-be-run-again.md)

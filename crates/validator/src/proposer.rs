@@ -68,6 +68,7 @@ impl Proposer {
         clients.pool.limit.is_throttled = blocks.intake.is_strained() && clients.pool.saturation.is_reached(now.moment);
         clients.pool.limit.full_block = self.pacer.full_block();
         let (Some(parent), Some(seat)) = (replica.next_parent(blocks), replica.seat()) else { return };
+        clients.pool.end_grace_by(now.moment + replica.resend_interval().min(replica.timeout() / 4));
         let chain = blocks.chain();
         let parent = chain.get(&parent.hash).expect("the next parent is held");
         let mut draft = chain.draft(parent, now.time, seat);

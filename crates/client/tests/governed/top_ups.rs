@@ -351,3 +351,58 @@ fn any_three_seats_of_a_top_ups_shard_keep_its_fare_waiting() {
     network.wait(secs(1));
     assert_paid_once_all_is_well(network, fares);
 }
+
+/// Three followers of the rider's shard are cut off for a second, which costs its leader the lead. Credits to another payee keep coming.
+fn tap_in_a_stall(top_up_at: u64) -> &'static str {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let home = |account: u64| network.genesis.directory.shard_of(&address(account));
+    let [treasury, shop] = [A, B].map(|shard| RIDERS.clone().find(|&it| home(it) == shard).unwrap());
+    let rider = MERCHANTS.clone().find(|&it| home(it) == B).unwrap();
+    network.balance(rider);
+    let (committee, leader) = (network.committee(B), network.foremost(B).status().leadership.leader);
+    let paused = [1, 2, 3].map(|steps| committee.key(leader.after(steps)));
+    network.meddle(move |from, to, _| !paused.contains(&from) && !paused.contains(&to));
+    let (began, mut op) = (network.now().moment, None);
+    for step in 0.. {
+        pay(&mut network, treasury, shop, step + 1);
+        if step == top_up_at {
+            assert!(matches!(pay(&mut network, treasury, rider, 1000), Outcome::Paid(_)));
+            let (now, transfer) = (network.now(), fixtures::transfer(rider, shop, 250, 0).transfer);
+            let fare = Transfer { expiry: now.time + secs(30), ..transfer }.sign(&fixtures::wallet(rider));
+            op = Some(network.gate.session.start(Operation::Pay(fare), secs(30), now));
+        }
+        network.wait(millis(20));
+        if op.is_some() && network.now().moment.since(began) >= secs(1) {
+            break;
+        }
+    }
+    network.meddle(|_, _, _| true);
+    let Done::Pay(payment) = network.finish(op.unwrap()) else { panic!() };
+    payment.word()
+}
+
+#[test]
+fn a_stall_of_the_riders_own_shard_declines_nobody() {
+    assert_eq!([0, 1, 3, 6, 10, 15, 20, 25].map(tap_in_a_stall), ["paid"; 8]);
+}
+
+/// No other shard answers, so the new leader would hold the forwarded fare for longer than its followers allow.
+#[test]
+fn a_new_leader_is_not_replaced_for_holding_an_empty_cards_fare() {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let penniless = MERCHANTS.clone().find(|&it| network.genesis.directory.shard_of(&address(it)) == B).unwrap();
+    network.balance(penniless);
+    let (committee, leader) = (network.committee(B), network.foremost(B).status().leadership.leader);
+    let paused = [1, 2, 3].map(|steps| committee.key(leader.after(steps)));
+    network.meddle(move |from, to, _| !paused.contains(&from) && !paused.contains(&to));
+    let (now, transfer) = (network.now(), fixtures::transfer(penniless, RIDERS.start, 250, 0).transfer);
+    let fare = Transfer { expiry: now.time + secs(30), ..transfer }.sign(&fixtures::wallet(penniless));
+    let op = network.gate.session.start(Operation::Pay(fare), secs(30), now);
+    network.wait(secs(1));
+    network.meddle(|_, _, message| !matches!(message, PeerMessage::Relay(Relay::Payees { .. })));
+    assert!(matches!(network.finish(op), Done::Pay(payment) if payment.word() == "declined"));
+    let took = network.now().moment.since(now.moment);
+    assert!(took < millis(1400), "{took:?}");
+    network.wait(secs(2));
+    assert_eq!(network.foremost(B).status().view_changes, 1);
+}

@@ -160,7 +160,7 @@ impl ClientService {
 
     /// Q9: for a transfer of the pool that cannot be paid, and is in no block. Says whether it now waits.
     pub fn await_top_up(&mut self, id: TransferId, signed: &Transaction, chain: &Chain, now: Now) -> bool {
-        self.pool.hold_if(&id, || self.top_ups.hold(id, signed, chain, now))
+        self.pool.hold_if(&id, now.moment, || self.top_ups.hold(id, signed, chain, now))
     }
 
     /// The next verified transfers of the pool. Whoever sent a forged one is told so, and pays for it.

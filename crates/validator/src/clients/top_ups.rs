@@ -159,6 +159,11 @@ impl TopUps {
         concerned.for_each(|it| it.prolong(now));
     }
 
+    /// A fare that we held as a follower must not run out of time just as we begin to ask.
+    pub fn begin_to_lead(&mut self, now: Moment) {
+        self.waiting.iter_mut().for_each(|it| it.prolong(now));
+    }
+
     pub fn on_answer(&mut self, from: (ShardId, Seat), is_leader: bool, round: u64, payees: &[PayeeTag]) {
         let (peer, round) = (self.peers.entry(from.0).or_default(), round.min(self.round));
         peer.answered_by[from.1.index()] = round;

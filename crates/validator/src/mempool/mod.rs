@@ -52,6 +52,8 @@ pub struct Mempool {
     payer_spacing: Duration,
     least_payer_spacing: Duration,
     is_leading: bool,
+    /// Q9: until then, a new leader may hold even a forwarded fare. Its credit may have been dropped with the last leader's block.
+    grace_until: Moment,
     pub limit: QueueLimit,
     pub saturation: Saturation,
     spare: Spare,
@@ -115,6 +117,7 @@ impl Mempool {
             payer_spacing,
             least_payer_spacing: payer_spacing,
             is_leading: false,
+            grace_until: Moment(0),
             limit: QueueLimit::new(shard_rate),
             saturation: Saturation::default(),
             spare: Spare::ALL,
@@ -238,23 +241,31 @@ impl Mempool {
             return;
         }
         let signature = *transfer.signature();
+        let has_grace = now < self.grace_until;
         let pending = self.entry(id, transfer, now);
         if *pending.transfer.signature() == signature {
             pending.vouched_by = Some(from);
         }
-        if !pending.taken {
+        let waits_on = has_grace && pending.held.is_some();
+        if !pending.taken && !waits_on {
             pending.held = None;
             self.forwarded.push(Source::Peer(from), id);
         }
     }
 
-    /// For a transfer that has just been submitted or taken. None waits that a follower has forwarded.
-    pub fn hold_if(&mut self, id: &TransferId, is_to_wait: impl FnOnce() -> bool) -> bool {
-        let may_wait = |it: &&mut Pending| it.waits_left > 0 && it.vouched_by.is_none() && is_to_wait();
+    /// For a transfer that has just been submitted or taken. Only a new leader holds one that a follower has forwarded.
+    pub fn hold_if(&mut self, id: &TransferId, now: Moment, is_to_wait: impl FnOnce() -> bool) -> bool {
+        let has_grace = now < self.grace_until;
+        let may_wait = |it: &&mut Pending| it.waits_left > 0 && (has_grace || it.vouched_by.is_none()) && is_to_wait();
         let Some(pending) = self.pending.get_mut(id).filter(may_wait) else { return false };
         let place = if std::mem::take(&mut pending.taken) { Held::PastItsTurn } else { Held::InItsQueue };
         (pending.held, pending.waits_left) = (Some(place), pending.waits_left - 1);
         true
+    }
+
+    /// From then on, the next forward of a fare ends its wait. Followers repeat theirs long before they blame the leader.
+    pub fn end_grace_by(&mut self, end: Moment) {
+        self.grace_until = self.grace_until.min(end);
     }
 
     /// One that has waited in vain waits no more.
@@ -277,6 +288,9 @@ impl Mempool {
     pub fn begin_view(&mut self, leading: bool) {
         (self.is_leading, self.spare) = (leading, Spare::ALL);
         self.limit.begin_view();
+        self.grace_until = if leading { Moment::NEVER } else { Moment(0) };
+        // Q9: as a follower, we waited without asking anyone.
+        self.pending.values_mut().for_each(|pending| pending.waits_left = pending.waits_left.max(leading.into()));
         let mut taken: Vec<_> = self.pending.iter_mut().filter(|(_, pending)| pending.taken).collect();
         taken.sort_unstable_by_key(|(id, pending)| (pending.came_at, **id));
         for (&id, pending) in taken {

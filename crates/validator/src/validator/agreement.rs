@@ -32,6 +32,9 @@ impl Validator {
             } else {
                 self.clients.pool.begin_view(self.replica.is_leader());
                 self.forwarder.begin_view(now.moment);
+                if self.replica.is_leader() {
+                    self.clients.top_ups.begin_to_lead(now.moment);
+                }
                 self.replica.detector_mut().leader_changed(now.moment);
             }
             if !leads_on {
