@@ -22,7 +22,7 @@ once in 2^39. It then leaves a useless fingerprint, or, if it is an operation in
 - Rules 5 ignore the nonce, and tills would race as in K3. Keeping the holds for that meant two mechanisms. So a refund first sends a probe, and refuses under rules 5.
 
 **Cost.** Each success with such a nonce hashes its bucket's fingerprints and two lists of hashes: at most 46 KB. That was not timed. A shard that has any also hashes 37 more bytes in each block.
-The lab's clients send no such nonce, so its checkers do not model them.
+Only the simulator's riders send such nonces, in transfers.
 
 ## Rules 7
 

@@ -17,6 +17,8 @@ pub const FIRST_WITH_OPERATIONS: u64 = 7_000_000;
 const FIRST_WITH_SLOW_WORK: u64 = 200_000_000;
 /// From this seed on, validators move to other hosts and fall back.
 const FIRST_WITH_OLD_HOSTS: u64 = 210_000_000;
+/// From this seed on, riders sign orders again (M10).
+pub const FIRST_WITH_ORDERS: u64 = 250_000_000;
 
 #[derive(Clone)]
 pub struct Mix {

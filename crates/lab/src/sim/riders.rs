@@ -125,6 +125,15 @@ impl World {
             reference: Reference::default(),
             expiry: time + pick(rng, &LIFETIMES),
         };
+        let is_order = self.mix.seed >= super::mix::FIRST_WITH_ORDERS && rng.bool();
+        let transfer = if is_order {
+            // There are so few that most are signed again, and that no bucket forgets one.
+            let (payee, amount) = (self.cast.address(payee % 2), Amount(rng.u64(1..=3)));
+            let dated = protocol::once_since(protocol::Second::default(), transfer.nonce);
+            Transfer { payee, amount, nonce: pick(rng, &[dated, protocol::once_only(transfer.nonce)]), ..transfer }
+        } else {
+            transfer
+        };
         let mut signed = transfer.sign(&self.cast.accounts[rider].0);
         if rng.u8(..60) == 0 {
             signed.signature.0[0] ^= 1;

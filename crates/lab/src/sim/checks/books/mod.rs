@@ -3,6 +3,7 @@
 //! these books. Only what governance has ordered is taken on its word.
 
 mod moves;
+mod orders;
 mod payments;
 
 use super::{Verdict, ensure};
@@ -25,6 +26,7 @@ pub struct Books {
     /// U4: of the shards that have applied a stream's entry.
     rules: BTreeMap<ShardId, Rules>,
     fates: BTreeMap<TransferId, Fate>,
+    orders: orders::Orders,
     memories: BTreeMap<ShardId, Memory<TransferId>>,
     departures: BTreeMap<ShardId, Departures>,
     /// By sender and receiver.
@@ -79,6 +81,8 @@ pub enum Item {
     Credit(Credit, TransferId),
     Accounts(BTreeMap<Address, Amount>),
     Authorizations(Vec<(Address, Vec<Authorization>)>),
+    /// How many each of its lists has.
+    Fingerprints(Vec<(protocol::Bucket, usize)>),
     /// So many of these.
     Memory(usize, Arc<BTreeSet<TransferId>>),
     /// With the expiries of the transfers that have run, and are in no `Memory`.
@@ -90,7 +94,7 @@ impl Item {
         match self {
             Self::Credit(credit, _) => credit.amount.0.into(),
             Self::Accounts(balances) => balances.values().map(|balance| u128::from(balance.0)).sum(),
-            Self::Authorizations(_) | Self::Memory(..) | Self::Title(..) => 0,
+            Self::Authorizations(_) | Self::Fingerprints(_) | Self::Memory(..) | Self::Title(..) => 0,
         }
     }
 }
@@ -105,7 +109,18 @@ impl Books {
         };
         let (accounts, (hearsay, rules, fates, memories, departures, streams)) =
             ((0..cast.accounts.len()).map(open).collect(), Default::default());
-        Self { genesis: cast.genesis.clone(), verifier, accounts, hearsay, rules, fates, memories, departures, streams }
+        Self {
+            genesis: cast.genesis.clone(),
+            verifier,
+            accounts,
+            hearsay,
+            rules,
+            fates,
+            memories,
+            departures,
+            streams,
+            orders: Default::default(),
+        }
     }
 
     /// Oldest first. The last holds the account, or is about to.
@@ -279,6 +294,9 @@ impl Books {
                 found.len() == due.len() && found.iter().copied().collect::<BTreeMap<_, _>>() == *due
             }
             (Parcel::Authorizations(found), Item::Authorizations(due)) => found == due,
+            (Parcel::Fingerprints(found), Item::Fingerprints(due)) => {
+                found.iter().map(|(bucket, it)| (*bucket, it.count())).eq(due.iter().copied())
+            }
             (Parcel::Memory(found), Item::Memory(count, due)) => {
                 let true_ones = found.iter().filter(|it| due.contains(&it.id) && self.fates[&it.id].is(it));
                 found.len() == *count && true_ones.map(|it| it.id).collect::<BTreeSet<_>>().len() == *count
@@ -310,7 +328,7 @@ impl Books {
                     self.set(&account, header.shard, header.height, Some(balance));
                 }
             }
-            Item::Accounts(_) | Item::Authorizations(_) | Item::Memory(..) => {}
+            Item::Accounts(_) | Item::Authorizations(_) | Item::Fingerprints(_) | Item::Memory(..) => {}
         }
     }
 

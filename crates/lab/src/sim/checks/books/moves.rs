@@ -88,7 +88,7 @@ impl Books {
         let accounts =
             funded.chunks(capacity(Parcel::MAX_ACCOUNTS)).map(|some| Item::Accounts(some.iter().copied().collect()));
         let title = Item::Title(run, forgotten, self.memories[&shard].steady_time(), balances);
-        for item in accounts.chain(records).chain(memories).chain([title]) {
+        for item in accounts.chain(records).chain(self.orders.items(run, rules)).chain(memories).chain([title]) {
             self.send(item, header, to);
         }
         Ok(())

@@ -24,9 +24,15 @@ impl Books {
         let (blank, before) = self.admit(id, payer, expiry, header, index)?;
         let fate = match authorizations::spend(before, self.records(&payer, blank.debited), transfer.amount) {
             _ if header.time > expiry => Fate { outcome: "expired", payee, ..blank },
+            _ if self.orders.refuse(transfer, self.rules(shard), self.genesis.rules()) => {
+                return self.note(id, Fate { outcome: "declined", payee, ..blank }, header);
+            }
             None => Fate { outcome: "declined", payee, ..blank },
             Some(_) => self.pay(id, blank, Credit { payee, amount: transfer.amount }, header),
         };
+        if fate.outcome == "paid" {
+            self.orders.note(transfer, self.rules(shard));
+        }
         let (debited, balance) = self.payers_holding(&fate);
         let is_sealed = self.rules(shard) >= Rules::V5;
         let balance =
