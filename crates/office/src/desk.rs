@@ -239,14 +239,19 @@ impl<'a> Desk<'a> {
             .await
     }
 
-    /// The same for what was sent to an account, as far as the archive has come.
+    /// The same for what was sent to an account. That may come from any shard, so the archive must have all as far as
+    /// `proven`, unless it is trusted.
     pub async fn received(
         &self,
+        proven: &Proven,
         account: Address,
         reference: Reference,
         since: Time,
     ) -> Result<Vec<ArchivedTransfer>, Error> {
-        let party = (account, Direction::Credit);
+        let (party, until) = ((account, Direction::Credit), proven.time().min(archive::calendar::now()));
+        if !self.office.trusts_archive {
+            self.ask(move |archive, _| archive.require_blocks_until(until)).await?;
+        }
         self.whole_list(since, move |archive, before, token| archive.search(party, &reference, before, PAGE, token))
             .await
     }

@@ -3,7 +3,7 @@
 //! The refunds of a fare are a series (M10). Each takes the lowest number that the archive does not prove to be paid, and the
 //! ledger denies a number that is. So a refund that is paid has counted all those before it, whatever the archive left out.
 
-use crate::desk::Desk;
+use crate::desk::{Desk, Proven};
 use crate::{Authority, Error, Office};
 use archive::{Absence, ArchivedTransfer, Witnesses};
 use client::new_operation;
@@ -75,14 +75,15 @@ impl Refund<'_> {
         let (Authority { account, id: card, key }, Leg { payee, amount, .. }) = (self.card, self.leg.clone());
         let (is_checked, mut taken) = (desk.heeds_numbers(account, key).await?, None);
         loop {
-            let earlier = self.earlier(desk).await?;
+            let proven = desk.read(account).await?;
+            let earlier = self.earlier(desk, &proven).await?;
             if let Some(same) = earlier.iter().find(|it| it.transfer.nonce[10..] == self.nonce[10..]) {
                 if same.transfer.amount != amount {
                     return Err(Error::KeyReused(same.transfer.amount));
                 }
                 return Ok(Refunded { id: same.id(), payee, amount, is_new: false });
             }
-            let returns = self.returns(desk).await?;
+            let returns = self.returns(desk, &proven).await?;
             let refunded = earlier.iter().chain(&returns).map(|it| u128::from(it.transfer.amount.0)).sum();
             if refunded + u128::from(amount.0) > self.paid {
                 return Err(Error::ExceedsFare { paid: self.paid, refunded });
@@ -114,9 +115,8 @@ impl Refund<'_> {
     }
 
     /// The fare's refunds, as far as the archive lists them. Each is proven.
-    async fn earlier(&self, desk: &mut Desk<'_>) -> Result<Vec<ArchivedTransfer>, Error> {
-        let proven = desk.read(self.card.account).await?;
-        let mut earlier = desk.sent(&proven, self.leg.reference.clone(), self.paid_at).await?;
+    async fn earlier(&self, desk: &mut Desk<'_>, proven: &Proven) -> Result<Vec<ArchivedTransfer>, Error> {
+        let mut earlier = desk.sent(proven, self.leg.reference.clone(), self.paid_at).await?;
         earlier.retain(|it| is_paid(it) && it.transfer.payee == self.leg.payee);
         for refund in &earlier {
             desk.verify(refund.clone()).await?;
@@ -125,9 +125,9 @@ impl Refund<'_> {
     }
 
     /// What gates have given back of the fare. A till may be any account.
-    async fn returns(&self, desk: &mut Desk<'_>) -> Result<Vec<ArchivedTransfer>, Error> {
+    async fn returns(&self, desk: &mut Desk<'_>, proven: &Proven) -> Result<Vec<ArchivedTransfer>, Error> {
         let reference = format!("unused/{:.32}", self.leg.reference.as_str()).parse().expect("it is short enough");
-        let mut returns = desk.received(self.leg.payee, reference, self.paid_at).await?;
+        let mut returns = desk.received(proven, self.leg.payee, reference, self.paid_at).await?;
         returns.retain(is_paid);
         for back in &returns {
             desk.verify(back.clone()).await?;

@@ -25,6 +25,20 @@ After a recovery it refuses an order if the export has forgotten some of the pay
 
 **Cost.** Without an archive, a new order needs `--not-before` from a payer with over 2,048 orders, and in a network that began before rules 6. In any network that began before rules 7, a folder's first order takes one more round trip.
 
+**An independent tester of that fix** found these.
+
+| Find | What happened | Now |
+|---|---|---|
+| wages-1 | An order of rules 5 was paid again after an upgrade and a recovery | an earlier network that began before rules 6 answers for nothing, so `--not-before` must |
+| wages-3 | Under rules 5, two folders at once both pay | open: that ledger checks nothing, and no archive can order them |
+| wages-4 | A busy payer was refused while another shard was down | only the payer's shards count |
+| wages-5 | A bucket that overflowed under rules 6 refuses new orders until the hour of the upgrade ends | open: rules 6 kept only hours |
+| wages-6 | Adding a shard had every payer of an upgraded network refused | as wages-4. Orders are still refused for about a second after the switch |
+| wages-8 | A shard that could not be asked gave the code `other` | it has its own code |
+
+Another tester found that a frozen archive expired every debit (kiosks-6), and that a payment which the archive showed was not in the read token (kiosks-10). The search now gets half the timeout, a debit is signed after it,
+and the row is verified and remembered.
+
 **What stays.** An order that was paid with a random nonce, by an SDK, `4eb78bfe` or `--allow-duplicate`, on a machine with no archive that shows it. It looks like any fare, and the ledger cannot keep those.
 Without a reference, two folders make two orders by design.
 

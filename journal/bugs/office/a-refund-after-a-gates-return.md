@@ -8,7 +8,9 @@
 
 **Fix.** Both libraries also search the rider's credits for that reference, verify each, and count it. A stranger can thereby stop a refund, but only by paying it.
 
-**Cost.** One more search for each refund.
+An independent tester then had a return missed, since the archive lacked the till's shard (wages-2). So a refund now waits until the archive has all shards.
+
+**Cost.** One more search for each refund, and a wait for each idle shard's next block. While any shard is down, a new refund needs `--trust-archive`.
 
 **What stays.** The ledger does not number a return, so it rests on the archive's word, and one that is made after the refund, or in the same second, is not stopped.
 A gateway's token for the merchant's history alone shows only returns from the merchant's own account.

@@ -252,7 +252,7 @@ test("the only gateway, which hides a refund, gets none paid again", async () =>
 });
 
 /** Its only gateway passes each field of the archive's answers through `forge`. */
-function deceivedBy(forge: (name: string, value: unknown) => unknown): sdk.Office {
+function deceivedBy(forge: (name: string, value: unknown) => unknown, patience = PATIENT): sdk.Office {
   const forging: typeof fetch = async (asked, request) => {
     const answer = await fetch(asked, request);
     if (!/reference=|\/authorizations\//.test(String(asked))) return answer;
@@ -260,7 +260,7 @@ function deceivedBy(forge: (name: string, value: unknown) => unknown): sdk.Offic
   };
   return new sdk.Office(
     new sdk.Client(client.genesis, { ...access, readToken: client.readToken, fetch: forging }),
-    PATIENT,
+    patience,
   );
 }
 
@@ -328,8 +328,29 @@ test("a refund counts what a gate has given back", async () => {
   const back = { to: payer.address, amount: 200n, reference: `unused/${claim.fare.slice(0, 32)}` };
   assert.equal((await submit(rider(80), { kind: "debit", ...back })).outcome, "paid");
   await assert.rejects(office.refund(till, { ...claim, amount: 51n }), { reason: "exceeds-fare" });
+  const lagging = deceivedBy((name, value) => (/^as_?of$/i.test(name) ? "2020-01-01T00:00:00.000000Z" : value), {
+    patienceMs: 5_000,
+  });
+  await assert.rejects(lagging.refund(till, { ...claim, amount: 50n }), { reason: /behind|timed-out/ });
   await office.refund(till, { ...claim, amount: 50n });
   assert.equal(await balance(payer), 10_000n);
+});
+
+test("a refund with a token for one account does not wait for a spare gateway that is down", async () => {
+  const [till, payer] = [await issue(merchant(7), 600n), rider(82)];
+  const paid = await submit(payer, { kind: "debit", to: till.account, amount: 250n });
+  assert.ok(paid.outcome === "paid");
+  const scoped: typeof fetch = async (asked, request) => {
+    if (String(asked).includes("/spare/")) throw new TypeError("fetch failed");
+    const isRiders = String(asked).includes(`${payer.address}/transfers`);
+    return isRiders
+      ? Response.json({ error: "no such scope", code: "forbidden" }, { status: 403 })
+      : fetch(asked, request);
+  };
+  const options = { ...access, gateways: [url, `${url}/spare`], readToken: client.readToken, fetch: scoped };
+  const [claim, began] = [{ fare: sdk.settlementOf(paid.receipt).id, amount: 9n, idempotencyKey: "a" }, Date.now()];
+  await new sdk.Office(new sdk.Client(client.genesis, options), { patienceMs: 60_000 }).refund(till, claim);
+  assert.ok(Date.now() - began < 55_000);
 });
 
 test("a payout whose card is closed half-way is not called unpaid on the archive's word", async () => {

@@ -37,13 +37,14 @@ fn numbered(
 }
 
 fn flood(chain: &mut Chain, count: usize) {
+    flood_with(chain, count, once_only([0; 16]));
+}
+
+fn flood_with(chain: &mut Chain, count: usize, nonce: [u8; 16]) {
     let operation = |number: usize| {
         let mut debit = debit(None, &[(RIDER, 1)]);
         debit.legs[0].reference = format!("{number} of {count}").parse().unwrap();
-        AccountOperation {
-            nonce: once_only([0; 16]),
-            ..fixtures::operation(address(RIDER), key(RIDER).public(), debit, 0)
-        }
+        AccountOperation { nonce, ..fixtures::operation(address(RIDER), key(RIDER).public(), debit, 0) }
     };
     commit_all(chain, (0..count).map(operation));
 }
@@ -82,6 +83,18 @@ fn orders_make_the_ledger_forget_no_refund_or_payout() {
     flood(&mut a, Fingerprints::MAX + 1);
     assert_eq!([refund(&mut a, BUS, 2), refund(&mut a, TRAM, 2)], ["repeated", "paid"]);
     assert_eq!(numbered(&mut a, RIDER, hold(None, 10), 0, Hour::default()), "done");
+}
+
+#[test]
+fn a_series_is_forgotten_for_the_hour_that_its_list_has_dropped_and_rules_6_have_one_list() {
+    let refund = Serial { since: Hour::NEVER, number: 0, tag: [0; 6] }.nonce();
+    for (rules, nonce, again) in [(Rules::V6, once_only([0; 16]), "paid"), (Rules::V7, refund, "refused")] {
+        let mut a = opening_with(rules).a;
+        assert_eq!(order(&mut a, 100, 0), "paid");
+        flood_with(&mut a, Fingerprints::MAX + 1, nonce);
+        let ends = [START, seconds(3600)].map(|at| numbered(&mut a, RIDER, debit(None, &[(BUS, 1)]), 0, Hour::of(at)));
+        assert_eq!((ends, order(&mut a, 100, 1)), (["forgotten", "paid"], again));
+    }
 }
 
 #[test]

@@ -23,7 +23,8 @@ use serde_json::json;
 struct DeskArgs {
     #[command(flatten)]
     database: DatabaseArg,
-    /// Take the archive's word on refunds and payouts that are older than the ledger remembers. Give it only for your own
+    /// Take the archive's word on refunds and payouts that are older than the ledger remembers, and refund while it
+    /// lacks another shard's last blocks. Give it only for your own
     #[arg(long)]
     trust_archive: bool,
     #[command(flatten)]

@@ -7,9 +7,9 @@ use super::{order, unsettled};
 use crate::connection::explain;
 use crate::gate::Gate;
 use crate::terminal::Terminal;
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use archive::{Archive, ArchivedTransfer, Cursor, Direction, calendar, patiently, within};
-use client::{Client, ReadToken, Submission, Unknown};
+use client::{Client, ErrorCode, ReadToken, Submission, Unknown};
 use protocol::wire::Refusal;
 use protocol::{
     AccountOperation, Address, Amount, Debit, Denial, Leg, NO_AUTHORIZATION, Once, Reference, Rules, Second, Time,
@@ -42,6 +42,21 @@ pub enum Memory {
     /// It has rules from before 7, and would pay what it has forgotten. The token has its answer, unless they are rules 4.
     Unchecked(Option<ReadToken>),
 }
+
+/// Why the payer's shard has not said.
+#[derive(Debug)]
+pub struct Unanswered {
+    pub code: ErrorCode,
+    why: String,
+}
+
+impl std::fmt::Display for Unanswered {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(&self.why)
+    }
+}
+
+impl std::error::Error for Unanswered {}
 
 enum Archived {
     PaidBy(Box<ArchivedTransfer>),
@@ -96,7 +111,9 @@ pub async fn ask_ledger(gate: &Gate, client: &Client, account: Address, since: S
         Submission::Denied(Denial::Repeated, _) => Ok(Memory::Whole),
         Submission::Denied(Denial::Forgotten, _) => Ok(Memory::Partial),
         Submission::Unknown(Unknown::Refused(Refusal::NeedsUpgrade)) => Ok(Memory::Unchecked(None)),
-        Submission::Unknown(why) => Err(anyhow!(explain(why, client).await)),
+        Submission::Unknown(why) => {
+            Err(Unanswered { code: client.code_of(why).await, why: explain(why, client).await }.into())
+        }
         Submission::Denied(_, receipt) => {
             let mut token = ReadToken::default();
             token.observe_operation(&receipt);
@@ -137,7 +154,10 @@ impl Inquiry<'_> {
                 !kept.contains(once),
                 "this order was paid before, in the network {network}, so nothing was sent.\n{ADVICE}"
             );
-            ensure!(self.not_before >= ended || !kept.has_forgotten(once.list, Second::of(self.not_before)), doubt);
+            // One that began before rules 6 kept none of that time, and no export says when it switched.
+            let has_all =
+                cut.cut.genesis.rules() >= Rules::V6 && !kept.has_forgotten(once.list, Second::of(self.not_before));
+            ensure!(self.not_before >= ended || has_all, doubt);
             ended = cut.cut.genesis.time;
         }
         Ok(())
@@ -208,19 +228,19 @@ impl Inquiry<'_> {
             };
             row.settlement.outcome.is_success() && order == wanted
         };
-        let (mut next, mut as_of) = (Some(Cursor::END), Time::NEVER);
+        // Only the payer's shards matter. The archive goes on meanwhile, so its end is read first, and its gaps last.
+        let (mut next, as_of) = (Some(Cursor::END), archive.freshness_of(signed.account())?.as_of);
         while let Some(before) = next {
             let ask = || archive.search(party, reference, before, PAGE, token);
             let page = if *token == ReadToken::default() { ask() } else { patiently(self.gate.patience, ask) }?;
             if let Some(row) = page.items.iter().find(pays_it) {
                 return Ok(Archived::PaidBy(Box::new(row.clone())));
             }
-            (next, as_of) = (page.next, as_of.min(page.freshness.as_of));
-            let gap =
-                page.freshness.whole_since.filter(|&end| Some(end) > archive.continued_at() && end > self.not_before);
-            if let (Some(end), None) = (gap, next) {
-                bail!("it has a gap before {}", calendar::show(end));
-            }
+            next = page.next;
+        }
+        let whole_since = archive.freshness_of(signed.account())?.whole_since;
+        if let Some(end) = whole_since.filter(|&end| Some(end) > archive.continued_at() && end > self.not_before) {
+            bail!("it has a gap before {}", calendar::show(end));
         }
         Ok(Archived::UnpaidUntil(as_of))
     }

@@ -84,7 +84,13 @@ impl<'a> Sender<'a> {
         if !may_duplicate {
             earlier_network::forget_if_lost(&signed, self.gate, self.terminal)?;
             let since =
-                elsewhere::unpaid_until(&signed, not_before, (self.archive.as_ref(), self.gate), self.terminal)?;
+                match elsewhere::unpaid_until(&signed, not_before, (self.archive.as_ref(), self.gate), self.terminal) {
+                    Err(ref why) if let Some(elsewhere::Unanswered { code, .. }) = why.downcast_ref() => {
+                        self.terminal.error(*code, &format!("{why:#}"));
+                        return Ok(Code::Failed);
+                    }
+                    since => since?,
+                };
             if since != Time::NEVER {
                 nonce = protocol::once_since(Second::of(since), client::random_nonce());
             }

@@ -37,6 +37,12 @@ pub fn flood_with_refunds(rig: &Rig, merchant: Derived) {
     }
 }
 
+pub fn archives_by_shard(rig: &Rig) -> Vec<Service> {
+    let archives = [1, 2].map(|share| Service::start(rig, &format!("archive --share {share}/2")));
+    await_archive(rig, "network/archive.sqlite", &[0, 1].map(protocol::ShardId));
+    archives.into()
+}
+
 fn at_rules_5() -> Rig {
     let rig = Rig::opening_with(Rules::V5, |_| ());
     rig.validators.start_all(&|_| ()).unwrap();
@@ -88,6 +94,28 @@ fn an_order_from_before_the_ledger_kept_any_is_not_paid_from_a_second_folder() {
     await_archive(&rig, "apart.sqlite", &[SHARD]);
     order(&rig, "newest --database apart.sqlite", 0, "paid");
     assert_eq!(books(&rig, "w0")[0], 10_000 - 6 * 250);
+
+    eventually("no money moves", || rig.shell.command("export live").output().unwrap().status.success());
+    rig.shell.run("init --dir recovered --balances live", 0);
+    order(&rig, "old --dir recovered --state fresh", 1, "may have been paid in the network");
+}
+
+#[test]
+fn an_order_whose_shard_cannot_be_asked_for_its_rules_has_the_code_of_that() {
+    let rig = Rig::opening_with(Rules::V5, |_| ());
+    assert_eq!(rig.shell.json(&format!("{} --reference a --timeout 3", ORDERS[0]), 1)["code"], "unreachable");
+}
+
+#[test]
+fn a_new_order_needs_the_archive_of_its_own_shard_only() {
+    let rig = Rig::start(2);
+    let (ours, mut archives) = (rig.shard_of(Wallet(0)), archives_by_shard(&rig));
+    archives.remove(1 - usize::from(ours.0)).stop();
+    flood_with_orders(&rig, &Wallet(0).key());
+    std::thread::sleep(Duration::from_secs(1));
+    order(&rig, "later --not-before now", 0, "paid");
+    await_archive(&rig, "network/archive.sqlite", &[ours]);
+    order(&rig, "new", 0, "paid");
 }
 
 #[test]

@@ -21,6 +21,7 @@ import { PROBE, probeOfOrders, serial } from "./serial.js";
 /** No authorization has this id. */
 const NOTHING = "00".repeat(32);
 const PAUSE_MS = 100;
+const GLANCE_MS = 500;
 const DEFAULT_PATIENCE_MS = 10_000;
 
 export type Why =
@@ -85,6 +86,8 @@ const forgotten = (): Unknown =>
   );
 
 export const isGap = (error: unknown): error is Unknown => error instanceof Unknown && error.reason === "gap";
+
+export const isUnauthorized = (error: unknown): boolean => error instanceof Unknown && error.reason === "unauthorized";
 
 export class Desk {
   constructor(
@@ -227,9 +230,26 @@ export class Desk {
     return this.#wholeList(since, (it) => this.client.archive.search(account, reference, { ...it, outgoing: true }));
   }
 
-  /** The same for what was sent to an account, as far as the archive has come. */
-  received(account: Address, reference: string, since: bigint): Promise<ArchivedTransfer[]> {
-    return this.#wholeList(since, (it) => this.client.archive.search(account, reference, it));
+  /** False if the token is refused. It asks briefly, since a refusal is otherwise tried again while any gateway is down. */
+  mayList(account: Address, reference: string): Promise<boolean> {
+    return this.client.archive.search(account, reference, { ...this.#unproven, limit: 1, patienceMs: GLANCE_MS }).then(
+      () => true,
+      (error) => !isUnauthorized(error),
+    );
+  }
+
+  /** The same for what was sent to an account. That may come from any shard, so the archive must have all as far as `proven`. */
+  received(proven: Proven, account: Address, reference: string, since: bigint): Promise<ArchivedTransfer[]> {
+    const [until, wait] = [least(proven.time, BigInt(Date.now()) * 1000n), this.waiter()];
+    return this.#wholeList(since, async (paging) => {
+      for (;;) {
+        const page = await this.client.archive.search(account, reference, paging);
+        if (this.trustsArchive || page.asOf >= until) return page;
+        await wait(
+          new Unknown("behind", "the archive lacks a shard's last blocks, where a gate may have given this back"),
+        );
+      }
+    });
   }
 
   /** Every page of a list that goes back in time. It fails if the archive may lack an item from after `since`. */

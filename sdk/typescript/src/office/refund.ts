@@ -10,7 +10,7 @@ import { ensure, Unknown } from "../errors.js";
 import { sumOf } from "../operation.js";
 import { type AnyReceipt, accountOf, anchoredHeader, legsOf, settlementOf } from "../receipt.js";
 import type { Authority } from "../signing.js";
-import { type Desk, hidden, type Proven, requireKey, Stopped } from "./desk.js";
+import { type Desk, hidden, isUnauthorized, type Proven, requireKey, Stopped } from "./desk.js";
 import { numberOf, PROBE, tagOf } from "./serial.js";
 
 /** By so much, the merchant's shard may be behind the clock of the fare's. */
@@ -101,11 +101,12 @@ async function termsOf(
 /** What gates have given back of the fare. A till may be any account, but a token for one shows only the merchant's own. */
 async function returnsOf(desk: Desk, merchant: Proven, terms: Terms, since: bigint): Promise<Earlier[]> {
   const reference = `unused/${terms.reference.slice(0, 32)}`;
-  const rows = await desk.received(terms.to, reference, since).catch((error) => {
-    if (error instanceof Unknown && error.reason === "unauthorized") return desk.sent(merchant, reference, since);
-    throw error;
-  });
-  return provenAmong(desk, rows, { ...terms, reference });
+  const rows = (await desk.mayList(terms.to, reference))
+    ? await desk
+        .received(merchant, terms.to, reference, since)
+        .catch((error) => (isUnauthorized(error) ? null : Promise.reject(error)))
+    : null;
+  return provenAmong(desk, rows ?? (await desk.sent(merchant, reference, since)), { ...terms, reference });
 }
 
 /** Those that paid the rider with this reference, by their receipts, and `from` that account if one is named. */

@@ -23,10 +23,10 @@ impl Books {
         }
         let (blank, before) = self.admit(id, payer, expiry, header, index)?;
         let fate = match authorizations::spend(before, self.records(&payer, blank.debited), transfer.amount) {
-            _ if header.time > expiry => Fate { outcome: "expired", payee, ..blank },
             _ if self.orders.refuse(transfer, self.rules(shard), self.genesis.rules()) => {
                 return self.note(id, Fate { outcome: "declined", payee, ..blank }, header);
             }
+            _ if header.time > expiry => Fate { outcome: "expired", payee, ..blank },
             None => Fate { outcome: "declined", payee, ..blank },
             Some(_) => self.pay(id, blank, Credit { payee, amount: transfer.amount }, header),
         };
