@@ -83,11 +83,13 @@ impl Departure {
     }
 }
 
-/// Under rules 7, the start of an ordered run that leaves. `size` gives a bucket's funded accounts and its records.
-pub fn leaving(run: Run, batch: u32, rules: Rules, size: impl Fn(Bucket) -> (usize, usize)) -> Run {
+/// Under rules 7, the start of an ordered run that leaves. `size` gives a bucket's funded accounts, its records, and the
+/// weight of its fingerprints.
+pub fn leaving(run: Run, batch: u32, rules: Rules, size: impl Fn(Bucket) -> (usize, usize, usize)) -> Run {
     let mut room = 180 * (batch as usize).clamp(1, MAX_BLOCK_ENTRIES);
-    for (taken, (accounts, records)) in (0..).zip(run.buckets().filter(|_| rules >= Rules::V7).map(size)) {
-        let Some(left) = room.checked_sub(40 * accounts + 200 * records) else {
+    for (taken, (accounts, records, fingerprints)) in (0..).zip(run.buckets().filter(|_| rules >= Rules::V7).map(size))
+    {
+        let Some(left) = room.checked_sub(40 * accounts + 200 * records + 20 * fingerprints) else {
             return Run { len: taken.max(1), ..run };
         };
         room = left;

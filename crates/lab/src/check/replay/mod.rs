@@ -284,7 +284,7 @@ impl Books<'_> {
                     let size = |bucket| {
                         self.holdings
                             .contents(bucket)
-                            .map_or((0, 0), |it| (it.accounts.len(), it.records.values().map(Vec::len).sum()))
+                            .map_or((0, 0, 0), |it| (it.accounts.len(), it.records.values().map(Vec::len).sum(), 0))
                     };
                     self.departures.begin(leaving(run, batch, self.rules, size), to, batch)
                 }

@@ -9,11 +9,15 @@ use std::sync::Arc;
 
 impl Books {
     pub(super) fn begin_departure(&mut self, run: Run, to: ShardId, batch: u32, header: &Header) {
-        let mut sizes = BTreeMap::<_, (usize, usize)>::new();
+        let mut sizes = BTreeMap::<_, (usize, usize, usize)>::new();
         for account in self.accounts().filter(|it| run.contains(it.bucket())) {
             let is_funded = self.holding(account, header.shard, header.height).is_some_and(|it| it.1 > Amount::ZERO);
             let size = sizes.entry(account.bucket()).or_default();
-            *size = (size.0 + usize::from(is_funded), size.1 + self.records(account, usize::MAX).len());
+            *size = (
+                size.0 + usize::from(is_funded),
+                size.1 + self.records(account, usize::MAX).len(),
+                size.2 + self.orders.weight_of(account),
+            );
         }
         let run = leaving(run, batch, self.rules(header.shard), |it| sizes.get(&it).copied().unwrap_or_default());
         self.departures.entry(header.shard).or_default().begin(run, to, batch);

@@ -31,7 +31,12 @@ impl Orders {
         }
     }
 
-    /// What a handover carries of them. A list weighs two more than it has.
+    /// A list weighs two more than it has.
+    pub fn weight_of(&self, payer: &Address) -> usize {
+        self.0.iter().find(|(of, _)| of == payer).map_or(0, |(_, paid)| paid.len() + 2)
+    }
+
+    /// What a handover carries of them.
     pub fn items(&self, run: Run, rules: Rules) -> Vec<Item> {
         let lists = self.0.iter().map(|(payer, paid)| (payer.bucket(), paid.len()));
         let mut lists = Vec::from_iter(lists.filter(|&(bucket, _)| run.contains(bucket)));
