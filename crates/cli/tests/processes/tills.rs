@@ -32,11 +32,12 @@ fn a_refund_waits_until_the_archive_has_the_shard_of_a_gates_till() {
     use fleet::Derived::{Merchant, Wallet};
     let rig = crate::rig::Rig::start(2);
     let (ours, mut archives) = (rig.shard_of(Merchant(0)), crate::forgotten::archives_by_shard(&rig));
-    let rider = (0..).find(|&it| rig.shard_of(Wallet(it)) == ours).unwrap();
+    // So the merchant's shard hears nothing of the return.
+    let rider = (0..).find(|&it| rig.shard_of(Wallet(it)) != ours).unwrap();
     let (refund, fare) = (till(&rig, "till.key"), id_of(&rig, &format!("pay --from w{rider} --to m0 --amount 250")));
     crate::recovery::await_archive(&rig, "network/archive.sqlite", &[0, 1].map(protocol::ShardId));
     archives.remove(1 - usize::from(ours.0)).stop();
-    let gate = (1..).find(|&it| rig.shard_of(Wallet(it)) != ours).unwrap();
+    let gate = (rider + 1..).find(|&it| rig.shard_of(Wallet(it)) != ours).unwrap();
     run(&rig, &format!("pay --from w{gate} --to w{rider} --amount 250 --reference unused/{fare:.32} --state gate"), 0);
     rig.shell.json(&format!("{} --timeout 5", refund(&fare, 250, "a")), 6);
     rig.shell.json(&format!("{} --trust-archive --timeout 30", refund(&fare, 1, "a")), 0);
