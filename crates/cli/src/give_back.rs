@@ -1,16 +1,21 @@
 //! `ridgeline give-back`.
 
 use crate::accounts::Signer;
+use crate::archive::DatabaseArg;
 use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Context, Result, ensure};
-use client::gate::{Backlog, GateOptions};
-use protocol::Address;
+use archive::{Absence, Archive};
+use client::gate::{Backlog, GateOptions, Ledger, Verdict, is_past_grace};
+use client::{Client, ReadToken, SavedReceipt};
+use protocol::{Address, AttestedPayment, Transaction, Verified};
 use serde_json::json;
+use std::cell::RefCell;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 const PAUSE: Duration = Duration::from_millis(200);
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(3);
 const EXAMPLES: &str = "\
 Examples:
   ridgeline give-back gate-state --till till.key";
@@ -19,6 +24,7 @@ Examples:
 ///
 /// For a gate that has no till of its own. Each fare is paid back once, and its card is then owed no ride. Run it on the
 /// gate's own folder, since a gate knows nothing of what was given back from a copy. It is safe to run again.
+/// Of an old fare that the validators cannot settle, it asks the archive.
 /// Exits with 3 if the till has too little, and with 6 if anything is still in doubt.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -28,6 +34,8 @@ pub struct Args {
     /// The account that pays: a key file, or a demo account such as m0
     #[arg(long, value_name = "KEY")]
     till: Signer,
+    #[command(flatten)]
+    database: DatabaseArg,
     #[command(flatten)]
     gate: GateArgs,
 }
@@ -39,8 +47,11 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let mut options = GateOptions::new(office.genesis().network, Address(till.public()));
     options.till = Some(till);
     let (mut given, began) = (Vec::new(), Instant::now());
+    let archive = args.database.existing(&office.network).map(|it| Archive::new(it, office.network.genesis().clone()));
+    let trouble = RefCell::default();
     let left = office.connected(async |client| {
-        let gate = client::gate::Gate::open(&args.folder, client, options)
+        let ledger = WithArchive { client, archive: archive.as_ref(), trouble: &trouble };
+        let gate = client::gate::Gate::open(&args.folder, ledger, options)
             .with_context(|| format!("cannot use {shown}. If its gate runs, stop that first"))?;
         loop {
             let pass = gate.give_back_all(|fare, amount| given.push((fare, amount)));
@@ -54,6 +65,9 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             tokio::time::sleep(PAUSE).await;
         }
     })??;
+    if let Some(why) = trouble.take().filter(|_| left.unsettled + left.returning > 0) {
+        terminal.warn(format!("the archive could not tell: {why}"));
+    }
 
     let mut lines = Vec::from_iter(given.iter().map(|(fare, sum)| format!("gave back {} of {fare}", grouped(sum.0))));
     let rest = [
@@ -61,7 +75,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         (left.returning, "perhaps given back. Their files are in `returning`"),
         (
             left.unsettled,
-            "perhaps paid. Their files are in `unsettled`. If they stay, run the gate first, at a gateway with an archive",
+            "perhaps paid. Their files are in `unsettled`. If they stay, name an archive that has them with --database",
         ),
         (left.kept, "still owed a ride, since this network has not proved a payment"),
     ];
@@ -85,4 +99,50 @@ fn ending(left: Backlog) -> (Code, &'static str, &'static str) {
         }
         _ => (Code::Unknown, "unknown", "run this again in two minutes, with the same till"),
     }
+}
+
+/// The validators, and then the archive for a receipt that they have forgotten. Its word that there is none settles nothing.
+struct WithArchive<'a> {
+    client: Client,
+    archive: Option<&'a Archive>,
+    trouble: &'a RefCell<Option<archive::Error>>,
+}
+
+impl Ledger for WithArchive<'_> {
+    async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
+        let verdict = Ledger::ask(&self.client, fare).await;
+        // A database that is down must not use up the time of fares that the validators can settle.
+        let is_down = matches!(*self.trouble.borrow(), Some(archive::Error::Database(_)));
+        if verdict.is_some() || is_down || !is_past_grace(fare) {
+            return verdict;
+        }
+        let (archive, fare) = (self.archive?.clone(), fare.clone());
+        let find = move || archive::within(ARCHIVE_PATIENCE, || archived_receipt(&archive, &fare));
+        tokio::task::spawn_blocking(find).await.expect("a look-up does not panic").unwrap_or_else(|why| {
+            self.trouble.replace(Some(why));
+            None
+        })
+    }
+
+    async fn can_verify(&self) -> bool {
+        self.client.can_verify().await
+    }
+
+    async fn prove_paid(&self, fare: &Transaction) -> Option<Verified<AttestedPayment>> {
+        self.client.prove_paid(fare).await
+    }
+}
+
+fn archived_receipt(archive: &Archive, fare: &Transaction) -> Result<Option<Verdict>, archive::Error> {
+    let found = archive.transfer(fare.id(), Absence::Expired(fare.expiry()), &ReadToken::default())?;
+    let Some(found) = found else { return Ok(None) };
+    Ok(Some(if let Some(whole) = &found.part_of {
+        let (receipt, committees) = archive.operation_receipt(whole)?;
+        let saved = SavedReceipt::whole(&receipt, &committees);
+        Verdict::OperationReceipt(Box::new((receipt, saved)))
+    } else {
+        let (receipt, committees) = archive.receipt(&found)?;
+        let saved = SavedReceipt::whole(&receipt, &committees);
+        Verdict::Receipt(Box::new((receipt, saved)))
+    }))
 }

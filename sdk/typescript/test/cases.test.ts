@@ -44,7 +44,7 @@ type Step =
   | { until_charged: number[] }
   | { loses_return: "paid" | "unsent"; by?: number; damaged?: true }
   | { operator_gives_back_from: number }
-  | { takes_till: number }
+  | { takes_till: number; doubted_is_damaged?: true }
   | { waits_s: number }
   | { until_receipts: number }
   | { restart: true; disk_is_full?: boolean | "to the last byte"; honours_a_day?: number };
@@ -232,6 +232,8 @@ async function play(
     } else if ("takes_till" in step) {
       await eventually("it has given its return up", () => readdirSync(join(state, "returning")).length === 0);
       await gate.stop();
+      const damaged = step.doubted_is_damaged ? readdirSync(join(state, "doubted")) : [];
+      for (const name of damaged) writeFileSync(join(state, "doubted", name), "");
       till = step.takes_till;
       gate = start();
     } else if ("operator_gives_back_from" in step) {

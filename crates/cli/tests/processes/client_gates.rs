@@ -3,7 +3,7 @@
 use crate::example_gate::{debited, leave, never_sent};
 use crate::recipes::id_of;
 use crate::rig::{DEADLINE, Rig, SHARD, eventually, now, seats_of};
-use crate::service::gateway;
+use crate::service::{Service, gateway};
 use client::gate::{Card, Charge, Gate, GateOptions, HoldTerms, Ledger, Verdict, is_past_grace, is_refusal};
 use client::{Client, ErrorCode, Payment, Unknown};
 use fleet::Derived::{Merchant, Wallet};
@@ -306,4 +306,33 @@ fn give_back_keeps_to_its_timeout_however_many_fares_are_in_doubt() {
     let began = std::time::Instant::now();
     assert_eq!(rig.shell.json("give-back gate --till m0 --timeout 2", 6)["left"]["unsettled"], 60);
     assert!(began.elapsed() < Duration::from_secs(30), "it took {:?}", began.elapsed());
+}
+
+#[test]
+fn give_back_settles_a_fare_whose_outcome_only_the_archive_knows() {
+    let rig = Rig::start(1);
+    let _archive = Service::start(&rig, "archive");
+    // It runs and pays nothing, as a declined one does.
+    let mut fare = None;
+    let has_receipt = |fare| rig.block_on(rig.client.pay(fare, Duration::from_secs(2))).receipt().is_some();
+    eventually("a fare runs at the end of its grace", || {
+        let expiry = now() - protocol::GRACE + Duration::from_secs(5);
+        let late = Transfer { expiry, ..rig.transfer(Wallet(0), Merchant(0), 250) };
+        has_receipt(fare.insert(late.sign(&Wallet(0).key())).clone())
+    });
+    let fare = fare.unwrap();
+    drop(gate_in(&rig, "gate", rig.client.clone()));
+    leave(&rig, 0, &fare);
+    eventually("its shard has forgotten it", || is_past_grace(&fare.clone().into()) && !has_receipt(fare.clone()));
+    rig.pay(&[rig.fare(Wallet(1), Merchant(1), 1)]);
+    rig.wait_until_all_are_current(SHARD);
+    eventually("the archive has it", || {
+        let found = rig.shell.command(&format!("lookup {} --json", fare.transfer.id())).output().unwrap();
+        String::from_utf8_lossy(&found.stdout).contains("\"expired\"")
+    });
+
+    let without = rig.shell.json("give-back gate --till w2 --database missing.sqlite --timeout 2", 6);
+    assert_eq!(without["left"]["unsettled"], 1);
+    assert_eq!(rig.shell.json("give-back gate --till w2 --timeout 100", 0)["left"]["unsettled"], 0);
+    assert_eq!([0, 2].map(|wallet| debited(&rig, wallet)), [0; 2]);
 }

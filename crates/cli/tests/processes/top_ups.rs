@@ -1,6 +1,7 @@
 //! Q6: whoever has seen a top-up as final is not declined for want of it.
 
-use crate::rig::{DEADLINE, Rig, SHARD, now, seats_of};
+use crate::admin::{admin, start_planned};
+use crate::rig::{DEADLINE, Rig, SHARD, eventually, now, seats_of};
 use crate::service::{Service, gateway};
 use client::{Payment, ReadToken, Unknown};
 use fleet::Derived::{self, Merchant, Wallet};
@@ -147,4 +148,37 @@ fn every_top_up_of_a_batch_is_awaited_in_a_token_that_was_handed_on_as_text() {
     rig.restart(seats_of(SHARD));
     assert_eq!(kiosk.pay(&dear).status, 200);
     assert_eq!(halves.map(|it| kiosk.pay(&it).status), [200; 2], "each alone needs no top-up, and both do");
+}
+
+#[test]
+fn a_funded_payer_waits_for_no_strangers_top_up_though_the_access_key_only_pays() {
+    let rig = start_planned(2, 0, |plan| plan.government.client_roles = fleet::Government::default().client_roles);
+    let (treasury, mut riders) = cast(&rig);
+    let (bystander, key) = (riders.next().unwrap(), protocol::SecretKey::derived("kiosk", 0));
+    admin(&rig, &format!("grant-access {}", key.public()));
+    let only_pays = rig.block_on(async { client::Client::new(rig.network.genesis(), key, Default::default()) });
+    let pay = |client: &client::Client, mut token: ReadToken, patience| {
+        rig.block_on(client.pay_after(rig.fare(bystander, treasury, 1), &mut token, patience))
+    };
+    let is_let_in = || pay(&only_pays, ReadToken::default(), Duration::from_secs(3)).word() == "paid";
+    eventually("the key is let in", is_let_in);
+
+    rig.kill(seats_of(RIDERS_SHARD));
+    let mut token = ReadToken::default();
+    for rider in riders.take(20) {
+        let top_up = rig.client.pay_after(rig.fare(treasury, rider, 250), &mut token, DEADLINE);
+        assert_eq!(rig.block_on(top_up).word(), "paid");
+    }
+    // As text, it no longer names every payee.
+    let token: ReadToken = token.to_string().parse().unwrap();
+    rig.kill(seats_of(SHARD));
+    rig.restart(seats_of(RIDERS_SHARD));
+    rig.wait_ready();
+    eventually("the key is let in again", is_let_in);
+    assert_eq!(pay(&rig.client, token.clone(), DEADLINE).word(), "paid", "a key that reads does not wait");
+
+    let payment = pay(&only_pays, token, Duration::from_secs(3));
+    protocol::fixtures::expected_failure("ramps-6", "AwaitingCredit", || {
+        assert!(payment.word() == "paid", "it is {payment:?}")
+    });
 }

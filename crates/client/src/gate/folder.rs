@@ -270,6 +270,11 @@ impl Folder {
         sync(&self.doubted).and_then(|()| sync(&self.returning))
     }
 
+    pub fn is_return_doubted(&self, fare: TransferId) -> io::Result<bool> {
+        self.doubted.join(fare.to_string()).try_exists()
+    }
+
+    /// None also if its file cannot be read.
     pub fn doubted_return(&self, fare: TransferId) -> Option<Transaction> {
         load(&self.doubted.join(fare.to_string()))
     }

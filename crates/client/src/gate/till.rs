@@ -80,7 +80,12 @@ impl<L: Ledger> Gate<L> {
             return Ok(false);
         };
         // M10: the ledger would pay another till's return beside this one's.
-        if let Some(earlier) = self.folder.doubted_return(owed.id).filter(|it| it.account() != Address(till.public())) {
+        let earlier = self.folder.doubted_return(owed.id);
+        if earlier.is_none() && self.folder.is_return_doubted(owed.id)? {
+            tracing::warn!("doubted/{} cannot be read, so any till may have given that fare back", owed.id);
+            return Ok(false);
+        }
+        if let Some(earlier) = earlier.filter(|it| it.account() != Address(till.public())) {
             if self.attested_payment(&earlier).await.is_none() {
                 tracing::warn!("the till {} may have given back the fare {}", earlier.account(), owed.id);
                 return Ok(false);

@@ -263,6 +263,7 @@ export class GateState {
     return this.store.rename(returnOf(fare), `doubted/${fare}`);
   }
 
+  /** Null if its file cannot be read, and undefined if there is none. */
   doubtedReturn(fare: Hex): Promise<Transaction | null | undefined> {
     return this.#load(`doubted/${fare}`);
   }

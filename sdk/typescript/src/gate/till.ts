@@ -59,6 +59,7 @@ export class Till {
     if (!owed) return;
     // M10: the ledger would pay another till's return beside this one's.
     const earlier = await this.state.doubtedReturn(owed.id);
+    if (earlier === null) return warn(`doubted/${owed.id} cannot be read, so any till may have given that fare back`);
     if (earlier && headOf(earlier).account !== till.address) {
       if (await provePaid(this.client, earlier, patienceMs))
         return this.store.inTurn(() => this.state.endReturn(owed.id, true));
