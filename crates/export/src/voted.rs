@@ -27,7 +27,9 @@ pub(crate) fn choose(backups: &[(Height, &Votes)], top: Height, root: Option<Has
     holders.sort_by_key(|it| Reverse((it.lock, it.blocks.last().map(|it| it.id.height))));
     let mut keys = BTreeSet::new();
     holders.retain(|it| it.witness.is_none_or(|key| keys.insert(key)));
-    let Some(&highest) = holders.first() else { return Choice::default() };
+    let Some(&highest) = holders.first() else {
+        return Choice { last: None, is_in_doubt: backups.iter().any(|it| it.1.lacks_end) };
+    };
     let ((epoch, view, locked), mut height, mut choice) = (highest.lock, top, Choice::default());
     // Otherwise the rest were a quorum, and may have dropped these blocks and gone on.
     let has_stopped_here = SEATS - keys.len().min(SEATS) < QUORUM;
@@ -78,6 +80,7 @@ mod tests {
                 lock: (Epoch(0), View((view - b'0').into()), Height(TOP.0 + u64::from(locked - b'0'))),
                 blocks: blocks.iter().zip(TOP.0 + 1..).map(voted).collect(),
                 witness: (!text.starts_with('?')).then_some(key),
+                lacks_end: false,
             }
         };
         let votes = Vec::from_iter(backups.iter().zip(0..).map(votes));
@@ -111,9 +114,14 @@ mod tests {
 
     #[test]
     fn a_log_that_has_lost_its_end_vouches_for_no_end() {
-        let [whole, cut] =
-            [Some(SecretKey::derived("voter", 0).public()), None].map(|witness| Votes { witness, ..Votes::default() });
+        let [whole, cut] = [Some(SecretKey::derived("voter", 0).public()), None].map(|witness| Votes {
+            witness,
+            lacks_end: witness.is_none(),
+            ..Votes::default()
+        });
         assert!(choose(&[(TOP, &cut)], TOP, None).is_in_doubt);
+        assert!(choose(&[(TOP, &cut)], Height(20), None).is_in_doubt, "though an archive has more than is left of it");
+        assert!(!choose(&[(TOP, &whole)], Height(20), None).is_in_doubt);
         assert!(!choose(&[(TOP, &cut), (TOP, &whole)], TOP, None).is_in_doubt);
     }
 }

@@ -66,11 +66,12 @@ pub fn replay_backup(
     voted.into_iter().for_each(|block| walk.take_as_final(block));
     let (chain, find) =
         (walk.replay.into_chain(), |it: BlockId| Some(walk.executed.get(&(it.height, it.hash))?.0.clone()));
+    let lacks_end = damage.is_some_and(|it| !it.spares_the_newest);
     let is_witness = walk.voting.as_ref().is_some_and(|it| !it.is_recovering())
-        && damage.is_none_or(|it| it.spares_the_newest)
+        && !lacks_end
         && chain.committee().keys().contains(&backup.validator);
     let votes = walk.voting.map(|it| Votes::of(&it, &chain, find)).unwrap_or_default();
-    let votes = Votes { witness: is_witness.then_some(backup.validator), ..votes };
+    let votes = Votes { witness: is_witness.then_some(backup.validator), lacks_end, ..votes };
     if is_newest {
         backup.require_height(chain.tip().id().height, from)?;
     }

@@ -13,6 +13,8 @@ pub struct Votes {
     pub blocks: Vec<Voted>,
     /// Its validator, if that has a seat, and can have voted for nothing more: it has lost neither a disk nor the end of its log.
     pub witness: Option<PublicKey>,
+    /// Its log had gone on, and nothing says how far.
+    pub lacks_end: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,7 +44,7 @@ impl Votes {
                 .any(|it| matches!(it, Entry::Transfer(_) | Entry::Operation(_))),
         };
         let blocks = newest_first.into_iter().rev().take_while(is_valid).map(voted).collect();
-        Self { lock: (committee.epoch, view, height), blocks, witness: None }
+        Self { lock: (committee.epoch, view, height), blocks, ..Self::default() }
     }
 
     pub fn at(&self, height: Height) -> Option<Voted> {
