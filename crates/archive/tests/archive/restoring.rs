@@ -149,3 +149,22 @@ fn a_search_does_not_go_on_in_a_copy_that_ends_before_its_cursor() {
     let second = page(&behind, page(&ahead, Cursor::END).unwrap().next.unwrap());
     assert!(matches!(second, Err(Error::Behind { .. })), "the second of three is skipped: {second:?}");
 }
+
+#[test]
+fn a_search_does_not_go_on_in_a_copy_that_is_behind_in_another_shard() {
+    let (mut world, order, none) = (World::new(), "order".parse().unwrap(), ReadToken::default());
+    let [mut ahead, mut first, mut second] = [(); 3].map(|()| Books::in_sqlite(&world));
+    [0, 2, 3, 4, 5].into_iter().for_each(|payer| drop(world.pay(payer, 1, 1, "order")));
+    ahead.catch_up(&world, SHARDS);
+    first.catch_up(&world, [SHARDS[0]]);
+    second.catch_up(&world, [SHARDS[1]]);
+    let page =
+        |books: &Books, before, limit| books.archive.by_reference(fixtures::address(1), &order, before, limit, &none);
+    let cursor = page(&ahead, Cursor::END, 1).unwrap().next.unwrap();
+    assert_eq!(page(&ahead, cursor, 9).unwrap().items.len(), 4);
+    fixtures::expected_failure("sheds-1", "are skipped", || {
+        for rest in [&first, &second].into_iter().filter_map(|books| page(books, cursor, 9).ok()) {
+            assert!(rest.items.len() == 4, "some are skipped");
+        }
+    });
+}
