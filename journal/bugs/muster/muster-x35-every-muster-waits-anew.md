@@ -8,6 +8,6 @@
 
 **Fix.** None was tried. A process could keep the time that it has waited, and the answers, from one muster to the next. But a witness that has come back meanwhile must still get its turn.
 
-Later changes to other timers shifted the seed to three waits and 51 s, so the campaign passes. That is chance, and no fix: the limit and the seed are as they were.
+Later changes to other timers shifted the seed to 51 s, and then to 14 s, so the campaign passes. That is chance, and no fix: the limit and the seed are as they were.
 
-**Test.** `a_power_cut_costs_only_one_wait_for_a_shard_that_is_down` is an expected failure. It rests on that one seed, so a change of timing can hide it.
+**Test.** `a_second_muster_does_not_wait_again_for_a_shard_that_is_down`, in `governed/power_cuts.rs`, is an expected failure.

@@ -1,6 +1,6 @@
 //! R6: a muster clears nobody for other keys. That must not let an honest power cut and a replacement stop a shard.
 
-use crate::network::{A, GOV, Network, Setting, millis, secs, standby};
+use crate::network::{A, B, GOV, Network, Setting, millis, secs, standby};
 use protocol::wire::{ConsensusMessage, PeerMessage, Relay};
 use protocol::{Action, Entry, Order, PublicKey, ShardId, StreamEntry, fixtures};
 use std::cell::Cell;
@@ -107,6 +107,23 @@ fn a_change_of_keys_that_overtakes_the_rejoins_costs_a_second_muster() {
     assert!(first.iter().filter_map(|&key| network.validator(key)).any(|it| it.replica().voting().is_in_doubt()));
     network.meddle(|_, _, _| true);
     assert_goes_on_with_the_newcomer(&mut network, A, "overtaken");
+}
+
+#[test]
+fn a_second_muster_does_not_wait_again_for_a_shard_that_is_down() {
+    let mut network = Network::start(Setting::paused(2, 1));
+    network.is_quiet = true;
+    network.wait(secs(3));
+    let (first, down) = (network.committee(A).keys(), network.committee(B).keys());
+    cut_power_as_the_order_is_on_its_way(&mut network, first[2]);
+    network.kill(down);
+    network.meddle(|_, _, it| !is_rejoin(it));
+    network.until("the seat has changed hands", |network| network.committee(A).keys() != first);
+    network.wait(millis(5));
+    network.meddle(|_, _, _| true);
+    let keys = network.committee(A).keys();
+    let waited = network.until("they have mustered again", |network| keys.iter().all(|&key| network.is_active(key)));
+    fixtures::expected_failure("muster-x35", "it waited", || assert!(waited < secs(5), "it waited {waited:?}"));
 }
 
 /// The two that lead after the muster are liars. They leave the rejoins out, and fall silent once the seat has changed hands.

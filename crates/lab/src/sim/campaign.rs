@@ -96,7 +96,7 @@ pub struct Campaign {
     pub marks: BTreeMap<Mark, (u64, u64)>,
     total: Run,
     /// With its seed.
-    pub recoveries: Vec<(Duration, u64)>,
+    recoveries: Vec<(Duration, u64)>,
 }
 
 type Results = Sender<(u64, Run)>;

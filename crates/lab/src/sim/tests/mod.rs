@@ -101,13 +101,6 @@ fn seeds_that_keep_their_acquaintances_pass() {
     assert!(change_the_file.iter().all(|mark| campaign.marks.contains_key(mark)), "{campaign}");
 }
 
-/// In this seed governance loses power while a seat changes hands, and shard 1 has lost four disks.
-#[test]
-fn a_power_cut_costs_only_one_wait_for_a_shard_that_is_down() {
-    let (recovery, _) = play_seeds(5_810_000..5_810_001, Disks::Usual).recoveries.into_iter().max().unwrap();
-    fixtures::expected_failure("muster-x35", "it took", || assert!(recovery < ms(35_000), "it took {recovery:?}"));
-}
-
 #[test]
 fn the_first_seeds_pass_without_reboots_and_reach_every_mark() {
     assert_reaches_every_mark_but(
