@@ -16,3 +16,5 @@ An independent tester then had a return missed, since the archive lacked the til
 A gateway's token for the merchant's history alone shows only returns from the merchant's own account.
 
 **Tests.** `tills::a_refund_counts_what_a_gate_has_given_back`, and the same in the SDK's `office.test.ts`.
+
+**What that fix broke** (wages-x1). A refund now waits for every shard, which breaks P39. It was kept, since paying twice is worse. The expected failure is `tills::a_refund_within_one_shard_is_paid_while_another_is_down`.

@@ -163,6 +163,13 @@ fn a_nonce_means_nothing_until_rules_6() {
 }
 
 #[test]
+fn an_order_that_two_folders_send_at_once_is_paid_once_under_rules_5() {
+    let mut a = opening_with(Rules::V5).a;
+    assert_eq!(order(&mut a, 100, 0), "paid");
+    fixtures::expected_failure("wages-3", "twice", || assert!(order(&mut a, 100, 1) != "paid", "it is paid twice"));
+}
+
+#[test]
 fn a_snapshot_with_another_fingerprint_is_refused() {
     let mut a = open(A);
     order(&mut a, 100, 0);

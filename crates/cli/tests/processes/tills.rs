@@ -44,6 +44,20 @@ fn a_refund_waits_until_the_archive_has_the_shard_of_a_gates_till() {
 }
 
 #[test]
+fn a_refund_within_one_shard_is_paid_while_another_is_down() {
+    use fleet::Derived::{Merchant, Wallet};
+    let (_archive, rig) = with_archive(2);
+    let ours = rig.shard_of(Merchant(0));
+    let rider = (0..).find(|&it| rig.shard_of(Wallet(it)) == ours).unwrap();
+    crate::recovery::await_archive(&rig, "network/archive.sqlite", &[0, 1].map(protocol::ShardId));
+    rig.kill(crate::rig::seats_of(protocol::ShardId(1 - ours.0)));
+    let (refund, fare) = (till(&rig, "till.key"), id_of(&rig, &format!("pay --from w{rider} --to m0 --amount 250")));
+    let plain = rig.shell.command(&format!("{} --timeout 10", refund(&fare, 100, "a"))).status().unwrap();
+    protocol::fixtures::expected_failure("wages-x1", "Some(6)", || assert_eq!(plain.code(), Some(0)));
+    rig.shell.json(&format!("{} --trust-archive --timeout 100", refund(&fare, 100, "a")), 0);
+}
+
+#[test]
 fn a_refund_needs_no_spare_unit_and_no_free_record() {
     let (_archive, rig) = with_archive(1);
     let key = keygen(&rig, "till.key");
