@@ -35,3 +35,22 @@ The same command and machine, later that day, with the cases `healthy`, `silent`
 
 A healthy fare costs 1 ms more. After a leader's fault the p99 is about 7 ms higher, and now misses its target. Which fix costs that was not traced.
 Gateways and gates were not timed. [K20's page](../bugs/archive/K20-a-lost-write.md) has the archive's cost.
+
+## With rules 7, longer waits for top-ups, and patience on slow links
+
+The same command and kind of machine, with the cases `healthy` and `leaders`. Three runs each, in turn. Times are in ms.
+
+| | `4eb78bfe` | `4b911291` | Target |
+|---|---|---|---|
+| Fares' p99 | 42, 42, 41 | 43, 49, 42 | 45 |
+| Credits' p99 | 195, 195, 195 | 197, 195, 197 | 300 |
+| Longest wait: a leader killed | 130, 124, 117 | 115, 126, 115 | 110 |
+| paused | 159, 159, 155 | 155, 179, 170 | 170 |
+| cut off | 149, 151, 144 | 148, 175, 148 | 170 |
+| paused with its successor | 204, 206, 200 | 202, 237, 206 | 220 |
+| p99 from a second after a leader's fault | 55, 57, 55 | 56, 67, 58 | 58 |
+| Credits with a leader lost, worst quarter second | 674, 672, 750 | 669, 665, 598 | 1,000 |
+| Refused or unanswered | 0, 0, 0 | 0, 0, 0 | 0 |
+| The whole machine's CPU, s | 425, 406, 401 | 413, 413, 413 | |
+
+The new build's second run is slower in most rows, and misses six targets. Three runs cannot tell whether that is the machine or the build. The load was the scorecard's own; orders that run once were not timed.
