@@ -39,6 +39,7 @@ mod snapshot;
 mod standstill;
 mod state;
 mod streams;
+mod vetting;
 
 pub use admission::{Admission, Candidate};
 pub use chain::{Chain, Finalized};

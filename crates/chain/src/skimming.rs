@@ -1,9 +1,10 @@
 //! L4: going through blocks that an honest validator has voted for. It has checked their proofs and roots, so the state
 //! is hashed only where one becomes the tip, or gets a child that is executed in full. That root covers all before it.
 
-use crate::execution::{Checked, Execution, transfers};
+use crate::execution::{Execution, transfers};
 use crate::memory::BlockResults;
 use crate::places::Places;
+use crate::vetting::Checked;
 use crate::{BadBlock, Chain, Executed};
 use protocol::{
     AlreadyChecked, Block, Domain, Entry, Hash, Header, ShardId, StateRoots, StreamEntry, Transfer, TransferId,
