@@ -91,7 +91,7 @@ impl Gateways {
         };
         let began = Instant::now();
         loop {
-            let answer = agent.get(format!("http://{monitor}/metrics")).call();
+            let answer = agent.get(format!("http://{}/metrics", monitor.trim())).call();
             let why = match answer.and_then(|mut it| it.body_mut().read_to_string()).map(figure) {
                 Ok(Some(found)) => match checksum() {
                     Ok(wanted) if wanted == found => return None,

@@ -75,6 +75,16 @@ fn a_removal_fails_and_names_the_gateway_where_the_token_still_works() {
 }
 
 #[test]
+fn a_list_of_gateways_may_have_spaces_after_its_commas() {
+    let (rig, front) = (Rig::start(1), Monitored::anywhere());
+    add_token(&rig, "stolen", "pay");
+    let _gateway = gateway(&rig, &format!("--monitor {}", front.0));
+    let mut removal = rig.shell.command("token remove stolen --timeout 30");
+    removal.env("RIDGELINE_GATEWAY_MONITORS", format!("{0}, {0}", front.0));
+    assert_eq!(removal.output().unwrap().status.code(), Some(0));
+}
+
+#[test]
 fn a_removal_is_confirmed_by_a_gateway_that_has_skipped_to_a_later_file() {
     let (rig, front) = (Rig::start(1), Monitored::anywhere());
     add_token(&rig, "stolen", "pay");
