@@ -85,6 +85,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [A restore that lacked a partition's movements passed for whole (deps-5)](archive/deps-5-a-half-restored-partition.md)
 - [Two archives that are not apart (K11)](archive/K11-archives-that-are-not-apart.md)
 - [A page that SQLite's own tool had restored kept its checksum (storms-1)](archive/storms-1-a-restored-page-kept-its-checksum.md)
+- [A list skipped rows when its next page came from another archive (sheds-1)](archive/sheds-1-a-page-from-another-archive.md)
 - [A restart made the rightful archive the later one (K11-x1)](archive/K11-x1-a-restart-lost-its-place.md)
 - [A lost write hides a transfer from the search by reference (K20)](archive/K20-a-lost-write.md)
 - [A list could lack an account's first movements, and pass for checked (K21)](archive/K21-first-movements.md)

@@ -15,5 +15,4 @@ Statements, totals and the move to files check each step already, and the jobs' 
 
 **Tests,** in `archive/restoring.rs`: `a_replay_answers_nothing_once_…` and `a_search_does_not_go_on_…`.
 
-**Still open** (sheds-1). An independent tester of this fix showed that a search checks only its cursor's shard. A copy that is behind in another skips that one's transfers, and only the page's `as_of` shows it.
-To require the cursor's time of every shard would let one stalled shard stop all paging, so the cursor must carry the first page's `as_of`. That was not tried. The expected failure is `a_search_does_not_go_on_in_a_copy_that_is_behind_in_another_shard`.
+An independent tester of this fix showed that a search checked only its cursor's shard: [sheds-1](../archive/sheds-1-a-page-from-another-archive.md).

@@ -10,4 +10,4 @@
 
 **Test.** `exports::a_backup_of_a_log_that_has_lost_its_end_…`.
 
-**An independent tester of this fix** (sheds-2) still got `whole`, with an archive that ended just above what was left of the log. Such a log now lists its shard unless another backup vouches for the end. The test is `a_log_that_has_lost_its_end_vouches_for_no_end`.
+**An independent tester of this fix** (sheds-2) still got `whole`, with an archive that ended just above what was left of the log. Such a log now lists its shard unless another backup vouches for the end. The test is `a_log_that_has_lost_its_end_vouches_for_no_end`, which fails with the fix taken out.

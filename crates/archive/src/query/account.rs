@@ -206,7 +206,7 @@ impl Account<'_> {
     }
 
     /// A cursor may come from an archive that has more. Going back from it would skip what this one lacks.
-    fn require_reached(&self, cursor: Cursor) -> Result<(), Error> {
+    pub fn require_reached(&self, cursor: Cursor) -> Result<(), Error> {
         let (owner, [generation, height, _]) = (self.owner(), cursor.position());
         owner.require(cursor == Cursor::END || [generation, height] <= [self.generation().0.into(), owner.height.0])
     }
@@ -239,7 +239,7 @@ impl Account<'_> {
     /// two pages. With them comes the account's newest, if they reach that far.
     pub fn page(&mut self, walk: Walk, limit: u32) -> Result<(Vec<Movement>, Option<Newest>), Error> {
         let (Walk::After(given) | Walk::Before(given)) = walk;
-        let cursor = if given.has_position() { given } else { self.last_before(given.time())? };
+        let cursor = if given.has_position() { given.place() } else { self.last_before(given.time())? };
         let split = if matches!(walk, Walk::Before(_)) && given.has_position() { cursor } else { cursor.next() };
         let (most_older, most_newer) = if let Walk::After(_) = walk { (1, limit) } else { (limit, 1) };
         // The newer first: whatever comes before a row that is written is written too.

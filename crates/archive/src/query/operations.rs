@@ -96,6 +96,7 @@ impl Archive {
     ) -> Result<Page<ArchivedOperation>, Error> {
         self.account(account, |account| {
             account.require(token)?;
+            account.require_reached(before)?;
             account.operations_under(id, before, limit)
         })
     }
@@ -119,8 +120,8 @@ impl Archive {
                 (first.unwrap_or(0) == usize::from(whole.leg)).then_some(whole)
             };
             let listing = Listing::Reference(payer, Direction::Debit, reference);
-            let (items, next) = account.searcher().page(listing, before, limit, once)?;
-            Ok(Page { items, next, freshness: account.freshness(), newest: None })
+            let reach = (account.owner(), account.freshness());
+            account.searcher().page_by_time(listing, (before, limit), reach, once)
         })
     }
 
@@ -133,21 +134,24 @@ impl Archive {
     ) -> Result<Page<ArchivedAuthorization>, Error> {
         self.ask(|sql, coverage| {
             coverage.require_transfers(token)?;
+            // A cursor has the `as_of` of its page, and then a 1. Those of earlier releases have zeros there.
+            let (freshness, [tag, as_of, has_as_of]) = (coverage.freshness(), after.position());
+            coverage.slowest().require(freshness.as_of >= if has_as_of == 1 { Time(as_of) } else { after.needs() })?;
             let query = "SELECT until, id, account FROM holds WHERE (until, tag) > ($1, $2) AND until < $3
                          ORDER BY until, tag, id LIMIT $4";
             let latest = coverage.shards.iter().map(|it| it.steady_time).max().unwrap_or_default();
-            let parameters = values![after.time(), after.position()[0], latest, limit];
+            let parameters = values![after.time(), tag, latest, limit];
             let rows = if coverage.format >= Format::OPERATIONS { sql.query(query, &parameters)? } else { Vec::new() };
             let (is_full, mut items, mut last) = (rows.len() == limit as usize, Vec::new(), after);
             for mut row in rows {
                 let (until, id, address) = (Time(row.number()?), TransferId(row.array()?), row.address()?);
-                last = Cursor::at(until, [holds::tag(id), 0, 0]);
+                last = Cursor::at(until, [holds::tag(id), freshness.as_of.0, 1]);
                 let owners = Owners::load(sql, &self.genesis, coverage, address.bucket())?;
                 let mut account = Account { sql, archive: self, coverage, address, owners };
                 let found = account.authorization(id)?;
                 items.extend(found.filter(|it| it.is_open && until < account.owner().steady_time));
             }
-            Ok(Page { items, next: is_full.then_some(last), freshness: coverage.freshness(), newest: None })
+            Ok(Page { items, next: is_full.then_some(last), freshness, newest: None })
         })
     }
 

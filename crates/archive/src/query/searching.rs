@@ -1,10 +1,10 @@
 //! Finds rows of `transfers` by what they are listed under.
 
-use super::Cursor;
+use super::{Cursor, Freshness, Page};
 use crate::catalog::Home;
 use crate::files::{Reader, StoredBlock, Volume, keys};
 use crate::listings::List;
-use crate::progress::Coverage;
+use crate::progress::{Coverage, Progress};
 use crate::sql::{Connection, Format, Value, values};
 use crate::{ArchivedTransfer, Direction, Error};
 use protocol::{Address, Height, OperationId, Position, Reference, ShardId, TransferId};
@@ -111,6 +111,24 @@ impl<'a> Searcher<'a> {
         found.sort_by_key(|it| (it.settlement.position.height, it.entry()));
         found.dedup();
         Ok(found)
+    }
+
+    /// The same as [`Self::page`], of a list by reference that is as fresh as its `slowest` shard. The cursor may come from a
+    /// database that has more, and going back from it would skip what this one lacks.
+    pub fn page_by_time<T>(
+        &mut self,
+        listing: Listing,
+        (before, limit): (Cursor, u32),
+        (slowest, freshness): (Progress, Freshness),
+        pick: impl Fn(ArchivedTransfer) -> Option<T>,
+    ) -> Result<Page<T>, Error> {
+        if let [shard @ ..=0xffff, height, _] = before.position() {
+            let written = self.coverage.of(ShardId(shard as u16));
+            written.require(height <= written.height.0 || before.time() < written.time)?;
+        }
+        slowest.require(freshness.as_of >= before.needs())?;
+        let (items, next) = self.page(listing, before.place(), limit, pick)?;
+        Ok(Page { items, next: next.map(|it| it.ending_page(freshness.as_of)), freshness, newest: None })
     }
 
     /// A page of what `pick` makes of the listing's rows, last first, and where to go on.

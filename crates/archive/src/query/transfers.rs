@@ -8,7 +8,7 @@ use client::ReadToken;
 use protocol::merkle::{Log, Proof};
 use protocol::{
     Address, Amount, Anchor, Committees, Epoch, GRACE, Genesis, Hash, Introduction, Invalid, MAX_LIFETIME, Outcome,
-    Position, QUORUM, Receipt, Record, Reference, Settlement, ShardId, Time, TransferId, Verified, Zip215, codec,
+    Position, QUORUM, Receipt, Record, Reference, Settlement, Time, TransferId, Verified, Zip215, codec,
 };
 
 /// What it must mean if a transfer is not found.
@@ -108,16 +108,11 @@ impl Archive {
     ) -> Result<Page<ArchivedTransfer>, Error> {
         self.ask(|sql, coverage| {
             coverage.require_transfers(token)?;
-            // The cursor may come from a database that has more. Going back from it would skip what this one lacks.
-            if let [shard @ ..=0xffff, height, _] = before.position() {
-                let written = coverage.of(ShardId(shard as u16));
-                written.require(height <= written.height.0 || before.time() < written.time)?;
-            }
             let moves_money =
                 |row: ArchivedTransfer| (row.part_of.is_none() || row.transfer.amount > Amount::ZERO).then_some(row);
             let listing = Listing::Reference(account, side, reference);
-            let (items, next) = Searcher { sql, coverage }.page(listing, before, limit, moves_money)?;
-            Ok(Page { items, next, freshness: coverage.freshness(), newest: None })
+            let reach = (coverage.slowest(), coverage.freshness());
+            Searcher { sql, coverage }.page_by_time(listing, (before, limit), reach, moves_money)
         })
     }
 

@@ -200,16 +200,19 @@ fn a_transaction_that_outgrows_its_cache_is_not_taken_for_damage() {
     books.statement(shop, FIRST_DAY).unwrap();
 }
 
-/// The page of that table or index is as it was before `live`.
-fn lose_write(folder: &TempDir, name: &str, live: impl Fn(&mut World)) -> Archive {
-    let file = folder.path().join(name);
+/// The page of each of those tables or indexes is as it was before `live`.
+fn lose_writes(folder: &TempDir, names: &[&str], live: impl Fn(&mut World)) -> Archive {
+    let file = folder.path().join(names[0]);
     let ((mut world, _), older) = (write(sqlite(&file)), fs::read(&file).unwrap());
     live(&mut world);
     Books::at(sqlite(&file), &world).catch_up(&world, SHARDS);
     let query = "SELECT rootpage FROM sqlite_schema WHERE name = ?";
-    let page: u32 = rusqlite::Connection::open(&file).unwrap().query_row(query, [name], |row| row.get(0)).unwrap();
-    let (mut bytes, end) = (fs::read(&file).unwrap(), page as usize * PAGE_BYTES);
-    bytes[end - PAGE_BYTES..end].copy_from_slice(&older[end - PAGE_BYTES..end]);
+    let mut bytes = fs::read(&file).unwrap();
+    for name in names {
+        let page: u32 = rusqlite::Connection::open(&file).unwrap().query_row(query, [name], |row| row.get(0)).unwrap();
+        let end = page as usize * PAGE_BYTES;
+        bytes[end - PAGE_BYTES..end].copy_from_slice(&older[end - PAGE_BYTES..end]);
+    }
     fs::write(&file, bytes).unwrap();
     Archive::new(sqlite(&file), world.genesis.clone())
 }
@@ -220,16 +223,26 @@ fn a_write_that_the_disk_has_lost_hides_no_order() {
     for (index, wallet, side) in
         [("transfers_by_reference", 1, Direction::Credit), ("transfers_by_payer", 0, Direction::Debit)]
     {
-        let archive = lose_write(&folder, index, |world| drop(world.pay(0, 1, 9, "order")));
+        let archive = lose_writes(&folder, &[index], |world| drop(world.pay(0, 1, 9, "order")));
         let found = archive.search((fixtures::address(wallet), side), &order, Cursor::END, 9, &ReadToken::default());
         assert!(matches!(found, Err(Error::Damaged(_))), "the order is hidden: {found:?}");
     }
 }
 
 #[test]
+fn two_writes_that_the_disk_has_lost_hide_no_order() {
+    let (folder, order) = (TempDir::new().unwrap(), "order".parse().unwrap());
+    let archive = lose_writes(&folder, &["transfers_by_reference", "ids"], |world| drop(world.pay(0, 1, 9, "order")));
+    let found = archive.by_reference(fixtures::address(1), &order, Cursor::END, 9, &ReadToken::default());
+    fixtures::expected_failure("K20", "the order is hidden", || {
+        assert!(!found.is_ok_and(|page| page.items.is_empty()), "the order is hidden");
+    });
+}
+
+#[test]
 fn a_write_that_the_disk_has_lost_hides_no_movements_that_cancel_out() {
     let folder = TempDir::new().unwrap();
-    let archive = lose_write(&folder, "movements", |world| drop(world.pay(0, 0, 9, "")));
+    let archive = lose_writes(&folder, &["movements"], |world| drop(world.pay(0, 0, 9, "")));
     let found = archive.history(fixtures::address(0), Cursor::END, 9, &ReadToken::default());
     assert!(matches!(found, Err(Error::Damaged(_))), "{found:?}");
 }

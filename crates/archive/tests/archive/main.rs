@@ -19,6 +19,7 @@ mod migrations;
 mod misdated;
 mod model;
 mod operations;
+mod paging;
 mod partitions;
 mod relisting;
 mod restoring;

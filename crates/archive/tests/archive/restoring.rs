@@ -162,9 +162,7 @@ fn a_search_does_not_go_on_in_a_copy_that_is_behind_in_another_shard() {
         |books: &Books, before, limit| books.archive.by_reference(fixtures::address(1), &order, before, limit, &none);
     let cursor = page(&ahead, Cursor::END, 1).unwrap().next.unwrap();
     assert_eq!(page(&ahead, cursor, 9).unwrap().items.len(), 4);
-    fixtures::expected_failure("sheds-1", "are skipped", || {
-        for rest in [&first, &second].into_iter().filter_map(|books| page(books, cursor, 9).ok()) {
-            assert!(rest.items.len() == 4, "some are skipped");
-        }
-    });
+    for rest in [&first, &second].into_iter().filter_map(|books| page(books, cursor, 9).ok()) {
+        assert!(rest.items.len() == 4, "some are skipped");
+    }
 }

@@ -39,7 +39,7 @@ pub(super) async fn check_end(gateway: &Gateway, newest: Option<Newest>, patienc
 #[into_params(parameter_in = Query)]
 pub struct Paging {
     /// The `next` of the page before.
-    #[param(nullable = false, pattern = "^[0-9]{1,19}(-[0-9]{1,19}){3}$")]
+    #[param(nullable = false, pattern = "^[0-9]{1,19}(-[0-9]{1,19}){3,4}$")]
     pub cursor: Option<String>,
     /// Without a cursor, start at this block time.
     #[param(nullable = false, format = DateTime)]
