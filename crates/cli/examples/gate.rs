@@ -8,13 +8,13 @@
 //! rules of "One ride, one charge" (docs/gateway.md) are in `client::gate`. This file reaches a gateway for it, and
 //! verifies the answers. It adds `directory` to the gate's folder, so that it can start while governance is down.
 //!
-//! `RIDGELINE_TILL` is the number of a demo wallet, from which it gives back fares that got no ride, or `none`. By
-//! default a demo merchant pays those itself. A real gate has a key of its own for that, and never the merchant's.
+//! `RIDGELINE_TILL` is a demo wallet's number, a colon, and the id of the merchant's card for that key; or `none`. Under it the
+//! gate gives back fares that got no ride. By default a demo merchant signs those itself. A real gate never has that key.
 //! `RIDGELINE_HONOURS_A_DAY` is how many rides it may give for fares that nobody can settle.
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
-use client::gate::{Charge, Gate, GateOptions, Ledger, Verdict, is_past_grace, is_refusal, save_whole};
+use client::gate::{Charge, Gate, GateOptions, Ledger, Till, Verdict, is_past_grace, is_refusal, save_whole};
 use client::{AnyReceipt, SavedReceipt};
 use protocol::{
     Address, Amount, AttestedAbsence, AttestedPayment, Committees, Directory, Epoch, Genesis, Header, Height,
@@ -93,10 +93,17 @@ fn main() -> Result<()> {
     }
     options.till = match setting("RIDGELINE_TILL").as_deref() {
         Some("none") => None,
-        Some(wallet) => Some(SecretKey::derived("wallet", wallet.parse().context("RIDGELINE_TILL must be a number")?)),
+        Some(till) => {
+            let (wallet, card) = till.split_once(':').context("RIDGELINE_TILL must be WALLET:CARD, or none")?;
+            Some(Till {
+                key: SecretKey::derived("wallet", wallet.parse()?),
+                under: Some(card.parse().map_err(anyhow::Error::msg)?),
+            })
+        }
         None => (0..DEMO_MERCHANTS)
             .map(|number| SecretKey::derived("merchant", number))
-            .find(|key| genesis.derived_keys && Address(key.public()) == options.merchant),
+            .find(|key| genesis.derived_keys && Address(key.public()) == options.merchant)
+            .map(|key| Till { key, under: None }),
     };
     if options.till.is_none() {
         eprintln!("this gate has no till: set RIDGELINE_TILL, or run `ridgeline give-back` on its folder");

@@ -1,14 +1,14 @@
 //! `ridgeline give-back`.
 
-use crate::accounts::Signer;
+use crate::accounts::{Account, Signer};
 use crate::archive::DatabaseArg;
 use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Context, Result, ensure};
 use archive::{Absence, Archive};
-use client::gate::{Backlog, GateOptions, Ledger, Verdict, is_past_grace};
+use client::gate::{Backlog, GateOptions, Ledger, Till, Verdict, is_past_grace};
 use client::{Client, ReadToken, SavedReceipt};
-use protocol::{Address, AttestedPayment, Transaction, Verified};
+use protocol::{Address, AttestedPayment, OperationId, Transaction, Verified};
 use serde_json::json;
 use std::cell::RefCell;
 use std::path::PathBuf;
@@ -18,22 +18,29 @@ const PAUSE: Duration = Duration::from_millis(200);
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(3);
 const EXAMPLES: &str = "\
 Examples:
-  ridgeline give-back gate-state --till till.key";
+  ridgeline give-back gate-state --account m0 --under CARD --till till.key";
 
 /// Give back the fares that a stopped gate was paid, and has given no ride for
 ///
-/// For a gate that has no till of its own. Each fare is paid back once, and its card is then owed no ride. Run it on the
-/// gate's own folder, since a gate knows nothing of what was given back from a copy. It is safe to run again.
+/// For a gate that has no till of its own. Each fare is paid back once, and its card is then owed no ride. A fare that has
+/// been refunded is left. Run it on the gate's own folder, since a gate knows nothing of what was given back from a copy.
+/// It is safe to run again.
 /// Of an old fare that the validators cannot settle, it asks the archive.
-/// Exits with 3 if the till has too little, and with 6 if anything is still in doubt.
+/// Exits with 3 if the till may not pay them all, and with 6 if anything is still in doubt.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     /// The gate's folder, which has `owed/`
     folder: PathBuf,
-    /// The account that pays: a key file, or a demo account such as m0
+    /// The key that signs: a key file, or a demo account such as m0. Without --under, it is the merchant's own
     #[arg(long, value_name = "KEY")]
     till: Signer,
+    /// The merchant's account, which the fares were paid to
+    #[arg(long, value_name = "ACCOUNT", requires = "under")]
+    account: Option<Account>,
+    /// The id of the merchant's card or hold for that key
+    #[arg(long, value_name = "ID", requires = "account")]
+    under: Option<OperationId>,
     #[command(flatten)]
     database: DatabaseArg,
     #[command(flatten)]
@@ -43,9 +50,10 @@ pub struct Args {
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let (office, shown) = (Gate::open(args.gate)?, args.folder.display());
     ensure!(args.folder.join("owed").is_dir(), "{shown} is not a gate's folder: it has no `owed`");
-    let till = args.till.key(office.genesis())?;
-    let mut options = GateOptions::new(office.genesis().network, Address(till.public()));
-    options.till = Some(till);
+    let key = args.till.key(office.genesis())?;
+    let merchant = args.account.map_or(Ok(Address(key.public())), |it| it.address(office.genesis()))?;
+    let mut options = GateOptions::new(office.genesis().network, merchant);
+    options.till = Some(Till { key, under: args.under });
     let (mut given, began) = (Vec::new(), Instant::now());
     let archive = args.database.existing(&office.network).map(|it| Archive::new(it, office.network.genesis().clone()));
     let trouble = RefCell::default();
@@ -71,7 +79,12 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 
     let mut lines = Vec::from_iter(given.iter().map(|(fare, sum)| format!("gave back {} of {fare}", grouped(sum.0))));
     let rest = [
-        (left.unclaimed, "paid, and not given back yet. One with a file in `doubted` needs the till that signed that"),
+        (left.unclaimed, "paid, and not given back yet. Look up one that has a file in `doubted`, and `refund` it"),
+        (left.foreign, "paid to another account than the till's"),
+        (
+            left.refunded,
+            "still owed a ride, and refunded or perhaps so. `refund` pays what is due of those in `refunded`",
+        ),
         (left.returning, "perhaps given back. Their files are in `returning`"),
         (
             left.unsettled,
@@ -85,7 +98,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let given = Vec::from_iter(given.iter().map(|(fare, amount)| json!({ "fare": fare, "amount": amount })));
     let mut result = json!({ "outcome": outcome, "given": given, "left": left });
     if code != Code::Done {
-        result["code"] = json!(if left.is_paused { client::ErrorCode::Declined } else { client::ErrorCode::TimedOut });
+        result["code"] = json!(if code == Code::Unknown { "timed-out" } else { outcome });
     }
     terminal.result(result, lines.join("\n"));
     Ok(code)
@@ -93,11 +106,18 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 
 fn ending(left: Backlog) -> (Code, &'static str, &'static str) {
     match left {
-        Backlog { is_paused: true, .. } => (Code::Declined, "declined", "top the till up, and run this again"),
-        Backlog { unsettled: 0, unclaimed: 0, returning: 0, .. } => {
-            (Code::Done, "done", "nothing is left to give back")
+        Backlog { is_paused: true, .. } => (
+            Code::Declined,
+            "declined",
+            "the merchant has too little, or the till's card is closed, another's or at its limit. Mend that, and run this again",
+        ),
+        Backlog { unsettled: 0, unclaimed: 0, returning: 0, foreign: 0, .. } => {
+            (Code::Done, "done", "nothing is left that a till can give back")
         }
-        _ => (Code::Unknown, "unknown", "run this again in two minutes, with the same till"),
+        Backlog { unsettled: 0, unclaimed: 0, returning: 0, .. } => {
+            (Code::Declined, "denied", "run this again with the merchant's --account, and a card of that as --under")
+        }
+        _ => (Code::Unknown, "unknown", "run this again in two minutes"),
     }
 }
 

@@ -239,21 +239,21 @@ impl<'a> Desk<'a> {
             .await
     }
 
-    /// The same for what was sent to an account. That may come from any shard, so the archive must have all as far as
-    /// `proven`, unless it is trusted.
+    /// The same for what was sent to an account. It has all that the account's balance shows, if its shard answers within half
+    /// of the time left. P39: no other shard is waited for.
     pub async fn received(
         &self,
-        proven: &Proven,
         account: Address,
         reference: Reference,
         since: Time,
     ) -> Result<Vec<ArchivedTransfer>, Error> {
-        let (party, until) = ((account, Direction::Credit), proven.time().min(archive::calendar::now()));
+        let (party, patience) = ((account, Direction::Credit), self.time_left()? / 2);
+        // Later jobs need not wait for that shard.
+        let mut token = self.office.token.clone();
         if !self.office.trusts_archive {
-            self.ask(move |archive, _| archive.require_blocks_until(until)).await?;
+            drop(self.office.client.balance(account, &mut token, patience).await);
         }
-        self.whole_list(since, move |archive, before, token| archive.search(party, &reference, before, PAGE, token))
-            .await
+        self.whole_list(since, move |archive, before, _| archive.search(party, &reference, before, PAGE, &token)).await
     }
 
     /// Every page of a list that goes back in time. It fails if the archive may lack an item from after `since`.

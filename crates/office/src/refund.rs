@@ -8,14 +8,10 @@ use crate::{Authority, Error, Office};
 use archive::{Absence, ArchivedTransfer, Witnesses};
 use client::new_operation;
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Debit, Denial, Leg, MAX_LIFETIME, OperationId, Outcome, Serial,
-    Time, TransferId,
+    AccountAction, AccountOperation, Address, Amount, Debit, Denial, Leg, OperationId, Outcome, Serial, Time,
+    TransferId,
 };
 use sha2::{Digest, Sha256};
-use std::time::Duration;
-
-/// By so much, the merchant's shard may be behind the clock of the fare's.
-const SKEW: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct Refunded {
@@ -83,7 +79,7 @@ impl Refund<'_> {
                 }
                 return Ok(Refunded { id: same.id(), payee, amount, is_new: false });
             }
-            let returns = self.returns(desk, &proven).await?;
+            let returns = self.returns(desk).await?;
             let refunded = earlier.iter().chain(&returns).map(|it| u128::from(it.transfer.amount.0)).sum();
             if refunded + u128::from(amount.0) > self.paid {
                 return Err(Error::ExceedsFare { paid: self.paid, refunded });
@@ -100,7 +96,7 @@ impl Refund<'_> {
             let debit = desk.numbered(
                 AccountOperation { nonce: self.nonce, ..debit },
                 number,
-                self.expiry - MAX_LIFETIME - SKEW,
+                Serial::start_of_refunds(self.expiry),
             );
             let id = debit.id();
             match desk.submit(debit, key).await {
@@ -124,10 +120,10 @@ impl Refund<'_> {
         Ok(earlier)
     }
 
-    /// What gates have given back of the fare. A till may be any account.
-    async fn returns(&self, desk: &mut Desk<'_>, proven: &Proven) -> Result<Vec<ArchivedTransfer>, Error> {
+    /// What gates gave back of the fare while a till could be any account. Today's returns are among the refunds.
+    async fn returns(&self, desk: &mut Desk<'_>) -> Result<Vec<ArchivedTransfer>, Error> {
         let reference = format!("unused/{:.32}", self.leg.reference.as_str()).parse().expect("it is short enough");
-        let mut returns = desk.received(proven, self.leg.payee, reference, self.paid_at).await?;
+        let mut returns = desk.received(self.leg.payee, reference, self.paid_at).await?;
         returns.retain(is_paid);
         for back in &returns {
             desk.verify(back.clone()).await?;

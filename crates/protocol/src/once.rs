@@ -1,7 +1,10 @@
 //! M10: what runs once however often it is signed. Its nonce asks for that, and its bucket keeps its fingerprint.
 
-use crate::{AccountAction, AccountOperation, Address, Domain, Hash, Time, Transaction, Transfer, TransferId};
+use crate::{
+    AccountAction, AccountOperation, Address, Domain, Hash, MAX_LIFETIME, Time, Transaction, Transfer, TransferId,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::time::Duration;
 
 const ONCE: &[u8; 5] = b"once:";
 const ONCE_SINCE: &[u8; 10] = b"once:since";
@@ -139,6 +142,14 @@ impl Serial {
     /// It is denied as repeated before anything else is looked at. By that a client tells rules 6 from rules 5.
     /// Rules 7 deny it as forgotten if `since` is before the shard kept fingerprints.
     pub const PROBE: u16 = u16::MAX;
+
+    /// By so much, a merchant's shard may be behind the clock of its fare's.
+    const SKEW: Duration = Duration::from_secs(300);
+
+    /// P18: no refund of a fare with this expiry is older.
+    pub fn start_of_refunds(expiry: Time) -> Time {
+        expiry - MAX_LIFETIME - Self::SKEW
+    }
 
     pub fn of(nonce: &[u8; 16]) -> Option<Self> {
         let &[_, _, _, _, _, a, b, c, low, high, tag @ ..] = nonce;

@@ -32,7 +32,7 @@ After a recovery it refuses an order if the export has forgotten some of the pay
 | wages-1 | An order of rules 5 was paid again after an upgrade and a recovery | an earlier network that began before rules 6 answers for nothing, so `--not-before` must |
 | wages-3 | Under rules 5, two folders at once both pay | open: that ledger checks nothing, and no archive can order them |
 | wages-4 | A busy payer was refused while another shard was down | only the payer's shards count |
-| wages-5 | A bucket that overflowed under rules 6 refuses new orders until the hour of the upgrade ends | open: rules 6 kept only hours |
+| wages-5 | A bucket that overflowed under rules 6 refuses new orders until the hour of the upgrade ends | open: rules 6 kept only hours. The command could name the next hour, but the ledger would then not check the payer's own list either |
 | wages-6 | Adding a shard had every payer of an upgraded network refused | as wages-4. Orders are still refused for about a second after the switch |
 | wages-8 | A shard that could not be asked gave the code `other` | it has its own code |
 
@@ -43,7 +43,7 @@ and the row is verified and remembered.
 Without a reference, two folders make two orders by design.
 
 **Tests.** In `paying_once`: `an_order_is_not_paid_from_a_second_folder_that_has_no_archive`, which was the expected failure; `an_order_that_several_folders_run_at_once_…`; and `an_order_that_the_archive_shows_as_paid_…`.
-The expected failure for what stays is in the chain's `fingerprints.rs`.
+The expected failures for what stays, wages-3 and wages-5 are in the chain's `fingerprints.rs`.
 The first two were seen to fail with a ledger that looks up no fingerprint.
 
 An independent tester of the clients showed the slow clock's window with a key that only pays (turnstiles-10): 18 of 20 orders were paid twice. Now none is.

@@ -27,6 +27,8 @@ So the first must act, by a key that moves money or by writing to the card. Both
 For its gates without a till, `ridgeline give-back` runs the till's own code on the stopped gate's folder. Refunds by hand, which the manual advised, left the ride owed too.
 With that, two tills may work on one folder. The ledger pays a return once only for one payer, so a return in doubt is now signed anew only by its own till.
 
+A till has since become [a card of the merchant's](../office/a-refund-after-a-gates-return.md), and any till signs anew.
+
 **Cost.** The rider is short of one fare for about 30 s. A stolen gate loses its till. A credential that is bound to payees cannot send such a transfer.
 It also takes [a proof that the fare was paid](receipts-6-paid-unseen.md).
 

@@ -6,15 +6,36 @@
 
 **Cause.** A refund counted only the merchant's own payments with the fare's id as their reference. A till may be any account, and its reference is `unused/` and half of that id.
 
-**Fix.** Both libraries also search the rider's credits for that reference, verify each, and count it. A stranger can thereby stop a refund, but only by paying it.
+**First fix.** Both libraries also searched the rider's credits for that reference. An independent tester then had a return missed, since the archive lacked the till's shard (wages-2), so a refund waited for all shards.
+That broke P39 (wages-x1). And a return after the refund, or one that TypeScript's token could not list, was still paid as well.
 
-An independent tester then had a return missed, since the archive lacked the till's shard (wages-2). So a refund now waits until the archive has all shards.
+**The real cause.** Two accounts paid, perhaps in two shards, so nothing ordered them.
 
-**Cost.** One more search for each refund, and a wait for each idle shard's next block. While any shard is down, a new refund needs `--trust-archive`.
+| Option | Verdict |
+|---|---|
+| The till looks for refunds first | a gate's token may list nothing, the list has no proof, and the two can still cross |
+| The till asks the ledger for the refund's fingerprint | a stranger is told only of a series under one authorization, whose id the gate cannot know |
+| A lock in an account whose key follows from the fare | anybody can take its money, or set it |
+| A refund waits only for the shards that answer | wages-2 again, whenever the till's shard is cut off from the office alone |
+| Tills with a card, beside tills with an account | a refund cannot know which the gates have, so it must still wait for all shards |
+| **A return is refund number 0, under a card or a hold of the merchant's** | built. It needs no new rule |
 
-**What stays.** The ledger does not number a return, so it rests on the archive's word, and one that is made after the refund, or in the same second, is not stopped.
-A gateway's token for the merchant's history alone shows only returns from the merchant's own account.
+**Fix.** The ledger denies a return if the fare has had a refund, and a refund that has not counted the return. Any till may now sign a doubted return anew.
+A gate cannot learn a refund's amount, so after that denial the card keeps its ride. If an earlier return of its own is in doubt, it takes the denial for that one's.
+If that was wrong, the rider has had a part, and `refund` still pays the rest.
 
-**Tests.** `tills::a_refund_counts_what_a_gate_has_given_back`, and the same in the SDK's `office.test.ts`.
+A series names its start in whole hours, so a thousand returns after one outage would have the rest denied as forgotten. For ten minutes after its fare, a first return therefore names none.
 
-**What that fix broke** (wages-x1). A refund now waits for every shard, which breaks P39. It was kept, since paying twice is worse. The expected failure is `tills::a_refund_within_one_shard_is_paid_while_another_is_down`.
+A refund still counts earlier tills' transfers. It reads the rider's balance first, so the archive must have every credit that this shows. It waits for no other shard.
+Another tester had TypeScript skip that search, since it took a spare gateway's 401 for a token of one account (counters-3). Only a 403 says so now.
+
+A tester of the gates had a doubted return paid again: for a smaller amount, after its fingerprint was dropped, and after a probe that expired.
+A series does not depend on the amount, a return that is signed anew names its start, and only a denied probe counts.
+
+**Cost.** An account has 16 records, so gates share tills, and a theft means a new key for all that share one. Returns count among the 2,048 refunds that the ledger remembers.
+A till's type has changed in both libraries. A refund to a rider whose shard is down takes half of its timeout.
+
+**What stays** (refunds-x1). A refund with no number is unknown to a till. A gate that is not upgraded still pays from its own account, and a refund misses that while the credit has not reached the rider and the archive lacks it.
+
+**Tests.** In `tills.rs`: `a_fare_is_refunded_or_given_back_whichever_comes_first`, and `a_refund_within_one_shard_is_paid_while_another_is_down`, which was an expected failure. In `cases.json`: "a fare that has been refunded is not given back…".
+The expected failure is `a_fare_that_was_refunded_by_hand_is_not_given_back`.

@@ -5,14 +5,14 @@
 // Each line of input is a tap: a demo wallet's number, and the fare. Each line of output is what the gate does. The
 // rules of "One ride, one charge" (docs/gateway.md) are in the SDK's `Gate`.
 //
-// RIDGELINE_TILL is the number of a demo wallet, from which it gives back fares that got no ride, or `none`. By
-// default a demo merchant pays those itself. A real gate has a key of its own for that, and never the merchant's.
+// RIDGELINE_TILL is a demo wallet's number, a colon, and the id of the merchant's card for that key; or `none`. Under it the
+// gate gives back fares that got no ride. By default a demo merchant signs those itself. A real gate never has that key.
 // RIDGELINE_HONOURS_A_DAY is how many rides it may give for fares that nobody can settle.
 
 import fs from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
-import { genesisFromJson, Wallet } from "@ridgeline/sdk";
+import { type Authority, genesisFromJson, Wallet } from "@ridgeline/sdk";
 import { Gate } from "@ridgeline/sdk/gate";
 
 /** Between two rounds of asking after the unsettled fares. */
@@ -50,8 +50,12 @@ for await (const line of createInterface({ input: process.stdin })) {
 }
 process.exit();
 
-function chooseTill(merchant: string): Wallet | undefined {
-  if (till && till !== "none") return Wallet.demo(genesis, "wallet", Number(till));
+function chooseTill(merchant: string): Authority | Wallet | undefined {
+  if (till && till !== "none") {
+    const [wallet, authorization] = till.split(":");
+    if (!authorization) throw new Error("RIDGELINE_TILL must be WALLET:CARD, or none");
+    return { account: merchant, authorization, signer: Wallet.demo(genesis, "wallet", Number(wallet)) };
+  }
   for (let number = 0; !till && genesis.derivedKeys && number < DEMO_MERCHANTS; number++) {
     const own = Wallet.demo(genesis, "merchant", number);
     if (own.address === merchant.toLowerCase()) return own;

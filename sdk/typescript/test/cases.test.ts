@@ -14,6 +14,8 @@ import { fileURLToPath } from "node:url";
 import { isDeepStrictEqual } from "node:util";
 import { AttestedAbsence } from "../src/absence.js";
 import * as sdk from "../src/index.js";
+import { serial } from "../src/office/serial.js";
+import { encodeTransaction } from "../src/transaction.js";
 import { expiryOf, isPastGrace } from "../src/transfer.js";
 import { BINARY, eventually, Network, PATIENT } from "./processes.js";
 import { CASES, ROOT } from "./repository.js";
@@ -34,6 +36,7 @@ interface Kept {
 }
 type Fault = { answer: string | null; passes_on?: boolean; only_above?: number; only_from?: number };
 type Tap = { tap: number; price: number; told: string };
+type Lost = { loses_return: "paid" | "unsent"; by?: number; damaged?: true; as_transfer_in?: string };
 type Step =
   | Fault
   | Tap
@@ -42,7 +45,8 @@ type Step =
   | { pays_elsewhere: number; price: number }
   | { paid_unseen: number; price: number }
   | { until_charged: number[] }
-  | { loses_return: "paid" | "unsent"; by?: number; damaged?: true }
+  | Lost
+  | { refunds: number }
   | { operator_gives_back_from: number }
   | { takes_till: number; doubted_is_damaged?: true }
   | { waits_s: number }
@@ -52,6 +56,7 @@ type Ride = {
   absences?: string;
   payments?: string;
   till?: number | "none";
+  till_limit?: number;
   folder: Kept[];
   steps: Step[];
   charged: number[];
@@ -111,8 +116,12 @@ async function proxy(
       sent && request.url?.startsWith("/v1/transfers")
         ? sdk.decode(sdk.SignedTransfer, Buffer.from(JSON.parse(sent).bytes, "base64")).transfer
         : undefined;
+    const operation =
+      sent && request.url?.startsWith("/v1/operations")
+        ? sdk.decode(sdk.SignedOperation, Buffer.from(JSON.parse(sent).bytes, "base64")).operation
+        : undefined;
     const isCheap = only_above > 0 && Number(fare?.amount ?? 0) <= only_above;
-    const answer = isCheap || (given.payer && given.payer !== fare?.payer) ? null : given.answer;
+    const answer = isCheap || (given.payer && given.payer !== (fare?.payer ?? operation?.signer)) ? null : given.answer;
     const passOn = async () => {
       const [path, fate, id] = /^.*\/(absences|payments)\/(\w+).*$/.exec(request.url ?? "") ?? [];
       if (path && id) return fate === "absences" ? absence(absences, path, id) : payment(payments, path, id);
@@ -133,12 +142,30 @@ async function proxy(
 async function play(
   context: TestContext,
   program: string[],
-  { absences, payments, till, folder, steps, charged }: Ride,
+  { absences, payments, till, till_limit = 10_000, folder, steps, charged }: Ride,
 ): Promise<void> {
   const [first, bystander] = [wallets, 3];
   wallets += bystander + 1;
   const wallet = (card: number) => sdk.Wallet.demo(client.genesis, "wallet", first + card);
-  const [to, state] = [sdk.Wallet.demo(client.genesis, "merchant", 0).address, join(network.folder, `gate-${first}`)];
+  const merchant = sdk.Wallet.demo(client.genesis, "merchant", 0);
+  const [to, state] = [merchant.address, join(network.folder, `gate-${first}`)];
+  /** The merchant's cards, by the wallet whose key each names. */
+  const tills = new Map<number, sdk.Authority>();
+  const submit = async (by: sdk.Wallet | sdk.Authority, intent: sdk.Intent) => {
+    const signed = await client.signOperation(by, { ...intent, lifetimeMs: 110_000 });
+    assert.match((await client.submit(signed, PATIENT)).outcome, /paid|done/);
+    return signed;
+  };
+  const tillOf = async (card: number): Promise<sdk.Authority> => {
+    const terms = { kind: "card", key: wallet(card).address, limit: BigInt(till_limit) } as const;
+    const known = tills.get(card) ?? sdk.authorityOf(await submit(merchant, terms), wallet(card));
+    tills.set(card, known);
+    return known;
+  };
+  context.after(async () => {
+    for (const { authorization } of tills.values()) await submit(merchant, { kind: "close", authorization });
+  });
+  if (typeof till === "number") await tillOf(till);
   let fault: Fault = { answer: null };
   const payer = () => (fault.only_from === undefined ? undefined : wallet(fault.only_from).address);
   const command = [
@@ -152,7 +179,7 @@ async function play(
   const start = (blocks = "unlimited", honours = 1000) =>
     network.spawn("sh", ["-c", `trap "" XFSZ; ulimit -f ${blocks}; exec "$0" "$@"`, ...command], {
       RIDGELINE_TOKEN: token,
-      RIDGELINE_TILL: typeof till === "number" ? `${first + till}` : (till ?? ""),
+      RIDGELINE_TILL: typeof till === "number" ? `${first + till}:${tills.get(till)?.authorization}` : (till ?? ""),
       RIDGELINE_HONOURS_A_DAY: `${honours}`,
     });
   let gate = start();
@@ -191,19 +218,31 @@ async function play(
     const fare = await client.sign(wallet(card), { to, amount: BigInt(price), lifetimeMs: 110_000 });
     assert.equal((await client.pay(fare, PATIENT)).outcome, "paid");
   };
-  const debited = async (card: number) =>
-    10_000 - Number((await client.balance(wallet(card).address, PATIENT)).balance);
+  /** With what its key has given back as a till. */
+  const debited = async (card: number) => {
+    const isItsTill = ({ id }: { id: string }) => id === tills.get(card)?.authorization;
+    const given = tills.has(card) ? (await client.balance(to, PATIENT)).authorizations.find(isItsTill)?.total : 0n;
+    return 10_000 - Number((await client.balance(wallet(card).address, PATIENT)).balance) + Number(given);
+  };
   const charges = () => Promise.all(charged.map((_, card) => debited(card)));
+  /** The first refund of what card 0 is owed. */
+  const refundOfOwed = () => {
+    const [, amount = "", reference = ""] = readdirSync(join(state, "owed"))[0]?.split("-") ?? [];
+    return { kind: "debit", to: wallet(0).address, amount: BigInt(amount), reference, nonce: serial(0, null) } as const;
+  };
   /** As if the gate had signed card 0's return long ago, and heard no more of it. */
-  const loseReturn = async (isPaid: boolean, by = Number(till), isDamaged = false) => {
-    const [, amount = "", id = ""] = readdirSync(join(state, "owed"))[0]?.split("-") ?? [];
+  const loseReturn = async ({ loses_return, by = Number(till), damaged, as_transfer_in }: Lost) => {
+    const refund = refundOfOwed();
     const nonce = Buffer.from("once:").toString("hex").padEnd(32, "0");
-    const order = { to: wallet(0).address, amount: BigInt(amount), reference: `unused/${id.slice(0, 32)}`, nonce };
-    const sign = (lifetimeMs: number) => client.sign(wallet(by), { ...order, lifetimeMs });
-    const lost = await sign(-120_000);
-    if (isDamaged) lost.transfer.expiry ^= 1n << 55n;
-    writeFileSync(join(state, "returning", id), sdk.encode(sdk.SignedTransfer, lost));
-    if (isPaid) await client.pay(await sign(110_000), PATIENT);
+    const transfer = { ...refund, reference: `unused/${refund.reference.slice(0, 32)}`, nonce };
+    const sign = async (lifetimeMs: number) =>
+      as_transfer_in
+        ? client.sign(wallet(by), { ...transfer, lifetimeMs })
+        : client.signOperation(await tillOf(by), { ...refund, lifetimeMs });
+    const [lost, sent] = [await sign(-120_000), await sign(110_000)];
+    if (damaged) ("transfer" in lost ? lost.transfer : lost.operation).expiry ^= 1n << 55n;
+    writeFileSync(join(state, as_transfer_in ?? "returning", refund.reference), encodeTransaction(lost));
+    if (loses_return === "paid") await ("transfer" in sent ? client.pay(sent, PATIENT) : client.submit(sent, PATIENT));
   };
   /** As if the gate had been cut off from just after it sent the fare until its grace was over. */
   const payUnseen = async (card: number, price: number): Promise<void> => {
@@ -225,7 +264,8 @@ async function play(
     else if ("pays_elsewhere" in step) await pay(step.pays_elsewhere, step.price);
     else if ("paid_unseen" in step) await payUnseen(step.paid_unseen, step.price);
     else if ("waits_s" in step) await sleep(1000 * step.waits_s);
-    else if ("loses_return" in step) await loseReturn(step.loses_return === "paid", step.by, step.damaged);
+    else if ("loses_return" in step) await loseReturn(step);
+    else if ("refunds" in step) await submit(merchant, { ...refundOfOwed(), amount: BigInt(step.refunds) });
     else if ("until_receipts" in step) await eventually("it has the receipts", () => receipts() >= step.until_receipts);
     else if ("until_charged" in step) {
       await eventually("it is given back", async () => isDeepStrictEqual(await charges(), step.until_charged));
@@ -235,10 +275,12 @@ async function play(
       const damaged = step.doubted_is_damaged ? readdirSync(join(state, "doubted")) : [];
       for (const name of damaged) writeFileSync(join(state, "doubted", name), "");
       till = step.takes_till;
+      await tillOf(till);
       gate = start();
     } else if ("operator_gives_back_from" in step) {
       await gate.stop();
-      await network.run(`give-back ${state} --till w${first + step.operator_gives_back_from} --timeout 110`);
+      const under = `--account m0 --under ${(await tillOf(step.operator_gives_back_from)).authorization}`;
+      await network.run(`give-back ${state} ${under} --till w${first + step.operator_gives_back_from} --timeout 110`);
       gate = start();
     } else {
       await gate.stop("SIGKILL");

@@ -328,11 +328,10 @@ test("a refund counts what a gate has given back", async () => {
   const back = { to: payer.address, amount: 200n, reference: `unused/${claim.fare.slice(0, 32)}` };
   assert.equal((await submit(rider(80), { kind: "debit", ...back })).outcome, "paid");
   await assert.rejects(office.refund(till, { ...claim, amount: 51n }), { reason: "exceeds-fare" });
-  const lagging = deceivedBy((name, value) => (/^as_?of$/i.test(name) ? "2020-01-01T00:00:00.000000Z" : value), {
-    patienceMs: 5_000,
-  });
-  await assert.rejects(lagging.refund(till, { ...claim, amount: 50n }), { reason: /behind|timed-out/ });
-  await office.refund(till, { ...claim, amount: 50n });
+  // P39: as while a shard is down that has neither account.
+  const lagging = deceivedBy((name, value) => (/^as_?of$/i.test(name) ? "2020-01-01T00:00:00.000000Z" : value));
+  await lagging.refund(till, { ...claim, amount: 49n, idempotencyKey: "b" });
+  await office.refund(till, { ...claim, amount: 1n });
   assert.equal(await balance(payer), 10_000n);
 });
 
@@ -351,6 +350,24 @@ test("a refund with a token for one account does not wait for a spare gateway th
   const [claim, began] = [{ fare: sdk.settlementOf(paid.receipt).id, amount: 9n, idempotencyKey: "a" }, Date.now()];
   await new sdk.Office(new sdk.Client(client.genesis, options), { patienceMs: 60_000 }).refund(till, claim);
   assert.ok(Date.now() - began < 55_000);
+});
+
+test("a gateway that does not know the token gets no return overlooked", async () => {
+  const [till, payer] = [await issue(merchant(7), 600n), rider(83)];
+  const paid = await submit(payer, { kind: "debit", to: till.account, amount: 250n });
+  assert.ok(paid.outcome === "paid");
+  const claim = { fare: sdk.settlementOf(paid.receipt).id, amount: 250n, idempotencyKey: "a" };
+  const back = { to: payer.address, amount: 1n, reference: `unused/${claim.fare.slice(0, 32)}` };
+  assert.equal((await submit(rider(80), { kind: "debit", ...back })).outcome, "paid");
+  let isFirst = true;
+  const spare: typeof fetch = async (asked, request) => {
+    if (!isFirst || !String(asked).includes(`${payer.address}/transfers`)) return fetch(asked, request);
+    isFirst = false;
+    return Response.json({ error: "no such token", code: "unauthorized" }, { status: 401 });
+  };
+  const hindered = new sdk.Client(client.genesis, { ...access, readToken: client.readToken, fetch: spare });
+  await assert.rejects(new sdk.Office(hindered, PATIENT).refund(till, claim), { reason: "exceeds-fare" });
+  assert.ok(!isFirst);
 });
 
 test("a payout whose card is closed half-way is not called unpaid on the archive's word", async () => {

@@ -170,6 +170,26 @@ fn an_order_that_two_folders_send_at_once_is_paid_once_under_rules_5() {
 }
 
 #[test]
+fn a_bucket_that_overflowed_under_rules_6_takes_an_order_whose_signer_answers_until_after_the_switch() {
+    let mut all = opening_with(Rules::V6);
+    flood(&mut all.a, Fingerprints::MAX + 1);
+    upgrade(&mut all, Rules::V7);
+    let mut since = |at: u64| order_with(&mut all.a, 1 + at / 3600, once_since(Second::of(seconds(at)), [0; 16]));
+    let (soon, next_hour) = (since(10), since(3600));
+    assert_eq!(next_hour, "paid");
+    fixtures::expected_failure("wages-5", "refused", || assert_eq!(soon, "paid"));
+}
+
+#[test]
+fn a_numbered_refund_is_not_paid_again_as_4eb78bfe_signs_it() {
+    let mut a = open(A);
+    let refund = debit(Some(a.authorize(RIDER, card(500))), &[(BUS, 100)]);
+    assert_eq!(numbered(&mut a, CARD, refund.clone(), 0, Hour::default()), "paid");
+    let again = word(a.commit([entry_of(&by(CARD, Debit { expected: Some(Amount(100)), ..refund }))])[0].outcome);
+    fixtures::expected_failure("kiosks-5", "twice", || assert!(again != "paid", "it is paid twice"));
+}
+
+#[test]
 fn a_snapshot_with_another_fingerprint_is_refused() {
     let mut a = open(A);
     order(&mut a, 100, 0);

@@ -24,7 +24,7 @@ struct DeskArgs {
     #[command(flatten)]
     database: DatabaseArg,
     /// Take the archive's word on refunds and payouts that are older than the ledger remembers, and refund while it
-    /// lacks another shard's last blocks. Give it only for your own
+    /// lacks the last blocks of the rider's shard. Give it only for your own
     #[arg(long)]
     trust_archive: bool,
     #[command(flatten)]

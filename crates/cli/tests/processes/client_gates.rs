@@ -1,10 +1,10 @@
 //! The Rust `Gate` over a `Client`, with no gateway between it and the validators.
 
 use crate::example_gate::{debited, leave, never_sent};
-use crate::recipes::id_of;
+use crate::recipes::{id_of, run};
 use crate::rig::{DEADLINE, Rig, SHARD, eventually, now, seats_of};
 use crate::service::{Service, gateway};
-use client::gate::{Card, Charge, Gate, GateOptions, HoldTerms, Ledger, Verdict, is_past_grace, is_refusal};
+use client::gate::{Card, Charge, Gate, GateOptions, HoldTerms, Ledger, Till, Verdict, is_past_grace, is_refusal};
 use client::{Client, ErrorCode, Payment, Unknown};
 use fleet::Derived::{Merchant, Wallet};
 use protocol::fixtures::expected_failure;
@@ -172,9 +172,19 @@ fn a_mended_entry_gate_makes_a_hold_of_48_hours_that_fits_any_clock_that_takes_i
     assert_eq!(ride(|| rig.block_on(gate.tap_card(card, Amount(900), sign, |_| Ok(()))).unwrap()), Charge::Paid);
 }
 
+fn till(rig: &Rig) -> Till {
+    let card = id_of(rig, &format!("card issue --owner m0 --key {} --limit 9000", Wallet(2).address()));
+    Till { key: Wallet(2).key(), under: Some(card.parse().unwrap()) }
+}
+
+fn given_back(rig: &Rig) -> u64 {
+    run(rig, "authorizations m0", 0)["authorizations"][0]["total"].as_u64().unwrap()
+}
+
 /// Returns the first gate, once it has learnt what became of its fare.
-fn walk_to_another_gate(till: Option<SecretKey>) -> (Rig, Gate<Client>) {
+fn walk_to_another_gate(has_till: bool) -> (Rig, Gate<Client>) {
     let rig = Rig::start(1);
+    let till = has_till.then(|| till(&rig));
     let first =
         Gate::open(&rig.shell.path("first"), rig.client.clone(), GateOptions { till, ..options(&rig) }).unwrap();
     let second = gate_in(&rig, "second", rig.client.clone());
@@ -193,17 +203,17 @@ fn walk_to_another_gate(till: Option<SecretKey>) -> (Rig, Gate<Client>) {
 
 #[test]
 fn a_rider_who_walks_to_another_gate_after_unknown_pays_once() {
-    let (rig, first) = walk_to_another_gate(Some(Wallet(2).key()));
+    let (rig, first) = walk_to_another_gate(true);
     eventually("the first fare is given back", || {
         rig.block_on(first.ask_after_unsettled(|_, _| ())).unwrap();
         std::fs::read_dir(rig.shell.path("first/owed")).unwrap().next().is_none()
     });
-    assert_eq!([0, 2].map(|wallet| debited(&rig, wallet)), [250; 2]);
+    assert_eq!([debited(&rig, 0), given_back(&rig)], [250; 2]);
 }
 
 #[test]
 fn a_rider_who_walks_away_from_a_gate_without_a_till_pays_once() {
-    let (rig, _) = walk_to_another_gate(None);
+    let (rig, _) = walk_to_another_gate(false);
     expected_failure("K2", "paid at both gates", || assert_eq!(debited(&rig, 0), 250, "paid at both gates"));
 }
 
@@ -239,13 +249,13 @@ fn after_a_fare_was_paid_unseen() -> Rig {
 #[test]
 fn a_till_gives_back_a_fare_that_was_paid_unseen_though_there_is_no_archive() {
     let rig = after_a_fare_was_paid_unseen();
-    let options = GateOptions { till: Some(Wallet(2).key()), ..options(&rig) };
+    let options = GateOptions { till: Some(till(&rig)), ..options(&rig) };
     let gate = Gate::open(&rig.shell.path("gate"), rig.client.clone(), options).unwrap();
     eventually("it is given back", || {
         rig.block_on(gate.ask_after_unsettled(|_, _| ())).unwrap();
         debited(&rig, 0) == 0
     });
-    assert_eq!(debited(&rig, 2), 600);
+    assert_eq!(given_back(&rig), 600);
 }
 
 #[test]

@@ -1,7 +1,13 @@
 //! P18, for tills with cards of their own.
 
 use crate::back_office::{at_once, books, till, with_archive};
+use crate::example_gate::leave;
 use crate::recipes::{id_of, keygen, run};
+use crate::rig::{Rig, eventually, now};
+use client::gate::{Gate, GateOptions, Till};
+use protocol::Transfer;
+use protocol::fixtures::expected_failure;
+use serde_json::json;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -30,7 +36,7 @@ fn a_refund_counts_what_a_gate_has_given_back() {
 #[test]
 fn a_refund_waits_until_the_archive_has_the_shard_of_a_gates_till() {
     use fleet::Derived::{Merchant, Wallet};
-    let rig = crate::rig::Rig::start(2);
+    let rig = Rig::start(2);
     let (ours, mut archives) = (rig.shard_of(Merchant(0)), crate::forgotten::archives_by_shard(&rig));
     // So the merchant's shard hears nothing of the return.
     let rider = (0..).find(|&it| rig.shard_of(Wallet(it)) != ours).unwrap();
@@ -52,9 +58,73 @@ fn a_refund_within_one_shard_is_paid_while_another_is_down() {
     crate::recovery::await_archive(&rig, "network/archive.sqlite", &[0, 1].map(protocol::ShardId));
     rig.kill(crate::rig::seats_of(protocol::ShardId(1 - ours.0)));
     let (refund, fare) = (till(&rig, "till.key"), id_of(&rig, &format!("pay --from w{rider} --to m0 --amount 250")));
-    let plain = rig.shell.command(&format!("{} --timeout 10", refund(&fare, 100, "a"))).status().unwrap();
-    protocol::fixtures::expected_failure("wages-x1", "Some(6)", || assert_eq!(plain.code(), Some(0)));
-    rig.shell.json(&format!("{} --trust-archive --timeout 100", refund(&fare, 100, "a")), 0);
+    run(&rig, &refund(&fare, 100, "a"), 0);
+}
+
+#[test]
+fn a_refund_is_paid_while_the_riders_shard_is_down() {
+    use fleet::Derived::{Merchant, Wallet};
+    let (_archive, rig) = with_archive(2);
+    let rider = (0..).find(|&it| rig.shard_of(Wallet(it)) != rig.shard_of(Merchant(0))).unwrap();
+    let (refund, fare) = (till(&rig, "till.key"), id_of(&rig, &format!("pay --from w{rider} --to m0 --amount 250")));
+    run(&rig, "history m0", 0);
+    rig.kill(crate::rig::seats_of(rig.shard_of(Wallet(rider))));
+    rig.shell.json(&format!("{} --timeout 60", refund(&fare, 100, "a")), 0);
+}
+
+/// The folder `gate` owes each of these wallets a ride, for a fare of 250 to m0 that has expired. Returns their ids.
+fn owe_rides<const N: usize>(rig: &Rig, wallets: [u64; N]) -> [String; N] {
+    use fleet::Derived::{Merchant, Wallet};
+    let options = GateOptions::new(rig.network.genesis().network, Merchant(0).address());
+    let gate = Gate::open(&rig.shell.path("gate"), rig.client.clone(), options).unwrap();
+    let fares = wallets.map(|wallet| {
+        let mut fare = None;
+        eventually("a fare that expires soon is paid", || {
+            let expiry = now() + Duration::from_secs(3);
+            let signed =
+                Transfer { expiry, ..rig.transfer(Wallet(wallet), Merchant(0), 250) }.sign(&Wallet(wallet).key());
+            rig.pay(&[fare.insert(signed).clone()])[0].word() == "paid"
+        });
+        leave(rig, wallet, fare.as_ref().unwrap());
+        fare.unwrap().transfer
+    });
+    eventually("they are settled, and have expired", || {
+        rig.block_on(gate.ask_after_unsettled(|_, _| ())).unwrap();
+        rig.block_on(gate.backlog()).unwrap().unclaimed == N && fares.iter().all(|it| now() > it.expiry)
+    });
+    fares.map(|it| it.id().to_string())
+}
+
+#[test]
+fn a_fare_is_refunded_or_given_back_whichever_comes_first() {
+    let (_archive, rig) = with_archive(1);
+    let (refund, [first, second]) = (till(&rig, "till.key"), owe_rides(&rig, [0, 1]));
+    run(&rig, &refund(&first, 100, "a"), 0);
+    assert_eq!(run(&rig, "give-back gate --till w2", 3)["left"]["foreign"], 2);
+    let ended = run(&rig, "give-back gate --till m0", 0);
+    assert_eq!((&ended["given"], &ended["left"]["refunded"]), (&json!([{ "fare": second, "amount": 250 }]), &json!(1)));
+    rig.shell.says(&format!("{} --state other --timeout 100", refund(&second, 1, "a")), 1, "250 was refunded already");
+    run(&rig, &refund(&first, 150, "b"), 0);
+    assert_eq!([&books(&rig, "w0")[0], &books(&rig, "w1")[0]], [10_000; 2]);
+}
+
+#[test]
+fn a_gate_takes_no_till_that_cannot_debit_its_merchant() {
+    use fleet::Derived::{Merchant, Wallet};
+    let rig = Rig::stopped(1, |_| ());
+    let mut options = GateOptions::new(rig.network.genesis().network, Merchant(0).address());
+    options.till = Some(Till { key: Wallet(2).key(), under: None });
+    let refusal = Gate::open(&rig.shell.path("gate"), rig.client.clone(), options).err().unwrap();
+    assert_eq!(refusal.kind(), std::io::ErrorKind::InvalidInput);
+}
+
+#[test]
+fn a_fare_that_was_refunded_by_hand_is_not_given_back() {
+    let rig = Rig::start(1);
+    let [fare] = owe_rides(&rig, [0]);
+    run(&rig, &format!("pay --from m0 --to w0 --amount 250 --reference {fare}"), 0);
+    let given = run(&rig, "give-back gate --till m0", 0)["given"].clone();
+    expected_failure("refunds-x1", "paid back twice", || assert_eq!(given, json!([]), "it is paid back twice"));
 }
 
 #[test]

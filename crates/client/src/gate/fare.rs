@@ -54,6 +54,14 @@ pub(super) fn price_of(fare: &Transaction) -> Amount {
     }
 }
 
+/// None for a hold.
+pub(super) fn payee_of(fare: &Transaction) -> Option<Address> {
+    match fare {
+        Transaction::Transfer(signed) => Some(signed.transfer.payee),
+        Transaction::Operation(signed) => signed.operation.paying_legs().next().map(|leg| leg.payee),
+    }
+}
+
 /// P13: if it is a hold, the time from which anyone may release it.
 pub(super) fn held_until(fare: &Transaction) -> Option<Time> {
     let Transaction::Operation(signed) = fare else { return None };

@@ -6,8 +6,9 @@
 //! honoured/ID           a fare that got its ride without a receipt, for the operator's books
 //! honoured/ID-SUM       an unsettled fare that has got cheaper rides for that sum so far
 //! refused/AMOUNT        a fare of this amount was refused, and none as large has been executed since
-//! returning/ID          the till's transfer that gives back what is owed of that fare, until it is settled
-//! doubted/ID            such a transfer that was never settled, so that only its own till signs another
+//! returning/ID          the till's debit that gives back what is owed of that fare, until it is settled
+//! doubted/ID            such a debit that was never settled
+//! refunded/ID           an owed fare that is not given back, since it has been refunded, or may have been
 //! withdrawn/ID          an unsettled fare that is sent again only at its card's tap
 //! receipts/ID           every receipt, as `ridgeline verify` reads it
 //! attested/ID           the validators' word that a fare was paid, where no receipt could be had
@@ -33,6 +34,7 @@ pub(super) struct Folder {
     returning: PathBuf,
     attested: PathBuf,
     doubted: PathBuf,
+    refunded: PathBuf,
     _lock: File,
 }
 
@@ -63,15 +65,37 @@ impl Folder {
     pub fn open(path: &Path) -> io::Result<Self> {
         let path = &std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|it| !it.exists()).count();
-        let folders =
-            ["unsettled", "owed", "honoured", "refused", "withdrawn", "receipts", "returning", "attested", "doubted"]
-                .map(|name| path.join(name));
+        let folders = [
+            "unsettled",
+            "owed",
+            "honoured",
+            "refused",
+            "withdrawn",
+            "receipts",
+            "returning",
+            "attested",
+            "doubted",
+            "refunded",
+        ]
+        .map(|name| path.join(name));
         folders.iter().try_for_each(fs::create_dir_all)?;
         // A new folder outlasts a power cut only once the one that names it is synced.
         path.ancestors().take(missing + 1).try_for_each(sync)?;
-        let [unsettled, owed, honoured, refused, withdrawn, receipts, returning, attested, doubted] = folders;
+        let [unsettled, owed, honoured, refused, withdrawn, receipts, returning, attested, doubted, refunded] = folders;
         let _lock = lock_folder(path, Duration::ZERO)?;
-        Ok(Self { unsettled, owed, honoured, refused, withdrawn, receipts, returning, attested, doubted, _lock })
+        Ok(Self {
+            unsettled,
+            owed,
+            honoured,
+            refused,
+            withdrawn,
+            receipts,
+            returning,
+            attested,
+            doubted,
+            refunded,
+            _lock,
+        })
     }
 
     pub fn file_of(&self, card: Address) -> PathBuf {
@@ -228,15 +252,15 @@ impl Folder {
         sync(&self.owed)
     }
 
-    /// Rule 8: what is owed of fares that are proven paid and expire before `due`, each with the account that paid.
-    pub fn unclaimed(&self, network: NetworkId, due: Time) -> io::Result<Vec<(Owed, Address)>> {
-        let with_account = |owed: Owed| {
+    /// Rule 8: what is owed of fares that are proven paid and expire before `due`, each with its fare.
+    pub fn unclaimed(&self, network: NetworkId, due: Time) -> io::Result<Vec<(Owed, Transaction)>> {
+        let with_fare = |owed: Owed| {
             let fare = load(&self.path_of(&owed)).filter(|it| it.id() == owed.id && it.network() == network)?;
             let is_paid = self.is_proven_paid(owed.id);
             let is_due = is_paid && fare.expiry() < due && !self.return_of(owed.id).try_exists().ok()?;
-            is_due.then(|| (owed, fare.account()))
+            is_due.then_some((owed, fare))
         };
-        Ok(self.owed_from("")?.into_iter().filter_map(with_account).collect())
+        Ok(self.owed_from("")?.into_iter().filter_map(with_fare).collect())
     }
 
     pub fn count_owed(&self) -> io::Result<usize> {
@@ -262,6 +286,16 @@ impl Folder {
             remove(&self.path_of(owed))?;
         }
         set_mark(&self.return_of(fare), false)
+    }
+
+    /// It ends the return, and the ride stays owed.
+    pub fn leave_to_refunds(&self, fare: TransferId) -> io::Result<()> {
+        set_mark(&self.refunded.join(fare.to_string()), true)?;
+        self.end_return(fare, false)
+    }
+
+    pub fn is_refunded(&self, fare: TransferId) -> bool {
+        self.refunded.join(fare.to_string()).exists()
     }
 
     /// It makes room for the next.

@@ -12,7 +12,7 @@ pub use fare::{Card, HoldTerms, is_past_grace};
 pub use folder::save_whole;
 pub use ledger::{Ledger, Verdict, blames_gate, is_refusal};
 pub use options::GateOptions;
-pub use till::Backlog;
+pub use till::{Backlog, Till};
 
 use crate::{AnyReceipt, SavedReceipt, now};
 use fare::{is_postdated, is_stale, is_well_signed, penniless_key, price_of};
@@ -47,6 +47,9 @@ impl<L: Ledger> Gate<L> {
     pub fn open(folder: &Path, ledger: L, options: GateOptions) -> io::Result<Self> {
         if options.hold.as_ref().is_some_and(|hold| hold.lasts.is_zero() || hold.lasts > MAX_CARD_HOLD) {
             return Err(io::Error::new(InvalidInput, "a hold lasts up to 48 hours"));
+        }
+        if options.till.as_ref().is_some_and(|it| it.under.is_none() && Address(it.key.public()) != options.merchant) {
+            return Err(io::Error::new(InvalidInput, "a till needs a card or a hold of the merchant's"));
         }
         let (folder, till_paused_until) = (Folder::open(folder)?, Instant::now().into());
         Ok(Self { ledger, options, folder, turn: Mutex::default(), rounds: 0.into(), till_paused_until })

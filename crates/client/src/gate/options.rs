@@ -1,10 +1,10 @@
 //! A gate's settings, and the fares that follow from them.
 
-use super::{Card, HoldTerms};
+use super::{Card, HoldTerms, Till};
 use crate::{new_operation, now, random_nonce};
 use protocol::{
     AccountAction, AccountOperation, Address, Amount, Authorize, Debit, Leg, MAX_CARD_HOLD, MAX_LIFETIME, NetworkId,
-    Reference, SecretKey, Time, Transfer,
+    Reference, Time, Transfer,
 };
 
 pub struct GateOptions {
@@ -15,8 +15,8 @@ pub struct GateOptions {
     pub honours_a_day: usize,
     /// With these, [`Gate::tap_card`](super::Gate::tap_card) holds the price, and does not debit it.
     pub hold: Option<HoldTerms>,
-    /// Rule 8: the key of an account with a little money, from which the gate gives back fares that got no ride.
-    pub till: Option<SecretKey>,
+    /// Rule 8: with this, the gate gives back fares that got no ride.
+    pub till: Option<Till>,
 }
 
 impl GateOptions {

@@ -1,18 +1,30 @@
 //! Rule 8: a gate gives back what a card has paid it, and has not ridden for.
+//!
+//! A return is the first refund of its fare (P18). So the ledger pays it only if the fare has had none, and each refund counts it.
 
-use super::fare::{is_past_grace, is_well_signed, penniless_key, price_of};
+use super::fare::{is_past_grace, is_well_signed, payee_of, penniless_key, price_of};
 use super::folder::Owed;
 use super::{Charge, Gate, Ledger, Verdict};
-use crate::{new_operation, now, random_nonce};
+use crate::{new_operation, now};
 use protocol::{
-    Address, Amount, DEFAULT_LIFETIME, Debit, Denial, Hour, Leg, Outcome, SecretKey, Serial, Time, Transaction,
-    Transfer, TransferId, once_only,
+    AccountOperation, Amount, Debit, Denial, Hour, Leg, OperationId, Outcome, SecretKey, Serial, Time, Transaction,
+    TransferId,
 };
 use std::io;
 use std::time::{Duration, Instant};
 
-/// After a return that was declined.
+/// After a return that was declined or denied.
 const PAUSE: Duration = Duration::from_secs(60);
+/// So long, a fare is given back whatever the ledger has forgotten. That counts in hours, so the returns after one outage would
+/// otherwise stop each other.
+const YOUNG: Duration = Duration::from_secs(600);
+
+/// What may debit the merchant's account, to give fares back.
+pub struct Till {
+    pub key: SecretKey,
+    /// The id of its card or hold. None if it is the merchant's own key.
+    pub under: Option<OperationId>,
+}
 
 /// What [`Gate::give_back_all`] has left in the folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -23,9 +35,13 @@ pub struct Backlog {
     pub unclaimed: usize,
     /// Returns that may have been paid.
     pub returning: usize,
+    /// Paid fares that have been refunded, or may have been. Their cards keep their rides.
+    pub refunded: usize,
+    /// Paid fares that another merchant's till must give back.
+    pub foreign: usize,
     /// Owed rides that no till gives back: holds, fares of another network, and what is left of honoured ones.
     pub kept: usize,
-    /// Whether a return has just been declined.
+    /// Whether a return has just been declined or denied.
     #[serde(skip)]
     pub is_paused: bool,
 }
@@ -34,14 +50,14 @@ impl<L: Ledger> Gate<L> {
     /// Gives back all that is due, and asks once after each fare that is past its grace. It sends no fare that could still be
     /// paid. `given` is told of each fare that is given back.
     pub async fn give_back_all(&self, mut given: impl FnMut(TransferId, Amount)) -> io::Result<Backlog> {
-        let (mut paused_until, network) = (self.till_paused_until.lock().await, self.options.network);
+        let mut paused_until = self.till_paused_until.lock().await;
         for (fare, back) in self.folder.returns()? {
             if self.settle_return(fare, back.as_ref(), &mut paused_until).await? {
                 back.iter().for_each(|back| given(fare, price_of(back)));
             }
         }
-        for (owed, account) in self.folder.unclaimed(network, now())? {
-            if self.make_return(&owed, account, &mut paused_until).await? {
+        for (owed, fare) in self.due_by(now())? {
+            if self.make_return(&owed, &fare, &mut paused_until).await? {
                 given(owed.id, Amount(owed.amount));
             }
         }
@@ -55,9 +71,20 @@ impl<L: Ledger> Gate<L> {
     pub async fn backlog(&self) -> io::Result<Backlog> {
         let (paused_until, network) = (self.till_paused_until.lock().await, self.options.network);
         let (unsettled, returning) = (self.folder.unsettled()?.len(), self.folder.returns()?.len());
-        let unclaimed = self.folder.unclaimed(network, Time(u64::MAX))?.len();
-        let kept = self.folder.count_owed()?.saturating_sub(unclaimed + returning);
-        Ok(Backlog { unsettled, unclaimed, returning, kept, is_paused: Instant::now() < *paused_until })
+        let paid = self.folder.unclaimed(network, Time(u64::MAX))?;
+        let refunded = paid.iter().filter(|(owed, _)| self.folder.is_refunded(owed.id)).count();
+        let unclaimed = self.due_by(Time(u64::MAX))?.len();
+        let foreign = paid.len().saturating_sub(refunded + unclaimed);
+        let kept = self.folder.count_owed()?.saturating_sub(paid.len() + returning);
+        let is_paused = Instant::now() < *paused_until;
+        Ok(Backlog { unsettled, unclaimed, returning, refunded, foreign, kept, is_paused })
+    }
+
+    /// What this till is to give back by then, each with its fare.
+    fn due_by(&self, time: Time) -> io::Result<Vec<(Owed, Transaction)>> {
+        let mut due = self.folder.unclaimed(self.options.network, time)?;
+        due.retain(|(owed, fare)| payee_of(fare) == Some(self.options.merchant) && !self.folder.is_refunded(owed.id));
+        Ok(due)
     }
 
     /// In each round it asks after one return, and begins another.
@@ -67,56 +94,59 @@ impl<L: Ledger> Gate<L> {
             self.settle_return(fare, back.as_ref(), &mut paused_until).await?;
         }
         if self.options.till.is_some()
-            && let Some((owed, account)) = in_turn(self.folder.unclaimed(self.options.network, now())?, round)
+            && let Some((owed, fare)) = in_turn(self.due_by(now())?, round)
         {
-            self.make_return(&owed, account, &mut paused_until).await?;
+            self.make_return(&owed, &fare, &mut paused_until).await?;
         }
         Ok(())
     }
 
     /// Says whether it is paid.
-    async fn make_return(&self, owed: &Owed, account: Address, paused_until: &mut Instant) -> io::Result<bool> {
+    async fn make_return(&self, owed: &Owed, fare: &Transaction, paused_until: &mut Instant) -> io::Result<bool> {
         let Some(till) = self.options.till.as_ref().filter(|_| *paused_until <= Instant::now()) else {
             return Ok(false);
         };
-        // M10: the ledger would pay another till's return beside this one's.
         let earlier = self.folder.doubted_return(owed.id);
-        if earlier.is_none() && self.folder.is_return_doubted(owed.id)? {
-            tracing::warn!("doubted/{} cannot be read, so any till may have given that fare back", owed.id);
+        let is_doubted = self.folder.is_return_doubted(owed.id)?;
+        // M10: the ledger would pay this return beside one that has no number.
+        if is_doubted && !earlier.as_ref().is_some_and(is_numbered) {
+            if let Some(earlier) = earlier
+                && self.attested_payment(&earlier).await.is_some()
+            {
+                let _turn = self.turn.lock().await;
+                return self.folder.end_return(owed.id, true).map(|()| true);
+            }
+            tracing::warn!("doubted/{} may have given that fare back, and the ledger cannot tell", owed.id);
             return Ok(false);
         }
-        if let Some(earlier) = earlier.filter(|it| it.account() != Address(till.public())) {
-            if self.attested_payment(&earlier).await.is_none() {
-                tracing::warn!("the till {} may have given back the fare {}", earlier.account(), owed.id);
-                return Ok(false);
-            }
-            let _turn = self.turn.lock().await;
-            return self.folder.end_return(owed.id, true).map(|()| true);
-        }
+        let reference = owed.id.to_string().parse().expect("a reference holds an id");
+        let leg = Leg { payee: fare.account(), amount: Amount(owed.amount), reference };
         // While it could not be sent, the card had better keep its ride.
-        let Some(is_once_only) = self.probe_return(account, Amount(owed.amount)).await else { return Ok(false) };
-        let nonce = if is_once_only { once_only(random_nonce()) } else { random_nonce() };
-        let (back, turn) = (self.transfer_back(till, owed, account, nonce), self.turn.lock().await);
+        let Some(heeds_numbers) = self.probe_return(leg.clone()).await else { return Ok(false) };
+        let mut back = self.debit(till, leg);
+        if heeds_numbers {
+            let is_young = !is_doubted && now().since(fare.expiry()) < YOUNG;
+            let since = if is_young { Hour::NEVER } else { Hour::of(Serial::start_of_refunds(fare.expiry())) };
+            back.nonce = numbered(&back, 0, since);
+        }
+        let (back, turn) = (back.sign(&till.key).into(), self.turn.lock().await);
         let is_begun = self.folder.begin_return(owed, &back)?;
         drop(turn);
         Ok(is_begun && self.settle_return(owed.id, Some(&back), paused_until).await?)
     }
 
-    /// None without a receipt. Otherwise whether the ledger runs a once-only transfer once (M10).
-    async fn probe_return(&self, payee: Address, amount: Amount) -> Option<bool> {
-        let (key, legs) = (penniless_key(), vec![Leg { payee, amount, reference: Default::default() }]);
-        let debit = Debit { authorization: None, expected: None, close: false, legs };
-        let mut probe = new_operation(self.options.network, Address(key.public()), key.public(), debit.into());
-        probe.nonce = Serial { since: Hour::NEVER, number: Serial::PROBE, tag: [0; 6] }.nonce();
-        let Verdict::OperationReceipt(proven) = self.ledger.ask(&probe.sign(&key).into()).await? else { return None };
-        Some(proven.0.settlement().outcome == Outcome::Denied(Denial::Repeated))
+    /// None unless it is denied. Otherwise whether the merchant's shard heeds a debit's number (M10).
+    async fn probe_return(&self, leg: Leg) -> Option<bool> {
+        let stranger = Till { key: penniless_key(), under: None };
+        let mut probe = self.debit(&stranger, leg);
+        probe.nonce = numbered(&probe, Serial::PROBE, Hour::NEVER);
+        let verdict = self.ledger.ask(&probe.sign(&stranger.key).into()).await?;
+        Some(denial_in(&verdict)? == Denial::Repeated)
     }
 
-    fn transfer_back(&self, from: &SecretKey, owed: &Owed, payee: Address, nonce: [u8; 16]) -> Transaction {
-        let (network, payer, amount) = (self.options.network, Address(from.public()), Amount(owed.amount));
-        let reference = format!("unused/{}", &owed.id.to_string()[..32]).parse().expect("it is short and plain");
-        let expiry = now() + DEFAULT_LIFETIME;
-        Transfer { network, payer, payee, amount, nonce, reference, expiry }.sign(from).into()
+    fn debit(&self, by: &Till, leg: Leg) -> AccountOperation {
+        let debit = Debit { authorization: by.under, expected: None, close: false, legs: vec![leg] };
+        new_operation(self.options.network, self.options.merchant, by.key.public(), debit.into())
     }
 
     /// Says whether it is paid.
@@ -126,17 +156,24 @@ impl<L: Ledger> Gate<L> {
         back: Option<&Transaction>,
         paused_until: &mut Instant,
     ) -> io::Result<bool> {
-        // M10: the same till can sign it anew, paid or not.
-        let till = self.options.till.as_ref().map(|till| Address(till.public()));
-        let may_sign_anew = back.is_some_and(|it| Some(it.account()) == till && it.fingerprint().is_some());
+        // M10: any till can sign it anew, paid or not.
+        let may_sign_anew = back.is_some_and(is_numbered);
         let Some(back) = back.filter(|it| is_well_signed(it)) else {
             tracing::warn!("returning/{fare} is damaged");
             let _turn = self.turn.lock().await;
             return if may_sign_anew { self.folder.doubt_return(fare).map(|()| false) } else { Ok(false) };
         };
         let verdict = self.ledger.ask(back).await;
+        let denial = verdict.as_ref().and_then(denial_in);
         let charge = match verdict.as_ref().and_then(|it| self.outcome(back, it)) {
             Some(_) if matches!(&verdict, Some(Verdict::Receipt(proven)) if proven.0.is_repeat()) => Charge::Paid,
+            Some(_) if denial == Some(Denial::Repeated) && self.folder.is_return_doubted(fare)? => Charge::Paid,
+            // The refund may have been of a part, so the card keeps its ride.
+            Some(_) if matches!(denial, Some(Denial::Repeated | Denial::Forgotten)) => {
+                tracing::warn!("the fare {fare} may have been refunded, so it is left to the back office");
+                let _turn = self.turn.lock().await;
+                return self.folder.leave_to_refunds(fare).map(|()| false);
+            }
             Some(charge) => charge,
             None if self.attested_payment(back).await.is_some() => Charge::Paid,
             None if may_sign_anew && is_past_grace(back) => {
@@ -146,15 +183,30 @@ impl<L: Ledger> Gate<L> {
             None => return Ok(false),
         };
         if charge != Charge::Paid {
-            tracing::warn!("the till has not given back the fare {fare}: {charge}");
+            let why = denial.map_or(charge.to_string(), |it| it.to_string());
+            tracing::warn!("the till has not given back the fare {fare}: {why}");
         }
         // One that only came too late is made anew at once.
-        if charge == Charge::Declined {
+        if matches!(charge, Charge::Declined | Charge::Denied) {
             *paused_until = Instant::now() + PAUSE;
         }
         let _turn = self.turn.lock().await;
         self.folder.end_return(fare, charge == Charge::Paid).map(|()| charge == Charge::Paid)
     }
+}
+
+fn numbered(operation: &AccountOperation, number: u16, since: Hour) -> [u8; 16] {
+    Serial { since, number, tag: *operation.nonce.last_chunk().expect("a nonce is longer") }.nonce()
+}
+
+/// One of rules 5 is not, nor is a transfer from a till that had an account of its own.
+fn is_numbered(back: &Transaction) -> bool {
+    matches!(back, Transaction::Operation(it) if Serial::of(&it.operation.nonce).is_some())
+}
+
+fn denial_in(verdict: &Verdict) -> Option<Denial> {
+    let Verdict::OperationReceipt(proven) = verdict else { return None };
+    if let Outcome::Denied(why) = proven.0.settlement().outcome { Some(why) } else { None }
 }
 
 fn in_turn<T>(all: Vec<T>, round: usize) -> Option<T> {

@@ -1,5 +1,6 @@
 // What a card signs at a gate: a transfer, a debit, or a hold.
 
+import type { Address } from "../account.js";
 import { sumOf } from "../operation.js";
 import { DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS } from "../signing.js";
 import { headOf, type Transaction, verifyTransaction } from "../transaction.js";
@@ -15,6 +16,12 @@ export function priceOf(fare: Transaction): bigint {
   const { action } = fare.operation;
   if (action.kind === "debit") return sumOf(action.legs);
   return action.kind === "authorize" ? action.limit : 0n;
+}
+
+/** Undefined for a hold. */
+export function payeeOf(fare: Transaction): Address | undefined {
+  if ("transfer" in fare) return fare.transfer.payee;
+  return fare.operation.action.kind === "debit" ? fare.operation.action.legs[0]?.payee : undefined;
 }
 
 export const networkOf = (fare: Transaction) => ("transfer" in fare ? fare.transfer : fare.operation).network;

@@ -5,8 +5,9 @@
 //     honoured/ID           a fare that got its ride without a receipt, for the operator's books
 //     honoured/ID-SUM       an unsettled fare that has got cheaper rides for that sum so far
 //     refused/AMOUNT        a fare of this amount was refused, and none as large has been executed since
-//     returning/ID          the till's transfer that gives back what is owed of that fare, until it is settled
-//     doubted/ID            such a transfer that was never settled, so that only its own till signs another
+//     returning/ID          the till's debit that gives back what is owed of that fare, until it is settled
+//     doubted/ID            such a debit that was never settled
+//     refunded/ID           an owed fare that is not given back, since it has been refunded, or may have been
 //     withdrawn/ID          an unsettled fare that is sent again only at its card's tap
 //     receipts/ID           every receipt, as `ridgeline verify` and `client.verifyAny` read it
 //     attested/ID           the validators' word that a fare was paid, where no receipt could be had
@@ -14,8 +15,8 @@
 import type { Address } from "../account.js";
 import type { Hex } from "../borsh.js";
 import { decodeTransaction, encodeTransaction, headOf, idOf, type Transaction } from "../transaction.js";
-import { isPastGrace, millisOf, type SignedTransfer } from "../transfer.js";
-import { cardOf, heldUntil, isStale, isWellSigned, networkOf, priceOf } from "./fare.js";
+import { isPastGrace, millisOf } from "../transfer.js";
+import { cardOf, heldUntil, isStale, isWellSigned, networkOf, payeeOf, priceOf } from "./fare.js";
 
 const DAY_MS = 86_400_000;
 export const PARTS = [
@@ -28,6 +29,7 @@ export const PARTS = [
   "returning",
   "attested",
   "doubted",
+  "refunded",
 ];
 
 /** Files, or what stands for them. Every change is whole, and safe from a power cut when it returns. */
@@ -219,15 +221,15 @@ export class GateState {
     }
   }
 
-  /** Rule 8: what is owed of expired fares that are proven paid, each with the account that paid. */
-  async unclaimed(network: Hex, now: number): Promise<(Owed & { account: Address })[]> {
+  /** Rule 8: what is owed of the merchant's expired fares that are proven paid and not refunded, each with its fare. */
+  async unclaimed(network: Hex, merchant: Address, now: number): Promise<(Owed & { fare: Transaction })[]> {
     const all = [];
     for (const owed of await this.#owed()) {
       const fare = await this.#load(owedPath(owed));
-      if (!fare || idOf(fare) !== owed.id || networkOf(fare) !== network) continue;
-      const { account, expiry } = headOf(fare);
-      const isDue = millisOf(expiry) < now && (await this.#isPaid(owed.id)) && !(await this.#has(returnOf(owed.id)));
-      if (isDue) all.push({ ...owed, account });
+      if (!fare || idOf(fare) !== owed.id || networkOf(fare) !== network || payeeOf(fare) !== merchant) continue;
+      if (millisOf(headOf(fare).expiry) >= now || !(await this.#isPaid(owed.id))) continue;
+      if (!(await this.#has(returnOf(owed.id))) && !(await this.#has(`refunded/${owed.id}`)))
+        all.push({ ...owed, fare });
     }
     return all;
   }
@@ -242,20 +244,26 @@ export class GateState {
   }
 
   /** Without `back` if its file cannot be read. */
-  async returns(): Promise<{ fare: Hex; back: SignedTransfer | undefined }[]> {
+  async returns(): Promise<{ fare: Hex; back: Transaction | undefined }[]> {
     const all = [];
     for (const path of await this.store.list("returning")) {
       const back = await this.#load(path);
-      all.push({ fare: path.slice(returnOf("").length), back: back && "transfer" in back ? back : undefined });
+      all.push({ fare: path.slice(returnOf("").length), back: back ?? undefined });
     }
     return all;
   }
 
   /** Unless the card has had its ride meanwhile. */
-  async beginReturn(owed: Owed, back: SignedTransfer): Promise<boolean> {
+  async beginReturn(owed: Owed, back: Transaction): Promise<boolean> {
     const isOwed = await this.#has(owedPath(owed));
     if (isOwed) await this.store.write(returnOf(owed.id), encodeTransaction(back));
     return isOwed;
+  }
+
+  /** It ends the return, and the ride stays owed. */
+  async leaveToRefunds(fare: Hex): Promise<void> {
+    await this.#setMark(`refunded/${fare}`, true);
+    await this.endReturn(fare, false);
   }
 
   /** It makes room for the next. */

@@ -4,7 +4,7 @@ import type { Address } from "../account.js";
 import type { Client } from "../client.js";
 import { type Authority, MAX_LIFETIME_MS } from "../signing.js";
 import type { Transaction } from "../transaction.js";
-import { type Signer, Wallet } from "../wallet.js";
+import { type OperationSigner, type Signer, Wallet } from "../wallet.js";
 
 export const MAX_HOLD_MS = 48 * 3_600_000;
 
@@ -20,8 +20,8 @@ export interface GateTerms {
     /** At most 48 hours, of which the last two minutes are left as leeway for the gate's clock. */
     lastsMs: number;
   };
-  /** Rule 8: the key of an account with a little money, from which the gate gives back fares that got no ride. */
-  till?: Signer;
+  /** Rule 8: a card or a hold of the merchant's, or its own key. With it the gate gives back fares that got no ride. */
+  till?: Authority | OperationSigner;
   /** How long a rider is kept waiting for one fare: 1 s unless given. */
   patienceMs?: number;
   /** Rule 5: how many fares in 24 hours get their ride without a receipt: 1,000 unless given. Later ones bar their cards. */

@@ -1,23 +1,33 @@
 // Rule 8: a gate gives back what a card has paid it, and has not ridden for.
+//
+// A return is the first refund of its fare (P18). So the ledger pays it only if the fare has had none, and each refund counts it.
 
-import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { parseAddress } from "../account.js";
 import type { Hex } from "../borsh.js";
 import type { Client } from "../client.js";
 import { Unknown } from "../errors.js";
-import { PROBE, serial } from "../office/serial.js";
-import type { Receipt } from "../receipt.js";
+import { parseId } from "../hash.js";
+import { NOTHING, numberOf, PROBE, SKEW_MICROS, serial } from "../office/serial.js";
+import { type Receipt, settlementOf } from "../receipt.js";
+import { MAX_LIFETIME_MS } from "../signing.js";
 import { headOf, type Transaction } from "../transaction.js";
-import { isPastGrace, type SignedTransfer } from "../transfer.js";
-import { type Signer, Wallet } from "../wallet.js";
+import { isPastGrace, millisOf } from "../transfer.js";
+import { Wallet } from "../wallet.js";
 import { isWellSigned } from "./fare.js";
 import type { GateState, GateStore } from "./state.js";
 import type { FullTerms } from "./terms.js";
 
-/** After a return that was declined. */
+/** After a return that was declined or denied. */
 const PAUSE_MS = 60_000;
-/** M10: how the nonce begins of a transfer that is paid once, however often it is signed. */
-const ONCE = bytesToHex(utf8ToBytes("once:"));
+/**
+ * So long, a fare is given back whatever the ledger has forgotten. That counts in hours, so the returns after one outage would
+ * otherwise stop each other.
+ */
+const YOUNG_MS = 600_000;
 
+/** One of rules 5 is not, nor is a transfer from a till that had an account of its own. */
+const isNumbered = (back: Transaction | null | undefined): boolean =>
+  !!back && "operation" in back && numberOf(back.operation.nonce) !== null;
 /** Of a declined transfer: only one that was paid before shows no balance. */
 const isRepeat = ({ settlement }: Receipt): boolean => settlement.balance === null && !settlement.seal;
 const inTurn = <T>(all: T[], round: number): T | undefined => all[round % all.length];
@@ -38,7 +48,13 @@ export class Till {
     private readonly store: GateStore,
     private readonly state: GateState,
     private readonly terms: FullTerms,
-  ) {}
+  ) {
+    const { till, merchant } = terms;
+    if (till && "authorization" in till) parseId(till.authorization);
+    if (till && parseAddress("authorization" in till ? till.account : till.address) !== merchant) {
+      throw new TypeError("a till needs a card or a hold of the merchant's");
+    }
+  }
 
   /** In each round it asks after one return, and begins another. */
   async giveBack(round: number): Promise<void> {
@@ -53,62 +69,70 @@ export class Till {
     }
   }
 
-  async #begin(till: Signer, round: number): Promise<void> {
-    const { patienceMs, now, warn } = this.terms;
-    const owed = inTurn(await this.state.unclaimed(this.client.genesis.network, now()), round);
+  async #begin(till: NonNullable<FullTerms["till"]>, round: number): Promise<void> {
+    const { merchant, patienceMs, now, warn } = this.terms;
+    const owed = inTurn(await this.state.unclaimed(this.client.genesis.network, merchant, now()), round);
     if (!owed) return;
-    // M10: the ledger would pay another till's return beside this one's.
     const earlier = await this.state.doubtedReturn(owed.id);
-    if (earlier === null) return warn(`doubted/${owed.id} cannot be read, so any till may have given that fare back`);
-    if (earlier && headOf(earlier).account !== till.address) {
-      if (await provePaid(this.client, earlier, patienceMs))
+    // M10: the ledger would pay this return beside one that has no number.
+    if (earlier !== undefined && !isNumbered(earlier)) {
+      if (earlier && (await provePaid(this.client, earlier, patienceMs)))
         return this.store.inTurn(() => this.state.endReturn(owed.id, true));
-      return warn(`the till ${headOf(earlier).account} may have given back the fare ${owed.id}`);
+      return warn(`doubted/${owed.id} may have given that fare back, and the ledger cannot tell`);
     }
-    const order = { to: owed.account, amount: owed.amount, reference: `unused/${owed.id.slice(0, 32)}` };
+    const { account, expiry } = headOf(owed.fare);
+    const debit = { kind: "debit", to: account, amount: owed.amount, reference: owed.id } as const;
     // While it could not be sent, the card had better keep its ride.
-    const debit = { ...order, kind: "debit", nonce: serial(PROBE, null) } as const;
-    const probe = await this.client.submit(await this.client.signOperation(new Wallet(Wallet.newSeed()), debit), {
-      patienceMs,
-    });
+    const stranger = { account: merchant, authorization: NOTHING, signer: new Wallet(Wallet.newSeed()) };
+    const question = await this.client.signOperation(stranger, { ...debit, nonce: serial(PROBE, null) });
+    const probe = await this.client.submit(question, { patienceMs });
     if (!("receipt" in probe)) return warn(`the till cannot give back the fare ${owed.id} yet: ${probe.detail}`);
-    const isOnceOnly = probe.outcome === "denied" && probe.denial === "repeated";
-    const back = await this.client.sign(
-      till,
-      isOnceOnly ? { ...order, nonce: ONCE + bytesToHex(randomBytes(11)) } : order,
-    );
+    if (probe.outcome !== "denied") return;
+    const isYoung = !earlier && now() - millisOf(expiry) < YOUNG_MS;
+    const since = isYoung ? null : expiry - BigInt(MAX_LIFETIME_MS) * 1000n - SKEW_MICROS;
+    const nonce = probe.denial === "repeated" ? serial(0, since) : undefined;
+    const back = await this.client.signOperation(till, { ...debit, nonce });
     if (await this.store.inTurn(() => this.state.beginReturn(owed, back))) await this.#settle(owed.id, back);
   }
 
-  async #settle(fare: Hex, back: SignedTransfer | undefined): Promise<void> {
-    const { patienceMs, warn, till } = this.terms;
-    // M10: the same till can sign it anew, paid or not.
-    const maySignAnew = back?.transfer.nonce.startsWith(ONCE) && back.transfer.payer === till?.address;
+  async #settle(fare: Hex, back: Transaction | undefined): Promise<void> {
+    const { patienceMs, warn } = this.terms;
+    // M10: any till can sign it anew, paid or not.
+    const maySignAnew = isNumbered(back);
     if (!back || !isWellSigned(back)) {
       warn(`returning/${fare} is damaged`);
       return maySignAnew ? this.store.inTurn(() => this.state.doubtReturn(fare)) : undefined;
     }
-    const answer = await this.client.pay(back, { patienceMs });
+    const answer = await ("transfer" in back
+      ? this.client.pay(back, { patienceMs })
+      : this.client.submit(back, { patienceMs }));
     if (answer.outcome === "unknown" || answer.outcome === "invalid") {
       warn(`returning/${fare}: ${answer.detail}`);
-      if (!isPastGrace(back.transfer, this.terms.now())) return;
+      if (!isPastGrace(headOf(back), this.terms.now())) return;
       const isPaid = (await provePaid(this.client, back, patienceMs)) !== undefined;
       if (isPaid) return this.store.inTurn(() => this.state.endReturn(fare, true));
       return maySignAnew ? this.store.inTurn(() => this.state.doubtReturn(fare)) : undefined;
     }
-    const isPaid = answer.outcome === "paid" || (answer.outcome === "declined" && isRepeat(answer.receipt));
-    if (!isPaid) {
-      warn(`the till has not given back the fare ${fare}: ${answer.outcome}`);
+    const denial = answer.outcome === "denied" ? answer.denial : undefined;
+    const isPaid =
+      answer.outcome === "paid" ||
+      (answer.outcome === "declined" && "transfer" in answer.receipt && isRepeat(answer.receipt)) ||
+      (denial === "repeated" && (await this.state.doubtedReturn(fare)) !== undefined);
+    // The refund may have been of a part, so the card keeps its ride.
+    const isRefunded = !isPaid && (denial === "repeated" || denial === "forgotten");
+    if (isRefunded) warn(`the fare ${fare} may have been refunded, so it is left to the back office`);
+    else if (!isPaid) {
+      warn(`the till has not given back the fare ${fare}: ${denial ?? answer.outcome}`);
       // One that only came too late is made anew at once.
-      if (answer.outcome === "declined") this.#pausedUntil = performance.now() + PAUSE_MS;
+      if (denial || answer.outcome === "declined") this.#pausedUntil = performance.now() + PAUSE_MS;
     }
     await this.store.inTurn(async () => {
       if ("receipt" in answer) {
-        const { id } = answer.receipt.settlement;
+        const { id } = settlementOf(answer.receipt);
         const kept = this.state.keepReceipt(id, this.client.save(answer.receipt));
         await kept.catch((error) => warn(`the receipt of ${id} cannot be kept: ${error}`));
       }
-      await this.state.endReturn(fare, isPaid);
+      await (isRefunded ? this.state.leaveToRefunds(fare) : this.state.endReturn(fare, isPaid));
     });
   }
 }

@@ -16,10 +16,8 @@ import type { Denial } from "../settlement.js";
 import type { Authority, Intent } from "../signing.js";
 import { idOf } from "../transaction.js";
 import type { OperationSigner } from "../wallet.js";
-import { PROBE, probeOfOrders, serial } from "./serial.js";
+import { NOTHING, PROBE, probeOfOrders, serial } from "./serial.js";
 
-/** No authorization has this id. */
-const NOTHING = "00".repeat(32);
 const PAUSE_MS = 100;
 const GLANCE_MS = 500;
 const DEFAULT_PATIENCE_MS = 10_000;
@@ -87,7 +85,8 @@ const forgotten = (): Unknown =>
 
 export const isGap = (error: unknown): error is Unknown => error instanceof Unknown && error.reason === "gap";
 
-export const isUnauthorized = (error: unknown): boolean => error instanceof Unknown && error.reason === "unauthorized";
+/** A 401 is not: it may come from a spare gateway that has yet to get the token. */
+export const lacksScope = (error: unknown): boolean => error instanceof Unknown && error.code === "forbidden";
 
 export class Desk {
   constructor(
@@ -230,26 +229,26 @@ export class Desk {
     return this.#wholeList(since, (it) => this.client.archive.search(account, reference, { ...it, outgoing: true }));
   }
 
-  /** False if the token is refused. It asks briefly, since a refusal is otherwise tried again while any gateway is down. */
+  /** False if the token lacks the scope. It asks briefly, since a refusal is otherwise tried again while any gateway is down. */
   mayList(account: Address, reference: string): Promise<boolean> {
     return this.client.archive.search(account, reference, { ...this.#unproven, limit: 1, patienceMs: GLANCE_MS }).then(
       () => true,
-      (error) => !isUnauthorized(error),
+      (error) => !lacksScope(error),
     );
   }
 
-  /** The same for what was sent to an account. That may come from any shard, so the archive must have all as far as `proven`. */
-  received(proven: Proven, account: Address, reference: string, since: bigint): Promise<ArchivedTransfer[]> {
-    const [until, wait] = [least(proven.time, BigInt(Date.now()) * 1000n), this.waiter()];
-    return this.#wholeList(since, async (paging) => {
-      for (;;) {
-        const page = await this.client.archive.search(account, reference, paging);
-        if (this.trustsArchive || page.asOf >= until) return page;
-        await wait(
-          new Unknown("behind", "the archive lacks a shard's last blocks, where a gate may have given this back"),
-        );
-      }
-    });
+  /**
+   * The same for what was sent to an account. It has all that the account's balance shows, if that can be read within half of
+   * the patience. P39: no other shard is waited for.
+   */
+  async received(account: Address, reference: string, since: bigint): Promise<ArchivedTransfer[]> {
+    if (!this.trustsArchive) {
+      const patienceMs = (this.patience.patienceMs ?? DEFAULT_PATIENCE_MS) / 2;
+      await this.client
+        .balance(account, { ...this.patience, patienceMs })
+        .catch((error) => error instanceof Unknown || Promise.reject(error));
+    }
+    return this.#wholeList(since, (it) => this.client.archive.search(account, reference, it));
   }
 
   /** Every page of a list that goes back in time. It fails if the archive may lack an item from after `since`. */

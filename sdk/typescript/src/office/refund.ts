@@ -10,11 +10,8 @@ import { ensure, Unknown } from "../errors.js";
 import { sumOf } from "../operation.js";
 import { type AnyReceipt, accountOf, anchoredHeader, legsOf, settlementOf } from "../receipt.js";
 import type { Authority } from "../signing.js";
-import { type Desk, hidden, isUnauthorized, type Proven, requireKey, Stopped } from "./desk.js";
-import { numberOf, PROBE, tagOf } from "./serial.js";
-
-/** By so much, the merchant's shard may be behind the clock of the fare's. */
-const SKEW_MICROS = 300_000_000n;
+import { type Desk, hidden, lacksScope, type Proven, requireKey, Stopped } from "./desk.js";
+import { numberOf, PROBE, SKEW_MICROS, tagOf } from "./serial.js";
 
 export interface RefundOrder {
   fare: Hex;
@@ -98,13 +95,13 @@ async function termsOf(
   return { terms: { to: accountOf(receipt), amount, reference, tag }, paid, time: anchoredHeader(receipt).time };
 }
 
-/** What gates have given back of the fare. A till may be any account, but a token for one shows only the merchant's own. */
+/** What gates gave back while a till could be any account. A token for one account shows only the merchant's own. */
 async function returnsOf(desk: Desk, merchant: Proven, terms: Terms, since: bigint): Promise<Earlier[]> {
   const reference = `unused/${terms.reference.slice(0, 32)}`;
   const rows = (await desk.mayList(terms.to, reference))
     ? await desk
-        .received(merchant, terms.to, reference, since)
-        .catch((error) => (isUnauthorized(error) ? null : Promise.reject(error)))
+        .received(terms.to, reference, since)
+        .catch((error) => (lacksScope(error) ? null : Promise.reject(error)))
     : null;
   return provenAmong(desk, rows ?? (await desk.sent(merchant, reference, since)), { ...terms, reference });
 }

@@ -7,6 +7,10 @@ const PREFIX = bytesToHex(utf8ToBytes("next:"));
 const MICROS_OF_AN_HOUR = 3_600_000_000n;
 const LAST_HOUR = 0xff_ffff;
 
+/** No authorization has this id. */
+export const NOTHING = "00".repeat(32);
+/** By so much, the merchant's shard may be behind the clock of the fare's. */
+export const SKEW_MICROS = 300_000_000n;
 /** Under rules 6, this number is always denied as repeated. */
 export const PROBE = 0xffff;
 
