@@ -186,6 +186,7 @@ impl Database {
         let lock = match &location {
             Location::Sqlite(path) => {
                 sqlite::require_file_name(path)?;
+                sqlite::require_sound_restore(path)?;
                 Some(sqlite::lock(path, File::try_lock_shared)?)
             }
             Location::Postgres(_) => None,

@@ -9,14 +9,14 @@ use std::fs;
 use std::path::Path;
 use tempfile::TempDir;
 
-const PAGE_BYTES: usize = 4096;
+pub const PAGE_BYTES: usize = 4096;
 
-fn sqlite(file: &Path) -> Location {
+pub fn sqlite(file: &Path) -> Location {
     Location::Sqlite(file.into())
 }
 
 /// Two fares from the first wallet to the second. Returns the archive's warning.
-fn write(location: Location) -> (World, Option<String>) {
+pub fn write(location: Location) -> (World, Option<String>) {
     let mut world = World::new();
     let mut books = Books::at(location, &world);
     [5, 7].into_iter().for_each(|amount| drop(world.pay(0, 1, amount, "fare")));
@@ -26,7 +26,7 @@ fn write(location: Location) -> (World, Option<String>) {
 }
 
 /// They hold times, and rest on an index, neither of which anything but a checksum guards.
-fn lists(world: &World, location: Location) -> Result<String, Error> {
+pub fn lists(world: &World, location: Location) -> Result<String, Error> {
     let (archive, none) = (Archive::new(location, world.genesis.clone()), ReadToken::default());
     let history = archive.history(fixtures::address(1), Cursor::END, 9, &none)?;
     let search = archive.by_reference(fixtures::address(1), &"fare".parse().unwrap(), Cursor::END, 9, &none)?;

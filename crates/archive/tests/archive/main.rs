@@ -26,6 +26,7 @@ mod restoring;
 mod retirements;
 mod salvage;
 mod sessions;
+mod sqlite_restores;
 mod totals;
 mod world;
 mod writing;

@@ -9,7 +9,7 @@
 
 mod log;
 
-pub(super) use log::hides_commits;
+pub(super) use log::{hides_commits, restores_damage};
 
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_filename, sqlite3_io_methods, sqlite3_vfs};
 use std::ffi::{CStr, c_int, c_void};
@@ -140,7 +140,8 @@ struct Layer {
     /// First, so that the file's pointer to its methods points to the whole.
     methods: sqlite3_io_methods,
     base: sqlite3_io_methods,
-    /// None while the file is empty.
+    /// As the first page had it when this connection last read that, from the file or from the log. SQLite's own restore may
+    /// change it, and a connection reads the first page anew after any other's write.
     layout: Option<Layout>,
     /// Of a log: whether this connection has written frames that it has not committed.
     has_open_frames: bool,
@@ -200,17 +201,26 @@ unsafe fn read_plainly(file: *mut sqlite3_file, buffer: *mut c_void, bytes: c_in
     unsafe { (*layer(file)).base.xRead.expect("a file can be read")(file, buffer, bytes, offset) }
 }
 
-/// Asked of the file itself, since SQLite may only ever read the first page from the log.
-///
+/// # Safety
+/// As for [`layer`], of a main file.
+unsafe fn note_first_page(file: *mut sqlite3_file, page: &[u8]) {
+    if page.len() >= HEADER_BYTES && page[0] != 0 {
+        unsafe { (*layer(file)).layout = Some(Layout::of(page)) }
+    }
+}
+
 /// # Safety
 /// As for [`layer`].
 unsafe fn layout(file: *mut sqlite3_file) -> Result<Layout, c_int> {
-    if let Some(layout) = unsafe { (*layer(file)).layout } {
-        return Ok(layout);
-    }
+    unsafe { (*layer(file)).layout.map_or_else(|| layout_on_disk(file), Ok) }
+}
+
+/// # Safety
+/// As for [`layer`].
+unsafe fn layout_on_disk(file: *mut sqlite3_file) -> Result<Layout, c_int> {
     let mut header = [0u8; HEADER_BYTES];
     match unsafe { read_plainly(file, header.as_mut_ptr().cast(), HEADER_BYTES as c_int, 0) } {
-        ffi::SQLITE_OK if header[0] != 0 => Ok(*unsafe { (*layer(file)).layout.insert(Layout::of(&header)) }),
+        ffi::SQLITE_OK if header[0] != 0 => Ok(Layout::of(&header)),
         // A file that is filled by `VACUUM INTO` gets its first page last. Only the archive makes one through this VFS.
         ffi::SQLITE_OK | ffi::SQLITE_IOERR_SHORT_READ => {
             Ok(Layout { page_bytes: DEFAULT_PAGE_BYTES, has_checksums: true })
@@ -227,6 +237,9 @@ unsafe extern "C" fn read(file: *mut sqlite3_file, buffer: *mut c_void, bytes: c
             return code;
         }
         let page = slice::from_raw_parts_mut(buffer.cast::<u8>(), bytes as usize);
+        if offset == 0 {
+            note_first_page(file, page);
+        }
         match layout(file) {
             Ok(layout) if layout.guards(page.len()) && !check_and_clear(page, offset) => ffi::SQLITE_IOERR_DATA,
             Ok(_) => ffi::SQLITE_OK,
@@ -240,13 +253,20 @@ unsafe extern "C" fn write(file: *mut sqlite3_file, buffer: *const c_void, bytes
     unsafe {
         let write_plainly = (*layer(file)).base.xWrite.expect("a file can be written");
         let page = slice::from_raw_parts(buffer.cast::<u8>(), bytes as usize);
-        let layout = if offset == 0 && page.len() >= HEADER_BYTES { Ok(Layout::of(page)) } else { layout(file) };
-        match layout {
-            Ok(layout) if layout.guards(page.len()) => {
+        let has_room = if offset == 0 && page.len() >= HEADER_BYTES {
+            note_first_page(file, page);
+            Ok(Layout::of(page).guards(page.len()))
+        } else {
+            // A checkpoint may move what another program has logged since this connection's last look, and may leave the
+            // first page for later. So either may be out of date. A page can do without a checksum, but not without its rows.
+            layout(file).and_then(|it| Ok(it.guards(page.len()) && layout_on_disk(file)?.guards(page.len())))
+        };
+        match has_room {
+            Ok(true) => {
                 let copy = [&page[..page.len() - CHECKSUM_BYTES], &checksum(page, offset)].concat();
                 write_plainly(file, copy.as_ptr().cast(), bytes, offset)
             }
-            Ok(_) => write_plainly(file, buffer, bytes, offset),
+            Ok(false) => write_plainly(file, buffer, bytes, offset),
             Err(code) => code,
         }
     }

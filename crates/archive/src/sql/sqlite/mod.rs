@@ -3,7 +3,7 @@ mod foreign;
 mod replacing;
 
 pub use replacing::restore;
-pub(super) use replacing::{Stamp, lock, require_whole_log};
+pub(super) use replacing::{Stamp, lock, require_sound_restore, require_whole_log};
 
 use super::deadline::time_left;
 use super::value::mistyped;

@@ -64,14 +64,30 @@ pub(super) fn side_files_with_other_access(database: &Path) -> Vec<PathBuf> {
     side_files.filter(|path| access(path).is_some_and(|found| Some(found) != access(database))).collect()
 }
 
+fn log_of(database: &Path, shows: fn(&File) -> io::Result<bool>) -> Result<Option<PathBuf>, Error> {
+    let path = beside(&real_path(database), SUFFIXES[1]);
+    let is_shown = match File::open(&path) {
+        Err(why) if why.kind() == ErrorKind::NotFound => false,
+        log => log.and_then(|log| shows(&log)).map_err(failed("read", &path))?,
+    };
+    Ok(is_shown.then_some(path))
+}
+
+/// For whoever makes something lasting of the log's pages.
+pub(in crate::sql) fn require_sound_restore(database: &Path) -> Result<(), Error> {
+    log_of(database, super::checksums::restores_damage)?.map_or(Ok(()), |path| {
+        Err(Error::Damaged(format!(
+            "another program has restored a page that differs from its checksum into {} (`ridgeline restore-archive` checks \
+             a backup first)",
+            path.display()
+        )))
+    })
+}
+
 /// For a reader that takes the archive's end for the network's. A writer only fetches those blocks again.
 pub(in crate::sql) fn require_whole_log(database: &Path) -> Result<(), Error> {
-    let path = beside(&real_path(database), SUFFIXES[1]);
-    let is_cut = match File::open(&path) {
-        Err(why) if why.kind() == ErrorKind::NotFound => false,
-        log => log.and_then(|log| super::checksums::hides_commits(&log)).map_err(failed("read", &path))?,
-    };
-    if is_cut {
+    require_sound_restore(database)?;
+    if let Some(path) = log_of(database, super::checksums::hides_commits)? {
         return Err(Error::Damaged(format!(
             "a bad page in {} hides later blocks. If no other source has them, `ridgeline restore-archive` makes a copy \
              without them",
@@ -97,6 +113,7 @@ pub fn restore(source: &Path, target: &Path, network: NetworkId) -> Result<Optio
 
 fn make_copy(source: &Path, copy: &Path, network: NetworkId) -> Result<(), Error> {
     source.metadata().map_err(failed("read", source))?;
+    require_sound_restore(source)?;
     let mut original = open_file(source, false)?;
     format_of(&mut original, network)?;
     File::options().write(true).create_new(true).mode(0o600).open(copy).map_err(failed("make", copy))?;

@@ -1,7 +1,7 @@
 //! SQLite sums each frame of its write-ahead log, but looks at those sums only after a crash. This checks them whenever a page is
 //! read from there, and so before it gets its checksum in the main file. See "WAL File Format" in SQLite's manual.
 
-use super::{CHECKSUM_BYTES, checksum, layer, layout, read_plainly};
+use super::{CHECKSUM_BYTES, Layout, check_and_clear, checksum, layer, layout, note_first_page, read_plainly};
 use rusqlite::ffi::{self, sqlite3_file};
 use std::ffi::{c_int, c_void};
 use std::io::{self, ErrorKind};
@@ -23,12 +23,54 @@ fn sum_of_frame(before: [u8; 8], header: &[u8], page: &[u8]) -> [u8; 8] {
     (u64::from(first) << 32 | u64::from(second)).to_be_bytes()
 }
 
-/// Whether a commit follows a bad frame. After a crash, SQLite takes that frame for the end of the log, and says nothing.
-pub(in crate::sql) fn hides_commits(log: &File) -> io::Result<bool> {
-    let read = |bytes: &mut [u8], offset| match log.read_exact_at(bytes, offset) {
+/// False if the log ends before.
+fn read_at(log: &File, bytes: &mut [u8], offset: u64) -> io::Result<bool> {
+    match log.read_exact_at(bytes, offset) {
         Err(why) if why.kind() == ErrorKind::UnexpectedEof => Ok(false),
         read => read.map(|()| true),
-    };
+    }
+}
+
+fn number_at(header: &[u8], word: usize) -> u32 {
+    u32::from_be_bytes(header.as_chunks().0[word])
+}
+
+/// Whether SQLite's own restore has logged a page that differs from its checksum. A checkpoint would give it a good one.
+/// A restore is a transaction that writes every page. Smaller ones leave old checksums on what they change, as `ANALYZE` does.
+pub(in crate::sql) fn restores_damage(log: &File) -> io::Result<bool> {
+    let mut head = [0; LOG_HEADER_BYTES as usize];
+    if !read_at(log, &mut head, 0)? {
+        return Ok(false);
+    }
+    let mut frame = vec![0; FRAME_HEADER_BYTES as usize + number_at(&head, 2).clamp(512, 1 << 16) as usize];
+    let (mut offset, mut sum) = (LOG_HEADER_BYTES as u64, *head.last_chunk().expect("a header ends with its sum"));
+    let (mut verdict, mut pages, mut has_checksums, mut has_mismatch) = (false, 0, false, false);
+    while read_at(log, &mut frame, offset)? {
+        offset += frame.len() as u64;
+        let (header, page) = frame.split_at_mut(FRAME_HEADER_BYTES as usize);
+        sum = sum_of_frame(sum, header, page);
+        if header[8..16] != head[16..24] || !header.ends_with(&sum) {
+            break;
+        }
+        let (number, size) = (i64::from(number_at(header, 0)), number_at(header, 1));
+        if number == 1 {
+            has_checksums = Layout::of(page).guards(page.len());
+        }
+        // A free page may be blank. SQLite notices any other that is.
+        has_mismatch |= page.iter().any(|&byte| byte != 0) && !check_and_clear(page, (number - 1) * page.len() as i64);
+        pages += 1;
+        // Only the frame that commits gives the size. SQLite never writes the page that holds its locks.
+        if size > 0 {
+            verdict = if pages + 1 >= size { has_checksums && has_mismatch } else { verdict };
+            (pages, has_checksums, has_mismatch) = (0, false, false);
+        }
+    }
+    Ok(verdict)
+}
+
+/// Whether a commit follows a bad frame. After a crash, SQLite takes that frame for the end of the log, and says nothing.
+pub(in crate::sql) fn hides_commits(log: &File) -> io::Result<bool> {
+    let read = |bytes: &mut [u8], offset| read_at(log, bytes, offset);
     let [mut head, mut head_now] = [[0; LOG_HEADER_BYTES as usize]; 2];
     if !read(&mut head, 0)? {
         return Ok(false);
@@ -65,7 +107,7 @@ pub(in crate::sql) fn hides_commits(log: &File) -> io::Result<bool> {
 /// SQLite's own restore puts pages into the log with their checksums. One that stayed would be stale after the next change.
 /// Other bytes are kept: the backup may be of a file that has rows there.
 fn clear_checksum(frame_header: &[u8], page: &mut [u8]) {
-    let (number, bytes) = (u32::from_be_bytes(frame_header.as_chunks().0[0]), page.len());
+    let (number, bytes) = (number_at(frame_header, 0), page.len());
     if page.ends_with(&checksum(page, (i64::from(number) - 1) * bytes as i64)) {
         page[bytes - CHECKSUM_BYTES..].fill(0);
     }
@@ -89,6 +131,9 @@ pub(super) unsafe extern "C" fn read(file: *mut sqlite3_file, buffer: *mut c_voi
         let page = slice::from_raw_parts_mut(buffer.cast(), bytes as usize);
         // A transaction that outgrows its cache writes over its own frames, and sums them only as it commits.
         let is_sound = (*layer(file)).has_open_frames || header.ends_with(&sum_of_frame(before, &header, page));
+        if is_sound && number_at(&header, 0) == 1 {
+            note_first_page((*layer(file)).main, page);
+        }
         if !page.ends_with(&[0; CHECKSUM_BYTES]) && layout((*layer(file)).main).is_ok_and(|it| it.guards(page.len())) {
             clear_checksum(&header, page);
         }

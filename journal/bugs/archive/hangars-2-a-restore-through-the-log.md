@@ -1,0 +1,26 @@
+# A restore through the log spoiled rows, or hid damage (hangars-2, hangars-5)
+
+**Found by** an independent tester of [storms-1's fix](storms-1-a-restored-page-kept-its-checksum.md), on real processes, and by a review of it. **Fixed,** but for what a gateway serves meanwhile.
+
+**How it showed.** `.restore` in `sqlite3` put a backup back while a gateway had the file open, so its pages stayed in the log.
+
+| The backup | What followed |
+|---|---|
+| had no checksums, and the file had | the archive wrote one over the last four bytes of each page's rows: "malformed database schema" (hangars-2) |
+| had checksums, and the file had none | they were not cleared, and went stale, as in storms-1. The review found this |
+| had a flipped bit | the next checkpoint gave that page a good checksum, and a statement lacked two credits (hangars-5) |
+
+**Cause.** Each connection took the file's layout from the main file's header, once. And a page in the log was checked only by SQLite's sum, which the restore had made anew.
+
+**Fix** (`sql/sqlite/checksums`). The layout is that of the first page as the connection last read it, wherever that lay. A page gets a checksum only if the header on disk has room for one too.
+An archive's start, an export and `restore-archive` look through the log, and refuse it if the last transaction that wrote every page has one that differs from its checksum.
+
+**Not chosen.** To refuse each such page as it is read would stop all checkpoints after an `ANALYZE` beside a running archive, which logs pages with old checksums. To leave those in place would bring storms-1 back.
+
+**What stays.** A gateway serves a restored page unchecked while it is in the log. An archive that runs during the restore is not stopped either, and may give it a checksum.
+
+**The review** found no fault in the pointers: SQLite closes a log before its main file, and opens both through one VFS.
+
+**Cost.** One read of 100 bytes for each page that a checkpoint writes, and one pass over the log at a start. Neither was timed.
+
+**Tests.** `archive/sqlite_restores.rs`.
