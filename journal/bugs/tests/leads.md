@@ -10,4 +10,3 @@ From independent testers, and from reading while other bugs were mended. Each wa
 | Validators | Each seen once: with two dead, a follower that is 400 ms away caused 11 changes of leader; so did a move over uplinks of 2 Mbit/s, 13 times. `cancel-moves` is refused while the new owner is stalled |
 | Archive | No runbook restores PostgreSQL from SQLite. `RIDGELINE_ARCHIVE_FILES` names one folder, though an export may read two archives. `credits_in_files` may outlast PostgreSQL's idle limit |
 | Gates | A fare whose file in `receipts/` is missing may never be given back, while `give-back` says done. A lying gateway may date a token's mark of unnamed credits far ahead. Python's late look-up sends no signature |
-| Recovery | Seen once: `card replace` on an account with 17 records closes the old card, and is denied the new one. Without `claims.bin`, new orders are refused even with `--not-before` |

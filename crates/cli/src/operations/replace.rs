@@ -29,12 +29,21 @@ impl Replacement<'_> {
             Code::Done => {}
             code => return Ok(code),
         }
-        if !sending.allow_duplicate
+        let code = if !sending.allow_duplicate
             && let Some((earlier, file)) = unsettled::earlier(gate, &issuing, terminal)?
         {
-            return sender.resend(earlier, file);
+            sender.resend(earlier, file)?
+        } else {
+            sending.send_signed(sign()?, gate, terminal)?
+        };
+        // As with a lien (D9), which takes a record and all that is available. The lost card must not stay open for that.
+        if matches!(code, Code::Declined | Code::Expired) {
+            terminal.warn(format!(
+                "the card {} is closed, and the new one was not issued. Mend what stood in its way, and run this again",
+                self.lost
+            ));
         }
-        sending.send_signed(sign()?, gate, terminal)
+        Ok(code)
     }
 
     fn close(&self, issuing: &Transaction) -> Result<Code> {

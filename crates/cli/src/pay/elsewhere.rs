@@ -149,7 +149,11 @@ impl Inquiry<'_> {
                 );
                 break;
             };
-            let kept = cut.claims()?.and_then(|mut it| it.carried.fingerprints.remove(&bucket)).unwrap_or_default();
+            let claims = match cut.claims() {
+                Err(why) if self.not_before < ended => bail!("{doubt}\nOr mend this: {why:#}"),
+                claims => claims.unwrap_or_default(),
+            };
+            let kept = claims.and_then(|mut it| it.carried.fingerprints.remove(&bucket)).unwrap_or_default();
             ensure!(
                 !kept.contains(once),
                 "this order was paid before, in the network {network}, so nothing was sent.\n{ADVICE}"
