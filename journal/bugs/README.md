@@ -86,6 +86,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [Two archives that are not apart (K11)](archive/K11-archives-that-are-not-apart.md)
 - [A page that SQLite's own tool had restored kept its checksum (storms-1)](archive/storms-1-a-restored-page-kept-its-checksum.md)
 - [A list skipped rows when its next page came from another archive (sheds-1)](archive/sheds-1-a-page-from-another-archive.md)
+- [A restore through the log spoiled rows, or hid damage (hangars-2, hangars-5)](archive/hangars-2-a-restore-through-the-log.md)
 - [A restart made the rightful archive the later one (K11-x1)](archive/K11-x1-a-restart-lost-its-place.md)
 - [A lost write hides a transfer from the search by reference (K20)](archive/K20-a-lost-write.md)
 - [A list could lack an account's first movements, and pass for checked (K21)](archive/K21-first-movements.md)
@@ -262,6 +263,10 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [A payee who had spent an undone credit was paid again (K7)](export/K7-a-spent-wage.md)
 - [A failover during an export left final fares out (yards-1)](export/yards-1-a-failover-during-an-export.md)
 - [An export missed a lost row just after the history files (yards-4)](export/yards-4-a-lost-row-after-the-files.md)
+- [A start hid that a log had lost its end (hangars-1)](export/hangars-1-a-start-hid-a-lost-end.md)
+- [An export of layout 6 forgot that it had forgotten (hangars-3)](export/hangars-3-an-export-forgot-that-it-forgot.md)
+- [`verify` named no row for a credit in a history file (hangars-4)](export/hangars-4-a-filed-credit-has-no-position.md)
+- [After a recovery, a card was closed in silence, and a lost file stopped all orders](export/a-new-card-under-a-lien.md)
 - [A credit that a move sent on was counted twice, or missed (K8)](export/K8-credits-that-were-sent-on.md)
 - [Debits that followed a lost one were made again (K9)](export/K9-debits-after-a-lost-one.md)
 - [A closed card was open again, though a source showed its close (K10)](export/K10-a-closed-card.md)

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use archive::Archive;
 use client::fresh::{self, NoHistory};
 use client::{BadReceipt, Checkpoint, Client, ErrorCode, Options, SavedReceipt};
-use fleet::{Claims, Cut, DEBTS_FILE, Network};
+use fleet::{Claims, Cut, DEBTS_FILE, Debt, Network};
 use protocol::version::{self, RECEIPT_LAYOUT};
 use protocol::{
     Anchor, Committees, CreditRoute, Directory, Header, HistoryRoot, Invalid, OperationReceipt, Outcome, Receipt,
@@ -223,11 +223,20 @@ fn name_debts<R: Described>(receipt: &Verified<R>, claims: &Claims, is_carried_o
         let row = position.and_then(|position| {
             claims.debts.iter().position(|it| it.shard.zip(it.sent_to) == Some((from, (shard, position))))
         });
+        let is_like = |it: &Debt| it.is_unplaced() && (it.payee, it.amount) == (Some(payee), amount);
+        let alike = Vec::from_iter((2..).zip(&claims.debts).filter(|(_, it)| position.is_some() && is_like(it)));
         let is_split = payments.len() > 1;
         let what = if is_split { format!("its leg of {} to {payee}", amount.0) } else { "it".into() };
         if let Some(row) = row {
             let kind = claims.debts[row].kind.word();
             terminal.warn(format!("line {} of the export's {DEBTS_FILE} lists {what}, as `{kind}`", row + 2));
+        } else if let Some((line, debt)) = alike.first().filter(|_| !is_carried_over) {
+            terminal.warn(format!(
+                "line {line} of the export's {DEBTS_FILE} lists a credit like {what}, as `{}`, and no source says whose that \
+                 is. Such rows of this payee and amount: {}. Let each stand for one receipt",
+                debt.kind.word(),
+                alike.len()
+            ));
         } else if is_split && !is_carried_over && !claims.debts.is_empty() {
             terminal.warn(format!("the export's {DEBTS_FILE} lists no credit for {what}"));
         }

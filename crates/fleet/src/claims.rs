@@ -93,6 +93,11 @@ impl Debt {
         Self { kind, amount, payer: None, payee: None, shard: None, sent_to: None, transfer: None, authorization: None }
     }
 
+    /// Whether it is a credit of which only the payee and the amount are certain, as in a history file or in layout 5.
+    pub fn is_unplaced(&self) -> bool {
+        self.shard.is_some() && self.payee.is_some() && self.payer.is_none() && self.sent_to.is_none()
+    }
+
     pub(crate) fn write_row(&self, bearer: Option<Address>, text: &mut String) -> fmt::Result {
         let name = |account: Option<Address>, role: &str| account.map_or(role.into(), |it| it.to_string());
         let (payer, payee, bearer) = (name(self.payer, "payer"), name(self.payee, "payee"), name(bearer, "bearer"));

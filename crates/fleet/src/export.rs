@@ -188,7 +188,10 @@ fn read_claims(cut: &Cut, folder: &Path) -> Result<Option<Claims>> {
     let (Some(hash), path) = (cut.claims, folder.join(CLAIMS_FILE)) else { return Ok(None) };
     let bytes = fs::read(&path).with_context(|| format!("cannot read {}; copy it from the export", path.display()))?;
     ensure!(Hash::of(Domain::Export, &bytes) == hash, "{} is not as it was exported; copy it again", path.display());
-    Ok(Some(borsh::from_slice(&bytes)?))
+    let mut claims: Claims = borsh::from_slice(&bytes)?;
+    // Later layouts too, since their base may have been of that one.
+    claims.carried.fingerprints.values_mut().for_each(protocol::Fingerprints::doubt_full_pool);
+    Ok(Some(claims))
 }
 
 /// A cut with its claims, and all earlier ones.
@@ -275,7 +278,7 @@ impl Export {
 
     /// The credits without debits whose place in their stream is not known, by sender. Layout 5 has them in its table.
     pub fn listed_credits(&self, folder: &Path) -> Result<Vec<(ShardId, Credit)>> {
-        let unplaced = self.claims.debts.iter().filter(|it| it.sent_to.is_none() && it.payer.is_none());
+        let unplaced = self.claims.debts.iter().filter(|it| it.is_unplaced());
         let unplaced = unplaced.filter_map(|it| Some((it.shard, Credit { payee: it.payee?, amount: it.amount })));
         let all = unplaced.chain(self.shortfalls_of_layout_5(folder)?);
         Ok(all.filter_map(|(sender, credit)| Some((sender?, credit))).collect())
@@ -312,11 +315,15 @@ impl Export {
         let line =
             |text: &mut String, (address, balance): &(Address, Amount)| writeln!(text, "{address},{}", balance.0);
         write_table(&folder.join(BALANCES_FILE), "address,balance", &self.balances, line, &meter)?;
+        // A history file does not say from which shard's gap a credit came.
+        let has_one_loser = debts.iter().filter(|it| it.kind == DebtKind::BlocksLost).count() <= 1;
+        let shown = |it: &Debt| Debt { shard: it.shard.filter(|_| has_one_loser || !it.is_unplaced()), ..it.clone() };
         if !debts.is_empty() {
-            write_table(&folder.join(DEBTS_FILE), Debt::HEADER, debts, |text, it| it.write_row(*bearer, text), &meter)?;
+            let line = |text: &mut String, it: &Debt| shown(it).write_row(*bearer, text);
+            write_table(&folder.join(DEBTS_FILE), Debt::HEADER, debts, line, &meter)?;
         }
         if !shortfalls.is_empty() {
-            let line = |text: &mut String, it: &&Debt| it.write_shortfall(text);
+            let line = |text: &mut String, it: &&Debt| shown(it).write_shortfall(text);
             write_table(&folder.join(SHORTFALLS_FILE), Debt::SHORTFALLS_HEADER, &shortfalls, line, &meter)?;
         }
         self.cut.write(&folder.join(CUT_FILE))

@@ -1,10 +1,14 @@
 //! Folders and sizing. The supervisor is tested with real validators, in the `cli` crate.
 
-use protocol::{Address, Amount, Seat, ShardId};
-use ridgeline_fleet::{Accounts, Derived, Endpoints, Machine, Network, Plan, Size, Step, Tuning, ValidatorId};
+use protocol::{Address, Amount, Fingerprints, Hour, Seat, Second, ShardId, Transfer, once_only};
+use ridgeline_fleet::{
+    Accounts, Claims, Completeness, Debt, DebtKind, Derived, Endpoints, Export, ExportRecords, Machine, Network, Plan,
+    Size, Step, Tuning, ValidatorId,
+};
 use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Mutex;
+use std::time::Duration;
 
 const RUSH_HOUR: Size = Size { shards: 48, standbys: 0, accounts: 30_009_000 };
 const LARGE: Machine = Machine { cores: 32, memory_bytes: 120 << 30, disk_bytes: 100 << 30, open_files: 4096 };
@@ -88,4 +92,49 @@ fn a_small_machine_says_what_it_lacks_and_what_would_fit() {
         assert!(machine.check(fits).is_ok() && machine.check(one_more).is_err(), "{too_small}");
     }
     assert_eq!(Machine { memory_bytes: 1 << 20, ..LARGE }.check(RUSH_HOUR).unwrap_err().fits, None);
+}
+
+/// As it is written to a folder, and read again.
+fn stored_export(claims: Claims) -> (Export, tempfile::TempDir) {
+    let folder = tempfile::TempDir::new().unwrap();
+    let genesis = protocol::fixtures::genesis(vec![protocol::Opening {
+        accounts: 0,
+        total: Amount(0),
+        root: protocol::Hash::ZERO,
+    }]);
+    let records = ExportRecords { authorized: Vec::new(), overdrawn: Vec::new(), generations: Vec::new() };
+    let balances = vec![(Derived::Wallet(0).address(), Amount(1))];
+    let export = Export::new(genesis, Vec::new(), Completeness::Whole, balances, records, claims);
+    export.write(folder.path(), &|_| ()).unwrap();
+    (Export::read(folder.path(), &|_| ()).unwrap(), folder)
+}
+
+/// Layout 6 kept the last fingerprints of its base, and not since when those were whole.
+#[test]
+fn an_export_whose_bucket_is_full_may_have_forgotten_orders_whatever_it_says() {
+    let (model, hour) = (protocol::fixtures::transfer(0, 1, 1, 0).transfer, Hour::of(protocol::fixtures::START));
+    let order =
+        |amount| Transfer { nonce: once_only([0; 16]), amount: Amount(amount), ..model.clone() }.once().unwrap();
+    for count in [Fingerprints::MAX - 1, Fingerprints::MAX] {
+        let (mut claims, bucket) = (Claims::default(), model.payer.bucket());
+        let kept = claims.carried.fingerprints.entry(bucket).or_default();
+        (0..count).for_each(|it| kept.keep_in_pool(hour, order(it as u64).fingerprint));
+        let kept = &stored_export(claims).0.claims.carried.fingerprints[&bucket];
+        assert_eq!(kept.has_forgotten(order(0).list, hour.into()), count == Fingerprints::MAX);
+        assert!(!kept.has_forgotten(order(0).list, Second::of(protocol::fixtures::START + Duration::from_secs(3600))));
+    }
+}
+
+#[test]
+fn a_credit_without_its_place_is_laid_to_no_shard_if_several_have_lost_blocks() {
+    for (lost, from_shard) in [(&[1][..], "1"), (&[0, 1], "")] {
+        let of = |shard, kind| Debt { shard: Some(ShardId(shard)), ..Debt::new(kind, Amount(7)) };
+        let credit = Debt { payee: Some(Derived::Wallet(0).address()), ..of(1, DebtKind::CreditWithoutDebit) };
+        let debts = lost.iter().map(|&it| of(it, DebtKind::BlocksLost)).chain([credit]).collect();
+        let (_, folder) = stored_export(Claims { debts, ..Claims::default() });
+        for (table, column) in [("debts.csv", 6), ("shortfalls.csv", 3)] {
+            let text = fs::read_to_string(folder.path().join(table)).unwrap();
+            assert_eq!(text.lines().last().unwrap().split(',').nth(column), Some(from_shard), "{table}");
+        }
+    }
 }

@@ -66,10 +66,10 @@ pub fn replay_backup(
     voted.into_iter().for_each(|block| walk.take_as_final(block));
     let (chain, find) =
         (walk.replay.into_chain(), |it: BlockId| Some(walk.executed.get(&(it.height, it.hash))?.0.clone()));
-    let lacks_end = damage.is_some_and(|it| !it.spares_the_newest);
-    let is_witness = walk.voting.as_ref().is_some_and(|it| !it.is_recovering())
-        && !lacks_end
-        && chain.committee().keys().contains(&backup.validator);
+    // R3: a start mends a log that has lost its end, and from then on only the voting state shows the loss.
+    let lacks_end =
+        damage.is_some_and(|it| !it.spares_the_newest) || walk.voting.as_ref().is_some_and(|it| it.is_recovering());
+    let is_witness = walk.voting.is_some() && !lacks_end && chain.committee().keys().contains(&backup.validator);
     let votes = walk.voting.map(|it| Votes::of(&it, &chain, find)).unwrap_or_default();
     let votes = Votes { witness: is_witness.then_some(backup.validator), lacks_end, ..votes };
     if is_newest {

@@ -13,7 +13,7 @@ pub struct Votes {
     pub blocks: Vec<Voted>,
     /// Its validator, if that has a seat, and can have voted for nothing more: it has lost neither a disk nor the end of its log.
     pub witness: Option<PublicKey>,
-    /// Its log had gone on, and nothing says how far.
+    /// It has lost its disk or the end of its log, and nothing says how far that went.
     pub lacks_end: bool,
 }
 

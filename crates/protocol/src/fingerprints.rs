@@ -123,6 +123,14 @@ impl Fingerprints {
         self.pool.append(&Pool { kept: vec![(hour, fingerprint)], ..Pool::default() });
     }
 
+    /// D2: an export of layout 6 kept the full pool of its base, and not since when that was whole.
+    pub fn doubt_full_pool(&mut self) {
+        let Pool { whole_since, kept } = &mut self.pool;
+        if kept.len() == Self::MAX && *whole_since == Hour::default() {
+            *whole_since = kept[0].0.next();
+        }
+    }
+
     /// G2: [`append`](Self::append) joins them again. None has a [`weight`](Self::weight) above `most`.
     pub fn pieces(&self, most: usize) -> impl Iterator<Item = Self> {
         let pools = self.pool.kept.chunks(most).map(|some| Pool { kept: some.to_vec(), ..self.pool });

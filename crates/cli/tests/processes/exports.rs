@@ -170,6 +170,38 @@ fn a_backup_of_a_log_that_has_lost_its_end_says_so_and_its_export_lists_the_shar
 }
 
 #[test]
+fn a_log_that_has_lost_its_end_lists_its_shard_though_an_archive_has_more_and_its_validator_has_started() {
+    let rig = Rig::start(1);
+    let (shell, id, archive) = (&rig.shell, seat(3), Service::start(&rig, "archive"));
+    let files = fs::read_dir(rig.network.data(id)).unwrap().map(Result::unwrap);
+    let segments = files.filter(|it| store::FileKind::of(&it.file_name().to_string_lossy()).is_some());
+    let earlier = Vec::from_iter(segments.map(|it| (fs::read(it.path()).unwrap(), it.path())));
+    (1..=3).for_each(|amount| drop(run(&rig, &format!("pay --from w0 --to w1 --amount {amount}"), 0)));
+    await_archive(&rig, DATABASE, &[SHARD]);
+    archive.stop();
+    run(&rig, "pay --from w0 --to w1 --amount 9", 0);
+    rig.wait_until_all_are_current(SHARD);
+    rig.kill(seats_of(SHARD));
+    earlier.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    let export = |name: &str| {
+        shell
+            .run(&format!("export {name} {ARCHIVE} --backups {name}-disk --shortfalls-from {}", TREASURY.address()), 0);
+        assert!(shell.path(name).join("debts.csv").exists(), "`{name}` lists nothing");
+        assert!(shell.read(&format!("{name}/debts.csv")).contains("blocks-lost"));
+    };
+    shell.says(&format!("backup network/validators/{id} cut-disk"), 0, "has lost its end");
+    export("cut");
+
+    rig.restart([id]);
+    eventually("it has mended the marks of its end", || {
+        drop(fs::remove_dir_all(shell.path("started-disk")));
+        let made = shell.command(&format!("backup network/validators/{id} started-disk --json")).output().unwrap();
+        serde_json::from_slice::<serde_json::Value>(&made.stdout).is_ok_and(|it| it["lacks_end"] == false)
+    });
+    export("started");
+}
+
+#[test]
 fn a_validator_that_came_back_on_an_empty_disk_vouches_for_no_end() {
     let rig = Rig::start(1);
     let (shell, emptied) = (&rig.shell, [0, 1, 2, 3].map(seat));

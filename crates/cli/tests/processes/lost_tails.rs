@@ -476,6 +476,39 @@ fn a_payee_with_sixteen_records_gets_a_spent_credit_once() {
 }
 
 #[test]
+fn a_lost_card_is_closed_though_a_lien_leaves_no_room_for_the_new_one_which_a_later_run_issues() {
+    let rig = Rig::start(2);
+    let (capture, [_, hotel, savings, _]) = lose_a_spent_capture(&rig, 16);
+    export(&rig, &format!("last {ARCHIVE}"));
+    let _new = open_anew(&rig, "last", "new");
+    let anew = |line: &str| run(&rig, &format!("{line} --dir new"), 0);
+    let cards = || {
+        let all = anew(&format!("authorizations {hotel}"))["authorizations"].as_array().unwrap().clone();
+        Vec::from_iter(
+            all.into_iter().filter(|it| it["kind"] == "card").map(|it| it["id"].as_str().unwrap().to_owned()),
+        )
+    };
+    let (lost, key) = (cards().remove(0), savings.address());
+    let replace = format!("card replace {lost} --owner {hotel} --key {key} --limit 99");
+    rig.shell.says(&format!("{replace} --dir new --timeout 100"), 3, "is closed, and the new one was not issued");
+    assert_eq!(cards().len(), 15);
+    anew(&capture);
+    anew(&replace);
+    assert!(cards().len() == 16 && !cards().contains(&lost));
+}
+
+#[test]
+fn a_folder_without_its_claims_takes_a_new_order_on_the_payers_word() {
+    let rig = Rig::start(1);
+    eventually("no money moves", || rig.shell.command("export live").output().unwrap().status.success());
+    let _new = open_anew(&rig, "live", "new");
+    fs::remove_file(rig.shell.path("new/claims.bin")).unwrap();
+    let order = "pay --from w0 --to m0 --amount 250 --reference a --dir new --timeout 100";
+    rig.shell.says(order, 1, "copy it from the export");
+    rig.shell.says(&format!("{order} --not-before now"), 0, "paid");
+}
+
+#[test]
 fn history_gives_all_that_follows_the_credit_at_which_a_lost_networks_feed_waits() {
     let rig = Rig::start(2);
     let (_, [_, hotel, ..]) = lose_a_spent_capture(&rig, 0);
@@ -556,7 +589,8 @@ fn all_that_follows_an_accepted_gap_is_listed_even_from_history_files() {
     let card = id_of(&rig, &format!("card issue --owner {payer} --key {key} --limit 9"));
     await_archive(&rig, DATABASE, &BOTH);
     lagging.stop();
-    await_gone(&rig, BOTH[0], rig.pay(&[rig.fare(payer, far, 7)])[0].receipt().unwrap().settlement.position.height);
+    let lost = run(&rig, &format!("pay --from {payer} --to {far} --amount 7 --receipt lost.json"), 0);
+    await_gone(&rig, BOTH[0], Height(lost["height"].as_u64().unwrap()));
     other.stop();
     let archive = Service::start(&rig, "archive --accept-gaps --files old --keep 0s --partition-size 100");
     await_archive(&rig, DATABASE, &BOTH);
@@ -580,6 +614,8 @@ fn all_that_follows_an_accepted_gap_is_listed_even_from_history_files() {
     let listed = Vec::from_iter(debts(&rig, "last").into_iter().filter(|it| !it.starts_with("left-out 1 ")));
     let kept = [format!("500 {payer}"), "7 payer".into()].map(|it| format!("credit-without-debit {it} {bearer}"));
     assert_eq!(listed, [&kept[..], &[format!("left-out 30 {payer} {near}")]].concat());
+    shell.run("init --dir new --balances last", 0);
+    shell.says("verify lost.json --dir new", 10, "lists a credit like it, as `credit-without-debit`");
 }
 
 #[test]
