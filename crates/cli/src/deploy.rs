@@ -158,7 +158,7 @@ fn genesis(topology: &Topology, args: GenesisArgs, terminal: &Terminal) -> Resul
     let (accounts, dir) = (args.balances.map_or(derived, Accounts::Csv), &args.network.dir);
     let network = deploy::assemble(topology, &introduced, &accounts, dir, &terminal.fleet_progress())?;
     topology.archive_warning().inspect(|why| terminal.warn(why));
-    network.cut()?.and_then(|cut| cut.warning()).inspect(|why| terminal.warn(why));
+    network.warning_of_cut()?.inspect(|why| terminal.warn(why));
     let next = format!(
         "Copy genesis.json and openings/ from {} to each host, and run `deploy check` there.\n\
          Governance begins paused. Once every validator is ready, run `ridgeline admin resume`.",

@@ -144,7 +144,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     if let Some(export) = args.balances.as_ref().filter(|_| !network.genesis().is_first()) {
         tell_of_orders(&network, export, terminal);
     }
-    network.cut()?.and_then(|cut| cut.warning()).inspect(|why| terminal.warn(why));
+    network.warning_of_cut()?.inspect(|why| terminal.warn(why));
     describe(&network, &plan, terminal);
     Ok(Code::Done)
 }

@@ -38,6 +38,8 @@ pub(crate) struct Base {
     pub went_on: Vec<ShardId>,
     /// See [`Export::listed_credits`].
     pub listed_credits: Vec<(ShardId, Credit)>,
+    /// It is a final export of layout 5, which counted some debits without adding them to their authorizations' totals.
+    pub doubts_totals: bool,
 }
 
 impl Books {
@@ -88,6 +90,7 @@ impl Books {
             carried: claims.carried,
             went_on,
             listed_credits,
+            doubts_totals: cut.completeness == Completeness::Final,
         })
     }
 

@@ -8,7 +8,7 @@ use crate::streams::Streams;
 use crate::{Remains, closing, histories};
 use anyhow::{Context, Result, ensure};
 use archive::{Effective, Signed};
-use fleet::{Carried, Claims, Export, KeptHistory, Meter, OnProgress, ShardEnd, Step};
+use fleet::{Carried, Claims, Debt, Export, KeptHistory, Meter, OnProgress, ShardEnd, Step};
 use protocol::{AccountAction, AccountOperation, Bucket, Genesis, OperationId, ShardId};
 use rayon::prelude::*;
 use std::collections::{BTreeSet, HashSet};
@@ -20,7 +20,7 @@ pub(crate) fn count(
     remains: &Remains,
     progress: OnProgress,
 ) -> Result<Export> {
-    let Base { books, ends: starts, histories, mut carried, went_on, mut listed_credits } = base;
+    let Base { books, ends: starts, histories, mut carried, went_on, mut listed_credits, doubts_totals } = base;
     let (all, (mut ends, routes)) = (sources.all(), sources.plan(&starts)?);
     let mut gaps = sources.gaps(&ends);
     if !remains.accepts_gaps
@@ -88,7 +88,8 @@ pub(crate) fn count(
     }
 
     let beyond = Beyond { orphans, after_gaps, cut_short, went_on, owners };
-    let debts = debts::list(&books, &ends, &beyond)?;
+    let mut debts = debts::list(&books, &ends, &beyond)?;
+    debts.extend(doubts_totals.then(Debt::of_any_total));
     let carried = Carried { owners: beyond.owners, ..carried };
     closing::close(genesis, books, ends, Claims { bearer: remains.bearer, debts, histories, carried })
 }

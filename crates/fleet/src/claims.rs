@@ -24,6 +24,11 @@ impl Claims {
         self.debts.iter().any(|it| it.transfer == Some(id))
     }
 
+    /// Whether it was made from a final export of layout 5, and so lists no more than that did.
+    pub fn doubts_totals(&self) -> bool {
+        self.debts.contains(&Debt::of_any_total())
+    }
+
     /// Those that the bearer pays.
     pub fn shortfalls(&self) -> impl Iterator<Item = &Debt> {
         use DebtKind::{CreditSpent, CreditWithoutDebit, Overdrawn};
@@ -91,6 +96,11 @@ impl Debt {
 
     pub fn new(kind: DebtKind, amount: Amount) -> Self {
         Self { kind, amount, payer: None, payee: None, shard: None, sent_to: None, transfer: None, authorization: None }
+    }
+
+    /// Any authorization's total may lack a debit.
+    pub fn of_any_total() -> Self {
+        Self::new(DebtKind::DebitLost, Amount::ZERO)
     }
 
     /// Whether it is a credit of which only the payee and the amount are certain, as in a history file or in layout 5.

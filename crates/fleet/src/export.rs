@@ -106,7 +106,7 @@ impl Cut {
     }
 
     /// For whoever opens a network with it.
-    pub fn warning(&self) -> Option<String> {
+    fn warning(&self) -> Option<String> {
         let doubts = self
             .doubtful_shards()
             .into_iter()
@@ -214,6 +214,14 @@ impl Network {
 
     pub fn cut(&self) -> Result<Option<Cut>> {
         Ok(self.kept_cut()?.map(|it| it.cut))
+    }
+
+    /// For whoever has opened it from an export.
+    pub fn warning_of_cut(&self) -> Result<Option<String>> {
+        let inherited = "this export was made from one of format 5, which does not list all that it leaves out. Keep that one's \
+                         tables. If you still have its sources, export from them again before this network takes payments";
+        let Some(kept) = self.kept_cut()? else { return Ok(None) };
+        Ok(kept.cut.warning().or(kept.claims()?.filter(Claims::doubts_totals).map(|_| inherited.into())))
     }
 
     /// D5: those of that cut.

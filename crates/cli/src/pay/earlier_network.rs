@@ -131,6 +131,9 @@ fn leaves_no_doubt(kept: &KeptCut, debit: &Debit, under: AuthorizationKind) -> R
     let is_whole = kept.cut.completeness == Completeness::Whole;
     // D5.2 undoes no credit for a card's sake, and layout 5 has no claims to go by.
     let Some(claims) = kept.claims()?.filter(|_| under != AuthorizationKind::Card) else { return Ok(is_whole) };
+    if debit.expected.is_some() && claims.doubts_totals() {
+        return Ok(false);
+    }
     if debit.close && under == AuthorizationKind::Hold {
         return Ok(true);
     }

@@ -1,7 +1,7 @@
 //! D5, D8: an order of the old network is run anew only if it is certainly due.
 
 use crate::admin::{self, admin};
-use crate::lost_tails::{export, open_anew, share, wallets};
+use crate::lost_tails::{export, open_anew, rewrite_in_layout_5, share, wallets};
 use crate::recipes::{id_of, run};
 use crate::recovery::{ARCHIVE, await_archive};
 use crate::rig::{Rig, SHARD};
@@ -68,6 +68,30 @@ fn a_debit_that_is_carried_over_is_not_taken_for_an_equal_one_that_was_lost() {
         rig.shell.says(&format!("{order} --dir new --timeout 100"), 1, "--resend");
     }
     assert_eq!(new_balance(&rig, bus), 10_500);
+}
+
+#[test]
+fn liens_do_not_make_an_export_of_layout_5_vouch_for_its_totals() {
+    let rig = admin::start(2, 0);
+    let ([rider, stranger], [bus], [shop]) = (wallets(&rig, 0, 0), wallets(&rig, 0, 100), wallets(&rig, 1, 0));
+    let [lagging, _other] = [0, 1].map(|shard| share(&rig, DATABASE, shard, 2));
+    let debit = debit_under(&rig, &format!("mandate --to {bus}"), rider);
+    let fare = |expected: u64| format!("{debit} --to {bus}=250 --expected {expected}");
+    await_archive(&rig, DATABASE, &BOTH);
+    drop(lagging);
+    run(&rig, &format!("pay --from {stranger} --to {shop} --amount 5"), 0);
+    run(&rig, &fare(0), 0);
+    admin(&rig, "move --from 0 --to 1 --percent 100");
+    run(&rig, &fare(250), 0);
+    await_archive(&rig, DATABASE, &BOTH[1..]);
+    export(&rig, &format!("old {ARCHIVE}"));
+    rewrite_in_layout_5(&rig, "old", &[]);
+    export(&rig, "last --from old");
+
+    let _new = open_anew(&rig, "last", "new");
+    rig.shell.says(&format!("{} --dir new --timeout 100", fare(250)), 1, "--resend");
+    assert_eq!(new_balance(&rig, bus), 10_250);
+    rig.shell.says("init --dir other --balances last", 0, "does not list all that it leaves out");
 }
 
 #[test]

@@ -69,7 +69,7 @@ fn debts(rig: &Rig, export: &str) -> Vec<String> {
 }
 
 /// It keeps no claims, and takes an archive's word that those shards have retired.
-fn rewrite_in_layout_5(rig: &Rig, export: &str, retired: &[usize]) {
+pub fn rewrite_in_layout_5(rig: &Rig, export: &str, retired: &[usize]) {
     let file = format!("{export}/cut.json");
     let mut cut: serde_json::Value = serde_json::from_str(&rig.shell.read(&file)).unwrap();
     cut["version"] = 5.into();
