@@ -4,16 +4,18 @@
 //! shard, which refill slowly by themselves and faster as receipts arrive. So a censored fare soon reaches the
 //! followers, who hold the leader to it (L3), while a dead or overloaded shard gets little more than it got before.
 
+mod receipts;
+mod sending;
+
 use super::detour::Detour;
-use super::shard::Link;
-use super::{Options, Output, Sender, Session, Timer};
+use super::{Options, Sender, Session, Timer};
 use crate::{Done, OpId, Payment, Submission, Unknown};
-use flow::{Backoff, Effort};
+use flow::Backoff;
 use protocol::merkle::Proof;
 use protocol::wire::Refusal;
 use protocol::{
-    Anchor, Invalid, Moment, OperationReceipt, Receipt, SEATS, Seat, Settlement, ShardId, Transaction, TransferId,
-    Verified, Verifier,
+    Anchor, Invalid, Moment, OperationReceipt, Receipt, SEATS, Settlement, ShardId, Transaction, TransferId, Verified,
+    Verifier,
 };
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -26,19 +28,6 @@ const SILENT_PAUSE: Duration = Duration::from_millis(500);
 const BUSY_BELIEVED: u32 = 2;
 /// So few open fares overload no shard, so none of them is given up before the followers have seen it.
 const FEW_FARES: usize = 256;
-
-/// What a receipt adds to its shard's budgets, in percent of a hedge or a resend.
-const HEDGE_EARNED: u32 = 5;
-/// A leader answers or says `Busy` within this time. If it did neither, and a follower then got the fare in at once, it
-/// is ignoring us; and as it takes what they forward, it will not be deposed. Each such hedge pays for two more.
-const IGNORED_AFTER: Duration = Duration::from_millis(300);
-const HEDGE_EARNED_BY_RESCUE: u32 = 200;
-/// A leader may also refuse clients, for another reason than `Busy`, and take what followers forward. A hedge that gets
-/// such a fare in is refunded. It earns no more than that, since the shard may be full.
-const HEDGE_EARNED_BY_REFUND: u32 = 100 + HEDGE_EARNED;
-const RESEND_EARNED: u32 = 25;
-/// A resend that works pays for two more, so a backlog drains ever faster once the shard has room.
-const RESEND_EARNED_BY_RESEND: u32 = 200;
 /// For this long after a `Busy`, a resend that works has only taken another fare's place.
 const NO_ROOM_FOR: Duration = Duration::from_millis(100);
 
@@ -180,50 +169,6 @@ impl Session {
         }
     }
 
-    /// If the target or its link has changed, all that is pending goes there at once.
-    pub(super) fn follow_leader(&mut self, shard: ShardId, now: Moment) {
-        let state = &mut self.shards[shard.slot()];
-        let target = Some((state.target(), state.link(state.target())));
-        if std::mem::replace(&mut state.followed, target) != target {
-            state.service.record_new_leader();
-            state.to_hedge.clear();
-            state.to_resend.clear();
-            for op in state.fares.clone() {
-                self.offer(op, now);
-            }
-        }
-    }
-
-    /// The target has these fares already, but its receipts were dropped, and could be verified now.
-    pub(super) fn offer_again(&mut self, shard: ShardId, now: Moment) {
-        let state = &mut self.shards[shard.slot()];
-        state.followed = None;
-        let target = state.target();
-        state.fares.clone().into_iter().for_each(|op| self.fare(op).given[target.index()] = 0);
-        self.follow_leader(shard, now);
-    }
-
-    pub(super) fn on_settled(
-        &mut self,
-        from: Sender,
-        anchor: Anchor,
-        settlements: Vec<(Settlement, Proof)>,
-        now: Moment,
-    ) {
-        if let Err(why) = self.settle(from, anchor, &settlements, now) {
-            self.charge_bad_proof(from, why, now);
-            if let Invalid::RetiredKeys(_) = why {
-                // They are asked for again as if refused, and the answer will be under the present keys.
-                for (settlement, _) in &settlements {
-                    self.on_not_taken(from, settlement.id, Refusal::Behind, now);
-                    self.fares_with(settlement.id).into_iter().for_each(|op| self.blame(op, why));
-                }
-            }
-        }
-        self.follow_leader(from.shard, now);
-        self.spend_budgets(from.shard, now);
-    }
-
     /// One validator's refusal proves nothing (M4), so the fare stays.
     pub(super) fn on_not_taken(&mut self, from: Sender, id: TransferId, why: Refusal, now: Moment) {
         for op in self.fares_with(id) {
@@ -330,27 +275,6 @@ impl Session {
         self.doubt_directory(shard, unexplained_since, now);
     }
 
-    /// Oldest fares first.
-    pub(super) fn spend_budgets(&mut self, shard: ShardId, now: Moment) {
-        let slot = shard.slot();
-        while self.shards[slot].resend_budget.ready_at() <= now
-            && let Some(op) = self.shards[slot].to_resend.pop_first()
-        {
-            self.resend(op, now);
-        }
-        while self.shards[slot].hedge_budget.ready_at() <= now
-            && let Some(op) = self.shards[slot].to_hedge.pop_first()
-        {
-            self.hedge(op, now);
-        }
-        let state = &mut self.shards[slot];
-        state.resend_budget.bank();
-        state.hedge_budget.bank();
-        let queues = [(&state.to_resend, &state.resend_budget), (&state.to_hedge, &state.hedge_budget)];
-        let ready = queues.iter().filter(|(queue, _)| !queue.is_empty()).map(|(_, budget)| budget.ready_at()).min();
-        self.timers.set(Timer::Budget(shard), &mut state.budget_due, ready.unwrap_or(Moment::NEVER));
-    }
-
     fn enter_shard(&mut self, op: OpId, shard: ShardId, now: Moment) {
         self.connect(shard);
         self.shards[shard.slot()].fares.insert(op);
@@ -369,126 +293,6 @@ impl Session {
         state.fares.remove(&op);
         state.to_hedge.remove(&op);
         state.to_resend.remove(&op);
-    }
-
-    /// Starts the fare afresh at the present target.
-    fn offer(&mut self, op: OpId, now: Moment) {
-        let fare = self.fare(op);
-        (fare.overdue, fare.busy, fare.rejected) = (false, false, false);
-        let slot = fare.shard.slot();
-        let state = &self.shards[slot];
-        let target = state.target();
-        let leader_down = target != state.leader_seat();
-        let wait = if leader_down { Duration::ZERO } else { state.service.usual_wait() };
-        self.give(op, target);
-        self.set_fare_timer(op, now + wait);
-    }
-
-    fn resend(&mut self, op: OpId, now: Moment) {
-        let fare = self.fares.get_mut(&op).expect("queued fares exist");
-        let (slot, target) = (fare.shard.slot(), self.shards[fare.shard.slot()].target());
-        let again = now + fare.jittered(Backoff::pause(SILENT_PAUSE, fare.resends));
-        (fare.given[target.index()], fare.busy) = (0, false);
-        fare.resends = fare.resends.saturating_add(1);
-        if self.give(op, target) {
-            self.shards[slot].resend_budget.spend(now);
-            self.counters.resends += 1;
-        }
-        self.set_fare_timer(op, again);
-    }
-
-    /// To every follower, since it takes three honest ones to depose a leader (L2).
-    fn hedge(&mut self, op: OpId, now: Moment) {
-        let fare = self.fare(op);
-        if fare.rejected && now < fare.next_hedge {
-            return;
-        }
-        let slot = fare.shard.slot();
-        let target = self.shards[slot].target();
-        // A follower that was given it long ago may have lost it, or its answer, without the link's failing.
-        let repeat = self.fare(op).resends > 0;
-        let mut sent = false;
-        for seat in Seat::all().filter(|&seat| seat != target) {
-            if repeat {
-                self.fare(op).given[seat.index()] = 0;
-            }
-            sent |= self.give(op, seat);
-        }
-        if sent {
-            self.fare(op).hedged_at.get_or_insert(now);
-            self.fare(op).next_hedge = now + SILENT_PAUSE;
-            self.shards[slot].hedge_budget.spend(now);
-            self.counters.hedges += 1;
-        }
-    }
-
-    /// Sends it unless the seat has it already, or cannot be reached.
-    fn give(&mut self, op: OpId, seat: Seat) -> bool {
-        let fare = self.fares.get_mut(&op).expect("only pending fares are sent");
-        let state = &self.shards[fare.shard.slot()];
-        // G1: a rider is not charged by a client that could believe no receipt.
-        let (Link::Up(link), None) = (state.link(seat), self.vouched.lacking) else { return false };
-        if std::mem::replace(&mut fare.given[seat.index()], link) == link {
-            return false;
-        }
-        fare.copies = fare.copies.saturating_add(1);
-        self.counters.transfers_sent += 1;
-        self.outputs.push(Output::Send(state.committee.key(seat), fare.signed.clone().into()));
-        true
-    }
-
-    /// The anchor is verified only if someone is waiting for it: a hedged fare is answered seven times.
-    fn settle(
-        &mut self,
-        from: Sender,
-        anchor: Anchor,
-        settlements: &[(Settlement, Proof)],
-        now: Moment,
-    ) -> Result<(), Invalid> {
-        let mut shared: Option<Verified<Anchor>> = None;
-        for (at, (settlement, proof)) in settlements.iter().enumerate() {
-            for op in self.fares_with(settlement.id) {
-                let verified = match shared.take() {
-                    Some(verified) if !self.options.verify_each => verified,
-                    _ => self.verify_anchor(from, anchor.clone(), now).inspect_err(|&why| self.blame(op, why))?,
-                };
-                let done = self.fare(op).settled(shared.insert(verified), &settlements[at..]);
-                let done = done.inspect_err(|&why| self.blame(op, why))?;
-                self.learn_from_receipt(op, proof.len, now);
-                self.end_fare(op, done);
-            }
-        }
-        Ok(())
-    }
-
-    fn blame(&mut self, op: OpId, why: Invalid) {
-        self.fare(op).why = Some(Unknown::BadAnswer(why));
-    }
-
-    fn learn_from_receipt(&mut self, op: OpId, records: u64, now: Moment) {
-        let fare = &self.fares[&op];
-        let state = &mut self.shards[fare.shard.slot()];
-        let was_ignored = |hedged: Moment| hedged.since(fare.started) >= IGNORED_AFTER && fare.why.is_none();
-        let rescued = fare.hedged_at.is_some_and(|at| was_ignored(at) && now.since(at) < self.options.hedge_after);
-        let (for_hedges, for_resends) = if now < state.busy_until {
-            (HEDGE_EARNED, RESEND_EARNED)
-        } else if fare.rejected && fare.hedged_at.is_some() {
-            (HEDGE_EARNED_BY_REFUND, RESEND_EARNED)
-        } else {
-            (
-                if rescued { HEDGE_EARNED_BY_RESCUE } else { HEDGE_EARNED },
-                if fare.resends > 0 { RESEND_EARNED_BY_RESEND } else { RESEND_EARNED },
-            )
-        };
-        state.hedge_budget.earn(for_hedges);
-        state.resend_budget.earn(for_resends);
-        let effort = match fare.hedged_at {
-            None if fare.copies == 1 => Effort::SentOnce,
-            None => Effort::Resent,
-            Some(_) if fare.copies <= SEATS as u32 && fare.why.is_none() => Effort::Hedged,
-            Some(_) => Effort::Insisted,
-        };
-        state.service.record_receipt(fare.signed.signer(), effort, records, fare.started, now);
     }
 
     fn end_fare(&mut self, op: OpId, done: Done) {
