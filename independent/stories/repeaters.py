@@ -79,7 +79,7 @@ class Doubter(Holder):
     def ask_for(self, proof: str, fare: dict, wait_ms: int = 500) -> bool:
         address, expiry = KEYS[fare["payer"]].address, timestamp(fare["expiry"])
         path = f"/v1/accounts/{address}/{proof}s/{fare['id']}?expiry={expiry}&wait_ms={wait_ms}"
-        if self.ask(proof, path, id=fare["id"])["status"] != 200:
+        if self.ask(proof, path, more_headers={"Signed-Bytes": fare["bytes"]}, id=fare["id"])["status"] != 200:
             return False
         absence = self.decode("absence", base64.b64decode(self.last_answer["bytes"]))
         self.proofs.append((proof, absence))

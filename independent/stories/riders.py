@@ -23,14 +23,14 @@ class Client:
         self.sends_token, self.last_answer = True, None
         self.rng = random.Random(f"{name} {seed}") if name else random.Random()
 
-    def ask(self, what, path, body=None, gateway=None, **fields):
+    def ask(self, what, path, body=None, gateway=None, more_headers=None, **fields):
         gateway = self.rng.randrange(len(self.network.gateways)) if gateway is None else gateway
         row = {"what": what, "client": self.name, "asked": time.time(), "path": path, "status": None, **fields}
         place = self.network.host, BASE_PORT + 900 + gateway
         link = self.links.setdefault(gateway, http.client.HTTPConnection(*place, timeout=40))
         headers = {"Read-Token": self.token or "none"} if self.sends_token else {}
         try:
-            link.request("POST" if body else "GET", path, body, headers)
+            link.request("POST" if body else "GET", path, body, headers | (more_headers or {}))
             reply = link.getresponse()
             text = reply.read().decode()
             answer = {"csv": text} if "csv" in reply.getheader("content-type", "") else json.loads(text)

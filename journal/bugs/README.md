@@ -330,6 +330,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [A damaged file in `doubted/` let a second till pay a fare back again](gates/a-damaged-file-in-doubted.md)
 - [More finds in the wait for top-ups and in `give-back` (ramps-2 to ramps-8)](gates/ramps-2-edges-of-the-fixes.md)
 - [`give-back` asked no archive (ramps-3)](gates/ramps-3-give-back-asked-no-archive.md)
+- [A proof of payment could name any account of the payer's shard (ramps-8)](gates/ramps-8-a-proof-under-another-account.md)
 - [With a key that only pays, a funded payer waits for strangers' credits (ramps-6)](clients/ramps-6-a-key-that-only-pays.md)
 - [A till gave nothing back of a fare that was paid unseen (receipts-6)](gates/receipts-6-paid-unseen.md)
 - [A spare gateway that was cut off turned a healthy shard's riders away (turnstiles-4)](gates/turnstiles-4-a-spare-gateway-that-is-cut-off.md)

@@ -155,7 +155,7 @@ impl Ledger for Remote {
 
     async fn prove_paid(&self, fare: &Transaction) -> Option<Verified<AttestedPayment>> {
         let payment: AttestedPayment = decode(&self.gateways.attested("payments", fare).ok()?).ok()?;
-        payment.verify(self.trust().recent_directory().ok()?, &Zip215).ok()
+        payment.verify(fare, self.trust().recent_directory().ok()?, &Zip215).ok()
     }
 }
 
@@ -331,7 +331,12 @@ impl Gateways {
 
     fn attested(&self, kind: &str, fare: &Transaction) -> Result<Value> {
         let (account, id, expiry) = (fare.account(), fare.id(), archive::calendar::show(fare.expiry()));
-        self.get(&format!("/v1/accounts/{account}/{kind}/{id}?expiry={expiry}&wait_ms={WAIT_MS}"))
+        let url = format!("{}/v1/accounts/{account}/{kind}/{id}?expiry={expiry}&wait_ms={WAIT_MS}", self.url);
+        let mut request = self.with_headers(self.http.get(url));
+        if kind == "payments" {
+            request = request.header("Signed-Bytes", BASE64.encode(fare.to_bytes()));
+        }
+        Ok(read(request.call()?)?.1)
     }
 
     fn get(&self, path: &str) -> Result<Value> {

@@ -65,14 +65,20 @@ impl AttestedAbsence {
 /// "The transaction of this id and expiry was paid." It stands in for a receipt that the shard has forgotten.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AttestedPayment {
-    /// Its account only says which shard signs.
+    /// Validators go by its id, so only the transaction of that id shows that the account is the payer.
     pub claim: AbsenceClaim,
     pub signatures: Vec<(Seat, Signature)>,
 }
 
 impl AttestedPayment {
-    /// As [`AttestedAbsence::verify`].
-    pub fn verify(self, directory: &Directory, verifier: &dyn Verifier) -> Result<Verified<Self>, Invalid> {
+    /// That `signed` was paid. `directory` must be a recent one of governance's own.
+    pub fn verify(
+        self,
+        signed: &Transaction,
+        directory: &Directory,
+        verifier: &dyn Verifier,
+    ) -> Result<Verified<Self>, Invalid> {
+        require(self.claim == AbsenceClaim::of(signed), Invalid::WrongSubject)?;
         self.claim.verify(Fate::Paid, &self.signatures, directory, verifier).map(|()| Verified(self))
     }
 }

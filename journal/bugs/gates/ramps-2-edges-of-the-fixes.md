@@ -10,4 +10,6 @@
 | ramps-3 | `give-back` never settles a fare of a moved account, or one that was declined unseen | It asks no archive | [It asks one](ramps-3-give-back-asked-no-archive.md) | `give_back_settles_a_fare_whose_outcome_only_the_archive_knows` |
 | ramps-6 | With a key that only pays, a funded payer waited for strangers' credits | Such a key sees no balance, and [a list's mark is now kept](../clients/kiosks-1-unnamed-top-ups-were-dropped.md) | [Open](../clients/ramps-6-a-key-that-only-pays.md). A wait is better than the declines that it replaces | An expected failure |
 | ramps-7 | The rider's own shard stalled for 1 s, and 3 or 4 of 30 cards were declined | The credit's block was dropped with its leader, and the next had to take the forwarded fare | [A new leader asks first](../clients/ramps-7-a-stall-of-the-riders-shard.md) | `a_stall_of_the_riders_own_shard_declines_nobody` |
-| ramps-8 | A proof of payment is given for any account of the payer's shard | A tombstone has no account | Open. Gates hold the signed fare, and the manual tells others to | none |
+| ramps-8 | A proof of payment is given for any account of the payer's shard | A tombstone has no account | [A proof takes the signed fare](ramps-8-a-proof-under-another-account.md) | `a_gateway_proves_a_payment_only_under_the_account_that_made_it` |
+
+The tests of ramps-2, ramps-4 and ramps-5 were later run with each fix undone, and each failed. That of ramps-4 then took 180 s.

@@ -342,7 +342,8 @@ export class Client {
   async #attested(fate: Fate, signed: Transaction, gateway: Gateway, turnMs: number): Promise<Uint8Array> {
     const head = headOf(signed);
     const path = `/v1/accounts/${head.account}/${fate}s/${idOf(signed)}?expiry=${expiryOf(head)}`;
-    const bytes = (await gateway.ask(path, { turnMs })).bytes();
+    const shown = fate === "payment" && { signedBytes: encodeTransaction(signed) };
+    const bytes = (await gateway.ask(path, { turnMs, ...shown })).bytes();
     verifyFate(fate, decode(AttestedAbsence, bytes), signed, await this.#trust.recentDirectory(gateway));
     return bytes;
   }

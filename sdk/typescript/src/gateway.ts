@@ -169,6 +169,8 @@ interface Details {
   readToken?: string;
   /** Of the transfer that is looked up. Its receipt is only for those who have it. */
   signature?: string;
+  /** The transfer or operation that is to be proven paid. Nothing else shows who paid. */
+  signedBytes?: Uint8Array;
   turnMs?: number;
 }
 
@@ -217,13 +219,14 @@ export class Gateway {
     return { header, lines: lines() };
   }
 
-  #send(path: string, waitMs: number, { body, readToken, signature }: Details): Exchange {
+  #send(path: string, waitMs: number, { body, readToken, signature, signedBytes }: Details): Exchange {
     if (this.signal?.aborted) throw new Unknown("unreachable", "the caller has given up");
     const bearer = this.options.bearer();
     const headers = {
       ...(bearer && { authorization: `Bearer ${bearer.trim()}` }),
       "read-token": readToken ?? "none",
       ...(signature && { "transfer-signature": signature }),
+      ...(signedBytes && { "signed-bytes": base64.encode(signedBytes) }),
       ...(body && { "content-type": "application/json" }),
     };
     const url = `${this.url}${path}${path.includes("?") ? "&" : "?"}wait_ms=${Math.max(0, Math.ceil(waitMs))}`;

@@ -76,10 +76,13 @@ before(async () => {
 });
 after(() => network.close());
 
+type Shown = { status: number; body: object };
+
 /** What a gateway of that `kind` answers when it is asked to prove that a fare never ran. */
-async function absence(kind: string | undefined, path: string, id: string): Promise<{ status: number; body: object }> {
+async function absence(kind: string | undefined, path: string, id: string, signed = ""): Promise<Shown> {
   const asked = kind === "another fare's" || kind === "rewritten" ? path.replace(id, "ab".repeat(32)) : path;
-  const answer = await fetch(url + asked, { headers: { authorization: `Bearer ${token}` } }).catch(() => undefined);
+  const headers = { authorization: `Bearer ${token}`, "signed-bytes": signed };
+  const answer = await fetch(url + asked, { headers }).catch(() => undefined);
   if (!kind || !answer?.ok) return { status: 504, body: {} };
   const { bytes } = (await answer.json()) as { bytes: string };
   const proof = sdk.decode(AttestedAbsence, Buffer.from(bytes, "base64"));
@@ -90,9 +93,9 @@ async function absence(kind: string | undefined, path: string, id: string): Prom
 }
 
 /** The same, when it is asked to prove that a fare was paid. */
-async function payment(kind: string | undefined, path: string, id: string): Promise<{ status: number; body: object }> {
+async function payment(kind: string | undefined, path: string, id: string, signed: string): Promise<Shown> {
   if (kind === "an absence") return absence("true", path.replace("/payments/", "/absences/"), id);
-  if (kind !== "another fare's" && kind !== "rewritten") return absence(kind, path, id);
+  if (kind !== "another fare's" && kind !== "rewritten") return absence(kind, path, id, signed);
   const [payer, payee] = [
     sdk.Wallet.demo(client.genesis, "merchant", 1),
     sdk.Wallet.demo(client.genesis, "merchant", 2),
@@ -100,7 +103,8 @@ async function payment(kind: string | undefined, path: string, id: string): Prom
   const other = await client.sign(payer, { to: payee.address, amount: 1n });
   await client.pay(other, PATIENT);
   const asked = `/v1/accounts/${payer.address}/payments/${sdk.idOf(other)}?expiry=${expiryOf(other.transfer)}`;
-  return absence(kind, asked, id);
+  const bytes = Buffer.from(sdk.encode(sdk.SignedTransfer, other)).toString("base64");
+  return absence(kind, asked, id, bytes);
 }
 
 /** While there is a fault, it gives that answer to every request, or to each fare above an amount. */
@@ -124,7 +128,8 @@ async function proxy(
     const answer = isCheap || (given.payer && given.payer !== (fare?.payer ?? operation?.signer)) ? null : given.answer;
     const passOn = async () => {
       const [path, fate, id] = /^.*\/(absences|payments)\/(\w+).*$/.exec(request.url ?? "") ?? [];
-      if (path && id) return fate === "absences" ? absence(absences, path, id) : payment(payments, path, id);
+      if (path && id && fate === "absences") return absence(absences, path, id);
+      if (path && id) return payment(payments, path, id, `${request.headers["signed-bytes"]}`);
       const [body, headers] = [sent || undefined, request.headers as Record<string, string>];
       const passed = await fetch(url + request.url, { method: request.method, headers, body });
       return { status: passed.status, body: await passed.text() };

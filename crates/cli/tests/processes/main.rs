@@ -47,6 +47,7 @@ mod near_misses;
 mod old_keys_at_the_gate;
 mod paying_once;
 mod privacy;
+mod proofs_of_payment;
 mod questions;
 mod read_errors;
 mod read_tokens;

@@ -85,7 +85,7 @@ impl Ledger for Client {
     }
 
     async fn prove_paid(&self, fare: &Transaction) -> Option<Verified<AttestedPayment>> {
-        self.attested_payment(AbsenceClaim::of(fare), PATIENCE).await.ok()
+        self.attested_payment(fare, PATIENCE).await.ok()
     }
 }
 

@@ -6,7 +6,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use protocol::wire::{Refusal, Reply};
 use protocol::{
     AbsenceClaim, AttestedAbsence, AttestedPayment, Check, Directory, FAULTS, Fate, QUORUM, Rules, Seat, Signature,
-    Verified, Verifier, Zip215,
+    Transaction, Verified, Verifier, Zip215,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,11 +33,12 @@ impl Client {
     /// Proves that it was paid, where no receipt can be had. It needs the same, and an error says as little.
     pub async fn attested_payment(
         &self,
-        claim: AbsenceClaim,
+        signed: &Transaction,
         patience: Duration,
     ) -> Result<Verified<AttestedPayment>, Unknown> {
+        let claim = AbsenceClaim::of(signed);
         let (signatures, directory) = self.attest_fate(claim, Fate::Paid, patience).await?;
-        AttestedPayment { claim, signatures }.verify(&directory, &Zip215).map_err(Unknown::BadAnswer)
+        AttestedPayment { claim, signatures }.verify(signed, &directory, &Zip215).map_err(Unknown::BadAnswer)
     }
 
     async fn attest_fate(

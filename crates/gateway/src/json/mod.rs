@@ -41,7 +41,7 @@ impl Serialize for Number {
 /// The canonical encoding, in base64.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[schema(pattern = "^[A-Za-z0-9+/]*={0,2}$")]
-pub(crate) struct Bytes(String);
+pub(crate) struct Bytes(pub String);
 
 impl Bytes {
     pub fn of(value: &impl BorshSerialize) -> Self {

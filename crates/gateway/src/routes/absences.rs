@@ -9,7 +9,8 @@ use crate::problem::Problem;
 use archive::calendar;
 use axum::Json;
 use axum::extract::State;
-use protocol::AbsenceClaim;
+use axum::http::HeaderMap;
+use protocol::{AbsenceClaim, Transaction};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
@@ -59,11 +60,31 @@ pub struct AttestedPayment {
     bytes: Bytes,
 }
 
+/// The `Signed-Bytes` header. Validators keep no payer with what they have forgotten, so only these show who paid.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+struct SignedBytes {
+    /// The `bytes` that were submitted: the signed transfer or operation, in base64.
+    #[param(rename = "Signed-Bytes", value_type = String, pattern = "^[A-Za-z0-9+/]*={0,2}$")]
+    bytes: Bytes,
+}
+
+impl SignedBytes {
+    fn of(headers: &HeaderMap) -> Option<Self> {
+        Some(Self { bytes: Bytes(headers.get("signed-bytes")?.to_str().ok()?.into()) })
+    }
+
+    fn matching(&self, claim: AbsenceClaim) -> Option<Transaction> {
+        let kinds = [self.bytes.decode().map(Transaction::Transfer), self.bytes.decode().map(Transaction::Operation)];
+        kinds.into_iter().flatten().find(|it| AbsenceClaim::of(it) == claim)
+    }
+}
+
 /// Prove that an account's transfer or debit was paid, though its shard has forgotten the receipt
 ///
 /// Check that all four parts of the claim are those of what was signed. It needs no archive. Scope: `pay`.
 #[utoipa::path(get, path = "/v1/accounts/{address}/payments/{id}", tag = "pay", security(("token" = [])),
-    params(("address" = Address, Path), ("id" = TransferId, Path), Expiry, Wait),
+    params(("address" = Address, Path), ("id" = TransferId, Path), Expiry, SignedBytes, Wait),
     responses(
         (status = 200, description = "It was paid", body = AttestedPayment),
         (status = 504, description = "`unknown`: it may not have been paid, or fewer than five validators can tell"),
@@ -74,9 +95,13 @@ pub async fn attested_payment(
     Path((Address(account), TransferId(id))): Path<(Address, TransferId)>,
     Query(Expiry { expiry }): Query<Expiry>,
     Patience(patience): Patience,
+    headers: HeaderMap,
 ) -> Result<Json<AttestedPayment>, Problem> {
+    const UNMATCHED: &str = "send the signed transfer or operation of this network, account, id and expiry, in base64";
     caller.require(Scope::Pay)?;
     let expiry = calendar::parse(&expiry).map_err(|why| Problem::malformed("expiry", why))?;
     let claim = AbsenceClaim { network: gateway.genesis.network, account, id, expiry };
-    Ok(Json(AttestedPayment { bytes: Bytes::of(&*gateway.reader.attested_payment(claim, patience).await?) }))
+    let signed = SignedBytes::of(&headers).and_then(|it| it.matching(claim));
+    let signed = signed.ok_or_else(|| Problem::malformed("Signed-Bytes", UNMATCHED))?;
+    Ok(Json(AttestedPayment { bytes: Bytes::of(&*gateway.reader.attested_payment(&signed, patience).await?) }))
 }

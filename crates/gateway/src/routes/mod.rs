@@ -164,7 +164,10 @@ impl Routes {
 
 fn preflight() -> Response {
     let allowed = [
-        (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, read-token, transfer-signature"),
+        (
+            header::ACCESS_CONTROL_ALLOW_HEADERS,
+            "authorization, content-type, read-token, signed-bytes, transfer-signature",
+        ),
         (header::ACCESS_CONTROL_MAX_AGE, "7200"),
     ];
     (StatusCode::NO_CONTENT, allowed).into_response()
