@@ -328,6 +328,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [With a full disk, the TypeScript example gate exited as it gave a fare back (kiosks-11)](gates/kiosks-11-a-till-on-a-full-disk.md)
 - [A second till paid a fare back again (ramps-1)](gates/ramps-1-two-tills-one-return.md)
 - [A damaged file in `doubted/` let a second till pay a fare back again](gates/a-damaged-file-in-doubted.md)
+- [A fare without its file in `receipts/` was never given back](gates/a-fare-without-its-receipt.md)
 - [More finds in the wait for top-ups and in `give-back` (ramps-2 to ramps-8)](gates/ramps-2-edges-of-the-fixes.md)
 - [`give-back` asked no archive (ramps-3)](gates/ramps-3-give-back-asked-no-archive.md)
 - [A proof of payment could name any account of the payer's shard (ramps-8)](gates/ramps-8-a-proof-under-another-account.md)

@@ -73,7 +73,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             tokio::time::sleep(PAUSE).await;
         }
     })??;
-    if let Some(why) = trouble.take().filter(|_| left.unsettled + left.returning > 0) {
+    if let Some(why) = trouble.take().filter(|_| left.unsettled + left.unproven + left.returning > 0) {
         terminal.warn(format!("the archive could not tell: {why}"));
     }
 
@@ -89,6 +89,11 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         (
             left.unsettled,
             "perhaps paid. Their files are in `unsettled`. If they stay, name an archive that has them with --database",
+        ),
+        (
+            left.unproven,
+            "owed, with no file in `receipts`, or with a damaged one in `owed`. Name an archive with --database, or \
+             `refund` each and delete its file from `owed`",
         ),
         (left.kept, "still owed a ride, since this network has not proved a payment"),
     ];
@@ -111,10 +116,10 @@ fn ending(left: Backlog) -> (Code, &'static str, &'static str) {
             "declined",
             "the merchant has too little, or the till's card is closed, another's or at its limit. Mend that, and run this again",
         ),
-        Backlog { unsettled: 0, unclaimed: 0, returning: 0, foreign: 0, .. } => {
+        Backlog { unsettled: 0, unclaimed: 0, unproven: 0, returning: 0, foreign: 0, .. } => {
             (Code::Done, "done", "nothing is left that a till can give back")
         }
-        Backlog { unsettled: 0, unclaimed: 0, returning: 0, .. } => {
+        Backlog { unsettled: 0, unclaimed: 0, unproven: 0, returning: 0, .. } => {
             (Code::Declined, "denied", "run this again with the merchant's --account, and a card of that as --under")
         }
         _ => (Code::Unknown, "unknown", "run this again in two minutes"),

@@ -319,6 +319,24 @@ fn give_back_keeps_to_its_timeout_however_many_fares_are_in_doubt() {
 }
 
 #[test]
+fn give_back_is_not_done_with_a_paid_fare_whose_receipt_or_file_is_lost() {
+    let rig = Rig::start(1);
+    drop(gate_in(&rig, "gate", rig.client.clone()));
+    let expiry = now() + Duration::from_secs(30);
+    let fares =
+        [0, 1].map(|it| Transfer { expiry, ..rig.transfer(Wallet(it), Merchant(0), 250) }.sign(&Wallet(it).key()));
+    assert!(rig.pay(&fares).iter().all(|it| it.word() == "paid"));
+    let files = fares.each_ref().map(|it| format!("gate/owed/{}-250-{}", it.transfer.payer, it.transfer.id()));
+    std::fs::write(rig.shell.path(&files[0]), protocol::codec::encode(&fares[0])).unwrap();
+    rig.shell.write(&files[1], "damaged");
+    assert_eq!(rig.shell.json("give-back gate --till m0 --timeout 1", 6)["left"]["kept"], 0);
+
+    std::fs::remove_file(rig.shell.path(&files[1])).unwrap();
+    assert_eq!(rig.shell.json("give-back gate --till m0 --timeout 110", 0)["given"][0]["amount"], 250);
+    assert_eq!(debited(&rig, 0), 0);
+}
+
+#[test]
 fn give_back_settles_a_fare_whose_outcome_only_the_archive_knows() {
     let rig = Rig::start(1);
     let _archive = Service::start(&rig, "archive");

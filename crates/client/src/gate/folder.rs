@@ -134,9 +134,40 @@ impl Folder {
     }
 
     fn is_proven_paid(&self, fare: TransferId) -> bool {
-        let receipt = fs::read(self.receipts.join(fare.to_string())).unwrap_or_default();
-        serde_json::from_slice::<serde_json::Value>(&receipt).is_ok_and(|it| it["summary"]["outcome"] == "paid")
-            || self.attested.join(fare.to_string()).exists()
+        self.was_paid(fare) == Some(true)
+    }
+
+    /// None if it keeps no proof either way.
+    fn was_paid(&self, fare: TransferId) -> Option<bool> {
+        if self.attested.join(fare.to_string()).exists() {
+            return Some(true);
+        }
+        let receipt = fs::read(self.receipts.join(fare.to_string())).ok()?;
+        Some(serde_json::from_slice::<serde_json::Value>(&receipt).ok()?["summary"]["outcome"].as_str()? == "paid")
+    }
+
+    pub fn all_owed(&self) -> io::Result<Vec<Owed>> {
+        self.owed_from("")
+    }
+
+    /// None if its file is damaged.
+    pub fn owed_fare(&self, owed: &Owed) -> Option<Transaction> {
+        load(&self.path_of(owed)).filter(|it| it.id() == owed.id)
+    }
+
+    /// Rule 8: whether it may have to be given back, though its proof could not be kept, or a file has been lost or damaged.
+    pub fn lacks_proof(&self, owed: &Owed, network: NetworkId) -> bool {
+        if self.honoured.join(owed.id.to_string()).exists() || self.return_of(owed.id).exists() {
+            return false;
+        }
+        self.owed_fare(owed).is_none_or(|fare| {
+            let is_settled_fare = fare.network() == network && held_until(&fare).is_none() && !self.keeps(&fare);
+            is_settled_fare && self.was_paid(owed.id).is_none()
+        })
+    }
+
+    pub fn note_honoured(&self, fare: &Transaction) -> io::Result<()> {
+        save_whole(&self.honoured.join(fare.id().to_string()), &fare.to_bytes())
     }
 
     pub fn forget(&self, fare: &Transaction) -> io::Result<()> {
@@ -185,7 +216,7 @@ impl Folder {
     pub fn honour(&self, fare: &Transaction, amount: Amount) -> io::Result<()> {
         let (left, bytes) = (self.rest_of(fare)?.0.saturating_sub(amount.0), fare.to_bytes());
         if left == 0 {
-            save_whole(&self.honoured.join(fare.id().to_string()), &bytes)?;
+            self.note_honoured(fare)?;
             return self.owe(fare);
         }
         self.withdraw(fare)?;
@@ -261,10 +292,6 @@ impl Folder {
             is_due.then_some((owed, fare))
         };
         Ok(self.owed_from("")?.into_iter().filter_map(with_fare).collect())
-    }
-
-    pub fn count_owed(&self) -> io::Result<usize> {
-        Ok(self.owed_from("")?.len())
     }
 
     /// Each with the id of its fare. None if its file cannot be read.

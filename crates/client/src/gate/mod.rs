@@ -16,7 +16,7 @@ pub use till::{Backlog, Till};
 
 use crate::{AnyReceipt, SavedReceipt, now};
 use fare::{is_postdated, is_stale, is_well_signed, penniless_key, price_of};
-use folder::{Credit, Folder};
+use folder::{Credit, Folder, Owed};
 use protocol::{
     AbsenceClaim, AccountOperation, Address, Amount, AttestedPayment, DEFAULT_LIFETIME, MAX_CARD_HOLD, OperationId,
     Outcome, SignedOperation, SignedTransfer, Time, Transaction, Transfer, Verified,
@@ -115,7 +115,26 @@ impl<L: Ledger> Gate<L> {
         for fare in young.iter().chain(old.get(round % old.len().max(1))) {
             self.ask_after(fare).await?.into_iter().for_each(|charge| settled(fare, charge));
         }
-        self.give_back(round).await
+        self.give_back(round).await?;
+        let owed = self.folder.all_owed()?;
+        let Some(owed) = owed.get(round % owed.len().max(1)) else { return Ok(()) };
+        self.restore_proof(owed).await
+    }
+
+    /// Rule 8: only a fare that is proven paid is given back, so a proof that is missing is fetched again.
+    async fn restore_proof(&self, owed: &Owed) -> io::Result<()> {
+        let is_wanted = |it: &Transaction| it.expiry() < now() && self.folder.lacks_proof(owed, self.options.network);
+        let Some(fare) = self.folder.owed_fare(owed).filter(is_wanted) else { return Ok(()) };
+        let verdict = self.ledger.ask(&fare).await;
+        let charge = {
+            let _turn = self.turn.lock().await;
+            verdict.and_then(|it| self.outcome(&fare, &it))
+        };
+        match charge {
+            Some(Charge::NeverExecuted) => self.folder.note_honoured(&fare),
+            Some(_) => Ok(()),
+            None => self.attested_payment(&fare).await.map_or(Ok(()), |it| self.folder.keep_attested(&it)),
+        }
     }
 
     /// None if it stays unsettled.

@@ -33,6 +33,8 @@ pub struct Backlog {
     pub unsettled: usize,
     /// Paid fares that have yet to be given back.
     pub unclaimed: usize,
+    /// Owed fares whose proof of payment is missing, or whose own file is damaged.
+    pub unproven: usize,
     /// Returns that may have been paid.
     pub returning: usize,
     /// Paid fares that have been refunded, or may have been. Their cards keep their rides.
@@ -64,6 +66,9 @@ impl<L: Ledger> Gate<L> {
         for fare in self.folder.unsettled()?.iter().filter(|it| is_past_grace(it)) {
             self.ask_after(fare).await?;
         }
+        for owed in self.folder.all_owed()? {
+            self.restore_proof(&owed).await?;
+        }
         drop(paused_until);
         self.backlog().await
     }
@@ -75,9 +80,11 @@ impl<L: Ledger> Gate<L> {
         let refunded = paid.iter().filter(|(owed, _)| self.folder.is_refunded(owed.id)).count();
         let unclaimed = self.due_by(Time(u64::MAX))?.len();
         let foreign = paid.len().saturating_sub(refunded + unclaimed);
-        let kept = self.folder.count_owed()?.saturating_sub(paid.len() + returning);
+        let owed = self.folder.all_owed()?;
+        let unproven = owed.iter().filter(|it| self.folder.lacks_proof(it, network)).count();
+        let kept = owed.len().saturating_sub(paid.len() + unproven + returning);
         let is_paused = Instant::now() < *paused_until;
-        Ok(Backlog { unsettled, unclaimed, returning, refunded, foreign, kept, is_paused })
+        Ok(Backlog { unsettled, unclaimed, unproven, returning, refunded, foreign, kept, is_paused })
     }
 
     /// What this till is to give back by then, each with its fare.

@@ -90,6 +90,7 @@ export class BaseGate {
     }
     // As on a full disk. The card keeps its ride, and the gate must be there to give it.
     await this.#till.giveBack(this.#rounds).catch((error) => this.#terms.warn(`the till cannot work: ${error}`));
+    await this.#tryToKeep("the proof of an owed fare", () => this.#restoreProof());
   }
 
   /** The price of a fare of this key's that is unsettled, or that it has not had its ride for. */
@@ -144,6 +145,18 @@ export class BaseGate {
       });
       return (await this.#state.keeps(fare)) ? "unknown" : "paid";
     });
+  }
+
+  /** Rule 8: only a fare that is proven paid is given back, so a proof that is missing is fetched again. */
+  async #restoreProof(): Promise<void> {
+    const fare = await this.#state.lackingProof(this.#rounds);
+    if (!fare || !this.#isOfThisNetwork(fare) || this.#isLive(fare)) return;
+    const [id, answer] = [idOf(fare), await this.#send(fare)];
+    const keep = (work: () => Promise<void>) => this.store.inTurn(work);
+    if ("receipt" in answer) return keep(() => this.#state.keepReceipt(id, this.client.save(answer.receipt)));
+    if (answer.outcome === "never-executed") return keep(() => this.#state.noteHonoured(fare));
+    const proof = this.#isPastGrace(fare) && (await provePaid(this.client, fare, this.#terms.patienceMs));
+    if (proof) await keep(() => this.#state.keepAttested(id, proof));
   }
 
   /** While its card is not there. Of a damaged fare, "never executed" would be the answer to another question. */

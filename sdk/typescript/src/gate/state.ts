@@ -153,7 +153,7 @@ export class GateState {
   async honour(fare: Transaction, amount: bigint): Promise<void> {
     const [left, bytes] = [(await this.restOf(fare)) - amount, encodeTransaction(fare)];
     if (left <= 0n) {
-      await this.store.write(`honoured/${idOf(fare)}`, bytes);
+      await this.noteHonoured(fare);
       return this.owe(fare);
     }
     await this.withdraw(fare);
@@ -234,13 +234,29 @@ export class GateState {
     return all;
   }
 
-  async #isPaid(fare: Hex): Promise<boolean> {
+  /** Undefined if it keeps no proof either way. */
+  async #isPaid(fare: Hex): Promise<boolean | undefined> {
     if (await this.#has(`attested/${fare}`)) return true;
     try {
-      return JSON.parse(new TextDecoder().decode(await this.receiptOf(fare))).summary.outcome === "paid";
+      const { outcome } = JSON.parse(new TextDecoder().decode(await this.receiptOf(fare))).summary;
+      return typeof outcome === "string" ? outcome === "paid" : undefined;
     } catch {
-      return false;
+      return undefined;
     }
+  }
+
+  /** Rule 8: the owed fare whose turn it is, if its proof could not be kept, or has been lost or damaged. */
+  async lackingProof(round: number): Promise<Transaction | undefined> {
+    const all = await this.#owed();
+    const owed = all[round % all.length];
+    if (!owed || (await this.#has(`honoured/${owed.id}`)) || (await this.#has(returnOf(owed.id)))) return;
+    const fare = await this.#load(owedPath(owed));
+    if (!fare || idOf(fare) !== owed.id || heldUntil(fare) !== undefined || (await this.keeps(fare))) return;
+    return (await this.#isPaid(owed.id)) === undefined ? fare : undefined;
+  }
+
+  noteHonoured(fare: Transaction): Promise<void> {
+    return this.store.write(`honoured/${idOf(fare)}`, encodeTransaction(fare));
   }
 
   /** Without `back` if its file cannot be read. */
