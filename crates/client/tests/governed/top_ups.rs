@@ -406,3 +406,52 @@ fn a_new_leader_is_not_replaced_for_holding_an_empty_cards_fare() {
     network.wait(secs(2));
     assert_eq!(network.foremost(B).status().view_changes, 1);
 }
+
+/// The rider's shard changes its leader while the fare waits. For `late_by` after that, only what `passes` reaches it from other shards.
+fn tap_under_a_new_leader(amount: u64, late_by: Duration, passes: fn(&Relay) -> bool) -> (&'static str, Duration) {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let home = |account: u64| network.genesis.directory.shard_of(&address(account));
+    let treasury = RIDERS.clone().find(|&it| home(it) == A).unwrap();
+    let rider = MERCHANTS.clone().find(|&it| home(it) == B).unwrap();
+    network.balance(rider);
+    let (committee, leader) = (network.committee(B), network.foremost(B).status().leadership.leader);
+    let (seats, paused) = (committee.keys(), [1, 2, 3].map(|steps| committee.key(leader.after(steps))));
+    let is_kept_out = move |from, to, message: &PeerMessage| {
+        matches!(message, PeerMessage::Relay(it) if !passes(it)) && seats.contains(&to) && !seats.contains(&from)
+    };
+    network.meddle(move |from, to, it| !paused.contains(&from) && !paused.contains(&to) && !is_kept_out(from, to, it));
+    assert!(matches!(pay(&mut network, treasury, rider, amount), Outcome::Paid(_)));
+    let (now, transfer) = (network.now(), fixtures::transfer(rider, treasury, 250, 0).transfer);
+    let fare = Transfer { expiry: now.time + secs(30), ..transfer }.sign(&fixtures::wallet(rider));
+    let op = network.gate.session.start(Operation::Pay(fare), secs(30), now);
+    network.wait(secs(1));
+    network.meddle(move |from, to, it| !is_kept_out(from, to, it));
+    network.wait(late_by);
+    network.meddle(|_, _, _| true);
+    let Done::Pay(payment) = network.finish(op) else { panic!() };
+    let took = network.now().moment.since(now.moment);
+    network.wait(secs(2));
+    assert_eq!(network.foremost(B).status().view_changes, 1);
+    (payment.word(), took)
+}
+
+fn is_no_slice(message: &Relay) -> bool {
+    !matches!(message, Relay::Slice(_))
+}
+
+#[test]
+fn a_new_leader_waits_for_a_late_credit_that_it_has_heard_of() {
+    assert_eq!([400, 700, 2000].map(|ms| tap_under_a_new_leader(1000, millis(ms), is_no_slice).0), ["paid"; 3]);
+}
+
+#[test]
+fn a_new_leader_declines_a_fare_that_its_late_credit_does_not_cover() {
+    let (word, took) = tap_under_a_new_leader(100, millis(400), is_no_slice);
+    assert!(word == "declined" && took < secs(3), "{word} after {took:?}");
+}
+
+#[test]
+fn a_new_leader_waits_for_a_top_up_whose_shard_is_silent_for_a_moment() {
+    let (word, _) = tap_under_a_new_leader(1000, millis(450), |_| false);
+    fixtures::expected_failure("known-10", "it is declined", || assert!(word == "paid", "it is {word}"));
+}

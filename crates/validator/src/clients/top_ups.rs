@@ -164,7 +164,14 @@ impl TopUps {
         self.waiting.iter_mut().for_each(|it| it.prolong(now));
     }
 
-    pub fn on_answer(&mut self, from: (ShardId, Seat), is_leader: bool, round: u64, payees: &[PayeeTag]) {
+    /// Returns the fares of which it is the first to say that a credit is coming.
+    pub fn on_answer(
+        &mut self,
+        from: (ShardId, Seat),
+        is_leader: bool,
+        round: u64,
+        payees: &[PayeeTag],
+    ) -> Vec<(TransferId, PayeeTag)> {
         let (peer, round) = (self.peers.entry(from.0).or_default(), round.min(self.round));
         peer.answered_by[from.1.index()] = round;
         let is_enough = is_leader || peer.answered_by.iter().filter(|&&it| it >= round).count() >= WEAK_QUORUM;
@@ -173,9 +180,12 @@ impl TopUps {
             self.silent.remove(&from.0);
         }
         let payees = BTreeSet::from_iter(payees.iter().take(MAX_WAITING));
+        let news = self.waiting.iter().filter(|it| it.senders.is_empty() && payees.contains(&it.payer));
+        let news = news.map(|it| (it.id, it.payer)).collect();
         for it in &mut self.waiting {
             _ = if payees.contains(&it.payer) { it.senders.insert(from) } else { it.senders.remove(&from) };
         }
+        news
     }
 
     /// Lets go of the fares that can be paid now, or that nothing is coming for, or whose time is up.

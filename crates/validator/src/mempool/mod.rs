@@ -253,14 +253,19 @@ impl Mempool {
         }
     }
 
-    /// For a transfer that has just been submitted or taken. Only a new leader holds one that a follower has forwarded.
+    /// For a transfer that has just been submitted or taken. Of leaders, only a new one holds one that a follower has forwarded.
     pub fn hold_if(&mut self, id: &TransferId, now: Moment, is_to_wait: impl FnOnce() -> bool) -> bool {
-        let has_grace = now < self.grace_until;
-        let may_wait = |it: &&mut Pending| it.waits_left > 0 && (has_grace || it.vouched_by.is_none()) && is_to_wait();
+        let is_free = !self.is_leading || now < self.grace_until;
+        let may_wait = |it: &&mut Pending| it.waits_left > 0 && (is_free || it.vouched_by.is_none()) && is_to_wait();
         let Some(pending) = self.pending.get_mut(id).filter(may_wait) else { return false };
         let place = if std::mem::take(&mut pending.taken) { Held::PastItsTurn } else { Held::InItsQueue };
         (pending.held, pending.waits_left) = (Some(place), pending.waits_left - 1);
         true
+    }
+
+    /// Whether a follower may be holding us to a fare that waits.
+    pub fn is_pressed(&self, id: &TransferId, now: Moment) -> bool {
+        now < self.grace_until || self.pending.get(id).is_some_and(|it| it.vouched_by.is_some())
     }
 
     /// From then on, the next forward of a fare ends its wait. Followers repeat theirs long before they blame the leader.
@@ -289,8 +294,8 @@ impl Mempool {
         (self.is_leading, self.spare) = (leading, Spare::ALL);
         self.limit.begin_view();
         self.grace_until = if leading { Moment::NEVER } else { Moment(0) };
-        // Q9: as a follower, we waited without asking anyone.
-        self.pending.values_mut().for_each(|pending| pending.waits_left = pending.waits_left.max(leading.into()));
+        // Q9: the new leader has asked nobody yet.
+        self.pending.values_mut().for_each(|pending| pending.waits_left = pending.waits_left.max(1));
         let mut taken: Vec<_> = self.pending.iter_mut().filter(|(_, pending)| pending.taken).collect();
         taken.sort_unstable_by_key(|(id, pending)| (pending.came_at, **id));
         for (&id, pending) in taken {

@@ -2,8 +2,9 @@
 
 use super::Validator;
 use crate::clients::top_ups::{Round, senders};
-use protocol::wire::{PeerMessage, Relay};
-use protocol::{Moment, SEATS};
+use crate::outbox::Outbox;
+use protocol::wire::{PayeeTag, PeerMessage, Relay};
+use protocol::{Committee, Moment, Now, PublicKey, SEATS, Seat, ShardId};
 
 impl Validator {
     pub(super) fn await_top_ups(&mut self, now: Moment) {
@@ -19,13 +20,39 @@ impl Validator {
                     out.send(seat, PeerMessage::Relay(Relay::WantPayees { round, from, payees: payers.clone() }));
                 }
             }
-            for follower in replica.committee().keys().into_iter().filter(|it| it != key && !held_up.is_empty()) {
-                out.send(follower, PeerMessage::Relay(Relay::Payees { round, payees: held_up.clone() }));
-            }
+            ask_for_patience(replica.committee(), key, round, &held_up, out);
         }
         clients.top_ups.release(&mut clients.pool, chain, now);
         if !replica.is_leader() {
             clients.top_ups.forget_silences();
         }
+    }
+
+    /// A new leader's followers have stopped waiting, so they must hear at once that a credit is coming.
+    pub(super) fn on_payees(
+        &mut self,
+        from: (ShardId, Seat),
+        is_leader: bool,
+        round: u64,
+        payees: &[PayeeTag],
+        now: Moment,
+    ) {
+        let Self { key, replica, clients, out, .. } = self;
+        let news = clients.top_ups.on_answer(from, is_leader, round, payees);
+        let pressed = news.iter().filter(|(id, _)| replica.is_leader() && clients.pool.is_pressed(id, now));
+        ask_for_patience(replica.committee(), key, round, &Vec::from_iter(pressed.map(|&(_, payer)| payer)), out);
+    }
+
+    /// Our leader awaits credits to these payers.
+    pub(super) fn on_leaders_payees(&mut self, payers: &[PayeeTag], now: Now) {
+        let chain = self.blocks.chain();
+        self.forwarder.take_back(payers, &mut self.clients, chain, now);
+        self.clients.top_ups.prolong(payers, chain, now.moment);
+    }
+}
+
+fn ask_for_patience(committee: &Committee, leader: &PublicKey, round: u64, payers: &[PayeeTag], out: &mut Outbox) {
+    for follower in committee.keys().into_iter().filter(|it| it != leader && !payers.is_empty()) {
+        out.send(follower, PeerMessage::Relay(Relay::Payees { round, payees: payers.to_vec() }));
     }
 }
