@@ -530,6 +530,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [A signal made the Python SDK lose an outcome, and wait for ever (deps-2)](python/deps-2-a-signal-lost-an-outcome.md)
 - [Python could not settle a payment that lapsed unsent (gate-13)](python/gate-13-a-lapsed-payment.md)
 - [Python failed a retired shard's true receipt (K27)](python/k27-a-retired-shards-receipt.md)
+- [Python's late look-up sent no signature](python/a-late-look-up-without-a-signature.md)
 - [`pay_all` dropped its outcomes when the callback raised (N1)](python/n1-pay-all-dropped-outcomes.md)
 - [A mandate with no payees was a card, and a cut statement a bad answer (sdk-x1)](python/sdk-x1-an-empty-mandate.md)
 

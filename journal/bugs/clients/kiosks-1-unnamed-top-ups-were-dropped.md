@@ -11,3 +11,6 @@
 **Cost.** A client that has seen over 16 credits, and then reads a list, has a balance read before each of its fares for up to ten minutes.
 
 **Test.** "a top-up that a text does not name is awaited by the gateway too…", in the SDK's `pay.test.ts`. Python's `test_a_list_of_more_top_ups_than_a_text_names…`.
+
+**A lead that was dropped.** A lying gateway can date the mark far ahead, and it then outlasts its ten minutes. By reading, that gives no wrong answer: each fare has a balance read first, as the same liar can arrange with a fresh mark in each list.
+To ignore such a mark would be worse, since it hides the true ones, of which only the newest is kept.

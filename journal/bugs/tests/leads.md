@@ -9,4 +9,3 @@ From independent testers, and from reading while other bugs were mended. Each wa
 | Simulator | It sends no operation that runs once, fills no bucket with fingerprints (M10), and knows no liens (D9) |
 | Validators | Each seen once: with two dead, a follower that is 400 ms away caused 11 changes of leader; so did a move over uplinks of 2 Mbit/s, 13 times. `cancel-moves` is refused while the new owner is stalled |
 | Archive | No runbook restores PostgreSQL from SQLite. `RIDGELINE_ARCHIVE_FILES` names one folder, though an export may read two archives. `credits_in_files` may outlast PostgreSQL's idle limit |
-| Gates | A lying gateway may date a token's mark of unnamed credits far ahead. Python's late look-up sends no signature |

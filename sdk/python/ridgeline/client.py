@@ -214,8 +214,10 @@ class Client:
                 return Payment(signed, "refused", **ended)
             case code if code == "past-grace" or (code != "other-network" and signed._is_past_grace()):
                 network, expiry = signed._validity()
+                # A receipt of rules 4 is only for whoever has the signed fare.
+                hints = {"expiry": time_of(expiry).isoformat(), "signature": bytes(signed)[-64:].hex()}
                 try:
-                    if receipt := self._look_up(signed.id, network=network, expiry=time_of(expiry).isoformat()):
+                    if receipt := self._look_up(signed.id, network=network, **hints):
                         return settled(signed, receipt)
                     ended = {"code": "not-found", "detail": UNPROVEN}
                 except Error as error:

@@ -50,11 +50,13 @@ class Gateway:
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
 
     @contextmanager
-    def get(self, *path: str, **query: object) -> Iterator[HTTPResponse]:
+    def get(self, *path: str, signature: object = None, **query: object) -> Iterator[HTTPResponse]:
         """Whatever goes wrong while the answer is read becomes an `Error` too."""
         given = {name: it for name, it in query.items() if it is not None} | {"wait_ms": int(self._wait * 1000)}
         target = "/".join([self._url.path.rstrip("/"), "v1", *(quote(part, safe="") for part in path)])
         headers = self._headers | {"Read-Token": self._link.read_token()}
+        if signature:
+            headers["Transfer-Signature"] = str(signature)
         connect = HTTPSConnection if self._url.scheme == "https" else HTTPConnection
         try:
             with closing(connect(self._url.netloc, timeout=self._wait + SLACK_S)) as connection:

@@ -212,6 +212,19 @@ class Network(unittest.TestCase):
         reader._link.hear(text)
         self.assertEqual(reader.read_token(), text)
 
+    def test_a_late_look_up_shows_the_fares_signature(self):
+        listener, asked = self.enterContext(socket.create_server(("127.0.0.1", 0))), []
+
+        def answer():
+            with listener.accept()[0] as caller:
+                asked.append(caller.recv(1 << 16).decode())
+
+        threading.Thread(target=answer, daemon=True).start()
+        late = Client("network", gateway=f"http://127.0.0.1:{listener.getsockname()[1]}")
+        signed = late.sign(late.demo_key("w0"), late.demo_key("m0").address, 250)
+        self.assertEqual(late._payment(signed, '{"code": "past-grace", "detail": ""}').outcome, "unknown")
+        self.assertIn(f"Transfer-Signature: {bytes(signed)[-64:].hex()}\r\n", asked[0])
+
     def test_a_statement_says_when_its_day_began_before_a_recovery(self):
         listener, opened = self.enterContext(socket.create_server(("127.0.0.1", 0))), "2027-01-09T12:00:00.000000Z"
 
