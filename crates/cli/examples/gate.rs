@@ -127,10 +127,13 @@ fn main() -> Result<()> {
         let (wallet, fare) = tap.split_once(' ').context("a tap is a wallet's number and a fare")?;
         // A real card signs for itself, and the gate never sees its key.
         let (card, mut barrier) = (SecretKey::derived("wallet", wallet.parse()?), io::stdout().lock());
-        let (sign, open) = (|fare: Transfer| Ok(fare.sign(&card)), || writeln!(barrier, "open"));
-        let address = Address(card.public());
-        let charge = runtime.block_on(gate.tap(address, Amount(fare.parse()?), sign, open))?;
-        if !matches!(charge, Charge::Paid | Charge::Honoured) {
+        let (address, mut is_open) = (Address(card.public()), false);
+        let (sign, open) =
+            (|fare: Transfer| Ok(fare.sign(&card)), || writeln!(barrier, "open").map(|()| is_open = true));
+        let tapped = runtime.block_on(gate.tap(address, Amount(fare.parse()?), sign, open));
+        // As on a full disk. The next rider may have paid already, and the gate must be there to open.
+        let charge = tapped.inspect_err(|why| eprintln!("{why}")).unwrap_or(Charge::Refused);
+        if !is_open {
             writeln!(barrier, "closed: {}", gate.advice(address, charge))?;
         }
     }

@@ -45,8 +45,17 @@ for await (const line of createInterface({ input: process.stdin })) {
   const [wallet = "", fare = ""] = line.split(" ");
   // A real card signs for itself, and the gate never sees its key.
   const card = Wallet.demo(genesis, "wallet", Number(wallet));
-  const charge = await gate.tap(card, BigInt(fare), () => say("open"));
-  if (charge !== "paid" && charge !== "honoured") await say(`closed: ${await gate.advice(card.address, charge)}`);
+  let isOpen = false;
+  const open = async () => {
+    await say("open");
+    isOpen = true;
+  };
+  const charge = await gate.tap(card, BigInt(fare), open).catch((error) => {
+    // As on a full disk. The next rider may have paid already, and the gate must be there to open.
+    console.error(`${error}`);
+    return "refused" as const;
+  });
+  if (!isOpen) await say(`closed: ${await gate.advice(card.address, charge)}`);
 }
 process.exit();
 

@@ -1,0 +1,11 @@
+# A tap on a full disk ended both example gates
+
+**Found by.** An independent tester of the gates, on real processes.
+
+**How it showed.** A rider's fare could not be saved, and the gate exited. The next rider, who had paid already, stayed out until a restart.
+
+**Cause.** Both examples let an error of `tap` end the program. [An earlier fix](kiosks-11-a-till-on-a-full-disk.md) had mended only the loop beside the taps.
+
+**Fix.** They log the error, and unless the barrier has opened, give the advice of a gate that is out of service (rule 7). That costs nothing.
+
+**Test.** "a fare that the disk has no room for keeps no paid rider out", in `cases.json`.
