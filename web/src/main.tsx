@@ -1,5 +1,6 @@
 import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";
+import { isGatePage } from "./gate/barrier.js";
 import { GatePage } from "./gate/page.js";
 import { LookUpPage } from "./lookup/page.js";
 import { NetworkPage } from "./network.js";
@@ -11,7 +12,7 @@ function Console() {
   useEffect(() => addEventListener("hashchange", () => setPage(location.hash)), []);
   useEffect(() => sessionStorage.setItem("bearer", bearer), [bearer]);
 
-  const isGate = page.startsWith("#gate");
+  const isGate = isGatePage(page);
   const isLookUp = page === "#look-up";
   const isNetwork = !isGate && !isLookUp;
   return (

@@ -93,6 +93,8 @@ export class PageGate extends sdk.BaseGate {
 type Latest = Awaited<ReturnType<PageGate["latestOf"]>>;
 
 const HIDDEN = new Error("the tab is hidden, so its barrier has not opened");
+/** The gate stays alive behind the console's other pages. */
+export const isGatePage = (hash: string): boolean => hash.startsWith("#gate");
 const pause = (ms: number) => new Promise((done) => setTimeout(done, ms));
 
 export const merchantOf = ({ genesis }: sdk.Client) => sdk.Wallet.demo(genesis, "merchant", 0).address;
@@ -157,8 +159,9 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
       const waiting = new AbortController();
       const isDrawn = await new Promise<boolean>((done, fail) => {
         left.signal.onabort = () => fail(left.signal.reason);
-        const look = () => document.hidden && done(false);
+        const look = () => (document.hidden || !isGatePage(location.hash)) && done(false);
         document.addEventListener("visibilitychange", look, { signal: waiting.signal });
+        addEventListener("hashchange", look, { signal: waiting.signal });
         setShown({ ...shown, ms, onDrawn: () => done(true) });
         look();
       }).finally(() => waiting.abort());
