@@ -456,7 +456,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [A second mark made a rescue's newcomers refuse the survivors' snapshots (muster-x23)](muster/muster-x23-a-halt-that-a-second-mark-ended.md)
 - [A muster of the old keys cleared an old disk for the new ones (muster-x30)](muster/muster-x30-a-muster-of-the-old-keys.md)
 - [A seating can overtake the rejoins that follow a muster (muster-x31)](muster/muster-x31-a-seating-overtakes-the-rejoins.md)
-- [After a power cut, every muster waits anew for a shard that is down (muster-x35)](muster/muster-x35-every-muster-waits-anew.md)
+- [After a power cut, every muster waited anew for a shard that was down (muster-x35)](muster/muster-x35-every-muster-waits-anew.md)
 - [Power cuts had a whole sound shard replaced (muster-x32)](muster/muster-x32-power-cuts-replaced-a-sound-shard.md)
 - [The last two validators that saw many power cuts were replaced (muster-x33)](muster/muster-x33-the-last-two-that-saw-the-power-cuts.md)
 - [Power cuts that were dated ahead counted against two seats (muster-x34)](muster/muster-x34-power-cuts-dated-ahead.md)

@@ -15,12 +15,39 @@ pub struct Floors {
     answered: BTreeSet<PublicKey>,
     /// They have had their time. From now on half of the shards are enough, and no archive is waited for.
     pub is_overdue: bool,
+    /// Those that were silent for all of their time, in this muster or in an earlier one of the same doubt.
+    given_up: Vec<Outsider>,
+    /// They have had a shorter turn in this muster, and so are overdue.
+    pub has_recalled: bool,
 }
 
 impl Floors {
     /// Whom we have asked, and wait for.
     pub fn expect(&mut self, shards: Vec<(ShardId, [PublicKey; SEATS])>, archives: Vec<PublicKey>) {
         (self.shards, self.archives) = (shards, archives);
+    }
+
+    /// Notes who is silent, now that all have had their time.
+    pub fn give_up(&mut self) {
+        let shards = self.shards.iter().filter(|(_, keys)| !self.has_five_of(keys));
+        let archives = self.archives.iter().filter(|key| !self.answered.contains(key));
+        let shards = shards.map(|&(shard, _)| Outsider::Shard(shard));
+        for outsider in Vec::from_iter(shards.chain(archives.map(|&key| Outsider::Archive(key)))) {
+            if !self.given_up.contains(&outsider) {
+                self.given_up.push(outsider);
+            }
+        }
+        self.is_overdue = true;
+    }
+
+    /// Everybody is asked afresh, and all that is kept is whom we have given up.
+    pub(crate) fn for_next_muster(self) -> Self {
+        Self { given_up: self.given_up, ..Self::default() }
+    }
+
+    /// For a doubt with a new cause, of which anybody may be the only witness.
+    pub(crate) fn give_all_their_time(&mut self) {
+        self.given_up.clear();
     }
 
     /// An archive has no counts.
@@ -47,7 +74,11 @@ impl Floors {
     }
 
     pub fn has_five_of_each(&self) -> bool {
-        self.shards.iter().all(|(_, keys)| keys.iter().filter(|key| self.answered.contains(key)).count() >= QUORUM)
+        self.shards.iter().all(|(_, keys)| self.has_five_of(keys))
+    }
+
+    fn has_five_of(&self, keys: &[PublicKey; SEATS]) -> bool {
+        keys.iter().filter(|key| self.answered.contains(key)).count() >= QUORUM
     }
 
     /// The greatest height that three of one shard have seen.
@@ -88,7 +119,8 @@ impl Floors {
     /// validators who hold any block that is final there. Until either is so, the shard is awaited.
     pub(crate) fn check(&self, height: Height, table: &[StreamCounts]) -> FloorCheck {
         let is_met = |key: &PublicKey, shard| self.is_met(key, shard, height, table);
-        let (mut check, mut agreeing) = (FloorCheck::default(), 0);
+        let was_given_up = |outsider| self.has_recalled && self.given_up.contains(&outsider);
+        let (mut check, mut agreeing, mut overdue) = (FloorCheck::default(), 0, Vec::new());
         for &(shard, keys) in &self.shards {
             let count = |met| keys.iter().filter(|key| is_met(key, Some(shard)) == Some(met)).count();
             if count(false) >= WEAK_QUORUM {
@@ -97,17 +129,20 @@ impl Floors {
                 agreeing += 1;
             } else {
                 check.awaited.push(Outsider::Shard(shard));
+                // One that has seen more may be the first of a shard that is coming back.
+                if self.is_overdue || was_given_up(Outsider::Shard(shard)) && count(false) == 0 {
+                    overdue.push(Outsider::Shard(shard));
+                }
             }
         }
-        if self.is_overdue && agreeing >= self.shards.len() / 2 {
-            check.awaited.clear();
+        if agreeing >= self.shards.len() / 2 {
+            check.awaited.retain(|shard| !overdue.contains(shard));
         }
         for &archive in &self.archives {
+            let is_overdue = self.is_overdue || was_given_up(Outsider::Archive(archive));
             match is_met(&archive, None) {
                 Some(false) => check.seen_more.push(Outsider::Archive(archive)),
-                _ if !self.is_overdue && !self.answered.contains(&archive) => {
-                    check.awaited.push(Outsider::Archive(archive))
-                }
+                _ if !is_overdue && !self.answered.contains(&archive) => check.awaited.push(Outsider::Archive(archive)),
                 _ => {}
             }
         }
@@ -193,5 +228,41 @@ mod tests {
             floors.hear(ARCHIVE, HEIGHT.next(), StreamCounts::default());
             assert_eq!(seen_more(&floors), [Outsider::Archive(ARCHIVE)]);
         }
+    }
+
+    /// Shard 0 agreed in the first muster, and shard 1 and the archive were silent. Now each has had its short turn.
+    fn second_muster() -> Floors {
+        let mut first = expecting(2, &[ARCHIVE]);
+        agree(&mut first, &keys(0));
+        first.give_up();
+        let mut floors = Floors { given_up: first.for_next_muster().given_up, ..expecting(2, &[ARCHIVE]) };
+        floors.has_recalled = true;
+        floors
+    }
+
+    #[test]
+    fn a_second_muster_is_short_only_with_those_that_the_first_gave_up() {
+        let mut floors = second_muster();
+        assert!(!is_met(&floors), "half of the shards must agree afresh");
+        agree(&mut floors, &keys(0));
+        assert!(is_met(&floors));
+        assert!(!is_met(&Floors { has_recalled: false, ..floors.clone() }), "the silent get a turn");
+        floors.give_all_their_time();
+        assert!(!is_met(&floors));
+
+        let mut floors = second_muster();
+        agree(&mut floors, &keys(1));
+        assert_eq!(floors.check(HEIGHT, &[COUNTS; 8]).awaited, [Outsider::Shard(ShardId(0))]);
+    }
+
+    #[test]
+    fn a_witness_that_was_given_up_is_heeded_when_it_is_back() {
+        let mut floors = second_muster();
+        agree(&mut floors, &keys(0));
+        floors.hear(keys(1)[0], HEIGHT.next(), COUNTS);
+        assert_eq!(floors.check(HEIGHT, &[COUNTS; 8]).awaited, [Outsider::Shard(ShardId(1))]);
+        keys(1)[1..3].iter().for_each(|&key| floors.hear(key, HEIGHT.next(), COUNTS));
+        floors.hear(ARCHIVE, HEIGHT.next(), StreamCounts::default());
+        assert_eq!(seen_more(&floors), [Outsider::Shard(ShardId(1)), Outsider::Archive(ARCHIVE)]);
     }
 }

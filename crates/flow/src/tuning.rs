@@ -40,6 +40,10 @@ pub const FLOOR_CALL_INTERVAL: Duration = Duration::from_millis(200);
 /// R7: how long silent shards and archives are waited for. It is what each of them, when down, adds to a power cut.
 pub const FLOOR_PATIENCE: Duration = Duration::from_secs(10);
 
+/// R7: the turn that those who were silent for all that time get in each later muster of the same doubt. An archive that is
+/// back speaks within 2 s of a shard's last block.
+pub const FLOOR_PATIENCE_AGAIN: Duration = Duration::from_secs(3);
+
 /// R10: a whole shard that restarts beside its bookmarks waits this long for another's floors.
 pub const FLOOR_PATIENCE_AT_START: Duration = Duration::from_secs(2);
 

@@ -123,7 +123,8 @@ fn a_second_muster_does_not_wait_again_for_a_shard_that_is_down() {
     network.meddle(|_, _, _| true);
     let keys = network.committee(A).keys();
     let waited = network.until("they have mustered again", |network| keys.iter().all(|&key| network.is_active(key)));
-    fixtures::expected_failure("muster-x35", "it waited", || assert!(waited < secs(5), "it waited {waited:?}"));
+    assert!(waited < secs(5), "it waited {waited:?}");
+    assert!(waited > millis(2500), "a shard that had come back would have had only {waited:?}");
 }
 
 /// The two that lead after the muster are liars. They leave the rejoins out, and fall silent once the seat has changed hands.

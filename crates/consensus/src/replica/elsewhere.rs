@@ -91,6 +91,7 @@ impl Replica {
     pub(super) fn doubt_disk(&mut self) {
         if !self.voting.is_in_doubt() && !self.voting.is_recovering() {
             self.voting.doubt();
+            self.floors.give_all_their_time();
             self.ready.must_sync = true;
             self.muster.begin_epoch();
         }

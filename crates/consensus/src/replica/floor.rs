@@ -31,6 +31,14 @@ impl Replica {
         &mut self.floors
     }
 
+    /// While no floors are needed. R6 may yet bring the same doubt back, until a rejoin has cleared us.
+    pub fn put_floors_away(&mut self) {
+        let floors = std::mem::take(&mut self.floors);
+        if self.voting.rests_on_muster() || self.voting.may_muster() {
+            self.floors = floors.for_next_muster();
+        }
+    }
+
     /// G5: whether we may testify to a lock and tail that end in `head`.
     pub fn may_testify(&self, head: BlockId, blocks: &impl Blocks) -> bool {
         let (height, counts) = blocks.counts_after(head);

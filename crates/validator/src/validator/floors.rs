@@ -7,7 +7,8 @@ use crate::{ClientId, Event, Output};
 use chain::Chain;
 use consensus::Floors;
 use flow::tuning::{
-    FLOOR_CALL_INTERVAL, FLOOR_CALL_WHEN_STILL_FOR, FLOOR_PATIENCE, FLOOR_PATIENCE_AT_START, FLOOR_REFRESH_INTERVAL,
+    FLOOR_CALL_INTERVAL, FLOOR_CALL_WHEN_STILL_FOR, FLOOR_PATIENCE, FLOOR_PATIENCE_AGAIN, FLOOR_PATIENCE_AT_START,
+    FLOOR_REFRESH_INTERVAL,
 };
 use protocol::wire::{FloorMessage, PeerMessage, Refusal, Reply, Witnessed};
 use protocol::{Committee, Height, Invalid, Moment, PublicKey, QUORUM, SEATS, Seat, ShardId, StreamCounts};
@@ -69,7 +70,8 @@ impl Validator {
     pub(super) fn call_for_floors(&mut self, now: Moment) {
         self.call_at_start(now);
         if !self.replica.needs_floors() {
-            (self.floor_calls, *self.replica.floors_mut()) = Default::default();
+            self.floor_calls = None;
+            self.replica.put_floors_away();
             return;
         }
         if self.setup.config.short_muster {
@@ -91,7 +93,10 @@ impl Validator {
 
         let floors = self.replica.floors_mut();
         floors.expect(shards, self.retention.archives().collect());
-        floors.is_overdue = calls.waited >= Some(FLOOR_PATIENCE);
+        floors.has_recalled = calls.waited >= Some(FLOOR_PATIENCE_AGAIN);
+        if calls.waited >= Some(FLOOR_PATIENCE) && !floors.is_overdue {
+            floors.give_up();
+        }
         let check = self.replica.floor_check(&self.blocks);
         if !std::mem::replace(&mut calls.has_warned, check.is_rolled_back) && check.is_rolled_back {
             self.out.event(Event::RolledBack(check.seen_more));
