@@ -514,6 +514,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [`up` left the validators down that had stopped to be started anew (depots-5, ledgers-2)](operators/depots-5-up-restarts-no-validator.md)
 - [`cancel-moves` said done, and a filling shard ordered its moves again (depots-8)](operators/depots-8-cancelled-moves-came-back.md)
 - [A gateway that restarted without its issuers refused every gate, and was ready (depots-9)](operators/depots-9-a-restart-hid-a-missing-file.md)
+- [`admin upgrade` did not notice validators that knew only rules 6 (U6)](operators/u6-an-upgrade-beside-rules-6.md)
 - [Sixteen places where two documents disagreed](operators/documents-that-disagreed.md)
 
 ## Promises

@@ -5,7 +5,7 @@ use crate::hello::{self, HELLO_BYTES, Role, Word};
 use crate::link::Link;
 use crate::tls::{Tls, proven_key};
 use protocol::version::LINK_VERSION;
-use protocol::{Member, NetworkId, PublicKey, SecretKey};
+use protocol::{Member, NetworkId, PublicKey, Rules, SecretKey};
 use std::future::poll_fn;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
@@ -47,14 +47,23 @@ impl Identity {
 
     pub async fn dial(&self, member: &Member) -> Result<Link, LinkError> {
         match self.greet(member).await? {
-            (link, _, Word::Welcome) => Ok(link),
-            (.., Word::NotListed) => Err(LinkError::NotListed(self.key)),
+            (link, Word::Welcome) => Ok(link),
+            (_, Word::NotListed) => Err(LinkError::NotListed(self.key)),
             _ => Err(LinkError::Full),
         }
     }
 
-    /// The link, its version, and whether we are let in.
-    async fn greet(&self, member: &Member) -> Result<(Link, u16, Word), LinkError> {
+    /// The link, and whether we are let in.
+    async fn greet(&self, member: &Member) -> Result<(Link, Word), LinkError> {
+        let (link, heard) = self.say(Word::Iam(self.role), member).await?;
+        match hello::decode(&heard, self.network)? {
+            word @ (Word::Welcome | Word::NotListed | Word::Full) => Ok((link, word)),
+            Word::Iam(_) | Word::Mismatch | Word::Rules => Err(LinkError::NotRidgeline),
+        }
+    }
+
+    /// Dials, and gives the answer to our hello.
+    async fn say(&self, word: Word, member: &Member) -> Result<(Link, [u8; HELLO_BYTES]), LinkError> {
         let socket = self.connect(&member.endpoint).await?;
         within(HANDSHAKE_TIMEOUT, async {
             let tls = self.tls.dial(socket.peer_addr()?.ip())?;
@@ -63,14 +72,9 @@ impl Identity {
             if key != member.key {
                 return Err(LinkError::WrongKey(key));
             }
-            link.outbox().extend(hello::encode(LINK_VERSION, self.network, Word::Iam(self.role)));
-            let heard = hear_hello(&mut link).await?;
-            match hello::decode(&heard, self.network)? {
-                word @ (Word::Welcome | Word::NotListed | Word::Full) => {
-                    Ok((link, hello::common_version(&heard), word))
-                }
-                Word::Iam(_) | Word::Mismatch => Err(LinkError::NotRidgeline),
-            }
+            link.outbox().extend(hello::encode(LINK_VERSION, self.network, word));
+            let heard = hear(&mut link).await?;
+            Ok((link, heard))
         })
         .await
     }
@@ -97,18 +101,28 @@ impl Identity {
         Ok(answered.await.map_err(io::Error::other)??)
     }
 
+    /// The link, the dialler's key, and its hello.
+    pub async fn hear_out(&self, socket: TcpStream) -> Result<(Link, PublicKey, [u8; HELLO_BYTES]), LinkError> {
+        let mut link = Link::new(socket, self.tls.answer()?)?;
+        let key = secure(&mut link).await?;
+        let heard = hear(&mut link).await?;
+        Ok((link, key, heard))
+    }
+
     pub async fn answer(&self, socket: TcpStream) -> Result<Caller, LinkError> {
         within(HANDSHAKE_TIMEOUT, async {
-            let mut link = Link::new(socket, self.tls.answer()?)?;
-            let key = secure(&mut link).await?;
-            let heard = hear_hello(&mut link).await?;
+            let (mut link, key, heard) = self.hear_out(socket).await?;
             let version = hello::common_version(&heard);
-            let error = match hello::decode(&heard, self.network) {
+            let say = |word| hello::encode(version, self.network, word);
+            let (answer, error) = match hello::decode(&heard, self.network) {
                 Ok(Word::Iam(role)) => return Ok(Caller { link, key, role, version }),
-                Ok(_) => LinkError::NotRidgeline,
-                Err(error) => error,
+                Ok(Word::Rules) => {
+                    ([say(Word::Rules), Rules::NEWEST.0.to_le_bytes().into()].concat(), LinkError::Closed)
+                }
+                Ok(_) => (say(Word::Mismatch), LinkError::NotRidgeline),
+                Err(error) => (say(Word::Mismatch), error),
             };
-            link.outbox().extend(hello::encode(version, self.network, Word::Mismatch));
+            link.outbox().extend(answer);
             poll_fn(|context| link.poll_flush(context)).await?;
             Err(error)
         })
@@ -117,9 +131,21 @@ impl Identity {
 }
 
 /// Whether the holder of this member's key answers at its endpoint, in this network. It need not let `key` in.
-/// Gives the link version that the two builds share.
-pub async fn probe(key: &SecretKey, network: NetworkId, member: &Member) -> Result<u16, LinkError> {
-    Identity::new(key, network, Role::Client).greet(member).await.map(|(_, version, _)| version)
+pub async fn probe(key: &SecretKey, network: NetworkId, member: &Member) -> Result<(), LinkError> {
+    Identity::new(key, network, Role::Client).greet(member).await.map(drop)
+}
+
+/// U6: the newest rules that this member's build is sure to know. It need not let `key` in.
+pub async fn known_rules(key: &SecretKey, network: NetworkId, member: &Member) -> Result<Rules, LinkError> {
+    let (mut link, heard) = Identity::new(key, network, Role::Client).say(Word::Rules, member).await?;
+    match hello::decode(&heard, network) {
+        Ok(Word::Rules) => Ok(Rules(u16::from_le_bytes(within(HANDSHAKE_TIMEOUT, hear(&mut link)).await?))),
+        // It is from before the question. Each link version until then came with the rules of its number.
+        Ok(Word::Mismatch) => Ok(Rules(hello::common_version(&heard))),
+        Err(LinkError::Version(version)) if version < LINK_VERSION => Ok(Rules(version)),
+        Ok(_) => Err(LinkError::NotRidgeline),
+        Err(error) => Err(error),
+    }
 }
 
 async fn within<T>(limit: Duration, work: impl Future<Output = Result<T, LinkError>>) -> Result<T, LinkError> {
@@ -133,10 +159,10 @@ async fn secure(link: &mut Link) -> Result<PublicKey, LinkError> {
     proven_key(link.tls())
 }
 
-async fn hear_hello(link: &mut Link) -> Result<[u8; HELLO_BYTES], LinkError> {
+async fn hear<const BYTES: usize>(link: &mut Link) -> Result<[u8; BYTES], LinkError> {
     loop {
         match link.take_bytes() {
-            Some(hello) => return Ok(hello),
+            Some(bytes) => return Ok(bytes),
             None => exchange(link).await?,
         }
     }
@@ -211,7 +237,7 @@ mod tests {
             let mut link = Link::new(TcpStream::connect(&member.endpoint).await.unwrap(), tls).unwrap();
             secure(&mut link).await.unwrap();
             link.outbox().extend(hello);
-            hear_hello(&mut link).await.unwrap()
+            hear(&mut link).await.unwrap()
         };
         let answering = async {
             let Caller { mut link, version, .. } = validator.answer(listener.accept().await.unwrap().0).await?;
@@ -256,5 +282,19 @@ mod tests {
         let (dialled, ()) = tokio::join!(client.dial(&member), newer);
 
         assert!(dialled.err().unwrap().to_string().contains("link version 7, and this build version 6"));
+    }
+
+    #[tokio::test]
+    async fn a_build_says_which_rules_it_knows_and_an_older_one_is_judged_by_its_link_version() {
+        let (stranger, (validator, listener, member)) = (wallet(1), listening().await);
+        let answering = async { validator.answer(listener.accept().await.unwrap().0).await };
+        let (known, answered) = tokio::join!(known_rules(&stranger, NETWORK, &member), answering);
+        assert_eq!((known.unwrap(), answered.is_ok()), (Rules::NEWEST, false));
+
+        for version in 4..=6 {
+            let (_, listener, member) = listening().await;
+            tokio::spawn(crate::fixtures::older_build(version, wallet(0), NETWORK, listener));
+            assert_eq!(known_rules(&stranger, NETWORK, &member).await.unwrap(), Rules(version));
+        }
     }
 }

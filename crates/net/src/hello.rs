@@ -23,15 +23,19 @@ pub(crate) enum Word {
     Full,
     /// The answer to a hello of another version or network. The bytes before it say which ours are.
     Mismatch,
+    /// U6: a dialler's question, in place of a role. The answer repeats it, and two bytes follow: the newest rules that
+    /// the build knows. A build from before this word answers `Mismatch`.
+    Rules,
 }
 
-const WORDS: [(u8, Word); 6] = [
+const WORDS: [(u8, Word); 7] = [
     (b'v', Word::Iam(Role::Validator)),
     (b'c', Word::Iam(Role::Client)),
     (b'w', Word::Welcome),
     (b'n', Word::NotListed),
     (b'f', Word::Full),
     (b'm', Word::Mismatch),
+    (b'r', Word::Rules),
 ];
 
 /// `version` is ours when we dial, and the link's when we answer.
@@ -53,7 +57,7 @@ pub(crate) fn decode(hello: &[u8; HELLO_BYTES], ours: NetworkId) -> Result<Word,
     let version = u16::from_le_bytes([low, high]);
     let word = WORDS.into_iter().find(|&(known, _)| known == letter).map(|(_, word)| word);
     // U6: the next release speaks our version too, and our answer tells it to.
-    let will_speak_ours = version == LINK_VERSION + 1 && matches!(word, Some(Word::Iam(_)));
+    let will_speak_ours = version == LINK_VERSION + 1 && matches!(word, Some(Word::Iam(_) | Word::Rules));
     if version != common_version(hello) && !will_speak_ours {
         return Err(LinkError::Version(version));
     }
@@ -73,6 +77,7 @@ mod tests {
     fn the_layout_is_pinned() {
         assert_eq!(encode(LINK_VERSION, NETWORK, Word::Iam(Role::Client)), b"ridgeline\x06\x00a fixture's net.c");
         assert_eq!(decode(b"ridgeline\x06\x00a fixture's net.w", NETWORK).unwrap(), Word::Welcome);
+        assert_eq!(decode(b"ridgeline\x06\x00a fixture's net.r", NETWORK).unwrap(), Word::Rules);
         assert_eq!(decode(b"ridgeline\x05\x00a fixture's net.w", NETWORK).unwrap(), Word::Welcome);
     }
 

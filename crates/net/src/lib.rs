@@ -27,7 +27,7 @@
 //! of four bytes, little-endian, and that many bytes.
 
 mod error;
-#[cfg(feature = "fixtures")]
+#[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
 mod handshake;
 mod hello;
@@ -38,6 +38,6 @@ mod tls;
 mod wakeups;
 
 pub use error::LinkError;
-pub use handshake::probe;
+pub use handshake::{known_rules, probe};
 pub use links::{Event, Links, Remote};
 pub use socket::listen;

@@ -120,7 +120,7 @@ The numbers are those of [the list of promises](../../../independent/promises-li
 | P120: an export has exactly the verified balances of its cut | It may count a block that had not become final | The cost of depots-1, where final fares were lost. The limit is stated |
 | P96: overload | A low `shard_rate` misses it | The promise stands, and that is a known issue with an expected failure |
 | P23: riders notice nothing while governance is down | The runbook names two exceptions | The guarantees had both |
-| U6: `admin upgrade` refuses while a validator is too old | It does not notice one of `58c35c7f` | **Weaker.** It is now a known issue, and has no test |
+| U6: `admin upgrade` refuses while a validator is too old | It does not notice one of `58c35c7f` | **Weaker, and put back** by [a question in the hello](../operators/u6-an-upgrade-beside-rules-6.md) |
 | P101: at most 16 records | Liens may bring them to 32 | **Weaker,** as the cost of K7. The changelog says so, and the list still has 16 |
 | P20: another network's transfer is `invalid` | The list now says `unknown` | Safer (gate-9), and the list says that it was reworded |
 | `pay --reference` needs no archive | In an upgraded network it needs one, or `--not-before` | **Less available,** as the cost of K1. The changelog has the step |

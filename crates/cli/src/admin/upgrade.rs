@@ -1,11 +1,9 @@
-//! U6: who would be left behind by an upgrade. New rules come with a new link version, so a hello tells, and its layout
-//! is the same in every build.
+//! U6: who would be left behind by an upgrade. Each is asked in a hello, whose layout is the same in every build.
 
 use super::Admin;
 use futures_util::future::join_all;
 use net::LinkError;
-use protocol::version::LINK_VERSION;
-use protocol::{Action, Directory, Member};
+use protocol::{Action, Directory, Member, Rules};
 use std::time::Duration;
 
 const HELLO_PATIENCE: Duration = Duration::from_secs(5);
@@ -17,13 +15,14 @@ impl Admin<'_> {
         let (stranger, network) = (node::key_file::generate(), self.network.genesis().network);
         let patience = HELLO_PATIENCE.min(self.patience() / 2);
         let greet = async |member| {
-            let answer = tokio::time::timeout(patience, net::probe(&stranger, network, member)).await;
+            let answer = tokio::time::timeout(patience, net::known_rules(&stranger, network, member)).await;
             (self.name(member, directory), answer.unwrap_or(Err(LinkError::TimedOut)))
         };
         let (mut old, mut silent) = (Vec::new(), Vec::new());
         for (name, answer) in join_all(directory.validators().map(greet)).await {
             match answer {
-                Ok(version) | Err(LinkError::Version(version)) if version < LINK_VERSION => old.push(name),
+                // Governance refuses rules that are newer still, in words that fit better.
+                Ok(known) if known < Rules::NEWEST.min(*rules) => old.push(name),
                 Ok(_) => {}
                 Err(why) => silent.push(format!(
                     "{name} is silent ({why}). Unless its build knows rules {rules}, it cannot take part again"
@@ -34,7 +33,7 @@ impl Admin<'_> {
             return Ok(silent);
         }
         let refusal = format!(
-            "these run a build that is too old for rules {rules}: {}. Restart each with this build first",
+            "these run a build that is too old for rules {rules}, or too old to tell: {}. Restart each with this build first",
             old.join("; ")
         );
         Err([vec![refusal], silent].concat().join(".\nMind: "))

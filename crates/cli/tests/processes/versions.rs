@@ -66,19 +66,37 @@ fn a_genesis_opening_log_snapshot_or_backup_of_another_version_is_refused_and_le
     refused_with(&rig, "backup/backup.json", from_the_future(4), &[&format!("restore backup {FOLDER}")]);
 }
 
+fn answer_as_older_build(rig: &Rig, id: ValidatorId, link_version: u16) -> tokio::task::AbortHandle {
+    let key = node::key_file::read(&rig.shell.path(&format!("network/validators/{id}/validator.key"))).unwrap();
+    rig.block_on(async {
+        let listener = tokio::net::TcpListener::bind(&rig.network.member(id).endpoint).await.unwrap();
+        let network = rig.network.genesis().network;
+        tokio::spawn(net::fixtures::older_build(link_version, key, network, listener)).abort_handle()
+    })
+}
+
+#[test]
+fn an_upgrade_is_refused_beside_a_build_that_speaks_our_link_version_and_knows_only_rules_6() {
+    let rig = Rig::opening_with(Rules::V6, |plan| plan.standbys = 1);
+    rig.validators.start_all(&|_| ()).unwrap();
+    rig.wait_ready();
+    rig.kill([seat(2), ValidatorId::Standby(0)]);
+    let _old = [seat(2), ValidatorId::Standby(0)].map(|id| answer_as_older_build(&rig, id, 6));
+
+    let refusal = rig.shell.json("admin upgrade --timeout 100", 8);
+    let reason = refusal["reason"].as_str().unwrap();
+    assert!(reason.contains("0/2 (shard-0-seat-2)") && reason.contains("standby (standby-0)"), "{refusal}");
+    assert_eq!((reason.matches(" at ").count(), reason.contains("silent")), (2, false), "{refusal}");
+    assert_eq!(rig.shell.json("status --timeout 30", 0)["governance"]["rules"], 6);
+}
+
 #[test]
 fn an_upgrade_is_refused_by_name_while_anyone_is_too_old_and_lists_the_silent() {
     let rig = Rig::opening_with(Rules::V4, |plan| plan.standbys = 1);
     rig.validators.start_all(&|_| ()).unwrap();
     rig.wait_ready();
     rig.kill([seat(2), seat(5), ValidatorId::Standby(0)]);
-    let old = [seat(2), ValidatorId::Standby(0)].map(|id| {
-        let key = node::key_file::read(&rig.shell.path(&format!("network/validators/{id}/validator.key"))).unwrap();
-        rig.block_on(async {
-            let listener = tokio::net::TcpListener::bind(&rig.network.member(id).endpoint).await.unwrap();
-            tokio::spawn(net::fixtures::last_release(key, rig.network.genesis().network, listener)).abort_handle()
-        })
-    });
+    let old = [seat(2), ValidatorId::Standby(0)].map(|id| answer_as_older_build(&rig, id, 5));
     let rules = || rig.shell.json("status --timeout 30", 0)["governance"]["rules"].clone();
 
     let refusal = rig.shell.json("admin upgrade --timeout 100", 8);
