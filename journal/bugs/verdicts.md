@@ -95,7 +95,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | [agreement-1](agreement/agreement-1-old-disks.md) | After a power cut a shard waits for all seven | **Outside:** a stated condition of progress. Review: holds; each one that may stay away costs one fault of safety | [musters.rs](../../crates/validator/tests/sieges/musters.rs) |
 | [K45](stops/K45-slow-rounds-cap-a-shard.md) | Fares are given up with a site lost | **Open.** Traced to the pacer. Three fixes were built, and each broke another bound | [slowness.rs](../../crates/lab/src/sim/timed/slowness.rs) |
 | K46 | Fares are given up with no limit reached | **Open,** as a case of [K45](stops/K45-slow-rounds-cap-a-shard.md) | [slowness.rs](../../crates/lab/src/sim/timed/slowness.rs) |
-| K47 | Rush hour's slowest fares take about a second | **Open** under P14. [Work on gateways](../decisions/paying-side.md) did not end it, and nothing has been tried since. It has no test, since it takes all of rush hour |  |
+| K47 | Rush hour's slowest fares take about a second | **Open** under P14. [Work on gateways](../decisions/paying-side.md) did not end it, and nothing has been tried since. It has no test, since it takes all of rush hour on full processors, gateways included. The simulator charges gateways nothing, so it could show the second only by being given too few cores, which is timed-3 |  |
 | K48 | Leaders pile up on a few servers | **Open,** though no promise says who leads. No fix was tried | [liveness.rs](../../crates/validator/tests/stories/liveness.rs) |
 | [K49](stops/K49-bursts-keep-a-shard-busy.md) | Bursts keep a shard `busy`; overload deposes leaders | **Fixed** for bursts. The rest is **open** as [N4](stops/N4-a-long-overload-changes-leaders.md), and a stated limit. Review: holds, since a leader that fills its own blocks looks the same | [loads.rs](../../crates/lab/src/sim/timed/loads.rs) |
 | [K50](archive/K50-rush-hour.md) | No archive keeps up with rush hour | **Open.** No fix was tried, since any is work on speed. Nothing is lost | [capacity.rs](../../crates/archive/tests/archive/capacity.rs) |
