@@ -87,6 +87,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [A page that SQLite's own tool had restored kept its checksum (storms-1)](archive/storms-1-a-restored-page-kept-its-checksum.md)
 - [A list skipped rows when its next page came from another archive (sheds-1)](archive/sheds-1-a-page-from-another-archive.md)
 - [A restore through the log spoiled rows, or hid damage (hangars-2, hangars-5)](archive/hangars-2-a-restore-through-the-log.md)
+- [A long search of a history file lost its session](archive/a-long-search-of-a-file-lost-its-session.md)
 - [A restart made the rightful archive the later one (K11-x1)](archive/K11-x1-a-restart-lost-its-place.md)
 - [A lost write hides a transfer from the search by reference (K20)](archive/K20-a-lost-write.md)
 - [A list could lack an account's first movements, and pass for checked (K21)](archive/K21-first-movements.md)

@@ -10,4 +10,3 @@ From independent testers, and from reading while other bugs were mended. Each wa
 | The checker of real runs | It knows nothing of M10, since the lab's clients send nothing that runs once. It would blame a refused repeat, a handover with fingerprints, and a step that they cut short. Counting them in a step alone would mend none of its verdicts |
 | The model | It has one process for each key, so R10 is only tested. Two would change its state, and every clause about a validator's own signatures |
 | Validators | Each seen once: with two dead, a follower that is 400 ms away caused 11 changes of leader; so did a move over uplinks of 2 Mbit/s, 13 times. `cancel-moves` is refused while the new owner is stalled |
-| Archive | No runbook restores PostgreSQL from SQLite. `RIDGELINE_ARCHIVE_FILES` names one folder, though an export may read two archives. `credits_in_files` may outlast PostgreSQL's idle limit |

@@ -4,6 +4,10 @@ use super::{Replay, StreamPlace};
 use crate::Error;
 use crate::files::schema::{Column, Kind};
 use protocol::{Credit, Height, ShardId, Time};
+use std::time::{Duration, Instant};
+
+/// PostgreSQL ends a session that is idle in a transaction, and one file may take many minutes.
+const QUERY_EVERY: Duration = Duration::from_secs(1);
 
 /// A file does not keep the place in its stream of a credit whose transfer is in a gap.
 pub struct FiledCredit {
@@ -39,10 +43,14 @@ impl Replay {
             begun().filter(|it| time <= it.until).all(|it| is_left_out(&it)).then_some(last.shard)
         };
         self.ask_patiently(|sql, coverage| {
-            let mut found = Vec::new();
+            let (mut found, mut last_query) = (Vec::new(), Instant::now());
             for volume in coverage.catalog.volumes() {
                 let mut credits = coverage.catalog.read(sql, volume, coverage.network).open(Kind::Credits)?;
                 for row in credits.rows() {
+                    if last_query.elapsed() >= QUERY_EVERY {
+                        sql.query("SELECT count(*) FROM archive", &[])?;
+                        last_query = Instant::now();
+                    }
                     let time = Time(credits.number(row, Column::Time as usize)?);
                     if time < since {
                         continue;

@@ -90,3 +90,27 @@ fn a_question_that_a_replica_cancels_for_its_replay_is_put_again() {
     );
     assert_eq!(books.history(0, &ReadToken::default()), Ok(Vec::new()));
 }
+
+/// The server ends a session that is idle in a transaction for 30 s, and a large file takes longer.
+#[test]
+fn a_long_search_of_a_history_file_keeps_its_session() {
+    const CREDITS: usize = 32;
+    let (server, mut world, folder) = (Postgres::start(), World::new(), tempfile::TempDir::new().unwrap());
+    let (mut books, [payer, shop, _]) = (Books::at(server.location(), &world), SHARDS.map(|it| world.wallet_in(it)));
+    world.pay(payer, payer, 1, "");
+    books.skip(&world, SHARDS[0]).unwrap();
+    (0..CREDITS).for_each(|_| drop(world.pay(payer, shop, 1, "")));
+    world.deliver();
+    books.catch_up(&world, SHARDS);
+    assert!(books.roll().unwrap());
+    world.live(DAY / 24);
+    books.catch_up(&world, SHARDS);
+    crate::files::export(&books, folder.path(), 2).unwrap();
+
+    let slowly = |_| {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        Some(protocol::Height(0))
+    };
+    let found = books.archive.clone().replay().unwrap().credits_in_files(slowly);
+    assert_eq!(found.map(|it| it.len()), Ok(CREDITS));
+}
