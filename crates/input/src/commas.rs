@@ -29,6 +29,7 @@ impl Commas {
         cells: usize,
         fits: bool,
         is_low_read: bool,
+        is_quoted: impl Fn() -> bool,
     ) -> Result<(), String> {
         let is_number = is_digits(low) && low.contains(|it| it != '0');
         self.is_ragged |= !fits;
@@ -40,10 +41,10 @@ impl Commas {
                  tabs, or give it a heading and move the second column"
             )
         };
-        if self.slight_doubt.as_ref().is_none_or(|it| it.0 < cells) && may_be_one_amount(high, low) {
+        if self.slight_doubt.as_ref().is_none_or(|it| it.0 < cells) && may_be_one_amount(high, low) && !is_quoted() {
             self.slight_doubt = Some((cells, line, why()));
         }
-        if !may_be_one_number(high, low) {
+        if !may_be_one_number(high, low) || is_quoted() {
             self.has_a_sure_number |= is_number;
             return Ok(());
         }
@@ -73,13 +74,24 @@ fn may_be_one_number(high: &str, low: &str) -> bool {
     let is_thousands = group.len() == 3 && high.len() <= 3;
     // After two digits, another word may be a month.
     let is_cents = number.len() == 2 && (is_currency(unit) || !unit.contains(char::is_alphanumeric));
-    (is_thousands || is_cents) && is_digits(group) && is_digits(fraction) && whole_number(high).is_ok()
+    (is_thousands || is_cents)
+        && is_digits(group)
+        && is_digits(fraction)
+        && whole_number(high).is_ok()
+        && !is_an_id(low)
+}
+
+/// As a UUID, a hash or a serial begins. No unit is so long in hexadecimal digits, or mixes them with letters.
+fn is_an_id(cell: &str) -> bool {
+    let word = cell.split(|it: char| !it.is_ascii_alphanumeric()).next().unwrap_or_default();
+    let is_mixed = word.trim_start_matches(|it: char| it.is_ascii_digit()).contains(|it: char| it.is_ascii_digit());
+    word.len() >= 8 && word.bytes().all(|it| it.is_ascii_hexdigit()) || word.len() >= 7 && is_mixed
 }
 
 /// It may as well be an amount and a reference such as `12 March`.
 fn may_be_one_amount(high: &str, low: &str) -> bool {
     let number = low.trim_end_matches(|it: char| !it.is_ascii_digit());
-    may_be_one_number(high, number) || number.len() == 1 && whole_number(high).is_ok()
+    !is_an_id(low) && (may_be_one_number(high, number) || number.len() == 1 && whole_number(high).is_ok())
 }
 
 /// Its first number, and whatever follows. A reference such as `101-2027` is one number, and no amount.

@@ -12,10 +12,29 @@ pub(crate) const END: &[u8] = b"\n\n";
 
 /// One record at a time, with its line.
 pub(crate) struct Records<R> {
-    reader: csv::Reader<R>,
+    reader: csv::Reader<Recalling<R>>,
     pub separator: u8,
     record: ByteRecord,
     pub line: u64,
+}
+
+/// Keeps the bytes of the current record, since the parser does not tell which cells were in quotes.
+struct Recalling<R> {
+    source: R,
+    recent: Vec<u8>,
+    /// The offset of `recent` in the source.
+    start: u64,
+    needed_from: u64,
+}
+
+impl<R: Read> Read for Recalling<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.source.read(buffer)?;
+        self.recent.drain(..(self.needed_from - self.start) as usize);
+        self.start = self.needed_from;
+        self.recent.extend(&buffer[..count]);
+        Ok(count)
+    }
 }
 
 impl<R: Read> Records<R> {
@@ -23,7 +42,12 @@ impl<R: Read> Records<R> {
     pub fn new(source: R, separator: u8) -> Self {
         let mut builder = ReaderBuilder::new();
         builder.has_headers(false).flexible(true).buffer_capacity(1 << 16);
-        let reader = builder.delimiter(separator).terminator(Terminator::Any(b'\n')).from_reader(source);
+        let reader = builder.delimiter(separator).terminator(Terminator::Any(b'\n')).from_reader(Recalling {
+            source,
+            recent: Vec::new(),
+            start: 0,
+            needed_from: 0,
+        });
         Self { reader, separator, record: ByteRecord::new(), line: 0 }
     }
 
@@ -32,6 +56,7 @@ impl<R: Read> Records<R> {
     }
 
     pub fn advance(&mut self) -> io::Result<bool> {
+        self.reader.get_mut().needed_from = self.bytes_read();
         let more = self.reader.read_byte_record(&mut self.record)?;
         // The record's own position is before the blank lines above it, so count back from its end. A quote that is
         // never closed takes the last line end into its cell, which the source's two at the end give away.
@@ -51,6 +76,20 @@ impl<R: Read> Records<R> {
         let bytes = self.record.get(place).unwrap_or_default();
         str::from_utf8(bytes)
             .map_or_else(|_| trim(&String::from_utf8_lossy(bytes)).to_owned().into(), |it| trim(it).into())
+    }
+
+    /// Whether a quote stands between this cell and the next, where commas separate.
+    pub fn is_parted_by_a_quote(&self, place: usize) -> bool {
+        let Recalling { recent, start, needed_from, .. } = self.reader.get_ref();
+        let raw = &recent[(needed_from - start) as usize..(self.bytes_read() - start) as usize];
+        if !raw.contains(&b'"') {
+            return false;
+        }
+        let bare = |text: &str| text.replace(char::is_whitespace, "");
+        let (raw, high, low) =
+            (bare(&String::from_utf8_lossy(raw)), bare(&self.cell(place)), bare(&self.cell(place + 1)));
+        let has = |between| raw.contains(&format!("{high}{between}{low}"));
+        !has(",") && [r#"",""#, r#"","#, r#",""#].into_iter().any(has)
     }
 
     pub fn cells(&self) -> impl Iterator<Item = Cow<'_, str>> {

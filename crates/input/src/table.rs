@@ -180,7 +180,8 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
         let fits = self.heading.as_ref().is_some_and(|heading| heading.cells == row.len());
         for (place, commas) in self.numbers.iter_mut().filter(|(place, _)| row.separator == b',' && place + 1 < width) {
             let next = *place + 1;
-            commas.note(row.line, [&row.cell(*place), &row.cell(next)], row.len(), fits, places.contains(&next))?;
+            let (is_read, is_quoted) = (places.contains(&next), || row.is_parted_by_a_quote(*place));
+            commas.note(row.line, [&row.cell(*place), &row.cell(next)], row.len(), fits, is_read, is_quoted)?;
         }
         Ok(())
     }

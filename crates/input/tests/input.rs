@@ -166,3 +166,22 @@ fn references_of_joined_numbers_are_no_amounts() {
     let read = rows("address,balance,name\ntoll1a,1,101-2027\ntoll1b,2,200/7\ntoll1c,3,12:30\n".as_bytes());
     assert!(read.len() == 3 && !read.concat().contains("may be"), "{read:?}");
 }
+
+#[test]
+fn ids_after_small_amounts_are_no_units() {
+    for id in ["785f3ec7-eb32-4b30-b9ca-2f3a1c5d7e90", "785fbeca-eb32", "785f3ec7eb32", "785abcdefabc", "123KX9ZQ"] {
+        assert_eq!(rows(format!("address,balance,name\ntoll1a,250,{id}\n").as_bytes()), ["2: toll1a=250"]);
+    }
+}
+
+#[test]
+fn a_quote_between_two_cells_leaves_no_doubt_and_one_elsewhere_settles_none() {
+    // More than the parser reads at once.
+    let file = |last: &str| format!("address,balance,name\n{}{last}", "toll1b,\"7\",\"100 Main St\"\n".repeat(9_000));
+    for last in [r#""toll1a","1","200 kr""#, r#"toll1a,1,"200 kr""#, r#"toll1a,"1",200 kr"#] {
+        assert_eq!(rows(file(last).as_bytes()).last().unwrap(), "9002: toll1a=1");
+    }
+    for last in [r#""toll1a",1,200 kr"#, "toll1a,1,200 kr"] {
+        assert!(rows(file(last).as_bytes()).last().unwrap().starts_with("9002: `1,200 kr` may be one"));
+    }
+}

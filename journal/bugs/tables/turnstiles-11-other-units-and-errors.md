@@ -13,3 +13,6 @@
 **A third tester** (kiosks-4) got `1,200 kr.`, `1,200:-` and `1,200¥` paid as 1. Listing units was the mistake. Now whatever follows the last digit of three is a unit, so a reference such as `200 Main Street`
 beside an amount under 1,000 needs semicolons. The test is `thousands_with_any_unit_are_refused_…`.
 A fourth (wages-10) passed that with `1,200 (week 3)`, and with a numeric reference in another row. So the unit is all that follows the first number, and no other row excuses it.
+
+That refused ordinary files (counters-1): one id in eleven begins with three digits and a letter, as in `250,785f3ec7-…`, and quotes did not help. Now a word that is an id is no unit, and a quote between the two cells ends the doubt.
+For that the reader keeps each row's raw bytes. The tests are `ids_after_small_amounts_are_no_units` and `a_quote_between_two_cells_…`.
