@@ -4,7 +4,7 @@ use crate::NetworkDir;
 use crate::gateway_check::{Check, Gateways, Version};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result, ensure};
-use gateway::{Scope, Tokens};
+use gateway::{Scope, Token, Tokens};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
@@ -110,24 +110,31 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
                 terminal.answer(json!({ "name": name, "scopes": scopes }), format!("{name:20} {}", words.join(" ")))?;
             }
         }
-        Verb::Check { gateways, place } => return Ok(gateways.confirm(&version(&place.path())?, json!({}), terminal)),
+        Verb::Check { gateways, place } => {
+            return Ok(gateways.confirm(&version(&place.path(), None)?, json!({}), terminal));
+        }
         Verb::Remove { name, check, place } => {
             let path = place.path();
-            ensure!(Tokens::edit(&path, |tokens| tokens.remove(&name))?, "there is no token named {name}");
+            let removed = Tokens::edit(&path, |tokens| tokens.remove(&name))?;
+            let removed = removed.with_context(|| format!("there is no token named {name}"))?;
             let text = format!(
                 "removed the token of {name} from {}\nIt goes on working at a gateway that has a copy of that file, or \
                  cannot read it.",
                 path.display()
             );
-            return Ok(check.report(&version(&path)?, json!({ "removed": name }), &text, terminal));
+            return Ok(check.report(&version(&path, Some(&removed))?, json!({ "removed": name }), &text, terminal));
         }
     }
     Ok(Code::Done)
 }
 
-fn version(path: &Path) -> Result<Version<'_>> {
+fn version<'a>(path: &'a Path, removed: Option<&'a Token>) -> Result<Version<'a>> {
     Tokens::load(path)?;
     let name = format!("the tokens of {}", path.display());
-    let checksum = Box::new(|| Ok(Tokens::load(path)?.checksum().into()));
+    let checksum = Box::new(move || {
+        let tokens = Tokens::load(path)?;
+        ensure!(!removed.is_some_and(|it| tokens.has(it)), "the token is back in {}. Remove it again", path.display());
+        Ok(tokens.checksum().into())
+    });
     Ok(Version { name, series: "ridgeline_gateway_tokens_checksum".into(), checksum })
 }

@@ -37,7 +37,7 @@ pub use pages::{BadPages, Pages};
 pub use routes::openapi;
 pub use server::{BadTls, Listener, Tls};
 pub use threads::default_cores;
-pub use tokens::Tokens;
+pub use tokens::{Token, Tokens};
 
 use archive::{Archive, Witnesses};
 use client::{Client, Connector, Options};

@@ -34,8 +34,13 @@ impl Tokens {
         Some(secret)
     }
 
-    pub fn remove(&mut self, name: &str) -> bool {
-        self.0.remove(name).is_some()
+    pub fn remove(&mut self, name: &str) -> Option<Token> {
+        self.0.remove(name)
+    }
+
+    /// Under any name.
+    pub fn has(&self, token: &Token) -> bool {
+        self.0.values().any(|it| it.sha256 == token.sha256)
     }
 
     /// The same for two files only if they allow the same.

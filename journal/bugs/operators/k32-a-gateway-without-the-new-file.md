@@ -19,3 +19,6 @@ That costs an issuer that must sign again and again, and every gate when it does
 Exiting with 6 there would do harm: `revoke && publish`, as scripts have it, would never publish. The tests are `a_removal_fails_and_names_…` and `a_revocation_fails_and_names_…`. The two expected failures stay, for a command that is given no gateways.
 
 **An independent tester of that** (wages-9) had the check fail since the gateway had skipped to a later edit. It now reads the file at each look. The test is `a_removal_is_confirmed_by_…`.
+
+**The next tester** (counters-2) put the older file back during the wait, and the check said `done`, since the gateway had what the file now held. A later file counts only while it lacks the token, or revokes all that the signed list does.
+The tests are `a_removal_is_not_confirmed_by_…` and `a_revocation_is_not_confirmed_by_…`.

@@ -119,8 +119,18 @@ pub fn run(Args { verb, issuer }: Args, terminal: &Terminal) -> Result<Code> {
 
 fn version(folder: &Folder) -> Result<Version<'_>> {
     let series = format!("ridgeline_gateway_revocations_checksum{{issuer=\"{}\"}}", folder.name);
-    let checksum = Box::new(|| Ok(folder.latest_list()?.checksum().into()));
-    Ok(Version { name: format!("list {}", folder.latest_list()?.number), series, checksum })
+    let first = folder.latest_list()?;
+    let name = format!("list {}", first.number);
+    let checksum = Box::new(move || {
+        let latest = folder.latest_list()?;
+        ensure!(
+            !latest.lacks_any_of(&first),
+            "an older list is back in {}. Revoke again",
+            folder.list_file().display()
+        );
+        Ok(latest.checksum().into())
+    });
+    Ok(Version { name, series, checksum })
 }
 
 fn new_issuer(args: NewIssuer, folder: PathBuf, terminal: &Terminal) -> Result<()> {

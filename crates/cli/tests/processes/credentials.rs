@@ -298,6 +298,21 @@ fn a_revocation_fails_and_names_the_gateway_where_the_device_still_pays() {
     assert_eq!((again.wait().unwrap().code(), status(&rig, &gate)), (Some(0), 401));
 }
 
+#[test]
+fn a_revocation_is_not_confirmed_by_the_older_list_that_is_put_back() {
+    let (rig, front, web) = (Rig::start(1), Monitored::anywhere(), Shell::new());
+    let _publish = issuer_served_from(&rig, &web);
+    issue(&rig, GATES);
+    let (older, _gateway) =
+        (rig.shell.read("issuer/public/revoked.jwt"), gateway(&rig, &format!("--monitor {}", front.0)));
+    let mut revoking = rig.shell.command(&format!("credential revoke gate-17 --check {} --timeout 5", front.0));
+    let mut revoking = revoking.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    // It speaks once it has signed its list.
+    std::io::Read::read_exact(revoking.stderr.as_mut().unwrap(), &mut [0]).unwrap();
+    rig.shell.write("issuer/public/revoked.jwt", &older);
+    assert_eq!(revoking.wait().unwrap().code(), Some(6));
+}
+
 /// Returns what copies its latest list to that server.
 fn issuer_served_from(rig: &Rig, web: &Shell) -> impl Fn() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -101,6 +101,20 @@ fn a_removal_is_confirmed_by_a_gateway_that_has_skipped_to_a_later_file() {
 }
 
 #[test]
+fn a_removal_is_not_confirmed_by_the_older_file_that_is_put_back() {
+    let (rig, front) = (Rig::start(1), Monitored::anywhere());
+    add_token(&rig, "stolen", "pay");
+    let older = rig.shell.read("network/tokens.json");
+    rig.shell.write("copy.json", &older);
+    let _gateway = gateway(&rig, &format!("--tokens copy.json --monitor {}", front.0));
+    let mut removal = rig.shell.command(&format!("token remove stolen --check {} --timeout 5", front.0));
+    let mut removal = removal.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    std::io::Read::read_exact(removal.stderr.as_mut().unwrap(), &mut [0]).unwrap();
+    rig.shell.write("network/tokens.json", &older);
+    assert_eq!(removal.wait().unwrap().code(), Some(6));
+}
+
+#[test]
 fn a_check_names_the_gateway_that_has_an_older_copy_of_the_file() {
     let (rig, front) = (Rig::start(1), Monitored::anywhere());
     let token = add_token(&rig, "gate", "pay");

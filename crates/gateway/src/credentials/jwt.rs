@@ -84,7 +84,7 @@ impl RevocationList {
     }
 
     /// Whether it lets a credential work that `other` revokes.
-    pub(super) fn lacks_any_of(&self, other: &Self) -> bool {
+    pub fn lacks_any_of(&self, other: &Self) -> bool {
         let now_s = super::now_s();
         other.revoked.iter().any(|(id, &expiry_s)| expiry_s > now_s && !self.revoked.contains_key(id))
             || other.devices.iter().any(|(device, revoked_s)| self.devices.get(device) < Some(revoked_s))
