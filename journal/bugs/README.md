@@ -477,6 +477,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [A stranger's orders stop a merchant's payouts and refunds (receipts-5)](office/receipts-5-a-stranger-fills-a-bucket.md)
 - [A fare is refunded after a gate has given it back, or before (wages-2, wages-x1, refunds-x1)](office/a-refund-after-a-gates-return.md)
 - [The `refund` of 4eb78bfe repeats a newer one's (kiosks-5)](office/kiosks-5-an-old-refund-repeats-a-new-one.md)
+- [A dead shard's last block stops the jobs of other shards (counters-4)](office/counters-4-a-dead-shards-last-block.md)
 - [A killed `prepare` leaves a spare hold (K56)](office/K56-a-spare-hold.md)
 - [A payout that was lost with its holds is called paid (ops-4)](office/ops-4-a-lost-payout.md)
 - ["Per 1month" is no calendar month (small-2)](office/small-2-a-month-of-30-days.md)

@@ -258,7 +258,7 @@ impl Coverage {
 
     /// Q5: a token holds what it has seen of settled moves and retired shards only as a version of the directory. That
     /// stands for the heights which the directory lists. Any later directory lists the same heights, or higher ones.
-    fn require_flushed(&self, version: u64) -> Result<(), Error> {
+    pub fn require_flushed(&self, version: u64) -> Result<(), Error> {
         if version == 0 {
             return Ok(());
         }

@@ -240,20 +240,19 @@ impl<'a> Desk<'a> {
     }
 
     /// The same for what was sent to an account. It has all that the account's balance shows, if its shard answers within half
-    /// of the time left. P39: no other shard is waited for.
+    /// of the time left. P39: what the token has seen of other accounts may be in a shard that is down, so it goes by none.
     pub async fn received(
         &self,
         account: Address,
         reference: Reference,
         since: Time,
     ) -> Result<Vec<ArchivedTransfer>, Error> {
-        let (party, patience) = ((account, Direction::Credit), self.time_left()? / 2);
-        // Later jobs need not wait for that shard.
-        let mut token = self.office.token.clone();
-        if !self.office.trusts_archive {
-            drop(self.office.client.balance(account, &mut token, patience).await);
+        let (mut seen, patience) = (self.office.token.clone(), self.time_left()? / 2);
+        if self.office.client.balance(account, &mut seen, patience).await.is_ok() {
+            self.ask(move |archive, _| archive.require_payers(account, &seen)).await?;
         }
-        self.whole_list(since, move |archive, before, _| archive.search(party, &reference, before, PAGE, &token)).await
+        let (party, none) = ((account, Direction::Credit), ReadToken::default());
+        self.whole_list(since, move |archive, before, _| archive.search(party, &reference, before, PAGE, &none)).await
     }
 
     /// Every page of a list that goes back in time. It fails if the archive may lack an item from after `since`.

@@ -124,6 +124,18 @@ impl Archive {
         })
     }
 
+    /// Fails as behind until it has the account as far as the token, and the transfers behind its latest credits.
+    pub fn require_payers(&self, address: Address, token: &ReadToken) -> Result<(), Error> {
+        const LATEST: u32 = 1000;
+        self.account(address, |account| {
+            account.require_owners(token)?;
+            account.movements(Walk::Before(Cursor::END), LATEST)?.iter().try_for_each(|it| match it.origin {
+                Origin::Awaited(shard) => account.coverage.of(shard).require(false),
+                _ => Ok(()),
+            })
+        })
+    }
+
     /// Of the shards that have had this account. Others may be further behind.
     pub fn freshness_of(&self, address: Address) -> Result<Freshness, Error> {
         self.account(address, |it| Ok(it.freshness()))
@@ -178,11 +190,7 @@ impl Account<'_> {
             return Ok(());
         }
         self.coverage.require_transfers(token)?;
-        let owner = self.owner();
-        owner.require(owner.directory_version >= token.directory_version())?;
-        for progress in self.owners.all.iter().map(|&shard| self.coverage.of(shard)) {
-            progress.require(token.floor(progress.shard).is_met(progress.height, &progress.counts))?;
-        }
+        self.require_owners(token)?;
         let query = "SELECT shard, receiver, max(position) FROM forwards WHERE payee = $1 GROUP BY shard, receiver";
         for mut row in self.sql.query(query, &values![self.address])? {
             let (sender, receiver, position) = (row.shard()?, self.coverage.of(row.shard()?), row.number()?);
@@ -192,6 +200,16 @@ impl Account<'_> {
             receiver.require(has_all || receiver.counts(sender).received > position)?;
         }
         Ok(())
+    }
+
+    /// Q2: enough for what the account itself has signed, which only its owners execute. P39: another shard may be down,
+    /// with a last block whose credits the token has seen.
+    pub fn require_owners(&self, token: &ReadToken) -> Result<(), Error> {
+        self.coverage.require_flushed(token.directory_version())?;
+        let owner = self.owner();
+        owner.require(owner.directory_version >= token.directory_version())?;
+        let mut owners = self.owners.all.iter().map(|&shard| self.coverage.of(shard));
+        owners.try_for_each(|it| it.require(token.floor(it.shard).is_met(it.height, &it.counts)))
     }
 
     /// D8: the position in a cursor of the network before this one means nothing here. But wrong clocks may have dated this

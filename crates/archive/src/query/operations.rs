@@ -58,7 +58,7 @@ impl Archive {
         token: &ReadToken,
     ) -> Result<Option<ArchivedAuthorization>, Error> {
         self.account(account, |account| {
-            account.require(token)?;
+            account.require_owners(token)?;
             let found = account.authorization(id)?;
             if found.as_ref().is_none_or(|it| it.is_open) {
                 let since = found.as_ref().and_then(|it| it.last.as_ref()).map_or(Time(0), |last| last.time);
@@ -80,7 +80,7 @@ impl Archive {
         token: &ReadToken,
     ) -> Result<Option<ArchivedOperation>, Error> {
         self.account(account, |account| {
-            account.require(token)?;
+            account.require_owners(token)?;
             account.opening_of(id)
         })
     }
@@ -95,7 +95,7 @@ impl Archive {
         token: &ReadToken,
     ) -> Result<Page<ArchivedOperation>, Error> {
         self.account(account, |account| {
-            account.require(token)?;
+            account.require_owners(token)?;
             account.require_reached(before)?;
             account.operations_under(id, before, limit)
         })
@@ -111,7 +111,7 @@ impl Archive {
         token: &ReadToken,
     ) -> Result<Page<ArchivedOperation>, Error> {
         self.account(payer, |account| {
-            account.require(token)?;
+            account.require_owners(token)?;
             // As with movements, a later owner's are shown only once the earlier one's are all written.
             let latest = account.generation();
             let once = |row: ArchivedTransfer| {

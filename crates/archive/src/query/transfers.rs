@@ -1,5 +1,7 @@
 //! Transfers by id and by reference, whatever their outcome, and their receipts.
 
+use super::account::Account;
+use super::owners::Owners;
 use super::searching::{Listing, Searcher};
 use super::{Archive, Cursor, Direction, Page};
 use crate::sql::{Connection, values};
@@ -107,7 +109,13 @@ impl Archive {
         token: &ReadToken,
     ) -> Result<Page<ArchivedTransfer>, Error> {
         self.ask(|sql, coverage| {
-            coverage.require_transfers(token)?;
+            if let Err(why) = coverage.require_transfers(token) {
+                if side == Direction::Credit {
+                    return Err(why);
+                }
+                let owners = Owners::load(sql, &self.genesis, coverage, account.bucket())?;
+                Account { sql, archive: self, coverage, address: account, owners }.require_owners(token)?;
+            }
             let moves_money =
                 |row: ArchivedTransfer| (row.part_of.is_none() || row.transfer.amount > Amount::ZERO).then_some(row);
             let listing = Listing::Reference(account, side, reference);

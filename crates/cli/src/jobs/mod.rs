@@ -23,8 +23,7 @@ use serde_json::json;
 struct DeskArgs {
     #[command(flatten)]
     database: DatabaseArg,
-    /// Take the archive's word on refunds and payouts that are older than the ledger remembers, and refund while it
-    /// lacks the last blocks of the rider's shard. Give it only for your own
+    /// Take the archive's word on refunds and payouts that are older than the ledger remembers. Give it only for your own
     #[arg(long)]
     trust_archive: bool,
     #[command(flatten)]

@@ -16,6 +16,7 @@ use protocol::{
     Transaction,
 };
 use std::fs;
+use std::time::Duration;
 
 const PAGE: u32 = 1_000;
 
@@ -86,7 +87,9 @@ pub fn unpaid_until(
     }
     let (inquiry, began) = (Inquiry { signed, reference, not_before, archive, gate }, calendar::now());
     inquiry.require_unpaid_in_cuts(once)?;
-    let searched = match archive.map(|it| within(gate.patience / 2, || inquiry.search(it, &ReadToken::default()))) {
+    let searched = match archive
+        .map(|it| within(gate.patience / 2, || inquiry.search(it, &ReadToken::default(), Duration::ZERO)))
+    {
         Some(Ok(found)) => inquiry.require_unpaid(found)?,
         Some(Err(why)) => {
             terminal.warn(format!("cannot search the archive for an order that its shard has forgotten: {why:#}"));
@@ -180,11 +183,12 @@ impl Inquiry<'_> {
             drop(fs::create_dir_all(mark.with_file_name("")).and_then(|()| fs::write(mark, [])));
             return Ok(());
         };
+        let time_left = || gate.patience.saturating_sub(calendar::now().since(began));
         let found = self.archive.context("there is none").and_then(|archive| {
             if token.is_none() {
-                patiently(gate.patience, || archive.require_blocks_until(began))?;
+                patiently(time_left(), || archive.require_blocks_until(began))?;
             }
-            self.search(archive, &token.unwrap_or_default())
+            within(time_left(), || self.search(archive, &token.unwrap_or_default(), time_left()))
         });
         match found {
             Ok(found) => self.require_unpaid(found).map(drop),
@@ -222,7 +226,7 @@ impl Inquiry<'_> {
         }
     }
 
-    fn search(&self, archive: &Archive, token: &ReadToken) -> Result<Archived> {
+    fn search(&self, archive: &Archive, token: &ReadToken, patience: Duration) -> Result<Archived> {
         let Self { signed, reference, .. } = *self;
         let (party, wanted) = ((signed.account(), Direction::Debit), order::order_of(signed));
         let pays_it = |row: &&ArchivedTransfer| {
@@ -236,7 +240,7 @@ impl Inquiry<'_> {
         let (mut next, as_of) = (Some(Cursor::END), archive.freshness_of(signed.account())?.as_of);
         while let Some(before) = next {
             let ask = || archive.search(party, reference, before, PAGE, token);
-            let page = if *token == ReadToken::default() { ask() } else { patiently(self.gate.patience, ask) }?;
+            let page = if *token == ReadToken::default() { ask() } else { patiently(patience, ask) }?;
             if let Some(row) = page.items.iter().find(pays_it) {
                 return Ok(Archived::PaidBy(Box::new(row.clone())));
             }

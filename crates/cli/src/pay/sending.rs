@@ -19,6 +19,9 @@ use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+/// An access key may not read at all.
+const READ_PATIENCE: Duration = Duration::from_secs(5);
+
 #[derive(Clone)]
 pub struct Sender<'a> {
     gate: &'a Gate,
@@ -76,7 +79,7 @@ impl<'a> Sender<'a> {
         copy: Option<&Path>,
         may_duplicate: bool,
     ) -> Result<Code> {
-        let mut nonce = order::nonce(reference, may_duplicate);
+        let (mut nonce, began) = (order::nonce(reference, may_duplicate), Instant::now());
         let signed = sign(nonce)?;
         if let Err(why) = signed.verify(self.gate.genesis().network, &Zip215) {
             return Ok(invalid(why, self.terminal));
@@ -98,7 +101,7 @@ impl<'a> Sender<'a> {
         let new = sign(nonce)?;
         let (signed, file) = unsettled::record(self.gate, new.clone(), copy, may_duplicate, self.terminal)?;
         let is_new = signed == new;
-        self.send(signed, file, is_new)
+        self.send(signed, file, is_new, began)
     }
 
     /// One that is saved in `file`, perhaps by another folder's command.
@@ -113,19 +116,19 @@ impl<'a> Sender<'a> {
         }
         match cut {
             Some(cut) => Ok(earlier_network::settle(&self.sending(signed, file), &cut, self.named_database.clone())),
-            None => self.send(signed, file, false),
+            None => self.send(signed, file, false, Instant::now()),
         }
     }
 
     fn sending(&self, signed: Transaction, file: PathBuf) -> Sending<'a> {
         let Self { gate, terminal, receipt_file, shown, .. } = self.clone();
-        Sending { gate, terminal, signed, file, receipt_file, shown }
+        Sending { gate, terminal, signed, file, receipt_file, shown, began: Instant::now() }
     }
 
-    fn send(&self, signed: Transaction, file: PathBuf, is_new: bool) -> Result<Code> {
+    fn send(&self, signed: Transaction, file: PathBuf, is_new: bool, began: Instant) -> Result<Code> {
         match signed.verify(self.gate.genesis().network, &Zip215) {
             // From here on money may have moved, so nothing may end in the exit code that says it has not.
-            Ok(()) => self.sending(signed, file).run(self.archive.clone(), is_new),
+            Ok(()) => Sending { began, ..self.sending(signed, file) }.run(self.archive.clone(), is_new),
             // These are faults of the file or of the folder, and not of the transfer.
             Err(why @ (Invalid::WrongNetwork | Invalid::BadSignature)) => bail!(
                 "cannot resend {}: {why}. Nothing was sent, but the transfer may have been paid before. Do not pay again: \
@@ -152,9 +155,16 @@ pub(super) struct Sending<'a> {
     file: PathBuf,
     receipt_file: Option<PathBuf>,
     shown: Shown,
+    /// The timeout counts from here.
+    began: Instant,
 }
 
 impl Sending<'_> {
+    fn time_left(&self) -> Duration {
+        let patience = self.gate.patience;
+        patience.saturating_sub(self.began.elapsed()).max(patience.min(archive::MIN_PATIENCE))
+    }
+
     /// No archive can have one that `is_new`, and one that hangs would use up its lifetime.
     fn run(&self, archive: Option<Archive>, is_new: bool) -> Result<Code> {
         if let Some(Ok(code)) =
@@ -162,7 +172,6 @@ impl Sending<'_> {
         {
             return Ok(code);
         }
-        let sent_at = Instant::now();
         let sent = self.gate.connected(async |client| {
             let ended = tokio::select! {
                 biased;
@@ -185,7 +194,7 @@ impl Sending<'_> {
                 "Its shard can say what became of it until {} s after it expires. After that, only an archive can.",
                 GRACE.as_secs()
             ),
-            Some(archive) => match self.ask_archive(&archive, self.gate.patience.saturating_sub(sent_at.elapsed())) {
+            Some(archive) => match self.ask_archive(&archive, self.time_left()) {
                 Ok(code) => return Ok(code),
                 Err(why) => format!("Its shard has forgotten it, and the archive has no answer: {why:#}."),
             },
@@ -198,7 +207,7 @@ impl Sending<'_> {
 
     async fn ask_shard(&self, client: &Client) -> Result<Code, Unknown> {
         // If it is damaged, no new transfer gets this far, and no outcome of an old one is shown.
-        let (mut token, patience) = (self.gate.token().unwrap_or_default(), self.gate.patience);
+        let (mut token, patience) = (self.gate.token().unwrap_or_default(), self.time_left());
         match &self.signed {
             Transaction::Transfer(it) => match client.pay_after(it.clone(), &mut token, patience).await {
                 Payment::Invalid(why) => Ok(invalid(why, self.terminal)),
@@ -223,7 +232,12 @@ impl Sending<'_> {
             }
             _ => receipt.is_surely_repeat(),
         };
-        self.settled((receipt, was_paid_before), seen, client.save(receipt).await.map_err(Into::into))
+        let mut seen = seen.clone();
+        if was_paid_before {
+            // Q2: the refusal does not name that payment's credit, and a reading after it has all that the shard has sent.
+            drop(client.balance(self.signed.account(), &mut seen, self.time_left().min(READ_PATIENCE)).await);
+        }
+        self.settled((receipt, was_paid_before), &seen, client.save(receipt).await.map_err(Into::into))
     }
 
     fn archived(&self, (receipt, committees): (Verified<impl Described>, Committees), seen: &ReadToken) -> Code {

@@ -107,6 +107,33 @@ fn an_order_whose_shard_cannot_be_asked_for_its_rules_has_the_code_of_that() {
 }
 
 #[test]
+fn before_the_upgrade_an_archive_that_hangs_does_not_outlast_an_orders_timeout() {
+    let (rig, frozen) = (at_rules_5(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let database = format!("postgres://archive@{}/archive?connect_timeout=100", frozen.local_addr().unwrap());
+    let began = std::time::Instant::now();
+    rig.shell.says(&format!("{} --reference a --timeout 10 --database {database}", ORDERS[0]), 1, "only an archive");
+    assert!(began.elapsed().as_secs() < 25, "it took {:?}", began.elapsed());
+}
+
+#[test]
+fn a_shard_that_is_being_added_holds_up_no_order_of_an_upgraded_network() {
+    let rig = Rig::opening_with(Rules::V5, |it| it.standbys = 7);
+    rig.validators.start_all(&|_| ()).unwrap();
+    rig.wait_ready();
+    let _archive = Service::start(&rig, "archive");
+    rig.shell.events("admin upgrade --timeout 100", 0);
+    std::thread::sleep(Duration::from_secs(1));
+    order(&rig, "before --not-before now", 0, "paid");
+    await_archive(&rig, "network/archive.sqlite", &[SHARD]);
+    rig.kill((0..3).map(fleet::ValidatorId::Standby));
+    rig.shell.run("admin add-shard --no-wait --timeout 100", 0);
+    let database = rig.shell.path("network/archive.sqlite").display().to_string().parse().unwrap();
+    let archive = archive::Archive::new(database, rig.network.genesis().clone());
+    eventually("the archive has heard of it", || archive.progress().is_ok_and(|all| all.len() == 2));
+    order(&rig, "new", 0, "paid");
+}
+
+#[test]
 fn a_new_order_needs_the_archive_of_its_own_shard_only() {
     let rig = Rig::start(2);
     let (ours, mut archives) = (rig.shard_of(Wallet(0)), archives_by_shard(&rig));

@@ -2,7 +2,7 @@
 
 use crate::admin;
 use crate::recovery::await_archive;
-use crate::rig::{Rig, SHARD, eventually, now};
+use crate::rig::{Rig, SHARD, eventually, now, seats_of};
 use crate::service::Service;
 use fleet::Derived::{Merchant, Wallet};
 use protocol::{GRACE, Transfer, codec};
@@ -199,6 +199,21 @@ fn an_order_is_not_paid_from_a_second_folder_that_has_no_archive() {
     rig.shell.json(&format!("{pay} --state first"), 0);
     (0..2).for_each(|_| rig.shell.says(pay, 1, "paid before"));
     assert_eq!(debited(&rig), 250);
+}
+
+#[test]
+fn an_order_that_the_ledger_calls_paid_before_is_in_its_payees_next_balance() {
+    let rig = Rig::start(2);
+    let (ours, theirs) = (rig.shard_of(Wallet(0)), protocol::ShardId(1 - rig.shard_of(Wallet(0)).0));
+    let payee = (1..).find(|&it| rig.shard_of(Wallet(it)) == theirs).unwrap();
+    let pay = format!("pay --from w0 --to w{payee} --amount 250 --reference order-1 --timeout 100");
+    rig.kill(seats_of(theirs));
+    rig.shell.json(&format!("{pay} --state first"), 0);
+    rig.shell.says(&format!("{pay} --state second"), 1, "paid before");
+    rig.kill(seats_of(ours));
+    seats_of(theirs).for_each(|id| rig.validators.start(id).unwrap());
+    rig.shell.json(&format!("balance w{payee} --state third --timeout 100"), 0);
+    rig.shell.json(&format!("balance w{payee} --state second --timeout 3"), 6);
 }
 
 #[test]

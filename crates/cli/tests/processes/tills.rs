@@ -45,8 +45,8 @@ fn a_refund_waits_until_the_archive_has_the_shard_of_a_gates_till() {
     archives.remove(1 - usize::from(ours.0)).stop();
     let gate = (rider + 1..).find(|&it| rig.shard_of(Wallet(it)) != ours).unwrap();
     run(&rig, &format!("pay --from w{gate} --to w{rider} --amount 250 --reference unused/{fare:.32} --state gate"), 0);
-    rig.shell.json(&format!("{} --timeout 5", refund(&fare, 250, "a")), 6);
-    rig.shell.json(&format!("{} --trust-archive --timeout 30", refund(&fare, 1, "a")), 0);
+    rig.shell.json(&format!("{} --timeout 20", refund(&fare, 250, "a")), 6);
+    rig.shell.json(&format!("{} --trust-archive --timeout 20", refund(&fare, 1, "a")), 6);
 }
 
 #[test]
@@ -59,6 +59,36 @@ fn a_refund_within_one_shard_is_paid_while_another_is_down() {
     rig.kill(crate::rig::seats_of(protocol::ShardId(1 - ours.0)));
     let (refund, fare) = (till(&rig, "till.key"), id_of(&rig, &format!("pay --from w{rider} --to m0 --amount 250")));
     run(&rig, &refund(&fare, 100, "a"), 0);
+}
+
+/// The rider (0) or a neighbour (1), in the merchant's shard, gets a credit from a shard whose archive has stopped.
+fn after_a_credit_that_no_archive_has(payee: usize, reference: impl Fn(&str) -> String) -> (impl Sized, Rig, String) {
+    use fleet::Derived::{Merchant, Wallet};
+    let rig = Rig::start(2);
+    let (ours, mut archives) = (rig.shard_of(Merchant(0)), crate::forgotten::archives_by_shard(&rig));
+    let near = Vec::from_iter((0..).filter(|&it| rig.shard_of(Wallet(it)) == ours).take(2));
+    let far = (0..).find(|&it| rig.shard_of(Wallet(it)) != ours).unwrap();
+    let fare = id_of(&rig, &format!("pay --from w{} --to m0 --amount 250", near[0]));
+    let refund = till(&rig, "till.key")(&fare, 250, "a");
+    archives.remove(1 - usize::from(ours.0)).stop();
+    let (to, reference) = (near[payee], reference(&fare));
+    run(&rig, &format!("pay --from w{far} --to w{to} --amount 250 --reference {reference}"), 0);
+    run(&rig, &format!("balance w{to}"), 0);
+    (archives, rig, refund)
+}
+
+#[test]
+fn jobs_within_one_shard_wait_for_no_block_that_has_paid_a_stranger() {
+    let (_archive, rig, refund) = after_a_credit_that_no_archive_has(1, |_| "gift".into());
+    run(&rig, &refund, 0);
+    rig.shell.write("wages.csv", "m0,30,\n");
+    run(&rig, "payout prepare wages.csv --signer m0 --plan plan", 0);
+}
+
+#[test]
+fn a_refund_waits_for_the_block_that_has_paid_its_rider() {
+    let (_archive, rig, refund) = after_a_credit_that_no_archive_has(0, |fare| format!("unused/{fare:.32}"));
+    assert_eq!(rig.shell.json(&format!("{refund} --timeout 20"), 6)["code"], "behind");
 }
 
 #[test]
@@ -159,6 +189,9 @@ fn other_debits_under_its_card_do_not_hold_up_a_refund() {
     });
 }
 
+/// A refund lists its rider's movements, which would give a forged row away.
+const HIDE_MOVEMENTS: &str = "DELETE FROM movements WHERE (shard, height, entry) IN (SELECT shard, height, entry FROM transfers WHERE reference = x'00')";
+
 #[test]
 fn an_archive_that_hides_a_refund_or_a_payout_gets_neither_paid_again() {
     let (archive, rig) = with_archive(1);
@@ -173,6 +206,7 @@ fn an_archive_that_hides_a_refund_or_a_payout_gets_neither_paid_again() {
     let database = rusqlite::Connection::open(rig.shell.path("network/archive.sqlite")).unwrap();
     let hidden = database.execute("UPDATE transfers SET reference = x'00' WHERE length(reference) > 32", []).unwrap();
     assert_eq!(hidden, 2);
+    database.execute_batch(HIDE_MOVEMENTS).unwrap();
     // That takes away the second entry of each listed row, and the pages' checksums.
     database.execute_batch("DELETE FROM ids WHERE shard >= 65536; VACUUM").unwrap();
     drop(database);
@@ -194,8 +228,11 @@ fn an_archive_that_postdates_a_fare_gets_no_forgotten_refund_paid_again() {
     run(&rig, "history m0", 0);
     archive.stop();
     let lies = "UPDATE transfers SET time = time + 86400000000 WHERE amount = 250 AND length(reference) = 0;
-        UPDATE transfers SET reference = x'00' WHERE length(reference) > 32; DELETE FROM ids WHERE shard >= 65536; VACUUM";
-    rusqlite::Connection::open(rig.shell.path("network/archive.sqlite")).unwrap().execute_batch(lies).unwrap();
+        UPDATE transfers SET reference = x'00' WHERE length(reference) > 32; DELETE FROM ids WHERE shard >= 65536";
+    rusqlite::Connection::open(rig.shell.path("network/archive.sqlite"))
+        .unwrap()
+        .execute_batch(&format!("{lies}; {HIDE_MOVEMENTS}; VACUUM"))
+        .unwrap();
 
     let _archive = crate::service::Service::start(&rig, "archive");
     rig.shell.says(&format!("{refund} --timeout 100"), 6, "--trust-archive");

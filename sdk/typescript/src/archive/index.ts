@@ -10,6 +10,7 @@ import { parseId } from "../hash.js";
 import type { Hearsay } from "../hearsay.js";
 import { parseExactly } from "../json.js";
 import { Operation } from "../operation.js";
+import { ReadToken } from "../token.js";
 import {
   ArchivedTransfer,
   flag,
@@ -37,6 +38,8 @@ export interface Paging extends Steps {
   from?: Date;
   /** Pass over an archive that may lack items from after this time, and throw `gap` if all may. The feed goes by its cursor. */
   wholeSince?: bigint;
+  /** Take what the archive has, though the read token has seen more. */
+  soFar?: boolean;
 }
 
 /** Its patience is for the first line, and then for each piece. */
@@ -170,8 +173,9 @@ export class Archive {
     return this.#get(usable, withQuery(path, { ...query, cursor, limit, from: from?.toISOString() }), paging);
   }
 
-  #get<T>(shape: Shape<T>, path: string, patience: Patience): Promise<T> {
-    return this.persist(patience, async (gateway, readToken) => {
+  #get<T>(shape: Shape<T>, path: string, patience: Pick<Paging, keyof Patience | "soFar">): Promise<T> {
+    return this.persist(patience, async (gateway, seen) => {
+      const readToken = patience.soFar ? new ReadToken().toString() : seen;
       const json = (await gateway.ask(path, { readToken })).archived();
       const value = shape(json);
       this.hearsay.hear(gateway.url, readToken, String(Object(json).read_token));

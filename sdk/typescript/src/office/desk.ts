@@ -231,24 +231,39 @@ export class Desk {
 
   /** False if the token lacks the scope. It asks briefly, since a refusal is otherwise tried again while any gateway is down. */
   mayList(account: Address, reference: string): Promise<boolean> {
-    return this.client.archive.search(account, reference, { ...this.#unproven, limit: 1, patienceMs: GLANCE_MS }).then(
-      () => true,
-      (error) => !lacksScope(error),
-    );
+    return this.client.archive
+      .search(account, reference, { ...this.#unproven, soFar: true, limit: 1, patienceMs: GLANCE_MS })
+      .then(
+        () => true,
+        (error) => !lacksScope(error),
+      );
   }
 
   /**
    * The same for what was sent to an account. It has all that the account's balance shows, if that can be read within half of
-   * the patience. P39: no other shard is waited for.
+   * the patience. P39: what the token has seen of other accounts may be in a shard that is down, so it goes by none.
    */
   async received(account: Address, reference: string, since: bigint): Promise<ArchivedTransfer[]> {
-    if (!this.trustsArchive) {
-      const patienceMs = (this.patience.patienceMs ?? DEFAULT_PATIENCE_MS) / 2;
-      await this.client
-        .balance(account, { ...this.patience, patienceMs })
-        .catch((error) => error instanceof Unknown || Promise.reject(error));
+    const { archive } = this.client;
+    const half = { ...this.patience, patienceMs: (this.patience.patienceMs ?? DEFAULT_PATIENCE_MS) / 2 };
+    const unread = (error: unknown) => (error instanceof Unknown ? null : Promise.reject(error));
+    if (await this.client.balance(account, half).catch(unread)) {
+      // The account's own debits are listed only once the archive has its shard as far as the token.
+      await archive.search(account, reference, { ...this.#unproven, outgoing: true, limit: 1 });
+      for (const wait = this.waiter(); ; ) {
+        const { items } = await archive.history(account, {
+          ...this.#unproven,
+          soFar: true,
+          limit: 1000,
+          wholeSince: since,
+        });
+        if (!items.some((it) => it.kind === "credit" && it.transfer === null && it.time >= since)) break;
+        await wait(
+          new Unknown("behind", "the archive lacks who paid a credit of the rider's, which may give this back"),
+        );
+      }
     }
-    return this.#wholeList(since, (it) => this.client.archive.search(account, reference, it));
+    return this.#wholeList(since, (it) => archive.search(account, reference, { ...it, soFar: true }));
   }
 
   /** Every page of a list that goes back in time. It fails if the archive may lack an item from after `since`. */

@@ -1,0 +1,15 @@
+# A dead shard's last block stops the jobs of other shards (counters-4)
+
+**Who found it.** An independent tester of the back office.
+
+**How it showed.** All seven of a shard were killed under load. `refund`, `payout prepare` and `collect` within another shard then ended as `behind` for the whole outage, even with `--trust-archive`. An idle shard did no harm.
+
+**Cause.** The dead shard's last block had paid strangers in the merchant's shard, and no archive had it. A job's reading put those credits in its token, and every list demanded all that the token had seen.
+
+**Fix.** What an account has signed is executed only by its owners, so lists of its debits and authorizations ask only for their blocks.
+A refund's search for [an earlier till's return](a-refund-after-a-gates-return.md) waits only for the payers of that rider's own credits.
+So `--trust-archive` no longer skips that wait, which had brought the double payment back for all who needed the flag (counters-7).
+
+**Cost.** That is one more list for each new refund, and two in TypeScript. `history` and statements still wait for such a block.
+
+**Tests.** `tills::jobs_within_one_shard_wait_for_no_block_that_has_paid_a_stranger`, and `a_refund_waits_for_the_block_that_has_paid_its_rider`.
