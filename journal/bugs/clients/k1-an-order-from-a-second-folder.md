@@ -36,6 +36,7 @@ After a recovery it refuses an order if the export has forgotten some of the pay
 | wages-6 | Adding a shard had every payer of an upgraded network refused | as wages-4. Orders are still refused for about a second after the switch |
 | counters-5 | Before the upgrade, a frozen archive held an order for 30 s, whatever its timeout | all searches and the sending share the timeout |
 | counters-8 | An order that the ledger called paid before was not in the read token, so its payee's balance could lack it | the command reads the payer's balance first, if its key may and the shard answers |
+| counters-9 | A payer who had used one reference 500,000 times could not use it again: the search outlasted its time | the payer's list and the payee's take turns, until one ends. It stays if both are that long |
 | wages-8 | A shard that could not be asked gave the code `other` | it has its own code |
 
 Another tester found that a frozen archive expired every debit (kiosks-6), and that a payment which the archive showed was not in the read token (kiosks-10). The search now gets half the timeout, a debit is signed after it,

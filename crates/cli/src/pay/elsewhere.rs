@@ -8,7 +8,7 @@ use crate::connection::explain;
 use crate::gate::Gate;
 use crate::terminal::Terminal;
 use anyhow::{Context, Result, bail, ensure};
-use archive::{Archive, ArchivedTransfer, Cursor, Direction, calendar, patiently, within};
+use archive::{Archive, ArchivedTransfer, Cursor, Direction, Freshness, calendar, patiently, within};
 use client::{Client, ErrorCode, ReadToken, Submission, Unknown};
 use protocol::wire::Refusal;
 use protocol::{
@@ -66,6 +66,7 @@ enum Archived {
 
 struct Inquiry<'a> {
     signed: &'a Transaction,
+    payee: Address,
     reference: &'a Reference,
     not_before: Time,
     archive: Option<&'a Archive>,
@@ -80,12 +81,14 @@ pub fn unpaid_until(
     (archive, gate): (Option<&Archive>, &Gate),
     terminal: &Terminal,
 ) -> Result<Time> {
-    let Some((reference, once)) = reference_of(signed).zip(signed.once()) else { return Ok(Time::NEVER) };
+    let Some(((payee, reference), once)) = payee_and_reference(signed).zip(signed.once()) else {
+        return Ok(Time::NEVER);
+    };
     let not_before = if order::can_repeat(signed) { not_before.unwrap_or_default() } else { Time::NEVER };
     if unsettled::earlier(gate, signed, terminal)?.is_some() || unsettled::success_of(gate, signed)?.is_some() {
         return Ok(not_before);
     }
-    let (inquiry, began) = (Inquiry { signed, reference, not_before, archive, gate }, calendar::now());
+    let (inquiry, began) = (Inquiry { signed, payee, reference, not_before, archive, gate }, calendar::now());
     inquiry.require_unpaid_in_cuts(once)?;
     let searched = match archive
         .map(|it| within(gate.patience / 2, || inquiry.search(it, &ReadToken::default(), Duration::ZERO)))
@@ -128,10 +131,11 @@ pub async fn ask_ledger(gate: &Gate, client: &Client, account: Address, since: S
     }
 }
 
-fn reference_of(signed: &Transaction) -> Option<&Reference> {
+/// Of a debit, those of its first leg that pays.
+fn payee_and_reference(signed: &Transaction) -> Option<(Address, &Reference)> {
     match signed {
-        Transaction::Transfer(it) => Some(&it.transfer.reference),
-        Transaction::Operation(it) => it.operation.paying_legs().next().map(|leg| &leg.reference),
+        Transaction::Transfer(it) => Some((it.transfer.payee, &it.transfer.reference)),
+        Transaction::Operation(it) => it.operation.paying_legs().next().map(|leg| (leg.payee, &leg.reference)),
     }
 }
 
@@ -227,8 +231,8 @@ impl Inquiry<'_> {
     }
 
     fn search(&self, archive: &Archive, token: &ReadToken, patience: Duration) -> Result<Archived> {
-        let Self { signed, reference, .. } = *self;
-        let (party, wanted) = ((signed.account(), Direction::Debit), order::order_of(signed));
+        let Self { signed, payee, reference, .. } = *self;
+        let (wanted, none) = (order::order_of(signed), ReadToken::default());
         let pays_it = |row: &&ArchivedTransfer| {
             let order = match &row.part_of {
                 Some(whole) => order::of_operation(signed.network(), &whole.operation),
@@ -237,19 +241,25 @@ impl Inquiry<'_> {
             row.settlement.outcome.is_success() && order == wanted
         };
         // Only the payer's shards matter. The archive goes on meanwhile, so its end is read first, and its gaps last.
-        let (mut next, as_of) = (Some(Cursor::END), archive.freshness_of(signed.account())?.as_of);
-        while let Some(before) = next {
-            let ask = || archive.search(party, reference, before, PAGE, token);
-            let page = if *token == ReadToken::default() { ask() } else { patiently(patience, ask) }?;
+        let as_of = archive.freshness_of(signed.account())?.as_of;
+        // Either side lists the order, and either may have used its reference a million times. So they take turns.
+        let sides = [((signed.account(), Direction::Debit), token), ((payee, Direction::Credit), &none)];
+        let mut cursors = [Cursor::END; 2];
+        for turn in (0..2).cycle() {
+            let (party, token) = sides[turn];
+            let ask = || archive.search(party, reference, cursors[turn], PAGE, token);
+            let page = if *token == none { ask() } else { patiently(patience, ask) }?;
             if let Some(row) = page.items.iter().find(pays_it) {
                 return Ok(Archived::PaidBy(Box::new(row.clone())));
             }
-            next = page.next;
+            let Some(next) = page.next else { break };
+            cursors[turn] = next;
         }
-        let whole_since = archive.freshness_of(signed.account())?.whole_since;
+        let Freshness { whole_since, as_of: afterwards } = archive.freshness_of(signed.account())?;
         if let Some(end) = whole_since.filter(|&end| Some(end) > archive.continued_at() && end > self.not_before) {
             bail!("it has a gap before {}", calendar::show(end));
         }
-        Ok(Archived::UnpaidUntil(as_of))
+        // A database that has failed over may have gone back.
+        Ok(Archived::UnpaidUntil(as_of.min(afterwards)))
     }
 }

@@ -134,6 +134,28 @@ fn a_shard_that_is_being_added_holds_up_no_order_of_an_upgraded_network() {
 }
 
 #[test]
+fn an_order_does_not_read_all_that_its_payer_has_sent_to_others_with_that_reference() {
+    let (archive, rig) = with_archive(1);
+    let pay = |rest: &str| format!("pay --from w0 --reference wages --timeout 100 {rest}");
+    rig.shell.run(&pay("--to m0 --amount 250 --state first"), 0);
+    let wage = |amount: u64| {
+        let model = rig.transfer(Wallet(0), Wallet(0), amount);
+        Transfer { nonce: once_only(model.nonce), reference: "wages".parse().unwrap(), ..model }.sign(&Wallet(0).key())
+    };
+    for first in (1..2100).step_by(50) {
+        assert!(rig.pay(&Vec::from_iter((first..first + 50).map(wage))).iter().all(|it| it.word() == "paid"));
+    }
+    std::thread::sleep(Duration::from_secs(1));
+    await_archive(&rig, "network/archive.sqlite", &[SHARD]);
+    archive.stop();
+    // A search that came as far as this row would fail.
+    let damage = "UPDATE transfers SET amount = 9999 WHERE amount = 60; VACUUM";
+    rusqlite::Connection::open(rig.shell.path("network/archive.sqlite")).unwrap().execute_batch(damage).unwrap();
+    rig.shell.says(&pay("--to m0 --amount 250"), 1, "the archive shows");
+    rig.shell.run(&pay("--to m1 --amount 250"), 0);
+}
+
+#[test]
 fn a_new_order_needs_the_archive_of_its_own_shard_only() {
     let rig = Rig::start(2);
     let (ours, mut archives) = (rig.shard_of(Wallet(0)), archives_by_shard(&rig));
