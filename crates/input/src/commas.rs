@@ -97,6 +97,8 @@ fn may_be_one_amount(high: &str, low: &str) -> bool {
 /// Its first number, and whatever follows. A reference such as `101-2027` is one number, and no amount.
 fn split_unit(cell: &str) -> (&str, &str) {
     let first = cell.split(|it| !matches!(it, '0'..='9' | '.' | '-' | '/')).next().unwrap_or_default();
+    // With a unit, as in `200/8h`, a slash begins a rate.
+    let first = if first.len() < cell.len() { first.split('/').next().unwrap_or_default() } else { first };
     let number = first.trim_end_matches(['.', '-', '/']);
     (number, cell[number.len()..].trim())
 }

@@ -42,6 +42,7 @@ pub struct Table<'a, R, const N: usize> {
     /// The place of each column of numbers.
     numbers: Vec<(usize, Commas)>,
     has_given_a_row: bool,
+    may_have_a_title: bool,
 }
 
 impl<'a, R: Read, const N: usize> Table<'a, R, N> {
@@ -54,7 +55,12 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
         let places = heading.as_ref().map_or_else(in_order, |heading| heading.places);
         let numbers = places.into_iter().zip(layout.columns).filter(|(_, column)| layout.numbers.contains(column));
         let numbers = numbers.map(|(place, _)| (place, Commas::default())).collect();
-        Ok(Self { layout, records, heading, places, numbers, has_given_a_row: false })
+        Ok(Self { layout, records, heading, places, numbers, has_given_a_row: false, may_have_a_title: true })
+    }
+
+    /// For a reader that does not know all data when it sees it. A line above the heading is then a row.
+    pub fn without_a_title(self) -> Self {
+        Self { may_have_a_title: false, ..self }
     }
 
     pub fn has_heading(&self) -> bool {
@@ -132,7 +138,7 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
         let is_full = || self.has_a_number() && self.places.iter().all(is_filled);
         // In a list of one column, nothing tells a title from a mistyped entry.
         let is_a_list = self.heading.as_ref().is_some_and(|heading| heading.width == 1);
-        let is_on_top = !self.has_given_a_row && self.is_above_the_heading() && !is_a_list;
+        let is_on_top = self.may_have_a_title && !self.has_given_a_row && self.is_above_the_heading() && !is_a_list;
         is_on_top && self.records.after_hash().is_none() && !self.has_data() && !is_full()
     }
 

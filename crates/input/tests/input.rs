@@ -153,6 +153,9 @@ fn thousands_with_any_unit_are_refused_even_in_a_files_only_row() {
         "1,200¥",
         "12,50¥",
         "1,200:50",
+        "1,200/8h",
+        "1,200/4 weeks",
+        "1,200.-/40h",
         "1,200 (week 3)",
     ];
     for (amount, other) in others.into_iter().flat_map(|other| amounts.map(|it| (it, other))) {

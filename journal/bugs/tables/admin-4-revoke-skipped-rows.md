@@ -11,3 +11,5 @@
 **Test.** `devices_that_were_sorted_above_their_heading_are_revoked_too` in `processes/saved_files.rs`.
 
 **It fails without the fix.** A review took out the issuer's names and ids, and only one device was revoked.
+
+**A later tester** (counters-11) had a device above the heading pass for a title under `--unrecorded`, since the folder did not know it. With that flag no line is a title. The test is `devices_that_were_sorted_above_their_heading_…`.

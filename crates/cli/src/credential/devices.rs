@@ -22,7 +22,7 @@ pub struct Device {
 pub fn read(file: &Path, scopes: &[Scope], folder: &Folder) -> Result<Vec<Device>> {
     let (mut devices, mut lines, mut grants) = (Vec::new(), HashMap::new(), HashMap::<_, Arc<Grant>>::new());
     let layout = Layout { columns: ["device", "payees", "max_amount"], numbers: &["max_amount"], is_data: &is_payees };
-    each_row(file, layout, |line, [name, payees, most]| {
+    each_row(Table::new(File::open(file)?, layout)?, |line, [name, payees, most]| {
         check_name(name)?;
         if let Some(first) = lines.insert(name.to_owned(), line) {
             return Err(anyhow!("the device {name} is on line {first} too. Give each a name of its own"));
@@ -41,10 +41,11 @@ pub fn read(file: &Path, scopes: &[Scope], folder: &Folder) -> Result<Vec<Device
 }
 
 /// A table of one column, and not a list with comments, since a name may have a `#` in it.
-pub fn names(file: &Path, folder: &Folder) -> Result<Vec<String>> {
+pub fn names(file: &Path, folder: &Folder, may_be_unrecorded: bool) -> Result<Vec<String>> {
     let (mut names, known) = (Vec::new(), folder.names()?);
     let is_data = |cell: &str| known.contains(cell) || is_id(cell) || is_payees(cell);
-    each_row(file, Layout { columns: ["device"], numbers: &[], is_data: &is_data }, |_, [name]| {
+    let table = Table::new(File::open(file)?, Layout { columns: ["device"], numbers: &[], is_data: &is_data })?;
+    each_row(if may_be_unrecorded { table.without_a_title() } else { table }, |_, [name]| {
         check_name(name).map(|()| names.push(name.into()))
     })?;
     // The file that `issue` writes has both, and a device's name also reaches the credential that has replaced this one.
@@ -60,11 +61,10 @@ pub fn names(file: &Path, folder: &Folder) -> Result<Vec<String>> {
 }
 
 fn each_row<const N: usize>(
-    file: &Path,
-    layout: Layout<N>,
+    mut table: Table<File, N>,
     mut take: impl FnMut(u64, [&str; N]) -> Result<()>,
 ) -> Result<()> {
-    let (mut table, mut is_empty) = (Table::new(File::open(file)?, layout)?, true);
+    let mut is_empty = true;
     while let Some(row) = table.next_row()? {
         let taken = row.cells.map_err(Error::msg).and_then(|cells| take(row.line, cells.each_ref().map(AsRef::as_ref)));
         taken.with_context(|| format!("line {}", row.line))?;

@@ -171,7 +171,7 @@ fn revoke(args: Revoke, folder: &Folder, terminal: &Terminal) -> Result<Code> {
     let mut names = BTreeSet::from_iter(args.names);
     if let Some(file) = &args.from_file {
         names.extend(
-            devices::names(file, folder)
+            devices::names(file, folder, args.unrecorded)
                 .with_context(|| format!("nothing was revoked: cannot use {}", file.display()))?,
         );
     }

@@ -118,4 +118,7 @@ fn devices_that_were_sorted_above_their_heading_are_revoked_too() {
     lines.sort();
     shell.write("sorted.csv", &lines.join("\n"));
     assert_eq!(shell.json("credential revoke --from-file sorted.csv", 0)["revoked"], 2);
+
+    shell.write("unknown.csv", "bus-8,north\ndevice,where\ngate-9,south\n");
+    assert_eq!(shell.json("credential revoke --from-file unknown.csv --unrecorded", 0)["revoked"], 2);
 }
