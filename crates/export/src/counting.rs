@@ -57,7 +57,7 @@ pub(crate) fn count(
     let end_at_gap = |shard: ShardId| gaps.contains_key(&shard).then(|| ends[usize::from(shard.0)].height);
     let filed = sources.archives.iter().map(|it| it.credits_in_files(end_at_gap)).collect::<Result<_>>()?;
     let mut cut_short = unreached(&ends);
-    let (orphans, carried) = streams.close(&ends, &cut_short, &all, filed)?;
+    let (orphans, carried) = streams.close(&ends, &cut_short, &all, (filed, &gaps.keys().copied().collect()))?;
     orphans.iter().map(|it| it.credit.payee).chain(remains.bearer).for_each(|address| books.sums.add(address, 0));
     let mut books = books.close(payee_lists);
     if remains.bearer.is_none() {

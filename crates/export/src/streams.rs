@@ -103,31 +103,41 @@ impl Streams {
         }
     }
 
-    /// Once all shards are counted up to `ends`. `filed` has those of each archive. Also returns its part
-    /// of what the next export needs. `moved` are the shards that handed buckets over in lost blocks.
+    /// Once all shards are counted up to `ends`. `filed` has those of each archive, from the shards `with_gaps`.
+    /// Also returns its part of what the next export needs. `moved` are the shards that handed buckets over in lost blocks.
     pub fn close(
         mut self,
         ends: &[ShardEnd],
         moved: &BTreeSet<ShardId>,
         sources: &[&dyn Source],
-        filed: Vec<Vec<FiledCredit>>,
+        (filed, with_gaps): (Vec<Vec<FiledCredit>>, &BTreeSet<ShardId>),
     ) -> Result<(Vec<Orphan>, Carried)> {
         let mut unplaced = self.unplaced.unwrap_or_default().into_inner().expect("counting does not panic");
-        for credits in filed {
-            let placed = |it: &FiledCredit| {
-                it.sent_to
-                    .map(|(receiver, position)| (StreamPlace { sender: it.sender, receiver, position }, it.credit))
-            };
-            self.landed.extend(credits.iter().filter_map(placed));
-            unplaced
-                .unite(Tally::of(credits.iter().filter(|it| it.sent_to.is_none()).map(|it| (it.sender, it.credit))));
-        }
         let backwards = BTreeMap::from_iter(self.forwards.iter().map(|(&from, &to)| (to, from)));
         let lacks_debit = |place: StreamPlace| {
             let first = last_of(&backwards, place);
             let end = ends.get(usize::from(first.sender.0));
             end.is_none_or(|end| !end.retired && first.position >= count_with(&end.sent, first.receiver))
         };
+        let mut landings = BTreeMap::<_, BTreeSet<_>>::new();
+        for credits in filed {
+            let mut shown = Vec::new();
+            for FiledCredit { sender, sent_to, landed_in, credit } in credits {
+                match sent_to.map(|(receiver, position)| StreamPlace { sender, receiver, position }) {
+                    None => {
+                        landings.entry((credit.payee, credit.amount)).or_default().insert(landed_in);
+                        shown.push((sender, credit));
+                    }
+                    // Each one with a place is taken off below, and must not stand for an equal one without.
+                    Some(place) if lacks_debit(place) => {
+                        self.landed.push((place, credit));
+                        shown.push((last_of(&backwards, place).sender, credit));
+                    }
+                    Some(_) => {}
+                }
+            }
+            unplaced.unite(Tally::of(shown));
+        }
         let forwards = Vec::from_iter(self.forwards.into_iter().filter(|&(from, _)| lacks_debit(from)));
         let length =
             |end: &ShardEnd, slot| if end.retired { u64::MAX } else { end.sent.get(slot).copied().unwrap_or(0) };
@@ -147,9 +157,12 @@ impl Streams {
         in_flight.retain(|(place, _)| ends.get(usize::from(place.receiver.0)).is_none_or(|end| !end.retired));
         in_flight.sort_by_key(|&(place, _)| place);
         let mut awaited = Tally::of(in_flight.iter().map(|&(place, credit)| (place.receiver, credit)));
+        // Another source may give the place of one that a file has laid to the wrong gap.
+        for (place, credit) in Vec::from_iter(landed.iter().filter(|it| !unplaced.take(it.0.sender, it.1))) {
+            _ = with_gaps.contains(&place.sender) && with_gaps.iter().any(|&it| unplaced.take(it, *credit));
+        }
         let mut orphans = Vec::new();
         for &(place, credit) in &landed {
-            unplaced.take(place.sender, credit);
             let is_sent_on = awaited.take(place.sender, credit);
             orphans.push(Orphan { sender: place.sender, place: Some(place), credit, is_sent_on });
         }
@@ -160,7 +173,14 @@ impl Streams {
         }
         for ((sender, payee, amount), count) in unplaced.0 {
             let credit = Credit { payee, amount };
-            orphans.extend((0..count).map(|_| Orphan { sender, place: None, credit, is_sent_on: false }));
+            // Any gap may have sent it on. But one that was on its way to where this has landed may have landed there too.
+            let shards = landings.get(&(payee, amount)).cloned().unwrap_or_default();
+            let senders = Vec::from_iter(with_gaps.iter().copied().filter(|it| shards.iter().any(|to| to != it)));
+            for _ in 0..count {
+                let sent_on_by = senders.iter().copied().find(|&it| awaited.take(it, credit));
+                let (sender, is_sent_on) = (sent_on_by.unwrap_or(sender), sent_on_by.is_some());
+                orphans.push(Orphan { sender, place: None, credit, is_sent_on });
+            }
         }
         Ok((orphans, Carried { landed, in_flight, forwards, received: self.received, ..Carried::default() }))
     }
@@ -182,8 +202,26 @@ mod tests {
             let (in_flight, landed) = (vec![(place(0, 1), credit)], vec![(place(2, 3), credit)]);
             let streams = Streams::new(Carried { in_flight, landed, ..Carried::default() }, Vec::new(), &[]).unwrap();
             let moved = moved.iter().copied().map(ShardId).collect();
-            let (orphans, _) = streams.close(&vec![ShardEnd::default(); 4], &moved, &[], Vec::new()).unwrap();
+            let (orphans, _) =
+                streams.close(&vec![ShardEnd::default(); 4], &moved, &[], (Vec::new(), &BTreeSet::new())).unwrap();
             assert_eq!(Vec::from_iter(orphans.iter().map(|it| it.is_sent_on)), [is_sent_on]);
+        }
+    }
+
+    #[test]
+    fn nor_is_one_that_a_gap_sent_on_and_that_only_a_history_file_shows() {
+        let credit = Credit { payee: Address(protocol::PublicKey([7; 32])), amount: Amount(250) };
+        let awaited = StreamPlace { sender: ShardId(0), receiver: ShardId(1), position: 0 };
+        for (gaps, likeliest, landed_in, sent_on) in
+            [(&[1][..], 1, 0, 1), (&[1, 2], 2, 0, 1), (&[1, 2], 2, 1, 0), (&[2], 2, 0, 0)]
+        {
+            let base = Carried { in_flight: vec![(awaited, credit)], ..Carried::default() };
+            let filed =
+                || FiledCredit { sender: ShardId(likeliest), sent_to: None, landed_in: ShardId(landed_in), credit };
+            let filed = (vec![vec![filed(), filed()]], &gaps.iter().copied().map(ShardId).collect());
+            let streams = Streams::new(base, Vec::new(), &[]).unwrap();
+            let (orphans, _) = streams.close(&vec![ShardEnd::default(); 3], &BTreeSet::new(), &[], filed).unwrap();
+            assert_eq!((orphans.len(), orphans.iter().filter(|it| it.is_sent_on).count()), (2, sent_on), "{gaps:?}");
         }
     }
 }

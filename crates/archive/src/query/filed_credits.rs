@@ -1,9 +1,15 @@
-//! D5: the credits without debits that have moved to history files. Only an export that ends at a gap has any.
+//! D5: what an export that ends at a gap needs to know of the credits that have moved to history files.
 
-use super::{Replay, StreamPlace};
+use super::{Forward, Replay, StreamPlace};
 use crate::Error;
+use crate::catalog::Home;
 use crate::files::schema::{Column, Kind};
-use protocol::{Credit, Height, ShardId, Time};
+use crate::files::{Table, Volume};
+use crate::progress::Coverage;
+use crate::sql::{Connection, Format, values};
+use protocol::{Amount, Credit, Height, ShardId, StreamCounts, Time, codec};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::iter::successors;
 use std::time::{Duration, Instant};
 
 /// PostgreSQL ends a session that is idle in a transaction, and one file may take many minutes.
@@ -11,9 +17,11 @@ const QUERY_EVERY: Duration = Duration::from_secs(1);
 
 /// A file does not keep the place in its stream of a credit whose transfer is in a gap.
 pub struct FiledCredit {
+    /// Without `sent_to`, it is only the likeliest.
     pub sender: ShardId,
     /// The shard that it was first sent to, and its position.
     pub sent_to: Option<(ShardId, u64)>,
+    pub landed_in: ShardId,
     pub credit: Credit,
 }
 
@@ -25,7 +33,8 @@ struct Gap {
 }
 
 impl Replay {
-    /// Those that were paid above the height at which `end` cuts their shard short, if it does.
+    /// Those that were paid above the height at which `end` cuts their shard short, if it does. With them come the
+    /// database's credits that equal one without a place, so that each is known for another.
     pub fn credits_in_files(&self, end: impl Fn(ShardId) -> Option<Height>) -> Result<Vec<FiledCredit>, Error> {
         let mut gaps = Vec::new();
         for mut row in self.scan("SELECT shard, from_height, from_time, until_time FROM gaps ORDER BY until_time")? {
@@ -36,40 +45,112 @@ impl Replay {
         let Some(since) = gaps.iter().filter(|it| end(it.shard).is_some()).map(|it| it.from).min() else {
             return Ok(Vec::new());
         };
-        // The gaps that last when it lands, or else the one that ended last. None if it may be counted.
-        let sender_at = |time: Time| {
+        // Of the gaps that have begun when it lands, the one that ends last, and in another shard if there is one. None if it
+        // may be counted.
+        let sender_at = |time: Time, landed_in: ShardId| {
             let begun = || gaps.iter().filter(move |it| it.from <= time);
             let last = begun().next_back().filter(is_left_out)?;
-            begun().filter(|it| time <= it.until).all(|it| is_left_out(&it)).then_some(last.shard)
+            let likeliest = begun().filter(is_left_out).rfind(|it| it.shard != landed_in).unwrap_or(last);
+            begun().filter(|it| time <= it.until).all(|it| is_left_out(&it)).then_some(likeliest.shard)
         };
         self.ask_patiently(|sql, coverage| {
-            let (mut found, mut last_query) = (Vec::new(), Instant::now());
-            for volume in coverage.catalog.volumes() {
-                let mut credits = coverage.catalog.read(sql, volume, coverage.network).open(Kind::Credits)?;
-                for row in credits.rows() {
-                    if last_query.elapsed() >= QUERY_EVERY {
-                        sql.query("SELECT count(*) FROM archive", &[])?;
-                        last_query = Instant::now();
+            let mut found = Vec::new();
+            each_credit(sql, coverage, coverage.catalog.volumes(), |credits, row| {
+                let time = Time(credits.number(row, Column::Time as usize)?);
+                if time < since {
+                    return Ok(());
+                }
+                let line = credits.line(row, coverage.network)?;
+                let (credit, landed_in) =
+                    (Credit { payee: line.account, amount: line.change.amount }, line.change.shard);
+                let origin = match line.transfer {
+                    None => sender_at(time, landed_in).map(|sender| (sender, None)),
+                    Some(paid) => StreamPlace::of(&paid)
+                        .filter(|at| end(at.sender).is_some_and(|end| end < paid.settlement.position.height))
+                        .map(|at| (at.sender, Some((at.receiver, at.position)))),
+                };
+                found.extend(origin.map(|(sender, sent_to)| FiledCredit { sender, sent_to, landed_in, credit }));
+                Ok(())
+            })?;
+            let unplaced = found.iter().filter(|it| it.sent_to.is_none()).map(|it| (it.credit.payee, it.credit.amount));
+            let unplaced = HashSet::<_>::from_iter(unplaced);
+            let senders = gaps.iter().filter(is_left_out).filter(|_| !unplaced.is_empty());
+            for sender in BTreeSet::from_iter(senders.map(|it| it.shard)) {
+                let query = format!(
+                    "SELECT shard, height, position, account, amount FROM movements
+                     WHERE is_credit = 1 AND sender = $1 AND position IS NOT NULL AND time >= $2{}",
+                    coverage.and_shows("movements")
+                );
+                for mut row in sql.query(&query, &values![sender, since])? {
+                    let (landed_in, height, position) = (row.shard()?, Height(row.number()?), row.number()?);
+                    let credit = Credit { payee: row.address()?, amount: Amount(row.number()?) };
+                    if unplaced.contains(&(credit.payee, credit.amount))
+                        && self.last_blocks().any(|last| last.0 == landed_in && height <= last.1)
+                        && !matches!(coverage.catalog.home_of_block(landed_in, height), Home::Files(_))
+                    {
+                        found.push(FiledCredit { sender, sent_to: Some((landed_in, position)), landed_in, credit });
                     }
-                    let time = Time(credits.number(row, Column::Time as usize)?);
-                    if time < since {
-                        continue;
-                    }
-                    let line = credits.line(row, coverage.network)?;
-                    let credit = Credit { payee: line.account, amount: line.change.amount };
-                    found.extend(match line.transfer {
-                        None => sender_at(time).map(|sender| FiledCredit { sender, sent_to: None, credit }),
-                        Some(paid) => StreamPlace::of(&paid)
-                            .filter(|at| end(at.sender).is_some_and(|end| end < paid.settlement.position.height))
-                            .map(|at| FiledCredit {
-                                sender: at.sender,
-                                sent_to: Some((at.receiver, at.position)),
-                                credit,
-                            }),
-                    });
                 }
             }
             Ok(found)
         })
     }
+
+    /// Lengths of its senders' streams that the shard had read by this height, as far as closed partitions and files show.
+    pub(super) fn received_in_files(&self, shard: ShardId, height: Height) -> Result<Vec<(ShardId, u64)>, Error> {
+        let steps = |it: Forward| ((it.from.0, it.shard, it.from.1), (it.shard, it.to.0, it.to.1));
+        let forwards = HashMap::<_, _>::from_iter(self.forwards()?.into_iter().map(steps));
+        self.ask_patiently(|sql, coverage| {
+            if coverage.format < Format::FILES {
+                return Ok(Vec::new());
+            }
+            let query =
+                "SELECT counts FROM partition_shards WHERE shard = $1 AND height <= $2 ORDER BY number DESC LIMIT 1";
+            let counts: Vec<StreamCounts> = match sql.query(query, &values![shard, height])?.pop() {
+                Some(mut row) => codec::decode(&row.bytes()?)?,
+                None => Vec::new(),
+            };
+            let mut lengths =
+                HashMap::<_, _>::from_iter((0..).map(ShardId::from_slot).zip(counts.iter().map(|it| it.received)));
+            let volume = match *coverage.catalog.home_of_block(shard, height) {
+                Home::Files(volume) => Some(volume),
+                _ => None,
+            };
+            each_credit(sql, coverage, volume, |credits, row| {
+                let change = credits.change(row)?;
+                if change.shard != shard || change.cursor.position()[1] > height.0 {
+                    return Ok(());
+                }
+                let first = credits.line(row, coverage.network)?.transfer.as_ref().and_then(StreamPlace::of);
+                let places =
+                    successors(first.map(|at| (at.sender, at.receiver, at.position)), |at| forwards.get(at).copied());
+                if let Some((sender, _, position)) = places.take(forwards.len() + 1).last().filter(|at| at.1 == shard) {
+                    let length = lengths.entry(sender).or_default();
+                    *length = (position + 1).max(*length);
+                }
+                Ok(())
+            })?;
+            Ok(Vec::from_iter(lengths))
+        })
+    }
+}
+
+fn each_credit(
+    sql: &mut dyn Connection,
+    coverage: &Coverage,
+    volumes: impl IntoIterator<Item = Volume>,
+    mut visit: impl FnMut(&mut Table, u64) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let mut last_query = Instant::now();
+    for volume in volumes {
+        let mut credits = coverage.catalog.read(sql, volume, coverage.network).open(Kind::Credits)?;
+        for row in credits.rows() {
+            if last_query.elapsed() >= QUERY_EVERY {
+                sql.query("SELECT count(*) FROM archive", &[])?;
+                last_query = Instant::now();
+            }
+            visit(&mut credits, row)?;
+        }
+    }
+    Ok(())
 }

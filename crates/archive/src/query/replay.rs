@@ -178,6 +178,10 @@ impl Replay {
             let (sender, position) = (row.shard()?, row.number()?);
             cursors.get_mut(sender.slot()).into_iter().for_each(|cursor| *cursor = position + 1);
         }
+        // These come last, since rows may move there meanwhile.
+        for (sender, length) in self.received_in_files(shard, height)? {
+            cursors.get_mut(sender.slot()).into_iter().for_each(|cursor| *cursor = length.max(*cursor));
+        }
         Ok(cursors)
     }
 

@@ -165,3 +165,37 @@ fn a_gap_after_a_crash_leaves_what_was_written_since_the_last_checkpoint() {
     assert!(books.archive.receipt(&look(&written.transfer).unwrap().unwrap()).is_ok());
     assert!(matches!(look(&lost), Err(Error::Gap { .. })));
 }
+
+/// D5: a credit that seems to be still on its way would cancel an equal one from the gap.
+#[test]
+fn an_export_learns_which_credits_had_landed_before_a_gap_though_they_are_in_files() {
+    for files_before_the_gap in [false, true] {
+        let (mut world, folder) = (World::new(), tempfile::TempDir::new().unwrap());
+        let (mut books, [shop, rider, other]) = (Books::in_sqlite(&world), SHARDS.map(|it| world.wallet_in(it)));
+        let fares = |world: &mut World, payers: &[u64]| {
+            payers.iter().for_each(|&payer| drop(world.pay(payer, shop, 7, "")));
+            world.deliver();
+            world.live(DAY / 24);
+        };
+        let file = |world: &World, books: &mut Books| {
+            books.catch_up(world, SHARDS);
+            crate::files::export(books, folder.path(), 9).unwrap();
+        };
+        fares(&mut world, &[rider, rider, other]);
+        if files_before_the_gap {
+            file(&world, &mut books);
+        }
+        fares(&mut world, &[rider]);
+        books.catch_up(&world, SHARDS);
+        let end = world.chain(A).tip().id().height;
+        let truth = Vec::from_iter(world.chain(A).counts().iter().map(|it| it.received));
+        fares(&mut world, &[rider]);
+        books.skip(&world, A).unwrap();
+        fares(&mut world, &[rider, other]);
+        file(&world, &mut books);
+
+        let received = books.archive.clone().replay().unwrap().received(A, end).unwrap();
+        assert_eq!([B, C].map(|it| received[it.slot()]), [B, C].map(|it| truth[it.slot()]));
+        assert_eq!([B, C].map(|it| truth[it.slot()]), [3, 1]);
+    }
+}

@@ -619,6 +619,41 @@ fn all_that_follows_an_accepted_gap_is_listed_even_from_history_files() {
 }
 
 #[test]
+fn equal_fares_in_a_gap_and_after_it_are_each_kept_whether_files_or_the_database_have_them() {
+    let rig = Rig::tuned(2, short_log);
+    let ([payer], [shop]) = (wallets(&rig, 0, 0), wallets(&rig, 1, WALLETS));
+    let [lagging, other] = [0, 1].map(|shard| share(&rig, DATABASE, shard, 2));
+    lagging.stop();
+    let fares = |count| {
+        let paid = rig.pay(&Vec::from_iter((0..count).map(|_| rig.fare(payer, shop, 7))));
+        paid.iter().map(|it| it.receipt().unwrap().settlement.position.height).max().unwrap()
+    };
+    await_gone(&rig, BOTH[0], fares(5));
+    other.stop();
+    let archive = Service::start(&rig, "archive --accept-gaps --files old --keep 0s --partition-size 100");
+    await_archive(&rig, DATABASE, &BOTH);
+    fares(2);
+    let (database, [a, b]) = (rusqlite::Connection::open(rig.shell.path(DATABASE)).unwrap(), wallets(&rig, 1, 500));
+    let await_landing = |sum: u64| {
+        eventually("they have landed", || run(&rig, &format!("balance {shop}"), 0)["balance"] == sum);
+        await_archive(&rig, DATABASE, &BOTH);
+    };
+    await_landing(49);
+    eventually("they have left the database", || {
+        rig.pay(&[rig.fare(a, b, 1), rig.fare(b, a, 1)]);
+        database.query_row("SELECT count(*) FROM movements WHERE amount > 1", [], |row| row.get(0)) == Ok(0)
+    });
+    archive.stop();
+    let archive = Service::start(&rig, "archive --files old --keep 99years");
+    fares(1);
+    await_landing(56);
+    archive.stop();
+
+    export(&rig, &format!("last {ARCHIVE} --accept-gaps"));
+    assert_eq!(balances(&rig, "last")(shop), 56);
+}
+
+#[test]
 fn a_receipt_of_the_first_network_is_carried_over_after_a_second_recovery() {
     let rig = Rig::start(1);
     let (shell, _archive) = (&rig.shell, Service::start(&rig, "archive"));
