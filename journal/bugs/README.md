@@ -220,6 +220,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [The console's look-ups failed in a browser that keeps no data](console/look-ups-without-storage.md)
 - [Forgetting the token in mid-step froze the gate in every tab (turnstiles-8)](console/turnstiles-8-a-forgotten-token-froze-the-gate.md)
 - [The console spent a ride behind another of its pages](console/a-ride-behind-another-page.md)
+- [The console called an honoured fare paid](console/an-honoured-fare-was-called-paid.md)
 
 ## Continuity
 

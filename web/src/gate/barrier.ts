@@ -19,6 +19,10 @@ const PAID_LATE: Words = [
   "Paid: tap again",
   "The receipt has come. The next tap gives the ride, and pays nothing more.",
 ];
+const HONOURED_LATE: Words = [
+  "Honoured: tap again",
+  "Nobody can tell whether it was paid. The next tap gives the ride, and pays nothing more.",
+];
 const PAID_ELSEWHERE: Words = ["Paid, in another tab", "That tab gave the ride for this fare."];
 const TOO_OLD: Words = ["Held, and too old for a ride", "The hold came late, and no tap used it. Tap out closes it."];
 
@@ -189,14 +193,15 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
       const charge = await gate.tap(card, earlier?.pending ?? price, async (id) => {
         told.ended.set(address, id);
         await kept.write(`ridden/${address}`, new TextEncoder().encode(id)).catch(console.warn);
+        const file = await gate.receiptOf(id);
+        const isHonoured = !file && (await kept.read(`honoured/${id}`)) !== undefined;
         const keepOwed = () => {
           told.ended.set(address, "");
           [told.unknown, told.news] = [id, ""];
-          setShown({ charge: "paid", words: PAID_LATE });
+          setShown(isHonoured ? { charge: "honoured", words: HONOURED_LATE } : { charge: "paid", words: PAID_LATE });
           throw HIDDEN;
         };
-        const file = await gate.receiptOf(id);
-        if (!file && !(await kept.read(`honoured/${id}`))) {
+        if (!file && !isHonoured) {
           return show(
             { charge: "paid", words: words.paid, detail: "it was verified, and could not be kept" },
             keepOwed,
