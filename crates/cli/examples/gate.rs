@@ -148,7 +148,10 @@ impl Ledger for Remote {
     async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
         // With what the operator needs to look it up.
         let (card, id, expiry) = (fare.signer(), fare.id(), archive::calendar::show(fare.expiry()));
-        self.verdict(fare).inspect_err(|why| eprintln!("unsettled/{card} (id {id}, expiry {expiry}): {why:#}")).ok()
+        self.verdict(fare)
+            .await
+            .inspect_err(|why| eprintln!("unsettled/{card} (id {id}, expiry {expiry}): {why:#}"))
+            .ok()
     }
 
     async fn can_verify(&self) -> bool {
@@ -164,9 +167,11 @@ impl Ledger for Remote {
 
 impl Remote {
     /// Any error leaves the fare unsettled.
-    fn verdict(&self, fare: &Transaction) -> Result<Verdict> {
+    async fn verdict(&self, fare: &Transaction) -> Result<Verdict> {
         if !is_past_grace(fare) {
-            let (status, answer) = self.gateways.send(fare)?;
+            // The gate asks after several at once, so this must not block.
+            let (gateways, sent) = (self.gateways.clone(), fare.clone());
+            let (status, answer) = tokio::task::spawn_blocking(move || gateways.send(&sent)).await??;
             return self.judge(fare, status, &answer, is_refusal(fare, status, &answer));
         }
         // M3: the shard has forgotten it, and can no longer execute it.

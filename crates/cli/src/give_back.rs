@@ -88,7 +88,8 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         (left.returning, "perhaps given back. Their files are in `returning`"),
         (
             left.unsettled,
-            "perhaps paid. Their files are in `unsettled`. If they stay, name an archive that has them with --database",
+            "perhaps paid. Their files are in `unsettled`. If they stay, name an archive that has them with --database. \
+             For a damaged one, see the history of the card that it is named for, `refund` what is due, and delete it",
         ),
         (
             left.unproven,

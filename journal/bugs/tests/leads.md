@@ -4,7 +4,6 @@ From independent testers, and from reading while other bugs were mended. Each wa
 
 | Where | Lead |
 |---|---|
-| Gates | A gate asks after its fares one at a time, so many of a stalled shard's could push a healthy one past its grace. It would then be settled late, by M9 |
 | Tables | In a file of devices to revoke with several columns, a mistyped name above the heading passes for a title, as `Stolen, in January` must |
 | Simulator | It sends no operation that runs once, fills no bucket with fingerprints (M10), and knows no liens (D9) |
 | The checker of real runs | It knows nothing of M10, since the lab's clients send nothing that runs once. It would blame a refused repeat, a handover with fingerprints, and a step that they cut short. Counting them in a step alone would mend none of its verdicts |

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { readdirSync, renameSync, writeFileSync } from "node:fs";
+import { mkdirSync, mkdtempSync, readdirSync, renameSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { dirname, join } from "node:path";
@@ -322,6 +322,33 @@ async function goOnFromStored(context: TestContext, [program = "", ...args]: str
   assert.deepEqual(said, ["open", AGAIN, AGAIN, "open", AGAIN]);
 }
 
+/** Its gateway answers no fare, as if their shard were stalled. */
+async function askAfterMany(context: TestContext, [program = "", ...args]: string[]): Promise<void> {
+  const [count, open] = [4, new Set<object>()];
+  let most = 0;
+  const server = createServer((request, reply) => {
+    if (request.method !== "POST") return void reply.writeHead(504).end();
+    most = Math.max(most, open.add(reply).size);
+    reply.on("close", () => open.delete(reply));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const to = sdk.Wallet.demo(client.genesis, "merchant", 0).address;
+  const state = mkdtempSync(join(network.folder, "gate-"));
+  mkdirSync(join(state, "unsettled"));
+  for (let card = 0; card < count; card++) {
+    const fare = await client.sign(new sdk.Wallet(sdk.Wallet.newSeed()), { to, amount: 1n, lifetimeMs: 110_000 });
+    writeFileSync(join(state, "unsettled", fare.transfer.payer), sdk.encode(sdk.SignedTransfer, fare));
+  }
+  writeFileSync(join(state, "checkpoint"), client.checkpoint());
+  const gateway = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const gate = network.spawn(program, [...args, gateway, "network/genesis.json", state, to], {
+    RIDGELINE_TOKEN: token,
+  });
+  context.after(() => gate.stop());
+  await eventually("it asks after them all at once", () => most >= count);
+}
+
 for (const [language, program] of Object.entries(GATES)) {
   describe(`the ${language} example gate`, { concurrency: 4 }, () => {
     for (const ride of CASES.rides) test(ride.name, (context) => play(context, program, ride));
@@ -329,6 +356,7 @@ for (const [language, program] of Object.entries(GATES)) {
       test(`it goes on from the ${writer} gate's folder of format 5`, (context) =>
         goOnFromStored(context, program, writer));
     }
+    test("a fare that gets no answer keeps no other waiting", (context) => askAfterMany(context, program));
     for (const answer of CASES.answers) test(answer.name, (context) => play(context, program, twoRiders(answer)));
   });
 }

@@ -337,6 +337,41 @@ fn give_back_is_not_done_with_a_paid_fare_whose_receipt_or_file_is_lost() {
 }
 
 #[test]
+fn give_back_is_not_done_while_an_unsettled_file_cannot_be_read() {
+    let rig = Rig::stopped(1, |_| ());
+    drop(gate_in(&rig, "gate", rig.client.clone()));
+    rig.shell.write(&format!("gate/unsettled/{}", Wallet(0).address()), "");
+    assert_eq!(rig.shell.json("give-back gate --till m0 --timeout 1", 6)["left"]["unsettled"], 1);
+}
+
+/// It never answers, and notes whom it is asked about.
+#[derive(Default)]
+struct Silent(std::cell::RefCell<std::collections::BTreeSet<protocol::Address>>);
+
+impl Ledger for Silent {
+    async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
+        self.0.borrow_mut().insert(fare.account());
+        std::future::pending().await
+    }
+
+    async fn can_verify(&self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn passes_of_give_back_that_are_cut_short_come_to_every_fare() {
+    let rig = Rig::stopped(1, |_| ());
+    let gate = Gate::open(&rig.shell.path("gate"), Silent::default(), options(&rig)).unwrap();
+    (0..20).for_each(|wallet| leave(&rig, wallet, &never_sent(&rig, wallet)));
+    for _ in 0..60 {
+        let pass = async { tokio::time::timeout(Duration::from_millis(20), gate.give_back_all(|_, _| ())).await };
+        assert!(rig.block_on(pass).is_err());
+    }
+    assert_eq!(gate.ledger.0.borrow().len(), 20);
+}
+
+#[test]
 fn give_back_settles_a_fare_whose_outcome_only_the_archive_knows() {
     let rig = Rig::start(1);
     let _archive = Service::start(&rig, "archive");

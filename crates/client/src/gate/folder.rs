@@ -121,6 +121,11 @@ impl Folder {
         sync(&self.unsettled).map(|()| fares)
     }
 
+    /// With those that cannot be read.
+    pub fn count_unsettled(&self) -> io::Result<usize> {
+        Ok(files_in(&self.unsettled)?.len())
+    }
+
     pub fn keep(&self, fare: &Transaction) -> io::Result<()> {
         save_whole(&self.file_of(fare.signer()), &fare.to_bytes())
     }

@@ -17,6 +17,7 @@ pub use till::{Backlog, Till};
 use crate::{AnyReceipt, SavedReceipt, now};
 use fare::{is_postdated, is_stale, is_well_signed, penniless_key, price_of};
 use folder::{Credit, Folder, Owed};
+use futures_util::future::join_all;
 use protocol::{
     AbsenceClaim, AccountOperation, Address, Amount, AttestedPayment, DEFAULT_LIFETIME, MAX_CARD_HOLD, OperationId,
     Outcome, SignedOperation, SignedTransfer, Time, Transaction, Transfer, Verified,
@@ -29,6 +30,8 @@ use tokio::sync::Mutex;
 
 /// Rule 2: the expiry of a fare that only shows who has the card's key. No shard can execute it.
 const LONG_EXPIRED: Time = Time(0);
+/// Each fare of a stalled shard takes a second, and there may be 90 within their grace. They must not keep the others waiting.
+const ASKED_AT_ONCE: usize = 8;
 
 /// A fare gate's memory. A restart needs no code of its own. Its calls wait for the disk on the caller's thread.
 pub struct Gate<L> {
@@ -110,10 +113,15 @@ impl<L: Ledger> Gate<L> {
     /// every second, beside the taps. Those past their grace take turns, since the others must be asked after while their
     /// shards still remember them.
     pub async fn ask_after_unsettled(&self, mut settled: impl FnMut(&Transaction, Charge)) -> io::Result<()> {
-        let (old, young): (Vec<_>, Vec<_>) = self.folder.unsettled()?.into_iter().partition(is_past_grace);
+        let (old, mut young): (Vec<_>, Vec<_>) = self.folder.unsettled()?.into_iter().partition(is_past_grace);
         let round = self.rounds.fetch_add(1, Relaxed);
-        for fare in young.iter().chain(old.get(round % old.len().max(1))) {
-            self.ask_after(fare).await?.into_iter().for_each(|charge| settled(fare, charge));
+        young.extend(old.get(round % old.len().max(1)).cloned());
+        for fares in young.chunks(ASKED_AT_ONCE) {
+            let ended = join_all(fares.iter().map(|fare| self.ask_after(fare))).await;
+            for (fare, ended) in fares.iter().zip(&ended) {
+                ended.iter().flatten().for_each(|&charge| settled(fare, charge));
+            }
+            ended.into_iter().try_for_each(|it| it.map(drop))?;
         }
         self.give_back(round).await?;
         let owed = self.folder.all_owed()?;

@@ -4,8 +4,10 @@
 
 use super::fare::{is_past_grace, is_well_signed, payee_of, penniless_key, price_of};
 use super::folder::Owed;
-use super::{Charge, Gate, Ledger, Verdict};
-use crate::{new_operation, now};
+use super::{ASKED_AT_ONCE, Charge, Gate, Ledger, Verdict};
+use crate::{new_operation, now, random_nonce};
+use futures_util::future::try_join3;
+use futures_util::stream::{self, StreamExt, TryStreamExt};
 use protocol::{
     AccountOperation, Amount, Debit, Denial, Hour, Leg, OperationId, Outcome, SecretKey, Serial, Time, Transaction,
     TransferId,
@@ -29,7 +31,7 @@ pub struct Till {
 /// What [`Gate::give_back_all`] has left in the folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct Backlog {
-    /// Fares that may have been paid.
+    /// Fares that may have been paid, even if their files cannot be read.
     pub unsettled: usize,
     /// Paid fares that have yet to be given back.
     pub unclaimed: usize,
@@ -48,34 +50,50 @@ pub struct Backlog {
     pub is_paused: bool,
 }
 
+enum Return {
+    /// With the id of its fare. None if its file cannot be read.
+    Begun(TransferId, Option<Transaction>),
+    Due(Owed, Transaction),
+}
+
 impl<L: Ledger> Gate<L> {
     /// Gives back all that is due, and asks once after each fare that is past its grace. It sends no fare that could still be
     /// paid. `given` is told of each fare that is given back.
     pub async fn give_back_all(&self, mut given: impl FnMut(TransferId, Amount)) -> io::Result<Backlog> {
         let mut paused_until = self.till_paused_until.lock().await;
-        for (fare, back) in self.folder.returns()? {
-            if self.settle_return(fare, back.as_ref(), &mut paused_until).await? {
-                back.iter().for_each(|back| given(fare, price_of(back)));
+        let begun = self.folder.returns()?.into_iter().map(|(fare, back)| Return::Begun(fare, back));
+        let returns =
+            shuffled(begun.chain(self.due_by(now())?.into_iter().map(|(owed, fare)| Return::Due(owed, fare))));
+        let returning = async {
+            for it in returns {
+                match it {
+                    Return::Begun(fare, back) => {
+                        if self.settle_return(fare, back.as_ref(), &mut paused_until).await? {
+                            back.iter().for_each(|back| given(fare, price_of(back)));
+                        }
+                    }
+                    Return::Due(owed, fare) => {
+                        if self.make_return(&owed, &fare, &mut paused_until).await? {
+                            given(owed.id, Amount(owed.amount));
+                        }
+                    }
+                }
             }
-        }
-        for (owed, fare) in self.due_by(now())? {
-            if self.make_return(&owed, &fare, &mut paused_until).await? {
-                given(owed.id, Amount(owed.amount));
-            }
-        }
-        for fare in self.folder.unsettled()?.iter().filter(|it| is_past_grace(it)) {
-            self.ask_after(fare).await?;
-        }
-        for owed in self.folder.all_owed()? {
-            self.restore_proof(&owed).await?;
-        }
+            Ok(())
+        };
+        let old = stream::iter(shuffled(self.folder.unsettled()?.into_iter().filter(is_past_grace))).map(Ok);
+        let asking =
+            old.try_for_each_concurrent(ASKED_AT_ONCE, |it| async move { self.ask_after(&it).await.map(drop) });
+        let owed = stream::iter(shuffled(self.folder.all_owed()?)).map(Ok);
+        let proving = owed.try_for_each_concurrent(ASKED_AT_ONCE, |it| async move { self.restore_proof(&it).await });
+        try_join3(returning, asking, proving).await?;
         drop(paused_until);
         self.backlog().await
     }
 
     pub async fn backlog(&self) -> io::Result<Backlog> {
         let (paused_until, network) = (self.till_paused_until.lock().await, self.options.network);
-        let (unsettled, returning) = (self.folder.unsettled()?.len(), self.folder.returns()?.len());
+        let (unsettled, returning) = (self.folder.count_unsettled()?, self.folder.returns()?.len());
         let paid = self.folder.unclaimed(network, Time(u64::MAX))?;
         let refunded = paid.iter().filter(|(owed, _)| self.folder.is_refunded(owed.id)).count();
         let unclaimed = self.due_by(Time(u64::MAX))?.len();
@@ -214,6 +232,13 @@ fn is_numbered(back: &Transaction) -> bool {
 fn denial_in(verdict: &Verdict) -> Option<Denial> {
     let Verdict::OperationReceipt(proven) = verdict else { return None };
     if let Outcome::Denied(why) = proven.0.settlement().outcome { Some(why) } else { None }
+}
+
+/// A pass may be cut short, so those that nothing can settle must not always come first.
+fn shuffled<T>(all: impl IntoIterator<Item = T>) -> Vec<T> {
+    let mut all = Vec::from_iter(all);
+    all.sort_by_cached_key(|_| random_nonce());
+    all
 }
 
 fn in_turn<T>(all: Vec<T>, round: usize) -> Option<T> {

@@ -18,6 +18,8 @@ import { provePaid, Till } from "./till.js";
 
 /** Rule 2: the expiry of a fare that only shows who has the card's key. It is in 1970, so no shard can execute it. */
 const LONG_EXPIRED_MS = 86_400_000;
+/** Each fare of a stalled shard takes a second, and there may be 90 within their grace. They must not keep the others waiting. */
+const ASKED_AT_ONCE = 8;
 
 /** A fare gate on any store. A restart needs no code of its own. */
 export class BaseGate {
@@ -81,12 +83,14 @@ export class BaseGate {
     const fares = await this.#state.unsettled();
     const old = fares.filter((fare) => this.#isPastGrace(fare));
     const chosen = old[this.#rounds++ % old.length];
-    for (const fare of fares.filter((fare) => fare === chosen || !this.#isPastGrace(fare))) {
-      if (!(await this.#mayAskAfter(fare))) continue;
-      const answer = await this.ask(fare);
-      let charge = await this.store.inTurn(() => this.#record(fare, answer));
-      if (charge === "unknown" && this.#isPastGrace(fare)) charge = await this.#settleWithoutReceipt(fare);
-      if (charge !== "unknown" && charge !== "refused") yield { fare, charge };
+    const due = fares.filter((fare) => fare === chosen || !this.#isPastGrace(fare));
+    while (due.length > 0) {
+      const asked = due.splice(0, ASKED_AT_ONCE).map(async (fare) => ({ fare, charge: await this.#askAfter(fare) }));
+      const ended = await Promise.allSettled(asked);
+      for (const it of ended) {
+        if (it.status === "fulfilled" && !["unknown", "refused"].includes(it.value.charge)) yield it.value;
+      }
+      for (const it of ended) if (it.status === "rejected") throw it.reason;
     }
     // As on a full disk. The card keeps its ride, and the gate must be there to give it.
     await this.#till.giveBack(this.#rounds).catch((error) => this.#terms.warn(`the till cannot work: ${error}`));
@@ -130,6 +134,13 @@ export class BaseGate {
   #send(fare: Transaction): Promise<Payment | Submission> {
     const { patienceMs } = this.#terms;
     return "transfer" in fare ? this.client.pay(fare, { patienceMs }) : this.client.submit(fare, { patienceMs });
+  }
+
+  async #askAfter(fare: Transaction): Promise<Charge> {
+    if (!(await this.#mayAskAfter(fare))) return "unknown";
+    const answer = await this.ask(fare);
+    const charge = await this.store.inTurn(() => this.#record(fare, answer));
+    return charge === "unknown" && this.#isPastGrace(fare) ? this.#settleWithoutReceipt(fare) : charge;
   }
 
   /** M9. No tap waits for this, since rule 5 gives that ride anyway. */
