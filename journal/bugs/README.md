@@ -331,6 +331,7 @@ Those that are open are among the [known issues](../../docs/known-issues.md). [v
 - [A damaged return kept a card from both its money and its ride (kiosks-8)](gates/kiosks-8-a-damaged-return.md)
 - [With a full disk, the TypeScript example gate exited as it gave a fare back (kiosks-11)](gates/kiosks-11-a-till-on-a-full-disk.md)
 - [A tap on a full disk ended both example gates](gates/a-tap-on-a-full-disk.md)
+- [The Rust example gate took no debit's receipt from the archive](gates/an-archived-debit.md)
 - [Fares that got no answer kept the others waiting](gates/fares-that-kept-others-waiting.md)
 - [`give-back` overlooked an unsettled fare that could not be read](gates/an-unreadable-unsettled-fare.md)
 - [A second till paid a fare back again (ramps-1)](gates/ramps-1-two-tills-one-return.md)

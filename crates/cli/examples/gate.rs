@@ -193,7 +193,7 @@ impl Remote {
             eprintln!("this gate is refused: the gateway says {status}, and {}", answer["detail"]);
             return Ok(Verdict::Refused);
         }
-        ensure!(answer["receipt"].is_object(), "no receipt: the gateway says {status}, and {}", answer["detail"]);
+        ensure!(!answer["receipt"].is_null(), "no receipt: the gateway says {status}, and {}", answer["detail"]);
         match fare {
             Transaction::Transfer(_) => self.prove(fare, &answer["receipt"]).map(Verdict::Receipt),
             Transaction::Operation(_) => self.prove(fare, &answer["receipt"]).map(Verdict::OperationReceipt),
@@ -367,8 +367,9 @@ fn read(response: ureq::http::Response<ureq::Body>) -> Result<(u16, Value)> {
     Ok((status, serde_json::from_slice(&response.into_body().read_to_vec()?).unwrap_or_default()))
 }
 
+/// The look-up of an operation gives its receipt's bytes with no object around them.
 fn decode<T: borsh::BorshDeserialize>(json: &Value) -> Result<T> {
-    Ok(codec::decode(&BASE64.decode(json["bytes"].as_str().context("no bytes")?)?)?)
+    Ok(codec::decode(&BASE64.decode(json["bytes"].as_str().or(json.as_str()).context("no bytes")?)?)?)
 }
 
 fn now() -> Time {

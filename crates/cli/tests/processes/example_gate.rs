@@ -7,7 +7,7 @@ use crate::shell::BINARY;
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use client::gate::{Charge, GateOptions};
 use fleet::Derived::{Merchant, Wallet};
-use protocol::{Amount, GRACE, Receipt, SignedTransfer, Transfer, codec};
+use protocol::{Amount, Debit, GRACE, Leg, Receipt, SignedTransfer, Transaction, Transfer, codec};
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
@@ -362,6 +362,28 @@ fn a_rider_pays_once_through_unknown_outcomes_and_restarts() {
     assert_eq!(gate.0.line(), "late: never executed");
     assert_eq!((gate.ride(3, 40), debited(&rig, 3)), ("open".into(), 40));
     assert_eq!(balance(4), 10_000);
+}
+
+#[test]
+fn an_old_debit_is_settled_by_the_archives_receipt() {
+    let rig = Rig::start(1);
+    let token = add_token(&rig, "gate", "pay");
+    let _archive = Service::start(&rig, "archive");
+    let (_gateway, api) = gateway(&rig, "--archive network/archive.sqlite");
+    let (rider, payee, mut debit) = (Wallet(0).address(), Merchant(0).address(), None);
+    eventually("a debit runs at the end of its grace", || {
+        let legs = vec![Leg { payee, amount: Amount(250), reference: Default::default() }];
+        let action = Debit { authorization: None, expected: None, close: false, legs }.into();
+        let mut late = client::new_operation(rig.network.genesis().network, rider, rider.0, action);
+        late.expiry = now() - GRACE + Duration::from_secs(5);
+        let signed = debit.insert(late.sign(&Wallet(0).key())).clone();
+        rig.block_on(rig.client.submit(signed, Duration::from_secs(2))).receipt().is_some()
+    });
+    let debit = Transaction::from(debit.unwrap());
+    eventually("its grace is over", || client::gate::is_past_grace(&debit));
+    fs::create_dir_all(rig.shell.path("gate/unsettled")).unwrap();
+    fs::write(unsettled(&rig, 0), debit.to_bytes()).unwrap();
+    assert_eq!(Gate::start(&rig, &api.url, &token).0.line(), "late: expired");
 }
 
 #[test]
