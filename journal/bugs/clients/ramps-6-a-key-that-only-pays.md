@@ -8,4 +8,10 @@
 
 **Open.** No fix was built. Not waiting would get a payer who was topped up declined for good, as in [kiosks-1](kiosks-1-unnamed-top-ups-were-dropped.md). The shard could decide instead, if a fare carried what it awaits, which changes the wire format.
 
+| Weighed later, on paper | Why not |
+|---|---|
+| Ask the payer's shard whether this fare would be paid | It is a new request, at which a validator of an earlier build closes the link. So it needs new rules |
+| Send the fare, and leave the wait to its shard (Q9) | That declines a payer who was topped up, in just this outage |
+| Put a filter of the unnamed payees in the mark's twelve unused bytes | It is full after a few dozen payees, and a list of top-ups may have thousands |
+
 **Test.** `a_funded_payer_waits_for_no_strangers_top_up_though_the_access_key_only_pays`, an expected failure. A key with `read` pays at once in it.
