@@ -18,7 +18,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | [K4](gates/K4-two-gates-on-one-folder.md) | Two gates share a folder without `flock` | **Fixed** |  |
 | [K5](office/K5-a-payout-after-a-recovery.md) | A payout is paid again after a recovery | **Fixed** |  |
 | [K6](export/K6-a-strangers-mandate.md) | An export undoes strangers' credits | **Fixed** for records that could not have paid them. The rest is **outside**: all of a shard's disks are lost, and P123 says so. Each such credit is listed as a debt. Review: holds for today's credits; one that named its payer would mend it, at the cost of a format |  |
-| [K7](export/K7-a-spent-wage.md) | A spent credit is paid again after a recovery | **Fixed,** by a lien, also for a payee with 16 open records. That cost a format: a reading has up to 32 | [lost_tails.rs](../../crates/cli/tests/processes/lost_tails.rs) |
+| [K7](export/K7-a-spent-wage.md) | A spent credit is paid again after a recovery | **Fixed,** by a lien, also for a payee with 16 open records. That cost a format: a reading has up to 32 |  |
 | [K8](export/K8-credits-that-were-sent-on.md) | A cut inside a move miscounts a credit | **Fixed.** One that two lost shards sent on is still listed as a debt, which is **outside**: it takes all disks of two shards |  |
 | [K9](export/K9-debits-after-a-lost-one.md) | Debits after a lost one are made again | **Fixed** |  |
 | [K10](export/K10-a-closed-card.md) | A recovery loses the last fares, and reopens a closed card | **Fixed** wherever a source shows them, also by [depots-1](export/depots-1-the-last-final-block.md). The rest is **outside**: all of a shard's disks are lost. Review: "impossible" holds only for the export. Votes could wait for an archive | [lost_tails.rs](../../crates/cli/tests/processes/lost_tails.rs) |
@@ -51,8 +51,8 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 |---|---|---|---|
 | [known-10](clients/known-10-declined-after-a-top-up.md) | A card's fare is declined just after its top-up | **Fixed** under rules 6 while the top-up's shard is well or changes its leader. **Open** if it is down, or its credit takes over 5 s (or it is [silent for 50 ms](clients/ramps-7-a-stall-of-the-riders-shard.md) under a new leader), though P83 is only for a payer with a token. Review: a fix exists, which is to decline nobody while any shard is silent | [top_ups.rs](../../crates/cli/tests/processes/top_ups.rs) |
 | [K19](clients/k19-the-17th-top-up.md) | A token forgets the 17th top-up | **Fixed.** A token's text still misses a credit that is over ten minutes late, or from a fifth shard, and a receipt's balance is still no read. Those are **outside**: stated limits of promise 4 |  |
-| [K20](archive/K20-a-lost-write.md) | A lost write hides a transfer from a list | **Fixed,** for older rows too. Two lost writes that hit both copies, and a row that was lost before the upgrade, are **outside**: a stated limit of P82. Review: holds for any number of copies | [relisting.rs](../../crates/archive/tests/archive/relisting.rs) |
-| [K21](archive/K21-first-movements.md) | A list lacks its first or last movements | **Fixed:** it says `unchecked`, or `damaged` by [K20](archive/K20-a-lost-write.md)'s second entries, which older rows get too | [checked_lists.rs](../../crates/archive/tests/archive/checked_lists.rs) |
+| [K20](archive/K20-a-lost-write.md) | A lost write hides a transfer from a list | **Fixed,** for older rows too. Two lost writes that hit both copies, and a row that was lost before the upgrade, are **outside**: a stated limit of P82. Review: holds for any number of copies | [checksums.rs](../../crates/archive/tests/archive/checksums.rs) |
+| [K21](archive/K21-first-movements.md) | A list lacks its first or last movements | **Fixed:** it says `unchecked`, or `damaged` by [K20](archive/K20-a-lost-write.md)'s second entries, which older rows get too |  |
 | [K22](archive/K22-a-flipped-bit-in-the-log.md) | A flipped bit goes unnoticed | **Fixed** for SQLite's log. A database without checksums is **outside**: a stated limit of P82, of which its archive warns |  |
 | [K23](archive/K23-a-lost-committee.md) | A lost committee lets old keys count | **Fixed** |  |
 | [K24](archive/K24-analyze-in-sqlite3.md) | `ANALYZE` makes an archive count as damaged | **Fixed** |  |
@@ -109,7 +109,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | [clocks-x5](clocks/clocks-x5-denials-after-an-outage.md) | "Never executed" comes late after an outage | **Outside:** a stated limit, after a stall of over 20 s. Review: holds for a rule that reads only the log. Operators could sign that the outage was real | [misdated.rs](../../crates/archive/tests/archive/misdated.rs) |
 | [K56](office/K56-a-spare-hold.md) | A killed `prepare` leaves a spare hold | **Fixed** |  |
 | K57 | Leaving `6ab2237` stops everything at once, and old gates bar cards | **Outside:** P89 and rule U7 name that one stop, and the changelog has gates changed first. From `4eb78bfe` on, builds roll |  |
-| [K58](clients/K58-a-fare-waits-for-a-move.md) | A fare waits for a move to settle | **Fixed** | [top_ups.rs](../../crates/client/tests/governed/top_ups.rs) |
+| [K58](clients/K58-a-fare-waits-for-a-move.md) | A fare waits for a move to settle | **Fixed** |  |
 | K59 | Returning validators and paused leaders cost hundreds of ms | The returning validators are **outside**: a stated limit. The rest is **open**: [one slow sync](stops/K59-a-slow-sync-lengthens-the-timeout.md) shows the paused leader. The late credit was not traced | [slowness.rs](../../crates/lab/src/sim/timed/slowness.rs) |
 | K60 | A silent standby loses its key; a seat stays empty for hours | **Outside:** both are the stated policy (G3, G4) |  |
 | [K61](archive/K61-a-clock-that-goes-back-a-day.md) | An archive stops if its clock goes back a day | **Fixed** |  |

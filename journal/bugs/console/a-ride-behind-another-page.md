@@ -1,6 +1,6 @@
 # The console spent a ride behind another of its pages
 
-**Found by.** An independent tester of the gates, in a real browser.
+**Found by.** An independent tester of the gates (the second turnstiles-6), in a real browser.
 
 **How it showed.** A visitor tapped, went to "Look up" before the receipt came, and reloaded. The card was charged, "Open" was never seen, and the next tap paid again.
 

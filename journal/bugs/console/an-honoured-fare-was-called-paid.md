@@ -1,6 +1,6 @@
 # The console called an honoured fare paid
 
-**Found by.** An independent tester of the gates, in a real browser.
+**Found by.** An independent tester of the gates (the second turnstiles-7), in a real browser.
 
 **How it showed.** A fare that had never left the browser was honoured in a tab that was hidden in mid-tap. The page said "Paid", and "The receipt has come".
 

@@ -1,6 +1,6 @@
 # An export of layout 6 forgot that it had forgotten (hangars-3)
 
-**Found by** an independent tester of recoveries, on real processes. **Fixed.**
+**Found by** an independent tester of recoveries, and one of the back office (counters-6), on real processes. **Fixed.**
 
 **How it showed.** A payer made an order, and 2,100 more. `58c35c7f` exported twice, the second time from the first. In the network that followed, another folder paid the first order again.
 

@@ -1,6 +1,6 @@
 # A fare without its file in `receipts/` was never given back
 
-**Found by.** A review, and then an independent tester of the gates. It shows on real processes, at both example gates.
+**Found by.** A review, and then an independent tester of the gates (the second turnstiles-5). It shows on real processes, at both example gates.
 
 **How it showed.** A gate's disk had room for a fare, and not for its receipt. The rider had left. The till never gave the fare back, even once there was room, and `give-back` said "nothing is left to give back".
 

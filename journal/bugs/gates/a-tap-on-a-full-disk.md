@@ -1,6 +1,6 @@
 # A tap on a full disk ended both example gates
 
-**Found by.** An independent tester of the gates, on real processes.
+**Found by.** An independent tester of the gates (the second turnstiles-5), on real processes.
 
 **How it showed.** A rider's fare could not be saved, and the gate exited. The next rider, who had paid already, stayed out until a restart.
 

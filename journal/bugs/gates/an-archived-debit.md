@@ -1,6 +1,6 @@
 # The Rust example gate took no debit's receipt from the archive
 
-**Found by.** An independent tester of the gates, on real processes.
+**Found by.** An independent tester of the gates (the second turnstiles-10, and booths-2), on real processes.
 
 **How it showed.** A card's debit was declined, and the answer was lost. After its grace it stayed unsettled, though the archive had its receipt, and it was honoured at the next tap.
 

@@ -1,6 +1,6 @@
 # `give-back` overlooked an unsettled fare that could not be read
 
-**Found by.** An independent tester of the gates, on real processes.
+**Found by.** An independent tester of the gates (the second turnstiles-9), on real processes.
 
 **How it showed.** The file of a paid fare in `unsettled/` was emptied. `give-back` said that it was done.
 

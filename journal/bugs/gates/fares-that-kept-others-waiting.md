@@ -1,6 +1,6 @@
 # Fares that got no answer kept the others waiting
 
-**Found by.** A review, for the gates. An independent tester of the gates, for `give-back`. Both show on real processes.
+**Found by.** A review, for the gates. An independent tester of the gates (the second turnstiles-8), for `give-back`. Both show on real processes.
 
 **How it showed.** One of two shards was down, and its riders tapped without a break. A healthy shard's fare, whose first answer was lost, was then settled after 17 to 167 s, and once not within 200 s.
 With 15 fares that nothing could settle, run after run of `give-back` left the same six paid riders short.
