@@ -106,7 +106,7 @@ fn main() -> Result<()> {
             .map(|key| Till { key, under: None }),
     };
     if options.till.is_none() {
-        eprintln!("this gate has no till: set RIDGELINE_TILL, or run `ridgeline give-back` on its folder");
+        log("this gate has no till: set RIDGELINE_TILL, or run `ridgeline give-back` on its folder");
     }
     // Ahead of the first rider. A new gate can charge nobody before that, so it tries harder, and again at each tap.
     let (tries, wait_ms) = if trust.directory.is_some() { (1, REFRESH_WAIT_MS) } else { (10, WAIT_MS) };
@@ -120,7 +120,7 @@ fn main() -> Result<()> {
         loop {
             thread::sleep(PAUSE);
             let asked = beside.block_on(asker.ask_after_unsettled(|_, charge| println!("late: {charge}")));
-            asked.unwrap_or_else(|why| eprintln!("{why}"));
+            asked.unwrap_or_else(log);
         }
     });
     for tap in io::stdin().lines().map_while(Result::ok) {
@@ -132,12 +132,17 @@ fn main() -> Result<()> {
             (|fare: Transfer| Ok(fare.sign(&card)), || writeln!(barrier, "open").map(|()| is_open = true));
         let tapped = runtime.block_on(gate.tap(address, Amount(fare.parse()?), sign, open));
         // As on a full disk. The next rider may have paid already, and the gate must be there to open.
-        let charge = tapped.inspect_err(|why| eprintln!("{why}")).unwrap_or(Charge::Refused);
+        let charge = tapped.inspect_err(|why| log(why)).unwrap_or(Charge::Refused);
         if !is_open {
             writeln!(barrier, "closed: {}", gate.advice(address, charge))?;
         }
     }
     Ok(())
+}
+
+/// Unlike `eprintln!`, it does not panic if the log's disk is full.
+fn log(line: impl std::fmt::Display) {
+    let _ = writeln!(io::stderr(), "{line}");
 }
 
 fn setting(name: &str) -> Option<String> {
@@ -150,7 +155,7 @@ impl Ledger for Remote {
         let (card, id, expiry) = (fare.signer(), fare.id(), archive::calendar::show(fare.expiry()));
         self.verdict(fare)
             .await
-            .inspect_err(|why| eprintln!("unsettled/{card} (id {id}, expiry {expiry}): {why:#}"))
+            .inspect_err(|why| log(format_args!("unsettled/{card} (id {id}, expiry {expiry}): {why:#}")))
             .ok()
     }
 
@@ -190,7 +195,7 @@ impl Remote {
 
     fn judge(&self, fare: &Transaction, status: u16, answer: &Value, is_refused: bool) -> Result<Verdict> {
         if is_refused {
-            eprintln!("this gate is refused: the gateway says {status}, and {}", answer["detail"]);
+            log(format_args!("this gate is refused: the gateway says {status}, and {}", answer["detail"]));
             return Ok(Verdict::Refused);
         }
         ensure!(!answer["receipt"].is_null(), "no receipt: the gateway says {status}, and {}", answer["detail"]);
@@ -215,7 +220,7 @@ impl Remote {
 
 impl Trust {
     fn try_governance(&mut self, wait_ms: u64) -> bool {
-        self.hear_governance(wait_ms).inspect_err(|why| eprintln!("{why:#}")).is_ok()
+        self.hear_governance(wait_ms).inspect_err(|why| log(format_args!("{why:#}"))).is_ok()
     }
 
     /// M5: a receipt counts if the keys that sit have signed it, or vouch for its block.
@@ -265,7 +270,7 @@ impl Trust {
         let time = if now().distance(time) <= RECENT { Some(time) } else { self.directory.as_ref().map(|it| it.0) };
         let time = time.context("no recent word of governance; check this machine's clock")?;
         if let Err(why) = save_whole(&self.directory_file, &codec::encode(self.directory.insert((time, directory)))) {
-            eprintln!("the directory cannot be kept: {why}");
+            log(format_args!("the directory cannot be kept: {why}"));
         }
         Ok(())
     }

@@ -8,4 +8,6 @@
 
 **Fix.** They log the error, and unless the barrier has opened, give the advice of a gate that is out of service (rule 7). That costs nothing.
 
+A second tester then put the log on that disk too. Both examples died of writing to it, and the Rust one could lose just its loop beside the taps, in silence. They now ignore a log that cannot be written.
+
 **Test.** "a fare that the disk has no room for keeps no paid rider out", in `cases.json`.

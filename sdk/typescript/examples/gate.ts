@@ -20,6 +20,9 @@ const PAUSE_MS = 1_000;
 /** So many are known by their addresses. */
 const DEMO_MERCHANTS = 100;
 
+// The log's disk may be full.
+process.stderr.on("error", () => {});
+
 const [url, genesisFile, folder, merchant] = process.argv.slice(2);
 const bearer = process.env.RIDGELINE_TOKEN;
 if (!url || !genesisFile || !folder || !merchant || !bearer) {

@@ -180,9 +180,10 @@ async function play(
     state,
     to,
   ];
+  const logFor = (blocks: string) => (blocks === "0" ? `2>gate-${first}.log` : "");
   // A fare fits in one block of the disk, and its receipt does not.
   const start = (blocks = "unlimited", honours = 1000) =>
-    network.spawn("sh", ["-c", `trap "" XFSZ; ulimit -f ${blocks}; exec "$0" "$@"`, ...command], {
+    network.spawn("sh", ["-c", `trap "" XFSZ; ulimit -f ${blocks}; exec "$0" "$@" ${logFor(blocks)}`, ...command], {
       RIDGELINE_TOKEN: token,
       RIDGELINE_TILL: typeof till === "number" ? `${first + till}:${tills.get(till)?.authorization}` : (till ?? ""),
       RIDGELINE_HONOURS_A_DAY: `${honours}`,
