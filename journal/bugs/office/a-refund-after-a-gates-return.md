@@ -21,8 +21,9 @@ That broke P39 (wages-x1). And a return after the refund, or one that TypeScript
 | **A return is refund number 0, under a card or a hold of the merchant's** | built. It needs no new rule |
 
 **Fix.** The ledger denies a return if the fare has had a refund, and a refund that has not counted the return. Any till may now sign a doubted return anew.
-A gate cannot learn a refund's amount, so after that denial the card keeps its ride. If an earlier return of its own is in doubt, it takes the denial for that one's.
-If that was wrong, the rider has had a part, and `refund` still pays the rest.
+A gate cannot learn a refund's amount, so after that denial the card keeps its ride.
+At first it took the denial for the payment of an earlier return that was in doubt. An independent tester of the tills then had a rider lose the ride after a refund of 50, and `give-back` say that it had paid 250 (booths-3).
+Now that takes a proof. Without one the operator loses the ride, and not the rider. The cases are "a doubted return that…".
 
 A series names its start in whole hours, so a thousand returns after one outage would have the rest denied as forgotten. For ten minutes after its fare, a first return therefore names none.
 

@@ -36,7 +36,7 @@ interface Kept {
 }
 type Fault = { answer: string | null; passes_on?: boolean; only_above?: number; only_from?: number };
 type Tap = { tap: number; price: number; told: string };
-type Lost = { loses_return: "paid" | "unsent"; by?: number; damaged?: true; as_transfer_in?: string };
+type Lost = { loses_return: "paid" | "unsent"; by?: number; damaged?: true; as_transfer_in?: string; provably?: true };
 type Step =
   | Fault
   | Tap
@@ -237,7 +237,7 @@ async function play(
     return { kind: "debit", to: wallet(0).address, amount: BigInt(amount), reference, nonce: serial(0, null) } as const;
   };
   /** As if the gate had signed card 0's return long ago, and heard no more of it. */
-  const loseReturn = async ({ loses_return, by = Number(till), damaged, as_transfer_in }: Lost) => {
+  const loseReturn = async ({ loses_return, by = Number(till), damaged, as_transfer_in, provably }: Lost) => {
     const refund = refundOfOwed();
     const nonce = Buffer.from("once:").toString("hex").padEnd(32, "0");
     const transfer = { ...refund, reference: `unused/${refund.reference.slice(0, 32)}`, nonce };
@@ -247,7 +247,8 @@ async function play(
         : client.signOperation(await tillOf(by), { ...refund, lifetimeMs });
     const [lost, sent] = [await sign(-120_000), await sign(110_000)];
     if (damaged) ("transfer" in lost ? lost.transfer : lost.operation).expiry ^= 1n << 55n;
-    writeFileSync(join(state, as_transfer_in ?? "returning", refund.reference), encodeTransaction(lost));
+    const part = provably ? "doubted" : (as_transfer_in ?? "returning");
+    writeFileSync(join(state, part, refund.reference), encodeTransaction(provably ? sent : lost));
     if (loses_return === "paid") await ("transfer" in sent ? client.pay(sent, PATIENT) : client.submit(sent, PATIENT));
   };
   /** As if the gate had been cut off from just after it sent the fare until its grace was over. */

@@ -190,11 +190,12 @@ impl<L: Ledger> Gate<L> {
         };
         let verdict = self.ledger.ask(back).await;
         let denial = verdict.as_ref().and_then(denial_in);
+        let has_had_one = matches!(denial, Some(Denial::Repeated | Denial::Forgotten));
         let charge = match verdict.as_ref().and_then(|it| self.outcome(back, it)) {
             Some(_) if matches!(&verdict, Some(Verdict::Receipt(proven)) if proven.0.is_repeat()) => Charge::Paid,
-            Some(_) if denial == Some(Denial::Repeated) && self.folder.is_return_doubted(fare)? => Charge::Paid,
+            Some(_) if has_had_one && self.is_doubted_return_paid(fare).await => Charge::Paid,
             // The refund may have been of a part, so the card keeps its ride.
-            Some(_) if matches!(denial, Some(Denial::Repeated | Denial::Forgotten)) => {
+            Some(_) if has_had_one => {
                 tracing::warn!("the fare {fare} may have been refunded, so it is left to the back office");
                 let _turn = self.turn.lock().await;
                 return self.folder.leave_to_refunds(fare).map(|()| false);
@@ -217,6 +218,15 @@ impl<L: Ledger> Gate<L> {
         }
         let _turn = self.turn.lock().await;
         self.folder.end_return(fare, charge == Charge::Paid).map(|()| charge == Charge::Paid)
+    }
+
+    /// Only by a proof: what the ledger has had in its place may be the refund of a part.
+    async fn is_doubted_return_paid(&self, fare: TransferId) -> bool {
+        let Some(earlier) = self.folder.doubted_return(fare).filter(is_well_signed) else { return false };
+        match self.ledger.ask(&earlier).await.and_then(|it| self.outcome(&earlier, &it)) {
+            Some(charge) => charge == Charge::Paid,
+            None => self.attested_payment(&earlier).await.is_some(),
+        }
     }
 }
 

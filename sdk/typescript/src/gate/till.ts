@@ -95,6 +95,14 @@ export class Till {
     if (await this.store.inTurn(() => this.state.beginReturn(owed, back))) await this.#settle(owed.id, back);
   }
 
+  /** Only by a proof: what the ledger has had in its place may be the refund of a part. */
+  async #isDoubtedPaid(fare: Hex): Promise<boolean> {
+    const [earlier, { patienceMs }] = [await this.state.doubtedReturn(fare), this.terms];
+    if (!earlier || !("operation" in earlier) || !isWellSigned(earlier)) return false;
+    const { outcome } = await this.client.submit(earlier, { patienceMs });
+    return outcome === "paid" || (outcome === "unknown" && !!(await provePaid(this.client, earlier, patienceMs)));
+  }
+
   async #settle(fare: Hex, back: Transaction | undefined): Promise<void> {
     const { patienceMs, warn } = this.terms;
     // M10: any till can sign it anew, paid or not.
@@ -114,12 +122,13 @@ export class Till {
       return maySignAnew ? this.store.inTurn(() => this.state.doubtReturn(fare)) : undefined;
     }
     const denial = answer.outcome === "denied" ? answer.denial : undefined;
+    const hasHadOne = denial === "repeated" || denial === "forgotten";
     const isPaid =
       answer.outcome === "paid" ||
       (answer.outcome === "declined" && "transfer" in answer.receipt && isRepeat(answer.receipt)) ||
-      (denial === "repeated" && (await this.state.doubtedReturn(fare)) !== undefined);
+      (hasHadOne && (await this.#isDoubtedPaid(fare)));
     // The refund may have been of a part, so the card keeps its ride.
-    const isRefunded = !isPaid && (denial === "repeated" || denial === "forgotten");
+    const isRefunded = !isPaid && hasHadOne;
     if (isRefunded) warn(`the fare ${fare} may have been refunded, so it is left to the back office`);
     else if (!isPaid) {
       warn(`the till has not given back the fare ${fare}: ${denial ?? answer.outcome}`);
