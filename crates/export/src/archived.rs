@@ -1,26 +1,43 @@
 //! An archive as a source.
 
 use crate::rolling::{Source, Stretch};
+use crate::streams::place_of;
 use anyhow::{Context, Result};
 use archive::{Archive, Effective, FiledCredit, Forward, Landed, Location, Replay};
 use chain::Chain;
 use fleet::{ShardEnd, StreamPlace};
-use protocol::{Bucket, Credit, Genesis, Hash, Height, Route, ShardId};
+use protocol::{Bucket, Credit, Genesis, Hash, Height, Route, ShardId, Time};
 use std::fmt;
-use std::sync::Arc;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex};
 
 pub(crate) struct Archived {
     location: Location,
     replay: Replay,
+    gaps: Vec<(ShardId, RangeInclusive<Height>)>,
+    /// The credits that were sent in those, as other sources show.
+    counted_in_gaps: Mutex<Vec<(Time, Credit)>>,
 }
 
 impl Archived {
     pub fn open(location: &Location, genesis: &Arc<Genesis>) -> Result<Self> {
-        Ok(Self { replay: Archive::new(location.clone(), genesis.clone()).replay()?, location: location.clone() })
+        let replay = Archive::new(location.clone(), genesis.clone()).replay()?;
+        Ok(Self { gaps: replay.gaps()?, replay, location: location.clone(), counted_in_gaps: Mutex::default() })
+    }
+
+    /// D5: its files cannot tell such a debit's credit from one whose debit is lost.
+    pub fn note_counted(&self, effective: &Effective) {
+        let at = effective.settlements[0].position;
+        if self.gaps.iter().any(|(shard, heights)| *shard == at.shard && heights.contains(&at.height)) {
+            let sent = effective.signed.movements().zip(&effective.settlements).filter(|it| place_of(it.1).is_some());
+            let credits = sent.map(|(it, _)| (effective.time, Credit { payee: it.payee, amount: it.amount }));
+            self.counted_in_gaps.lock().expect("counting does not panic").extend(credits);
+        }
     }
 
     pub fn credits_in_files(&self, end: impl Fn(ShardId) -> Option<Height>) -> Result<Vec<FiledCredit>> {
-        self.replay.credits_in_files(end).with_context(|| self.to_string())
+        let counted = self.counted_in_gaps.lock().expect("counting does not panic");
+        self.replay.credits_in_files(end, &counted).with_context(|| self.to_string())
     }
 
     /// The root at the last transfer after `after` of a retired shard. Archives end it at different heights above that.

@@ -46,6 +46,9 @@ pub(crate) fn count(
     let meter = Meter::start(Step::RollingForward, blocks, progress);
     let count = |effective: Effective| {
         streams.count(&effective);
+        if !gaps.is_empty() {
+            sources.archives.iter().for_each(|it| it.note_counted(&effective));
+        }
         books.count(effective);
     };
     let follow = |(route, end)| rolling::follow(route, end, count, |blocks| meter.add(blocks));

@@ -6,10 +6,12 @@ use crate::catalog::Home;
 use crate::files::schema::{Column, Kind};
 use crate::files::{Table, Volume};
 use crate::progress::Coverage;
-use crate::sql::{Connection, Format, values};
-use protocol::{Amount, Credit, Height, ShardId, StreamCounts, Time, codec};
-use std::collections::{BTreeSet, HashMap, HashSet};
+use crate::sql::{Connection, Format, Row, values};
+use protocol::{Amount, CLOCK_TOLERANCE, Credit, Height, ShardId, StreamCounts, Time, codec};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap, HashMap, HashSet};
 use std::iter::successors;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 /// PostgreSQL ends a session that is idle in a transaction, and one file may take many minutes.
@@ -32,10 +34,46 @@ struct Gap {
     until: Time,
 }
 
+type Unplaced = (Time, ShardId, Credit);
+
+/// L6: two shards' block times can differ.
+fn earliest_landing(paid_at: Time) -> Time {
+    Time(paid_at.0.saturating_sub(2 * CLOCK_TOLERANCE.as_micros() as u64))
+}
+
+/// Each counted credit stands for the first equal one that landed after it was paid, however late that was.
+fn without_counted(mut landed: Vec<Unplaced>, counted: &[(Time, Credit)]) -> Vec<Unplaced> {
+    let mut awaited = HashMap::<_, BinaryHeap<_>>::new();
+    counted.iter().for_each(|&(time, it)| awaited.entry((it.payee, it.amount)).or_default().push(Reverse(time)));
+    landed.sort_by_key(|it| it.0);
+    landed.retain(|&(time, _, it)| {
+        let due = awaited.get_mut(&(it.payee, it.amount));
+        due.filter(|paid| paid.peek().is_some_and(|first| earliest_landing(first.0) <= time))
+            .and_then(BinaryHeap::pop)
+            .is_none()
+    });
+    landed
+}
+
 impl Replay {
+    /// The blocks whose transfers it lacks.
+    pub fn gaps(&self) -> Result<Vec<(ShardId, RangeInclusive<Height>)>, Error> {
+        let span = |mut row: Row| {
+            let (shard, after) = (row.shard()?, Height(row.number()?));
+            Ok((shard, after.next()..=self.next_block(shard, after)?.unwrap_or(Height(u64::MAX))))
+        };
+        self.scan("SELECT shard, from_height FROM gaps")?.into_iter().map(span).collect()
+    }
+
     /// Those that were paid above the height at which `end` cuts their shard short, if it does. With them come the
     /// database's credits that equal one without a place, so that each is known for another.
-    pub fn credits_in_files(&self, end: impl Fn(ShardId) -> Option<Height>) -> Result<Vec<FiledCredit>, Error> {
+    ///
+    /// `counted` are the credits of the debits that other sources have in this one's [gaps](Self::gaps), with their times.
+    pub fn credits_in_files(
+        &self,
+        end: impl Fn(ShardId) -> Option<Height>,
+        counted: &[(Time, Credit)],
+    ) -> Result<Vec<FiledCredit>, Error> {
         let mut gaps = Vec::new();
         for mut row in self.scan("SELECT shard, from_height, from_time, until_time FROM gaps ORDER BY until_time")? {
             let (shard, after) = (row.shard()?, Height(row.number()?));
@@ -53,8 +91,9 @@ impl Replay {
             let likeliest = begun().filter(is_left_out).rfind(|it| it.shard != landed_in).unwrap_or(last);
             begun().filter(|it| time <= it.until).all(|it| is_left_out(&it)).then_some(likeliest.shard)
         };
+        let since = counted.iter().map(|it| earliest_landing(it.0)).fold(since, Time::min);
         self.ask_patiently(|sql, coverage| {
-            let mut found = Vec::new();
+            let (mut found, mut unplaced) = (Vec::new(), Vec::new());
             each_credit(sql, coverage, coverage.catalog.volumes(), |credits, row| {
                 let time = Time(credits.number(row, Column::Time as usize)?);
                 if time < since {
@@ -63,15 +102,25 @@ impl Replay {
                 let line = credits.line(row, coverage.network)?;
                 let (credit, landed_in) =
                     (Credit { payee: line.account, amount: line.change.amount }, line.change.shard);
-                let origin = match line.transfer {
-                    None => sender_at(time, landed_in).map(|sender| (sender, None)),
-                    Some(paid) => StreamPlace::of(&paid)
-                        .filter(|at| end(at.sender).is_some_and(|end| end < paid.settlement.position.height))
-                        .map(|at| (at.sender, Some((at.receiver, at.position)))),
+                let Some(paid) = line.transfer else {
+                    unplaced.push((time, landed_in, credit));
+                    return Ok(());
                 };
-                found.extend(origin.map(|(sender, sent_to)| FiledCredit { sender, sent_to, landed_in, credit }));
+                let is_beyond =
+                    |at: &StreamPlace| end(at.sender).is_some_and(|end| end < paid.settlement.position.height);
+                if let Some(StreamPlace { sender, receiver, position }) = StreamPlace::of(&paid).filter(is_beyond) {
+                    found.push(FiledCredit { sender, sent_to: Some((receiver, position)), landed_in, credit });
+                }
                 Ok(())
             })?;
+            for (time, landed_in, credit) in without_counted(unplaced, counted) {
+                found.extend(sender_at(time, landed_in).map(|sender| FiledCredit {
+                    sender,
+                    sent_to: None,
+                    landed_in,
+                    credit,
+                }));
+            }
             let unplaced = found.iter().filter(|it| it.sent_to.is_none()).map(|it| (it.credit.payee, it.credit.amount));
             let unplaced = HashSet::<_>::from_iter(unplaced);
             let senders = gaps.iter().filter(is_left_out).filter(|_| !unplaced.is_empty());
@@ -153,4 +202,22 @@ fn each_credit(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_counted_credit_stands_for_one_equal_landing_and_for_none_from_before_it_was_paid() {
+        let fare = |amount| Credit { payee: protocol::fixtures::address(0), amount: Amount(amount) };
+        let at = |minute: u64| Time(minute * 60_000_000);
+        let landed =
+            [(90, 7), (10, 7), (31, 8), (31, 7)].map(|(minute, amount)| (at(minute), ShardId(0), fare(amount)));
+        let left = without_counted(landed.into(), &[(at(30), fare(7)), (at(99), fare(7))]);
+        assert_eq!(
+            Vec::from_iter(left.iter().map(|it| (it.0, it.2.amount.0))),
+            [(at(10), 7), (at(31), 8), (at(90), 7)]
+        );
+    }
 }

@@ -79,7 +79,7 @@ pub fn rewrite_in_layout_5(rig: &Rig, export: &str, retired: &[usize]) {
     fs::remove_file(rig.shell.path(export).join("claims.bin")).unwrap();
 }
 
-fn await_gone(rig: &Rig, shard: ShardId, height: Height) {
+pub fn await_gone(rig: &Rig, shard: ShardId, height: Height) {
     let [payer, payee] = wallets(rig, shard.0, 500);
     eventually("that block is gone", || {
         rig.pay(&Vec::from_iter((0..100).flat_map(|_| [rig.fare(payer, payee, 1), rig.fare(payee, payer, 1)])));

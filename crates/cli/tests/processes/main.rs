@@ -27,6 +27,7 @@ mod disasters;
 mod disks;
 mod example_gate;
 mod exports;
+mod filed_credits;
 mod forgotten;
 mod full_disks;
 mod gateway;

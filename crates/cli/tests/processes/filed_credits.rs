@@ -1,0 +1,45 @@
+//! D5: a history file does not say from which gap a credit came.
+
+use crate::archives::short_log;
+use crate::lost_tails::{await_gone, balances, export, share, wallets};
+use crate::recipes::run;
+use crate::recovery::{ARCHIVE, await_archive};
+use crate::rig::{Rig, WALLETS, eventually, seats_of};
+use crate::service::Service;
+use protocol::ShardId;
+
+const DATABASE: &str = "network/archive.sqlite";
+
+#[test]
+fn a_fare_that_another_archive_has_counts_once_though_its_credit_landed_after_a_later_gap() {
+    let rig = Rig::tuned(3, short_log);
+    let shards @ [_, _, stalled] = [0, 1, 2].map(ShardId);
+    let ([counted], [lost], [shop]) = (wallets(&rig, 0, 0), wallets(&rig, 1, 0), wallets(&rig, 2, WALLETS));
+    [0, 1, 2].into_iter().for_each(|shard| share(&rig, DATABASE, shard, 3).stop());
+    let second = share(&rig, "second.sqlite", 0, 3);
+    rig.kill(seats_of(stalled));
+    let heights = [(counted, 700), (lost, 5)].map(|(payer, amount)| {
+        rig.pay(&[rig.fare(payer, shop, amount)])[0].receipt().unwrap().settlement.position.height
+    });
+    await_archive(&rig, "second.sqlite", &shards[..1]);
+    second.stop();
+    for (shard, height) in shards.into_iter().zip(heights) {
+        await_gone(&rig, shard, height);
+        let archive = Service::start(&rig, &format!("archive --accept-gaps --share {}/3", shard.0 + 1));
+        await_archive(&rig, DATABASE, &[shard]);
+        archive.stop();
+    }
+    rig.restart(seats_of(stalled));
+    let archive = Service::start(&rig, "archive --files old --keep 0s --partition-size 100");
+    eventually("they have landed", || run(&rig, &format!("balance {shop}"), 0)["balance"] == 705);
+    await_archive(&rig, DATABASE, &shards);
+    let (database, [a, b]) = (rusqlite::Connection::open(rig.shell.path(DATABASE)).unwrap(), wallets(&rig, 2, 500));
+    eventually("they have left the database", || {
+        rig.pay(&[rig.fare(a, b, 1), rig.fare(b, a, 1)]);
+        database.query_row("SELECT count(*) FROM movements WHERE amount > 1", [], |row| row.get(0)) == Ok(0)
+    });
+    archive.stop();
+
+    export(&rig, &format!("last {ARCHIVE} --archive second.sqlite --accept-gaps"));
+    assert_eq!([counted, lost, shop].map(balances(&rig, "last")), [9_300, 10_000, 705]);
+}
