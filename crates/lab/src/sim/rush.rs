@@ -4,6 +4,7 @@
 //! It is a second run, which some seeds play after their first. So it changes nothing in what any seed's first run draws.
 
 use super::government::Government;
+use super::machine::Role;
 use super::mix::{Mix, Traitor, ms, pick, span};
 use super::riders::Wish;
 use super::trace::Detail;
@@ -11,7 +12,8 @@ use super::world::World;
 use crate::lie::Trick;
 use client::Done;
 use fastrand::Rng;
-use protocol::{Action, Amount, DEFAULT_LIFETIME, Moment, Policy, Reference, Seat, ShardId, Transfer};
+use governance::Refused;
+use protocol::{Action, Amount, DEFAULT_LIFETIME, FAULTS, Moment, Policy, Reference, Seat, ShardId, Transfer};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -207,8 +209,14 @@ impl World {
             self.checks.fail("share", format!("{served} of the last {judged} fares had a receipt within a second"));
         }
         // G4: a dry run, which needs a standby that governance has heard from.
-        let validator = self.directory().committee(PAYEES).expect("nobody retires it").key(Seat::new(6));
-        if let Err(why) = self.checks.truth.governance.plan(&Action::Replace { validator, standby: None }) {
+        let committee = self.directory().committee(PAYEES).expect("nobody retires it");
+        let replace = |validator| self.checks.truth.governance.plan(&Action::Replace { validator, standby: None });
+        let Err(why) = replace(committee.key(Seat::new(6))) else { return };
+        // Two liars can make themselves absent, as by needless rejoins. Then they, and only they, must be replaceable.
+        let liars_go_first = matches!(why, Refused::QuorumAtRisk(_))
+            && self.members(PAYEES).filter(|it| it.who.role == Role::Liar).count() == FAULTS
+            && self.members(PAYEES).all(|it| replace(it.who.key).is_ok() == (it.who.role == Role::Liar));
+        if !liars_go_first {
             self.checks.fail("share", format!("three standbys report, and no validator could be replaced: {why:?}"));
         }
     }

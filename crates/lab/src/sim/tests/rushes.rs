@@ -57,3 +57,9 @@ fn the_first_seeds_have_rushes_with_every_trick() {
     }
     assert!(plans.iter().any(|plan| plan.skews_dates) && plans.iter().any(|plan| plan.fares_per_second == 1250));
 }
+
+/// In this seed both liars of the payees' shard are in doubt as the rush ends, by their own needless rejoins.
+#[test]
+fn liars_that_are_absent_as_a_rush_ends_are_the_first_to_be_replaced() {
+    super::play_seeds(251_000_321..251_000_322, super::Disks::Usual);
+}
