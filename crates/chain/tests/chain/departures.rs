@@ -105,8 +105,8 @@ fn a_payer_that_is_held_back_pays_again_while_the_new_owner_is_stalled() {
     assert_eq!((all.b.memory_size().1, all.b.holds(RIDER)), (30_001, OPENING - 1));
 }
 
-/// Moves a run that so many accounts crowd. Returns the most that one block sent.
-fn move_crowded(run: Run, accounts: usize, step_bytes: u32) -> usize {
+/// Orders a move of a run that so many accounts crowd. Returns those too.
+fn order_crowded(run: Run, accounts: usize, step_bytes: u32) -> (Parties, Vec<Address>) {
     let mut all = Parties::new();
     all.command(Action::SetPolicy { policy: Policy { step_bytes, ..Policy::default() } }, START);
     let crowd = (0u64..).map(|it| Address(PublicKey(Hash::of(Domain::Bookkeeping, &it).0)));
@@ -114,6 +114,12 @@ fn move_crowded(run: Run, accounts: usize, step_bytes: u32) -> usize {
     let crowd = Vec::from_iter(crowd.take(accounts));
     all.a.commit_unsigned(crowd.iter().map(|&payee| Transfer { payee, amount: Amount(1), ..fare(0) }));
     all.command(Action::MoveRun { run, to: B }, seconds(1));
+    (all, crowd)
+}
+
+/// Sees such a move through. Returns the most that one block sent.
+fn move_crowded(run: Run, accounts: usize, step_bytes: u32) -> usize {
+    let (mut all, crowd) = order_crowded(run, accounts, step_bytes);
     let count = |entry: &StreamEntry| match entry {
         StreamEntry::Parcel(parcel) if let Parcel::Accounts(accounts) = &**parcel => accounts.len(),
         _ => 0,
@@ -144,6 +150,26 @@ fn no_block_hands_over_much_more_than_a_step_of_accounts() {
 fn nor_does_it_if_they_crowd_one_bucket() {
     let sent = move_crowded(Run::of(Bucket::new(0)), 60, 800);
     fixtures::expected_failure("moves-x1", "in one block", || assert!(sent <= 40, "{sent} accounts in one block"));
+}
+
+#[test]
+fn a_cancellation_calls_off_the_rest_of_a_step_that_was_cut_short() {
+    let run = Run { first: Bucket::new(0), len: 1024 };
+    let (mut all, _) = order_crowded(run, 900, 4_000);
+    all.command(Action::CancelMoves, seconds(2));
+    let mut moved = Vec::new();
+    for _ in 0..2 {
+        if !all.governance.governance().unwrap().moves().is_empty() {
+            deliver(&all.governance, &mut all.a, seconds(2));
+            round_trip(&mut all.a, &mut all.b, seconds(2));
+            deliver(&all.b, &mut all.governance, seconds(2));
+        }
+        moved.push(run.buckets().filter(|&it| all.governance.directory().placement.route(it).shard == B).count());
+    }
+    assert!((1..1024).contains(&moved[0]), "the step was not cut short: {moved:?}");
+    fixtures::expected_failure("moves-x3", "more have left", || {
+        assert!(moved[1] == moved[0], "more have left: {moved:?}")
+    });
 }
 
 #[test]
