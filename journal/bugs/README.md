@@ -163,6 +163,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [Silent damage to an archive's database dropped a line from a list (clients-x35)](clients/clients-x35-a-list-can-lack-a-damaged-line.md)
 - [Declined with a top-up's receipt in hand (known-10)](clients/known-10-declined-after-a-top-up.md)
 - [Declined after a stall of the rider's own shard (ramps-7)](clients/ramps-7-a-stall-of-the-riders-shard.md)
+- [A dropped block made a new leader take a fare for funded (vaults-1)](clients/vaults-1-a-dropped-block-hid-an-empty-card.md)
 - [A false checkpoint made a true receipt invalid (second-x1)](clients/second-x1-a-short-receipt-and-a-false-checkpoint.md)
 - [`card replace` closed the card and issued none (cards-5)](clients/cards-5-replace-left-no-card.md)
 - [A `card replace` that was cut short never ended after 90 s (cards-8)](clients/cards-8-replace-could-not-be-run-again.md)
@@ -622,6 +623,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A standby never gives up black-holed links to governance (ledgers-1)](stops/ledgers-1-a-standby-keeps-lost-links.md)
 - [A step's balances, authorizations and fingerprints go in one block (moves-x1)](stops/moves-x1-a-steps-balances-go-in-one-block.md)
 - [A payer that is held back stays `busy` while the receiver is stalled (moves-x2)](stops/moves-x2-a-payer-waits-for-a-stalled-receiver.md)
+- [`cancel-moves` does not call off the rest of a step that was cut short (moves-x3)](stops/moves-x3-the-rest-of-a-cut-step.md)
 - [An overload of over 10 s changes honest leaders (N4)](stops/N4-a-long-overload-changes-leaders.md)
 - [A crawling disk beside dead validators, and a leader that hangs after slow syncs (tunnels-2, tunnels-6)](stops/tunnels-2-a-crawling-disk-beside-the-dead.md)
 - [Fares that are kept after an outage have honest leaders deposed (stops-x40)](stops/stops-x40-growth-after-an-outage.md)
@@ -654,6 +656,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A test of the gate page let the receipt through before it wrote the fare off (tests-x5)](tests/tests-x5-a-receipt-before-the-write-off.md)
 - [Six tests had become less strict (tests-x6)](tests/tests-x6-tests-that-had-become-less-strict.md)
 - [The kill at a rollover came late when the log's writer changed threads (tests-x7)](tests/tests-x7-writes-counted-by-thread.md)
+- [A rush that ended with two absent liars failed for a right refusal (tests-x8)](tests/tests-x8-a-rush-that-ends-with-two-absent-liars.md)
 - [Two tests of the console failed on a busy machine](tests/tests-x-two-console-tests.md)
 - [With a silent follower, a full machine saves fewer syncs and packets than its test asked (timed-1)](tests/timed-1-rounds-that-are-not-chained.md)
 - [After a leader falls silent among 16 shards, the slowest credit takes a second (timed-2)](tests/timed-2-credits-after-a-silent-leader.md)

@@ -6,7 +6,7 @@ use crate::places::Places;
 use crate::state::Occasion;
 use protocol::wire::Refusal;
 use protocol::{
-    Address, Amount, Credit, MAX_SLICE_ENTRIES, ShardId, StreamEntry, Time, Transaction, Transfer, TransferId,
+    Address, Amount, BlockId, Credit, MAX_SLICE_ENTRIES, ShardId, StreamEntry, Time, Transaction, Transfer, TransferId,
 };
 
 /// What was worked out ahead for some transfers. It is good until the chain changes.
@@ -50,6 +50,21 @@ impl Chain {
         };
         let candidates = all.enumerate().map(|(at, it)| Candidate { id: ids[at], is_funded: is_funded(at, it) });
         (Admission { chain: self, places }, candidates.collect())
+    }
+
+    /// Q9: whether it is funded after `block`, or after the tip if that is not held. The newest block that we have
+    /// executed, by which a [`Candidate`] goes, may be one that a new view has dropped.
+    pub fn is_funded_after(&self, block: BlockId, id: TransferId, transaction: &Transaction) -> bool {
+        let block = self.get(&block.hash).unwrap_or(self.tip());
+        let account = Places::default().account(transaction.account());
+        block.state.machine.ledger().is_some_and(|ledger| match transaction {
+            Transaction::Transfer(signed) => Some(signed.transfer.amount) <= ledger.available(&account),
+            Transaction::Operation(signed) => {
+                let (balance, records) =
+                    (ledger.balance(&account).unwrap_or_default(), ledger.authorizations(&account));
+                ledger::judge((id, &signed.operation), balance, records, block.state.horizon.clocks(block.time)).is_ok()
+            }
+        })
     }
 
     /// Whether a leader with this clock could execute the transfer in a child of the tip, if it is signed and new.

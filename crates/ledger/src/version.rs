@@ -76,9 +76,13 @@ impl Version {
         self.changes.get(account).map(|change| change.after).or_else(|| self.sealed.balance(account))
     }
 
-    /// P14. None unless the account has been [warmed](Self::warm) or changed.
+    /// P14. None if its bucket is not held here. It is far faster if the account has been [warmed](Self::warm).
     pub fn available(&self, account: &Account) -> Option<Amount> {
-        self.changes.get(account).map(|change| change.after.checked_sub(change.locked).unwrap_or_default())
+        let (balance, locked) = match self.changes.get(account) {
+            Some(change) => (change.after, change.locked),
+            None => (self.sealed.balance(account)?, locked_by(&self.authorizations(account))),
+        };
+        Some(balance.checked_sub(locked).unwrap_or_default())
     }
 
     /// P15: the account's open ones, oldest first.

@@ -455,3 +455,72 @@ fn a_new_leader_waits_for_a_top_up_whose_shard_is_silent_for_a_moment() {
     let (word, _) = tap_under_a_new_leader(1000, millis(450), |_| false);
     fixtures::expected_failure("known-10", "it is declined", || assert!(word == "paid", "it is {word}"));
 }
+
+/// The credit reaches only the leader, whose block reaches only its successor, and is dropped. It comes again after a second.
+fn tap_after_a_dropped_credit(tap_after_ms: u64) -> &'static str {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let home = |account: u64| network.genesis.directory.shard_of(&address(account));
+    let treasury = RIDERS.clone().find(|&it| home(it) == A).unwrap();
+    let rider = MERCHANTS.clone().find(|&it| home(it) == B).unwrap();
+    network.balance(rider);
+    let (committee, seat) = (network.committee(B), network.foremost(B).status().leadership.leader);
+    let (seats, leader, successor) = (committee.keys(), committee.key(seat), committee.key(seat.after(1)));
+    network.meddle(move |from, to, message| match message {
+        PeerMessage::Relay(Relay::Slice(_)) if seats.contains(&to) => to == leader,
+        PeerMessage::Consensus(_) if from == leader => to == successor,
+        _ => from != leader || !seats.contains(&to),
+    });
+    assert!(matches!(pay(&mut network, treasury, rider, 1000), Outcome::Paid(_)));
+    network.wait(millis(tap_after_ms));
+    let (now, transfer) = (network.now(), fixtures::transfer(rider, treasury, 250, 0).transfer);
+    let fare = Transfer { expiry: now.time + secs(30), ..transfer }.sign(&fixtures::wallet(rider));
+    let op = network.gate.session.start(Operation::Pay(fare), secs(30), now);
+    network.wait(secs(1));
+    network.meddle(|_, _, _| true);
+    let Done::Pay(payment) = network.finish(op) else { panic!() };
+    assert_eq!(network.foremost(B).status().view_changes, 1);
+    payment.word()
+}
+
+#[test]
+fn a_new_leader_that_has_executed_a_dropped_block_waits_for_a_top_up() {
+    assert_eq!([0, 20, 50, 100, 150].map(tap_after_a_dropped_credit), ["paid"; 5]);
+}
+
+/// The successor's own wait has run out before the leader gets the credit. Only then does the leader's block go as above.
+fn tap_long_before_a_dropped_credit(ms: u64) -> &'static str {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let home = |account: u64| network.genesis.directory.shard_of(&address(account));
+    let treasury = RIDERS.clone().find(|&it| home(it) == A).unwrap();
+    let rider = MERCHANTS.clone().find(|&it| home(it) == B).unwrap();
+    network.balance(rider);
+    let (committee, seat) = (network.committee(B), network.foremost(B).status().leadership.leader);
+    let (seats, leader, successor) = (committee.keys(), committee.key(seat), committee.key(seat.after(1)));
+    network.meddle(move |from, to, message| match message {
+        PeerMessage::Relay(Relay::Slice(_)) => !seats.contains(&to),
+        PeerMessage::Relay(Relay::Payees { .. }) => to != successor,
+        PeerMessage::Forward(_) => from != successor,
+        _ => true,
+    });
+    assert!(matches!(pay(&mut network, treasury, rider, 1000), Outcome::Paid(_)));
+    let (now, transfer) = (network.now(), fixtures::transfer(rider, treasury, 250, 0).transfer);
+    let fare = Transfer { expiry: now.time + secs(30), ..transfer }.sign(&fixtures::wallet(rider));
+    let op = network.gate.session.start(Operation::Pay(fare), secs(30), now);
+    network.wait(millis(ms));
+    network.meddle(move |from, to, message| match message {
+        PeerMessage::Relay(Relay::Slice(_)) if seats.contains(&to) => to == leader,
+        PeerMessage::Consensus(_) if from == leader => to == successor,
+        PeerMessage::Forward(_) if to == leader => false,
+        _ => from != leader || !seats.contains(&to),
+    });
+    network.wait(secs(1));
+    network.meddle(|_, _, _| true);
+    let Done::Pay(payment) = network.finish(op) else { panic!() };
+    assert_eq!(network.foremost(B).status().view_changes, 1);
+    payment.word()
+}
+
+#[test]
+fn a_dropped_block_does_not_end_a_fares_last_wait() {
+    assert_eq!([650, 700, 750, 800, 850, 900, 1000, 1100].map(tap_long_before_a_dropped_credit), ["paid"; 8]);
+}

@@ -4,9 +4,9 @@
 //! A fare waits longer only on the word of three seats.
 
 use crate::mempool::Mempool;
-use chain::Chain;
+use chain::{Candidate, Chain};
 use protocol::wire::PayeeTag;
-use protocol::{Moment, Now, Rules, SEATS, Seat, ShardId, Transaction, TransferId, WEAK_QUORUM};
+use protocol::{BlockId, Moment, Now, Rules, SEATS, Seat, ShardId, Transaction, TransferId, WEAK_QUORUM};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -76,9 +76,24 @@ struct Waiting {
     earlier_owners: Vec<ShardId>,
 }
 
+/// A chain, and the block of it on which the view builds.
+#[derive(Clone, Copy)]
+pub struct Branch<'a> {
+    pub chain: &'a Chain,
+    pub head: BlockId,
+}
+
+impl Branch<'_> {
+    /// The newest block may have spent what the head has, or brought a credit and been dropped. So both must agree.
+    pub fn funds(&self, signed: &Transaction) -> bool {
+        let Candidate { id, is_funded } = self.chain.admission([signed].into_iter()).1[0];
+        is_funded && self.chain.is_funded_after(self.head, id, signed)
+    }
+}
+
 impl Waiting {
-    fn is_funded(&self, chain: &Chain) -> bool {
-        chain.admission([&self.signed].into_iter()).1[0].is_funded
+    fn is_funded(&self, branch: Branch) -> bool {
+        branch.funds(&self.signed)
     }
 
     fn prolong(&mut self, now: Moment) {
@@ -104,8 +119,8 @@ impl TopUps {
     }
 
     /// A leader's next question, if one is due.
-    pub fn begin_round(&mut self, chain: &Chain, now: Moment) -> Option<Round> {
-        let directory = chain.directory();
+    pub fn begin_round(&mut self, branch: Branch, now: Moment) -> Option<Round> {
+        let (chain, directory) = (branch.chain, branch.chain.directory());
         if chain.tip().rules() >= Rules::V6
             && self.directory_version.replace(directory.version) != Some(directory.version)
         {
@@ -122,7 +137,7 @@ impl TopUps {
             }
         }
         let (doubted, held_up) = (self.doubted(chain, now), self.held_up(now));
-        self.prolong(&held_up, chain, now);
+        self.prolong(&held_up, branch, now);
         self.round += 1;
         self.began_round = now;
         self.next_round = now + LEAST_SPACING.max(SPACING * senders(chain).count() as u32);
@@ -153,9 +168,9 @@ impl TopUps {
     }
 
     /// The credits of these payers are held up, by our own finding or by our leader's.
-    pub fn prolong(&mut self, payers: &[PayeeTag], chain: &Chain, now: Moment) {
+    pub fn prolong(&mut self, payers: &[PayeeTag], branch: Branch, now: Moment) {
         let payers = BTreeSet::from_iter(payers.iter().take(MAX_WAITING));
-        let concerned = self.waiting.iter_mut().filter(|it| payers.contains(&it.payer) && !it.is_funded(chain));
+        let concerned = self.waiting.iter_mut().filter(|it| payers.contains(&it.payer) && !it.is_funded(branch));
         concerned.for_each(|it| it.prolong(now));
     }
 
@@ -189,10 +204,11 @@ impl TopUps {
     }
 
     /// Lets go of the fares that can be paid now, or that nothing is coming for, or whose time is up.
-    pub fn release(&mut self, pool: &mut Mempool, chain: &Chain, now: Moment) {
+    pub fn release(&mut self, pool: &mut Mempool, branch: Branch, now: Moment) {
         if self.waiting.is_empty() {
             return;
         }
+        let chain = branch.chain;
         if let Some(late) = self.waiting.iter().find(|it| it.until <= now && it.round <= self.round) {
             self.silent.extend(Vec::from_iter(senders(chain).filter(|shard| self.answered(shard) < late.round)));
         }
@@ -204,12 +220,12 @@ impl TopUps {
                 if it.senders.is_empty() && it.earlier_owners.is_empty() {
                     answered < it.round
                 } else {
-                    !it.is_funded(chain)
+                    !it.is_funded(branch)
                 }
             };
             let waits = now < it.until && pool.contains(&it.id) && is_awaiting();
             if !waits {
-                pool.release(&it.id, it.is_funded(chain));
+                pool.release(&it.id, it.is_funded(branch));
             }
             waits
         });
