@@ -1,4 +1,4 @@
-# A dropped block made a new leader take a fare for funded (vaults-1)
+# A dropped block made a new leader take a fare for funded (ramps-7b)
 
 **Found by** an independent tester, on real processes, after [ramps-7](ramps-7-a-stall-of-the-riders-shard.md) was thought to be fixed.
 
