@@ -1,6 +1,6 @@
 # A dropped block made a new leader take a fare for funded (ramps-7b)
 
-**Found by** an independent tester, on real processes, after [ramps-7](ramps-7-a-stall-of-the-riders-shard.md) was thought to be fixed.
+**Found by** an independent tester (the second vaults-1), on real processes, after [ramps-7](ramps-7-a-stall-of-the-riders-shard.md) was thought to be fixed.
 
 **How it showed.** Three followers of the riders' shard were paused for 1 s. In about a third of such stalls, cards that held a top-up's receipt were declined by the new view's first block.
 

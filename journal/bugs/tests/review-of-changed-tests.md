@@ -105,6 +105,23 @@ It found no change of execution outside rules 7. Only reading shows that: no tes
 | `independent/`: `validity`, and the planted stale read | Another network's transfer must be `unknown`; the plant comes earlier | As strict. The first pinned gate-9 |
 | The gateway's fuzzer | Only routes that take a transfer are given a real one | As strict |
 
+## From `aa69d2dc` on
+
+A fourth review read these, and ran nothing. No seed was changed.
+
+| Test | Change | Judgement |
+|---|---|---|
+| "a return that nobody can settle, and was paid, is made once", in `cases.json` | The card now keeps its ride too | **Less strict,** as the cost of booths-3: else a rider loses the ride after the refund of a part. The return is still made once, and a new case has the old sums where there is a proof. It is a known issue |
+| `a_refund_within_one_shard_is_paid_while_another_is_down` | It was an expected failure with `--timeout 10`, and became a test with 100 | **Looser:** a refund that waits half of that for the dead shard would pass |
+| The simulator's check that a validator can be replaced after a rush | One refusal passes, if just the shard's two liars can be replaced | The old check was wrong ([tests-x8](tests-x8-a-rush-that-ends-with-two-absent-liars.md)), and this is as strict. A standby must still have been heard, and no honest validator may count as absent |
+| The tills of `cases.json` and `client_gates.rs` | They are the merchant's cards, and an empty one is a card with a limit of 249 | As strict. The sums are exact, and two new cases keep the returns of a till with an account |
+| `a_refund_waits_until_the_archive_has_the_shard_…` | It waits 20 s for 5, and `--trust-archive` must wait too | Stricter |
+| Two tests of an archive that hides a refund | The liar deletes the movements too | As strict: otherwise it is caught before the ledger is asked |
+| The expected failures of sheds-1 and muster-x35 | They became tests | As strict, with the same bounds. muster-x35's gained a lower one |
+| The simulator's books | They model orders and fingerprints | Stricter. Orders are drawn only from seed 250,000,000 on |
+| `independent/`, and the proxy of `cases.test.ts` | They send `Signed-Bytes` | As strict |
+| "a refund counts what a gate has given back", the fixture of an older build, `lose_writes` and the stored formats | They take more cases | As strict |
+
 ## Promises
 
 The numbers are those of [the list of promises](../../../independent/promises-list.md).
