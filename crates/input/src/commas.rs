@@ -85,13 +85,18 @@ fn may_be_one_number(high: &str, low: &str) -> bool {
 fn is_an_id(cell: &str) -> bool {
     let word = cell.split(|it: char| !it.is_ascii_alphanumeric()).next().unwrap_or_default();
     let is_mixed = word.trim_start_matches(|it: char| it.is_ascii_digit()).contains(|it: char| it.is_ascii_digit());
-    word.len() >= 8 && word.bytes().all(|it| it.is_ascii_hexdigit()) || word.len() >= 7 && is_mixed
+    word.len() >= 8 && (is_mixed || word.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
 /// It may as well be an amount and a reference such as `12 March`.
 fn may_be_one_amount(high: &str, low: &str) -> bool {
     let number = low.trim_end_matches(|it: char| !it.is_ascii_digit());
-    !is_an_id(low) && (may_be_one_number(high, number) || number.len() == 1 && whole_number(high).is_ok())
+    let rest = low.trim_start_matches(|it: char| it.is_ascii_digit());
+    let head = &low[..low.len() - rest.len()];
+    // Whatever follows three digits, and a rate after two.
+    let is_cut = (head.len() == 3 || rest.starts_with('/') && rest.ends_with(char::is_alphabetic))
+        && may_be_one_number(high, head);
+    !is_an_id(low) && (is_cut || may_be_one_number(high, number) || number.len() == 1 && whole_number(high).is_ok())
 }
 
 /// Its first number, and whatever follows. A reference such as `101-2027` is one number, and no amount.

@@ -135,7 +135,12 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
     fn is_title(&self) -> bool {
         // A row may lack its first cell, where a title would have its words.
         let is_filled = |&place: &usize| place == 0 || !self.records.cell(place).is_empty();
-        let is_full = || self.has_a_number() && self.places.iter().all(is_filled);
+        // Where no column has numbers, only its length tells a title from a row.
+        let is_as_wide = |heading: &Heading<N>| (0..heading.width).all(|place| !self.records.cell(place).is_empty());
+        let is_full = || {
+            self.has_a_number() && self.places.iter().all(is_filled)
+                || self.numbers.is_empty() && self.heading.as_ref().is_some_and(is_as_wide)
+        };
         // In a list of one column, nothing tells a title from a mistyped entry.
         let is_a_list = self.heading.as_ref().is_some_and(|heading| heading.width == 1);
         let is_on_top = self.may_have_a_title && !self.has_given_a_row && self.is_above_the_heading() && !is_a_list;

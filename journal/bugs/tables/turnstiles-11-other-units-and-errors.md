@@ -17,3 +17,6 @@ A fourth (wages-10) passed that with `1,200 (week 3)`, and with a numeric refere
 That refused ordinary files (counters-1): one id in eleven begins with three digits and a letter, as in `250,785f3ec7-…`, and quotes did not help. Now a word that is an id is no unit, and a quote between the two cells ends the doubt.
 For that the reader keeps each row's raw bytes. The tests are `ids_after_small_amounts_are_no_units` and `a_quote_between_two_cells_…`.
 A rate such as `1,200/8h` was still read as 1 (counters-10), since `200/8` passed for a joined number. Before a unit, the number now ends at the slash.
+
+`1,200x40h`, `12,50/8h` and `1,200/8` were then read as two cells, even in a row that is longer than another (signals-3). There, whatever follows three digits is now doubted, but for an id.
+`250,123/45 Main St` stays refused (signals-2). Nothing tells it from `1,200/4 weeks`, and quotes or semicolons give the same payout.

@@ -46,6 +46,10 @@ pub fn names(file: &Path, folder: &Folder, may_be_unrecorded: bool) -> Result<Ve
     let is_data = |cell: &str| known.contains(cell) || is_id(cell) || is_payees(cell);
     let table = Table::new(File::open(file)?, Layout { columns: ["device"], numbers: &[], is_data: &is_data })?;
     each_row(if may_be_unrecorded { table.without_a_title() } else { table }, |_, [name]| {
+        ensure!(
+            known.contains(name) || !name.contains([';', '|', ',']),
+            "`{name}` may be a row with another separator. Give all rows one, or name that device as an argument"
+        );
         check_name(name).map(|()| names.push(name.into()))
     })?;
     // The file that `issue` writes has both, and a device's name also reaches the credential that has replaced this one.

@@ -111,7 +111,7 @@ fn devices_that_were_sorted_above_their_heading_are_revoked_too() {
     shell.json("credential new-issuer metro --revocations https://metro.example/revoked.jwt", 0);
     shell.write("gates.csv", "device,payees,max_amount\nbus-1,m0,5\nbus-2,m0,5\ngate-1,m0,5\ngate-2,m0,5\n");
     shell.json("credential issue gates.csv --out issued.csv", 0);
-    shell.write("stolen.csv", "Stolen, in January\nbus-1\ndevice,where\ngate-1,north\n");
+    shell.write("stolen.csv", "Stolen in January,\nbus-1\ndevice,where\ngate-1,north\n");
     assert_eq!(shell.json("credential revoke --from-file stolen.csv", 0)["revoked"], 2);
 
     let mut lines = Vec::from_iter(shell.read("issued.csv").lines().map(String::from));
@@ -121,4 +121,8 @@ fn devices_that_were_sorted_above_their_heading_are_revoked_too() {
 
     shell.write("unknown.csv", "bus-8,north\ndevice,where\ngate-9,south\n");
     assert_eq!(shell.json("credential revoke --from-file unknown.csv --unrecorded", 0)["revoked"], 2);
+    shell.write("unknown.csv", "bus-7,north\ndevice,where\ngate-1,south\n");
+    shell.says("credential revoke --from-file unknown.csv", 1, "bus-7");
+    shell.write("joined.csv", "device,where\ngate-2,south\nbus-6;north\n");
+    shell.says("credential revoke --from-file joined.csv --unrecorded", 1, "another separator");
 }
