@@ -249,7 +249,7 @@ impl<'a> Desk<'a> {
     ) -> Result<Vec<ArchivedTransfer>, Error> {
         let (mut seen, patience) = (self.office.token.clone(), self.time_left()? / 2);
         if self.office.client.balance(account, &mut seen, patience).await.is_ok() {
-            self.ask(move |archive, _| archive.require_payers(account, &seen)).await?;
+            self.ask(move |archive, _| archive.require_payers(account, since, &seen)).await?;
         }
         let (party, none) = ((account, Direction::Credit), ReadToken::default());
         self.whole_list(since, move |archive, before, _| archive.search(party, &reference, before, PAGE, &none)).await

@@ -23,14 +23,14 @@ That broke P39 (wages-x1). And a return after the refund, or one that TypeScript
 **Fix.** The ledger denies a return if the fare has had a refund, and a refund that has not counted the return. Any till may now sign a doubted return anew.
 A gate cannot learn a refund's amount, so after that denial the card keeps its ride.
 At first it took the denial for the payment of an earlier return that was in doubt. An independent tester of the tills then had a rider lose the ride after a refund of 50, and `give-back` say that it had paid 250 (booths-3).
-Now that takes a proof. Without one the operator loses the ride, and not the rider. The cases are "a doubted return that…".
+Now that takes a proof. Without one the operator loses the ride, and not the rider. The proof gets one try, so a link that drops just then is enough (booths-7), which is open. The cases are "a doubted return that…".
 
 A series names its start in whole hours, so a thousand returns after one outage would have the rest denied as forgotten. For ten minutes after its fare, a first return therefore names none.
 
 A refund still counts earlier tills' transfers. It reads the rider's balance first, so the archive must have every credit that this shows. It waits for no other shard.
 Another tester had TypeScript skip that search, since it took a spare gateway's 401 for a token of one account (counters-3). Only a 403 says so now.
 
-A tester of the gates had a doubted return paid again: for a smaller amount, after its fingerprint was dropped, and after a probe that expired.
+A tester of the gates had a doubted return paid again: for a smaller amount, after its fingerprint was dropped, and after a probe that expired (the second turnstiles-1 to -3).
 A series does not depend on the amount, a return that is signed anew names its start, and only a denied probe counts.
 
 **Cost.** An account has 16 records, so gates share tills, and a theft means a new key for all that share one. Returns count among the 2,048 refunds that the ledger remembers.

@@ -13,3 +13,9 @@ So `--trust-archive` no longer skips that wait, which had brought the double pay
 **Cost.** That is one more list for each new refund, and two in TypeScript. `history` and statements still wait for such a block.
 
 **Tests.** `tills::jobs_within_one_shard_wait_for_no_block_that_has_paid_a_stranger`, and `a_refund_waits_for_the_block_that_has_paid_its_rider`.
+
+**An independent tester of that** had TypeScript pay twice again (booths-5). A token that may not read the rider's balance skipped the check, and behind a balancer one archive was checked and another searched.
+Now one page of the rider's history is both checked and counted, and one that fails the check sends the client to the next gateway. The test is the SDK's "an archive that lacks a return…".
+Rust also waited for credits from before the fare (booths-4): `a_refund_waits_for_no_credit_that_is_older_than_its_fare`.
+
+**What stays.** A refund waits while its rider has a credit since the fare from a block that no archive has.

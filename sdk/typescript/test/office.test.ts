@@ -370,6 +370,26 @@ test("a gateway that does not know the token gets no return overlooked", async (
   assert.ok(!isFirst);
 });
 
+test("an archive that lacks a return gets it overlooked by no token, and not beside one that has it", async () => {
+  const [till, payer] = [await issue(merchant(7), 600n), rider(84)];
+  const paid = await submit(payer, { kind: "debit", to: till.account, amount: 250n });
+  assert.ok(paid.outcome === "paid");
+  const claim = { fare: sdk.settlementOf(paid.receipt).id, amount: 250n, idempotencyKey: "a" };
+  const back = { to: payer.address, amount: 1n, reference: `unused/${claim.fare.slice(0, 32)}` };
+  assert.equal((await submit(rider(80), { kind: "debit", ...back })).outcome, "paid");
+  let stalePages = 2;
+  const uneven: typeof fetch = async (asked, request) => {
+    const [, path] = new RegExp(`/accounts/${payer.address}(/history|/transfers)?`).exec(String(asked)) ?? [];
+    if (!String(asked).includes(payer.address)) return fetch(asked, request);
+    if (!path) return Response.json({ error: "no such scope", code: "forbidden" }, { status: 403 });
+    const answer = await fetch(asked, request);
+    if (!answer.ok || (path === "/history" && stalePages-- <= 0)) return answer;
+    return Response.json({ ...Object(await answer.json()), items: [], as_of: "2020-01-01T00:00:00.000000Z" });
+  };
+  const hindered = new sdk.Client(client.genesis, { ...access, readToken: client.readToken, fetch: uneven });
+  await assert.rejects(new sdk.Office(hindered, PATIENT).refund(till, claim), { reason: "exceeds-fare" });
+});
+
 test("a payout whose card is closed half-way is not called unpaid on the archive's word", async () => {
   const [owner, lines] = [rider(81), Array(300).fill({ to, amount: 1n })];
   const card = await issue(owner, 600n);

@@ -58,7 +58,7 @@ fn a_refund_within_one_shard_is_paid_while_another_is_down() {
     crate::recovery::await_archive(&rig, "network/archive.sqlite", &[0, 1].map(protocol::ShardId));
     rig.kill(crate::rig::seats_of(protocol::ShardId(1 - ours.0)));
     let (refund, fare) = (till(&rig, "till.key"), id_of(&rig, &format!("pay --from w{rider} --to m0 --amount 250")));
-    run(&rig, &refund(&fare, 100, "a"), 0);
+    rig.shell.json(&format!("{} --timeout 10", refund(&fare, 100, "a")), 0);
 }
 
 /// The rider (0) or a neighbour (1), in the merchant's shard, gets a credit from a shard whose archive has stopped.
@@ -83,6 +83,15 @@ fn jobs_within_one_shard_wait_for_no_block_that_has_paid_a_stranger() {
     run(&rig, &refund, 0);
     rig.shell.write("wages.csv", "m0,30,\n");
     run(&rig, "payout prepare wages.csv --signer m0 --plan plan", 0);
+}
+
+#[test]
+fn a_refund_waits_for_no_credit_that_is_older_than_its_fare() {
+    let (_archive, rig, _) = after_a_credit_that_no_archive_has(0, |_| "top-up".into());
+    let ours = rig.shard_of(fleet::Derived::Merchant(0));
+    let rider = (0..).find(|&it| rig.shard_of(fleet::Derived::Wallet(it)) == ours).unwrap();
+    let fare = id_of(&rig, &format!("pay --from w{rider} --to m0 --amount 100"));
+    run(&rig, &till(&rig, "other.key")(&fare, 100, "a"), 0);
 }
 
 #[test]

@@ -42,6 +42,11 @@ export interface Paging extends Steps {
   soFar?: boolean;
 }
 
+export interface Demanding<T> extends Paging {
+  /** Throws `Unknown` to pass over a page, so that the next gateway is asked. */
+  demand?: (page: Page<T>) => void;
+}
+
 /** Its patience is for the first line, and then for each piece. */
 export interface Period extends Patience {
   /** Go on up to and with this day. */
@@ -92,7 +97,7 @@ export class Archive {
   ) {}
 
   /** Debits and credits, newest first. */
-  async history(account: Address, paging: Paging = {}): Promise<Page<Movement>> {
+  async history(account: Address, paging: Demanding<Movement> = {}): Promise<Page<Movement>> {
     return this.#page(Movement, under(account, "history"), {}, paging);
   }
 
@@ -155,7 +160,7 @@ export class Archive {
     return totals;
   }
 
-  #page<T>(item: Shape<T>, path: string, query: Query, paging: Paging, isFeed = false): Promise<Page<T>> {
+  #page<T>(item: Shape<T>, path: string, query: Query, paging: Demanding<T>, isFeed = false): Promise<Page<T>> {
     const { cursor, limit, from, wholeSince } = paging;
     // What this throws fails only one attempt, so the next gateway is asked.
     const usable: Shape<Page<T>> = (json) => {
@@ -168,6 +173,7 @@ export class Archive {
       if (isFeed && page.behind && page.items.length === 0) {
         throw new Unknown("behind", "the archive may lack newer movements. Go on from the last cursor later");
       }
+      paging.demand?.(page);
       return page;
     };
     return this.#get(usable, withQuery(path, { ...query, cursor, limit, from: from?.toISOString() }), paging);

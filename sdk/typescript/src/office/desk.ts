@@ -3,7 +3,7 @@
 
 import { type Address, parseAddress } from "../account.js";
 import type { Paging } from "../archive/index.js";
-import type { ArchivedTransfer, Page } from "../archive/shapes.js";
+import type { ArchivedTransfer, Movement, Page } from "../archive/shapes.js";
 import { type Authorization, isLien, remainingOf, repayableOf } from "../authorization.js";
 import type { Balance } from "../balance.js";
 import type { Hex } from "../borsh.js";
@@ -240,30 +240,28 @@ export class Desk {
   }
 
   /**
-   * The same for what was sent to an account. It has all that the account's balance shows, if that can be read within half of
-   * the patience. P39: what the token has seen of other accounts may be in a shard that is down, so it goes by none.
+   * The same for what was sent to an account. It has all that the account's balance shows, unless its shard is silent for half of
+   * the patience. A token that may not read that balance waits for its shard as far as `proven`. P39: no other is waited for.
    */
-  async received(account: Address, reference: string, since: bigint): Promise<ArchivedTransfer[]> {
-    const { archive } = this.client;
+  async received(proven: Proven, account: Address, reference: string, since: bigint): Promise<ArchivedTransfer[]> {
     const half = { ...this.patience, patienceMs: (this.patience.patienceMs ?? DEFAULT_PATIENCE_MS) / 2 };
-    const unread = (error: unknown) => (error instanceof Unknown ? null : Promise.reject(error));
-    if (await this.client.balance(account, half).catch(unread)) {
-      // The account's own debits are listed only once the archive has its shard as far as the token.
-      await archive.search(account, reference, { ...this.#unproven, outgoing: true, limit: 1 });
-      for (const wait = this.waiter(); ; ) {
-        const { items } = await archive.history(account, {
-          ...this.#unproven,
-          soFar: true,
-          limit: 1000,
-          wholeSince: since,
-        });
-        if (!items.some((it) => it.kind === "credit" && it.transfer === null && it.time >= since)) break;
-        await wait(
-          new Unknown("behind", "the archive lacks who paid a credit of the rider's, which may give this back"),
-        );
-      }
-    }
-    return this.#wholeList(since, (it) => archive.search(account, reference, { ...it, soFar: true }));
+    const until = await this.client.balance(account, half).then(
+      (it) => it.reading.at.header.time,
+      (error) => {
+        if (!(error instanceof Unknown)) throw error;
+        return error.reason === "unauthorized" ? least(proven.time, BigInt(Date.now()) * 1000n) : 0n;
+      },
+    );
+    const demand = ({ items, asOf }: Page<Movement>) => {
+      if (asOf < until || items.some((it) => it.kind === "credit" && it.transfer === null && it.time >= since))
+        throw new Unknown("behind", "the archive lacks a credit of the rider's, which may give this back");
+    };
+    const paging = { ...this.#unproven, soFar: true, limit: 1000, wholeSince: since, demand };
+    const latest = until > 0n ? (await this.client.archive.history(account, paging)).items : [];
+    // Another archive may answer the search, so the page that was checked counts too.
+    const credits = latest.flatMap((it) => (it.transfer?.reference === reference ? it.transfer : []));
+    const search = (it: Paging) => this.client.archive.search(account, reference, { ...it, soFar: true });
+    return [...credits, ...(await this.#wholeList(since, search))];
   }
 
   /** Every page of a list that goes back in time. It fails if the archive may lack an item from after `since`. */

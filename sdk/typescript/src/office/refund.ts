@@ -100,7 +100,7 @@ async function returnsOf(desk: Desk, merchant: Proven, terms: Terms, since: bigi
   const reference = `unused/${terms.reference.slice(0, 32)}`;
   const rows = (await desk.mayList(terms.to, reference))
     ? await desk
-        .received(terms.to, reference, since)
+        .received(merchant, terms.to, reference, since)
         .catch((error) => (lacksScope(error) ? null : Promise.reject(error)))
     : null;
   return provenAmong(desk, rows ?? (await desk.sent(merchant, reference, since)), { ...terms, reference });
