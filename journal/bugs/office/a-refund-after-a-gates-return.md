@@ -23,7 +23,7 @@ That broke P39 (wages-x1). And a return after the refund, or one that TypeScript
 **Fix.** The ledger denies a return if the fare has had a refund, and a refund that has not counted the return. Any till may now sign a doubted return anew.
 A gate cannot learn a refund's amount, so after that denial the card keeps its ride.
 At first it took the denial for the payment of an earlier return that was in doubt. An independent tester of the tills then had a rider lose the ride after a refund of 50, and `give-back` say that it had paid 250 (booths-3).
-Now that takes a proof. Without one the operator loses the ride, and not the rider. The proof gets one try, so a link that drops just then is enough (booths-7), which is open. The cases are "a doubted return that…".
+Now that takes a proof. Without one the operator loses the ride, and not the rider. The proof gets one try, so a link that drops just then is enough (booths-7), which is open: `a_doubted_return_that_was_paid_leaves_no_ride_…`. The cases are "a doubted return that…".
 
 A series names its start in whole hours, so a thousand returns after one outage would have the rest denied as forgotten. For ten minutes after its fare, a first return therefore names none.
 

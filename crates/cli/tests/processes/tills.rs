@@ -4,10 +4,12 @@ use crate::back_office::{at_once, books, till, with_archive};
 use crate::example_gate::leave;
 use crate::recipes::{id_of, keygen, run};
 use crate::rig::{Rig, eventually, now};
-use client::gate::{Gate, GateOptions, Till};
-use protocol::Transfer;
+use client::Client;
+use client::gate::{Gate, GateOptions, Ledger, Till, Verdict};
 use protocol::fixtures::expected_failure;
+use protocol::{Transaction, Transfer, TransferId};
 use serde_json::json;
+use std::cell::RefCell;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -145,6 +147,47 @@ fn a_fare_is_refunded_or_given_back_whichever_comes_first() {
     rig.shell.says(&format!("{} --state other --timeout 100", refund(&second, 1, "a")), 1, "250 was refunded already");
     run(&rig, &refund(&first, 150, "b"), 0);
     assert_eq!([&books(&rig, "w0")[0], &books(&rig, "w1")[0]], [10_000; 2]);
+}
+
+/// It loses the first question about one transaction.
+struct Unsteady(Client, RefCell<Option<TransferId>>);
+
+impl Ledger for Unsteady {
+    async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
+        let is_lost = self.1.borrow_mut().take_if(|it| *it == fare.id()).is_some();
+        if is_lost { None } else { Ledger::ask(&self.0, fare).await }
+    }
+
+    async fn can_verify(&self) -> bool {
+        Ledger::can_verify(&self.0).await
+    }
+}
+
+#[test]
+fn a_doubted_return_that_was_paid_leaves_no_ride_though_one_question_about_it_is_lost() {
+    use fleet::Derived::{Merchant, Wallet};
+    use protocol::{Amount, Debit, Hour, Leg, Serial};
+    let rig = Rig::start(1);
+    let ([fare], key, network) = (owe_rides(&rig, [0]), Merchant(0).key(), rig.network.genesis().network);
+    let legs = vec![Leg { payee: Wallet(0).address(), amount: Amount(250), reference: fare.parse().unwrap() }];
+    let debit = Debit { authorization: None, expected: None, close: false, legs };
+    let mut back = client::new_operation(network, Merchant(0).address(), key.public(), debit.into());
+    back.nonce = Serial { since: Hour::NEVER, number: 0, tag: [0; 6] }.nonce();
+    let back = back.sign(&key);
+    assert_eq!(rig.block_on(rig.client.submit(back.clone(), crate::rig::DEADLINE)).word(), "paid");
+    let back = Transaction::from(back);
+    std::fs::write(rig.shell.path(&format!("gate/doubted/{fare}")), back.to_bytes()).unwrap();
+
+    let options =
+        GateOptions { till: Some(Till { key, under: None }), ..GateOptions::new(network, Merchant(0).address()) };
+    let gate =
+        Gate::open(&rig.shell.path("gate"), Unsteady(rig.client.clone(), Some(back.id()).into()), options).unwrap();
+    eventually("the till is done with it", || {
+        let left = rig.block_on(gate.give_back_all(|_, _| ())).unwrap();
+        left.unclaimed + left.returning == 0
+    });
+    let rides = rig.block_on(gate.backlog()).unwrap().refunded;
+    expected_failure("booths-7", "keeps its ride", || assert_eq!(rides, 0, "the card keeps its ride"));
 }
 
 #[test]
