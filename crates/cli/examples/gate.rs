@@ -131,9 +131,12 @@ fn main() -> Result<()> {
         let (sign, open) =
             (|fare: Transfer| Ok(fare.sign(&card)), || writeln!(barrier, "open").map(|()| is_open = true));
         let tapped = runtime.block_on(gate.tap(address, Amount(fare.parse()?), sign, open));
-        // As on a full disk. The next rider may have paid already, and the gate must be there to open.
-        let charge = tapped.inspect_err(|why| log(why)).unwrap_or(Charge::Refused);
-        if !is_open {
+        if is_open {
+            // A ride that cannot be struck off would be given at every tap.
+            tapped?;
+        } else {
+            // As on a full disk. The next rider may have paid already, and the gate must be there to open.
+            let charge = tapped.inspect_err(|why| log(why)).unwrap_or(Charge::Refused);
             writeln!(barrier, "closed: {}", gate.advice(address, charge))?;
         }
     }

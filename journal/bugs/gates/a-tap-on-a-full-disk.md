@@ -10,4 +10,7 @@
 
 A second tester then put the log on that disk too. Both examples died of writing to it, and the Rust one could lose just its loop beside the taps, in silence. They now ignore a log that cannot be written.
 
+That tester also found that the first fix went too far: with a read-only folder, one owed ride opened the barrier at every tap. An error after the barrier has opened ends the examples again, as
+"a ride that cannot be struck off stops the gate" shows. So such a folder gives that ride once more at each restart.
+
 **Test.** "a fare that the disk has no room for keeps no paid rider out", in `cases.json`.

@@ -54,6 +54,8 @@ for await (const line of createInterface({ input: process.stdin })) {
     isOpen = true;
   };
   const charge = await gate.tap(card, BigInt(fare), open).catch((error) => {
+    // A ride that cannot be struck off would be given at every tap.
+    if (isOpen) throw error;
     // As on a full disk. The next rider may have paid already, and the gate must be there to open.
     console.error(`${error}`);
     return "refused" as const;

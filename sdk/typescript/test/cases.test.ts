@@ -351,6 +351,18 @@ async function askAfterMany(context: TestContext, [program = "", ...args]: strin
   await eventually("it asks after them all at once", () => most >= count);
 }
 
+/** A folder in the place of the owed fare's file stands for a disk that has become read-only. */
+async function rideOnWhatStays(context: TestContext, [program = "", ...args]: string[]): Promise<void> {
+  const [card, state] = [sdk.Wallet.demo(client.genesis, "wallet", 0), mkdtempSync(join(network.folder, "gate-"))];
+  mkdirSync(join(state, "owed", `${card.address}-250-${"ab".repeat(32)}`), { recursive: true });
+  const to = sdk.Wallet.demo(client.genesis, "merchant", 0).address;
+  const gate = network.spawn(program, [...args, url, "network/genesis.json", state, to], { RIDGELINE_TOKEN: token });
+  context.after(() => gate.stop());
+  gate.type("0 250\n0 250");
+  assert.equal(await gate.line(), "open");
+  await assert.rejects(gate.line(), /has ended/);
+}
+
 for (const [language, program] of Object.entries(GATES)) {
   describe(`the ${language} example gate`, { concurrency: 4 }, () => {
     for (const ride of CASES.rides) test(ride.name, (context) => play(context, program, ride));
@@ -359,6 +371,7 @@ for (const [language, program] of Object.entries(GATES)) {
         goOnFromStored(context, program, writer));
     }
     test("a fare that gets no answer keeps no other waiting", (context) => askAfterMany(context, program));
+    test("a ride that cannot be struck off stops the gate", (context) => rideOnWhatStays(context, program));
     for (const answer of CASES.answers) test(answer.name, (context) => play(context, program, twoRiders(answer)));
   });
 }
