@@ -85,7 +85,9 @@ fn may_be_one_number(high: &str, low: &str) -> bool {
 fn is_an_id(cell: &str) -> bool {
     let word = cell.split(|it: char| !it.is_ascii_alphanumeric()).next().unwrap_or_default();
     let is_mixed = word.trim_start_matches(|it: char| it.is_ascii_digit()).contains(|it: char| it.is_ascii_digit());
-    word.len() >= 8 && (is_mixed || word.bytes().all(|it| it.is_ascii_hexdigit()))
+    // Not `500x3days`.
+    let is_serial = is_mixed && (word.len() >= 16 || !word.contains(char::is_lowercase));
+    word.len() >= 8 && (is_serial || word.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
 /// It may as well be an amount and a reference such as `12 March`.

@@ -191,7 +191,7 @@ fn a_quote_between_two_cells_leaves_no_doubt_and_one_elsewhere_settles_none() {
 
 #[test]
 fn a_rate_is_doubted_in_a_row_that_is_longer_than_another() {
-    for amount in ["1,200x40h", "12,50/8h", "1,200/8"] {
+    for amount in ["1,200x40h", "2,500x3days", "1,200per8h", "12,50/8h", "1,200/8"] {
         let read = rows(format!("address,balance,name\ntoll1a,{amount}\ntoll1b,500\n").as_bytes());
         assert!(read.last().unwrap().starts_with(&format!("2: `{amount}` may be one")), "{read:?}");
     }
