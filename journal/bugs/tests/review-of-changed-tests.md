@@ -112,8 +112,10 @@ A fourth review read these, and ran nothing. No seed was changed.
 | Test | Change | Judgement |
 |---|---|---|
 | "a return that nobody can settle, and was paid, is made once", in `cases.json` | The card now keeps its ride too | **Less strict,** as the cost of booths-3: else a rider loses the ride after the refund of a part. The return is still made once, and a new case has the old sums where there is a proof. It is a known issue |
-| `a_refund_within_one_shard_is_paid_while_another_is_down` | It was an expected failure with `--timeout 10`, and became a test with 100 | **Looser:** a refund that waits half of that for the dead shard would pass |
+| `a_refund_within_one_shard_is_paid_while_another_is_down` | It was an expected failure with `--timeout 10`, and became a test with 100 | **Looser, and put back:** a refund that waited half of that for the dead shard would have passed |
 | The simulator's check that a validator can be replaced after a rush | One refusal passes, if just the shard's two liars can be replaced | The old check was wrong ([tests-x8](tests-x8-a-rush-that-ends-with-two-absent-liars.md)), and this is as strict. A standby must still have been heard, and no honest validator may count as absent |
+| "a fare is given back though the disk had no room for its receipt" | The gate idles before its kill, and takes one paid tap after it | The case was wrong: a gate that has not heard governance signs nothing (rule 6). As strict, since the fault, the kills and the exact sums remain. Its failure was explained by reading, and not reproduced |
+| `devices_that_were_sorted_above_their_heading_…` | Its title no longer fills both cells | Accepted: such a line is now refused as a device (signals-1), which the test asks |
 | The tills of `cases.json` and `client_gates.rs` | They are the merchant's cards, and an empty one is a card with a limit of 249 | As strict. The sums are exact, and two new cases keep the returns of a till with an account |
 | `a_refund_waits_until_the_archive_has_the_shard_…` | It waits 20 s for 5, and `--trust-archive` must wait too | Stricter |
 | Two tests of an archive that hides a refund | The liar deletes the movements too | As strict: otherwise it is caught before the ledger is asked |
