@@ -1,9 +1,10 @@
 //! An archive as a source.
 
+use crate::filed::Filed;
 use crate::rolling::{Source, Stretch};
 use crate::streams::place_of;
 use anyhow::{Context, Result};
-use archive::{Archive, Effective, FiledCredit, Forward, Landed, Location, Replay};
+use archive::{Archive, Effective, Forward, Landed, Location, Replay};
 use chain::Chain;
 use fleet::{ShardEnd, StreamPlace};
 use protocol::{Bucket, Credit, Genesis, Hash, Height, Route, ShardId, Time};
@@ -35,9 +36,17 @@ impl Archived {
         }
     }
 
-    pub fn credits_in_files(&self, end: impl Fn(ShardId) -> Option<Height>) -> Result<Vec<FiledCredit>> {
+    /// `base` has the heights up to which an earlier export has judged what landed.
+    pub fn credits_in_files(&self, end: impl Fn(ShardId) -> Option<Height>, base: &[ShardEnd]) -> Result<Filed> {
         let counted = self.counted_in_gaps.lock().expect("counting does not panic");
-        self.replay.credits_in_files(end, &counted).with_context(|| self.to_string())
+        let judged = Vec::from_iter(base.iter().map(|it| it.height));
+        let read = || {
+            let credits = self.replay.credits_in_files(end, &counted, &judged)?;
+            let lasts = self.replay.last_blocks().filter(|_| !credits.is_empty());
+            let received = lasts.map(|(shard, last)| self.replay.received(shard, last)).collect::<Result<_, _>>()?;
+            anyhow::Ok(Filed { credits, gaps: self.gaps.iter().map(|it| it.0).collect(), received })
+        };
+        read().with_context(|| self.to_string())
     }
 
     /// The root at the last transfer after `after` of a retired shard. Archives end it at different heights above that.

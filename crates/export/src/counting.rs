@@ -35,6 +35,8 @@ pub(crate) fn count(
         let received = source.received(last.shard, last.until).with_context(|| source.to_string())?;
         carried.received[usize::from(last.shard.0)] = received;
     }
+    // A base has counted or placed each credit that had landed, unless it is of layout 5 and lists some.
+    let judged = if listed_credits.is_empty() { &starts[..] } else { &[] };
     // Such an archive shows them all again, and with their places.
     let has_base = |it: &dyn Source| it.last_blocks().iter().zip(&starts).all(|(last, start)| last.1 >= start.height);
     if sources.archives.iter().any(|it| has_base(it)) {
@@ -58,7 +60,7 @@ pub(crate) fn count(
     all.par_iter().try_for_each(|source| source.check().with_context(|| source.to_string()))?;
 
     let end_at_gap = |shard: ShardId| gaps.contains_key(&shard).then(|| ends[usize::from(shard.0)].height);
-    let filed = sources.archives.iter().map(|it| it.credits_in_files(end_at_gap)).collect::<Result<_>>()?;
+    let filed = sources.archives.iter().map(|it| it.credits_in_files(end_at_gap, judged)).collect::<Result<_>>()?;
     let mut cut_short = unreached(&ends);
     let (orphans, carried) = streams.close(&ends, &cut_short, &all, (filed, &gaps.keys().copied().collect()))?;
     orphans.iter().map(|it| it.credit.payee).chain(remains.bearer).for_each(|address| books.sums.add(address, 0));

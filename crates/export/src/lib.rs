@@ -8,6 +8,7 @@ mod books;
 mod closing;
 mod counting;
 mod debts;
+mod filed;
 mod histories;
 mod records;
 mod rolling;

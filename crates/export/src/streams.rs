@@ -1,5 +1,6 @@
 //! D5: which credits have landed though their debits are not counted. A move may have sent them on (G2).
 
+use crate::filed::{self, Filed};
 use crate::rolling::Source;
 use anyhow::{Context, Result};
 use archive::{Effective, FiledCredit};
@@ -41,14 +42,6 @@ impl Tally {
         let mut tally = Self::default();
         credits.into_iter().for_each(|(shard, it)| *tally.0.entry((shard, it.payee, it.amount)).or_default() += 1);
         tally
-    }
-
-    /// With another source's tally of the same credits.
-    fn unite(&mut self, other: Self) {
-        other
-            .0
-            .into_iter()
-            .for_each(|(key, count)| _ = self.0.entry(key).and_modify(|it| *it = count.max(*it)).or_insert(count));
     }
 
     fn take(&mut self, shard: ShardId, Credit { payee, amount }: Credit) -> bool {
@@ -106,11 +99,11 @@ impl Streams {
     /// Once all shards are counted up to `ends`. `filed` has those of each archive, from the shards `with_gaps`.
     /// Also returns its part of what the next export needs. `moved` are the shards that handed buckets over in lost blocks.
     pub fn close(
-        mut self,
+        self,
         ends: &[ShardEnd],
         moved: &BTreeSet<ShardId>,
         sources: &[&dyn Source],
-        (filed, with_gaps): (Vec<Vec<FiledCredit>>, &BTreeSet<ShardId>),
+        (filed, with_gaps): (Vec<Filed>, &BTreeSet<ShardId>),
     ) -> Result<(Vec<Orphan>, Carried)> {
         let mut unplaced = self.unplaced.unwrap_or_default().into_inner().expect("counting does not panic");
         let backwards = BTreeMap::from_iter(self.forwards.iter().map(|(&from, &to)| (to, from)));
@@ -119,26 +112,8 @@ impl Streams {
             let end = ends.get(usize::from(first.sender.0));
             end.is_none_or(|end| !end.retired && first.position >= count_with(&end.sent, first.receiver))
         };
-        let mut landings = BTreeMap::<_, BTreeSet<_>>::new();
-        for credits in filed {
-            let mut shown = Vec::new();
-            for FiledCredit { sender, sent_to, landed_in, credit } in credits {
-                match sent_to.map(|(receiver, position)| StreamPlace { sender, receiver, position }) {
-                    None => {
-                        landings.entry((credit.payee, credit.amount)).or_default().insert(landed_in);
-                        shown.push((sender, credit));
-                    }
-                    // Each one with a place is taken off below, and must not stand for an equal one without.
-                    Some(place) if lacks_debit(place) => {
-                        self.landed.push((place, credit));
-                        shown.push((last_of(&backwards, place).sender, credit));
-                    }
-                    Some(_) => {}
-                }
-            }
-            unplaced.unite(Tally::of(shown));
-        }
-        let forwards = Vec::from_iter(self.forwards.into_iter().filter(|&(from, _)| lacks_debit(from)));
+        let forwards =
+            Vec::from_iter(self.forwards.iter().map(|(&from, &to)| (from, to)).filter(|it| lacks_debit(it.0)));
         let length =
             |end: &ShardEnd, slot| if end.retired { u64::MAX } else { end.sent.get(slot).copied().unwrap_or(0) };
         let lengths = |end| Vec::from_iter((0..=ends.len()).map(|slot| length(end, slot)));
@@ -148,8 +123,10 @@ impl Streams {
             floor.into_iter().for_each(|floor| *floor = to.position.min(*floor));
         }
 
+        let of_base = BTreeSet::from_iter(self.landed.iter().map(|it| it.0));
         let shown = |source: &&dyn Source| source.credits_from(&floors).with_context(|| source.to_string());
         let shown = sources.par_iter().map(shown).collect::<Result<Vec<_>>>()?.into_iter().flatten().chain(self.landed);
+        let shown = shown.chain(filed.iter().flat_map(Filed::placed));
         let shown = shown.filter(|&(at, _)| lacks_debit(at)).map(|(at, credit)| (last_of(&backwards, at), credit));
         let landed = Vec::from_iter(BTreeMap::from_iter(shown));
 
@@ -157,12 +134,9 @@ impl Streams {
         in_flight.retain(|(place, _)| ends.get(usize::from(place.receiver.0)).is_none_or(|end| !end.retired));
         in_flight.sort_by_key(|&(place, _)| place);
         let mut awaited = Tally::of(in_flight.iter().map(|&(place, credit)| (place.receiver, credit)));
-        // Another source may give the place of one that a file has laid to the wrong gap.
-        for (place, credit) in Vec::from_iter(landed.iter().filter(|it| !unplaced.take(it.0.sender, it.1))) {
-            _ = with_gaps.contains(&place.sender) && with_gaps.iter().any(|&it| unplaced.take(it, *credit));
-        }
         let mut orphans = Vec::new();
         for &(place, credit) in &landed {
+            unplaced.take(place.sender, credit);
             let is_sent_on = awaited.take(place.sender, credit);
             orphans.push(Orphan { sender: place.sender, place: Some(place), credit, is_sent_on });
         }
@@ -171,16 +145,20 @@ impl Streams {
             let mut earlier = moved.iter().filter(|&&it| orphan.place.is_some_and(|place| place.receiver != it));
             orphan.is_sent_on = earlier.any(|&it| awaited.take(it, orphan.credit));
         }
+        // The files' credits begin after the base.
+        let later = Vec::from_iter(landed.iter().copied().filter(|it| !of_base.contains(&it.0)));
+        for &FiledCredit { sender, landed_in, credit, .. } in
+            filed::unplaced(&filed, &later, |it| last_of(&self.forwards, it))
+        {
+            unplaced.take(sender, credit);
+            // Any gap may have sent it on. But one that was on its way to where this has landed may have landed there too.
+            let sent_on_by = with_gaps.iter().copied().find(|&it| it != landed_in && awaited.take(it, credit));
+            let (sender, is_sent_on) = (sent_on_by.unwrap_or(sender), sent_on_by.is_some());
+            orphans.push(Orphan { sender, place: None, credit, is_sent_on });
+        }
         for ((sender, payee, amount), count) in unplaced.0 {
             let credit = Credit { payee, amount };
-            // Any gap may have sent it on. But one that was on its way to where this has landed may have landed there too.
-            let shards = landings.get(&(payee, amount)).cloned().unwrap_or_default();
-            let senders = Vec::from_iter(with_gaps.iter().copied().filter(|it| shards.iter().any(|to| to != it)));
-            for _ in 0..count {
-                let sent_on_by = senders.iter().copied().find(|&it| awaited.take(it, credit));
-                let (sender, is_sent_on) = (sent_on_by.unwrap_or(sender), sent_on_by.is_some());
-                orphans.push(Orphan { sender, place: None, credit, is_sent_on });
-            }
+            orphans.extend((0..count).map(|_| Orphan { sender, place: None, credit, is_sent_on: false }));
         }
         Ok((orphans, Carried { landed, in_flight, forwards, received: self.received, ..Carried::default() }))
     }
@@ -218,10 +196,25 @@ mod tests {
             let base = Carried { in_flight: vec![(awaited, credit)], ..Carried::default() };
             let filed =
                 || FiledCredit { sender: ShardId(likeliest), sent_to: None, landed_in: ShardId(landed_in), credit };
-            let filed = (vec![vec![filed(), filed()]], &gaps.iter().copied().map(ShardId).collect());
+            let filed = (
+                vec![Filed { credits: vec![filed(), filed()], ..Filed::default() }],
+                &gaps.iter().copied().map(ShardId).collect(),
+            );
             let streams = Streams::new(base, Vec::new(), &[]).unwrap();
             let (orphans, _) = streams.close(&vec![ShardEnd::default(); 3], &BTreeSet::new(), &[], filed).unwrap();
             assert_eq!((orphans.len(), orphans.iter().filter(|it| it.is_sent_on).count()), (2, sent_on), "{gaps:?}");
         }
+    }
+
+    #[test]
+    fn a_credit_that_the_base_has_placed_stands_for_none_that_landed_later() {
+        let credit = Credit { payee: Address(protocol::PublicKey([7; 32])), amount: Amount(250) };
+        let [sender, receiver] = [0, 1].map(ShardId);
+        let base =
+            Carried { landed: vec![(StreamPlace { sender, receiver, position: 0 }, credit)], ..Carried::default() };
+        let credits = vec![FiledCredit { sender, sent_to: None, landed_in: receiver, credit }];
+        let filed = vec![Filed { credits, gaps: [sender].into(), received: vec![vec![], vec![0, 2, 0]] }];
+        let (streams, ends) = (Streams::new(base, Vec::new(), &[]).unwrap(), vec![ShardEnd::default(); 2]);
+        assert_eq!(streams.close(&ends, &BTreeSet::new(), &[], (filed, &[sender].into())).unwrap().0.len(), 2);
     }
 }

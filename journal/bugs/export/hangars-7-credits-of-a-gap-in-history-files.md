@@ -1,4 +1,4 @@
-# History files made an export misjudge the credits of a gap (hangars-7, hangars-8, lockers-1, lockers-2)
+# History files made an export misjudge the credits of a gap (hangars-7, hangars-8, lockers-1 to lockers-4)
 
 **Found by** two independent testers of recoveries, on real processes. The third was found while these were mended. **Fixed.**
 
@@ -8,13 +8,15 @@ Each takes `--accept-gaps`, and an archive with `--files`. A file keeps no place
 |---|---|---|
 | A merchant that moved in the gap got 12 counted fares twice (hangars-7) | only credits with a place were matched with those on their way, as [K8](K8-credits-that-were-sent-on.md) has it | those without are too, at any shard with a gap but the one in which they landed |
 | A merchant lost five fares as `credit-sent-on` (hangars-8) | a shard's cursors before a gap came from the database's rows alone, so credits that had long landed seemed to be on their way | they also come from the closed partitions, and from the file in which the gap begins |
-| Of eight equal fares, five in the gap and three after it, the payee kept five | each credit with a place was taken for a second sight of one without | an archive's tally has all that it shows, so only another source can give a second sight |
-| With gaps in two shards, a credit that a backup showed too was paid twice (lockers-1) | the two sights were matched by the sender that the file's had been laid to | failing that, by any shard with a gap |
-| A fare that a second archive had was also listed as a credit without its debit (lockers-2) | its credit landed after its gap had ended, and so was laid to a later one | each debit that is counted in an archive's gap stands for the first equal credit that landed after it |
+| Of eight equal fares, five in the gap and three after it, the payee kept five | each credit with a place was taken for a second sight of one without | only one that the archive itself shows without a place can be a second sight |
+| With gaps in two shards, a credit that a backup showed too was paid twice (lockers-1) | the two sights were matched by the sender that the file's had been laid to | by payee and amount alone |
+| So was one that both archives had in files (lockers-3) | each laid it to another gap, and their tallies added up | of equal credits, those of the archive that has most count |
+| Fares that only a backup showed cancelled equal ones in files (lockers-4) | they were taken for second sights | only if the archive's cursor has passed them |
+| A fare that a second archive had was also listed as a credit without its debit (lockers-2) | its credit landed after its gap had ended, and so was laid to a later one | each debit that is counted in an archive's gap stands for the first equal credit that landed after it. What had landed by the base is not judged again |
 
 **What stays.** The matching is by payee and amount, as before. A counted credit that landed in its payee's own gap can so take the row of an equal one. Its payer then owes the payee.
-A debit that the export's base has counted is not matched. That takes a credit which was on its way at the base, from a gap, and landed only after a later gap had begun.
+A credit from a gap that was on its way at the base, and landed only after a later gap had begun, can still be paid twice. That was not reproduced.
 
 **Cost.** Such an export reads one more file for each shard with a gap. If files have credits without a place, it scans `movements` once more for each. Neither was timed.
 
-**Tests.** `streams::tests::nor_is_one_that_a_gap_sent_on_…`, `gaps::an_export_learns_which_credits_had_landed_…`, `filed_credits.rs`, and `lost_tails::equal_fares_in_a_gap_and_after_it_…`.
+**Tests.** `streams::tests::nor_is_one_that_a_gap_sent_on_…`, `gaps::an_export_learns_which_credits_had_landed_…`, `filed::tests`, `filed_credits.rs`, and `lost_tails::equal_fares_in_a_gap_and_after_it_…`.

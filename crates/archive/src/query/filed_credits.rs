@@ -34,7 +34,8 @@ struct Gap {
     until: Time,
 }
 
-type Unplaced = (Time, ShardId, Credit);
+/// With the block in which it landed.
+type Unplaced = (Time, (ShardId, Height), Credit);
 
 /// L6: two shards' block times can differ.
 fn earliest_landing(paid_at: Time) -> Time {
@@ -69,10 +70,12 @@ impl Replay {
     /// database's credits that equal one without a place, so that each is known for another.
     ///
     /// `counted` are the credits of the debits that other sources have in this one's [gaps](Self::gaps), with their times.
+    /// What has landed without a place up to each shard's `judged` height is left out.
     pub fn credits_in_files(
         &self,
         end: impl Fn(ShardId) -> Option<Height>,
         counted: &[(Time, Credit)],
+        judged: &[Height],
     ) -> Result<Vec<FiledCredit>, Error> {
         let mut gaps = Vec::new();
         for mut row in self.scan("SELECT shard, from_height, from_time, until_time FROM gaps ORDER BY until_time")? {
@@ -103,7 +106,7 @@ impl Replay {
                 let (credit, landed_in) =
                     (Credit { payee: line.account, amount: line.change.amount }, line.change.shard);
                 let Some(paid) = line.transfer else {
-                    unplaced.push((time, landed_in, credit));
+                    unplaced.push((time, (landed_in, Height(line.change.cursor.position()[1])), credit));
                     return Ok(());
                 };
                 let is_beyond =
@@ -113,7 +116,10 @@ impl Replay {
                 }
                 Ok(())
             })?;
-            for (time, landed_in, credit) in without_counted(unplaced, counted) {
+            for (time, (landed_in, height), credit) in without_counted(unplaced, counted) {
+                if judged.get(usize::from(landed_in.0)).is_some_and(|&until| height <= until) {
+                    continue;
+                }
                 found.extend(sender_at(time, landed_in).map(|sender| FiledCredit {
                     sender,
                     sent_to: None,
@@ -123,7 +129,7 @@ impl Replay {
             }
             let unplaced = found.iter().filter(|it| it.sent_to.is_none()).map(|it| (it.credit.payee, it.credit.amount));
             let unplaced = HashSet::<_>::from_iter(unplaced);
-            let senders = gaps.iter().filter(is_left_out).filter(|_| !unplaced.is_empty());
+            let senders = gaps.iter().filter(|_| !unplaced.is_empty());
             for sender in BTreeSet::from_iter(senders.map(|it| it.shard)) {
                 let query = format!(
                     "SELECT shard, height, position, account, amount FROM movements
@@ -212,8 +218,8 @@ mod tests {
     fn a_counted_credit_stands_for_one_equal_landing_and_for_none_from_before_it_was_paid() {
         let fare = |amount| Credit { payee: protocol::fixtures::address(0), amount: Amount(amount) };
         let at = |minute: u64| Time(minute * 60_000_000);
-        let landed =
-            [(90, 7), (10, 7), (31, 8), (31, 7)].map(|(minute, amount)| (at(minute), ShardId(0), fare(amount)));
+        let landed = [(90, 7), (10, 7), (31, 8), (31, 7)]
+            .map(|(minute, amount)| (at(minute), (ShardId(0), Height(minute)), fare(amount)));
         let left = without_counted(landed.into(), &[(at(30), fare(7)), (at(99), fare(7))]);
         assert_eq!(
             Vec::from_iter(left.iter().map(|it| (it.0, it.2.amount.0))),

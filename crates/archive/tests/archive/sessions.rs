@@ -111,6 +111,6 @@ fn a_long_search_of_a_history_file_keeps_its_session() {
         std::thread::sleep(std::time::Duration::from_secs(1));
         Some(protocol::Height(0))
     };
-    let found = books.archive.clone().replay().unwrap().credits_in_files(slowly, &[]);
+    let found = books.archive.clone().replay().unwrap().credits_in_files(slowly, &[], &[]);
     assert_eq!(found.map(|it| it.len()), Ok(CREDITS));
 }

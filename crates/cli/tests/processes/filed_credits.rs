@@ -33,6 +33,7 @@ fn a_fare_that_another_archive_has_counts_once_though_its_credit_landed_after_a_
     let archive = Service::start(&rig, "archive --files old --keep 0s --partition-size 100");
     eventually("they have landed", || run(&rig, &format!("balance {shop}"), 0)["balance"] == 705);
     await_archive(&rig, DATABASE, &shards);
+    share(&rig, "second.sqlite", 2, 3).stop();
     let (database, [a, b]) = (rusqlite::Connection::open(rig.shell.path(DATABASE)).unwrap(), wallets(&rig, 2, 500));
     eventually("they have left the database", || {
         rig.pay(&[rig.fare(a, b, 1), rig.fare(b, a, 1)]);
@@ -42,4 +43,9 @@ fn a_fare_that_another_archive_has_counts_once_though_its_credit_landed_after_a_
 
     export(&rig, &format!("last {ARCHIVE} --archive second.sqlite --accept-gaps"));
     assert_eq!([counted, lost, shop].map(balances(&rig, "last")), [9_300, 10_000, 705]);
+
+    // The same, where the base has counted that fare, and seen it land.
+    rig.shell.run("export base --archive second.sqlite", 0);
+    export(&rig, &format!("chained --from base {ARCHIVE} --accept-gaps"));
+    assert_eq!([counted, lost, shop].map(balances(&rig, "chained")), [9_300, 10_000, 705]);
 }
