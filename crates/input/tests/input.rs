@@ -196,3 +196,10 @@ fn a_rate_is_doubted_in_a_row_that_is_longer_than_another() {
         assert!(read.last().unwrap().starts_with(&format!("2: `{amount}` may be one")), "{read:?}");
     }
 }
+
+#[test]
+fn a_reference_that_looks_like_a_rate_is_refused_until_it_is_in_quotes() {
+    let last = |name: &str| rows(format!("address,balance,name\ntoll1a,250,{name}\n").as_bytes()).pop().unwrap();
+    assert!(last("101/2027 rent").contains("may be one number"));
+    assert_eq!(last("\"101/2027 rent\""), "2: toll1a=250");
+}
