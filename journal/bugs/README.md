@@ -164,6 +164,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [Declined with a top-up's receipt in hand (known-10)](clients/known-10-declined-after-a-top-up.md)
 - [Declined after a stall of the rider's own shard (ramps-7)](clients/ramps-7-a-stall-of-the-riders-shard.md)
 - [A dropped block made a new leader take a fare for funded (ramps-7b)](clients/ramps-7b-a-dropped-block-hid-an-empty-card.md)
+- [A deposed leader that returns ends a fare's wait for its top-up (signals-4)](clients/signals-4-a-deposed-leader-ends-the-wait.md)
 - [A false checkpoint made a true receipt invalid (second-x1)](clients/second-x1-a-short-receipt-and-a-false-checkpoint.md)
 - [`card replace` closed the card and issued none (cards-5)](clients/cards-5-replace-left-no-card.md)
 - [A `card replace` that was cut short never ended after 90 s (cards-8)](clients/cards-8-replace-could-not-be-run-again.md)

@@ -524,3 +524,39 @@ fn tap_long_before_a_dropped_credit(ms: u64) -> &'static str {
 fn a_dropped_block_does_not_end_a_fares_last_wait() {
     assert_eq!([650, 700, 750, 800, 850, 900, 1000, 1100].map(tap_long_before_a_dropped_credit), ["paid"; 8]);
 }
+
+/// The leader is cut off, and puts the credit and the fare in blocks that nobody gets. The next one waits for the credit.
+fn tap_under_a_leader_that_is_cut_off(returns_first: bool) -> &'static str {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let home = |account: u64| network.genesis.directory.shard_of(&address(account));
+    let treasury = RIDERS.clone().find(|&it| home(it) == A).unwrap();
+    let rider = MERCHANTS.clone().find(|&it| home(it) == B).unwrap();
+    network.balance(rider);
+    let committee = network.committee(B);
+    let (seats, leader) = (committee.keys(), committee.key(network.foremost(B).status().leadership.leader));
+    let is_cut = move |from, to| from == leader && seats.contains(&to) || to == leader && seats.contains(&from);
+    network.meddle(move |from, to, message| match message {
+        PeerMessage::Relay(Relay::Slice(_)) if seats.contains(&to) => to == leader,
+        _ => !is_cut(from, to),
+    });
+    assert!(matches!(pay(&mut network, treasury, rider, 1000), Outcome::Paid(_)));
+    let (now, transfer) = (network.now(), fixtures::transfer(rider, treasury, 250, 0).transfer);
+    let fare = Transfer { expiry: now.time + secs(30), ..transfer }.sign(&fixtures::wallet(rider));
+    let op = network.gate.session.start(Operation::Pay(fare), secs(30), now);
+    network.wait(secs(1));
+    network.meddle(move |from, to, message| match message {
+        PeerMessage::Relay(Relay::Slice(_)) => !seats.contains(&to),
+        _ => returns_first || !is_cut(from, to),
+    });
+    network.wait(secs(1));
+    network.meddle(move |from, to, _| !is_cut(from, to));
+    let Done::Pay(payment) = network.finish(op) else { panic!() };
+    payment.word()
+}
+
+#[test]
+fn a_deposed_leader_that_returns_does_not_end_a_fares_wait() {
+    assert_eq!(tap_under_a_leader_that_is_cut_off(false), "paid");
+    let word = tap_under_a_leader_that_is_cut_off(true);
+    fixtures::expected_failure("known-10", "it is declined", || assert!(word == "paid", "it is {word}"));
+}
