@@ -556,7 +556,5 @@ fn tap_under_a_leader_that_is_cut_off(returns_first: bool) -> &'static str {
 
 #[test]
 fn a_deposed_leader_that_returns_does_not_end_a_fares_wait() {
-    assert_eq!(tap_under_a_leader_that_is_cut_off(false), "paid");
-    let word = tap_under_a_leader_that_is_cut_off(true);
-    fixtures::expected_failure("known-10", "it is declined", || assert!(word == "paid", "it is {word}"));
+    assert_eq!([false, true].map(tap_under_a_leader_that_is_cut_off), ["paid"; 2]);
 }

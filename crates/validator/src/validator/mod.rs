@@ -325,7 +325,8 @@ impl Validator {
         let Self { replica, blocks, clients, relay, out, .. } = self;
         let verifier = &*self.verifier;
         self.proposer.propose_if_due(replica, blocks, Sources { clients, relay, verifier }, now, out);
-        self.forwarder.advance(replica, blocks.chain(), clients, verifier, now, out);
+        let branch = top_ups::branch(replica, blocks);
+        self.forwarder.advance(replica, branch, clients, verifier, now, out);
     }
 
     /// R3: everyone is asked, so that a leader who leaves the rejoin out is replaced.

@@ -54,7 +54,7 @@ impl Validator {
 }
 
 /// Until a view is open, our own votes may be for blocks that it drops.
-fn branch<'a>(replica: &Replica, blocks: &'a BlockTree) -> Branch<'a> {
+pub(super) fn branch<'a>(replica: &Replica, blocks: &'a BlockTree) -> Branch<'a> {
     let (chain, voting) = (blocks.chain(), replica.voting());
     let head = replica.next_parent(blocks).or_else(|| voting.is_open().then(|| voting.head()));
     Branch { chain, head: head.unwrap_or(chain.tip().id()) }
