@@ -645,6 +645,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A row without its payee passed for a title](tables/a-row-without-its-payee.md)
 - [A heading in a comment had references paid as amounts (turnstiles-9)](tables/turnstiles-9-a-heading-in-a-comment.md)
 - [A payout paid `1,200 kr` as 1, and dropped a row of `#VALEUR !` (turnstiles-11, kiosks-4, wages-10)](tables/turnstiles-11-other-units-and-errors.md)
+- [A reference such as `101/2027 rent` is refused (signals-2)](tables/signals-2-a-reference-like-a-rate.md)
 
 ## Tests
 

@@ -23,4 +23,4 @@ An archive's start, an export and `restore-archive` look through the log, and re
 
 **Cost.** One read of 100 bytes for each page that a checkpoint writes, and one pass over the log at a start. Neither was timed.
 
-**Tests.** `archive/sqlite_restores.rs`.
+**Tests.** `archive/sqlite_restores.rs`. The expected failure is `a_gateway_serves_no_damaged_page_of_a_backup`. An archive that runs during the restore has no test.

@@ -1,6 +1,6 @@
 # History files made an export misjudge the credits of a gap (hangars-7, hangars-8, lockers-1 to lockers-4)
 
-**Found by** two independent testers of recoveries, on real processes. The third was found while these were mended. **Fixed.**
+**Found by** two independent testers of recoveries, on real processes. The third was found while these were mended. **Fixed,** but for what stays.
 
 Each takes `--accept-gaps`, and an archive with `--files`. A file keeps no place in a stream for a credit whose debit is in a gap.
 
@@ -14,8 +14,10 @@ Each takes `--accept-gaps`, and an archive with `--files`. A file keeps no place
 | Fares that only a backup showed cancelled equal ones in files (lockers-4) | they were taken for second sights | only if the archive's cursor has passed them |
 | A fare that a second archive had was also listed as a credit without its debit (lockers-2) | its credit landed after its gap had ended, and so was laid to a later one | each debit that is counted in an archive's gap stands for the first equal credit that landed after it. What had landed by the base is not judged again |
 
-**What stays.** The matching is by payee and amount, as before. A counted credit that landed in its payee's own gap can so take the row of an equal one. Its payer then owes the payee.
-A credit from a gap that was on its way at the base, and landed only after a later gap had begun, can still be paid twice. That was not reproduced.
+**What stays.** The matching is by payee and amount, as before. A counted credit that landed in its payee's own gap can so take the row of an equal one. Its payer then owes the payee. That has no test.
+A credit from a gap that was on its way at the base, and landed only after a later gap had begun, is still paid twice. On real processes, a shop that was paid 705 got 1,405.
+The base has counted its debit, so this export does not, and nothing takes its credit off those in the files. It is then laid to the later gap. With a base from after its landing, the shop gets 705.
+The expected failure is `filed_credits::a_credit_that_was_on_its_way_at_the_base_…`. Not tried: to count the base's credits in flight among those that stand for a landing.
 
 **Cost.** Such an export reads one more file for each shard with a gap. If files have credits without a place, it scans `movements` once more for each. Neither was timed.
 

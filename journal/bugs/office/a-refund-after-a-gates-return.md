@@ -32,7 +32,16 @@ Another tester had TypeScript skip that search, since it took a spare gateway's 
 
 A tester of the gates had a doubted return paid again: for a smaller amount, after its fingerprint was dropped, and after a probe that expired (the second turnstiles-1 to -3).
 A series does not depend on the amount, a return that is signed anew names its start, and only a denied probe counts.
-The probe is now on the merchant's account, so no return is begun while its shard is down, and the card keeps its ride (the second turnstiles-4). That is by reading.
+The probe is now on the merchant's account, so no return is begun while its shard is down, and the card keeps its ride (the second turnstiles-4).
+
+| The second | Its test |
+|---|---|
+| turnstiles-1 | `cases.json`: "a doubted return that was paid is not made again for the change of a cheaper ride" |
+| turnstiles-2 | `doubted_returns::a_doubted_return_is_not_paid_again_once_the_ledger_has_forgotten_it` |
+| turnstiles-3 | `doubted_returns::a_doubted_return_is_not_paid_again_after_a_probe_that_expired` |
+| turnstiles-4 | `doubted_returns::no_return_is_begun_while_only_the_merchants_account_cannot_be_reached` |
+
+The table of cases has no step for a flood, a wrong clock or a second shard, so the last three hold only the Rust gate.
 
 **Cost.** An account has 16 records, so gates share tills, and a theft means a new key for all that share one. Returns count among the 2,048 refunds that the ledger remembers.
 A till's type has changed in both libraries. A refund to a rider whose shard is down takes half of its timeout.

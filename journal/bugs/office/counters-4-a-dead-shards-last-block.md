@@ -19,3 +19,4 @@ Now one page of the rider's history is both checked and counted, and one that fa
 Rust also waited for credits from before the fare (booths-4): `a_refund_waits_for_no_credit_that_is_older_than_its_fare`.
 
 **What stays.** A refund waits while its rider has a credit since the fare from a block that no archive has.
+The expected failure is `a_refund_is_paid_though_no_archive_has_the_block_of_its_riders_top_up`.

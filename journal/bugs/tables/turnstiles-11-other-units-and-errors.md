@@ -19,4 +19,4 @@ For that the reader keeps each row's raw bytes. The tests are `ids_after_small_a
 A rate such as `1,200/8h` was still read as 1 (counters-10), since `200/8` passed for a joined number. Before a unit, the number now ends at the slash.
 
 `1,200x40h`, `12,50/8h` and `1,200/8` were then read as two cells, even in a row that is longer than another (signals-3). There, whatever follows three digits is now doubted, but for an id.
-`250,123/45 Main St` stays refused (signals-2). Nothing tells it from `1,200/4 weeks`, and quotes or semicolons give the same payout.
+`250,123/45 Main St` stays refused ([signals-2](signals-2-a-reference-like-a-rate.md)). Nothing tells it from `1,200/4 weeks`, and quotes or semicolons give the same payout.

@@ -3,7 +3,7 @@
 use crate::checksums::{PAGE_BYTES, lists, sqlite, write};
 use crate::world::*;
 use client::ReadToken;
-use protocol::fixtures::address;
+use protocol::fixtures::{address, expected_failure};
 use ridgeline_archive::{Archive, Cursor, Database, Error, restore};
 use rusqlite::backup::Progress;
 use rusqlite::{Connection, MAIN_DB};
@@ -92,4 +92,32 @@ fn a_damaged_page_of_a_backup_gets_no_new_checksum() {
     assert!(uses().iter().all(|it| matches!(it, Some(Error::Damaged(_)))), "{:?}", uses());
     Connection::open(&file).unwrap().restore(MAIN_DB, &sound, None::<fn(Progress)>).unwrap();
     assert_eq!(uses(), [None, None, None]);
+}
+
+#[test]
+fn a_gateway_serves_no_damaged_page_of_a_backup() {
+    let folder = TempDir::new().unwrap();
+    let (world, [_, file]) = both_kinds(&folder);
+    let history = |archive: &Archive| {
+        archive.history(address(1), Cursor::END, 9, &ReadToken::default()).map(|it| format!("{:?}", it.items))
+    };
+    let open = |file: &Path| Archive::new(sqlite(file), world.genesis.clone());
+    let truth = history(&open(&file)).unwrap();
+    let query = "SELECT rootpage, (SELECT max(time) FROM movements) FROM sqlite_schema WHERE name = 'movements'";
+    let (page, time): (u32, i64) =
+        Connection::open(&file).unwrap().query_row(query, [], |row| Ok((row.get(0)?, row.get(1)?))).unwrap();
+    let (mut bytes, rotten) = (fs::read(&file).unwrap(), folder.path().join("rotten"));
+    let rows = bytes.chunks_mut(PAGE_BYTES).nth(page as usize - 1).unwrap();
+    for end in 8..=PAGE_BYTES {
+        if rows[end - 8..end] == time.to_be_bytes() {
+            rows[end - 1] ^= 1;
+        }
+    }
+    fs::write(&rotten, bytes).unwrap();
+    assert!(matches!(history(&open(&rotten)), Err(Error::Damaged(_))));
+
+    let served = history(&restore_under_a_reader(&world, &rotten, &file));
+    expected_failure("hangars-5", "it serves Ok", || {
+        assert!(matches!(served, Err(Error::Damaged(_))) || served == Ok(truth), "it serves {served:?}");
+    });
 }

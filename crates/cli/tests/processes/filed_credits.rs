@@ -6,12 +6,15 @@ use crate::recipes::run;
 use crate::recovery::{ARCHIVE, await_archive};
 use crate::rig::{Rig, WALLETS, eventually, seats_of};
 use crate::service::Service;
+use fleet::Derived;
 use protocol::ShardId;
+use protocol::fixtures::expected_failure;
 
 const DATABASE: &str = "network/archive.sqlite";
 
-#[test]
-fn a_fare_that_another_archive_has_counts_once_though_its_credit_landed_after_a_later_gap() {
+/// Two riders pay a shop 700 and 5, each in a gap of its own shard, and the credits land after both. `second.sqlite` has the
+/// first fare. Returns the riders and the shop.
+fn after_two_gaps(while_on_their_way: impl FnOnce(&Rig)) -> (Rig, [Derived; 3]) {
     let rig = Rig::tuned(3, short_log);
     let shards @ [_, _, stalled] = [0, 1, 2].map(ShardId);
     let ([counted], [lost], [shop]) = (wallets(&rig, 0, 0), wallets(&rig, 1, 0), wallets(&rig, 2, WALLETS));
@@ -23,6 +26,7 @@ fn a_fare_that_another_archive_has_counts_once_though_its_credit_landed_after_a_
     });
     await_archive(&rig, "second.sqlite", &shards[..1]);
     second.stop();
+    while_on_their_way(&rig);
     for (shard, height) in shards.into_iter().zip(heights) {
         await_gone(&rig, shard, height);
         let archive = Service::start(&rig, &format!("archive --accept-gaps --share {}/3", shard.0 + 1));
@@ -40,7 +44,12 @@ fn a_fare_that_another_archive_has_counts_once_though_its_credit_landed_after_a_
         database.query_row("SELECT count(*) FROM movements WHERE amount > 1", [], |row| row.get(0)) == Ok(0)
     });
     archive.stop();
+    (rig, [counted, lost, shop])
+}
 
+#[test]
+fn a_fare_that_another_archive_has_counts_once_though_its_credit_landed_after_a_later_gap() {
+    let (rig, [counted, lost, shop]) = after_two_gaps(|_| ());
     export(&rig, &format!("last {ARCHIVE} --archive second.sqlite --accept-gaps"));
     assert_eq!([counted, lost, shop].map(balances(&rig, "last")), [9_300, 10_000, 705]);
 
@@ -48,4 +57,13 @@ fn a_fare_that_another_archive_has_counts_once_though_its_credit_landed_after_a_
     rig.shell.run("export base --archive second.sqlite", 0);
     export(&rig, &format!("chained --from base {ARCHIVE} --accept-gaps"));
     assert_eq!([counted, lost, shop].map(balances(&rig, "chained")), [9_300, 10_000, 705]);
+}
+
+#[test]
+fn a_credit_that_was_on_its_way_at_the_base_counts_once_though_it_landed_after_a_later_gap() {
+    let (rig, accounts) = after_two_gaps(|rig| drop(rig.shell.run("export base --archive second.sqlite", 0)));
+    export(&rig, &format!("chained --from base {ARCHIVE} --accept-gaps"));
+    let [counted, lost, shop] = accounts.map(balances(&rig, "chained"));
+    assert_eq!([counted, lost], [9_300, 10_000]);
+    expected_failure("hangars-7", "the shop has 1405", || assert!(shop == 705, "the shop has {shop}"));
 }

@@ -126,3 +126,17 @@ fn devices_that_were_sorted_above_their_heading_are_revoked_too() {
     shell.write("joined.csv", "device,where\ngate-2,south\nbus-6;north\n");
     shell.says("credential revoke --from-file joined.csv --unrecorded", 1, "another separator");
 }
+
+#[test]
+fn a_payout_takes_an_ordinary_reference_that_begins_like_a_rate() {
+    let (_archive, rig) = crate::back_office::with_archive(1);
+    let prepare = |plan: &str, reference: &str| {
+        rig.shell.write("pay.csv", &format!("payee,amount,reference\nw1,2,{reference}\n"));
+        rig.shell.command(&format!("payout prepare pay.csv --signer m0 --plan {plan} --timeout 100")).output().unwrap()
+    };
+    assert!(prepare("quoted", "\"101/2027 rent\"").status.success());
+    let bare = prepare("bare", "101/2027 rent");
+    protocol::fixtures::expected_failure("signals-2", "may be one number or two", || {
+        assert!(bare.status.success(), "{}", String::from_utf8_lossy(&bare.stderr));
+    });
+}

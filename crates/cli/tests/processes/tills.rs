@@ -103,6 +103,14 @@ fn a_refund_waits_for_the_block_that_has_paid_its_rider() {
 }
 
 #[test]
+fn a_refund_is_paid_though_no_archive_has_the_block_of_its_riders_top_up() {
+    let (_archive, rig, refund) = after_a_credit_that_no_archive_has(0, |_| "top-up".into());
+    let output = rig.shell.command(&format!("{refund} --timeout 20 --json")).output().unwrap();
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    expected_failure("counters-4", "behind", || assert!(output.status.success(), "{said}"));
+}
+
+#[test]
 fn a_refund_is_paid_while_the_riders_shard_is_down() {
     use fleet::Derived::{Merchant, Wallet};
     let (_archive, rig) = with_archive(2);
@@ -114,7 +122,7 @@ fn a_refund_is_paid_while_the_riders_shard_is_down() {
 }
 
 /// The folder `gate` owes each of these wallets a ride, for a fare of 250 to m0 that has expired. Returns their ids.
-fn owe_rides<const N: usize>(rig: &Rig, wallets: [u64; N]) -> [String; N] {
+pub fn owe_rides<const N: usize>(rig: &Rig, wallets: [u64; N]) -> [String; N] {
     use fleet::Derived::{Merchant, Wallet};
     let options = GateOptions::new(rig.network.genesis().network, Merchant(0).address());
     let gate = Gate::open(&rig.shell.path("gate"), rig.client.clone(), options).unwrap();
