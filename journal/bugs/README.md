@@ -275,6 +275,8 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [After a recovery, a card was closed in silence, and a lost file stopped all orders](export/a-new-card-under-a-lien.md)
 - [Adding liens made an old export pass for a new one (hangars-6)](export/hangars-6-liens-made-an-old-export-pass-for-new.md)
 - [History files made an export misjudge the credits of a gap (hangars-7, hangars-8, lockers-1 to lockers-4)](export/hangars-7-credits-of-a-gap-in-history-files.md)
+- [A fare from before the base stands for a later one, which is paid twice (porters-1)](export/porters-1-a-fare-before-the-base.md)
+- [A filled gap hides all filed credits of another shard's gap (porters-2)](export/porters-2-a-filled-gap-hides-anothers-credits.md)
 - [A credit that a move sent on was counted twice, or missed (K8)](export/K8-credits-that-were-sent-on.md)
 - [Debits that followed a lost one were made again (K9)](export/K9-debits-after-a-lost-one.md)
 - [A closed card was open again, though a source showed its close (K10)](export/K10-a-closed-card.md)

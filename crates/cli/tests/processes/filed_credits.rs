@@ -12,6 +12,15 @@ use protocol::fixtures::expected_failure;
 
 const DATABASE: &str = "network/archive.sqlite";
 
+/// Until only files have the movements of more than 1.
+fn await_files(rig: &Rig) {
+    let (database, [a, b]) = (rusqlite::Connection::open(rig.shell.path(DATABASE)).unwrap(), wallets(rig, 2, 500));
+    eventually("they have left the database", || {
+        rig.pay(&[rig.fare(a, b, 1), rig.fare(b, a, 1)]);
+        database.query_row("SELECT count(*) FROM movements WHERE amount > 1", [], |row| row.get(0)) == Ok(0)
+    });
+}
+
 /// Two riders pay a shop 700 and 5, each in a gap of its own shard, and the credits land after both. `second.sqlite` has the
 /// first fare. Returns the riders and the shop.
 fn after_two_gaps(while_on_their_way: impl FnOnce(&Rig)) -> (Rig, [Derived; 3]) {
@@ -38,11 +47,7 @@ fn after_two_gaps(while_on_their_way: impl FnOnce(&Rig)) -> (Rig, [Derived; 3]) 
     eventually("they have landed", || run(&rig, &format!("balance {shop}"), 0)["balance"] == 705);
     await_archive(&rig, DATABASE, &shards);
     share(&rig, "second.sqlite", 2, 3).stop();
-    let (database, [a, b]) = (rusqlite::Connection::open(rig.shell.path(DATABASE)).unwrap(), wallets(&rig, 2, 500));
-    eventually("they have left the database", || {
-        rig.pay(&[rig.fare(a, b, 1), rig.fare(b, a, 1)]);
-        database.query_row("SELECT count(*) FROM movements WHERE amount > 1", [], |row| row.get(0)) == Ok(0)
-    });
+    await_files(&rig);
     archive.stop();
     (rig, [counted, lost, shop])
 }
@@ -66,4 +71,32 @@ fn a_credit_that_was_on_its_way_at_the_base_counts_once_though_it_landed_after_a
     let [counted, lost, shop] = accounts.map(balances(&rig, "chained"));
     assert_eq!([counted, lost], [9_300, 10_000]);
     expected_failure("hangars-7", "the shop has 1405", || assert!(shop == 705, "the shop has {shop}"));
+}
+
+#[test]
+fn a_fare_in_a_gap_is_kept_though_another_shards_gap_of_that_time_is_filled() {
+    let rig = Rig::tuned(3, short_log);
+    let shards = [0, 1, 2].map(ShardId);
+    let ([near], [lost], [shop]) = (wallets(&rig, 0, 0), wallets(&rig, 1, 0), wallets(&rig, 2, WALLETS));
+    [0, 1].into_iter().for_each(|shard| share(&rig, DATABASE, shard, 3).stop());
+    let [second, own] = [share(&rig, "second.sqlite", 0, 3), share(&rig, DATABASE, 2, 3)];
+    let pay = |from, to| rig.pay(&[rig.fare(from, to, 5)])[0].receipt().unwrap().settlement.position.height;
+    let height = pay(lost, shop);
+    eventually("it has landed", || run(&rig, &format!("balance {shop}"), 0)["balance"] == 5);
+    let filled = pay(near, near);
+    await_archive(&rig, "second.sqlite", &shards[..1]);
+    second.stop();
+    await_gone(&rig, shards[1], height);
+    await_gone(&rig, shards[0], filled);
+    own.stop();
+    let archive = Service::start(&rig, "archive --accept-gaps --files old --keep 0s --partition-size 100");
+    await_archive(&rig, DATABASE, &shards);
+    await_files(&rig);
+    archive.stop();
+
+    export(&rig, &format!("alone {ARCHIVE} --accept-gaps"));
+    assert_eq!(balances(&rig, "alone")(shop), 5);
+    export(&rig, &format!("both {ARCHIVE} --archive second.sqlite --accept-gaps"));
+    let has = balances(&rig, "both")(shop);
+    expected_failure("porters-2", "the shop has 0", || assert!(has == 5, "the shop has {has}"));
 }
