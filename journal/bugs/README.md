@@ -165,6 +165,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [Declined after a stall of the rider's own shard (ramps-7)](clients/ramps-7-a-stall-of-the-riders-shard.md)
 - [A dropped block made a new leader take a fare for funded (ramps-7b)](clients/ramps-7b-a-dropped-block-hid-an-empty-card.md)
 - [A deposed leader that returns ends a fare's wait for its top-up (signals-4)](clients/signals-4-a-deposed-leader-ends-the-wait.md)
+- [A follower that is behind ends a fare's wait for its top-up (porters-3)](clients/porters-3-a-paused-follower-ends-the-wait.md)
 - [A false checkpoint made a true receipt invalid (second-x1)](clients/second-x1-a-short-receipt-and-a-false-checkpoint.md)
 - [`card replace` closed the card and issued none (cards-5)](clients/cards-5-replace-left-no-card.md)
 - [A `card replace` that was cut short never ended after 90 s (cards-8)](clients/cards-8-replace-could-not-be-run-again.md)
@@ -351,6 +352,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [The refusal of a read that had waited lacked its headers (turnstiles-5)](gates/turnstiles-5-a-late-refusal-lacked-its-headers.md)
 - [A key that took 91 s to sign rode free (turnstiles-7)](gates/turnstiles-7-a-slow-card-rode-free.md)
 - [With a slow clock, the Rust example gate kept moved riders out (turnstiles-13)](gates/turnstiles-13-a-slow-clock-and-a-move.md)
+- [A return that is doubted twice leaves the rider the fare and the ride (porters-5)](gates/porters-5-a-return-that-is-doubted-twice.md)
 
 ## History
 
@@ -648,6 +650,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A heading in a comment had references paid as amounts (turnstiles-9)](tables/turnstiles-9-a-heading-in-a-comment.md)
 - [A payout paid `1,200 kr` as 1, and dropped a row of `#VALEUR !` (turnstiles-11, kiosks-4, wages-10)](tables/turnstiles-11-other-units-and-errors.md)
 - [A reference such as `101/2027 rent` is refused (signals-2)](tables/signals-2-a-reference-like-a-rate.md)
+- [`1,200EUR40H` is paid as 1 (porters-4)](tables/porters-4-a-unit-like-a-serial.md)
 
 ## Tests
 

@@ -10,7 +10,7 @@
 
 **Not chosen.** Every follower could look again. Then all would hold a fare that a lost leader's block had paid, and the new leader might never get it.
 
-**What may stay.** A former leader that has not yet caught up judges by its old tip. That was not seen, and is listed under [known-10](known-10-declined-after-a-top-up.md).
+**What may stay.** A former leader that has not yet caught up judges by its old tip. So does any follower, as [porters-3](porters-3-a-paused-follower-ends-the-wait.md) has shown. It is listed under [known-10](known-10-declined-after-a-top-up.md).
 
 **Cost.** A fare that only the former leader has, and that seems to lack money there, reaches the new one up to 0.5 s later.
 

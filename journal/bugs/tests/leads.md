@@ -12,6 +12,6 @@ From independent testers, and from reading while other bugs were mended. Each wa
 | Recovery | `loss` in `cli/jobs/payout.rs` ignores `doubts_totals`, so after an export of `4eb78bfe` has got its liens, it may call counted lines unpaid. An older backup may vouch for a log that a later one shows as cut |
 | Archive | A backup that was taken just after `ANALYZE`, and is put back by `.restore`, may be refused as damaged. `restore-archive` should take it |
 | Operators | Seen, and not traced: a second `admin rescue` just after the first seems to use four more standbys. For a moment after `admin upgrade`, orders get `gap` |
-| Tills | A second doubted return overwrites the first in `doubted/`, so the proof of a paid one may be lost, and its card keeps the ride. A return that was signed under rules 5 has no number, and may cross a refund just as `admin upgrade` ends |
+| Tills | A return that was signed under rules 5 has no number, and may cross a refund just as `admin upgrade` ends |
 | Orders and refunds | `pay` and Rust's `refund` ask the archive how far it is, and for its rows, in separate questions, which a lagging replica may answer apart. SQLite's search seems not to keep its deadline. The `lookup` and `--resend` that `pay` prints leave out `--database` |
 | Console | `keepAsking` catches no errors |

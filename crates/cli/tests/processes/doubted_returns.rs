@@ -98,3 +98,23 @@ fn no_return_is_begun_while_only_the_merchants_account_cannot_be_reached() {
     is_down.set(false);
     assert_it_is_given_back_once(&rig, &gate);
 }
+
+#[test]
+fn a_paid_return_leaves_no_ride_though_the_next_is_doubted_too() {
+    let rig = Rig::start(1);
+    let fare = doubt_a_paid_return(&rig);
+    let next = AccountOperation { expiry: now() - Duration::from_secs(120), ..return_of(&rig, &fare) };
+    let next = Transaction::from(next.sign(&Merchant(0).key()));
+    std::fs::write(rig.shell.path(&format!("gate/returning/{fare}")), next.to_bytes()).unwrap();
+    let ledger = Answering(
+        async |asked: &Transaction| {
+            if asked.id() == next.id() { None } else { Ledger::ask(&rig.client, asked).await }
+        },
+    );
+    let gate = gate_over(&rig, ledger);
+    assert_it_is_given_back_once(&rig, &gate);
+    let rides = rig.block_on(gate.backlog()).unwrap().refunded;
+    protocol::fixtures::expected_failure("porters-5", "keeps its ride", || {
+        assert_eq!(rides, 0, "the card keeps its ride")
+    });
+}

@@ -140,3 +140,14 @@ fn a_payout_takes_an_ordinary_reference_that_begins_like_a_rate() {
         assert!(bare.status.success(), "{}", String::from_utf8_lossy(&bare.stderr));
     });
 }
+
+#[test]
+fn a_payout_refuses_thousands_with_a_unit_that_looks_like_a_serial() {
+    let (_archive, rig) = crate::back_office::with_archive(1);
+    let line = "payout prepare pay.csv --signer m0 --plan plan --timeout 100";
+    rig.shell.write("pay.csv", "payee,amount,reference\nw1,1,200EUR\nw2,500\n");
+    rig.shell.says(line, 1, "may be one number or two");
+    rig.shell.write("pay.csv", "payee,amount,reference\nw1,1,200EUR40H\nw2,500\n");
+    let is_taken = rig.shell.command(line).output().unwrap().status.success();
+    protocol::fixtures::expected_failure("porters-4", "read as 1", || assert!(!is_taken, "it is read as 1"));
+}

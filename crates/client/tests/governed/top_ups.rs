@@ -558,3 +558,38 @@ fn tap_under_a_leader_that_is_cut_off(returns_first: bool) -> &'static str {
 fn a_deposed_leader_that_returns_does_not_end_a_fares_wait() {
     assert_eq!([false, true].map(tap_under_a_leader_that_is_cut_off), ["paid"; 2]);
 }
+
+/// A follower hears nothing of its peers, from before the card has spent all that it had, or from after. The next top-up is late.
+fn tap_beside_a_deaf_follower(misses_the_last_fare: bool) -> &'static str {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let home = |account: u64| network.genesis.directory.shard_of(&address(account));
+    let treasury = RIDERS.clone().find(|&it| home(it) == A).unwrap();
+    let rider = MERCHANTS.clone().find(|&it| home(it) == B).unwrap();
+    assert!(matches!(pay(&mut network, treasury, rider, 300), Outcome::Paid(_)));
+    network.wait(secs(1));
+    let committee = network.committee(B);
+    let (seats, leader) = (committee.keys(), committee.key(network.foremost(B).status().leadership.leader));
+    let follower = seats[(seats.iter().position(|&it| it == leader).unwrap() + 3) % seats.len()];
+    network.meddle(move |_, to, _| !misses_the_last_fare || to != follower);
+    assert!(matches!(pay(&mut network, rider, treasury, 300), Outcome::Paid(_)));
+    network.wait(millis(100));
+    network.meddle(move |_, to, message| match message {
+        PeerMessage::Relay(Relay::Slice(_)) => !seats.contains(&to),
+        _ => to != follower,
+    });
+    assert!(matches!(pay(&mut network, treasury, rider, 1000), Outcome::Paid(_)));
+    let (now, transfer) = (network.now(), fixtures::transfer(rider, treasury, 250, 0).transfer);
+    let fare = Transfer { expiry: now.time + secs(30), ..transfer }.sign(&fixtures::wallet(rider));
+    let op = network.gate.session.start(Operation::Pay(fare), secs(30), now);
+    network.wait(millis(450));
+    network.meddle(|_, _, _| true);
+    let Done::Pay(payment) = network.finish(op) else { panic!() };
+    payment.word()
+}
+
+#[test]
+fn a_follower_that_is_behind_does_not_end_a_fares_wait() {
+    assert_eq!(tap_beside_a_deaf_follower(false), "paid");
+    let word = tap_beside_a_deaf_follower(true);
+    fixtures::expected_failure("porters-3", "it is declined", || assert!(word == "paid", "it is {word}"));
+}
