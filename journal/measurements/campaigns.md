@@ -92,3 +92,17 @@ Counted before the log had an end mark, which adds changes to every write.
 ## On `bbca3211`
 
 Seeds 210001000..210021000 all passed, in 14 minutes on 32 cores. They have narrow links, crawling disks, moves in batches, and validators that fall back to old folders.
+
+## With rules 7
+
+These seeds also send orders that run once.
+
+| Commit | Seeds | Verdict |
+|---|---|---|
+| `fb95a772` | 250000000..250007000 | passed |
+| `314c475f` | 251000000..251003000 | 251000321 failed, on `fb95a772` too. The simulator's check was wrong (tests-x8) |
+| `e5c76a5a` | 252000000..252023000 | passed. The slowest recovery took 42.9 s |
+
+**The aim on `e5c76a5a` was 100,000 seeds, and only 23,000 were played.** They shared 32 cores with the other closing checks for 47 minutes. Go on from 252023000.
+
+On that commit each of the eleven fuzz targets ran for 60 s, and found nothing. `liars`, `government` and `signatures` made only 311, 349 and 752 runs, since the machine was full. The gateway's fuzzer passed 4,166 cases.

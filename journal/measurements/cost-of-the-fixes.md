@@ -54,3 +54,22 @@ The same command and kind of machine, with the cases `healthy` and `leaders`. Th
 | The whole machine's CPU, s | 425, 406, 401 | 413, 413, 413 | |
 
 The new build's second run is slower in most rows, and misses six targets. Three runs cannot tell whether that is the machine or the build. The load was the scorecard's own; orders that run once were not timed.
+
+## With waits for top-ups that follow a view's own branch
+
+The same command and kind of machine. Three runs each, in turn. Times are in ms.
+
+| | `4eb78bfe` | `e5c76a5a` | Target |
+|---|---|---|---|
+| Fares' p99 | 42, 43, 42 | 45, 43, 44 | 45 |
+| Credits' p99 | 194, 195, 195 | 198, 196, 197 | 300 |
+| Longest wait: a leader killed | 119, 116, 118 | 118, 118, 117 | 110 |
+| paused | 164, 156, 157 | 165, 158, 161 | 170 |
+| cut off | 160, 147, 154 | 150, 152, 156 | 170 |
+| paused with its successor | 531, 200, 207 | 210, 204, 205 | 220 |
+| p99 from a second after a leader's fault | 59, 55, 58 | 63, 60, 61 | 58 |
+| Credits with a leader lost, worst quarter second | 667, 703, 728 | 652, 689, 636 | 1,000 |
+| Refused or unanswered | 0, 0, 0 | 0, 0, 0 | 0 |
+| The whole machine's CPU, s | 439, 430, 441 | 448, 433, 438 | |
+
+A healthy fare's p99 is 2 ms higher. After a leader's fault it is 3 ms higher, and misses its target in all three runs. The old build's 531 was not traced.

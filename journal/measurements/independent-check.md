@@ -2,6 +2,33 @@
 
 What [the check](../../independent/README.md) found apart from [its last whole results](../../independent/results.md), and every change to it. The newest come first.
 
+## Rules 7
+
+On `fb95a772`, with seed 16101, 86 stories passed and two failed as expected. An independent tester of the core ran seed 9101 of `run.py` with `--one-way-ms 10`, which passed, and storms of its own.
+By those records 76 promises of 246 held, P13 was broken as is known, and 169 could not be judged.
+
+The stories now send `Signed-Bytes` when they ask for a proof of payment. No check changed.
+
+## The runs on 58c35c7f
+
+On 6 cores of a busy machine. The records of seeds 15101 and 15102, and that of `storm-with-restores`, were judged a second time, after the mends under [Rules 6](#rules-6).
+
+| Run | Seed | Requests | Paid | Faults | Verdict |
+|---|---|---|---|---|---|
+| `run.py` | 15102 | 80,792 to pay, 25,980 readings | 47,185 | 48 | passed; 64 plants noticed, 8 audits balanced |
+| `run.py`, with liars and wrong clocks | 15101 | 166,690 to pay, 55,713 readings | 99,048 | 67, and 14 jumps of clocks | passed; 76 plants noticed, 8 audits balanced |
+| the same, with `--one-way-ms 10` | 15103 | 171,670 to pay, 57,891 readings | 98,984 | 65, and 14 jumps of clocks | passed; 76 plants noticed, 8 audits balanced |
+| `storm` | 15105 | 34,313 | 6,911 | 58 | passed |
+| `storm-with-cuts` | 15105 | 35,226 | 8,591 | 41 | passed |
+| `hail` | 15105 | 22,898 | 4,005 | 144 | passed |
+| `storm-with-reboots` | 15105 | 40,782 | 9,596 | 55 | passed |
+| `hail-with-reboots` | 15105 | 30,054 | 6,063 | 220 | **failed** P64 and P8 |
+| `storm-with-liars` | 15105 | 38,906 | 8,677 | 127 | passed |
+| `storm-far-apart` | 15105 | 30,733 | 5,942 | 124 | passed |
+| `storm-with-restores` | 15105 | 50,321 | 9,620 | 68 | passed |
+| `upgrade-in-a-storm` | 15105 | 11,634 | 3,925 | 50 | passed |
+| 79 other stories | 15104 to 15110 | | | | 77 passed, 2 expected failures |
+
 ## Mending its false alarms
 
 An independent tester played the run of abb4ee88 again, on 4eb78bfe. Seeds 14102 and 14103 passed, and so did all stories but one.

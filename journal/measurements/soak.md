@@ -186,3 +186,9 @@ The median validator's memory ended at 33 to 34 MB, and the largest in the table
 [Two seats of every shard were lost at rush hour](#two-seats-of-every-shard-lost-at-rush-hour) again, on `4139cfd`, with the same command and a quiet machine.
 The checker passed, and all 3,597,678 fares were paid. The median wait was 108 ms, p99 498 ms and the longest 1,356 ms, so riders waited longer than on `2f478bc`.
 The slowest credit took 4.3 s. There were 235 view changes, and every validator had recovered when the load ended.
+
+## With rules 7
+
+`benchmarks/soak.py --seed 16 --reboots` passed on `e5c76a5a`, for 30 minutes, with its disks in memory, beside other work that kept 22 cores busy. So the waits say little, and some faults came up to 1.1 s late.
+All 2,699,711 fares were paid, and 24 seats were replaced. The median validator's memory rose from 39 to 46 MB, and that of those which were never restarted from 39 to 50, where it was still rising.
+The soak without `--reboots`, and that with `--default-policy`, were not run again.
