@@ -520,6 +520,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A dry run advised sending the command (shelves-2)](operators/shelves-2-a-dry-run-advised-sending.md)
 - [A plain `npm pack` in a fresh clone packs no code (small-5)](operators/small-5-a-package-without-code.md)
 - [A space in a list of gateways failed a revocation](operators/a-space-in-a-list-of-gateways.md)
+- [A test read the count of receipts too soon](tests/a-count-of-receipts-read-too-soon.md)
 - [A second new shard was done without its share (surge-2)](operators/surge-2-a-second-new-shard.md)
 - [Four faults of credentials (tills-leads)](operators/tills-leads-credentials.md)
 - [With no archive listed, a drain and a retirement gave a shard's history up (tools-7)](operators/tools-7-a-retirement-gave-history-up.md)

@@ -92,7 +92,8 @@ fn real_processes_show_what_they_do_under_the_names_that_the_alerts_and_the_manu
     assert_eq!(api.pay(&rig.fare(Wallet(1), Merchant(1), 1 << 40)).status, 402);
 
     let in_all = |series| seats.iter().map(|seat| seat.figure(series)).sum::<f64>();
-    assert!(in_all(r#"ridgeline_receipts_total{shard="0"}"#) >= 102.0);
+    // A client can make a receipt of ballots, before the leader has sent its own.
+    eventually("all receipts are counted", || in_all(r#"ridgeline_receipts_total{shard="0"}"#) >= 102.0);
     assert!(in_all(r#"ridgeline_sync_seconds_count{shard="0"}"#) >= 7.0);
     eventually("one leads", || in_all(r#"ridgeline_leading{shard="0"}"#) == 1.0);
     for (outcome, count) in [("paid", 1.0), ("declined", 1.0), ("invalid", 0.0)] {
