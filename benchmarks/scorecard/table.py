@@ -13,7 +13,9 @@ import rush
 HERE = Path(__file__).parent
 # A phase begins this long before its faults, so that the fares which they catch in flight count in it.
 LEAD_MS = 200
-SHARDS = {"virtual": 2, "roomy": 4, "packed": 48}
+SHARDS = {"virtual": 2, "roomy": 4, "packed": 48, "deployed": 16}
+# What every case of the deployed set-up has. 12,000 connections leave room for the spares' within `ulimit -n 20000`.
+DEPLOYED = ["--gateways=4", "--gates=3000", "--https", "--spare-after-ms=200", "--archives=2"]
 KINDS = {"ifma": "with AVX-512 IFMA", "avx2": "without AVX-512 IFMA"}
 # How much longer a packed machine without IFMA may take, in the rows that allow it.
 AVX2_ALLOWANCE = 1.4
@@ -128,6 +130,8 @@ def read(setup: str, stretch: float = 1) -> Table:
     for name, entry in entries.items():
         if setup in entry.pop("setups", SHARDS):
             shards = entry.get("shards", SHARDS[setup])
+            if setup == "deployed":
+                entry |= {"sites": "four-sites.csv", "options": [*DEPLOYED, *entry.get("options", [])]}
             listed = entries[entry.pop("phases_of", name)]["phases"]
             variants = {f"{name}:{lie}": [lie] for lie in entry.pop("each_lie", [])} or {name: entry.pop("lies", [])}
             for variant, lies in variants.items():

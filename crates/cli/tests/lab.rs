@@ -27,7 +27,8 @@ fn through_gateways(folder: &Path, more: &[&str]) -> Value {
     assert!(report["pays"]["offered"].as_u64().unwrap() > 0);
     assert_eq!(report["pays"]["paid"], report["pays"]["offered"], "{}", report["unknown_because"]);
     assert!(report["read_ms"]["max"].is_number(), "a read went unanswered: {}", report["unknown_because"]);
-    assert!(out.join("network/tokens.json").exists(), "no gateway was used");
+    let bearers = if options.https { "network/credentials.csv" } else { "network/tokens.json" };
+    assert!(out.join(bearers).exists(), "no gateway was used");
     report
 }
 
@@ -80,4 +81,37 @@ fn gates_behind_gateways_outlast_a_dead_leader_and_follow_its_successor_into_the
     let report = through_gateways(folder.path(), &more);
 
     assert_eq!(report["seats_replaced"], 1);
+}
+
+fn file(folder: &Path, name: &str, text: &str) -> String {
+    std::fs::write(folder.join(name), text).unwrap();
+    folder.join(name).to_str().unwrap().into()
+}
+
+#[test]
+fn gates_on_https_go_to_their_spare_when_their_gateway_hangs_or_dies() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let rows = "500,isolate,gateways,0,\n3000,restart,gateways,0,\n3000,kill,gateways,1,\n";
+    let faults = file(folder.path(), "faults.csv", &format!("at_ms,action,shard,validators,arg\n{rows}"));
+    let patient = ["--busy-patience-ms", "35000", "--walk-away-ms", "35000"];
+
+    let report =
+        through_gateways(folder.path(), &[&patient[..], &["--https", "--seconds", "6", "--faults", &faults]].concat());
+
+    assert_eq!(report["faults"].as_array().unwrap().len(), 3);
+    assert!(report["lab"]["failovers"].as_u64().unwrap() >= 32, "{}", report["lab"]);
+}
+
+#[test]
+fn a_run_with_archives_says_how_late_they_had_each_fare() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+
+    let report = through_gateways(folder.path(), &["--archives", "2", "--seconds", "2"]);
+
+    for stage in ["kept", "searchable"] {
+        let lag = &report["archive_lag_ms"][stage];
+        assert_eq!(lag["count"], report["pays"]["paid"]);
+        assert!(lag["max"].as_f64() > Some(0.0), "{lag}");
+    }
+    assert!(!folder.path().join("out/network/archive-2.sqlite").exists(), "a database was left behind");
 }

@@ -53,6 +53,7 @@ pub struct RunningArchives {
     binary: PathBuf,
     dir: PathBuf,
     archives: Vec<(LocalArchive, State)>,
+    monitors: Vec<String>,
     group: Group,
 }
 
@@ -77,8 +78,14 @@ impl fmt::Display for ArchiveExit {
 impl RunningArchives {
     /// `binary` is `ridgeline`.
     pub fn start(network: &Network, binary: &Path) -> Result<Self> {
+        Self::monitored(network, binary, &[])
+    }
+
+    /// Each serves its metrics at its own of these addresses.
+    pub fn monitored(network: &Network, binary: &Path, monitors: &[String]) -> Result<Self> {
+        let (monitors, group) = (monitors.to_vec(), Group::new()?);
         let archives = network.archives()?.into_iter().map(|it| (it, State::DueAt(Instant::now()))).collect();
-        let mut running = Self { binary: binary.into(), dir: network.dir().into(), archives, group: Group::new()? };
+        let mut running = Self { binary: binary.into(), dir: network.dir().into(), archives, monitors, group };
         running.tend()?;
         Ok(running)
     }
@@ -86,7 +93,7 @@ impl RunningArchives {
     /// Starts those that are due, and returns those that have ended since the last call.
     pub fn tend(&mut self) -> Result<Vec<ArchiveExit>> {
         let mut exits = Vec::new();
-        for (LocalArchive { name, key_file, database }, state) in &mut self.archives {
+        for (number, (LocalArchive { name, key_file, database }, state)) in self.archives.iter_mut().enumerate() {
             let (log, later) = (key_file.with_extension("log"), State::DueAt(Instant::now() + RESTART_PAUSE));
             match state {
                 State::Running(child) => {
@@ -99,6 +106,7 @@ impl RunningArchives {
                     *state = later;
                     let mut command = Command::new(&self.binary);
                     command.arg("archive").stdin(Stdio::null());
+                    command.args(self.monitors.get(number).map(|address| format!("--monitor={address}")));
                     // A relative path with a `=` or an `@` would pass for PostgreSQL's address.
                     for (option, path) in [("--dir", &self.dir), ("--key", key_file), ("--database", database)] {
                         command.arg(option).arg(std::path::absolute(path)?);

@@ -26,11 +26,15 @@ pub(crate) struct Place {
     pub site: Option<String>,
 }
 
+/// A loopback address drawn at random, so that several networks on one machine do not compete for ports.
+pub fn private_loopback_host() -> String {
+    let [x, y, z] = [(); 3].map(|()| fastrand::u8(1..255));
+    format!("127.{x}.{y}.{z}")
+}
+
 impl Endpoints {
-    /// A loopback address drawn at random, so that several networks on one machine do not compete for ports.
     pub fn private_loopback() -> Self {
-        let [x, y, z] = [(); 3].map(|()| fastrand::u8(1..255));
-        Self::Consecutive { host: format!("127.{x}.{y}.{z}"), base_port: 7000 }
+        Self::Consecutive { host: private_loopback_host(), base_port: 7000 }
     }
 
     pub(crate) fn assign(&self, count: usize) -> Result<Vec<Place>> {

@@ -24,7 +24,7 @@ pub use archives::{ArchiveExit, LocalArchive, RunningArchives};
 pub use claims::{Carried, Claims, Debt, DebtKind, KeptHistory, StreamPlace};
 pub use create::{Accounts, Plan, Tuning};
 pub use derived::{Derived, DerivedCard};
-pub use endpoints::Endpoints;
+pub use endpoints::{Endpoints, private_loopback_host};
 pub use export::{Completeness, Cut, DEBTS_FILE, Export, ExportRecords, KeptCut, SHORTFALLS_FILE, ShardEnd};
 pub use government::{Government, OperatorKeys, set_policy};
 pub use machine::{Machine, Size, TooSmall, allow_all_open_files, bytes_under, preflight};

@@ -59,6 +59,9 @@ enum Command {
         #[arg(long)]
         steered: bool,
     },
+    /// Keep so many threads busy, until standard input is closed. A run starts this itself.
+    #[command(hide = true)]
+    Noise { loops: usize },
 }
 
 fn main() -> ExitCode {
@@ -97,6 +100,7 @@ fn carry_out(command: Command) -> Result<ExitCode> {
             }
             return Ok(ExitCode::from(figures.verdict as u8));
         }
+        Command::Noise { loops } => lab::run::Noise::make(loops)?,
         Command::Day(day) => day.write()?,
         Command::Describe { workload } => println!("{}", Workload::read(&workload)?),
         Command::Node { folder, steered } => {

@@ -17,9 +17,9 @@ pub fn of(findings: &Findings, lab: &OwnPart) -> Vec<String> {
         caveats.push("a thread of gates was nearly always busy: give more with --threads".into());
     }
     if let Some(spent) = findings.usage_under_load() {
-        let others = spent.machine_us.saturating_sub(spent.validators_us + spent.gateways_us + spent.lab_us) as f64
-            / spent.at_us as f64;
-        if others > OTHERS_SHARE * findings.setup.cores as f64 {
+        let ours_us = spent.validators_us + spent.gateways_us + spent.archives_us + spent.lab_us;
+        let others = spent.machine_us.saturating_sub(ours_us) as f64 / spent.at_us as f64;
+        if findings.setup.noise == 0 && others > OTHERS_SHARE * findings.setup.cores as f64 {
             caveats.push(format!("other programs and the kernel kept {others:.1} cores busy during the load"));
         }
     }

@@ -1,5 +1,6 @@
 //! What a run measured, before any statistics. The checker sees none of this: it has the record.
 
+use super::ArchiveFindings;
 use crate::workload::Op;
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -32,6 +33,7 @@ pub struct Findings {
     /// By slot.
     pub shards: Vec<ShardFindings>,
     pub governance: GovernanceFindings,
+    pub archives: Vec<ArchiveFindings>,
     pub faults: Vec<AppliedFault>,
     pub usage: Vec<Usage>,
     pub footprints: Vec<Footprint>,
@@ -60,6 +62,7 @@ impl Findings {
             gates: Vec::new(),
             shards: Vec::new(),
             governance: GovernanceFindings::default(),
+            archives: Vec::new(),
             faults: Vec::new(),
             usage: Vec::new(),
             footprints: Vec::new(),
@@ -84,6 +87,17 @@ impl Findings {
     /// The same, of all parts' gateways.
     pub fn gateways_us(&self) -> u64 {
         self.other_gateways_us + self.usage_under_load().map_or(0, |spent| spent.gateways_us)
+    }
+
+    /// For each shard, the highest block that a gate has a receipt of.
+    pub fn last_receipts(&self) -> BTreeMap<ShardId, Height> {
+        let mut last = BTreeMap::new();
+        for answer in self.gates.iter().flat_map(|gate| &gate.answers).filter(|answer| answer.op != Op::Read) {
+            if let Some(Proven { height, .. }) = answer.proven {
+                last.entry(answer.shard).and_modify(|it| *it = height.max(*it)).or_insert(height);
+            }
+        }
+        last
     }
 
     pub fn warn_of(&mut self, validators: &[String], what: &str) {
@@ -153,6 +167,10 @@ pub struct RunSetup {
     pub seconds: f64,
     pub patience_ms: u64,
     pub parts: u32,
+    pub gateways: u16,
+    pub https: bool,
+    pub archives: u8,
+    pub noise: u8,
     pub settings: serde_json::Value,
 }
 
@@ -176,6 +194,7 @@ pub struct GateFindings {
     pub had_precedence: bool,
     /// How often a gate had to connect to its gateway again.
     pub reconnections: u64,
+    pub failovers: u64,
     pub unknown_because: BTreeMap<String, u64>,
 }
 
@@ -385,12 +404,15 @@ pub struct Usage {
     pub at_us: u64,
     pub validators_us: u64,
     pub gateways_us: u64,
+    pub archives_us: u64,
     /// By the validators.
     pub written_bytes: u64,
     /// This process: gates, observer and all.
     pub lab_us: u64,
     /// Everything on this machine.
     pub machine_us: u64,
+    /// The part of that for which its host ran something else.
+    pub steal_us: u64,
 }
 
 impl Usage {
@@ -399,6 +421,8 @@ impl Usage {
             at_us: self.at_us.saturating_sub(earlier.at_us),
             validators_us: self.validators_us.saturating_sub(earlier.validators_us),
             gateways_us: self.gateways_us.saturating_sub(earlier.gateways_us),
+            archives_us: self.archives_us.saturating_sub(earlier.archives_us),
+            steal_us: self.steal_us.saturating_sub(earlier.steal_us),
             written_bytes: self.written_bytes.saturating_sub(earlier.written_bytes),
             lab_us: self.lab_us.saturating_sub(earlier.lab_us),
             machine_us: self.machine_us.saturating_sub(earlier.machine_us),

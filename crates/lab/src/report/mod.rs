@@ -1,5 +1,6 @@
 //! `report.json`, `report.html` and `requests.csv`. Scripts rely on their names: add, but never rename.
 
+mod archiving;
 mod caveats;
 mod figures;
 mod findings;
@@ -12,6 +13,7 @@ mod summary;
 mod tests;
 mod waits;
 
+pub use archiving::{ArchiveFindings, ArchiveLag, Stage};
 pub use figures::{Bin, Pays, Restart, WINDOW_US, Waits};
 pub use findings::{
     Answer, AppliedFault, Findings, GateFindings, Landing, Proven, RunSetup, ShardFindings, Usage, Word,
@@ -39,6 +41,7 @@ pub struct Report {
     pub wait_ms_by_op: BTreeMap<&'static str, Percentiles>,
     pub credit_ms: Percentiles,
     pub read_ms: Percentiles,
+    pub archive_lag_ms: Option<ArchiveLag>,
     /// From the tap until the client gave up, of the pays that got no receipt.
     pub given_up_ms: Percentiles,
     pub restarts: Vec<Restart>,
@@ -84,6 +87,7 @@ pub enum Ruling {
 pub struct Cpu {
     pub validators: Option<f64>,
     pub gateways: f64,
+    pub archives: f64,
     pub clients: f64,
 }
 
@@ -106,6 +110,8 @@ pub struct OwnPart {
     pub had_precedence: bool,
     /// How often a gate had to connect to its gateway again.
     pub reconnections: u64,
+    /// How often a gate went over to its spare gateway.
+    pub failovers: u64,
 }
 
 /// Since the sample before.
@@ -114,8 +120,10 @@ pub struct BusyCores {
     pub at_ms: u64,
     pub validators: f64,
     pub gateways: f64,
+    pub archives: f64,
     pub lab: f64,
     pub machine: f64,
+    pub steal: f64,
 }
 
 /// Writes all three files into `out`.
@@ -163,6 +171,7 @@ impl Report {
             threads: findings.gates.len(),
             had_precedence: findings.gates.iter().all(|gate| gate.had_precedence),
             reconnections: findings.gates.iter().map(|gate| gate.reconnections).sum(),
+            failovers: findings.gates.iter().map(|gate| gate.failovers).sum(),
             busiest_thread: ratio(findings.gates.iter().map(|gate| gate.offering_cpu_us).max().unwrap_or(0), span_us),
         };
         let void = [findings.void.clone(), verdict.void].concat();
@@ -177,6 +186,7 @@ impl Report {
             wait_ms_by_op: figures::waits_by_op(&fares),
             credit_ms: cursors.waits(&fares),
             read_ms: figures::read_waits(answers),
+            archive_lag_ms: ArchiveLag::of(&fares, &findings.archives, findings.began),
             cpu_us_per_transfer: Cpu::of(&findings, pays.receipts()),
             given_up_ms: figures::given_up(&fares),
             restarts: figures::restarts(&findings),
@@ -223,6 +233,7 @@ impl Cpu {
         Self {
             validators: spent.map(|spent| ratio(spent.validators_us, receipts)),
             gateways: ratio(findings.gateways_us(), receipts),
+            archives: ratio(spent.map_or(0, |spent| spent.archives_us), receipts),
             clients: ratio(findings.gates.iter().map(|gate| gate.cpu_us).sum(), receipts),
         }
     }
@@ -236,6 +247,8 @@ impl BusyCores {
             at_ms: b.at_us / 1000,
             validators: ratio(spent.validators_us, spent.at_us),
             gateways: ratio(spent.gateways_us, spent.at_us),
+            archives: ratio(spent.archives_us, spent.at_us),
+            steal: ratio(spent.steal_us, spent.at_us),
             lab: ratio(spent.lab_us, spent.at_us),
             machine: ratio(spent.machine_us, spent.at_us),
         })

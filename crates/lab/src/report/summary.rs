@@ -62,7 +62,10 @@ impl Report {
         let violations = self.violations.iter().map(|it| ("Violation", it.to_string()));
         let restarts = Percentiles::of(self.restarts.iter().map(|it| it.vote_ms).collect());
         let restarts = (restarts.count > 0).then(|| ("Restarts", format!("{} voted after {restarts}", restarts.count)));
-        self.governed().chain(restarts).chain(unknown).chain(warnings).chain(void).chain(violations)
+        let archives = self.archive_lag_ms.iter();
+        let archives =
+            archives.flat_map(|it| [("Archived", it.kept.to_string()), ("Indexed", it.searchable.to_string())]);
+        archives.chain(self.governed()).chain(restarts).chain(unknown).chain(warnings).chain(void).chain(violations)
     }
 
     fn governed(&self) -> impl Iterator<Item = (&'static str, String)> {

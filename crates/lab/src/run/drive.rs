@@ -11,7 +11,7 @@ use super::operator::{Operator, Wish};
 use super::progress::Step;
 use super::testbed::Testbed;
 use super::timeline::Timeline;
-use super::{Access, Options, closing, cues, eventually, joined};
+use super::{Access, Noise, Options, closing, cores, cues, eventually, joined};
 use crate::record::Recorder;
 use crate::report::Findings;
 use crate::workload::{Action, Workload};
@@ -87,6 +87,11 @@ impl Run<'_> {
             if testbed.is_none() {
                 quieten(&operator, &observer, &mut findings);
             }
+            if let Some(archives) = testbed.and_then(|testbed| testbed.archives.get()) {
+                let _step = Step::new("waiting for the archives");
+                findings.archives = archives.finish(&findings.last_receipts());
+                findings.void.extend(archives.exits());
+            }
             let heights = closing::audit(share, &book, access, &observer, recorder);
             match heights.and_then(|heights| closing::await_testimony(&observer, &heights)) {
                 Ok(laggards) if laggards.is_empty() => {}
@@ -145,7 +150,9 @@ impl Run<'_> {
         let front = gateways.front();
         let front =
             front.map(|it| (it, (usize::from(options.gateways) * usize::from(options.gates)).div_ceil(threads)));
-        let gates = Gates { workload, cards, access, recorder, front, verify_each, patience, tick_us, counts };
+        let walk_away = Duration::from_millis(options.walk_away_ms);
+        let gates =
+            Gates { workload, cards, access, recorder, front, verify_each, patience, walk_away, tick_us, counts };
 
         let clock = thread::scope(|scope| {
             let (starter, start) = watch::channel(None);
@@ -162,6 +169,7 @@ impl Run<'_> {
                 warm.recv().expect_err("nothing is ever sent");
             }
 
+            let _noise = (options.noise > 0).then(|| Noise::start(usize::from(options.noise) * cores())).transpose()?;
             let earliest = (calendar() + CALM).max(cards.planned_start - START_SLACK);
             let clock = Clock::starting_at(self.options.agreed_start().unwrap_or(earliest));
             findings.began = clock.start_time;

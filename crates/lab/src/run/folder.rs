@@ -28,12 +28,14 @@ pub fn claim(out: &Path) -> Result<()> {
     mark.with_context(|| format!("cannot write to {}", out.display()))
 }
 
-/// The bulk of a network: disks and opening balances. Its genesis, configs and logs stay.
+/// The bulk of a network: disks, archives and opening balances. Its genesis, configs and logs stay.
 pub fn remove_data(out: &Path) -> Result<()> {
     let validators = fs::read_dir(network(out).join("validators")).into_iter().flatten().flatten();
     let disks =
         validators.flat_map(|folder| [node::DATA_FOLDER, SAVED_DISK, LOST_DISK].map(|name| folder.path().join(name)));
-    disks.chain([network(out).join("openings")]).try_for_each(|path| remove(&path))
+    let files = fs::read_dir(network(out)).into_iter().flatten().flatten();
+    let databases = files.filter(|file| file.file_name().to_string_lossy().contains(".sqlite")).map(|file| file.path());
+    disks.chain(databases).chain([network(out).join("openings")]).try_for_each(|path| remove(&path))
 }
 
 pub fn remove(path: &Path) -> Result<()> {

@@ -4,7 +4,7 @@
 use super::book::Book;
 use super::cards::Cards;
 use super::clock::{Alarm, Clock, calendar};
-use super::gateways::Front;
+use super::front::Front;
 use super::http_gates::{Connections, Manner};
 use super::meter::thread_cpu;
 use super::options::Share;
@@ -96,9 +96,10 @@ pub struct Gates<'a> {
     pub access: &'a Access,
     pub recorder: &'a Recorder,
     /// With how many gates each thread has there.
-    pub front: Option<(Front, usize)>,
+    pub front: Option<(Arc<Front>, usize)>,
     pub verify_each: bool,
     pub patience: Duration,
+    pub walk_away: Duration,
     pub tick_us: u64,
     pub counts: Counts,
 }
@@ -119,8 +120,9 @@ impl Gates<'_> {
             let (way, mut results) = match &self.front {
                 Some((front, gates)) => {
                     let manner = Manner {
-                        addresses: &front.addresses[site],
-                        token: &front.token,
+                        front: front.clone(),
+                        site,
+                        walk_away: self.walk_away,
                         gates: *gates,
                         verify_each: self.verify_each,
                         busy_patience: self.access.busy_patience,
@@ -171,7 +173,7 @@ impl Gates<'_> {
             }
             gate.findings.cpu_us = (thread_cpu() - cpu_before).as_micros() as u64;
             if let Way::Gateways(connections) = &gate.way {
-                gate.findings.reconnections = connections.verdict()?;
+                (gate.findings.reconnections, gate.findings.failovers) = connections.verdict()?;
                 let is_excused = gate.findings.reconnections == 0 || !self.workload.faults.is_empty();
                 anyhow::ensure!(is_excused, "a gateway failed a gate: it closed the connection, in a run without faults");
             }

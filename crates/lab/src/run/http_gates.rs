@@ -1,85 +1,90 @@
 //! Gates that pay and read over HTTP, and verify what comes back. They do what `docs/gateway.md` asks of a gate: after
 //! `unknown` or a broken connection they send the same bytes again, and they fetch the committees that they lack.
 
+use super::front::{Front, Gate, Troubles};
 use super::lock;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use borsh::BorshDeserialize;
 use client::{Done, Operation, Payment, Read, Subject, Submission, Unknown};
 use foldhash::HashSet;
+use futures_util::stream::{self, StreamExt, TryStreamExt};
 use protocol::{
     Check, Committees, Genesis, Invalid, NetworkId, OperationReceipt, Reading, Receipt, Verifier, Zip215, codec,
 };
 use serde::Deserialize;
 use std::collections::VecDeque;
-use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
+use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, timeout_at};
 
+/// After its patience, which it has told the gateway, a gate waits so long for the last word.
+const LAST_ANSWER: Duration = Duration::from_secs(1);
+const CONNECTING_AT_ONCE: usize = 16;
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// Before a request is sent again. It doubles from the first to the last.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
 const MAX_REMEMBERED: usize = 4096;
 
 /// What one thread's gates are to be like.
-pub struct Manner<'a> {
-    /// The gateways of its site.
-    pub addresses: &'a [String],
-    pub token: &'a str,
+pub struct Manner {
+    pub front: Arc<Front>,
+    pub site: usize,
     pub gates: usize,
     pub verify_each: bool,
     pub busy_patience: Duration,
+    pub walk_away: Duration,
 }
 
-/// One thread's gates. Each has one connection, and one request at a time. A tap takes the gate that has been idle
-/// longest, or waits for one.
+/// One thread's gates. A rider takes the gate that has been idle longest, or queues for one, and keeps it until the fare has ended.
 pub struct Connections {
-    token: String,
-    busy_patience: Duration,
+    manner: Manner,
     network: NetworkId,
-    idle: Mutex<VecDeque<Connection>>,
+    idle: Mutex<VecDeque<Gate>>,
     turns: Semaphore,
     committees: Mutex<Committees>,
     verifier: Remembering,
     ended: mpsc::UnboundedSender<(u64, Done)>,
-    reconnections: AtomicU64,
+    troubles: Troubles,
     /// A gate could not connect again, or got an answer that it cannot use.
     failure: Mutex<Option<anyhow::Error>>,
 }
 
 impl Connections {
-    pub async fn open(
-        manner: Manner<'_>,
-        genesis: &Genesis,
-    ) -> Result<(Arc<Self>, mpsc::UnboundedReceiver<(u64, Done)>)> {
-        let mut idle = VecDeque::new();
-        for address in manner.addresses.iter().cycle().take(manner.gates) {
-            idle.push_back(Connection::open(address.clone()).await?);
-        }
+    pub async fn open(manner: Manner, genesis: &Genesis) -> Result<(Arc<Self>, mpsc::UnboundedReceiver<(u64, Done)>)> {
         let (ended, results) = mpsc::unbounded_channel();
-        let connections = Self {
-            token: manner.token.into(),
-            busy_patience: manner.busy_patience,
+        let this = Self {
             network: genesis.network,
-            idle: Mutex::new(idle),
+            idle: Mutex::default(),
             turns: Semaphore::new(manner.gates),
             committees: Mutex::new(Committees::new(genesis)),
             verifier: Remembering((!manner.verify_each).then(Mutex::default)),
             ended,
-            reconnections: AtomicU64::new(0),
+            troubles: Troubles::default(),
             failure: Mutex::default(),
+            manner,
         };
-        Ok((Arc::new(connections), results))
+        let Manner { front, site, gates, .. } = &this.manner;
+        let connect = async |nth| {
+            let mut gate = front.connect_gate(*site, nth).await?;
+            // A real gate has shown its credential long before the rider comes.
+            if front.tls.is_some() {
+                let answer = this.exchange(&mut gate, ("GET /v1/shards/0/committees?after=0", "none", "")).await?;
+                ensure!(answer.as_ref().is_some_and(|it| it.status == 0), "a gate was not let in: {answer:?}");
+            }
+            Ok(gate)
+        };
+        let connected = stream::iter(0..*gates).map(connect).buffered(CONNECTING_AT_ONCE).try_collect().await?;
+        *lock(&this.idle) = connected;
+        Ok((Arc::new(this), results))
     }
 
     pub fn start(self: &Arc<Self>, tag: u64, operation: Operation, patience: Duration) {
         let this = self.clone();
         tokio::spawn(async move {
-            let done = this.see_through(&operation, patience).await.unwrap_or_else(|why| {
+            let done = this.queue_and_tap(&operation, Instant::now() + patience).await.unwrap_or_else(|why| {
                 lock(&this.failure).get_or_insert(why);
                 operation.unanswered(Unknown::Stopped)
             });
@@ -87,24 +92,36 @@ impl Connections {
         });
     }
 
-    /// Returns how often a gate had to connect again.
-    pub fn verdict(&self) -> Result<u64> {
+    /// Returns how many connections broke or were refused, and how often a gate went over to its spare gateway.
+    pub fn verdict(&self) -> Result<(u64, u64)> {
+        let Troubles { broken_connections, failovers } = &self.troubles;
         let failure = lock(&self.failure).take().map(|why| why.context("a gateway failed a gate"));
-        failure.map_or(Ok(self.reconnections.load(Ordering::Relaxed)), Err)
+        failure.map_or(Ok((broken_connections.load(Ordering::Relaxed), failovers.load(Ordering::Relaxed))), Err)
     }
 
-    async fn see_through(&self, operation: &Operation, patience: Duration) -> Result<Done> {
-        let (began, mut pause) = (Instant::now(), PAUSES.0);
+    async fn queue_and_tap(&self, operation: &Operation, deadline: Instant) -> Result<Done> {
+        let Ok(_turn) = timeout_at(deadline.min(Instant::now() + self.manner.walk_away), self.turns.acquire()).await
+        else {
+            return Ok(operation.unanswered(Unknown::TimedOut));
+        };
+        let mut gate = lock(&self.idle).pop_front().expect("there is a gate for each turn");
+        let done = timeout_at(deadline + LAST_ANSWER, self.see_through(&mut gate, operation, deadline)).await;
+        lock(&self.idle).push_back(gate);
+        done.unwrap_or_else(|_| Ok(operation.unanswered(Unknown::TimedOut)))
+    }
+
+    async fn see_through(&self, gate: &mut Gate, operation: &Operation, deadline: Instant) -> Result<Done> {
+        let (busy_deadline, mut pause) = (deadline.min(Instant::now() + self.manner.busy_patience), PAUSES.0);
         loop {
-            let (why, limit) = match self.ask(operation, patience.saturating_sub(began.elapsed())).await? {
-                Some(answer) if answer.status != 504 => match self.verify(operation, &answer).await? {
+            let (why, limit) = match self.ask(gate, operation, deadline - Instant::now()).await? {
+                Some(answer) if answer.status != 504 => match self.verify(gate, operation, &answer).await? {
                     Some(done) => return Ok(done),
-                    None => (Unknown::TimedOut, patience),
+                    None => (Unknown::TimedOut, deadline),
                 },
-                Some(answer) if answer.reason == "busy" => (Unknown::Overloaded, patience.min(self.busy_patience)),
-                _ => (Unknown::TimedOut, patience),
+                Some(answer) if answer.reason == "busy" => (Unknown::Overloaded, busy_deadline),
+                _ => (Unknown::TimedOut, deadline),
             };
-            if began.elapsed() + pause >= limit {
+            if Instant::now() + pause >= limit {
                 return Ok(operation.unanswered(why));
             }
             tokio::time::sleep(pause).await;
@@ -112,7 +129,7 @@ impl Connections {
         }
     }
 
-    async fn ask(&self, operation: &Operation, patience: Duration) -> Result<Option<Answer>> {
+    async fn ask(&self, gate: &mut Gate, operation: &Operation, patience: Duration) -> Result<Option<Answer>> {
         let post =
             |path, bytes| (format!("POST {path}"), "none".into(), format!(r#"{{"bytes":"{}"}}"#, BASE64.encode(bytes)));
         let (path, seen, body) = match operation {
@@ -123,11 +140,11 @@ impl Connections {
             }
             _ => unreachable!("gates only pay and read balances"),
         };
-        self.exchange(&format!("{path}?wait_ms={}", patience.min(MAX_WAIT).as_millis()), &seen, &body).await
+        self.exchange(gate, (&format!("{path}?wait_ms={}", patience.min(MAX_WAIT).as_millis()), &seen, &body)).await
     }
 
     /// None if the committee that signed the answer cannot be had just now.
-    async fn verify(&self, operation: &Operation, answer: &Answer) -> Result<Option<Done>> {
+    async fn verify(&self, gate: &mut Gate, operation: &Operation, answer: &Answer) -> Result<Option<Done>> {
         if let Operation::Submit(signed) = operation {
             if let Err(invalid) = signed.operation.check_form(self.network) {
                 ensure!(answer.outcome == "invalid", "an invalid operation got {answer:?}");
@@ -136,13 +153,13 @@ impl Connections {
             let receipt: OperationReceipt =
                 answer.receipt.decode().with_context(|| format!("no receipt in {answer:?}"))?;
             ensure!(receipt.operation == signed.operation, "it sent the receipt of another operation");
-            let receipt = self.by_committees(|known| receipt.clone().verify(known, &self.verifier)).await?;
+            let receipt = self.by_committees(gate, |known| receipt.clone().verify(known, &self.verifier)).await?;
             return Ok(receipt.map(|receipt| Done::Submit(receipt.into())));
         }
         let Operation::Pay(signed) = operation else {
             let reading: Reading = answer.reading.decode().with_context(|| format!("no reading in {answer:?}"))?;
             let token = answer.read_token.parse()?;
-            let reading = self.by_committees(|known| reading.clone().verify(known, &self.verifier)).await?;
+            let reading = self.by_committees(gate, |known| reading.clone().verify(known, &self.verifier)).await?;
             return Ok(reading.map(|reading| Done::Read(Ok(Box::new(Read { reading, token })))));
         };
         if let Err(invalid) = signed.transfer.check_form(self.network) {
@@ -151,18 +168,22 @@ impl Connections {
         }
         let receipt: Receipt = answer.receipt.decode().with_context(|| format!("no receipt in {answer:?}"))?;
         ensure!(receipt.transfer == signed.transfer, "it sent the receipt of another transfer");
-        let receipt = self.by_committees(|known| receipt.clone().verify(known, &self.verifier)).await?;
+        let receipt = self.by_committees(gate, |known| receipt.clone().verify(known, &self.verifier)).await?;
         Ok(receipt.map(|receipt| Done::Pay(receipt.into())))
     }
 
     /// M5: follows a shard's successions for as long as `verify` lacks its committee and the gateway has more.
-    async fn by_committees<T>(&self, verify: impl Fn(&Committees) -> Result<T, Invalid>) -> Result<Option<T>> {
+    async fn by_committees<T>(
+        &self,
+        gate: &mut Gate,
+        verify: impl Fn(&Committees) -> Result<T, Invalid>,
+    ) -> Result<Option<T>> {
         loop {
             let verdict = verify(&lock(&self.committees));
             let Err(Invalid::UnknownCommittee(shard, _)) = verdict else { return Ok(Some(verdict?)) };
             let known = lock(&self.committees).latest_epoch(shard);
             let request = format!("GET /v1/shards/{shard}/committees?after={}", known.0);
-            let page = self.exchange(&request, "none", "").await?.unwrap_or_default();
+            let page = self.exchange(gate, (&request, "none", "")).await?.unwrap_or_default();
             if page.introductions.is_empty() {
                 return Ok(None);
             }
@@ -172,53 +193,10 @@ impl Connections {
         }
     }
 
-    /// None if the connection broke. The gate has a new one then.
-    async fn exchange(&self, line: &str, seen: &str, body: &str) -> Result<Option<Answer>> {
-        let (token, length) = (&self.token, body.len());
-        let request = format!(
-            "{line} HTTP/1.1\r\nHost: lab\r\nAuthorization: Bearer {token}\r\nRead-Token: {seen}\r\n\
-             Content-Length: {length}\r\n\r\n{body}"
-        );
-        let _turn = self.turns.acquire().await?;
-        let Some(mut connection) = lock(&self.idle).pop_front() else { bail!("a connection was lost") };
-        let answer = connection.exchange(&request).await.ok();
-        if answer.is_none() {
-            self.reconnections.fetch_add(1, Ordering::Relaxed);
-            connection = Connection::open(connection.address).await?;
-        }
-        lock(&self.idle).push_back(connection);
-        Ok(answer.map(|body| serde_json::from_slice(&body)).transpose()?)
-    }
-}
-
-struct Connection {
-    address: String,
-    stream: BufReader<TcpStream>,
-}
-
-impl Connection {
-    async fn open(address: String) -> Result<Self> {
-        let stream = TcpStream::connect(&address).await.context("cannot connect a gate: see --gates and ulimit -n")?;
-        stream.set_nodelay(true)?;
-        Ok(Self { address, stream: BufReader::new(stream) })
-    }
-
-    /// Returns the body of the answer.
-    async fn exchange(&mut self, request: &str) -> io::Result<Vec<u8>> {
-        self.stream.write_all(request.as_bytes()).await?;
-        let (mut line, mut length) = (String::new(), 0);
-        while line != "\r\n" {
-            line.clear();
-            if self.stream.read_line(&mut line).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-            if let Some(given) = line.strip_prefix("content-length: ") {
-                length = given.trim().parse().map_err(io::Error::other)?;
-            }
-        }
-        let mut body = vec![0; length];
-        self.stream.read_exact(&mut body).await?;
-        Ok(body)
+    /// None if no gateway could be reached.
+    async fn exchange(&self, gate: &mut Gate, request: (&str, &str, &str)) -> Result<Option<Answer>> {
+        let body = self.manner.front.exchange(gate, request, &self.troubles).await?;
+        Ok(body.map(|body| serde_json::from_slice(&body)).transpose()?)
     }
 }
 
@@ -269,10 +247,34 @@ mod tests {
     use std::io::{Read, Write};
     use std::net::TcpListener;
 
+    async fn one_gate(
+        addresses: Vec<String>,
+        walk_away: Duration,
+    ) -> (Arc<Connections>, mpsc::UnboundedReceiver<(u64, Done)>) {
+        let front = Arc::new(Front { addresses, bearers: vec![String::new()], ..Front::default() });
+        let empty = Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO };
+        let manner = Manner { front, site: 0, gates: 1, verify_each: false, busy_patience: MAX_WAIT, walk_away };
+        Connections::open(manner, &fixtures::genesis(vec![empty])).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_rider_walks_away_from_a_queue_and_a_gate_gives_up_on_a_silent_gateway() {
+        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (gates, mut results) = one_gate(vec![silent.local_addr().unwrap().to_string()], Duration::ZERO).await;
+
+        gates.start(1, Operation::Pay(fixtures::transfer(0, 1, 5, 0)), Duration::from_secs(2));
+        gates.start(2, Operation::Pay(fixtures::transfer(2, 1, 5, 0)), MAX_WAIT);
+
+        for rider in [2, 1] {
+            let (tag, done) = results.recv().await.unwrap();
+            assert_eq!((tag, crate::answers::unknown(&done)), (rider, Some(Unknown::TimedOut)));
+        }
+    }
+
     #[tokio::test]
     async fn a_gate_sends_the_same_bytes_again_after_a_broken_connection_and_after_unknown() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let addresses = [listener.local_addr().unwrap().to_string()];
+        let addresses = vec![listener.local_addr().unwrap().to_string()];
         let gateway = std::thread::spawn(move || {
             let mut bodies = Vec::new();
             for answers in [&[None][..], &[Some(r#"{"status":504}"#), Some(r#"{"outcome":"invalid"}"#)]] {
@@ -288,14 +290,12 @@ mod tests {
             }
             bodies
         });
-        let empty = Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO };
-        let manner = Manner { addresses: &addresses, token: "", gates: 1, verify_each: false, busy_patience: MAX_WAIT };
-        let (gates, mut results) = Connections::open(manner, &fixtures::genesis(vec![empty])).await.unwrap();
+        let (gates, mut results) = one_gate(addresses, MAX_WAIT).await;
 
         gates.start(7, Operation::Pay(fixtures::transfer(0, 1, 0, 0)), MAX_WAIT);
 
         assert!(matches!(results.recv().await, Some((7, Done::Pay(Payment::Invalid(Invalid::ZeroAmount))))));
-        assert_eq!(gates.verdict().unwrap(), 1);
+        assert_eq!(gates.verdict().unwrap(), (1, 0));
         let bodies = gateway.join().unwrap();
         assert!(bodies.len() == 3 && bodies.iter().all(|body| *body == bodies[0] && body.contains("bytes")));
     }

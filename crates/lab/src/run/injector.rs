@@ -3,7 +3,7 @@
 
 use super::clock::{Clock, calendar};
 use super::cues::{Marks, Stage};
-use super::folder::SAVED_DISK;
+use super::folder::{self, SAVED_DISK};
 use super::health::{Health, Lineup, REMEDIES};
 use super::observer::Observer;
 use super::operator::{Operator, Wish};
@@ -85,6 +85,7 @@ impl<'a> Injector<'a> {
         let shards: Vec<_> = match fault.shards {
             Shards::One(shard) => vec![shard],
             Shards::All => self.observer.shards().collect(),
+            Shards::Gateways(_) => unreachable!("the timeline gives these rows to the gateways"),
         };
         let (mut rng, names_nobody) = (lock(&self.rng), fault.targets == Targets::Seats(Vec::new()));
         let with_seat = |shard| (shard, Seat::new(if names_nobody { 0 } else { rng.usize(..SEATS) }));
@@ -303,7 +304,8 @@ impl<'a> Injector<'a> {
         let data = testbed.network().data(id);
         match disk {
             Disk::Intact => {}
-            Disk::Rebooted => std::fs::remove_file(node::bookmark_path(key))?,
+            // It has none yet if it has only just rebooted.
+            Disk::Rebooted => folder::remove(&node::bookmark_path(key))?,
             Disk::Empty => disks::empty(&data)?,
             Disk::Old => disks::bring_back(&data.with_file_name(SAVED_DISK), &data)?,
             Disk::Corrupt => disks::corrupt(&data, &mut Rng::with_seed(seed))?,

@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 /// For each shard, the latest row that concerns it. A row is over when its senders are dropped.
 #[derive(Default)]
-pub struct Lanes(BTreeMap<ShardId, Receiver<()>>);
+pub struct Lanes(BTreeMap<Option<ShardId>, Receiver<()>>);
 
 /// A row's place behind the earlier rows of its shards. Later ones wait until it is dropped.
 pub struct Turn {
@@ -16,6 +16,10 @@ pub struct Turn {
 
 impl Lanes {
     pub fn enter(&mut self, shards: impl IntoIterator<Item = ShardId>) -> Turn {
+        self.enter_lanes(shards.into_iter().map(Some))
+    }
+
+    fn enter_lanes(&mut self, shards: impl IntoIterator<Item = Option<ShardId>>) -> Turn {
         let (mut earlier, mut held) = (Vec::new(), Vec::new());
         for shard in shards.into_iter().collect::<BTreeSet<_>>() {
             let (sender, receiver) = channel();
@@ -25,9 +29,14 @@ impl Lanes {
         Turn { earlier, _held: held }
     }
 
+    /// The gateways have one lane between them.
+    pub fn enter_gateways(&mut self) -> Turn {
+        self.enter_lanes([None])
+    }
+
     /// Behind every row so far.
     pub fn enter_all(&mut self) -> Turn {
-        self.enter(self.0.keys().copied().collect::<Vec<_>>())
+        self.enter_lanes(self.0.keys().copied().collect::<Vec<_>>())
     }
 }
 

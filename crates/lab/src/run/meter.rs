@@ -80,13 +80,13 @@ fn number_in(pid: u32, file: &str, label: &str) -> Option<u64> {
     text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
 }
 
-/// How long the whole machine's cores have been busy, with anybody's work.
-pub fn machine_cpu() -> Duration {
+/// How long the whole machine's cores have been busy, with anybody's work; and for how much of that its host withheld them.
+pub fn machine_cpu() -> [Duration; 2] {
     let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
-    let fields = stat.split_whitespace().skip(1).take(8).map(|field| field.parse::<u64>().unwrap_or(0));
-    // The fourth and fifth are idle and waiting for the disk.
-    let ticks: u64 = fields.enumerate().filter(|(index, _)| !matches!(index, 3 | 4)).map(|(_, ticks)| ticks).sum();
-    Duration::from_micros(ticks * 1_000_000 / rustix::param::clock_ticks_per_second())
+    let mut fields = stat.split_whitespace().skip(1).map(|field| field.parse::<u64>().unwrap_or(0));
+    let [user, nice, system, _idle, _iowait, irq, softirq, steal] = [(); 8].map(|()| fields.next().unwrap_or(0));
+    let time = |ticks: u64| Duration::from_micros(ticks * 1_000_000 / rustix::param::clock_ticks_per_second());
+    [user + nice + system + irq + softirq + steal, steal].map(time)
 }
 
 pub fn thread_cpu() -> Duration {

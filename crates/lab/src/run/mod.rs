@@ -2,6 +2,7 @@
 //!
 //! Threads: the gates send the load, the observer follows the logs, the operator sends commands, and the calling thread keeps the timeline.
 
+mod archives;
 mod book;
 mod cards;
 mod clock;
@@ -10,14 +11,17 @@ mod cues;
 mod disks;
 mod drive;
 mod folder;
+mod front;
 mod gates;
 mod gateways;
 mod health;
 mod http_gates;
+mod https;
 mod injector;
 mod lanes;
 mod merge;
 mod meter;
+mod noise;
 mod observer;
 mod operator;
 mod options;
@@ -31,6 +35,7 @@ mod timeline;
 pub(crate) use cues::is_idle;
 pub(crate) use health::{Health, Lineup};
 pub use merge::merge;
+pub use noise::Noise;
 pub(crate) use operator::Wish;
 pub use options::{Options, Share};
 pub(crate) use settings::changed as with_settings;
@@ -70,7 +75,7 @@ pub fn run(options: &Options, teardown: &Teardown) -> Result<Option<Report>> {
             teardown.plan().data = (!options.keep_data).then(|| options.out.clone());
             Testbed::create(options, &workload, &sites).map(Arc::new).and_then(|testbed| {
                 teardown.plan().testbed = Some(Arc::clone(&testbed));
-                testbed.start()?;
+                testbed.start(options)?;
                 record(options, &workload, &sites, testbed.network(), Some(&testbed), &teardown.gateways)
             })
         }
@@ -142,6 +147,10 @@ fn record(
         seconds: workload.span_us as f64 / 1e6,
         patience_ms: options.load.patience_ms,
         parts: share.count,
+        gateways: options.gateways,
+        https: options.https,
+        archives: options.archives,
+        noise: options.noise,
         settings: testbed.map(|testbed| testbed.settings.clone()).unwrap_or_default(),
     };
     if options.gateways > 0 {
@@ -150,7 +159,7 @@ fn record(
             fleet::allow_all_open_files()?;
             gateways::furnish(&folder, network)?;
         }
-        gateways.start(&options.program()?, &folder, options.gateways, sites.count())?;
+        gateways.start(options, &folder, sites, options.spare_after(workload))?;
     }
     let operator_keys = if testbed.is_some() { network.operator_keys()? } else { Vec::new() };
     let run = drive::Run { options, workload, access: &access, recorder: &recorder, testbed, gateways, operator_keys };
@@ -191,6 +200,7 @@ impl Teardown {
         self.gateways.stop();
         if let Some(testbed) = plan.testbed.take() {
             let _step = Step::new("stopping the validators");
+            testbed.archives.get().inspect(|archives| archives.stop());
             testbed.supervisor.stop_all();
         }
         if let Some(Err(error)) = plan.data.take().map(|out| folder::remove_data(&out)) {

@@ -1,11 +1,13 @@
 //! The command line of `ridgeline-lab run`.
 
-use crate::workload::{Load, Row, Sites, Workload};
+use crate::workload::{Action, Load, Row, Sites, Workload};
 use anyhow::{Context, Result, ensure};
 use protocol::{ShardId, Time};
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
+
+const SPARE_AFTER_MS: u64 = 200;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -28,6 +30,21 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = 4167, help_heading = "Load", requires = "gateways")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     pub gates: u16,
+    /// Gates use TLS, and each has a credential of its own
+    #[arg(long, help_heading = "Load", requires = "gateways")]
+    pub https: bool,
+    /// A gate without an answer by then asks its spare gateway too [default: 200 if a fault hits a gateway, or else never]
+    #[arg(long, value_name = "MS", help_heading = "Load", requires = "gateways")]
+    pub spare_after_ms: Option<u64>,
+    /// A rider who has queued so long for a free gate walks away, and the fare is unknown
+    #[arg(long, value_name = "MS", default_value_t = 5000, help_heading = "Load", requires = "gateways")]
+    pub walk_away_ms: u64,
+    /// Run so many archives, which the validators wait for
+    #[arg(long, value_name = "N", default_value_t = 0, help_heading = "Validators")]
+    pub archives: u8,
+    /// So many busy loops for each core while load is offered, to stand for a crowded host
+    #[arg(long, value_name = "N", default_value_t = 0, help_heading = "Validators")]
+    pub noise: u8,
 
     /// A faults.csv, in place of the workload's own
     #[arg(long, value_name = "FILE", help_heading = "Validators")]
@@ -56,7 +73,7 @@ pub struct Options {
 
     /// Drive the running network of this folder (its genesis and access key) instead of making one
     #[arg(long, value_name = "DIR", help_heading = "Other machines")]
-    #[arg(conflicts_with_all = ["faults", "rtt_ms", "sites", "standbys", "settings", "policy", "keep_data"])]
+    #[arg(conflicts_with_all = ["faults", "rtt_ms", "sites", "standbys", "settings", "policy", "keep_data", "archives"])]
     pub network: Option<PathBuf>,
     /// Play only this share of the clients, such as 0/4; `merge` then checks and reports on all the parts
     #[arg(long, value_name = "I/N", help_heading = "Other machines", requires_all = ["network", "start_at"])]
@@ -126,7 +143,18 @@ impl Options {
 
     /// `shards` is that of a network that is already running.
     pub fn load_workload(&self, shards: Option<u16>) -> Result<Workload> {
-        self.load.workload(shards, self.faults.as_deref())
+        let (workload, gateways) = (self.load.workload(shards, self.faults.as_deref())?, self.gateways);
+        if let Some(number) = workload.last_gateway_hit() {
+            ensure!(number < gateways.into(), "a fault hits gateway {number}, but --gateways is {gateways}");
+        }
+        let retires = workload.faults.iter().any(|fault| fault.action == Action::Retire);
+        // Any two archives release a block, so the shard could be gone before the lab has recorded its last.
+        ensure!(!retires || self.archives < 2, "a run with a `retire` row takes at most one archive");
+        Ok(workload)
+    }
+
+    pub fn spare_after(&self, workload: &Workload) -> Option<Duration> {
+        self.spare_after_ms.or(workload.last_gateway_hit().map(|_| SPARE_AFTER_MS)).map(Duration::from_millis)
     }
 
     pub fn standbys_for(&self, workload: &Workload) -> usize {

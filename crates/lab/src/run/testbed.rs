@@ -1,7 +1,8 @@
 //! The network that a run makes for itself, and the handles by which it breaks it.
 
+use super::archives::Archives;
 use super::meter::Meter;
-use super::progress::following;
+use super::progress::{Step, following};
 use super::{Options, folder, lock, settings};
 use crate::workload::{Action, Sites, Targets, Workload};
 use crate::wrapped::{Conditions, access_key_of_site};
@@ -12,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, PipeWriter, Write};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 /// A full-size start has 343 processes reading 30,000,000 accounts seven times over.
@@ -44,6 +45,8 @@ pub struct Testbed {
     meter: Mutex<Meter>,
     /// In a run that retires a shard. Its last blocks would go with its validators, unless they wait for an archive.
     pub archive_key: Option<SecretKey>,
+    /// Those of `--archives`, once they are started.
+    pub archives: OnceLock<Archives>,
     /// For the report.
     pub build: String,
     pub settings: serde_json::Value,
@@ -75,6 +78,8 @@ impl Testbed {
         plan.config = settings::tuning(&options.settings, &plan.government.policy, plan.size(), &machine)?;
         let archive_key = workload.faults.iter().any(|it| it.action == Action::Retire).then(node::key_file::generate);
         plan.config.validator.archives.extend(archive_key.iter().map(SecretKey::public));
+        let archive_keys = Vec::from_iter((0..options.archives).map(|_| node::key_file::generate()));
+        plan.government.archives.extend(archive_keys.iter().map(SecretKey::public));
         fleet::preflight(plan.size(), &options.out)?;
         if population.cards {
             let size = fleet::Size { accounts: plan.size().accounts * ROOM_WITH_A_CARD, ..plan.size() };
@@ -84,6 +89,7 @@ impl Testbed {
         let own = std::env::current_exe().context("cannot find this program's own file")?;
         let plain = options.program()?;
         let network = following(|progress| Network::create(folder::network(&options.out), &plan, progress))?;
+        (1..).zip(&archive_keys).try_for_each(|(number, key)| network.add_archive(number, key))?;
 
         let everyone = network.validators();
         let wrapped = if sites.longest_round_trip().is_zero() {
@@ -103,14 +109,20 @@ impl Testbed {
         })?;
         let mut settings = settings::describe(&plan.config);
         settings["policy"] = serde_json::json!(plan.government.policy);
-        Ok(Self { supervisor, reins, meter: Mutex::default(), archive_key, build, settings })
+        Ok(Self { supervisor, reins, meter: Mutex::default(), archive_key, archives: OnceLock::new(), build, settings })
     }
 
-    pub fn start(&self) -> Result<()> {
+    pub fn start(&self, options: &Options) -> Result<()> {
         following(|progress| {
             self.supervisor.start_all(progress)?;
             self.supervisor.wait_ready(START_PATIENCE, progress)
-        })
+        })?;
+        if options.archives > 0 {
+            let _step = Step::new("starting the archives");
+            let archives = Archives::start(self.network(), &options.program()?)?;
+            self.archives.get_or_init(|| archives).await_start(self.network().genesis().openings.len() as u16)?;
+        }
+        Ok(())
     }
 
     pub fn network(&self) -> &Network {

@@ -11,7 +11,7 @@ use super::precedence::Precedence;
 use super::progress::Step;
 use super::testbed::Testbed;
 use crate::report::{AppliedFault, Findings, Usage, WINDOW_US};
-use crate::workload::{Action, Fault, Workload};
+use crate::workload::{Action, Fault, Shards, Workload};
 use protocol::ShardId;
 use std::sync::atomic::Ordering;
 use std::thread::{self, Scope, ScopedJoinHandle};
@@ -113,6 +113,14 @@ impl<'a> Timeline<'a, '_> {
             self.counts.stopped.store(true, Ordering::Relaxed);
             self.findings.setup.seconds = self.findings.setup.seconds.min(clock.now_us() as f64 / 1e6);
         }
+        let void = move |why: anyhow::Error| format!("at {at_ms} ms, {fault}: {why:#}");
+        if let Shards::Gateways(set) = fault.shards {
+            let (turn, gateways) = (lanes.enter_gateways(), self.gateways);
+            return scope.spawn(move || {
+                turn.wait();
+                gateways.apply(fault, set, at_ms, &clock).map_err(void)
+            });
+        }
         let draw = injector.draw(fault);
         let turn = match fault.action {
             Action::Await(_) => lanes.enter_all(),
@@ -120,7 +128,7 @@ impl<'a> Timeline<'a, '_> {
         };
         scope.spawn(move || {
             turn.wait();
-            injector.apply(fault, &draw, at_ms, &clock).map_err(|why| format!("at {at_ms} ms, {fault}: {why:#}"))
+            injector.apply(fault, &draw, at_ms, &clock).map_err(void)
         })
     }
 
@@ -132,7 +140,8 @@ impl<'a> Timeline<'a, '_> {
 
     fn sample(&mut self) {
         let (at_us, lab_us) = (self.clock.now_us(), own_cpu().as_micros() as u64);
-        let mut usage = Usage { at_us, lab_us, machine_us: machine_cpu().as_micros() as u64, ..Usage::default() };
+        let [machine_us, steal_us] = machine_cpu().map(|time| time.as_micros() as u64);
+        let mut usage = Usage { at_us, lab_us, machine_us, steal_us, ..Usage::default() };
         usage.gateways_us = self.gateways.cpu().as_micros() as u64;
         if let Some((testbed, injector)) = self.local {
             if at_us / WINDOW_US >= self.findings.footprints.len() as u64 {
@@ -141,6 +150,10 @@ impl<'a> Timeline<'a, '_> {
             let meter = testbed.measure(&testbed.supervisor.running());
             (usage.validators_us, usage.written_bytes) = (meter.cpu().as_micros() as u64, meter.written_bytes());
             drop(meter);
+            if let Some(archives) = testbed.archives.get() {
+                usage.archives_us = archives.cpu().as_micros() as u64;
+                self.findings.void.extend(archives.exits());
+            }
             self.findings.void.extend(injector.bury());
         }
         self.findings.usage.push(usage);

@@ -162,6 +162,30 @@ pub enum Shards {
     One(ShardId),
     /// Governance too.
     All,
+    /// The row hits no validator.
+    Gateways(GatewaySet),
+}
+
+/// A bit for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GatewaySet(u64);
+
+impl GatewaySet {
+    pub fn contains(self, number: usize) -> bool {
+        self.numbers().any(|it| it == number)
+    }
+
+    pub fn numbers(self) -> impl Iterator<Item = usize> {
+        (0..u64::BITS as usize).filter(move |number| self.0 >> number & 1 == 1)
+    }
+
+    fn parse(text: &str, action: Action) -> Result<Self> {
+        use Action::*;
+        let is_possible = matches!(action, Kill | Restart(Disk::Intact) | Pause | Resume | Isolate | Heal);
+        ensure!(is_possible, "gateways take kill, restart, pause, resume, isolate or heal, and not {action}");
+        let set = text.split('+').try_fold(0, |set, number| Some(set | 1u64.checked_shl(number.parse().ok()?)?));
+        set.map(Self).ok_or_else(|| anyhow!("validators is `{text}`: give gateways from 0 to 63, such as 0+4"))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -195,6 +219,7 @@ impl Shards {
         match self {
             Self::One(shard) => vec![shard],
             Self::All => (0..=count.into()).map(ShardId::from_slot).collect(),
+            Self::Gateways(_) => Vec::new(),
         }
     }
 }
@@ -205,16 +230,15 @@ pub fn read_faults(path: &Path, mut shard_count: u16) -> Result<Vec<Fault>> {
     table::read(path, ["at_ms", "action", "shard", "validators", "arg"], |[at_ms, action, shard, validators, arg]| {
         let action = parse_action(action, arg)?;
         shard_count = shard_count.saturating_add((action == Action::AddShard).into());
-        let shards = if shard == "all" { Shards::All } else { Shards::One(parse("shard", shard)?) };
+        let (shards, targets) = match shard {
+            "gateways" => (Shards::Gateways(GatewaySet::parse(validators, action)?), Targets::Seats(Vec::new())),
+            "all" => (Shards::All, parse_targets(validators, action)?),
+            _ => (Shards::One(parse("shard", shard)?), parse_targets(validators, action)?),
+        };
         if let Shards::One(shard) = shards {
             ensure!(shard.slot() <= shard_count.into(), "there is no shard {shard}: the network has {shard_count}");
         }
-        faults.push(Fault {
-            at_ms: parse("at_ms", at_ms)?,
-            action,
-            shards,
-            targets: parse_targets(validators, action)?,
-        });
+        faults.push(Fault { at_ms: parse("at_ms", at_ms)?, action, shards, targets });
         Ok(())
     })?;
     faults.sort_by_key(|fault| fault.at_ms);
@@ -366,6 +390,14 @@ impl fmt::Display for Fault {
         match self.shards {
             Shards::One(shard) => write!(f, "{}: {targets} of shard {shard}", self.action),
             Shards::All => write!(f, "{}: {targets} of every shard", self.action),
+            Shards::Gateways(set) => {
+                write!(
+                    f,
+                    "{}: gateway {}",
+                    self.action,
+                    Vec::from_iter(set.numbers().map(|it| it.to_string())).join("+")
+                )
+            }
         }
     }
 }

@@ -14,7 +14,7 @@ mod traffic;
 
 pub use account::{Account, MERCHANT_OPENING, Population, WALLET_OPENING};
 pub use day::Day;
-pub use faults::{Action, Cue, Disk, Fault, Forgery, Lie, Shards, Targets, read_faults};
+pub use faults::{Action, Cue, Disk, Fault, Forgery, GatewaySet, Lie, Shards, Targets, read_faults};
 pub use load::Load;
 pub use signing::Signing;
 pub use sites::{Party, Sites};
@@ -67,6 +67,12 @@ impl Workload {
     /// How many its faults may take.
     pub fn standbys(&self) -> usize {
         self.faults.iter().map(|fault| fault.standbys(self.population.shards)).sum()
+    }
+
+    /// The highest number among the gateways that its faults hit.
+    pub fn last_gateway_hit(&self) -> Option<usize> {
+        let last = |fault: &Fault| if let Shards::Gateways(set) = fault.shards { set.numbers().last() } else { None };
+        self.faults.iter().filter_map(last).max()
     }
 
     pub fn count(&self, op: Op) -> usize {

@@ -25,6 +25,17 @@ fn a_resend_repeats_its_own_clients_latest_pay() {
 }
 
 #[test]
+fn a_fault_of_gateways_names_them_by_number() {
+    let workload = read("", "5,pause,gateways,11+0,\n").unwrap();
+
+    assert_eq!(workload.faults[0].to_string(), "pause: gateway 0+11");
+    assert_eq!(workload.last_gateway_hit(), Some(11));
+    for (row, why) in [("5,lie,gateways,0,mute", "gateways take"), ("5,kill,gateways,64,", "from 0 to 63")] {
+        assert!(format!("{:#}", read("", row).unwrap_err()).contains(why), "{row}");
+    }
+}
+
+#[test]
 fn faults_of_one_time_keep_their_order() {
     let faults = read("", "9,restart,gov,faulted,old-disk\n5,lie,all,3+0,bad-state\n5,move,1,,25\n").unwrap().faults;
 

@@ -82,6 +82,7 @@ impl World {
         let shards = match fault.shards {
             Shards::One(shard) => vec![shard],
             Shards::All => self.shards().collect(),
+            Shards::Gateways(_) => anyhow::bail!("the virtual clock has no gateways to hit: use `run`"),
         };
         if let Action::Await(cue) = fault.action {
             return shards.iter().try_fold(true, |all, &shard| Ok(all && self.has_come(cue, shard)?));
