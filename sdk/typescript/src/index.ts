@@ -1,6 +1,6 @@
 // README.md is the manual, and docs/formats.md gives the bytes.
 
-export { type Address, parseAddress } from "./account.js";
+export { type Address, addressOf, parseAddress } from "./account.js";
 export type { Archive, ArchivedAuthorization, Paging, Period } from "./archive/index.js";
 export type { ArchivedTransfer, Movement, Page, StatementLine, Total } from "./archive/shapes.js";
 export { AttestedBalance, verifyAttestedBalance } from "./attested.js";
@@ -20,6 +20,7 @@ export type { GateTerms } from "./gate/terms.js";
 export type { Patience } from "./gateway.js";
 export { type Genesis, genesisFromBytes, genesisFromJson, genesisHash } from "./genesis.js";
 export { Proof } from "./hash.js";
+export type { Card, CardStatus } from "./office/card.js";
 export { Stopped } from "./office/desk.js";
 export { type Collected, Office } from "./office/index.js";
 export type { Unfinished } from "./office/payout.js";

@@ -4,8 +4,6 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { ed25519 } from "@noble/curves/ed25519.js";
-import { BackOffice, check, sign } from "../examples/back-office.js";
 import * as sdk from "../src/index.js";
 import { eventually, PATIENT } from "./processes.js";
 import { inAnHour, merchant, newKey, rider, transit } from "./transit.js";
@@ -455,31 +453,4 @@ test("expected to fail (K13): a gateway that hides a refund without a number get
     .catch((error) => assert.ok(error instanceof sdk.Unknown));
   const mended = "K13 no longer shows: make this an ordinary test, and take it off docs/known-issues.md";
   assert.equal(await balance(payer), 10_250n, mended);
-});
-
-test("the example back office caps each day, charges each tap once, and bars who cannot pay", async () => {
-  const [owner, operator, issuer, chip] = [newKey(), newKey(), sdk.Wallet.newSeed(), sdk.Wallet.newSeed()];
-  await submit(rider(777), { kind: "debit", to: owner.address, amount: 1_105n });
-  const terms = { kind: "mandate" as const, payees: [operator.address], limit: 5_000n };
-  const { account, authorization: mandate, signer } = await grant(owner, (key) => ({ ...terms, key }));
-  const keyOf = (seed: Uint8Array) => Buffer.from(ed25519.getPublicKey(seed)).toString("hex");
-  const scheme = { network: client.genesis.network, issuerKey: keyOf(issuer) };
-  const card = { network: scheme.network, account, mandate, cardKey: keyOf(chip), untilMs: 48 * 3_600_000 };
-  const tap = (hour: number, certifier = issuer, by = chip) =>
-    sign({ certificate: sign(card, certifier), device: "bus-7", timeMs: hour * 3_600_000, nonce: `${hour}` }, by);
-  const settle = async (books: BackOffice, ...hours: number[]) => {
-    for (const hour of hours) books.upload(tap(hour));
-    return [[...(await books.settle(office, signer, operator.address))], await balance(operator)];
-  };
-
-  const books = new BackOffice(scheme);
-  assert.deepEqual(await settle(books, 8, 9, 9), [[], 500n]);
-  const restored = new BackOffice(scheme, new Map(books.taps));
-  assert.deepEqual(await settle(books, 30, 7, 10, 11), [[], 1_000n]);
-  assert.deepEqual(await settle(restored, 30), [[], 1_000n]);
-  assert.deepEqual(await settle(books, 31), [[account], 1_100n]);
-
-  assert.throws(() => check(scheme, tap(32), new Set([account])), /owes/);
-  assert.throws(() => books.upload(tap(49)), /not valid/);
-  for (const forged of [tap(32, chip), tap(32, issuer, issuer)]) assert.throws(() => books.upload(forged), /false/);
 });

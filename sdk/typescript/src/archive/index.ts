@@ -133,6 +133,11 @@ export class Archive {
     return this.#page(operationIn, under(account, "operations"), { reference }, paging);
   }
 
+  /** The operations that have used or closed an authorization, last first. */
+  async operationsUnder(account: Address, id: Hex, steps: Steps = {}): Promise<Page<Operation>> {
+    return this.#page(operationIn, under(account, `authorizations/${parseId(id)}/operations`), {}, steps);
+  }
+
   /** Its last state, also if it is closed. Null if the account has had none with this id. */
   async authorization(account: Address, id: Hex, patience: Patience = {}): Promise<ArchivedAuthorization | null> {
     return nullIfAbsent(this.#get(authorizationIn, under(account, `authorizations/${parseId(id)}`), patience));

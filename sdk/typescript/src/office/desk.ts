@@ -101,7 +101,7 @@ export class Desk {
   }
 
   /** For an answer that has no proof, and on which money moves. */
-  get #unproven(): Patience & { needsTrust: true } {
+  get unproven(): Patience & { needsTrust: true } {
     return { ...this.patience, needsTrust: true };
   }
 
@@ -183,7 +183,7 @@ export class Desk {
         return { ...record, isOpen: true, spendable: record.reserve ? remaining : least(remaining, funds) };
       }
       const found = await this.client.archive
-        .authorization(account, id, this.#unproven)
+        .authorization(account, id, this.unproven)
         .catch((error) => (isGap(error) && !isAfterBarrier ? null : Promise.reject(error)));
       if (found?.isOpen) continue;
       if (found) return { ...found, spendable: 0n };
@@ -232,7 +232,7 @@ export class Desk {
   /** False if the token lacks the scope. It asks briefly, since a refusal is otherwise tried again while any gateway is down. */
   mayList(account: Address, reference: string): Promise<boolean> {
     return this.client.archive
-      .search(account, reference, { ...this.#unproven, soFar: true, limit: 1, patienceMs: GLANCE_MS })
+      .search(account, reference, { ...this.unproven, soFar: true, limit: 1, patienceMs: GLANCE_MS })
       .then(
         () => true,
         (error) => !lacksScope(error),
@@ -256,7 +256,7 @@ export class Desk {
       if (asOf < until || items.some((it) => it.kind === "credit" && it.transfer === null && it.time >= since))
         throw new Unknown("behind", "the archive lacks a credit of the rider's, which may give this back");
     };
-    const paging = { ...this.#unproven, soFar: true, limit: 1000, wholeSince: since, demand };
+    const paging = { ...this.unproven, soFar: true, limit: 1000, wholeSince: since, demand };
     const latest = until > 0n ? (await this.client.archive.history(account, paging)).items : [];
     // Another archive may answer the search, so the page that was checked counts too.
     const credits = latest.flatMap((it) => (it.transfer?.reference === reference ? it.transfer : []));
@@ -269,7 +269,7 @@ export class Desk {
     const items: T[] = [];
     let cursor: string | null = null;
     do {
-      const page = await list({ ...this.#unproven, cursor, limit: 1000, wholeSince: since });
+      const page = await list({ ...this.unproven, cursor, limit: 1000, wholeSince: since });
       items.push(...page.items);
       cursor = page.next;
     } while (cursor !== null);

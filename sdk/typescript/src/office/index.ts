@@ -1,6 +1,6 @@
 // A back office's jobs: P13, and P16 to P18 of docs/payments.md.
 
-import { type Address, bucketOf } from "../account.js";
+import { type Address, bucketOf, parseAddress } from "../account.js";
 import { atLeastZero, isLien } from "../authorization.js";
 import { forEachAtOnce } from "../batch.js";
 import type { Client } from "../client.js";
@@ -10,6 +10,7 @@ import type { Patience } from "../gateway.js";
 import { type Authority, legOf, type Share } from "../signing.js";
 import { millisOf } from "../transfer.js";
 import { type OperationSigner, Wallet } from "../wallet.js";
+import { type Card, type CardStatus, cardStatus } from "./card.js";
 import { Desk, least, OVERTAKEN, requireKey } from "./desk.js";
 import { runPayout } from "./payout.js";
 import { Payout, type Plan } from "./plan.js";
@@ -61,6 +62,11 @@ export class Office {
       if (outstanding === 0n || !isOpen || isFresh) return { debited, total: expected + amount, outstanding, isOpen };
       if (amount === 0n) await this.#desk.barrier(under, to);
     }
+  }
+
+  /** P16: ask this before you price a card's offline taps, since a closed card must cost its owner nothing. */
+  cardStatus(card: Card): Promise<CardStatus> {
+    return cardStatus(this.#desk, { ...card, account: parseAddress(card.account), key: parseAddress(card.key) });
   }
 
   /**

@@ -1,0 +1,44 @@
+// P16: whether a card was good when it tapped. A mandate outlives its rider's cards, so its being open says nothing of that.
+
+import type { Address } from "../account.js";
+import { kindOf } from "../authorization.js";
+import type { Hex } from "../borsh.js";
+import { Unknown } from "../errors.js";
+import { parseId } from "../hash.js";
+import { operationId } from "../operation.js";
+import { anchoredHeader, settlementOf } from "../receipt.js";
+import { millisOf } from "../transfer.js";
+import { type Desk, least } from "./desk.js";
+
+export interface Card {
+  account: Address;
+  authorization: Hex;
+  key: Address;
+}
+
+export interface CardStatus {
+  /** False if it is closed, has lapsed, or was never a card of that account and key. */
+  isGood: boolean;
+  /** The ledger shows that it was good before this time, in milliseconds since 1970. Charge no tap that is not earlier. */
+  goodBeforeMs: number;
+}
+
+export async function cardStatus(desk: Desk, { account, authorization, key }: Card): Promise<CardStatus> {
+  const [id, { authorizations, time }] = [parseId(authorization), await desk.read(account)];
+  const open = authorizations.find((it) => it.id === id);
+  const closed = open ? null : await desk.client.archive.authorization(account, id, desk.unproven);
+  if (closed?.isOpen) throw new Unknown("stale", `the archive says that ${id} is open, and no balance shows it yet`);
+  const card = open ?? closed;
+  if (card?.key !== key || kindOf(card) !== "card") return { isGood: false, goodBeforeMs: 0 };
+  const end = least(card.until, open ? time : await closedAt(desk, account, id));
+  return { isGood: open !== undefined && time <= card.until, goodBeforeMs: millisOf(end) };
+}
+
+/** By the receipt of its close, so that no gateway can put it later. */
+async function closedAt({ client, patience }: Desk, account: Address, id: Hex): Promise<bigint> {
+  const [last] = (await client.archive.operationsUnder(account, id, { ...patience, limit: 1 })).items;
+  const isItsClose = last?.account === account && last.action.kind === "close" && last.action.authorization === id;
+  const receipt = isItsClose ? await client.lookUp(operationId(last), patience) : null;
+  if (receipt && settlementOf(receipt).outcome.kind === "done") return anchoredHeader(receipt).time;
+  throw new Unknown("gap", `the archive cannot prove when the card ${id} was closed`);
+}
