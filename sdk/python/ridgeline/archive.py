@@ -123,9 +123,19 @@ class Archive:
         return self._page(ArchivedTransfer, account, "transfers", None, **query)
 
     def statement(
-        self, account: str, day: date, *, last_day: date | None = None, zone: str = "UTC", day_starts: str = "00:00"
+        self,
+        account: str,
+        day: date,
+        *,
+        last_day: date | None = None,
+        zone: str = "UTC",
+        day_starts: str = "00:00",
+        accept_unchecked: bool = False,
     ) -> Iterator[StatementLine]:
-        """The lines, as they arrive. It has reconciled once the loop ends without an error."""
+        """The lines, as they arrive. It is whole and checked once the loop ends without an error.
+
+        With `accept_unchecked`, it is no error that the gateway could not hold the ends against proven balances.
+        """
         query = {"last_day": last_day, "zone": zone, "day_starts": day_starts, "format": "jsonl"}
         line = None
         with self._gateway.get("accounts", account, "statements", str(day), **query) as answer:
@@ -141,6 +151,9 @@ class Archive:
                 yield (line := record(StatementLine, json.loads(text) | caveats))
         if line is None or line.kind not in ("closing", "so far"):
             raise Error("unreachable", "the statement broke off before its last line; ask again")
+        if line.unchecked and not accept_unchecked:
+            why = "the gateway could not check its ends against proven balances, so it may lack movements"
+            raise Error("behind", f"{why}; ask again, or pass accept_unchecked=True")
 
     def _page(self, kind: type[T], account: str, path: str, start: datetime | None, /, **query: object) -> Page[T]:
         query["from"] = start and start.astimezone(UTC).isoformat()

@@ -236,7 +236,7 @@ class Network(unittest.TestCase):
 
         threading.Thread(target=answer, daemon=True).start()
         recovered = Client("network", gateway=f"http://127.0.0.1:{listener.getsockname()[1]}")
-        [line] = recovered.archive.statement(Key.generate().address, datetime.now(UTC).date())
+        [line] = recovered.archive.statement(Key.generate().address, datetime.now(UTC).date(), accept_unchecked=True)
         self.assertEqual(line.whole_since, datetime.fromisoformat(opened))
 
     def test_no_receipt_is_verified_on_a_word_of_governance_that_may_be_over_ten_seconds_old(self):

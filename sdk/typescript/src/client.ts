@@ -145,7 +145,12 @@ export class Client {
     const [patience, nextWave] = [{ patienceMs: batching.patienceMs, isBatch: true }, waves(batching)];
     return forEachAtOnce(all, batching, async (signed) => {
       await nextWave();
-      await ended((await this.#send(signed, patience)) as EndingOf<T>, signed);
+      const outcome = await this.#send(signed, patience).catch(async (error) => {
+        // Such as a `bearer` that throws. An earlier attempt may have sent it.
+        await ended({ outcome: "unknown", code: "other", reason: "other", detail: `${error}` } as EndingOf<T>, signed);
+        throw error;
+      });
+      await ended(outcome as EndingOf<T>, signed);
     });
   }
 

@@ -206,12 +206,14 @@ export class Gateway {
     const { header, next } = reply;
     async function* lines() {
       try {
-        for (let [rest, piece] = ["", await within(next)]; piece !== undefined; piece = await within(next)) {
+        let rest = "";
+        for (let piece = await within(next); piece !== undefined; piece = await within(next)) {
           const whole = (rest + piece).split("\n");
           rest = whole.pop() ?? "";
           ensure(rest.length <= MOST_PROOF_BYTES, "TooLong", "a line is longer than any true one");
           yield* whole;
         }
+        if (rest !== "") throw new Unknown("unreachable", "the answer broke off within a line. Ask again");
       } finally {
         exchange.cancel();
       }

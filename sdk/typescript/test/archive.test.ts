@@ -78,6 +78,20 @@ test("a batch whose source fails still tells of all that it has sent", async () 
   assert.equal(told, 2);
 });
 
+test("a batch tells of a payment that it has sent, though the next attempt throws", async () => {
+  let isSent = false;
+  const bearer = () => (isSent ? assert.fail("the vault is locked") : access.bearer);
+  const losing: typeof fetch = async (url, request) => {
+    const answer = await fetch(url, request);
+    isSent ||= Boolean(request?.body);
+    return isSent ? problem(503, "busy") : answer;
+  };
+  const [payer, outcomes] = [new sdk.Client(client.genesis, { ...access, bearer, fetch: losing }), [] as string[]];
+  const batch = payer.payAll(fares(merchant(3).address, 1), (it) => outcomes.push(it.outcome), PATIENT);
+  await assert.rejects(batch, /the vault is locked/);
+  assert.deepEqual(outcomes, ["unknown"]);
+});
+
 test("a batch leaves a gateway that is silent, stops half-way or hangs up, and is paid at the next", async (context) => {
   const ways = [
     () => {},
@@ -154,7 +168,7 @@ test("an archive that cannot tell says why, and a statement that breaks off is n
   const line = (kind: string) => `{"time":"2027-01-01T00:00:00.000001Z","kind":"${kind}","balance":9007199254740993}\n`;
   const statement = (text: string) => {
     const answer = new Response(text, { headers: { "read-token": `${new sdk.ReadToken()}`, unchecked: "true" } });
-    return all(stage(() => answer).client.archive.statement(to, "2027-01-01"));
+    return all(stage(() => answer).client.archive.statement(to, "2027-01-01", { acceptUnchecked: true }));
   };
   const [, last] = await statement(line("opening") + line("closing"));
   assert.deepEqual(
@@ -164,16 +178,34 @@ test("an archive that cannot tell says why, and a statement that breaks off is n
   await assert.rejects(statement(line("opening") + line("closing").slice(0, -5)), /broke off/);
 });
 
-test("a statement is unchecked unless the gateway says otherwise", async () => {
-  for (const [said, unchecked] of [
-    [{}, true],
-    [{ unchecked: "false" }, false],
-  ] as const) {
+test("a statement or totals end in an error unless the gateway says that it has checked their ends", async () => {
+  const counts = { debit_count: 0, debit: 0, credit_count: 0, credit: 0 };
+  const text = `${JSON.stringify({ time: "2027-01-01T00:00:00Z", day: "2027-01-01", kind: "closing", ...counts })}\n`;
+  for (const said of [{}, { unchecked: "true" }, { unchecked: "false" }] as Record<string, string>[]) {
     const headers = { "read-token": `${new sdk.ReadToken()}`, ...said };
-    const answer = new Response('{"time":"2027-01-01T00:00:00.000001Z","kind":"closing"}\n', { headers });
-    const [last] = await all(stage(() => answer).client.archive.statement(merchant(0).address, "2027-01-01"));
-    assert.equal(last?.unchecked, unchecked);
+    const { archive } = stage(() => new Response(text, { headers })).client;
+    const [account, unchecked] = [merchant(0).address, said.unchecked !== "false"];
+    for (const ask of [
+      (period = {}) => all(archive.statement(account, "2027-01-01", period)),
+      (period = {}) => archive.totals(account, "2027-01-01", period),
+    ]) {
+      assert.equal((await ask({ acceptUnchecked: unchecked }))[0]?.unchecked, unchecked);
+      if (unchecked) await assert.rejects(ask(), /could not check/);
+    }
   }
+});
+
+test("totals that a proxy ends after one day, or within the next, are not taken for all days", async () => {
+  const counts = { debit_count: 0, debit: 0, credit_count: 0, credit: 0 };
+  const line = (day: number, kind: string) => `${JSON.stringify({ day: `2027-01-0${day}`, kind, ...counts })}\n`;
+  const totals = (text: string) => {
+    const answer = new Response(text, { headers: { "read-token": `${new sdk.ReadToken()}`, unchecked: "false" } });
+    return stage(() => answer).client.archive.totals(merchant(0).address, "2027-01-01", { lastDay: "2027-01-03" });
+  };
+  assert.equal((await totals(line(1, "closing") + line(2, "so far"))).length, 2);
+  assert.equal((await totals(line(1, "closing") + line(2, "closing") + line(3, "closing"))).length, 3);
+  await assert.rejects(totals(line(1, "closing")), /broke off/);
+  await assert.rejects(totals(line(1, "so far") + line(2, "so far").slice(0, 9)), /broke off/);
 });
 
 test("a feed passes no gap unless it is told to", async () => {
@@ -235,6 +267,7 @@ test("totals and statements say when their days began before a recovery", async 
     });
     const headers = {
       "read-token": answer.headers.get("read-token") ?? "",
+      unchecked: "false",
       "whole-since": "1970-01-01T00:00:07.000000Z",
     };
     reply.writeHead(answer.status, headers).end(await answer.text());

@@ -178,8 +178,8 @@ test("a genesis is the same from JSON and from bytes, and its receipts verify", 
   assert.throws(() => sdk.genesisFromBytes(hexToBytes(`02${VERDICTS.genesis.slice(2)}`)), /version 2/);
   assert.throws(() => sdk.genesisFromJson(JSON.stringify({ ...VECTORS.genesis, version: 3 })), /version 3/);
   assert.throws(() => sdk.genesisFromBytes(hexToBytes(`03${VERDICTS.genesis.slice(2)}`)), /version 3/);
-  assert.throws(() => sdk.genesisFromJson(JSON.stringify({ ...VECTORS.genesis, version: 8 })), /version 8/);
-  assert.throws(() => sdk.genesisFromBytes(hexToBytes(`08${VERDICTS.genesis.slice(2)}`)), /version 8/);
+  assert.throws(() => sdk.genesisFromJson(JSON.stringify({ ...VECTORS.genesis, version: 9 })), /version 9/);
+  assert.throws(() => sdk.genesisFromBytes(hexToBytes(`09${VERDICTS.genesis.slice(2)}`)), /version 9/);
 });
 
 test("Merkle logs have the pinned shape", () => {

@@ -55,6 +55,8 @@ export interface Period extends Patience {
   zone?: string;
   /** When the business day starts, such as `04:00`. */
   dayStarts?: string;
+  /** End without an error though the gateway could not hold the ends against proven balances. The last line then says so. */
+  acceptUnchecked?: boolean;
 }
 
 export interface ArchivedAuthorization extends Authorization {
@@ -72,6 +74,8 @@ const authorizationIn: Shape<ArchivedAuthorization> = (json) => {
   const { bytes, account, open } = Object(json);
   return { ...decode(Authorization, bytesOf(bytes)), account: parseAddress(account), isOpen: flag(open) };
 };
+
+const brokenOff = () => new Unknown("unreachable", "the answer broke off before its last line. Ask again");
 
 const under = (account: Address, rest: string) => `/v1/accounts/${parseAddress(account)}/${rest}`;
 
@@ -148,7 +152,7 @@ export class Archive {
     return this.#page(authorizationIn, "/v1/holds/overdue", {}, steps);
   }
 
-  /** The lines of a day, `YYYY-MM-DD`, as they arrive. It has reconciled once the loop ends without an error. */
+  /** The lines of a day, `YYYY-MM-DD`, as they arrive. It is whole and checked once the loop ends without an error. */
   statement(account: Address, day: string, period: Period = {}): AsyncGenerator<StatementLine> {
     return this.#lines(StatementLine, account, `statements/${encodeURIComponent(day)}`, {}, period);
   }
@@ -162,6 +166,9 @@ export class Archive {
     const [{ prefix, delimiter }, rest] = [period, `totals/${encodeURIComponent(day)}`];
     const totals: Total[] = [];
     for await (const total of this.#lines(Total, account, rest, { prefix, delimiter }, period)) totals.push(total);
+    // Each day ends as the whole does, but the day after a closed one has begun.
+    const last = totals.at(-1);
+    if (last?.kind === "closing" && last.day < (period.lastDay ?? day)) throw brokenOff();
     return totals;
   }
 
@@ -214,10 +221,11 @@ export class Archive {
       return { ...download, url: gateway.url, sent: readToken };
     });
     let isWhole = false;
+    const unchecked = header("unchecked") !== "false";
     try {
       this.hearsay.hear(url, sent, header("read-token") ?? "");
       const since = header("whole-since");
-      const caveats = { unchecked: header("unchecked") !== "false", ...(since && { wholeSince: time(since) }) };
+      const caveats = { unchecked, ...(since && { wholeSince: time(since) }) };
       for await (const text of lines) {
         const line = shape(parsing("a line is not JSON", () => parseExactly(text)));
         isWhole = line.kind === "closing" || line.kind === "so far";
@@ -226,7 +234,11 @@ export class Archive {
     } catch (error) {
       throw asUnknown(error);
     }
-    if (!isWhole) throw new Unknown("unreachable", "the answer broke off before its last line. Ask again");
+    if (!isWhole) throw brokenOff();
+    if (unchecked && !period.acceptUnchecked) {
+      const why = "the gateway could not check its ends against proven balances, so it may lack movements";
+      throw new Unknown("behind", `${why}. Ask again, or set \`acceptUnchecked\``);
+    }
   }
 }
 
