@@ -71,7 +71,7 @@ mod shards;
 mod shell;
 mod stored;
 mod stored_5;
-mod stored_6;
+mod stored_7;
 mod tills;
 mod tokens;
 mod top_ups;

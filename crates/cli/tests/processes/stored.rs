@@ -253,7 +253,7 @@ fn offer_load(line: &str) {
 /// One at a time, since in a running shard the peers would make up for a file that is no longer read.
 #[test]
 fn each_disk_and_the_backup_yield_the_height_that_they_did() {
-    let all @ [stored, ..] = &[4, 5, 6].map(Stored::unpack);
+    let all @ [stored, ..] = &[4, 5, 7].map(Stored::unpack);
     for stored in all {
         for (name, height) in stored.each("heights") {
             let copy = stored.shell.json(&format!("backup network/validators/{name} new-{name}"), 0);
@@ -269,7 +269,7 @@ fn each_disk_and_the_backup_yield_the_height_that_they_did() {
 
 #[test]
 fn its_receipts_verify_from_the_genesis_alone() {
-    for stored in [4, 5, 6].map(Stored::unpack) {
+    for stored in [4, 5, 7].map(Stored::unpack) {
         fs::create_dir(stored.shell.path("stranger")).unwrap();
         fs::copy(stored.shell.path("network/genesis.json"), stored.shell.path("stranger/genesis.json")).unwrap();
         for (name, said) in stored.each("receipts") {

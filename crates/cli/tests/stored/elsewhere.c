@@ -7,6 +7,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -22,6 +23,13 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     // The allocator reads the clock before `begin` has run.
     int result = true_clock ? true_clock(clock, time) : syscall(SYS_clock_gettime, clock, time);
     if (clock == CLOCK_REALTIME) time->tv_sec += skew_s;
+    return result;
+}
+
+// Node's `Date`.
+int gettimeofday(struct timeval *time, void *zone) {
+    int result = syscall(SYS_gettimeofday, time, zone);
+    time->tv_sec += skew_s;
     return result;
 }
 

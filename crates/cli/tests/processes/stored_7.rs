@@ -1,0 +1,92 @@
+//! N4, for all that must not be paid again. `tests/stored/make_7.py` says what happened to this network, and
+//! [`crate::stored`] has the tests that it shares with the others. Mend the build, and never the stored network.
+
+use crate::rig::eventually;
+use crate::service::Service;
+use crate::stored::{Stored, WAIT_S};
+use serde_json::{Value, json};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+const DATABASE: &str = "network/archive.sqlite";
+/// 2020-01-07, 08:00 UTC.
+const NEXT_DAY_S: i64 = 1_578_384_000;
+
+impl Stored {
+    /// Format 7, with every process's clock a day after it was killed. So its fares are young enough to be refunded.
+    pub fn on_the_next_day() -> Self {
+        let mut stored = Self::unpack(7);
+        let skew_s = NEXT_DAY_S - SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as i64;
+        stored.shell.env.push(("STORED_SKEW_S", skew_s.to_string().into()));
+        stored
+    }
+
+    /// Its validators and its archive, once the move is done.
+    pub fn resume(&self) -> Vec<Service> {
+        let mut services = self.start_validators();
+        services.push(self.start("archive --sign-after 1 --files history"));
+        self.shell.json(&format!("status --wait {WAIT_S} --timeout {WAIT_S}"), 0);
+        eventually("the move is done", || {
+            let status: Value =
+                serde_json::from_slice(&self.shell.command("status --json").output().unwrap().stdout).unwrap();
+            status["governance"]["orders"] == json!([])
+        });
+        services
+    }
+
+    fn run(&self, line: &str) -> Value {
+        self.shell.json(&format!("{line} --timeout {WAIT_S}"), 0)
+    }
+
+    fn assert_has_its_balances(&self) {
+        for (account, due) in self.each("balances") {
+            assert_eq!(&self.run(&format!("balance {account}"))["balance"], due, "{account}");
+        }
+    }
+
+    /// The first seven are in the stored export.
+    fn orders(&self) -> Vec<String> {
+        let [card, hold] = ["card", "captured"].map(|name| self.text(name));
+        let debits = [
+            "debit --signer w8 --account w8 --to m0=200 --to m1=50 --reference split".to_owned(),
+            format!("debit --under {card} --signer card.key --account w9 --to m0=1200 --reference invoice"),
+            format!("capture {hold} --signer office.key --account w9 --to m0=300 --to m1=0 --reference capture"),
+        ];
+        let pay = |number| format!("pay --from w{number} --to m0 --amount 250 --reference order-{number}");
+        debits.into_iter().chain((0..8).map(pay)).collect()
+    }
+}
+
+#[test]
+fn it_finishes_its_move_and_has_all_its_money_and_history() {
+    let stored = Stored::on_the_next_day();
+    let _services = stored.resume();
+    stored.assert_has_its_balances();
+
+    stored.run(&format!("debit --account w9 --under {} --signer card.key --to m1=7", stored.text("card")));
+    stored.run(&format!("capture {} --account w9 --signer office.key --to m0=0 --to m1=900", stored.text("hold")));
+    let fare = stored.run("pay --from w9 --to m1 --amount 7");
+    assert_eq!(fare["balance"], 10_000 - 1200 - 300 - 7 - 900 - 7);
+    assert_eq!(stored.run("audit")["outcome"], "balanced");
+    stored.read_the_history(DATABASE, &fare);
+}
+
+/// D4, D8.
+#[test]
+fn its_export_opens_a_network_and_is_a_base_and_neither_forgets_an_order() {
+    let stored = Stored::unpack(7);
+    let shell = &stored.shell;
+    assert_eq!(shell.json(&format!("export last --from export --archive {DATABASE}"), 0)["completeness"], "whole");
+    shell.run("export states --backups backups/shard-0-seat-0 backups/shard-1-seat-0", 0);
+    for exported in ["last", "states"].map(|it| shell.read(&format!("{it}/balances.csv"))) {
+        stored.each("balances").iter().for_each(|(to, due)| assert!(exported.contains(&format!("{to},{due}\n"))));
+    }
+
+    for (export, count) in [("export", 7), ("last", 11)] {
+        shell.run(&format!("init --dir of-{export} --balances {export}"), 0);
+        for order in &stored.orders()[..count] {
+            shell.says(&format!("{order} --dir of-{export} --state fresh"), 1, "was paid before, in the network");
+        }
+        let verify = format!("verify receipts/order-0.json --dir of-{export} --database {DATABASE}");
+        shell.says(&verify, 0, "\ncarried over");
+    }
+}
