@@ -3,8 +3,8 @@
 use crate::sql::{Format, Row, Value, values};
 use crate::{Direction, Error};
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Authorization, NetworkId, OperationId, Outcome, Position,
-    Reference, Settlement, Time, Transfer, TransferId, codec,
+    AccountOperation, Address, Amount, Authorization, NetworkId, OperationId, Outcome, Position, Reference, Settlement,
+    Time, Transfer, TransferId, codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,9 +43,9 @@ impl From<ArchivedOperation> for ArchivedTransfer {
         let ArchivedOperation { ref operation, settlement, leg, time, .. } = whole;
         let &AccountOperation { network, account: payer, nonce, expiry, .. } = operation;
         let (payee, amount, reference) =
-            match (settlement.outcome, &operation.action, operation.paying_legs().nth(leg.into())) {
+            match (settlement.outcome, operation.action.terms(), operation.paying_legs().nth(leg.into())) {
                 (Outcome::Paid(_), _, Some(leg)) => (leg.payee, leg.amount, leg.reference.clone()),
-                (Outcome::Done, AccountAction::Authorize(terms), _) => (payer, Amount::ZERO, terms.reference.clone()),
+                (Outcome::Done, Some(terms), _) => (payer, Amount::ZERO, terms.reference.clone()),
                 _ => (payer, Amount::ZERO, Reference::default()),
             };
         let transfer = Transfer { network, payer, payee, amount, nonce, reference, expiry };

@@ -96,6 +96,7 @@ impl Execution<'_> {
             Parcel::Fingerprints(of) => {
                 of.iter().for_each(|(bucket, some)| self.fingerprints_mut(*bucket).append(some))
             }
+            Parcel::Rows { .. } => unreachable!("no slice of rules 8 is admitted"),
             // Attested anew, with their original positions, so that a resend gets the same result with a proof.
             Parcel::Memory(settlements) => {
                 self.transfers.extend(settlements.iter().map(|settlement| settlement.id));

@@ -76,7 +76,8 @@ impl State {
     ) -> Result<(), Refusal> {
         operation.check_form(self.committee.scope.network).map_err(Refusal::Invalid)?;
         let payees = operation.paying_legs().map(|leg| places.account(leg.payee));
-        self.admit_from(&places.account(operation.account), payees, operation.expiry, Rules::V5, block).map(drop)
+        let account = places.account(operation.account);
+        self.admit_from(&account, payees, operation.expiry, operation.action.rules(), block).map(drop)
     }
 
     fn admit_from(

@@ -146,15 +146,15 @@ impl Described for OperationReceipt {
     fn describe(&self, settlement: &Settlement, after: &str) -> Vec<String> {
         let mut lines = vec![format!("  account   {}{after}", self.operation.account)];
         lines.extend(self.operation.authorization().map(|id| format!("  under     {id}")));
-        let (asked, success) = match &self.operation.action {
-            AccountAction::Authorize(terms) => {
+        let (asked, success) = match (self.operation.action.terms(), self.operation.action.debit()) {
+            (Some(terms), _) => {
                 lines.push(format!("  key       {}", Address(terms.key)));
                 lines.push(format!("  limit     {}", limits(terms.limit, terms.period_s, terms.until)));
                 lines.extend(terms.payees.iter().map(|payee| format!("  to        {payee}")));
                 lines.extend(purpose(&terms.reference));
                 (terms.kind().word().into(), format!("done: the {} {} was made", terms.kind().word(), settlement.id))
             }
-            AccountAction::Debit(debit) => {
+            (_, Some(debit)) => {
                 for leg in self.operation.paying_legs() {
                     lines.push(format!("  to        {}  {}", leg.payee, grouped(leg.amount.0)));
                     lines.extend(purpose(&leg.reference));
@@ -162,7 +162,10 @@ impl Described for OperationReceipt {
                 let sum = grouped(debit.legs.iter().map(|leg| u128::from(leg.amount.0)).sum::<u128>());
                 (format!("debit of {sum}"), format!("paid {sum}"))
             }
-            AccountAction::Close(_) => ("close".into(), "done: the authorization is closed".into()),
+            _ if matches!(self.operation.action, AccountAction::Import(_)) => {
+                ("import".into(), "done: the keys are written".into())
+            }
+            _ => ("close".into(), "done: the authorization is closed".into()),
         };
         let is_capture = matches!(&self.operation.action, AccountAction::Debit(debit) if debit.close);
         let headline = match settlement.outcome {

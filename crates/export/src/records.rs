@@ -106,7 +106,7 @@ impl Records {
                     self.payee_lists.insert(Authorization::bind(&terms.payees), terms.payees.clone());
                 }
             }
-            AccountAction::Debit(_) | AccountAction::Close(_) => {}
+            _ => {}
         }
     }
 
@@ -159,7 +159,6 @@ impl Records {
                     self.lost.extend([missing(record.id)]);
                 }
             }
-            (AccountAction::Debit(_) | AccountAction::Close(_), _) => self.lost.extend(named.map(missing)),
             (AccountAction::Authorize(terms), _) => {
                 let action = Authorize { card: None, ..terms.clone() }.into();
                 let of_card = self.authorized.get(&account).into_iter().flatten().filter(|it| it.card == named);
@@ -172,6 +171,7 @@ impl Records {
                 }
                 self.lost.extend(named.filter(|_| record.is_none()).map(missing));
             }
+            _ => self.lost.extend(named.map(missing)),
         }
     }
 }

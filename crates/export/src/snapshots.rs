@@ -102,7 +102,7 @@ pub(crate) fn fit<'a>(books: Books, states: impl IntoIterator<Item = &'a Remaind
                     Parcel::Fingerprints(all) => {
                         all.iter().for_each(|(bucket, it)| books.add_fingerprints(*bucket, it))
                     }
-                    Parcel::Memory(_) | Parcel::Title { .. } => {}
+                    Parcel::Memory(_) | Parcel::Rows { .. } | Parcel::Title { .. } => {}
                 },
                 StreamEntry::Change(_) | StreamEntry::Order(_) | StreamEntry::Confirmation(_) => {}
             }

@@ -1,6 +1,6 @@
 //! What a caller may do: its scopes and, under a device credential, whom it may pay and how much (P20).
 
-use protocol::{AccountAction, Address, Amount, Transaction};
+use protocol::{Address, Amount, Transaction};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -34,18 +34,18 @@ impl Grant {
             Transaction::Transfer(it) => return self.permits(&[(Some(it.transfer.payee), it.transfer.amount)]),
             Transaction::Operation(it) => &it.operation.action,
         };
-        match action {
-            AccountAction::Debit(debit) => {
+        match (action.debit(), action.terms()) {
+            (Some(debit), _) => {
                 self.permits(&Vec::from_iter(debit.legs.iter().map(|leg| (Some(leg.payee), leg.amount))))
             }
-            AccountAction::Authorize(hold) if hold.reserve => {
+            (_, Some(hold)) if hold.reserve => {
                 hold.payees.iter().try_for_each(|payee| self.permits_payee(Some(payee)))?;
                 self.permits(&[(hold.payees.first().copied(), hold.limit)])
             }
             _ if self.payees.is_some() => Err("operations other than debits and holds".into()),
             // A limit that is renewed has no sum.
-            AccountAction::Authorize(terms) => self.permits_sum((terms.period_s == 0).then_some(terms.limit.0.into())),
-            AccountAction::Close(_) => Ok(()),
+            (_, Some(terms)) => self.permits_sum((terms.period_s == 0).then_some(terms.limit.0.into())),
+            _ => Ok(()),
         }
     }
 

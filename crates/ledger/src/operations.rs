@@ -39,13 +39,15 @@ pub fn judge(
     let only_unlocks = matches!(operation.action, AccountAction::Close(_))
         || records.iter().any(|it| it.reserve && Some(it.id) == operation.authorization());
     let mut case = Case { operation, records, clocks };
-    let (closed, spent) = match &operation.action {
-        AccountAction::Authorize(terms) => (case.authorize(id, terms).map(|()| None), Amount::ZERO),
-        AccountAction::Close(id) => (case.close(*id).map(Some), Amount::ZERO),
-        AccountAction::Debit(debit) => {
+    let action = &operation.action;
+    let (closed, spent) = match (action.debit(), action.terms(), action) {
+        (Some(debit), ..) => {
             let sum = debit.sum().ok_or(NotAllowed::Declined)?;
             (case.debit(debit, sum), sum)
         }
+        (_, Some(terms), _) => (case.authorize(id, terms).map(|()| None), Amount::ZERO),
+        (.., AccountAction::Close(id)) => (case.close(*id).map(Some), Amount::ZERO),
+        _ => (case.signed_under(None).map(|_| None), Amount::ZERO),
     };
     let closed = closed.map_err(NotAllowed::Denied)?;
     // P14: one test covers a new deposit, a new hold and a debit. A hold's debit has just unlocked what it spends.

@@ -1,6 +1,6 @@
 //! P9, P11, P14: the record by which another key may debit an account, within limits.
 
-use crate::{Address, Amount, Domain, Hash, OperationId, PublicKey, Time};
+use crate::{Address, Amount, Domain, Hash, OperationId, PublicKey, Rules, Time, TransferId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ pub const MAX_CARD_HOLD: Duration = Duration::from_secs(48 * 3600);
 pub const DEPOSIT: Amount = Amount(5);
 /// D9: so archives list liens among the holds that are overdue.
 const LIEN_UNTIL: Time = Time(1_000_000);
+const KEY_DEPOSIT_ID: OperationId = TransferId([0xff; 32]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Authorization {
@@ -95,6 +96,19 @@ impl Authorization {
         self.until == LIEN_UNTIL && self.card == Some(self.id)
     }
 
+    /// I3: what locks a unit for each of so many rows. Nobody has its key, and it is never overdue. None if there are no rows.
+    ///
+    /// Its own deposit counts towards them. So the deposit of a hold that closes pays for the row of its capture.
+    pub fn key_deposit(rows: u32) -> Option<Self> {
+        let (id, limit) = (KEY_DEPOSIT_ID, Amount(u64::from(rows).saturating_sub(DEPOSIT.0)));
+        let nobodys = Self::lien(id, Address(PublicKey([0; 32])), limit);
+        (rows > 0).then_some(Self { until: Time::NEVER, card: None, ..nobodys })
+    }
+
+    pub fn is_key_deposit(&self) -> bool {
+        self.id == KEY_DEPOSIT_ID
+    }
+
     /// P10: what is stored of a list of payees. None if it is empty.
     pub fn bind(payees: &[Address]) -> Option<Hash> {
         (!payees.is_empty()).then(|| Hash::of(Domain::Payees, payees))
@@ -158,6 +172,20 @@ pub enum Denial {
     Repeated,
     #[error("the shard no longer remembers all the time in which this may have succeeded before")]
     Forgotten,
+    /// It holds the start of the first's id, and [`Settlement::first`](crate::Settlement::first) has all of it.
+    #[error("the same has succeeded before under this idempotency key")]
+    RepeatOf([u8; 8]),
+    #[error("this idempotency key was used with other payees or amounts")]
+    KeyReused,
+    /// With the sum of the fare's refunds so far.
+    #[error("the fare's refunds, which are {0} so far, would add up to more than it paid this account")]
+    ExceedsFare(Amount),
+    #[error("a fare can be refunded for 90 days, and these have passed")]
+    TooOld,
+    #[error("the account, the card or the fare has as many idempotency keys as it may; wait until some have lapsed")]
+    TooManyKeys,
+    #[error("a recovery may have lost this account's idempotency keys, and its owner has not reconciled them")]
+    Gap,
 }
 
 impl Denial {
@@ -171,8 +199,28 @@ impl Denial {
             Self::OverLimit => "over-limit",
             Self::TooMany => "too-many",
             Self::NotOverdue => "not-overdue",
-            Self::Repeated => "repeated",
+            Self::Repeated | Self::RepeatOf(_) => "repeated",
             Self::Forgotten => "forgotten",
+            Self::KeyReused => "key-reused",
+            Self::ExceedsFare(_) => "exceeds-fare",
+            Self::TooOld => "too-old",
+            Self::TooManyKeys => "too-many-keys",
+            Self::Gap => "gap",
+        }
+    }
+
+    /// Whether the same has succeeded before, be the first known or not.
+    pub fn is_repeat(self) -> bool {
+        matches!(self, Self::Repeated | Self::RepeatOf(_))
+    }
+
+    /// U4: the first that have it.
+    pub fn rules(self) -> Rules {
+        match self {
+            Self::Repeated | Self::Forgotten => Rules::V6,
+            Self::RepeatOf(_) | Self::KeyReused | Self::ExceedsFare(_) => Rules::KEYS,
+            Self::TooOld | Self::TooManyKeys | Self::Gap => Rules::KEYS,
+            _ => Rules::V5,
         }
     }
 }

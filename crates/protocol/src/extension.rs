@@ -66,7 +66,7 @@ impl<T: BorshDeserialize + Default> BorshDeserialize for Extension<T> {
             return Ok(Self::new(Rules::V4));
         }
         match Rules::deserialize_reader(&mut first.chain(&mut *reader))? {
-            rules @ (Rules::V5 | Rules::V6 | Rules::V7) => {
+            rules if rules > Rules::V4 && rules <= Rules::NEWEST => {
                 Ok(Self { rules, state: Arc::new(T::deserialize_reader(reader)?) })
             }
             rules => refuse(&format!("this build knows no extension of rules {rules}; run a newer one")),
@@ -89,7 +89,7 @@ mod tests {
         assert_eq!((encode(&value), decode(&[9, 5, 0, 7]).ok()), (vec![9, 5, 0, 7], Some(value.clone())));
         value.1.raise(Rules::V6);
         assert_eq!((encode(&value), decode(&[9, 6, 0, 7]).ok()), (vec![9, 6, 0, 7], Some(value)));
-        for bad in [&[9, 4, 0][..], &[9, 4, 0, 7], &[9, 5], &[9, 5, 0], &[9, 8, 0, 7]] {
+        for bad in [&[9, 4, 0][..], &[9, 4, 0, 7], &[9, 5], &[9, 5, 0], &[9, 99, 0, 7]] {
             assert!(decode::<(u8, Extension<u8>)>(bad).is_err(), "{bad:?}");
         }
     }

@@ -48,6 +48,9 @@ pub enum Domain {
     Leg = 24,
     Export = 25,
     Cut = 26,
+    OrderKey = 27,
+    Terms = 28,
+    RowPath = 29,
     Fingerprint = 30,
     Fingerprints = 31,
     // Digests that get signed.
@@ -67,6 +70,10 @@ pub enum Domain {
     Absence = 48,
     WitnessedFor = 49,
     Payment = 52,
+    // Stored, like the first group.
+    Rows = 56,
+    RowFork = 57,
+    Carried = 58,
     // Never sent or stored.
     Derived = 64,
 }

@@ -193,7 +193,7 @@ impl AccountOperation {
             AccountAction::Authorize(terms) => {
                 (Kind::Payouts, Fingerprint::of(&(4u8, account, &terms.reference), number))
             }
-            AccountAction::Close(_) => return None,
+            _ => return None,
         };
         Some(Once { list: ListId::of(kind, account), fingerprint, since: since.into() })
     }

@@ -3,8 +3,8 @@
 use crate::codec::read_at_most;
 use crate::error::require;
 use crate::{
-    Address, Amount, AuthorizationKind, Check, Domain, Hash, Invalid, NetworkId, PublicKey, Reference, SecretKey,
-    Signature, Time, TransferId, Verified, Verifier, payees,
+    Address, Amount, AuthorizationKind, AuthorizeOnce, Check, Domain, Hash, Idempotency, Import, Invalid, NetworkId,
+    Pay, PublicKey, Reference, Refund, Rules, SecretKey, Signature, Time, TransferId, Verified, Verifier, payees,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -31,6 +31,10 @@ pub enum AccountAction {
     Debit(Debit),
     /// P12.
     Close(OperationId),
+    Pay(Pay),
+    AuthorizeOnce(Box<AuthorizeOnce>),
+    Refund(Box<Refund>),
+    Import(Import),
 }
 
 /// P9. The fields are those of the [`Authorization`](crate::Authorization) that it makes.
@@ -71,10 +75,73 @@ pub struct Leg {
 impl AccountAction {
     pub fn word(&self) -> &'static str {
         match self {
-            Self::Authorize(_) => "authorize",
-            Self::Debit(_) => "debit",
+            Self::Authorize(_) | Self::AuthorizeOnce(_) => "authorize",
+            Self::Debit(_) | Self::Pay(_) | Self::Refund(_) => "debit",
             Self::Close(_) => "close",
+            Self::Import(_) => "import",
         }
+    }
+
+    /// What it pays, with a key or without.
+    pub fn debit(&self) -> Option<&Debit> {
+        match self {
+            Self::Debit(debit) | Self::Pay(Pay { debit, .. }) => Some(debit),
+            Self::Refund(refund) => Some(&refund.debit),
+            _ => None,
+        }
+    }
+
+    /// What it authorizes, with a key or without.
+    pub fn terms(&self) -> Option<&Authorize> {
+        match self {
+            Self::Authorize(terms) => Some(terms),
+            Self::AuthorizeOnce(once) => Some(&once.terms),
+            _ => None,
+        }
+    }
+
+    pub fn refund(&self) -> Option<&Refund> {
+        if let Self::Refund(refund) = self { Some(refund) } else { None }
+    }
+
+    pub fn idempotency(&self) -> Option<Idempotency> {
+        match self {
+            Self::Pay(pay) => Some(pay.idempotency),
+            Self::AuthorizeOnce(once) => Some(once.idempotency),
+            _ => None,
+        }
+    }
+
+    /// U4: the first under which it can execute.
+    pub fn rules(&self) -> Rules {
+        match self {
+            Self::Authorize(_) | Self::Debit(_) | Self::Close(_) => Rules::V5,
+            Self::Pay(_) | Self::AuthorizeOnce(_) | Self::Refund(_) | Self::Import(_) => Rules::KEYS,
+        }
+    }
+}
+
+impl From<Pay> for AccountAction {
+    fn from(pay: Pay) -> Self {
+        Self::Pay(pay)
+    }
+}
+
+impl From<AuthorizeOnce> for AccountAction {
+    fn from(once: AuthorizeOnce) -> Self {
+        Self::AuthorizeOnce(Box::new(once))
+    }
+}
+
+impl From<Refund> for AccountAction {
+    fn from(refund: Refund) -> Self {
+        Self::Refund(Box::new(refund))
+    }
+}
+
+impl From<Import> for AccountAction {
+    fn from(import: Import) -> Self {
+        Self::Import(import)
     }
 }
 
@@ -94,12 +161,33 @@ impl Authorize {
     pub fn kind(&self) -> AuthorizationKind {
         AuthorizationKind::of(self.reserve, !self.payees.is_empty())
     }
+
+    fn check_form(&self) -> Result<(), Invalid> {
+        require(self.payees.len() <= MAX_LEGS, Invalid::TooLong)?;
+        require(self.limit > Amount::ZERO, Invalid::ZeroAmount)?;
+        require(!self.reserve || self.period_s == 0, Invalid::BadTerms)?;
+        let are_usable = payees::is_usable(&self.key) && self.payees.iter().all(|payee| payees::is_usable(&payee.0));
+        require(are_usable, Invalid::WeakKey)
+    }
 }
 
 impl Debit {
     /// None if it overflows.
     pub fn sum(&self) -> Option<Amount> {
         self.legs.iter().try_fold(Amount::ZERO, |sum, leg| sum.checked_add(leg.amount))
+    }
+
+    /// One of zero only names a payee, and gets no credit and no settlement.
+    pub fn paying_legs(&self) -> impl Iterator<Item = &Leg> + Clone {
+        self.legs.iter().filter(|leg| leg.amount > Amount::ZERO)
+    }
+
+    fn check_form(&self, is_of_all: bool) -> Result<(), Invalid> {
+        require(self.legs.len() <= MAX_LEGS, Invalid::TooLong)?;
+        require(self.sum().ok_or(Invalid::Overflow)? > Amount::ZERO || is_of_all, Invalid::ZeroAmount)?;
+        require(self.authorization.is_some() || (self.expected.is_none() && !self.close), Invalid::BadTerms)?;
+        require(!is_of_all || self.legs.len() == 1, Invalid::BadTerms)?;
+        require(self.legs.iter().all(|leg| payees::is_usable(&leg.payee.0)), Invalid::WeakKey)
     }
 }
 
@@ -119,16 +207,14 @@ impl AccountOperation {
     /// The one that it uses or closes.
     pub fn authorization(&self) -> Option<OperationId> {
         match &self.action {
-            AccountAction::Authorize(terms) => terms.card,
-            AccountAction::Debit(debit) => debit.authorization,
             AccountAction::Close(id) => Some(*id),
+            action => action.debit().map_or_else(|| action.terms()?.card, |debit| debit.authorization),
         }
     }
 
-    /// The legs that move money if it is paid. One of zero only names a payee, and gets no credit and no settlement.
+    /// The legs that move money if it is paid.
     pub fn paying_legs(&self) -> impl Iterator<Item = &Leg> + Clone {
-        let legs = if let AccountAction::Debit(debit) = &self.action { &debit.legs[..] } else { &[] };
-        legs.iter().filter(|leg| leg.amount > Amount::ZERO)
+        self.action.debit().into_iter().flat_map(Debit::paying_legs)
     }
 
     /// M8: as how many transfers it counts.
@@ -144,25 +230,15 @@ impl AccountOperation {
     /// M4: everything that makes an operation invalid, but for its signature.
     pub fn check_form(&self, network: NetworkId) -> Result<(), Invalid> {
         require(self.network == network, Invalid::WrongNetwork)?;
-        let are_usable = match &self.action {
-            AccountAction::Authorize(terms) => {
-                require(terms.payees.len() <= MAX_LEGS, Invalid::TooLong)?;
-                require(terms.limit > Amount::ZERO, Invalid::ZeroAmount)?;
-                require(!terms.reserve || terms.period_s == 0, Invalid::BadTerms)?;
-                payees::is_usable(&terms.key) && terms.payees.iter().all(|payee| payees::is_usable(&payee.0))
-            }
-            AccountAction::Debit(debit) => {
-                require(debit.legs.len() <= MAX_LEGS, Invalid::TooLong)?;
-                require(debit.sum().ok_or(Invalid::Overflow)? > Amount::ZERO, Invalid::ZeroAmount)?;
-                require(
-                    debit.authorization.is_some() || (debit.expected.is_none() && !debit.close),
-                    Invalid::BadTerms,
-                )?;
-                debit.legs.iter().all(|leg| payees::is_usable(&leg.payee.0))
-            }
-            AccountAction::Close(_) => true,
-        };
-        require(are_usable && !self.account.0.is_weak() && !self.signer.is_weak(), Invalid::WeakKey)
+        let action = &self.action;
+        action.terms().map_or(Ok(()), Authorize::check_form)?;
+        action.debit().map_or(Ok(()), |it| it.check_form(matches!(action, AccountAction::Pay(pay) if pay.all)))?;
+        action.idempotency().map_or(Ok(()), |it| Idempotency::check_days(it.days))?;
+        action.refund().map_or(Ok(()), |it| it.check_form(self.account))?;
+        if let AccountAction::Import(import) = action {
+            import.check_form()?;
+        }
+        require(!self.account.0.is_weak() && !self.signer.is_weak(), Invalid::WeakKey)
     }
 }
 

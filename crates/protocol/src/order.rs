@@ -2,8 +2,9 @@
 //! takes effect exactly once, and waits for a shard that has stalled.
 
 use crate::{
-    Address, Amount, Authorization, Bucket, ClosedExpiries, Committee, Fingerprints, Generation, Height, HistoryRoot,
-    Member, Operators, Owners, PublicKey, RoleTable, Rules, Run, SEATS, Seat, Second, Settlement, ShardId, Time,
+    Address, Amount, Authorization, Bucket, ClosedExpiries, Committee, Day, Fingerprints, Generation, Height,
+    HistoryRoot, Member, Operators, Owners, PublicKey, RoleTable, Row, Rules, Run, SEATS, Seat, Second, Settlement,
+    ShardId, Time,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -121,6 +122,12 @@ pub enum Parcel {
     Authorizations(Vec<(Address, Vec<Authorization>)>),
     /// M10: the next of each of these buckets. They come before the title too.
     Fingerprints(Vec<(Bucket, Fingerprints)>),
+    /// I2: they come before the title too.
+    Rows {
+        rows: Vec<Row>,
+        /// I4: the sender has swept refunds up to this last day, so the receiver must not take them either.
+        swept: Day,
+    },
 }
 
 /// U2: a title that has `fingerprints_since` is stored as a variant of its own.
@@ -134,6 +141,7 @@ impl BorshSerialize for Parcel {
             }
             Self::Authorizations(of) => (3u8, of).serialize(writer),
             Self::Fingerprints(of) => (4u8, of).serialize(writer),
+            Self::Rows { rows, swept } => (6u8, rows, swept).serialize(writer),
             Self::Title { closed, steady_time, buckets, fingerprints_since: Some(since) } => {
                 (5u8, closed, steady_time, buckets, since).serialize(writer)
             }
@@ -148,6 +156,7 @@ impl BorshDeserialize for Parcel {
             1 => Vec::deserialize_reader(reader).map(Self::Memory),
             3 => Vec::deserialize_reader(reader).map(Self::Authorizations),
             4 => Vec::deserialize_reader(reader).map(Self::Fingerprints),
+            6 => BorshDeserialize::deserialize_reader(reader).map(|(rows, swept)| Self::Rows { rows, swept }),
             tag @ (2 | 5) => {
                 let (closed, steady_time, buckets) = BorshDeserialize::deserialize_reader(reader)?;
                 let fingerprints_since = (tag == 5).then(|| Second::deserialize_reader(reader)).transpose()?;
@@ -163,6 +172,7 @@ impl Parcel {
     pub const MAX_SETTLEMENTS: usize = 1024;
     pub const MAX_AUTHORIZATIONS: usize = 384;
     pub const MAX_FINGERPRINTS: usize = 4096;
+    pub const MAX_ROWS: usize = 1024;
 
     /// How much of such a `most` a parcel holds under these rules. A block cannot take part of a parcel, and its leader
     /// must get six copies out before it is found silent (L3).
@@ -175,6 +185,7 @@ impl Parcel {
         match self {
             Self::Title { fingerprints_since: Some(_), .. } => Rules::V7,
             Self::Accounts(_) | Self::Title { .. } => Rules::V4,
+            Self::Rows { .. } => Rules::KEYS,
             Self::Authorizations(_) => Rules::V5,
             Self::Fingerprints(of) => of.iter().map(|(_, it)| it.rules()).fold(Rules::V6, Rules::max),
             Self::Memory(settlements) => settlements.iter().map(Settlement::rules).fold(Rules::V4, Rules::max),

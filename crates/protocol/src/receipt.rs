@@ -84,14 +84,46 @@ impl Settlement {
     pub fn rules(&self) -> Rules {
         match (self.balance, self.outcome) {
             (PayerBalance::Plain(_), _) => Rules::V4,
-            (_, Outcome::Denied(Denial::Repeated | Denial::Forgotten)) => Rules::V6,
+            (_, Outcome::Denied(why)) => why.rules(),
             _ => Rules::V5,
         }
+    }
+
+    /// I1: if it is a repeat, the transfer or operation that succeeded under its key.
+    pub fn first(&self) -> Option<TransferId> {
+        let (Outcome::Denied(Denial::RepeatOf(start)), PayerBalance::EndOfFirst(end)) = (self.outcome, self.balance)
+        else {
+            return None;
+        };
+        Some(TransferId([&start[..], &end].concat().try_into().expect("together they have 32 bytes")))
     }
 
     /// P10: whether both are of legs of one debit. Those follow each other, wherever they are remembered.
     pub fn is_sibling_of(&self, other: &Self) -> bool {
         self.position == other.position && self.id != other.id && self.rules() >= Rules::V5
+    }
+}
+
+impl Denial {
+    /// With what the settlement of such a repeat holds in place of a balance.
+    pub fn repeat_of(first: TransferId) -> (Self, PayerBalance) {
+        let [a, b, c, d, e, f, g, h, end @ ..] = first.0;
+        (Self::RepeatOf([a, b, c, d, e, f, g, h]), PayerBalance::EndOfFirst(end))
+    }
+
+    /// All the bytes that a settlement has of it.
+    pub fn write<W: io::Write>(self, balance: PayerBalance, writer: &mut W) -> io::Result<()> {
+        self.serialize(writer)?;
+        if let PayerBalance::EndOfFirst(end) = balance { end.serialize(writer) } else { Ok(()) }
+    }
+
+    pub fn read<R: io::Read>(reader: &mut R) -> io::Result<(Self, PayerBalance)> {
+        match Self::deserialize_reader(reader)? {
+            why @ Self::RepeatOf(_) => {
+                Ok((why, PayerBalance::EndOfFirst(BorshDeserialize::deserialize_reader(reader)?)))
+            }
+            why => Ok((why, PayerBalance::Withheld)),
+        }
     }
 }
 
@@ -102,7 +134,7 @@ impl BorshSerialize for Settlement {
         let paid = match balance {
             PayerBalance::Plain(_) => 0,
             PayerBalance::Sealed { .. } => SEALED,
-            PayerBalance::Withheld => WITHHELD,
+            PayerBalance::Withheld | PayerBalance::EndOfFirst(_) => WITHHELD,
         };
         (id, expiry, position).serialize(writer)?;
         match outcome {
@@ -110,12 +142,16 @@ impl BorshSerialize for Settlement {
             Outcome::Declined => (paid + 1).serialize(writer)?,
             Outcome::Expired => (paid + 2).serialize(writer)?,
             Outcome::Done => return (DONE, bucket, generation).serialize(writer),
-            Outcome::Denied(why) => return (DENIED, why, bucket, generation).serialize(writer),
+            Outcome::Denied(why) => {
+                DENIED.serialize(writer)?;
+                why.write(*balance, writer)?;
+                return (bucket, generation).serialize(writer);
+            }
         }
         match balance {
             PayerBalance::Plain(bytes) => bytes.serialize(writer)?,
             PayerBalance::Sealed { check, masked } => (check, masked).serialize(writer)?,
-            PayerBalance::Withheld => {}
+            PayerBalance::Withheld | PayerBalance::EndOfFirst(_) => {}
         }
         (bucket, generation).serialize(writer)
     }
@@ -124,12 +160,17 @@ impl BorshSerialize for Settlement {
 impl BorshDeserialize for Settlement {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (id, expiry, position, tag): (_, _, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut no_balance = PayerBalance::Withheld;
         let outcome = match tag {
             0 | 3 | 6 => Outcome::Paid(CreditRoute::deserialize_reader(reader)?),
             1 | 4 | 7 => Outcome::Declined,
             2 | 5 | 8 => Outcome::Expired,
             DONE => Outcome::Done,
-            DENIED => Outcome::Denied(Denial::deserialize_reader(reader)?),
+            DENIED => {
+                let why;
+                (why, no_balance) = Denial::read(reader)?;
+                Outcome::Denied(why)
+            }
             _ => return refuse("this build knows no such outcome"),
         };
         let balance = match tag {
@@ -138,7 +179,7 @@ impl BorshDeserialize for Settlement {
                 let (check, masked) = BorshDeserialize::deserialize_reader(reader)?;
                 PayerBalance::Sealed { check, masked }
             }
-            WITHHELD.. => PayerBalance::Withheld,
+            WITHHELD.. => no_balance,
         };
         let (bucket, generation) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self { id, expiry, position, outcome, balance, bucket, generation })

@@ -35,6 +35,8 @@ pub enum PayerBalance {
     },
     /// P8: whoever signed the operation could open a seal, and has no right to know.
     Withheld,
+    /// I1: a repeat shows no balance. This room holds the end of the first's id, so that no settlement is larger for it.
+    EndOfFirst([u8; 24]),
 }
 
 impl PayerBalance {
@@ -66,7 +68,7 @@ impl std::fmt::Debug for PayerBalance {
         match *self {
             Self::Plain(bytes) => write!(f, "{}", u64::from_le_bytes(bytes)),
             Self::Sealed { masked, .. } => write!(f, "sealed as {}", hex::encode(masked)),
-            Self::Withheld => write!(f, "withheld"),
+            Self::Withheld | Self::EndOfFirst(_) => write!(f, "withheld"),
         }
     }
 }

@@ -20,6 +20,9 @@ impl Rules {
     pub const V5: Self = Self(5);
     pub const V6: Self = Self(6);
     pub const V7: Self = Self(7);
+    pub const V8: Self = Self(8);
+    /// I1 to I8.
+    pub const KEYS: Self = Self::V8;
     /// The last that this build knows. New networks open with them.
     pub const NEWEST: Self = Self::V7;
 }

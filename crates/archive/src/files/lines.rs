@@ -75,10 +75,14 @@ impl Line {
             route.and_then(|it| it.position).unwrap_or(NOT_SENT),
             route.map_or(Generation(0), |it| it.generation),
             match (settlement.outcome, settlement.balance) {
-                (Outcome::Denied(why), _) => codec::encode(&why),
+                (Outcome::Denied(why), balance) => {
+                    let mut bytes = Vec::new();
+                    why.write(balance, &mut bytes).expect("encoding into memory cannot fail");
+                    bytes
+                }
                 (_, PayerBalance::Plain(bytes)) => bytes.into(),
                 (_, PayerBalance::Sealed { check, masked }) => [&check[..], &masked].concat(),
-                (_, PayerBalance::Withheld) => Vec::new(),
+                (_, PayerBalance::Withheld | PayerBalance::EndOfFirst(_)) => Vec::new(),
             },
             archived.encoded_operation(),
             settlement.position.shard,
@@ -173,7 +177,11 @@ impl Table<'_> {
             b"declined" => Outcome::Declined,
             b"expired" => Outcome::Expired,
             b"done" => Outcome::Done,
-            _ => Outcome::Denied(self.parsed(row, Column::Seal, |why| codec::decode(why).ok())?),
+            _ => {
+                let read = |mut seal: &[u8]| protocol::Denial::read(&mut seal).ok().filter(|_| seal.is_empty());
+                let (why, balance) = self.parsed(row, Column::Seal, read)?;
+                return Ok(Some((Outcome::Denied(why), balance)));
+            }
         };
         let seal = self.bytes(row, Column::Seal as usize)?;
         let sealed = seal

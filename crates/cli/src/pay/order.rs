@@ -44,7 +44,7 @@ pub fn is_named(signed: &Transaction) -> bool {
         Transaction::Operation(it) => match &it.operation.action {
             AccountAction::Authorize(terms) => is_some(&terms.reference),
             AccountAction::Debit(debit) => debit.close || debit.legs.iter().any(|leg| is_some(&leg.reference)),
-            AccountAction::Close(_) => true,
+            _ => true,
         },
     }
 }

@@ -49,7 +49,7 @@ pub(super) fn price_of(fare: &Transaction) -> Amount {
         Transaction::Operation(signed) => match &signed.operation.action {
             AccountAction::Debit(debit) => debit.sum().unwrap_or(Amount::ZERO),
             AccountAction::Authorize(hold) => hold.limit,
-            AccountAction::Close(_) => Amount::ZERO,
+            _ => Amount::ZERO,
         },
     }
 }

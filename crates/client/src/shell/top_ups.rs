@@ -3,8 +3,8 @@
 use crate::{Client, Payment, ReadToken, Submission, Unknown};
 use protocol::wire::Refusal;
 use protocol::{
-    AccountAction, Address, Amount, DEPOSIT, Settlement, SignedOperation, SignedTransfer, Time, Transaction, Transfer,
-    TransferId, Zip215,
+    Address, Amount, DEPOSIT, Settlement, SignedOperation, SignedTransfer, Time, Transaction, Transfer, TransferId,
+    Zip215,
 };
 use std::time::{Duration, SystemTime};
 use tokio::time::Instant;
@@ -70,12 +70,12 @@ impl Client {
     ) -> Result<Duration, Unknown> {
         let amount = match signed {
             Transaction::Transfer(it) => Some(it.transfer.amount),
-            Transaction::Operation(it) => match &it.operation.action {
-                AccountAction::Debit(debit) => debit.sum(),
-                AccountAction::Authorize(terms) if terms.reserve => terms.limit.checked_add(DEPOSIT),
-                AccountAction::Authorize(_) => Some(DEPOSIT),
+            Transaction::Operation(it) => match (it.operation.action.debit(), it.operation.action.terms()) {
+                (Some(debit), _) => debit.sum(),
+                (_, Some(terms)) if terms.reserve => terms.limit.checked_add(DEPOSIT),
+                (_, Some(_)) => Some(DEPOSIT),
                 // A lost card is closed at once: that takes no money.
-                AccountAction::Close(_) => return Ok(patience),
+                _ => return Ok(patience),
             },
         };
         self.await_funds(signed.account(), amount.map(|it| (signed.id(), it)), signed.expiry(), token, patience).await

@@ -53,7 +53,7 @@ pub fn malformed(operation: &AccountOperation, network: NetworkId) -> Option<&'s
             sum(operation),
             it.authorization.is_none() && (it.close || it.expected.is_some()),
         ),
-        AccountAction::Close(_) => (false, 1, false),
+        _ => (false, 1, false),
     };
     first_of([
         (operation.network != network, "it is for another network"),
@@ -73,7 +73,7 @@ impl Case<'_> {
         let (named, made) = match &self.operation.action {
             AccountAction::Authorize(terms) => self.authorize(terms).map(|(card, made)| (card, Some(made))),
             AccountAction::Debit(debit) => self.debit(debit).map(|named| (named, None)),
-            AccountAction::Close(_) => self.close().map(|()| (None, None)),
+            _ => self.close().map(|()| (None, None)),
         }
         .map_err(Outcome::Denied)?;
         let after = |it: &Authorization| if Some(it.id) == self.operation.authorization() { named } else { Some(*it) };

@@ -69,7 +69,7 @@ impl Owed {
                         shown.iter().filter(|(account, shown)| records.remove(account).as_ref() != Some(shown));
                     faults.extend(false_ones.map(|it| format!("it gives {:?} other authorizations than it has", it.0)));
                 }
-                Parcel::Fingerprints(_) => {
+                Parcel::Fingerprints(_) | Parcel::Rows { .. } => {
                     faults.push("it has fingerprints, and the lab's clients ask for none".into())
                 }
                 Parcel::Memory(settlements) => {

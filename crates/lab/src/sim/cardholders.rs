@@ -99,8 +99,8 @@ impl World {
             _ if !outcome.is_success() => return,
             AccountAction::Authorize(_) => (signed.operation.id(), false),
             AccountAction::Debit(Debit { authorization: Some(id), close, .. }) => (*id, *close),
-            AccountAction::Debit(_) => return,
             AccountAction::Close(id) => (*id, true),
+            _ => return,
         };
         if closes {
             for earlier in self.riders.signed_under.remove(&id).unwrap_or_default().into_iter().take(3) {

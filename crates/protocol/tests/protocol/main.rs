@@ -15,3 +15,4 @@ mod signatures;
 mod times;
 mod vectors;
 mod vectors_5;
+mod vectors_8;

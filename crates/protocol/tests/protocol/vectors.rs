@@ -374,6 +374,7 @@ fn vectors() -> Value {
         "replies": table(replies()),
         "peer_messages": table(peer_messages()),
         "format_5": crate::vectors_5::vectors(),
+        "format_8": crate::vectors_8::vectors(),
     })
 }
 

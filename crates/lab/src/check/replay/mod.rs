@@ -335,7 +335,7 @@ impl Books<'_> {
         match parcel {
             Parcel::Accounts(accounts) => self.arriving.entry(from).or_default().extend(accounts),
             Parcel::Authorizations(of) => self.arriving_records.entry(from).or_default().extend_from_slice(of),
-            Parcel::Fingerprints(_) => {}
+            Parcel::Fingerprints(_) | Parcel::Rows { .. } => {}
             Parcel::Memory(settlements) => {
                 settlements.iter().for_each(|&it| self.record(it));
                 self.replay.inherited.extend(settlements.iter().map(|it| (it.id, self.height)));
