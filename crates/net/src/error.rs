@@ -24,7 +24,9 @@ pub enum LinkError {
     WrongKey(PublicKey),
     #[error("the key {0} is not in the validator's directory; use a key that is, or have the operators add this one")]
     NotListed(PublicKey),
-    #[error("the validator has no room for another client; try again later")]
+    #[error(
+        "the validator has no room for another connection of this access key; give some of its holders another key"
+    )]
     Full,
     #[error("the other side sent a frame of {bytes} bytes, where the limit is {limit}")]
     FrameTooLarge { bytes: usize, limit: usize },

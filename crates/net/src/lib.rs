@@ -24,7 +24,7 @@
 //! closure, and all that the owner sends to it in one turn leaves in one system call.
 //!
 //! On the wire a link is TLS 1.3 with raw Ed25519 keys on both sides, then one hello each way, then frames: a length
-//! of four bytes, little-endian, and that many bytes.
+//! of four bytes, little-endian, and that many bytes. The bytes `ping` in place of a length are answered with `pong`.
 
 mod error;
 #[cfg(any(test, feature = "fixtures"))]

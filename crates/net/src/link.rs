@@ -11,6 +11,9 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 
 const LENGTH_BYTES: usize = 4;
+/// In place of a frame's length, which is never as large. The other side answers the first with the second.
+const PING: &[u8; LENGTH_BYTES] = b"ping";
+const PONG: &[u8; LENGTH_BYTES] = b"pong";
 /// N2: well within the silence for which a sender gives a link up.
 const SIGN_OF_LIFE_EVERY: Duration = Duration::from_secs(3);
 
@@ -55,6 +58,10 @@ impl Link {
 
     pub fn outbox(&mut self) -> &mut Vec<u8> {
         &mut self.outbox
+    }
+
+    pub fn ping(&mut self) {
+        self.outbox.extend(PING);
     }
 
     pub fn unsent_bytes(&self) -> usize {
@@ -139,14 +146,19 @@ impl Link {
         Some(bytes)
     }
 
-    /// Hands over each whole frame that has arrived.
+    /// Hands over each whole frame that has arrived, and answers pings.
     pub fn take_frames(
         &mut self,
+        context: &mut Context,
         limit: usize,
         mut take: impl FnMut(&[u8]) -> Result<(), LinkError>,
     ) -> Result<(), LinkError> {
-        let mut rest = self.inbox.as_slice();
+        let (mut rest, mut is_pinged) = (self.inbox.as_slice(), false);
         while let Some((length, after)) = rest.split_first_chunk::<LENGTH_BYTES>() {
+            if [PING, PONG].contains(&length) {
+                (rest, is_pinged) = (after, is_pinged || length == PING);
+                continue;
+            }
             let bytes = u32::from_le_bytes(*length) as usize;
             if bytes > limit {
                 return Err(LinkError::FrameTooLarge { bytes, limit });
@@ -156,6 +168,11 @@ impl Link {
             rest = after;
         }
         self.discard(self.inbox.len() - rest.len());
+        // Bytes that are on their way answer it as well.
+        if is_pinged && self.unsent_bytes() == 0 {
+            self.outbox.extend(PONG);
+            let _later_if_full = self.poll_flush(context)?;
+        }
         Ok(())
     }
 

@@ -497,3 +497,44 @@ async fn a_link_is_kept_while_one_frame_crosses_it_slowly() {
     until([&mut a, &mut b], |[a, _]| !a.frames.is_empty()).await;
     assert_eq!((a.ups.len(), &a.frames[0].1[..]), (1, &b"thanks"[..]));
 }
+
+/// Gives each end turns, and redials as a gateway does, until `done` or for that long.
+async fn redial(validator: &mut End, clients: &mut [End], at_most: Duration, done: impl Fn(&[End]) -> bool) {
+    let began = tokio::time::Instant::now();
+    while !done(clients) && began.elapsed() < at_most {
+        for client in &mut *clients {
+            client.links.dial(validator.member.key);
+            client.turn().await;
+            validator.turn().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_links_of_a_full_key_stay_and_newcomers_are_told_why_ever_more_seldom() {
+    let mut validator = End::validator(0);
+    let mut clients = Vec::from_iter((0..70).map(|_| End::client(&validator)));
+    let refusals = |clients: &[End]| Vec::from_iter(clients.iter().map(|it| it.downs.len()).filter(|&it| it > 0));
+    let began = std::time::Instant::now();
+    redial(&mut validator, &mut clients, PATIENCE, |clients| refusals(clients).iter().any(|&it| it >= 5)).await;
+
+    assert_eq!((validator.ups.len(), validator.downs.len(), refusals(&clients).len()), (64, 0, 6));
+    assert!(clients.iter().flat_map(|it| &it.downs).all(|(_, why)| why.to_string().contains("this access key")));
+    assert!(began.elapsed() >= Duration::from_secs(1 + 2 + 4 + 8));
+}
+
+/// As behind a tunnel, which keeps the sockets of a process that is gone.
+#[tokio::test]
+async fn a_restarted_client_gets_past_its_dead_links_and_takes_no_live_one() {
+    let mut validator = End::validator(0);
+    let mut live = Vec::new();
+    for _ in 0..64 {
+        live.push(connected_client(&mut validator).await);
+    }
+    let _dead = live.split_off(59);
+    live.extend((0..5).map(|_| End::client(&validator)));
+    let are_up = |clients: &[End]| clients.iter().all(|it| !it.ups.is_empty());
+    redial(&mut validator, &mut live, PATIENCE, are_up).await;
+
+    assert!(are_up(&live) && live[..59].iter().all(|it| it.downs.is_empty()));
+}

@@ -32,6 +32,8 @@ struct Wanted {
     redial_pause: Duration,
     /// What it said of the access key. None while it cannot be reached.
     takes_key: Option<bool>,
+    /// Its last word was that the key has too many connections.
+    is_full: bool,
 }
 
 pub(super) struct Driver {
@@ -96,6 +98,10 @@ impl Driver {
         count(false) >= WEAK_QUORUM && count(true) < WEAK_QUORUM
     }
 
+    pub fn refused_links(&self) -> usize {
+        self.wanted.values().filter(|wanted| wanted.is_full).count()
+    }
+
     fn obey(&mut self, command: Command, now: Now) {
         match command {
             Command::Start(operation, patience, caller) => {
@@ -125,13 +131,15 @@ impl Driver {
                 Event::Up(Remote::Validator(key), _) => {
                     self.session.handle_link_up(key, now);
                     if let Some(wanted) = self.wanted.get_mut(&key) {
-                        (wanted.redial_pause, wanted.takes_key) = (FIRST_REDIAL_PAUSE, Some(true));
+                        (wanted.redial_pause, wanted.takes_key, wanted.is_full) =
+                            (FIRST_REDIAL_PAUSE, Some(true), false);
                     }
                 }
                 Event::Down(Remote::Validator(key), why) => {
                     self.session.handle_link_down(key, now);
                     if let Some(wanted) = self.wanted.get_mut(&key) {
                         wanted.takes_key = matches!(why, LinkError::NotListed(_)).then_some(false);
+                        wanted.is_full = matches!(why, LinkError::Full);
                         self.redials.insert((now.moment + wanted.redial_pause, key));
                         wanted.redial_pause = MAX_REDIAL_PAUSE.min(2 * wanted.redial_pause);
                         if why.is_refusal() || !self.last_link_error.as_ref().is_some_and(|(_, e)| e.is_refusal()) {
@@ -151,8 +159,10 @@ impl Driver {
             match output {
                 Output::Connect(member) => {
                     self.redials.insert((now.moment, member.key));
-                    self.wanted
-                        .insert(member.key, Wanted { member, redial_pause: FIRST_REDIAL_PAUSE, takes_key: None });
+                    self.wanted.insert(
+                        member.key,
+                        Wanted { member, redial_pause: FIRST_REDIAL_PAUSE, takes_key: None, is_full: false },
+                    );
                     roster_changed = true;
                 }
                 Output::Disconnect(key) => roster_changed |= self.wanted.remove(&key).is_some(),

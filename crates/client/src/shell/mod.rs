@@ -299,6 +299,11 @@ impl Client {
         self.visit(move |driver| driver.last_link_error.as_ref().map(describe)).await.ok()?
     }
 
+    /// How many validators turn it away because its access key has too many connections.
+    pub async fn refused_links(&self) -> usize {
+        self.visit(|driver| driver.refused_links()).await.unwrap_or(0)
+    }
+
     /// Whether that shard turns its access key away, or governance does before it has been heard.
     pub(crate) async fn is_key_refused(&self, shard: ShardId) -> bool {
         let judge = move |driver: &mut Driver| {

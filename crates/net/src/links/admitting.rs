@@ -25,6 +25,7 @@ const MAX_CLIENTS_OF_A_KEY: usize = 64;
 const MAX_DEPARTED: usize = 8;
 /// Time for a bulletin and some sixty pages before it, while all the other links ask too.
 const VISIT: Duration = Duration::from_secs(60);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const ACCEPTS_PER_TURN: usize = 8;
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
@@ -43,13 +44,15 @@ pub(super) struct Door {
     half_open: Vec<(AbortHandle, IpAddr)>,
     /// Holds a task while the door is shut, because the process is out of file descriptors, say.
     pause: JoinSet<()>,
+    /// When the log last named an access key that has too many connections.
+    warned_at: Option<Instant>,
 }
 
 impl Door {
     pub fn new(listener: std::net::TcpListener) -> io::Result<Self> {
         listener.set_nonblocking(true)?;
         let listener = TcpListener::from_std(listener)?;
-        Ok(Self { listener, handshakes: JoinSet::new(), half_open: Vec::new(), pause: JoinSet::new() })
+        Ok(Self { listener, handshakes: JoinSet::new(), half_open: Vec::new(), pause: JoinSet::new(), warned_at: None })
     }
 
     fn accept(&mut self, context: &mut Context, identity: &Arc<Identity>) {
@@ -157,22 +160,30 @@ impl Links {
         Word::Welcome
     }
 
-    /// A key that has too many connections loses its oldest, so that idle or dead ones cannot lock its holders out.
-    /// When all places are taken, the access key that has the most gives one up to any other.
+    /// A key that has too many connections loses only dead ones: a live one would dial again, and turn out the next.
+    /// When all places are taken, the access key that has the most gives one up to a key that then still has no more.
     fn find_room_for_client(&mut self, key: PublicKey) -> Word {
-        let own: Vec<_> = self.clients().filter(|(_, open)| open.key == key).map(|(id, _)| id).collect();
-        if own.len() >= MAX_CLIENTS_OF_A_KEY {
-            self.close(own[0], LinkError::Full);
-        }
-        if self.open.len() < MAX_CLIENTS || self.clients().count() < MAX_CLIENTS {
+        let links_of = |links: &Self, key| Vec::from_iter(links.clients().filter(|it| it.1.key == key).map(|it| it.0));
+        let own = links_of(self, key);
+        let is_full = self.open.len() >= MAX_CLIENTS && self.clients().count() >= MAX_CLIENTS;
+        if own.len() < MAX_CLIENTS_OF_A_KEY && !is_full {
             return Word::Welcome;
         }
-        match first_of_commonest(self.clients().map(|(id, open)| (id, open.key))) {
-            Some((id, greediest)) if greediest != key => {
-                self.close(id, LinkError::Full);
-                Word::Welcome
-            }
-            _ => Word::Full,
+        if own.iter().filter(|&&id| self.close_if_dead(id)).count() > 0 {
+            return Word::Welcome;
         }
+        if is_full
+            && let Some((id, greediest)) = first_of_commonest(self.clients().map(|(id, open)| (id, open.key)))
+            && links_of(self, greediest).len() > own.len() + 1
+        {
+            self.close(id, LinkError::Full);
+            return Word::Welcome;
+        }
+        let door = self.door.as_mut().expect("the caller came through it");
+        if door.warned_at.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL) {
+            door.warned_at = Some(Instant::now());
+            tracing::warn!("refusing clients of the access key {key}, which has {} connections here", own.len());
+        }
+        Word::Full
     }
 }

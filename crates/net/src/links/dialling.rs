@@ -3,6 +3,7 @@
 use super::admitting::Visit;
 use super::silence::Silence;
 use super::{Event, Links, Remote};
+use crate::LinkError;
 use crate::hello::Role;
 use protocol::{Member, PublicKey};
 use std::mem;
@@ -15,6 +16,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_millis(100);
 /// A refusal costs both sides a whole handshake.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(1);
+/// While an access key has too many holders, which lasts until an operator acts.
+const MAX_PAUSE_WHEN_FULL: Duration = Duration::from_secs(16);
 
 /// A validator on the roster.
 #[derive(Default)]
@@ -81,8 +84,11 @@ impl Links {
                 Ok(link) => self.adopt(link, key, Role::Validator),
                 Err(_) if !peer.links.is_empty() => {}
                 Err(why) => {
-                    let doubled = (2 * peer.pause).clamp(FIRST_PAUSE, MAX_PAUSE);
-                    peer.back_off(if why.is_refusal() { PAUSE_AFTER_REFUSAL } else { doubled });
+                    peer.back_off(match why {
+                        LinkError::Full => (2 * peer.pause).clamp(PAUSE_AFTER_REFUSAL, MAX_PAUSE_WHEN_FULL),
+                        _ if why.is_refusal() => PAUSE_AFTER_REFUSAL,
+                        _ => (2 * peer.pause).clamp(FIRST_PAUSE, MAX_PAUSE),
+                    });
                     peer.waiting = Vec::new();
                     self.notices.push_back(Event::Down(Remote::Validator(key), why));
                 }

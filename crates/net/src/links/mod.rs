@@ -15,11 +15,13 @@ use admitting::Door;
 use dialling::Peer;
 use protocol::wire::CONNECTION_BITS;
 use protocol::{Member, NetworkId, PublicKey, SecretKey};
+use silence::Pulse;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::task::Waker;
 use std::{io, mem};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 /// Two validators may dial each other at once. A third link replaces the oldest.
 const LINKS_PER_PEER: usize = 2;
@@ -81,6 +83,7 @@ struct Open {
     /// Whether it is in the list of that name.
     unflushed: bool,
     staged: sending::Staged,
+    pulse: Pulse,
 }
 
 impl Links {
@@ -183,7 +186,9 @@ impl Links {
             }
         };
         let (waker, staged) = (self.wakeups.waker(Source::Link(id)), sending::Staged::default());
-        let open = Open { link, remote, key, is_listed_validator, waker, in_line: false, unflushed: true, staged };
+        let pulse = Pulse::Heard(Instant::now());
+        let open =
+            Open { link, remote, key, is_listed_validator, waker, in_line: false, unflushed: true, staged, pulse };
         self.open.insert(id, open);
         self.line_up(id);
         self.unflushed.push(id);

@@ -1,7 +1,7 @@
 //! M7: reading in turns. Validators go first, each link gets a bounded share, and clients have a bounded share between
 //! them. What is not read stays in the kernel, where TCP slows its sender down.
 
-use super::silence::Silence;
+use super::silence::{Pulse, Silence};
 use super::{Event, Links, Open, Remote};
 use crate::LinkError;
 use crate::wakeups::Source;
@@ -10,6 +10,7 @@ use protocol::wire::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES};
 use std::future::poll_fn;
 use std::mem;
 use std::task::{Context, Poll};
+use tokio::time::Instant;
 
 pub(super) const READ_BYTES: usize = 64 << 10;
 const VALIDATOR_TURN_BYTES: usize = 256 << 10;
@@ -83,11 +84,13 @@ impl Links {
         open.in_line = false;
         match open.take_turn(&mut self.scratch, handle) {
             Ok(Turn { bytes, more }) => {
-                if bytes > 0
-                    && let Remote::Validator(key) = open.remote
-                    && let Some(peer) = self.peers.get_mut(&key)
-                {
-                    peer.silence = Silence::default();
+                if bytes > 0 {
+                    open.pulse = Pulse::Heard(Instant::now());
+                    if let Remote::Validator(key) = open.remote
+                        && let Some(peer) = self.peers.get_mut(&key)
+                    {
+                        peer.silence = Silence::default();
+                    }
                 }
                 if more {
                     self.line_up(id);
@@ -125,7 +128,7 @@ impl Open {
         let (mut bytes, mut has_frame) = (0, false);
         loop {
             // Frames first: some may have come with the hello.
-            self.link.take_frames(frame_limit, |frame| {
+            self.link.take_frames(context, frame_limit, |frame| {
                 has_frame = true;
                 Ok(handle(Event::Frame(self.remote, frame))?)
             })?;

@@ -1,6 +1,7 @@
 //! A proxy or a tunnel may acknowledge all that it is sent and pass nothing on. The kernel never finds fault with such a link.
 
 use super::Links;
+use crate::LinkError;
 use protocol::PublicKey;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -12,6 +13,16 @@ const COUNTED_EVERY: Duration = Duration::from_millis(900);
 /// It counts for no more than these, so that a stall of our own closes no link.
 const MOST_FOR_ONE_CALL: u32 = MAX_UNANSWERED / 2;
 
+/// A client that has been quiet for this long may be pinged, and then has as long to answer.
+const PING_PATIENCE: Duration = Duration::from_secs(2);
+
+/// What a link last showed of the other side's life.
+#[derive(Clone, Copy)]
+pub(super) enum Pulse {
+    Heard(Instant),
+    Pinged(Instant),
+}
+
 /// Since the last byte that came from a peer.
 #[derive(Default)]
 pub(super) struct Silence {
@@ -20,6 +31,26 @@ pub(super) struct Silence {
 }
 
 impl Links {
+    /// Closes a client's link if it has left a ping unanswered, and pings it if it is quiet. Only a newcomer that wants
+    /// its place makes us ask, so idle links cost no wake-up (N2).
+    pub(super) fn close_if_dead(&mut self, id: u64) -> bool {
+        let open = self.open.get_mut(&id).expect("the link is open");
+        match open.pulse {
+            Pulse::Pinged(at) if at.elapsed() >= PING_PATIENCE => {
+                self.close(id, LinkError::TimedOut);
+                return true;
+            }
+            Pulse::Heard(at) if at.elapsed() >= PING_PATIENCE => {
+                open.pulse = Pulse::Pinged(Instant::now());
+                open.link.ping();
+                // Its turn begins with a flush.
+                self.line_up(id);
+            }
+            _ => {}
+        }
+        false
+    }
+
     /// For one who may send a validator more than its link carries in seconds. From now on the kernel waits longer for it.
     pub fn bear_with_slowness(&mut self, key: PublicKey) {
         if let Some(peer) = self.peers.get_mut(&key).filter(|peer| !peer.may_be_slow) {
