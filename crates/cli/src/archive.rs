@@ -140,6 +140,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         terminal.result(json!({ "event": "started", "database": database }), format!("Archiving into {database}."));
         if let Err(error) = archive::follow(connector, settings, stop).await {
             // At once, since a shard's thread may still be running, and needs the runtime.
+            monitor::flush_log();
             terminal.error(client::ErrorCode::Other, &error.to_string());
             std::process::exit(Code::Failed as i32);
         }

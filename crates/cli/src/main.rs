@@ -205,6 +205,7 @@ fn main() -> ExitCode {
         Command::Statement(args) => history::statement(args, &terminal),
         Command::Totals(args) => history::totals(args, &terminal),
     };
+    monitor::flush_log();
     let code = ended.unwrap_or_else(|error| {
         terminal.error(history::code_of(&error), &format!("{error:#}"));
         Code::Failed

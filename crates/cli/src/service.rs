@@ -13,6 +13,7 @@ pub fn serve(work: impl AsyncFnOnce(std::pin::Pin<Box<dyn Future<Output = ()>>>)
     let ended = runtime.block_on(async { work(Box::pin(fleet::stop_signal()?)).await });
     // A thread that still waits for a database or a name server must not hold up the exit.
     runtime.shutdown_background();
+    monitor::flush_log();
     ended
 }
 

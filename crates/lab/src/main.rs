@@ -62,7 +62,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    carry_out(Arguments::parse().command).unwrap_or_else(|error| {
+    let ended = carry_out(Arguments::parse().command);
+    node::flush_log();
+    ended.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         VOID.into()
     })

@@ -8,16 +8,15 @@ use hyper::{Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use std::{io, net};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Mutex, oneshot};
+use tokio::task::{JoinError, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-const MAX_CONNECTIONS: usize = 64;
-const MAX_ANSWERING: usize = 4;
 const MAX_HEAD_BYTES: usize = 8 << 10;
-/// Between two connections, each of which carries one request.
+/// Between two connections, each of which carries one request. With `PATIENCE`, it bounds them to 500.
 const PAUSE: Duration = Duration::from_millis(10);
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -37,11 +36,16 @@ pub struct Monitor {
 struct Paths {
     subject: Box<dyn Subject>,
     started: SystemTime,
+    /// Each path's last answer, and when it was made. The lock is held while the next is worked out.
+    latest: [Arc<Mutex<Option<(Instant, Answer)>>>; 3],
 }
+
+type Answer = Result<String, String>;
 
 impl Monitor {
     pub fn start(address: &str, subject: impl Subject) -> Result<Self, CannotListen> {
-        let paths = Arc::new(Paths { subject: Box::new(subject), started: SystemTime::now() });
+        let paths =
+            Arc::new(Paths { subject: Box::new(subject), started: SystemTime::now(), latest: Default::default() });
         Self::listen(address, paths).map_err(|cause| CannotListen { address: address.into(), cause })
     }
 
@@ -73,7 +77,7 @@ impl Drop for Monitor {
 
 fn serve(listener: net::TcpListener, paths: Arc<Paths>, stopped: oneshot::Receiver<()>) -> io::Result<()> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
-    let runtime = runtime.enable_all().thread_name("monitor").max_blocking_threads(MAX_ANSWERING).build()?;
+    let runtime = runtime.enable_all().thread_name("monitor").build()?;
     let served = runtime.block_on(async {
         let listener = TcpListener::from_std(listener)?;
         tokio::select! { () = accept(listener, paths) => Ok(()), _ = stopped => Ok(()) }
@@ -83,40 +87,48 @@ fn serve(listener: net::TcpListener, paths: Arc<Paths>, stopped: oneshot::Receiv
 }
 
 async fn accept(listener: TcpListener, paths: Arc<Paths>) {
-    let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(place) = room.clone().acquire_owned().await {
+    loop {
         if let Ok((stream, _)) = listener.accept().await {
-            tokio::spawn(timeout(PATIENCE, converse(stream, paths.clone(), Arc::new(place))));
+            tokio::spawn(timeout(PATIENCE, converse(stream, paths.clone())));
         }
         sleep(PAUSE).await;
     }
 }
 
-/// A connection's place is taken until its answer is worked out, even if the caller has left.
-async fn converse(stream: TcpStream, paths: Arc<Paths>, place: Arc<impl Send + Sync + 'static>) {
-    let service = service_fn(|request: Request<_>| {
-        let (paths, place, path) = (paths.clone(), place.clone(), request.uri().path().to_owned());
-        tokio::task::spawn_blocking(move || (paths.answer(&path), place).0)
-    });
+async fn converse(stream: TcpStream, paths: Arc<Paths>) {
+    let service = service_fn(|request: Request<_>| paths.clone().answer(request.uri().path().to_owned()));
     let mut http = http1::Builder::new();
     let _ = http.keep_alive(false).max_buf_size(MAX_HEAD_BYTES).serve_connection(TokioIo::new(stream), service).await;
 }
 
 impl Paths {
-    fn answer(&self, path: &str) -> Response<String> {
-        let answer = match path {
-            "/health" => self.subject.health().map(|()| "healthy\n".into()),
-            "/ready" => self.subject.readiness().map(|()| "ready\n".into()),
-            "/metrics" => {
-                let mut sheet = Sheet::of_process(self.started);
-                self.subject.metrics(&mut sheet).map(|()| sheet.render())
-            }
-            _ => return plain(StatusCode::NOT_FOUND, "there are /metrics, /health and /ready\n".into()),
+    /// All who ask for a path at once share one answer. So a slow path has no queue, and never holds up another.
+    async fn answer(self: Arc<Self>, path: String) -> Result<Response<String>, JoinError> {
+        let (slot, work): (usize, fn(&Self) -> Answer) = match &*path {
+            "/health" => (0, |paths| paths.subject.health().map(|()| "healthy\n".into())),
+            "/ready" => (1, |paths| paths.subject.readiness().map(|()| "ready\n".into())),
+            "/metrics" => (2, |paths| {
+                let mut sheet = Sheet::of_process(paths.started);
+                paths.subject.metrics(&mut sheet).map(|()| sheet.render())
+            }),
+            _ => return Ok(plain(StatusCode::NOT_FOUND, "there are /metrics, /health and /ready\n".into())),
         };
-        match answer {
+        let asked = Instant::now();
+        let mut latest = self.latest[slot].clone().lock_owned().await;
+        let answer = match &*latest {
+            Some((made, answer)) if *made > asked => answer.clone(),
+            _ => {
+                spawn_blocking(move || {
+                    let answer = work(&self);
+                    latest.insert((Instant::now(), answer)).1.clone()
+                })
+                .await?
+            }
+        };
+        Ok(match answer {
             Ok(text) => plain(StatusCode::OK, text),
             Err(why) => plain(StatusCode::SERVICE_UNAVAILABLE, why + "\n"),
-        }
+        })
     }
 }
 

@@ -3,6 +3,7 @@
 use prometheus::{CounterVec, GaugeVec, HistogramOpts, Opts, Registry, TextEncoder, core::Collector};
 use rustix::time::{ClockId, clock_gettime};
 use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use prometheus::Histogram;
@@ -39,6 +40,8 @@ impl Sheet {
             "User and system time",
             cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
         );
+        let dropped = crate::logging::DROPPED_LINES.load(Relaxed) as f64;
+        sheet.counter("ridgeline_log_dropped_lines_total", "Lines that the log's reader did not take in time", dropped);
         if let Some(bytes) = resident_bytes() {
             sheet.gauge("process_resident_memory_bytes", "Resident memory", bytes);
         }
