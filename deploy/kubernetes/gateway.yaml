@@ -94,9 +94,6 @@ spec:
           # Strangers who hold reads open on all the connections that they may have take it to about 600 MB.
           resources:
             requests: { cpu: "1", memory: 768Mi }
-          # So that no new connection is still being sent its way when it stops.
-          lifecycle:
-            preStop: { exec: { command: [sleep, "5"] } }
           livenessProbe: { httpGet: { path: /health, port: monitor }, timeoutSeconds: 5 }
           readinessProbe: { httpGet: { path: /ready, port: monitor }, timeoutSeconds: 5 }
           volumeMounts:

@@ -558,3 +558,55 @@ tests:
             exp_annotations:
               summary: The gateway front cannot read its tokens or issuers, so removed ones still work there
               runbook: docs/runbooks.md#a-gateway-cannot-read-its-tokens
+
+  - interval: 1m
+    input_series:
+      - { series: 'ridgeline_gateway_evictions_total{instance="front",of="device"}', values: 0x9 600+600x30 }
+    alert_rule_test:
+      - { alertname: GatewayFull, eval_time: 9m }
+      - alertname: GatewayFull
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: front, of: device }
+            exp_annotations:
+              summary: The gateway front is full, and closes idle gates
+              runbook: docs/runbooks.md#a-gateway-is-full
+
+  - interval: 1m
+    input_series:
+      - { series: 'ridgeline_gateway_handshakes_total{instance="front",outcome="shed"}', values: 0x9 600+600x30 }
+    alert_rule_test:
+      - { alertname: HandshakesShed, eval_time: 9m }
+      - alertname: HandshakesShed
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: front, outcome: shed }
+            exp_annotations:
+              summary: The gateway front gets more TLS handshakes than it can sign
+              runbook: docs/runbooks.md#a-gateway-is-full
+
+  - interval: 1m
+    input_series:
+      - { series: 'ridgeline_gateway_refused_links{instance="front"}', values: 0x9 7x9 }
+    alert_rule_test:
+      - { alertname: AccessKeyFull, eval_time: 9m }
+      - alertname: AccessKeyFull
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: front }
+            exp_annotations:
+              summary: Validators refuse the gateway front, since its access key has too many connections
+              runbook: docs/runbooks.md#an-access-key-has-too-many-connections
+
+  - interval: 1m
+    input_series:
+      - { series: 'ridgeline_gateway_certificate_expiry_seconds{instance="front"}', values: 605400x19 }
+    alert_rule_test:
+      - { alertname: CertificateExpires, eval_time: 9m }
+      - alertname: CertificateExpires
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: front }
+            exp_annotations:
+              summary: The certificate of the gateway front expires within a week
+              runbook: docs/runbooks.md#a-certificate-is-not-renewed

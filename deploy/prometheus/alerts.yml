@@ -100,6 +100,33 @@ groups:
         annotations:
           summary: "The gateway {{ $labels.instance }} does not answer"
           runbook: docs/runbooks.md#a-gateway-is-down
+      - alert: GatewayFull
+        expr: rate(ridgeline_gateway_evictions_total{of="device"}[5m]) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The gateway {{ $labels.instance }} is full, and closes idle gates"
+          runbook: docs/runbooks.md#a-gateway-is-full
+      - alert: HandshakesShed
+        expr: rate(ridgeline_gateway_handshakes_total{outcome="shed"}[2m]) > 1
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "The gateway {{ $labels.instance }} gets more TLS handshakes than it can sign"
+          runbook: docs/runbooks.md#a-gateway-is-full
+      - alert: AccessKeyFull
+        expr: ridgeline_gateway_refused_links > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Validators refuse the gateway {{ $labels.instance }}, since its access key has too many connections"
+          runbook: docs/runbooks.md#an-access-key-has-too-many-connections
+      - alert: CertificateExpires
+        expr: ridgeline_gateway_certificate_expiry_seconds - time() < 7 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of the gateway {{ $labels.instance }} expires within a week"
+          runbook: docs/runbooks.md#a-certificate-is-not-renewed
       - alert: TokensUnreadable
         expr: ridgeline_gateway_tokens_unreadable == 1
         for: 15s

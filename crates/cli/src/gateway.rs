@@ -12,7 +12,10 @@ use serde_json::json;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
+/// Load balancers keep their idle connections for up to an hour, and lose a request if the other end closes one first.
+const IDLE_TIMEOUT_BEHIND_PROXY: Duration = Duration::from_secs(3900);
 const EXAMPLES: &str = "\
 Examples:
   ridgeline gateway --anonymous pay,balance:all                  a demo, on this machine only
@@ -49,6 +52,14 @@ pub struct Args {
     /// Listen beyond this machine without TLS, because something in front provides it
     #[arg(long, conflicts_with = "tls_cert")]
     plain_http: bool,
+    /// Close a connection that is idle for this long. A proxy in front must close its own sooner [default: 120; with
+    /// --plain-http, 3900]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    idle_timeout: Option<u64>,
+    /// On SIGTERM, fail /ready and serve on for this long, so that load balancers move away first. It waits only if
+    /// /ready has succeeded in the last minute [default: 8]
+    #[arg(long, value_name = "SECONDS", value_parser = crate::seconds)]
+    stop_delay: Option<Duration>,
     #[command(flatten)]
     tokens: TokensFile,
     /// Whose device credentials it takes [default: issuers.json beside the file of tokens]
@@ -111,6 +122,9 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         }
         let listener = Listener::bind(args.listen, args.share_port, tls, args.allow_origin);
         let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
+        let idle_timeout = if args.plain_http { IDLE_TIMEOUT_BEHIND_PROXY } else { gateway::DEFAULT_IDLE_TIMEOUT };
+        let listener = listener.with_idle_timeout(args.idle_timeout.map_or(idle_timeout, Duration::from_secs));
+        let listener = listener.with_stop_delay(args.stop_delay.unwrap_or(gateway::DEFAULT_STOP_DELAY));
         let (url, hash) = (listener.url()?, gateway::genesis_hash(&genesis));
         // Gateways that share a port share the machine too.
         let by_default = if args.share_port { NonZeroUsize::MIN } else { gateway::default_cores() };
@@ -118,7 +132,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         let gateway = Gateway::new(connector, access, archive, cores).context("cannot start the gateway's threads")?;
         let gateway = gateway.auditing_with(auditor);
         let gateway = gateway.with_pages(pages);
-        let _monitor = args.monitor.start(gateway.watch())?;
+        let _monitor = args.monitor.start(gateway.watch(&listener))?;
         let text = format!("Listening on {url}. Ctrl-C stops it.\nClients should pin the genesis {hash}");
         terminal.result(json!({ "event": "listening", "url": url, "genesis": hash }), text);
         listener.serve(gateway, stop).await.with_context(|| format!("cannot listen on {}", args.listen))

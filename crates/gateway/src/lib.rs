@@ -7,6 +7,7 @@ mod access;
 #[cfg(test)]
 mod cases;
 pub mod credentials;
+mod desk;
 mod express;
 mod extract;
 mod fares;
@@ -17,12 +18,10 @@ mod origin;
 mod outgoing;
 mod pages;
 mod payers;
-mod places;
 mod problem;
 mod riders;
 mod routes;
 mod server;
-mod stop;
 mod survey;
 mod threads;
 mod tokens;
@@ -35,7 +34,7 @@ pub use origin::Origin;
 pub use outgoing::outgoing_tls;
 pub use pages::{BadPages, Pages};
 pub use routes::openapi;
-pub use server::{BadTls, Listener, Tls};
+pub use server::{BadTls, DEFAULT_IDLE_TIMEOUT, DEFAULT_STOP_DELAY, Listener, Tls};
 pub use threads::default_cores;
 pub use tokens::{Token, Tokens};
 
@@ -70,7 +69,7 @@ pub struct Gateway {
     survey: Survey,
     audits: Audits,
     pages: Pages,
-    stop: stop::Stop,
+    stop: Arc<server::Stop>,
 }
 
 /// What a verifier pins, if it does not hold the genesis itself.
@@ -122,7 +121,7 @@ impl Gateway {
             survey,
             audits,
             pages,
-            stop: stop::Stop::default(),
+            stop: Arc::default(),
         })
     }
 
@@ -133,6 +132,11 @@ impl Gateway {
 
     pub fn with_pages(self, pages: Pages) -> Self {
         Self { pages, ..self }
+    }
+
+    /// Its sessions that stay connected to validators: the payers, and then the reader.
+    fn clients(&self) -> Vec<Client> {
+        self.payers.clients().chain([&self.reader]).cloned().collect()
     }
 
     /// Q8: what the answer to a read carries. No fare waits for this.

@@ -111,6 +111,10 @@ impl Payers {
         &self.payers[owner(shard, self.payers.len())].client
     }
 
+    pub fn clients(&self) -> impl Iterator<Item = &Client> {
+        self.payers.iter().map(|payer| &payer.client)
+    }
+
     pub fn shard_of(&self, signed: &Transaction) -> ShardId {
         self.directory.borrow().shard_of(&signed.account())
     }
@@ -134,7 +138,7 @@ impl Payers {
     }
 }
 
-fn owner(shard: ShardId, payers: usize) -> usize {
+pub(crate) fn owner(shard: ShardId, payers: usize) -> usize {
     shard.slot() % payers
 }
 

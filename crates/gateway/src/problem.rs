@@ -167,7 +167,8 @@ impl From<archive::Error> for Problem {
             _ if error.code() == ErrorCode::Gap => Self::new(Kind::Gap, error),
             _ => {
                 // It may name paths and hosts, which are the operator's business.
-                tracing::warn!("{error}");
+                static ARCHIVE_DOWN: monitor::Trouble = monitor::Trouble::new();
+                ARCHIVE_DOWN.warn(error);
                 Self::new(Kind::ArchiveDown, "try again later; the gateway's log says why")
             }
         }

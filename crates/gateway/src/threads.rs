@@ -21,7 +21,9 @@ pub fn default_cores() -> NonZeroUsize {
 }
 
 pub(crate) struct Threads {
-    /// They serve connections. The first also accepts them, and reads from the validators.
+    /// It accepts connections, and its blocking threads sign their handshakes.
+    pub door: Handle,
+    /// They serve connections. The first also reads from the validators.
     pub http: Vec<Handle>,
     /// Each has a payer.
     pub paying: Vec<Handle>,
@@ -38,7 +40,9 @@ impl Threads {
         // Paying is about two fifths of the work, but that varies with the shards and the blocks. So these come on top,
         // and the kernel shares the cores out.
         let paying = if cores.get() == 1 { http.clone() } else { start("pay", cores.get() / 2)? };
-        Ok(Self { http, paying, stop })
+        let mut door = Builder::new_current_thread();
+        let door = spawn("door".into(), door.max_blocking_threads(cores.get()).thread_name("tls"), stop.subscribe())?;
+        Ok(Self { door, http, paying, stop })
     }
 
     /// Drops every task. Dropping this does so too, but tasks may hold it.
@@ -47,7 +51,7 @@ impl Threads {
     }
 }
 
-fn start_one(name: String, fares: Arc<Fares>, mut stop: watch::Receiver<()>) -> io::Result<Handle> {
+fn start_one(name: String, fares: Arc<Fares>, stop: watch::Receiver<()>) -> io::Result<Handle> {
     let next_turn = Mutex::new(Instant::now());
     let rest = move || {
         if fares.is_a_crowd() {
@@ -56,7 +60,11 @@ fn start_one(name: String, fares: Arc<Fares>, mut stop: watch::Receiver<()>) -> 
             *next_turn = Instant::now() + TURN;
         }
     };
-    let runtime = Builder::new_current_thread().enable_all().on_thread_park(rest).build()?;
+    spawn(name, Builder::new_current_thread().on_thread_park(rest), stop)
+}
+
+fn spawn(name: String, runtime: &mut Builder, mut stop: watch::Receiver<()>) -> io::Result<Handle> {
+    let runtime = runtime.enable_all().build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name(name).spawn(move || {
         let _ = runtime.block_on(stop.changed());

@@ -1,13 +1,14 @@
 //! The gateway's metrics, health and readiness.
 
-use crate::Gateway;
 use crate::credentials::Credentials;
+use crate::server::Server;
 use crate::survey::Waits;
+use crate::{Gateway, Listener, payers};
 use client::{Client, ReadToken};
-use futures_util::future::select_ok;
-use monitor::{Histogram, Sheet, Subject};
+use futures_util::future::{join_all, select_ok, try_join};
+use monitor::{Histogram, Sheet, Subject, Trouble};
 use protocol::ShardId;
-use std::sync::atomic::{AtomicU16, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
@@ -16,12 +17,14 @@ const OUTCOMES: [&str; 7] = ["paid", "declined", "expired", "invalid", "unknown"
 const INVALID: usize = 3;
 const UNKNOWN: usize = 4;
 const READ_PATIENCE: Duration = Duration::from_secs(1);
+const LINKS_INTERVAL: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(3);
 
 pub(crate) struct Counters {
     /// By [`OUTCOMES`].
     outcomes: [AtomicU64; OUTCOMES.len()],
     waits: Histogram,
+    refused_links: AtomicU32,
     /// For the console, which needs finer steps than a scrape should carry.
     pub latest_waits: Arc<Waits>,
 }
@@ -36,7 +39,7 @@ pub(crate) struct Counted<'a> {
 impl Default for Counters {
     fn default() -> Self {
         let waits = monitor::durations("ridgeline_gateway_wait_seconds", "From a transfer's arrival to its answer");
-        Self { outcomes: Default::default(), waits, latest_waits: Arc::default() }
+        Self { outcomes: Default::default(), waits, refused_links: 0.into(), latest_waits: Arc::default() }
     }
 }
 
@@ -65,25 +68,31 @@ impl Drop for Counted<'_> {
 
 struct Watch {
     counters: Arc<Counters>,
-    reader: Client,
+    server: Server,
+    /// The payers, and then the reader.
+    clients: Vec<Client>,
     threads: Vec<Handle>,
     last_answered: AtomicU16,
     tokens_flaw: Arc<Mutex<Option<String>>>,
     tokens_checksum: Arc<AtomicU32>,
     credentials: Option<Arc<Credentials>>,
+    /// An issuer that is added later, and whose list cannot be had, must not take every gateway out of service.
+    had_all_lists: AtomicBool,
 }
 
 impl Gateway {
-    pub fn watch(&self) -> impl Subject {
-        let (counters, reader) = (self.counters.clone(), self.reader.clone());
+    pub fn watch(&self, listener: &Listener) -> impl Subject + use<> {
+        let credentials = self.access.credentials.clone();
         Watch {
-            counters,
-            reader,
-            threads: [&self.threads.http[..], &self.threads.paying].concat(),
+            counters: self.counters.clone(),
+            server: listener.server().clone(),
+            clients: self.clients(),
+            threads: [&self.threads.http[..], &self.threads.paying, std::slice::from_ref(&self.threads.door)].concat(),
             last_answered: AtomicU16::new(0),
             tokens_flaw: self.access.flaw.clone(),
             tokens_checksum: self.access.tokens_checksum.clone(),
-            credentials: self.access.credentials.clone(),
+            had_all_lists: credentials.as_ref().is_none_or(|it| it.issuer_without_list().is_none()).into(),
+            credentials,
         }
     }
 }
@@ -102,10 +111,17 @@ impl Subject for Watch {
     /// One shard is enough. If it took all, one that stalls would have every gateway taken out of service.
     fn readiness(&self) -> Result<(), String> {
         self.tokens_flaw.lock().expect("nothing panics under this lock").clone().map_or(Ok(()), Err)?;
-        let (reader, likely) = (self.reader.clone(), ShardId(self.last_answered.load(Relaxed)));
-        let answered = run_on(&self.threads[0], any_that_answers(reader, likely))?;
+        self.server.check()?;
+        if !self.had_all_lists.load(Relaxed) {
+            if let Some(issuer) = self.credentials.as_ref().and_then(|it| it.issuer_without_list()) {
+                return Err(format!("it has no revocation list of the issuer {issuer}, and refuses its credentials"));
+            }
+            self.had_all_lists.store(true, Relaxed);
+        }
+        let likely = ShardId(self.last_answered.load(Relaxed));
+        let answered = run_on(&self.threads[0], any_that_answers(self.clients.clone(), likely))?;
         self.last_answered.store(answered.ok_or("no shard gives it a fresh, proven answer")?.0, Relaxed);
-        Ok(())
+        self.server.stop.say_ready().then_some(()).ok_or_else(|| "it is stopping".into())
     }
 
     fn metrics(&self, sheet: &mut Sheet) -> Result<(), String> {
@@ -118,14 +134,36 @@ impl Subject for Watch {
         let checksum = self.tokens_checksum.load(Relaxed);
         sheet.gauge("ridgeline_gateway_tokens_checksum", "Of the tokens that it takes", checksum.into());
         self.credentials.iter().for_each(|it| it.metrics(sheet));
+        self.server.metrics(sheet);
+        let help = "Links that validators refuse, since its access key has too many";
+        sheet.gauge("ridgeline_gateway_refused_links", help, self.counters.refused_links.load(Relaxed).into());
         Ok(())
     }
 }
 
-async fn any_that_answers(reader: Client, likely: ShardId) -> Option<ShardId> {
-    let reader = &reader;
+pub(crate) async fn watch_refused_links(clients: Vec<Client>, counters: Arc<Counters>) {
+    let trouble = Trouble::new();
+    loop {
+        tokio::time::sleep(LINKS_INTERVAL).await;
+        let refused: usize = join_all(clients.iter().map(Client::refused_links)).await.into_iter().sum();
+        counters.refused_links.store(refused as u32, Relaxed);
+        if refused > 0 {
+            let advice = "Give some of the gateways that share it another";
+            trouble
+                .warn(format_args!("validators refuse {refused} links, since its access key has too many. {advice}"));
+        }
+    }
+}
+
+/// Fares have links of their own, so those must work too.
+async fn any_that_answers(clients: Vec<Client>, likely: ShardId) -> Option<ShardId> {
+    let (reader, payers) = clients.split_last()?;
+    let read = async |client: &Client, shard| {
+        client.read(client::Subject::Counts(shard), &mut ReadToken::default(), READ_PATIENCE).await.map(drop)
+    };
     let ask = |shard| async move {
-        reader.read(client::Subject::Counts(shard), &mut ReadToken::default(), READ_PATIENCE).await.map(|_| shard)
+        let payer = &payers[payers::owner(shard, payers.len())];
+        try_join(read(reader, shard), read(payer, shard)).await.map(|_| shard)
     };
     if let Ok(shard) = ask(likely).await {
         return Some(shard);

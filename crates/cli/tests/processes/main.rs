@@ -67,6 +67,7 @@ mod rolling;
 mod saved_files;
 mod second_folders;
 mod service;
+mod serving;
 mod shards;
 mod shell;
 mod stored;

@@ -107,7 +107,11 @@ fn real_processes_show_what_they_do_under_the_names_that_the_alerts_and_the_manu
     let build = format!("ridgeline_build_info{{build=\"{}\"", version.split_once(" build ").unwrap().1.trim());
     all.iter().for_each(|process| drop(process.says("/metrics", 200, &build)));
 
-    let exposed: String = all.iter().map(|process| process.says("/metrics", 200, "")).collect();
+    let with_tls = Monitored::anywhere();
+    crate::serving::certify(&rig, 4000);
+    let _secured = gateway(&rig, &format!("--tls-cert cert.pem --tls-key key.pem --monitor {}", with_tls.0));
+    let exposed: String =
+        all.iter().copied().chain([&with_tls]).map(|process| process.says("/metrics", 200, "")).collect();
     for (at, _) in ALERTS.match_indices("ridgeline_") {
         let name = words(&ALERTS[at..]).next().unwrap();
         let matchers = ALERTS[at + name.len()..].strip_prefix('{').map_or("", |rest| &rest[..rest.find('}').unwrap()]);

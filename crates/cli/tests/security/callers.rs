@@ -14,11 +14,22 @@ use std::time::Duration;
 
 /// It may open that many files, and writes to `gateway.log`.
 fn logging_gateway(rig: &Rig, files: usize) -> (Service, Caller) {
-    let script =
-        format!("ulimit -n {files} && exec \"$0\" gateway --dir network --listen 127.0.0.1:0 --json 2> gateway.log");
+    let options = format!("--dir network --listen 127.0.0.1:0 --monitor {}", monitor_of(rig));
+    let script = format!("ulimit -n {files} && exec \"$0\" gateway {options} --json 2> gateway.log");
     let service = Service::spawn(Command::new("sh").args(["-c", &script, BINARY]).current_dir(rig.shell.path("")));
     let url = service.json()["url"].as_str().unwrap().into();
     (service, Caller { url, agent: ureq::Agent::new_with_defaults(), headers: Vec::new() })
+}
+
+fn monitor_of(rig: &Rig) -> String {
+    format!("{}:7500", rig.network.member(crate::rig::seat(0)).endpoint.rsplit_once(':').unwrap().0)
+}
+
+fn monitored(rig: &Rig, path: &str) -> String {
+    let (mut socket, mut answer) = (TcpStream::connect(monitor_of(rig)).unwrap(), String::new());
+    socket.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes()).unwrap();
+    socket.read_to_string(&mut answer).unwrap();
+    answer
 }
 
 fn dial(gate: &Caller, bytes: &[u8]) -> TcpStream {
@@ -74,6 +85,54 @@ fn a_strangers_idle_connections_keep_no_gate_out() {
 }
 
 #[test]
+fn a_full_gateway_admits_gates_that_have_riders_in_place_of_the_idlest() {
+    let _sockets = take_the_sockets();
+    let rig = start(1, 0);
+    let tokens = gateway::Tokens::edit(&rig.shell.path("network/tokens.json"), |tokens| {
+        Vec::from_iter((0..280).map(|gate| tokens.add(&format!("gate-{gate}"), vec![gateway::Scope::Pay]).unwrap()))
+    });
+    // It has places for 256, and 228 of them for tokens.
+    let (tokens, (_service, gate)) = (tokens.unwrap(), logging_gateway(&rig, 512));
+    let connect = |token| {
+        let socket =
+            dial(&gate, format!("GET /v1/genesis HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n").as_bytes());
+        assert_eq!(answer(&socket).0, 200);
+        socket
+    };
+    let idle = Vec::from_iter(tokens[..260].iter().map(connect));
+
+    // Over a slow link, all of them connect before the first fare arrives.
+    let mut newcomers = Vec::from_iter((0..20).map(|_| dial(&gate, b"")));
+    for ((newcomer, token), fare) in newcomers.iter_mut().zip(&tokens[260..]).zip(rig.fares(20)) {
+        newcomer.write_all(&submission(token, &fare)).unwrap();
+        assert_eq!(answer(newcomer).0, 200);
+    }
+    eventually("the idlest have gone", || waiting(&idle[..52]) == 0);
+    assert_eq!((waiting(&idle[52..]), waiting(&newcomers)), (208, 20));
+    assert!(monitored(&rig, "/metrics").contains("ridgeline_gateway_evictions_total{of=\"device\"} 52\n"));
+    let log = rig.shell.read("gateway.log");
+    assert!((1..20).contains(&log.matches("it is full").count()), "{log}");
+}
+
+#[test]
+fn a_gateway_too_many_for_its_access_key_says_so_and_gets_in_when_there_is_room() {
+    let _sockets = take_the_sockets();
+    let rig = start(1, 0);
+    let others = Vec::from_iter((0..68).map(|_| rig.another_client()).inspect(client::Client::connect_all));
+    eventually("the key is full everywhere", || {
+        others.iter().map(|it| rig.block_on(it.refused_links())).sum::<usize>() >= 4 * 14
+    });
+    let (_service, _) = logging_gateway(&rig, 1024);
+    eventually("it says why", || rig.shell.read("gateway.log").contains("its access key has too many"));
+    assert!(!monitored(&rig, "/metrics").contains("ridgeline_gateway_refused_links 0\n"));
+    assert!(monitored(&rig, "/ready").starts_with("HTTP/1.1 503"));
+
+    drop(others);
+    eventually("it is let in", || monitored(&rig, "/metrics").contains("ridgeline_gateway_refused_links 0\n"));
+    eventually("it is ready", || monitored(&rig, "/ready").starts_with("HTTP/1.1 200"));
+}
+
+#[test]
 fn few_unfinished_long_requests_are_kept() {
     let _sockets = take_the_sockets();
     let rig = Rig::stopped(1, |_| ());
@@ -119,8 +178,9 @@ fn a_stolen_gate_has_few_copies_under_way_even_if_it_hangs_up() {
     drop(copies);
     assert!(answer(&dial(&gate, &request)).1.contains("\"reason\":\"busy\""));
     assert_eq!(answer(&dial(&gate, &submission(&honest, &rig.fare(Wallet(0), Merchant(0), 1)))).0, 200);
+    eventually("the log names it", || rig.shell.read("gateway.log").contains("the token \"stolen\""));
     let log = rig.shell.read("gateway.log");
-    assert!(log.contains("the token \"stolen\"") && !log.contains("honest"), "{log}");
+    assert!(!log.contains("honest"), "{log}");
 }
 
 /// The file is first unusable, and is then mended in a way that leaves its time as it was, as `chown` would.

@@ -127,6 +127,10 @@ impl Credentials {
         !self.issuers().is_empty()
     }
 
+    pub fn issuer_without_list(&self) -> Option<String> {
+        self.issuers().values().find(|it| !it.revocations.has_list()).map(|it| it.name.clone())
+    }
+
     pub fn knows(&self, issuer: &str) -> bool {
         self.issuers().contains_key(issuer)
     }

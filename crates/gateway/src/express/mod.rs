@@ -5,9 +5,9 @@
 
 mod request;
 
+use crate::desk::Desk;
 use crate::routes::settle;
-use crate::server::{Desk, HEAD_PATIENCE};
-use crate::stop::DRAIN_PATIENCE;
+use crate::server::{Connection, DRAIN_PATIENCE, IDLE_GRACE, Server};
 use axum::http::header::{CONNECTION, CONTENT_LENGTH};
 use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
@@ -20,7 +20,6 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::{Duration, SystemTime};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::watch;
 use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep};
 
@@ -32,12 +31,13 @@ const ARRIVAL_PATIENCE: Duration = Duration::from_millis(100);
 pub(crate) async fn serve(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     desk: &Desk,
-    mut stopping: watch::Receiver<()>,
+    connection: &Connection,
 ) -> Option<Vec<u8>> {
+    let mut stopping = connection.stopping.clone();
     // It only wakes the task: when the gateway begins to stop, and when the time is up. Polling it takes a lock that all
     // threads share, so it is left alone in between.
     let mut alarm = pin!(unconstrained(stopping.changed().then(|_| sleep(DRAIN_PATIENCE))).fuse());
-    let (mut serving, mut is_new) = (pin!(take_requests(stream, desk)), true);
+    let (mut serving, mut is_new) = (pin!(take_requests(stream, desk, connection)), true);
     poll_fn(|context| {
         if std::mem::take(&mut is_new) || desk.gateway.stop.has_begun() {
             let _ = alarm.poll_unpin(context);
@@ -47,15 +47,23 @@ pub(crate) async fn serve(
     .await
 }
 
-async fn take_requests(stream: &mut (impl AsyncRead + AsyncWrite + Unpin), desk: &Desk) -> Option<Vec<u8>> {
+async fn take_requests(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    desk: &Desk,
+    connection: &Connection,
+) -> Option<Vec<u8>> {
     let (mut input, stop) = (Vec::with_capacity(USUAL_REQUEST_BYTES), &desk.gateway.stop);
-    let mut timer = pin!(sleep(HEAD_PATIENCE));
+    let (mut timer, mut is_closing) = (pin!(sleep(connection.server.idle_timeout)), false);
     loop {
         if input.is_empty() {
             tokio::select! {
                 biased;
                 read = stream.read_buf(&mut input) => if read.ok()? == 0 { break },
-                () = poll_fn(|_| if stop.has_begun() { Poll::Ready(()) } else { Poll::Pending }) => break,
+                () = poll_fn(|_| if stop.has_begun() { Poll::Ready(()) } else { Poll::Pending }), if !is_closing => {
+                    is_closing = true;
+                    timer.as_mut().reset(Instant::now() + IDLE_GRACE);
+                    continue;
+                }
                 () = &mut timer => return None,
             }
         }
@@ -78,7 +86,7 @@ async fn take_requests(stream: &mut (impl AsyncRead + AsyncWrite + Unpin), desk:
         input.drain(..length);
         let answer = tokio::select! {
             biased;
-            answer = answer(request, desk) => answer?,
+            answer = answer(request, desk, connection) => answer?,
             () = hang_up(stream, &mut input) => return None,
         };
         stream.write_all(&answer.bytes).await.ok()?;
@@ -86,7 +94,7 @@ async fn take_requests(stream: &mut (impl AsyncRead + AsyncWrite + Unpin), desk:
         if answer.is_last {
             break;
         }
-        timer.as_mut().reset(Instant::now() + HEAD_PATIENCE);
+        timer.as_mut().reset(Instant::now() + connection.server.idle_timeout);
     }
     let _ = stream.shutdown().await;
     None
@@ -99,26 +107,26 @@ async fn hang_up(stream: &mut (impl AsyncRead + Unpin), input: &mut Vec<u8>) {
     }
 }
 
-async fn answer(request: Plain, desk: &Desk) -> Option<Answer> {
-    let Desk { gateway, routes, place } = desk;
+async fn answer(request: Plain, desk: &Desk, connection: &Connection) -> Option<Answer> {
+    let (Desk { gateway, routes }, Connection { server, place, .. }) = (desk, connection);
     let response = match request {
         Plain::Fare(Fare { bearer, patience, token, submission }) => {
             let settling = pin!(async {
-                let caller = gateway.access.admit(bearer).await;
-                place.begin_request(caller.as_ref().ok().and_then(|it| it.holder.clone()));
-                settle(gateway, caller?, patience, token, submission).await
+                let caller = gateway.access.admit(bearer).await?;
+                let _paying = place.begin_fare(caller.holder.clone()).await;
+                settle(gateway, caller, patience, token, submission).await
             });
             match routes.until_stopped(settling).await.and_then(|settled| settled) {
-                Ok(paid) => return Some(Answer::new(&routes.paid_head, &paid.into_json(), gateway.stop.has_begun())),
+                Ok(paid) => return Some(Answer::new(&routes.paid_head, &paid.into_json(), false, server)),
                 Err(problem) => routes.finish(problem.into_response(), true),
             }
         }
         // Boxed, since every fare would carry its state.
-        Plain::Get(request) => Box::pin(desk.answer(*request)).await.ok()?,
+        Plain::Get(request) => Box::pin(desk.answer(*request, connection)).await.ok()?,
     };
     let (head, is_last) = (head_of(&response), response.headers().contains_key(CONNECTION));
     let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.ok()?;
-    Some(Answer::new(&head, &body, is_last || gateway.stop.has_begun()))
+    Some(Answer::new(&head, &body, is_last, server))
 }
 
 /// Its status and its headers, but for those that [`Answer::new`] adds.
@@ -136,12 +144,14 @@ struct Answer {
 }
 
 impl Answer {
-    fn new(head: &[u8], body: &[u8], is_last: bool) -> Self {
+    fn new(head: &[u8], body: &[u8], is_last: bool, server: &Server) -> Self {
         const ADDED_BYTES: usize = 96;
-        let (closing, date) = (if is_last { "connection: close\r\n" } else { "" }, HttpDate::from(SystemTime::now()));
+        let (is_last, date) = (is_last || server.stop.has_begun(), HttpDate::from(SystemTime::now()));
         let mut bytes = Vec::with_capacity(head.len() + ADDED_BYTES + body.len());
-        bytes.extend_from_slice(head);
-        write!(bytes, "{closing}content-length: {}\r\ndate: {date}\r\n\r\n", body.len()).expect("memory takes it");
+        let ending: [&[u8]; 2] =
+            if is_last { [b"connection: ", b"close"] } else { [b"keep-alive: ", server.keep_alive.as_bytes()] };
+        [head].into_iter().chain(ending).for_each(|piece| bytes.extend_from_slice(piece));
+        write!(bytes, "\r\ncontent-length: {}\r\ndate: {date}\r\n\r\n", body.len()).expect("memory takes it");
         bytes.extend_from_slice(body);
         Self { bytes, is_last }
     }
