@@ -38,7 +38,7 @@ pub use query::{
     Absence, Archive, ArchivedAuthorization, Cursor, Direction, Freshness, Grouping, Layout, MAX_PIECES_AT_ONCE,
     Movement, Newest, Origin, PROOF_PATIENCE, Page, ProvenBalance, Statement, Totals,
 };
-pub use query::{Effective, FiledCredit, Forward, Landed, Reach, Replay, Signed, Stretch, follows};
+pub use query::{Effective, Forward, Landed, Reach, Replay, Signed, Stretch, Unplaced, follows};
 pub use scribe::{IfMissing, Indexer};
 pub use sql::{Database, Location, MAX_READERS, MIN_PATIENCE, restore, within};
 pub use watch::{Findings, Watch};

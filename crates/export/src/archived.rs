@@ -1,52 +1,23 @@
 //! An archive as a source.
 
-use crate::filed::Filed;
-use crate::rolling::{Source, Stretch};
-use crate::streams::place_of;
+use crate::rolling::{Shown, Source, Stretch};
 use anyhow::{Context, Result};
 use archive::{Archive, Effective, Forward, Landed, Location, Replay};
 use chain::Chain;
 use fleet::{ShardEnd, StreamPlace};
-use protocol::{Bucket, Credit, Genesis, Hash, Height, Route, ShardId, Time};
+use protocol::{Bucket, Genesis, Hash, Height, Route, ShardId};
 use std::fmt;
-use std::ops::RangeInclusive;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 pub(crate) struct Archived {
     location: Location,
     replay: Replay,
-    gaps: Vec<(ShardId, RangeInclusive<Height>)>,
-    /// The credits that were sent in those, as other sources show.
-    counted_in_gaps: Mutex<Vec<(Time, Credit)>>,
 }
 
 impl Archived {
     pub fn open(location: &Location, genesis: &Arc<Genesis>) -> Result<Self> {
         let replay = Archive::new(location.clone(), genesis.clone()).replay()?;
-        Ok(Self { gaps: replay.gaps()?, replay, location: location.clone(), counted_in_gaps: Mutex::default() })
-    }
-
-    /// D5: its files cannot tell such a debit's credit from one whose debit is lost.
-    pub fn note_counted(&self, effective: &Effective) {
-        let at = effective.settlements[0].position;
-        if self.gaps.iter().any(|(shard, heights)| *shard == at.shard && heights.contains(&at.height)) {
-            let sent = effective.signed.movements().zip(&effective.settlements).filter(|it| place_of(it.1).is_some());
-            let credits = sent.map(|(it, _)| (effective.time, Credit { payee: it.payee, amount: it.amount }));
-            self.counted_in_gaps.lock().expect("counting does not panic").extend(credits);
-        }
-    }
-
-    /// `base` has the heights up to which an earlier export has judged what landed.
-    pub fn credits_in_files(&self, end: impl Fn(ShardId) -> Option<Height>, base: &[ShardEnd]) -> Result<Filed> {
-        let counted = self.counted_in_gaps.lock().expect("counting does not panic");
-        let judged = Vec::from_iter(base.iter().map(|it| it.height));
-        let read = || {
-            let credits = self.replay.credits_in_files(end, &counted, &judged)?;
-            let lasts = self.replay.last_blocks().filter(|_| !credits.is_empty());
-            let received = lasts.map(|(shard, last)| self.replay.received(shard, last)).collect::<Result<_, _>>()?;
-            anyhow::Ok(Filed { credits, gaps: self.gaps.iter().map(|it| it.0).collect(), received })
-        };
-        read().with_context(|| self.to_string())
+        Ok(Self { replay, location: location.clone() })
     }
 
     /// The root at the last transfer after `after` of a retired shard. Archives end it at different heights above that.
@@ -112,11 +83,11 @@ impl Source for Archived {
         Ok(self.replay.owners()?)
     }
 
-    fn credits_from(&self, floors: &[Vec<u64>]) -> Result<Vec<(StreamPlace, Credit)>> {
-        let landed = self.replay.credits_beyond((0..).map(ShardId).zip(floors.iter().map(Vec::as_slice)))?;
+    fn credits_from(&self, floors: &[Vec<u64>]) -> Result<Shown> {
+        let (landed, unplaced) = self.replay.credits_beyond(floors)?;
         let placed =
             |Landed { sender, receiver, position, credit }| (StreamPlace { sender, receiver, position }, credit);
-        Ok(landed.into_iter().map(placed).collect())
+        Ok(Shown { placed: landed.into_iter().map(placed).collect(), unplaced })
     }
 }
 

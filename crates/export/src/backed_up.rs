@@ -1,7 +1,7 @@
 //! A validator's backup as a source: its state, and the blocks of its log.
 
 use crate::archived::{Archived, places_of};
-use crate::rolling::{Source, Stretch};
+use crate::rolling::{Shown, Source, Stretch};
 use crate::snapshots::Remainder;
 use crate::streams::count_with;
 use anyhow::{Context, Result, ensure};
@@ -9,7 +9,7 @@ use archive::{Effective, Forward, Signed};
 use chain::{Chain, Effect};
 use fleet::{KeptHistory, Network, ShardEnd, StreamPlace};
 use node::{ReplayStart, Votes};
-use protocol::{Block, BlockId, Bucket, Credit, Entry, Hash, Height, Route, ShardId};
+use protocol::{Block, BlockId, Bucket, Entry, Hash, Height, Route, ShardId};
 use std::fmt;
 use std::path::Path;
 
@@ -175,7 +175,7 @@ impl Source for BackedUp<'_> {
         Ok(self.owners.clone())
     }
 
-    fn credits_from(&self, floors: &[Vec<u64>]) -> Result<Vec<(StreamPlace, Credit)>> {
+    fn credits_from(&self, floors: &[Vec<u64>]) -> Result<Shown> {
         let (receiver, mut landed) = (self.state.shard, Vec::new());
         let floor = |sender: ShardId| floors.get(usize::from(sender.0)).map_or(0, |it| count_with(it, receiver));
         let mut cursors = (0..).map(ShardId).zip(self.state.received().into_iter().skip(1));
@@ -190,6 +190,6 @@ impl Source for BackedUp<'_> {
                 }
             })?;
         }
-        Ok(landed)
+        Ok(Shown { placed: landed, ..Shown::default() })
     }
 }

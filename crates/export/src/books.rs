@@ -5,7 +5,7 @@ use crate::records::{Records, fingerprint_of};
 use crate::sums::{Sum, Sums};
 use anyhow::{Context, Result, ensure};
 use archive::{Effective, Signed};
-use fleet::{Carried, Completeness, DebtKind, Export, KeptHistory, Network, OnProgress, ShardEnd};
+use fleet::{Carried, Completeness, Debt, DebtKind, Export, KeptHistory, Network, OnProgress, ShardEnd};
 use ledger::Ledger;
 use protocol::{
     AccountAction, AccountOperation, Address, Amount, Authorization, Bucket, Credit, Fingerprints, Hash,
@@ -38,8 +38,8 @@ pub(crate) struct Base {
     pub went_on: Vec<ShardId>,
     /// See [`Export::listed_credits`].
     pub listed_credits: Vec<(ShardId, Credit)>,
-    /// It is a final export of layout 5, which counted some debits without adding them to their authorizations' totals.
-    pub doubts_totals: bool,
+    /// The rows that no later source can settle.
+    pub doubts: Vec<Debt>,
 }
 
 impl Books {
@@ -83,6 +83,9 @@ impl Books {
         let mut went_on = cut.doubtful_shards();
         went_on.iter().for_each(|shard| cut.shards[usize::from(shard.0)].retired = false);
         went_on.extend(claims.debts.iter().filter(|it| it.kind == DebtKind::BlocksLost).filter_map(|it| it.shard));
+        let mut doubts = Vec::from_iter(claims.debts.into_iter().filter(|it| it.kind == DebtKind::CreditUnplaced));
+        // A final export of layout 5 counted some debits without adding them to their authorizations' totals.
+        doubts.extend((cut.completeness == Completeness::Final).then(Debt::of_any_total));
         Ok(Base {
             books,
             ends: cut.shards,
@@ -90,7 +93,7 @@ impl Books {
             carried: claims.carried,
             went_on,
             listed_credits,
-            doubts_totals: cut.completeness == Completeness::Final,
+            doubts,
         })
     }
 

@@ -8,7 +8,7 @@ use crate::streams::Streams;
 use crate::{Remains, closing, histories};
 use anyhow::{Context, Result, ensure};
 use archive::{Effective, Signed};
-use fleet::{Carried, Claims, Debt, Export, KeptHistory, Meter, OnProgress, ShardEnd, Step};
+use fleet::{Carried, Claims, Debt, DebtKind, Export, KeptHistory, Meter, OnProgress, ShardEnd, Step};
 use protocol::{AccountAction, AccountOperation, Bucket, Genesis, OperationId, ShardId};
 use rayon::prelude::*;
 use std::collections::{BTreeSet, HashSet};
@@ -20,7 +20,7 @@ pub(crate) fn count(
     remains: &Remains,
     progress: OnProgress,
 ) -> Result<Export> {
-    let Base { books, ends: starts, histories, mut carried, went_on, mut listed_credits, doubts_totals } = base;
+    let Base { books, ends: starts, histories, mut carried, went_on, mut listed_credits, mut doubts } = base;
     let (all, (mut ends, routes)) = (sources.all(), sources.plan(&starts)?);
     let mut gaps = sources.gaps(&ends);
     if !remains.accepts_gaps
@@ -35,7 +35,7 @@ pub(crate) fn count(
         let received = source.received(last.shard, last.until).with_context(|| source.to_string())?;
         carried.received[usize::from(last.shard.0)] = received;
     }
-    // A base has counted or placed each credit that had landed, unless it is of layout 5 and lists some.
+    // A base has counted or listed each credit that had landed, unless it is of layout 5 and lists some.
     let judged = if listed_credits.is_empty() { &starts[..] } else { &[] };
     // Such an archive shows them all again, and with their places.
     let has_base = |it: &dyn Source| it.last_blocks().iter().zip(&starts).all(|(last, start)| last.1 >= start.height);
@@ -48,9 +48,6 @@ pub(crate) fn count(
     let meter = Meter::start(Step::RollingForward, blocks, progress);
     let count = |effective: Effective| {
         streams.count(&effective);
-        if !gaps.is_empty() {
-            sources.archives.iter().for_each(|it| it.note_counted(&effective));
-        }
         books.count(effective);
     };
     let follow = |(route, end)| rolling::follow(route, end, count, |blocks| meter.add(blocks));
@@ -59,10 +56,12 @@ pub(crate) fn count(
     let after_gaps = gaps.par_iter().map(after_gap).collect::<Result<Vec<_>>>()?.concat();
     all.par_iter().try_for_each(|source| source.check().with_context(|| source.to_string()))?;
 
-    let end_at_gap = |shard: ShardId| gaps.contains_key(&shard).then(|| ends[usize::from(shard.0)].height);
-    let filed = sources.archives.iter().map(|it| it.credits_in_files(end_at_gap, judged)).collect::<Result<_>>()?;
     let mut cut_short = unreached(&ends);
-    let (orphans, carried) = streams.close(&ends, &cut_short, &all, (filed, &gaps.keys().copied().collect()))?;
+    let (orphans, mut unplaced, carried) = streams.close(&ends, &cut_short, &all)?;
+    unplaced.retain(|it| judged.get(usize::from(it.shard.0)).is_none_or(|end| end.height < it.height));
+    doubts.extend(
+        unplaced.iter().map(|it| Debt { payee: Some(it.payee), ..Debt::new(DebtKind::CreditUnplaced, it.amount) }),
+    );
     orphans.iter().map(|it| it.credit.payee).chain(remains.bearer).for_each(|address| books.sums.add(address, 0));
     let mut books = books.close(payee_lists);
     if remains.bearer.is_none() {
@@ -94,7 +93,7 @@ pub(crate) fn count(
 
     let beyond = Beyond { orphans, after_gaps, cut_short, went_on, owners };
     let mut debts = debts::list(&books, &ends, &beyond)?;
-    debts.extend(doubts_totals.then(Debt::of_any_total));
+    debts.extend(doubts);
     let carried = Carried { owners: beyond.owners, ..carried };
     closing::close(genesis, books, ends, Claims { bearer: remains.bearer, debts, histories, carried })
 }

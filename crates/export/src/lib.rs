@@ -8,7 +8,6 @@ mod books;
 mod closing;
 mod counting;
 mod debts;
-mod filed;
 mod histories;
 mod records;
 mod rolling;

@@ -1,9 +1,10 @@
 //! D4: adding a shard's later transactions, from whichever sources have them.
 
 use anyhow::{Context, Result, ensure};
-use archive::Effective;
+use archive::{Effective, Unplaced};
 use fleet::{ShardEnd, StreamPlace};
 use protocol::{Bucket, Credit, Hash, Height, Outcome, ShardId};
+use std::collections::BTreeSet;
 use std::fmt::Display;
 
 /// An archive, or a validator's backup. It verifies all that it gives.
@@ -39,7 +40,14 @@ pub(crate) trait Source: Display + Sync {
     fn check(&self) -> Result<()>;
 
     /// D5: the credits that it shows to have landed, from these positions on: by sender, and by the receiver's slot.
-    fn credits_from(&self, floors: &[Vec<u64>]) -> Result<Vec<(StreamPlace, Credit)>>;
+    fn credits_from(&self, floors: &[Vec<u64>]) -> Result<Shown>;
+}
+
+#[derive(Default)]
+pub(crate) struct Shown {
+    pub placed: Vec<(StreamPlace, Credit)>,
+    /// Those of older history files, which may be from any position.
+    pub unplaced: BTreeSet<Unplaced>,
 }
 
 pub(crate) use archive::Stretch;

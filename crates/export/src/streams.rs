@@ -1,11 +1,10 @@
 //! D5: which credits have landed though their debits are not counted. A move may have sent them on (G2).
 
-use crate::filed::{self, Filed};
-use crate::rolling::Source;
+use crate::rolling::{Shown, Source};
 use anyhow::{Context, Result};
-use archive::{Effective, FiledCredit};
+use archive::{Effective, Unplaced};
 use fleet::{Carried, ShardEnd, StreamPlace};
-use protocol::{Address, Amount, Credit, Outcome, Settlement, ShardId};
+use protocol::{Address, Amount, Credit, Height, Outcome, Settlement, ShardId};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
@@ -96,15 +95,14 @@ impl Streams {
         }
     }
 
-    /// Once all shards are counted up to `ends`. `filed` has those of each archive, from the shards `with_gaps`.
-    /// Also returns its part of what the next export needs. `moved` are the shards that handed buckets over in lost blocks.
+    /// Once all shards are counted up to `ends`. Also returns the credits that no source places, and its part of what the
+    /// next export needs. `moved` are the shards that handed buckets over in lost blocks.
     pub fn close(
         self,
         ends: &[ShardEnd],
         moved: &BTreeSet<ShardId>,
         sources: &[&dyn Source],
-        (filed, with_gaps): (Vec<Filed>, &BTreeSet<ShardId>),
-    ) -> Result<(Vec<Orphan>, Carried)> {
+    ) -> Result<(Vec<Orphan>, BTreeSet<Unplaced>, Carried)> {
         let mut unplaced = self.unplaced.unwrap_or_default().into_inner().expect("counting does not panic");
         let backwards = BTreeMap::from_iter(self.forwards.iter().map(|(&from, &to)| (to, from)));
         let lacks_debit = |place: StreamPlace| {
@@ -123,10 +121,10 @@ impl Streams {
             floor.into_iter().for_each(|floor| *floor = to.position.min(*floor));
         }
 
-        let of_base = BTreeSet::from_iter(self.landed.iter().map(|it| it.0));
         let shown = |source: &&dyn Source| source.credits_from(&floors).with_context(|| source.to_string());
-        let shown = sources.par_iter().map(shown).collect::<Result<Vec<_>>>()?.into_iter().flatten().chain(self.landed);
-        let shown = shown.chain(filed.iter().flat_map(Filed::placed));
+        let shown = sources.par_iter().map(shown).collect::<Result<Vec<_>>>()?;
+        let in_older_files = placed_by_none(sources, &shown)?;
+        let shown = shown.into_iter().flat_map(|it| it.placed).chain(self.landed);
         let shown = shown.filter(|&(at, _)| lacks_debit(at)).map(|(at, credit)| (last_of(&backwards, at), credit));
         let landed = Vec::from_iter(BTreeMap::from_iter(shown));
 
@@ -145,23 +143,30 @@ impl Streams {
             let mut earlier = moved.iter().filter(|&&it| orphan.place.is_some_and(|place| place.receiver != it));
             orphan.is_sent_on = earlier.any(|&it| awaited.take(it, orphan.credit));
         }
-        // The files' credits begin after the base.
-        let later = Vec::from_iter(landed.iter().copied().filter(|it| !of_base.contains(&it.0)));
-        for &FiledCredit { sender, landed_in, credit, .. } in
-            filed::unplaced(&filed, &later, |it| last_of(&self.forwards, it))
-        {
-            unplaced.take(sender, credit);
-            // Any gap may have sent it on. But one that was on its way to where this has landed may have landed there too.
-            let sent_on_by = with_gaps.iter().copied().find(|&it| it != landed_in && awaited.take(it, credit));
-            let (sender, is_sent_on) = (sent_on_by.unwrap_or(sender), sent_on_by.is_some());
-            orphans.push(Orphan { sender, place: None, credit, is_sent_on });
-        }
         for ((sender, payee, amount), count) in unplaced.0 {
             let credit = Credit { payee, amount };
             orphans.extend((0..count).map(|_| Orphan { sender, place: None, credit, is_sent_on: false }));
         }
-        Ok((orphans, Carried { landed, in_flight, forwards, received: self.received, ..Carried::default() }))
+        Ok((
+            orphans,
+            in_older_files,
+            Carried { landed, in_flight, forwards, received: self.received, ..Carried::default() },
+        ))
     }
+}
+
+/// A source that has a credit's block, and does not show it as unplaced, has placed it or knows its debit to be counted.
+fn placed_by_none(sources: &[&dyn Source], shown: &[Shown]) -> Result<BTreeSet<Unplaced>> {
+    let mut left = BTreeSet::from_iter(shown.iter().flat_map(|it| it.unplaced.iter().copied()));
+    for (source, shown) in sources.iter().zip(shown) {
+        let mut judged = BTreeSet::new();
+        for (shard, height) in BTreeSet::from_iter(left.difference(&shown.unplaced).map(|it| (it.shard, it.height))) {
+            let reach = source.reach(shard, Height(height.0 - 1)).with_context(|| source.to_string())?;
+            judged.extend(reach.filter(|end| height <= end.height).map(|_| (shard, height)));
+        }
+        left.retain(|it| shown.unplaced.contains(it) || !judged.contains(&(it.shard, it.height)));
+    }
+    Ok(left)
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -180,41 +185,8 @@ mod tests {
             let (in_flight, landed) = (vec![(place(0, 1), credit)], vec![(place(2, 3), credit)]);
             let streams = Streams::new(Carried { in_flight, landed, ..Carried::default() }, Vec::new(), &[]).unwrap();
             let moved = moved.iter().copied().map(ShardId).collect();
-            let (orphans, _) =
-                streams.close(&vec![ShardEnd::default(); 4], &moved, &[], (Vec::new(), &BTreeSet::new())).unwrap();
+            let (orphans, ..) = streams.close(&vec![ShardEnd::default(); 4], &moved, &[]).unwrap();
             assert_eq!(Vec::from_iter(orphans.iter().map(|it| it.is_sent_on)), [is_sent_on]);
         }
-    }
-
-    #[test]
-    fn nor_is_one_that_a_gap_sent_on_and_that_only_a_history_file_shows() {
-        let credit = Credit { payee: Address(protocol::PublicKey([7; 32])), amount: Amount(250) };
-        let awaited = StreamPlace { sender: ShardId(0), receiver: ShardId(1), position: 0 };
-        for (gaps, likeliest, landed_in, sent_on) in
-            [(&[1][..], 1, 0, 1), (&[1, 2], 2, 0, 1), (&[1, 2], 2, 1, 0), (&[2], 2, 0, 0)]
-        {
-            let base = Carried { in_flight: vec![(awaited, credit)], ..Carried::default() };
-            let filed =
-                || FiledCredit { sender: ShardId(likeliest), sent_to: None, landed_in: ShardId(landed_in), credit };
-            let filed = (
-                vec![Filed { credits: vec![filed(), filed()], ..Filed::default() }],
-                &gaps.iter().copied().map(ShardId).collect(),
-            );
-            let streams = Streams::new(base, Vec::new(), &[]).unwrap();
-            let (orphans, _) = streams.close(&vec![ShardEnd::default(); 3], &BTreeSet::new(), &[], filed).unwrap();
-            assert_eq!((orphans.len(), orphans.iter().filter(|it| it.is_sent_on).count()), (2, sent_on), "{gaps:?}");
-        }
-    }
-
-    #[test]
-    fn a_credit_that_the_base_has_placed_stands_for_none_that_landed_later() {
-        let credit = Credit { payee: Address(protocol::PublicKey([7; 32])), amount: Amount(250) };
-        let [sender, receiver] = [0, 1].map(ShardId);
-        let base =
-            Carried { landed: vec![(StreamPlace { sender, receiver, position: 0 }, credit)], ..Carried::default() };
-        let credits = vec![FiledCredit { sender, sent_to: None, landed_in: receiver, credit }];
-        let filed = vec![Filed { credits, gaps: [sender].into(), received: vec![vec![], vec![0, 2, 0]] }];
-        let (streams, ends) = (Streams::new(base, Vec::new(), &[]).unwrap(), vec![ShardEnd::default(); 2]);
-        assert_eq!(streams.close(&ends, &BTreeSet::new(), &[], (filed, &[sender].into())).unwrap().0.len(), 2);
     }
 }

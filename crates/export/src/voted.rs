@@ -26,20 +26,24 @@ pub(crate) fn choose(backups: &[(Height, &Votes)], top: Height, root: Option<Has
     // Of two backups of one validator, the later counts.
     holders.sort_by_key(|it| Reverse((it.lock, it.blocks.last().map(|it| it.id.height))));
     let mut keys = BTreeSet::new();
-    holders.retain(|it| it.witness.is_none_or(|key| keys.insert(key)));
+    holders.retain(|it| keys.insert(it.validator));
+    // A witness can have voted for nothing more. No backup says when it was made, so a loss in any of a validator's counts.
+    let with_losses = BTreeSet::from_iter(backups.iter().filter(|it| it.1.lacks_end).map(|it| it.1.validator));
+    let witnesses_among =
+        |holders: &[&Votes]| holders.iter().filter(|it| it.has_seat && !with_losses.contains(&it.validator)).count();
     let Some(&highest) = holders.first() else {
-        return Choice { last: None, is_in_doubt: backups.iter().any(|it| it.1.lacks_end) };
+        return Choice { last: None, is_in_doubt: !with_losses.is_empty() };
     };
     let ((epoch, view, locked), mut height, mut choice) = (highest.lock, top, Choice::default());
     // Otherwise the rest were a quorum, and may have dropped these blocks and gone on.
-    let has_stopped_here = SEATS - keys.len().min(SEATS) < QUORUM;
+    let has_stopped_here = SEATS - witnesses_among(&holders).min(SEATS) < QUORUM;
     loop {
         height = height.next();
         // What was final in an earlier view lies below this view's locks.
         let of_the_view = holders.iter().filter(|it| (it.lock.0, it.lock.1) == (epoch, view));
         let votes = Vec::from_iter(of_the_view.filter_map(|it| it.at(height)));
         let support = |block: &_| votes.iter().filter(|&it| it == block).count();
-        let witnesses = holders.iter().filter(|it| it.witness.is_some()).count();
+        let witnesses = witnesses_among(&holders);
         let next = match highest.at(height) {
             Some(block) if height <= locked => Some(block),
             _ => votes.iter().copied().max_by_key(support).filter(|it| 2 * support(it) >= witnesses),
@@ -79,7 +83,8 @@ mod tests {
             Votes {
                 lock: (Epoch(0), View((view - b'0').into()), Height(TOP.0 + u64::from(locked - b'0'))),
                 blocks: blocks.iter().zip(TOP.0 + 1..).map(voted).collect(),
-                witness: (!text.starts_with('?')).then_some(key),
+                validator: Some(key),
+                has_seat: !text.starts_with('?'),
                 lacks_end: false,
             }
         };
@@ -114,11 +119,13 @@ mod tests {
 
     #[test]
     fn a_log_that_has_lost_its_end_vouches_for_no_end() {
-        let [whole, cut] = [Some(SecretKey::derived("voter", 0).public()), None].map(|witness| Votes {
-            witness,
-            lacks_end: witness.is_none(),
+        let [whole, cut, older] = [(0, false), (1, true), (1, false)].map(|(number, lacks_end)| Votes {
+            validator: Some(SecretKey::derived("voter", number).public()),
+            has_seat: true,
+            lacks_end,
             ..Votes::default()
         });
+        assert!(choose(&[(TOP, &older), (Height(9), &cut)], TOP, None).is_in_doubt, "nor does an older backup of it");
         assert!(choose(&[(TOP, &cut)], TOP, None).is_in_doubt);
         assert!(choose(&[(TOP, &cut)], Height(20), None).is_in_doubt, "though an archive has more than is left of it");
         assert!(!choose(&[(TOP, &whole)], Height(20), None).is_in_doubt);

@@ -71,6 +71,9 @@ pub enum DebtKind {
     AuthorizationLost,
     /// The payee has spent or locked more than it is known to have got, and owes that to the bearer.
     Overdrawn,
+    /// An older history file shows it without its place, so its debit may be counted or lost. If that is lost, the payer
+    /// owes it to the payee.
+    CreditUnplaced,
 }
 
 impl DebtKind {
@@ -85,6 +88,7 @@ impl DebtKind {
             Self::DebitLost => "debit-lost",
             Self::AuthorizationLost => "authorization-lost",
             Self::Overdrawn => "overdrawn",
+            Self::CreditUnplaced => "credit-unplaced",
         }
     }
 }
@@ -103,9 +107,9 @@ impl Debt {
         Self::new(DebtKind::DebitLost, Amount::ZERO)
     }
 
-    /// Whether it is a credit of which only the payee and the amount are certain, as in a history file or in layout 5.
+    /// Whether it is a credit of which only the payee and the amount are certain, as in an older history file or in layout 5.
     pub fn is_unplaced(&self) -> bool {
-        self.shard.is_some() && self.payee.is_some() && self.payer.is_none() && self.sent_to.is_none()
+        self.kind != DebtKind::Overdrawn && self.payee.is_some() && self.payer.is_none() && self.sent_to.is_none()
     }
 
     pub(crate) fn write_row(&self, bearer: Option<Address>, text: &mut String) -> fmt::Result {
@@ -114,7 +118,11 @@ impl Debt {
         let (debtor, creditor) = match self.kind {
             DebtKind::CreditWithoutDebit => (payer, bearer),
             DebtKind::CreditSpent | DebtKind::Overdrawn => (payee, bearer),
-            DebtKind::BlocksLost | DebtKind::CreditUndone | DebtKind::LeftOut | DebtKind::DebitLost => (payer, payee),
+            DebtKind::BlocksLost
+            | DebtKind::CreditUndone
+            | DebtKind::CreditUnplaced
+            | DebtKind::LeftOut
+            | DebtKind::DebitLost => (payer, payee),
             DebtKind::CreditSentOn | DebtKind::AuthorizationLost => Default::default(),
         };
         let amount = cell(Some(self.amount.0).filter(|&units| units > 0));

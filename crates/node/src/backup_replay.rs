@@ -69,9 +69,9 @@ pub fn replay_backup(
     // R3: a start mends a log that has lost its end, and from then on only the voting state shows the loss.
     let lacks_end =
         damage.is_some_and(|it| !it.spares_the_newest) || walk.voting.as_ref().is_some_and(|it| it.is_recovering());
-    let is_witness = walk.voting.is_some() && !lacks_end && chain.committee().keys().contains(&backup.validator);
+    let has_seat = walk.voting.is_some() && chain.committee().keys().contains(&backup.validator);
     let votes = walk.voting.map(|it| Votes::of(&it, &chain, find)).unwrap_or_default();
-    let votes = Votes { witness: is_witness.then_some(backup.validator), lacks_end, ..votes };
+    let votes = Votes { validator: Some(backup.validator), has_seat, lacks_end, ..votes };
     if is_newest {
         backup.require_height(chain.tip().id().height, from)?;
     }

@@ -11,8 +11,8 @@ pub struct Votes {
     pub lock: (Epoch, View, Height),
     /// From the child of its final block on. Each passes S1's checks.
     pub blocks: Vec<Voted>,
-    /// Its validator, if that has a seat, and can have voted for nothing more: it has lost neither a disk nor the end of its log.
-    pub witness: Option<PublicKey>,
+    pub validator: Option<PublicKey>,
+    pub has_seat: bool,
     /// It has lost its disk or the end of its log, and nothing says how far that went.
     pub lacks_end: bool,
 }

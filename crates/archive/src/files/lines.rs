@@ -4,7 +4,7 @@
 use super::failed;
 use super::schema::{Column, Kind};
 use super::table::Table;
-use crate::query::Change;
+use crate::query::{Change, StreamPlace};
 use crate::sql::{Value, values};
 use crate::{ArchivedTransfer, Cursor, Direction, Error};
 use protocol::{
@@ -12,7 +12,7 @@ use protocol::{
     Settlement, ShardId, Time, Transfer, TransferId, codec,
 };
 
-/// The `credit_position` of a credit that was applied in its transfer's block. It reads as -1.
+/// Stands for the place of a credit that was applied in its transfer's block, or that an older file has not kept. It reads as -1.
 const NOT_SENT: u64 = u64::MAX;
 
 pub struct Line {
@@ -20,6 +20,8 @@ pub struct Line {
     pub change: Change,
     /// None for a credit whose transfer is in a gap.
     pub transfer: Option<ArchivedTransfer>,
+    /// Of a credit, in the stream from which it landed.
+    pub landed_from: Option<StreamPlace>,
 }
 
 impl Line {
@@ -36,7 +38,7 @@ impl Line {
             shard,
             entry: Some(archived.entry()),
         };
-        Self { account: archived.transfer.payer, change, transfer: Some(archived) }
+        Self { account: archived.transfer.payer, change, transfer: Some(archived), landed_from: None }
     }
 
     pub fn kind(&self) -> Kind {
@@ -51,15 +53,18 @@ impl Line {
     pub fn encode(&self) -> Vec<u8> {
         let Change { cursor, amount, balance, shard, entry, .. } = self.change;
         let transfer = self.transfer.as_ref().map(|it| (&it.transfer, it.settlement, it.time, it.encoded_operation()));
-        codec::encode(&(self.account, cursor.time(), cursor.position(), amount, balance, shard, entry, transfer))
+        let place = self.landed_from.map(|it| (it.sender, it.receiver, it.position));
+        codec::encode(&(self.account, cursor.time(), cursor.position(), amount, balance, shard, entry, transfer, place))
     }
 
     pub fn to_row(&self) -> Vec<Value> {
         let Change { cursor, direction, amount, balance, shard, .. } = self.change;
         let [time, generation, height, step] = cursor.values();
         let mut row = values![self.account, time, generation, height, step, shard, amount, balance];
+        let place = self.landed_from.map_or([NOT_SENT; 2], |it| [it.sender.0.into(), it.position]).map(Value::from);
         let Some(archived @ ArchivedTransfer { transfer, settlement, time, .. }) = &self.transfer else {
-            row.resize(Kind::Credits.columns().len(), Value::Null);
+            row.resize(Column::Sender as usize, Value::Null);
+            row.extend(place);
             return row;
         };
         let route = if let Outcome::Paid(route) = settlement.outcome { Some(route) } else { None };
@@ -89,6 +94,7 @@ impl Line {
             settlement.position.height,
             settlement.generation
         ]);
+        row.extend(place);
         row
     }
 }
@@ -136,7 +142,10 @@ impl Table<'_> {
 
     pub fn line(&mut self, row: u64, network: NetworkId) -> Result<Line, Error> {
         let (account, change) = (self.account(row)?, self.change(row)?);
-        let Some((outcome, balance)) = self.outcome(row)? else { return Ok(Line { account, change, transfer: None }) };
+        let landed_from = self.landed_from(row, change.shard)?;
+        let Some((outcome, balance)) = self.outcome(row)? else {
+            return Ok(Line { account, change, transfer: None, landed_from });
+        };
         let other = self.address(row, Column::Counterparty)?;
         let (payer, payee, place) = match change.direction {
             Direction::Debit => (account, other, [Column::Shard, Column::Height, Column::Generation]),
@@ -162,7 +171,15 @@ impl Table<'_> {
             }
             operation => ArchivedTransfer::decode_operation(operation, settlement, time)?,
         };
-        Ok(Line { account, change, transfer: Some(archived) })
+        Ok(Line { account, change, transfer: Some(archived), landed_from })
+    }
+
+    fn landed_from(&mut self, row: u64, receiver: ShardId) -> Result<Option<StreamPlace>, Error> {
+        if !self.has_column(Column::Position as usize) {
+            return Ok(None);
+        }
+        let [sender, position] = self.numbers(row, [Column::Sender, Column::Position])?;
+        Ok((position != NOT_SENT).then_some(StreamPlace { sender: ShardId(sender as u16), receiver, position }))
     }
 
     /// None if the row has no transfer.

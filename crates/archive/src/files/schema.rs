@@ -46,9 +46,12 @@ pub enum Column {
     PayerShard,
     PayerHeight,
     PayerGeneration,
+    /// Older files lack these two.
+    Sender,
+    Position,
 }
 
-const LINE: [(&str, Type); 23] = [
+const LINE: [(&str, Type); 25] = [
     ("account", Type::Bytes),
     ("time", Type::Timestamp),
     ("generation", Type::Signed),
@@ -72,6 +75,8 @@ const LINE: [(&str, Type); 23] = [
     ("payer_shard", Type::Signed),
     ("payer_height", Type::Signed),
     ("payer_generation", Type::Signed),
+    ("sender", Type::Signed),
+    ("position", Type::Signed),
 ];
 
 impl Kind {

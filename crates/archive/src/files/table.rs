@@ -99,6 +99,10 @@ impl<'a> Table<'a> {
         0..self.footer.starts[self.footer.starts.len() - 1]
     }
 
+    pub fn has_column(&self, column: usize) -> bool {
+        column < self.footer.metadata.file_metadata().schema_descr().num_columns()
+    }
+
     pub fn number(&mut self, row: u64, column: usize) -> Result<u64, Error> {
         self.page(row, column).map(|(page, at)| page.numbers[at].cast_unsigned())
     }

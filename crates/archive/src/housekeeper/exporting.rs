@@ -196,7 +196,7 @@ impl Export<'_> {
         }
         rows.retain(|(account, change, _)| until.is_none_or(|last| (account.0.0, change.cursor.position()) <= last));
         let changes = Vec::from_iter(rows.iter().map(|&(account, change, _)| (account, change)));
-        for ((account, change), movement) in changes.into_iter().zip(searcher.movements(rows)?) {
+        for ((account, change), (movement, landed_from)) in changes.into_iter().zip(searcher.movements(rows)?) {
             let transfer = match movement.origin {
                 Origin::Known(archived) => Some(*archived),
                 Origin::Lost => None,
@@ -205,7 +205,7 @@ impl Export<'_> {
             transfer
                 .iter()
                 .try_for_each(|it| settled.require(it.settlement.position.shard, it.settlement.position.height))?;
-            lines.push(Line { account, change, transfer });
+            lines.push(Line { account, change, transfer, landed_from });
         }
         Ok(lines)
     }

@@ -24,7 +24,7 @@ pub(crate) use account::does_not_add_up;
 pub use account::{Direction, Movement, Origin};
 pub use checks::{Newest, PROOF_PATIENCE, ProvenBalance};
 pub use cursor::Cursor;
-pub use filed_credits::FiledCredit;
+pub use filed_credits::Unplaced;
 pub use operations::ArchivedAuthorization;
 pub(crate) use origins::{StreamPlace, movements_with_transfers};
 pub use replay::{Effective, Forward, Landed, Reach, Replay, Signed, Stretch, follows};

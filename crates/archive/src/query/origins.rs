@@ -55,11 +55,11 @@ impl Change {
 }
 
 impl Searcher<'_> {
-    /// Each with its account, and the rest of its row.
+    /// From each one's account, its change, and the rest of its row. A credit comes with the place from which it landed.
     pub fn movements(
         &mut self,
         rows: impl IntoIterator<Item = (Address, Change, Row)>,
-    ) -> Result<Vec<Movement>, Error> {
+    ) -> Result<Vec<(Movement, Option<StreamPlace>)>, Error> {
         let mut joined = Vec::new();
         for (account, change, mut row) in rows {
             let (sender, receiver) = (row.shard()?, change.shard);
@@ -82,7 +82,8 @@ impl Searcher<'_> {
                     (None, archived) => Origin::Known(archived.expect("one of the same block is in the row")),
                 };
                 let movement = change.with(origin);
-                check_transfer(account, &movement, change.entry.map(|entry| (change.shard, entry))).map(|()| movement)
+                check_transfer(account, &movement, change.entry.map(|entry| (change.shard, entry)))
+                    .map(|()| (movement, place))
             };
         joined.into_iter().map(movement).collect()
     }

@@ -1,7 +1,7 @@
 //! D4: all that took effect in a stretch of a shard's blocks, each verified as a receipt is.
 
 use super::searching::Searcher;
-use super::{Archive, ArchivedTransfer};
+use super::{Archive, ArchivedTransfer, Unplaced};
 use crate::catalog::Home;
 use crate::files::StoredBlock;
 use crate::progress::{Coverage, Progress};
@@ -13,7 +13,7 @@ use protocol::{
     AccountOperation, Amount, Anchor, Authorization, Bucket, Committees, Credit, Generation, Hash, Height, Movement,
     Outcome, Position, Record, Route, Settlement, ShardId, Time, Transfer, Zip215, codec,
 };
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -296,13 +296,14 @@ impl Replay {
         })
     }
 
-    /// D5: those that have landed from beyond these lengths of each sender's streams, by slot.
-    pub fn credits_beyond<'a>(
-        &self,
-        senders: impl Iterator<Item = (ShardId, &'a [u64])>,
-    ) -> Result<Vec<Landed>, Error> {
-        let of_sender = |(sender, sent): (ShardId, &[u64])| {
-            let sent = |to: ShardId| sent.get(to.slot()).copied().unwrap_or(0);
+    /// D5: those that have landed from beyond these lengths of each sender's streams, by slot. With them come the credits
+    /// without a place that may have.
+    pub fn credits_beyond(&self, floors: &[Vec<u64>]) -> Result<(Vec<Landed>, BTreeSet<Unplaced>), Error> {
+        let floor = |from: ShardId, to: ShardId| {
+            floors.get(usize::from(from.0)).map_or(u64::MAX, |it| it.get(to.slot()).copied().unwrap_or(0))
+        };
+        let of_sender = |sender: ShardId| {
+            let sent = |to| floor(sender, to);
             let ahead = self.coverage.shards.iter().filter(|it| it.counts(sender).received > sent(it.shard));
             let cases = ahead.map(|it| {
                 format!(" WHEN {} THEN position >= {} AND height <= {}", it.shard.0, sent(it.shard), it.height.0)
@@ -310,9 +311,9 @@ impl Replay {
             let cases = Some(cases.collect::<String>()).filter(|it| !it.is_empty())?;
             Some(format!(" WHEN {} THEN CASE shard{cases} END", sender.0))
         };
-        let cases: String = senders.filter_map(of_sender).collect();
+        let cases: String = (0..floors.len() as u16).map(ShardId).filter_map(of_sender).collect();
         if cases.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         }
         let query = format!(
             "SELECT sender, shard, position, account, amount FROM movements
@@ -324,7 +325,10 @@ impl Replay {
             let credit = Credit { payee: row.address()?, amount: Amount(row.number()?) };
             Ok(Landed { sender, receiver, position, credit })
         };
-        self.scan(&query)?.into_iter().map(landed).collect()
+        let in_database = self.scan(&query)?.into_iter().map(landed).collect::<Result<Vec<_>, Error>>()?;
+        // These come last, since rows may move there meanwhile.
+        let (in_files, unplaced) = self.credits_in_files(floor)?;
+        Ok(([in_database, in_files].concat(), unplaced))
     }
 
     pub(super) fn ask_patiently<T>(

@@ -96,7 +96,8 @@ impl Account<'_> {
                     return account.searcher().read(volume).movements(address, scan);
                 }
                 let rows = account.select(&movements_with_transfers(home, account.coverage.format), scan)?;
-                account.searcher().movements(rows.into_iter().map(|(change, rest)| (address, change, rest)))
+                let rows = rows.into_iter().map(|(change, rest)| (address, change, rest));
+                Ok(account.searcher().movements(rows)?.into_iter().map(|(movement, _)| movement).collect())
             },
         )
     }

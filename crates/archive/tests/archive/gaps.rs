@@ -2,7 +2,7 @@
 
 use crate::world::*;
 use fastrand::Rng;
-use protocol::{Amount, Credit, ShardId, Transfer, fixtures};
+use protocol::{ShardId, Transfer, fixtures};
 use ridgeline_archive::{Absence, Cursor, Error, Movement, Page};
 
 const A: ShardId = SHARDS[0];
@@ -198,39 +198,4 @@ fn an_export_learns_which_credits_had_landed_before_a_gap_though_they_are_in_fil
         assert_eq!([B, C].map(|it| received[it.slot()]), [B, C].map(|it| truth[it.slot()]));
         assert_eq!([B, C].map(|it| truth[it.slot()]), [3, 1]);
     }
-}
-
-/// B's gap is filled, and C's is not. A fare of `earlier` lands before the base. One of 7 is paid just after, and lands after both gaps.
-fn credits_without_debits(earlier: u64) -> usize {
-    let (mut world, folder) = (World::new(), tempfile::TempDir::new().unwrap());
-    let (mut books, [shop, rider, other]) = (Books::in_sqlite(&world), SHARDS.map(|it| world.wallet_in(it)));
-    world.live(DAY / 24);
-    books.catch_up(&world, SHARDS);
-    let end = world.chain(C).tip().id().height;
-    world.pay(rider, shop, earlier, "");
-    world.deliver();
-    let base = SHARDS.map(|it| world.chain(it).tip().id().height);
-    world.pay(rider, shop, 7, "");
-    let counted = [(world.time, Credit { payee: fixtures::address(shop), amount: Amount(7) })];
-    books.skip(&world, B).unwrap();
-    world.pay(other, other, 1, "");
-    world.live(DAY / 24);
-    books.skip(&world, C).unwrap();
-    world.deliver();
-    // Only a partition with a transfer is closed.
-    world.pay(shop, shop, 1, "");
-    books.catch_up(&world, SHARDS);
-    crate::files::export(&books, folder.path(), 9).unwrap();
-    assert!(!crate::files::files(&folder, "credits").is_empty());
-    let replay = books.archive.clone().replay().unwrap();
-    replay.credits_in_files(|it| (it == C).then_some(end), &counted, &base).unwrap().len()
-}
-
-#[test]
-fn a_landing_that_the_base_has_judged_stands_for_no_later_fare() {
-    assert_eq!(credits_without_debits(6), 0);
-    let left = credits_without_debits(7);
-    fixtures::expected_failure("porters-1", "1 would be paid twice", || {
-        assert!(left == 0, "{left} would be paid twice")
-    });
 }

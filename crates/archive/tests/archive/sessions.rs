@@ -107,10 +107,12 @@ fn a_long_search_of_a_history_file_keeps_its_session() {
     books.catch_up(&world, SHARDS);
     crate::files::export(&books, folder.path(), 2).unwrap();
 
-    let slowly = |_| {
-        std::thread::sleep(std::time::Duration::from_secs(1));
-        Some(protocol::Height(0))
+    let slowly = |from, to| {
+        if [from, to] == SHARDS[..2] {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+        }
+        0
     };
-    let found = books.archive.clone().replay().unwrap().credits_in_files(slowly, &[], &[]);
-    assert_eq!(found.map(|it| it.len()), Ok(CREDITS));
+    let found = books.archive.clone().replay().unwrap().credits_in_files(slowly);
+    assert_eq!(found.map(|it| it.0.len()), Ok(CREDITS));
 }

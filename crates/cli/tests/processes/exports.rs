@@ -170,6 +170,29 @@ fn a_backup_of_a_log_that_has_lost_its_end_says_so_and_its_export_lists_the_shar
 }
 
 #[test]
+fn an_older_backup_does_not_vouch_for_a_log_that_a_later_one_shows_as_cut() {
+    let rig = Rig::start(1);
+    let (shell, id) = (&rig.shell, seat(3));
+    run(&rig, "pay --from w0 --to w1 --amount 1", 0);
+    rig.wait_until_all_are_current(SHARD);
+    rig.kill([id]);
+    shell.run(&format!("backup network/validators/{id} older"), 0);
+    let files = fs::read_dir(rig.network.data(id)).unwrap().map(Result::unwrap);
+    let segments = files.filter(|it| store::FileKind::of(&it.file_name().to_string_lossy()).is_some());
+    let earlier = Vec::from_iter(segments.map(|it| (fs::read(it.path()).unwrap(), it.path())));
+    rig.restart([id]);
+    (2..=6).for_each(|amount| drop(run(&rig, &format!("pay --from w0 --to w1 --amount {amount}"), 0)));
+    rig.wait_until_all_are_current(SHARD);
+    rig.kill(seats_of(SHARD));
+    earlier.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+
+    shell.says(&format!("backup network/validators/{id} cut"), 0, "has lost its end");
+    let line = format!("export last --backups older cut --shortfalls-from {}", TREASURY.address());
+    assert_eq!(shell.json(&line, 0)["completeness"], "final");
+    assert!(shell.read("last/debts.csv").contains("blocks-lost"));
+}
+
+#[test]
 fn a_log_that_has_lost_its_end_lists_its_shard_though_an_archive_has_more_and_its_validator_has_started() {
     let rig = Rig::start(1);
     let (shell, id, archive) = (&rig.shell, seat(3), Service::start(&rig, "archive"));

@@ -1,4 +1,4 @@
-//! D5: a history file does not say from which gap a credit came.
+//! D5: a credit whose debit is in a gap counts once, also from a history file.
 
 use crate::archives::short_log;
 use crate::lost_tails::{await_gone, balances, export, share, wallets};
@@ -8,7 +8,6 @@ use crate::rig::{Rig, WALLETS, eventually, seats_of};
 use crate::service::Service;
 use fleet::Derived;
 use protocol::ShardId;
-use protocol::fixtures::expected_failure;
 
 const DATABASE: &str = "network/archive.sqlite";
 
@@ -68,9 +67,7 @@ fn a_fare_that_another_archive_has_counts_once_though_its_credit_landed_after_a_
 fn a_credit_that_was_on_its_way_at_the_base_counts_once_though_it_landed_after_a_later_gap() {
     let (rig, accounts) = after_two_gaps(|rig| drop(rig.shell.run("export base --archive second.sqlite", 0)));
     export(&rig, &format!("chained --from base {ARCHIVE} --accept-gaps"));
-    let [counted, lost, shop] = accounts.map(balances(&rig, "chained"));
-    assert_eq!([counted, lost], [9_300, 10_000]);
-    expected_failure("hangars-7", "the shop has 1405", || assert!(shop == 705, "the shop has {shop}"));
+    assert_eq!(accounts.map(balances(&rig, "chained")), [9_300, 10_000, 705]);
 }
 
 #[test]
@@ -97,6 +94,5 @@ fn a_fare_in_a_gap_is_kept_though_another_shards_gap_of_that_time_is_filled() {
     export(&rig, &format!("alone {ARCHIVE} --accept-gaps"));
     assert_eq!(balances(&rig, "alone")(shop), 5);
     export(&rig, &format!("both {ARCHIVE} --archive second.sqlite --accept-gaps"));
-    let has = balances(&rig, "both")(shop);
-    expected_failure("porters-2", "the shop has 0", || assert!(has == 5, "the shop has {has}"));
+    assert_eq!(balances(&rig, "both")(shop), 5);
 }

@@ -615,7 +615,7 @@ fn all_that_follows_an_accepted_gap_is_listed_even_from_history_files() {
     let kept = [format!("500 {payer}"), "7 payer".into()].map(|it| format!("credit-without-debit {it} {bearer}"));
     assert_eq!(listed, [&kept[..], &[format!("left-out 30 {payer} {near}")]].concat());
     shell.run("init --dir new --balances last", 0);
-    shell.says("verify lost.json --dir new", 10, "lists a credit like it, as `credit-without-debit`");
+    shell.says("verify lost.json --dir new", 10, "lists it, as `credit-without-debit`");
 }
 
 #[test]
