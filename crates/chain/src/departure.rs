@@ -1,10 +1,10 @@
-//! G2: a bucket's payers may have millions of remembered settlements. So these go ahead, a bounded batch in each block, while
+//! G2: a bucket's payers may have millions of rows and remembered settlements. So these go ahead, a bounded batch in each block, while
 //! the old owner still serves the bucket. The block whose batch reaches its own last record hands the bucket over.
 
 use crate::execution::Execution;
 use crate::state::State;
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Bucket, Height, MAX_BLOCK_ENTRIES, Record, Rules, Run, Settlement, ShardId, TransferId};
+use protocol::{Bucket, Height, MAX_BLOCK_ENTRIES, Record, Row, Rules, Run, Settlement, ShardId, TransferId};
 use std::collections::BTreeSet;
 
 /// Passing over a record of another bucket costs about this many times less than sending one.
@@ -23,7 +23,8 @@ pub(crate) struct Departure {
     /// A batch ends with the transfer or debit that brings it to this many settlements.
     batch: u32,
     ordered_at: Height,
-    /// The block and the record with which the next batch begins.
+    /// The block and the record with which the next batch begins. Before the first it is height 0, and the number of rows that
+    /// are still to go ahead of all settlements.
     next: (Height, u32),
     /// The length of the stream after each of the last two batches. The next waits until the earlier one is acknowledged,
     /// so that credits to the same shard never queue behind more.
@@ -64,7 +65,9 @@ impl Execution<'_> {
     pub(crate) fn begin_departure(&mut self, run: Run, to: ShardId, batch: u32) {
         let (batch, ordered_at) = (batch.clamp(1, MAX_BLOCK_ENTRIES as u32), self.height());
         let run = if self.state.extension.rules() >= Rules::V7 { self.start_that_fits(run, batch) } else { run };
-        let departure = Departure { run, to, batch, ordered_at, next: (Height(0), 0), sent_until: [0; 2] };
+        let rows = run.buckets().map(|bucket| self.state.rows.count(bucket)).sum::<u64>();
+        let next = (Height(0), rows.try_into().unwrap_or(u32::MAX));
+        let departure = Departure { run, to, batch, ordered_at, next, sent_until: [0; 2] };
         self.state.extension.departures.0.push(departure);
     }
 
@@ -76,6 +79,7 @@ impl Execution<'_> {
         let fitting = run.buckets().zip(sizes).take_while(|&(bucket, (accounts, records))| {
             let fingerprints = self.fingerprints_of(bucket).map_or(0, |it| it.weight());
             bytes += accounts * ACCOUNT_BYTES + records * RECORD_BYTES + fingerprints * FINGERPRINT_BYTES;
+            bytes += self.state.rows.count(bucket) as usize * Row::BYTES;
             bytes <= batch as usize * STEP_BYTES_PER_SETTLEMENT
         });
         Run { len: fitting.count().max(1) as u16, ..run }
@@ -92,12 +96,19 @@ impl Execution<'_> {
 
     /// Says whether it was the last.
     fn send_batch(&mut self, departure: &mut Departure) -> bool {
-        let mut batch = self.read_batch(departure);
+        let rows = self.send_rows(departure.run, departure.to, departure.batch as usize) as u32;
+        let mut batch = match departure.next {
+            (Height(0), ahead) if ahead > rows => {
+                departure.next.1 -= rows;
+                Vec::new()
+            }
+            _ => self.read_batch(departure),
+        };
         batch.retain(|settlement| !self.state.horizon.release(settlement, self.time));
-        let is_last = departure.next.0 > self.height();
+        let is_last = departure.next.0 > self.height() && rows < departure.batch;
         if is_last {
             self.hand_over(departure.run, departure.to, &batch);
-        } else if !batch.is_empty() {
+        } else if !batch.is_empty() || rows > 0 {
             self.send_memory(departure.to, &batch);
             departure.sent_until = [departure.sent_until[1], self.state.streams.counts(departure.to).sent];
         }

@@ -52,7 +52,8 @@ impl Execution<'_> {
     pub(crate) fn note_records(&mut self, entry: u32, account: &Account, allowed: &Allowed) {
         let (Some(effects), Some(ledger)) = (&mut self.effects, self.state.machine.ledger()) else { return };
         let (before, account) = (ledger.authorizations(account), *account.address());
-        let changed = allowed.records.iter().filter(|it| !before.contains(it)).map(|&it| (it, true));
+        let changed =
+            allowed.records.iter().filter(|it| !before.contains(it) && !it.is_key_deposit()).map(|&it| (it, true));
         let all = changed.chain(allowed.closed.map(|it| (it, false)));
         effects.extend(all.map(|(record, is_open)| Effect::Authorization { entry, account, record, is_open }));
     }

@@ -15,8 +15,8 @@ use governance::Governance;
 use ledger::Version;
 use protocol::{
     AccountOperation, AlreadyChecked, BlockId, Body, Check, Committee, Confirmation, Entry, FAULTS, Hash, Header,
-    Height, Invalid, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Member, Position, Previewed, QUORUM, Record, Rules, Seat,
-    ShardId, Signature, Slice, StateRoots, Succession, Swap, Time, Transfer, TransferId,
+    Height, Invalid, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Member, PayerBalance, Position, Previewed, QUORUM, Record,
+    Rules, Seat, ShardId, Signature, Slice, StateRoots, Succession, Swap, Time, Timing, Transfer, TransferId,
 };
 use std::sync::Arc;
 
@@ -304,15 +304,21 @@ impl<'a> Execution<'a> {
             Checked::Transfer(id, admitted, signature) => {
                 let (payer, payee) = (admitted.payer, admitted.transfer.payee);
                 let once = self.heeded(admitted.transfer.once());
-                let is_repeat = once.is_some_and(|it| self.denial_of_order(payer.bucket(), it).is_some());
+                let (once, veto) = match once {
+                    None => (None, None),
+                    Some(_) if self.state.extension.rules() >= Rules::KEYS => {
+                        (None, self.claim_key(&payer, admitted.transfer, admitted.timing == Timing::Live))
+                    }
+                    Some(it) => (once, self.denial_of_order(payer.bucket(), it).map(|_| PayerBalance::Withheld)),
+                };
                 let (machine, mut outbox) = self.state.machine_and_outbox();
-                let settlement = machine.settle(id, admitted, is_repeat, position, &mut outbox);
+                let settlement = machine.settle(id, admitted, veto, position, &mut outbox);
                 if let Some(once) = once.filter(|_| settlement.outcome.is_success()) {
                     self.keep_fingerprint(payer.bucket(), once);
                 }
                 self.records.push(Record::Settlement(settlement));
                 self.transfers.insert(id);
-                if !is_repeat {
+                if veto != Some(PayerBalance::Withheld) {
                     self.seal_later(signature);
                 }
                 self.note_settled(&payer, payee);
@@ -386,6 +392,7 @@ impl<'a> Execution<'a> {
     /// After the last entry.
     pub fn close(&mut self) {
         self.seal_balances();
+        self.sweep();
         self.advance_departures();
         self.close_duties();
         self.close_fingerprints();

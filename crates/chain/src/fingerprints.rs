@@ -1,74 +1,33 @@
-//! M10: the fingerprints of a shard's buckets. The extension holds their root, so a block that adds none hashes none.
+//! M10: how rules 6 and 7 run an order once. Rules 8 add no fingerprint, and still read those that there are.
+//!
+//! The extension holds their root, so a block that adds none hashes none.
 
 use crate::error::certified;
 use crate::execution::Execution;
 use crate::state::State;
 use crate::{BadSnapshot, Chain};
+use ledger::FingerprintTable;
 use protocol::{
     AccountAction, AccountOperation, Bucket, Denial, Domain, Fingerprints, Hash, Hour, Once, Rules, Second, Serial,
 };
-use std::collections::BTreeMap;
 use std::sync::Arc;
-
-/// A change copies and hashes one group, and the list of groups.
-const BUCKETS_OF_A_GROUP: usize = 128;
-
-type Hashed<T> = (Hash, Arc<T>);
-type Group = BTreeMap<Bucket, Hashed<Fingerprints>>;
-
-/// It has no empty group and no empty bucket. Clones share everything.
-#[derive(Clone, Default)]
-pub(crate) struct Table(Arc<BTreeMap<usize, Hashed<Group>>>);
-
-fn group_of(bucket: Bucket) -> usize {
-    bucket.index() / BUCKETS_OF_A_GROUP
-}
-
-fn outline_of(group: &Group) -> Vec<(Bucket, Hash)> {
-    group.iter().map(|(&bucket, &(hash, _))| (bucket, hash)).collect()
-}
-
-fn root_of(groups: Vec<Hash>) -> Option<Hash> {
-    (!groups.is_empty()).then(|| Hash::of(Domain::Fingerprints, &groups))
-}
-
-impl Table {
-    fn get(&self, bucket: Bucket) -> Option<&Fingerprints> {
-        Some(&self.0.get(&group_of(bucket))?.1.get(&bucket)?.1)
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (Bucket, &Arc<Fingerprints>)> {
-        self.0.values().flat_map(|(_, group)| group.iter().map(|(&bucket, (_, kept))| (bucket, kept)))
-    }
-
-    pub fn outline(&self) -> Vec<(Bucket, Hash)> {
-        self.0.values().flat_map(|(_, group)| outline_of(group)).collect()
-    }
-
-    fn set(&mut self, bucket: Bucket, kept: Option<Arc<Fingerprints>>) {
-        let groups = Arc::make_mut(&mut self.0);
-        let mut group = groups.remove(&group_of(bucket)).map(|(_, it)| Arc::unwrap_or_clone(it)).unwrap_or_default();
-        match kept {
-            Some(kept) => group.insert(bucket, (Hash::of(Domain::Fingerprints, &kept), kept)),
-            None => group.remove(&bucket),
-        };
-        if !group.is_empty() {
-            groups.insert(group_of(bucket), (Hash::of(Domain::Fingerprints, &outline_of(&group)), Arc::new(group)));
-        }
-    }
-}
 
 impl Chain {
     /// At the tip, of each bucket that has any.
     pub fn fingerprints(&self) -> impl Iterator<Item = (Bucket, &Fingerprints)> {
         self.tip().state.fingerprints.iter().map(|(bucket, kept)| (bucket, &**kept))
     }
+
+    /// What ran before this may have left no fingerprint.
+    pub fn fingerprints_since(&self) -> Option<Second> {
+        self.tip().state.extension.fingerprints_since
+    }
 }
 
 impl State {
     fn set_fingerprints(&mut self, bucket: Bucket, kept: Option<Fingerprints>) {
         self.fingerprints.set(bucket, kept.map(Arc::new));
-        self.extension.fingerprints = root_of(self.fingerprints.0.values().map(|&(hash, _)| hash).collect());
+        self.extension.fingerprints = self.fingerprints.root();
     }
 }
 
@@ -107,8 +66,9 @@ impl Execution<'_> {
 
     /// Some buckets here have fingerprints only `since` then. With none, they may have had earlier rules until now.
     pub(crate) fn date_fingerprints(&mut self, since: Option<Second>) {
-        if self.state.extension.rules() >= Rules::V7 && self.chain.genesis().rules() < Rules::V7 {
-            let has_all = self.chain.genesis().rules() >= Rules::V6;
+        let first_rules = self.chain.genesis().rules();
+        if self.state.extension.rules() >= Rules::V7 && (since.is_some() || first_rules < Rules::V7) {
+            let has_all = first_rules >= Rules::V6;
             let since = since.unwrap_or(if has_all { Second::default() } else { Second::of(self.time).next() });
             self.state.extension.fingerprints_since = self.state.extension.fingerprints_since.max(Some(since));
         }
@@ -128,11 +88,11 @@ impl Execution<'_> {
         }
     }
 
-    fn has_fingerprint(&self, bucket: Bucket, once: Once) -> bool {
+    pub(crate) fn has_fingerprint(&self, bucket: Bucket, once: Once) -> bool {
         self.fingerprints_of(bucket).is_some_and(|it| it.contains(once))
     }
 
-    fn has_forgotten(&self, bucket: Bucket, Once { list, since, .. }: Once) -> bool {
+    pub(crate) fn has_forgotten(&self, bucket: Bucket, Once { list, since, .. }: Once) -> bool {
         self.fingerprints_of(bucket).is_some_and(|it| it.has_forgotten(list, since))
     }
 
@@ -141,7 +101,7 @@ impl Execution<'_> {
     }
 
     /// A series is held only to its list. Its signer has an archive, and may believe that of the time before the switch.
-    fn may_lack_order(&self, bucket: Bucket, once: Once) -> bool {
+    pub(crate) fn may_lack_order(&self, bucket: Bucket, once: Once) -> bool {
         self.predates_fingerprints(once) || self.has_forgotten(bucket, once)
     }
 
@@ -153,6 +113,22 @@ impl Execution<'_> {
         (self.state.extension.rules() >= Rules::V7 && self.may_lack_order(bucket, once)).then_some(Denial::Forgotten)
     }
 
+    /// None unless the operation is a probe, which asks only what the fingerprints cover.
+    pub(crate) fn answer_to_probe(
+        &self,
+        operation: &AccountOperation,
+        (bucket, once): (Bucket, Once),
+    ) -> Option<Denial> {
+        let may_lack = match Serial::of(&operation.nonce) {
+            None if operation.is_probe_of_orders() && self.state.extension.rules() >= Rules::V7 => {
+                self.may_lack_order(bucket, once)
+            }
+            Some(serial) if serial.number == Serial::PROBE => self.predates_fingerprints(once),
+            _ => return None,
+        };
+        Some(if may_lack { Denial::Forgotten } else { Denial::Repeated })
+    }
+
     /// It comes before any other reason. A stranger learns only of an authorization's series, whose id it must know.
     pub(crate) fn denial_by_fingerprint(
         &self,
@@ -162,13 +138,7 @@ impl Execution<'_> {
     ) -> Option<Denial> {
         let is_of_authorization = matches!(&operation.action, AccountAction::Debit(it) if it.expected.is_some());
         match Serial::of(&operation.nonce) {
-            None if operation.is_probe_of_orders() && self.state.extension.rules() >= Rules::V7 => {
-                Some(if self.may_lack_order(bucket, once) { Denial::Forgotten } else { Denial::Repeated })
-            }
             None => self.denial_of_order(bucket, once),
-            Some(serial) if serial.number == Serial::PROBE => {
-                Some(if self.predates_fingerprints(once) { Denial::Forgotten } else { Denial::Repeated })
-            }
             Some(_) if is_stranger && !is_of_authorization => None,
             Some(_) if self.has_fingerprint(bucket, once) => Some(Denial::Repeated),
             Some(_) => self.has_forgotten(bucket, once).then_some(Denial::Forgotten),
@@ -179,15 +149,14 @@ impl Execution<'_> {
 /// A table as it arrives in a snapshot: its outline, and then each bucket that this lists.
 #[derive(Default)]
 pub(crate) struct Arrival {
-    pub table: Table,
+    pub table: FingerprintTable,
     /// None before the outline.
     due: Option<std::vec::IntoIter<(Bucket, Hash)>>,
 }
 
 impl Arrival {
     pub fn begin(&mut self, outline: Vec<(Bucket, Hash)>, root: Option<Hash>) -> Result<(), BadSnapshot> {
-        let groups = outline.chunk_by(|a, b| group_of(a.0) == group_of(b.0));
-        let found = root_of(groups.map(|group| Hash::of(Domain::Fingerprints, group)).collect());
+        let found = FingerprintTable::root_of(&outline);
         certified(self.due.is_none() && root.is_some() && found == root, "fingerprints")?;
         self.due = Some(outline.into_iter());
         Ok(())

@@ -5,7 +5,7 @@ use crate::Effect;
 use crate::execution::Execution;
 use ledger::Account;
 use protocol::{
-    Bucket, Confirmation, Height, Owners, Parcel, Record, Route, Rules, Run, Settlement, ShardId, StreamEntry,
+    Bucket, Confirmation, Day, Height, Owners, Parcel, Record, Route, Rules, Run, Settlement, ShardId, StreamEntry,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -36,6 +36,12 @@ impl Execution<'_> {
             .map(Parcel::Authorizations);
         accounts.chain(records).for_each(|parcel| self.send_parcel(to, parcel));
         self.send_fingerprints(run, to);
+        self.send_rows(run, to, usize::MAX);
+        run.buckets().for_each(|bucket| self.state.rows.give_up(bucket));
+        let swept = self.state.extension.swept;
+        if swept != Day::default() {
+            self.send_parcel(to, Parcel::Rows { rows: Vec::new(), swept });
+        }
         self.send_memory(to, memory);
         let fingerprints_since = self.state.extension.fingerprints_since;
         self.send_parcel(to, Parcel::Title { closed, steady_time, buckets, fingerprints_since });
@@ -50,6 +56,15 @@ impl Execution<'_> {
         for some in pack(pieces.chunks(1), |it| it[0].1.weight(), most) {
             self.send_parcel(to, Parcel::Fingerprints(some));
         }
+    }
+
+    /// Up to `most` of those that have not been sent. Returns how many.
+    pub(crate) fn send_rows(&mut self, run: Run, to: ShardId, most: usize) -> usize {
+        let (rows, swept) = (self.state.rows.send(run, most), self.state.extension.swept);
+        for some in rows.chunks(self.capacity(Parcel::MAX_ROWS)) {
+            self.send_parcel(to, Parcel::Rows { rows: some.to_vec(), swept });
+        }
+        rows.len()
     }
 
     /// P10: one block must attest all the legs of a debit, since a receipt has one anchor.
@@ -96,7 +111,10 @@ impl Execution<'_> {
             Parcel::Fingerprints(of) => {
                 of.iter().for_each(|(bucket, some)| self.fingerprints_mut(*bucket).append(some))
             }
-            Parcel::Rows { .. } => unreachable!("no slice of rules 8 is admitted"),
+            Parcel::Rows { rows, swept } => {
+                rows.iter().for_each(|&row| self.state.rows.insert(row));
+                self.state.extension.swept = self.state.extension.swept.max(*swept);
+            }
             // Attested anew, with their original positions, so that a resend gets the same result with a proof.
             Parcel::Memory(settlements) => {
                 self.transfers.extend(settlements.iter().map(|settlement| settlement.id));

@@ -80,19 +80,19 @@ impl Machine {
         }
     }
 
-    /// M4: executes a transfer. M10: one that `is_repeat` is declined, and known by its lack of a balance.
+    /// M4: executes a transfer. One with a `veto` is declined, and shows that as its balance (M10, I6).
     pub fn settle(
         &mut self,
         id: TransferId,
         admitted: Admitted,
-        is_repeat: bool,
+        veto: Option<PayerBalance>,
         position: Position,
         out: &mut Outbox,
     ) -> Settlement {
         let Self::Ledger(ledger) = self else { unreachable!("governance admits no transfer") };
         let Admitted { transfer, payer, payee, generation, timing } = admitted;
-        let (outcome, balance) = if is_repeat {
-            (Outcome::Declined, PayerBalance::Withheld)
+        let (outcome, balance) = if let Some(balance) = veto {
+            (Outcome::Declined, balance)
         } else if timing == Timing::InGrace {
             (Outcome::Expired, ledger.balance(&payer).expect("an admitted payer is held here").into())
         } else {

@@ -1,10 +1,11 @@
 //! P8, P10: executing an operation. [`ledger::judge`] decides, and here the money moves and the settlements are made.
 
 use crate::execution::Execution;
+use crate::keys::{Case, Refused};
 use crate::memory::Horizon;
 use ledger::{Account, Allowed, Clocks, NotAllowed};
 use protocol::{
-    AccountOperation, Amount, Credit, Denial, MAX_LEGS, OperationId, Outcome, PayerBalance, Position, Record,
+    AccountOperation, Amount, Credit, Denial, MAX_LEGS, OperationId, Outcome, PayerBalance, Position, Record, Rules,
     Settlement, SignedOperation, Time, Timing,
 };
 
@@ -34,19 +35,31 @@ impl Execution<'_> {
         let may_see_balance = ledger::may_see_balance(operation, &records);
 
         let mut steps = [Step { outcome: Outcome::Done, payer_balance: balance, payee_balance: None }; MAX_LEGS];
-        let verdict = ledger::judge((id, operation), balance, records, self.state.horizon.clocks(self.time));
-        let is_stranger = matches!(
-            verdict,
-            Err(NotAllowed::Denied(Denial::NotAuthorized | Denial::NotPermitted | Denial::WrongPayees))
-        );
-        let once = self.heeded(operation.once());
-        let denial = once.and_then(|it| self.denial_by_fingerprint(operation, (account.bucket(), it), is_stranger));
-        match denial.map_or(verdict, |why| Err(NotAllowed::Denied(why))) {
+        let verdict = ledger::judge((id, operation), balance, records.clone(), self.state.horizon.clocks(self.time));
+        let case = Case { account: &account, operation, body: operation.into(), records: &records, verdict };
+        let (once, mut no_balance) = (self.heeded(operation.once()), PayerBalance::Withheld);
+        let has_keys = self.state.extension.rules() >= Rules::KEYS;
+        let by_fingerprint = once.map(|it| (account.bucket(), it)).and_then(|it| {
+            let of_earlier_rules = || self.denial_by_fingerprint(operation, it, case.is_of_stranger());
+            self.answer_to_probe(operation, it).or_else(|| if has_keys { None } else { of_earlier_rules() })
+        });
+        let ruling = match by_fingerprint {
+            Some(why) => Err(why.into()),
+            None if has_keys => self.judge_keys(case),
+            None => case.verdict.map(|allowed| (allowed, Vec::new())).map_err(Refused::from),
+        };
+        match ruling {
             _ if Timing::of(operation.expiry, self.time) == Timing::InGrace => steps[0].outcome = Outcome::Expired,
-            Err(NotAllowed::Denied(why)) => steps[0].outcome = Outcome::Denied(why),
-            Err(NotAllowed::Declined) => steps[0].outcome = Outcome::Declined,
-            Ok(allowed) => {
-                once.into_iter().for_each(|it| self.keep_fingerprint(account.bucket(), it));
+            Err(Refused::RepeatOf(first)) => {
+                let why;
+                (why, no_balance) = Denial::repeat_of(first);
+                steps[0].outcome = Outcome::Denied(why);
+            }
+            Err(Refused::NotAllowed(NotAllowed::Denied(why))) => steps[0].outcome = Outcome::Denied(why),
+            Err(Refused::NotAllowed(NotAllowed::Declined)) => steps[0].outcome = Outcome::Declined,
+            Ok((allowed, rows)) => {
+                once.into_iter().filter(|_| !has_keys).for_each(|it| self.keep_fingerprint(account.bucket(), it));
+                rows.into_iter().for_each(|row| self.state.rows.insert(row));
                 self.note_records(position.index, &account, &allowed);
                 self.carry_out(operation, &account, allowed, &mut steps);
             }
@@ -55,7 +68,7 @@ impl Execution<'_> {
         let steps = &steps[..operation.settlements(steps[0].outcome)];
         let shows_balance = may_see_balance && matches!(steps[0].outcome, Outcome::Paid(_) | Outcome::Declined);
         // V1: all legs have one pad, so they must seal one balance, or their differences would give it away.
-        let balance = if shows_balance { steps[steps.len() - 1].payer_balance.into() } else { PayerBalance::Withheld };
+        let balance = if shows_balance { steps[steps.len() - 1].payer_balance.into() } else { no_balance };
         for (leg, &Step { outcome, .. }) in (0..).zip(steps) {
             let (id, expiry, bucket) = (id.of_leg(leg), operation.expiry, account.bucket());
             let settlement = Settlement { id, expiry, position, outcome, balance, bucket, generation };

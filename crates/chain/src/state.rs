@@ -39,7 +39,9 @@ pub(crate) struct State {
     pub history: Frontier,
     pub extension: Extension,
     /// M10.
-    pub fingerprints: crate::fingerprints::Table,
+    pub fingerprints: ledger::FingerprintTable,
+    /// I2. The extension gets their root at the seal.
+    pub rows: ledger::Rows,
 }
 
 /// The block in which a transaction would run.
@@ -121,6 +123,9 @@ impl State {
         let mut plan =
             Plan::with_capacity(HASHES_PER_ACCOUNT * self.machine.ledger().map_or(0, Version::changed_accounts));
         self.streams.plan(&mut plan);
+        if self.extension.rows != self.rows.root() {
+            self.extension.rows = self.rows.root();
+        }
         StateRoots {
             machine: self.machine.seal(plan),
             counts: StreamCounts::hash_table(&self.streams.table()),

@@ -6,21 +6,26 @@
 
 mod accounts;
 mod buckets;
+mod carried;
+mod fingerprints;
 mod handover;
 pub mod opening;
 mod operations;
 mod pieces;
 mod pipeline;
 mod records;
+mod rows;
 #[cfg(test)]
 mod tests;
 mod tier;
 mod undo;
 mod version;
 
-pub use operations::{Allowed, Clocks, NotAllowed, judge, may_see_balance};
+pub use fingerprints::FingerprintTable;
+pub use operations::{Allowed, Clocks, NotAllowed, judge, may_see_balance, set_key_deposit};
 pub use pieces::{BadPiece, Built, Cutting, Import, Outline, PIECE_ACCOUNTS, Piece};
 pub use pipeline::Pipeline;
+pub use rows::{BuiltRows, RowCutting, RowImport, RowPiece, Rows};
 pub use version::{TooLittle, Version};
 
 use accounts::Accounts;

@@ -3,7 +3,9 @@
 //! It is the 16 bytes of [`MAGIC`], the format's version in two, and then 40 bytes for each account: its key and its
 //! balance. Numbers are little-endian. Accounts are in order of place, so that the tree is built in one pass.
 //! That is version 4. One with authorizations (D6) has version 5: the number of accounts comes before them, in 8 bytes, and
-//! the encoded list of each account's records after them.
+//! the encoded list of each account's records after them. One that is [carried over](Carried) has version 8, and ends with that.
+
+pub use crate::carried::{Carried, Remembered, RememberedRoots};
 
 use crate::accounts::{by_place, with_places};
 use crate::{Account, Accounts, Authorized, Holding, Ledger, Pipeline};
@@ -16,6 +18,7 @@ use std::ops::Range;
 use triomphe::Arc;
 
 pub const MAGIC: &[u8; 16] = b"ridgeline-opens\n";
+const LAYOUT_WITH_RECORDS: u16 = 5;
 const HEAD_BYTES: usize = MAGIC.len() + 2;
 const COUNT_BYTES: usize = 8;
 const ACCOUNT_BYTES: usize = 40;
@@ -59,22 +62,35 @@ pub fn write_with(
     balances: &[(Address, Amount)],
     authorized: &Authorized,
 ) -> Result<(Vec<u8>, Opening), OpeningError> {
-    let sorted = by_place(balances);
-    let (_, summary) = build(placement, shard, fill(placement, shard, &sorted), authorized)?;
+    write_carrying(placement, shard, balances, authorized, &Carried::default())
+}
+
+/// The same, with what belongs to this shard of all that is `carried`.
+pub fn write_carrying(
+    placement: &Placement,
+    shard: ShardId,
+    balances: &[(Address, Amount)],
+    authorized: &Authorized,
+    carried: &Carried,
+) -> Result<(Vec<u8>, Opening), OpeningError> {
+    let (sorted, remembered) = (by_place(balances), carried.open(placement, shard));
+    let (_, summary) = build(placement, shard, fill(placement, shard, &sorted), authorized, &remembered)?;
+    let (layout, tail) = match remembered.carried() {
+        carried if carried != Carried::default() => (OPENING_LAYOUT, codec::encode(&(authorized, carried))),
+        _ if authorized.is_empty() => (FIRST_LAYOUT, Vec::new()),
+        _ => (LAYOUT_WITH_RECORDS, codec::encode(authorized)),
+    };
     let mut file = Vec::with_capacity(HEAD_BYTES + ACCOUNT_BYTES * sorted.len());
     file.extend(MAGIC);
-    if authorized.is_empty() {
-        file.extend(FIRST_LAYOUT.to_le_bytes());
-    } else {
-        file.extend(codec::encode(&(OPENING_LAYOUT, sorted.len() as u64)));
+    file.extend(layout.to_le_bytes());
+    if layout != FIRST_LAYOUT {
+        file.extend((sorted.len() as u64).to_le_bytes());
     }
     for (account, balance) in sorted {
         file.extend(account.address.0.0);
         file.extend(balance.0.to_le_bytes());
     }
-    if !authorized.is_empty() {
-        file.extend(codec::encode(authorized));
-    }
+    file.extend(tail);
     Ok((file, summary))
 }
 
@@ -93,10 +109,21 @@ pub fn read(
 pub fn read_from(
     placement: &Placement,
     shard: ShardId,
-    mut file: impl Read,
+    file: impl Read,
     summary: &Opening,
     pipeline: impl Pipeline,
 ) -> io::Result<Result<Ledger, OpeningError>> {
+    Ok(read_whole(placement, shard, file, summary, pipeline)?.map(|(ledger, _)| ledger))
+}
+
+/// The same, with what is carried over.
+pub fn read_whole(
+    placement: &Placement,
+    shard: ShardId,
+    mut file: impl Read,
+    summary: &Opening,
+    pipeline: impl Pipeline,
+) -> io::Result<Result<(Ledger, Remembered), OpeningError>> {
     let mut head = Vec::new();
     file.by_ref().take((HEAD_BYTES + COUNT_BYTES) as u64).read_to_end(&mut head)?;
     let mut file = match place_of_accounts(&head, u64::MAX) {
@@ -111,10 +138,27 @@ pub fn read_from(
     pipeline.run(bytes, |give| cut_between_buckets(&mut file, give), prepare, |some| filled.extend(some))?;
     let mut rest = Vec::new();
     file.into_inner().read_to_end(&mut rest)?;
-    let authorized =
-        if rest.is_empty() { Ok(Vec::new()) } else { borsh::from_slice(&rest).or(Err(OpeningError::Format)) };
-    let built = authorized.and_then(|authorized| build(placement, shard, filled, &authorized));
-    Ok(built.and_then(|(ledger, found)| (found == *summary).then_some(ledger).ok_or(OpeningError::Mismatch)))
+    Ok(tail_in(&head, &rest).and_then(|(authorized, carried)| {
+        let remembered = carried.open(placement, shard);
+        let (ledger, found) = build(placement, shard, filled, &authorized, &remembered)?;
+        if found == *summary { Ok((ledger, remembered)) } else { Err(OpeningError::Mismatch) }
+    }))
+}
+
+/// What follows the accounts in a file that begins with `head`.
+fn tail_in(head: &[u8], tail: &[u8]) -> Result<(Authorized, Carried), OpeningError> {
+    let decoded = match head[MAGIC.len()..].starts_with(&OPENING_LAYOUT.to_le_bytes()) {
+        true => borsh::from_slice(tail),
+        false if tail.is_empty() => Ok(Default::default()),
+        false => borsh::from_slice(tail).map(|authorized| (authorized, Carried::default())),
+    };
+    decoded.or(Err(OpeningError::Format))
+}
+
+/// What a file carries over, unchecked. Its gaps are among its rows.
+pub fn carried(file: &[u8]) -> Result<Carried, OpeningError> {
+    let place = place_of_accounts(file, file.len() as u64)?;
+    Ok(tail_in(file, &file[place.end as usize..])?.1)
 }
 
 fn cut_between_buckets(mut file: impl Read, give: &mut dyn FnMut(Vec<u8>)) -> io::Result<()> {
@@ -143,7 +187,7 @@ fn place_of_accounts(head: &[u8], bytes: u64) -> Result<Range<u64>, OpeningError
     let (version, rest) = head.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or(OpeningError::Format)?;
     match u16::from_le_bytes(*version) {
         FIRST_LAYOUT => Ok(HEAD_BYTES as u64..bytes),
-        OPENING_LAYOUT => {
+        LAYOUT_WITH_RECORDS | OPENING_LAYOUT => {
             let (start, count) =
                 ((HEAD_BYTES + COUNT_BYTES) as u64, rest.first_chunk().copied().map(u64::from_le_bytes));
             let end = count.and_then(|count| count.checked_mul(ACCOUNT_BYTES as u64)?.checked_add(start));
@@ -219,6 +263,7 @@ fn build(
     shard: ShardId,
     filled: Vec<Result<Filled, OpeningError>>,
     authorized: &Authorized,
+    remembered: &Remembered,
 ) -> Result<(Ledger, Opening), OpeningError> {
     let (mut buckets, mut sum) = (BTreeMap::new(), Amount::ZERO);
     for next in filled {
@@ -240,6 +285,7 @@ fn build(
         (bucket, Holding { owners: owners.clone(), accounts: buckets.remove(&bucket).unwrap_or_else(Accounts::empty) })
     };
     let mut ledger = Ledger::of(placement.buckets_of(shard).map(holding).collect());
-    let summary = Opening { accounts: ledger.accounts(), total: sum, root: ledger.seal() };
+    let summary =
+        Opening { accounts: ledger.accounts(), total: sum, root: remembered.roots().opening_root(ledger.seal()) };
     Ok((ledger, summary))
 }

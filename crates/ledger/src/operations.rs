@@ -3,7 +3,7 @@
 use protocol::AuthorizationKind::{Card, Hold};
 use protocol::{
     AccountAction, AccountOperation, Amount, Authorization, Authorize, Debit, Denial, MAX_AUTHORIZATIONS,
-    MAX_CARD_HOLD, MAX_HOLDS_OF_A_CARD, OperationId, Time,
+    MAX_CARD_HOLD, MAX_HOLDS_OF_A_CARD, MAX_WITH_LIENS, OperationId, Time,
 };
 
 /// P13.
@@ -20,6 +20,33 @@ pub struct Allowed {
     pub records: Vec<Authorization>,
     /// The one that it closes, with its last total.
     pub closed: Option<Authorization>,
+    /// How much more it could lock.
+    spare: u128,
+}
+
+impl Allowed {
+    /// I3: the same with one more row that locks a unit, which makes so many `rows`. A card or a mandate spends that unit too.
+    pub(crate) fn with_key_deposit(
+        &self,
+        rows: u32,
+        operation: &AccountOperation,
+        now: Time,
+    ) -> Result<Self, NotAllowed> {
+        let mut records = self.records.clone();
+        if let Some(named) = records.iter_mut().find(|it| Some(it.id) == operation.authorization() && !it.reserve) {
+            use_limit(named, Amount(1), now).map_err(NotAllowed::Denied)?;
+        }
+        set_key_deposit(&mut records, rows);
+        require(records.len() <= MAX_WITH_LIENS, Denial::TooManyKeys).map_err(NotAllowed::Denied)?;
+        let more = Authorization::locked(&records) - Authorization::locked(&self.records);
+        Ok(Self { records, closed: self.closed, spare: self.spare.checked_sub(more).ok_or(NotAllowed::Declined)? })
+    }
+}
+
+/// I3: makes an account's records lock what so many `rows` need.
+pub fn set_key_deposit(records: &mut Vec<Authorization>, rows: u32) {
+    let at = records.iter().position(Authorization::is_key_deposit).unwrap_or(records.len());
+    records.splice(at..records.len().min(at + 1), Authorization::key_deposit(rows));
 }
 
 pub enum NotAllowed {
@@ -52,8 +79,8 @@ pub fn judge(
     let closed = closed.map_err(NotAllowed::Denied)?;
     // P14: one test covers a new deposit, a new hold and a debit. A hold's debit has just unlocked what it spends.
     let needed = if only_unlocks { Authorization::covered } else { Authorization::locked };
-    let is_funded = needed(&case.records) + u128::from(spent.0) <= u128::from(balance.0);
-    if is_funded { Ok(Allowed { records: case.records, closed }) } else { Err(NotAllowed::Declined) }
+    let spare = u128::from(balance.0).checked_sub(needed(&case.records) + u128::from(spent.0));
+    Ok(Allowed { records: case.records, closed, spare: spare.ok_or(NotAllowed::Declined)? })
 }
 
 /// V1: the owner and its cards may see the balance. A back office, which signs for holds and mandates, may not.
@@ -80,7 +107,8 @@ impl Case<'_> {
         }
         require(now <= until, Denial::Lapsed)?;
         let of_card = self.records.iter().filter(|it| card.is_some() && it.card == card).count();
-        require(self.records.len() < MAX_AUTHORIZATIONS && of_card < MAX_HOLDS_OF_A_CARD, Denial::TooMany)?;
+        let open = self.records.iter().filter(|it| !it.is_key_deposit()).count();
+        require(open < MAX_AUTHORIZATIONS && of_card < MAX_HOLDS_OF_A_CARD, Denial::TooMany)?;
         let (payees, total, used) = (Authorization::bind(&terms.payees), Amount::ZERO, Amount::ZERO);
         self.records.push(Authorization {
             id,

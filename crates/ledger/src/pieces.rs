@@ -21,6 +21,8 @@ pub enum BadPiece {
     Outline,
     #[error("a piece's accounts are not the ones that come next under the certified root")]
     Accounts,
+    #[error("a piece's rows are not the ones that come next under the certified root")]
+    Rows,
     #[error("a piece came after the last")]
     Surplus,
 }

@@ -1,7 +1,8 @@
 //! M10: what runs once however often it is signed. Its nonce asks for that, and its bucket keeps its fingerprint.
 
 use crate::{
-    AccountAction, AccountOperation, Address, Domain, Hash, MAX_LIFETIME, Time, Transaction, Transfer, TransferId,
+    AccountAction, AccountOperation, Address, Authorization, Debit, Domain, Hash, MAX_LIFETIME, Reference, Refund,
+    Time, Transaction, Transfer, TransferId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
@@ -75,6 +76,10 @@ impl Second {
 
     pub fn of(time: Time) -> Self {
         Self(time.since(Time(0)).as_secs().min(u64::from(Self::NEVER.0) - 1) as u32)
+    }
+
+    pub fn time(self) -> Time {
+        Time(0) + Duration::from_secs(self.0.into())
     }
 
     pub fn next(self) -> Self {
@@ -172,6 +177,24 @@ impl Transfer {
     }
 }
 
+fn refund_of(account: &Address, debit: &Debit, number: u16) -> (Kind, Fingerprint) {
+    let legs = Vec::from_iter(debit.legs.iter().map(|leg| (leg.payee, &leg.reference)));
+    (Kind::Refunds, Fingerprint::of(&(3u8, account, legs), number))
+}
+
+fn hold_of(account: &Address, reference: &Reference, number: u16) -> (Kind, Fingerprint) {
+    (Kind::Payouts, Fingerprint::of(&(4u8, account, reference), number))
+}
+
+impl Refund {
+    /// I6: what that number of its fare's refunds would have asked for before rules 8.
+    pub fn series(&self, merchant: Address, number: u16) -> Once {
+        let (kind, fingerprint) = refund_of(&merchant, &self.debit, number);
+        let since = Second::of(Serial::start_of_refunds(self.fare.expiry()));
+        Once { list: ListId::of(kind, &merchant), fingerprint, since }
+    }
+}
+
 impl AccountOperation {
     /// None unless its nonce is [`once_only`], [`once_since`] or a [`Serial`].
     pub fn once(&self) -> Option<Once> {
@@ -186,16 +209,34 @@ impl AccountOperation {
             AccountAction::Debit(debit) if debit.expected.is_some() => {
                 (Kind::Payouts, Fingerprint::of(&(2u8, account, debit.authorization), number))
             }
-            AccountAction::Debit(debit) => {
-                let legs = Vec::from_iter(debit.legs.iter().map(|leg| (leg.payee, &leg.reference)));
-                (Kind::Refunds, Fingerprint::of(&(3u8, account, legs), number))
-            }
-            AccountAction::Authorize(terms) => {
-                (Kind::Payouts, Fingerprint::of(&(4u8, account, &terms.reference), number))
-            }
+            AccountAction::Debit(debit) => refund_of(account, debit, number),
+            AccountAction::Authorize(terms) => hold_of(account, &terms.reference, number),
             _ => return None,
         };
         Some(Once { list: ListId::of(kind, account), fingerprint, since: since.into() })
+    }
+
+    /// I6: the fingerprints that the same would have left before rules 8, in an account with these `records`. That of its own
+    /// signer comes first.
+    pub fn earlier_forms(&self, records: &[Authorization]) -> Vec<Once> {
+        let Self { account, signer, action, .. } = self;
+        let Some(debit) = action.debit() else {
+            let holds = action.terms().map(|terms| hold_of(account, &terms.reference, 0));
+            let once =
+                |(kind, fingerprint)| Once { list: ListId::of(kind, account), fingerprint, since: Second::NEVER };
+            return Vec::from_iter(holds.map(once));
+        };
+        let mut forms = vec![order_of(account, &[0; 16], &(1u8, account, signer, debit))];
+        if !debit.close {
+            for (key, authorization) in records.iter().map(|it| (it.key, Some(it.id))).chain([(account.0, None)]) {
+                let debit = Debit { authorization, expected: None, ..debit.clone() };
+                forms.push(order_of(account, &[0; 16], &(1u8, account, key, debit)));
+            }
+            if let [leg] = &debit.legs[..] {
+                forms.push(order_of(account, &[0; 16], &(0u8, account, leg)));
+            }
+        }
+        forms
     }
 
     /// Whether it only asks if the ledger has all the account's orders [since](once_since) some time. Any key may sign that.

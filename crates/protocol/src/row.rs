@@ -126,7 +126,7 @@ impl Row {
     pub const BYTES: usize = 128;
 
     /// It is a weak key, so it has no rows of its own.
-    const NOBODY: Address = Address(PublicKey([0; 32]));
+    pub const NOBODY: Address = Address(PublicKey([0; 32]));
 
     pub fn gap(bucket: Bucket, opened: Time) -> Self {
         let last_day = Day::of(opened).plus(Idempotency::MAX_DAYS);

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// In the hello of every link. It rises when the messages change, and with new rules, by one in a release. A build
-/// speaks the last release's too (U6). What version 6 adds is sent only from rules 6 on. Rules 6 and 7 are of one release.
-pub const LINK_VERSION: u16 = 6;
+/// speaks the last release's too (U6). What version 7 adds is sent only from rules 8 on.
+pub const LINK_VERSION: u16 = 7;
 
 /// The rules by which a shard's blocks execute. A genesis's `version` names those of height 0, and operators raise
 /// them (U4). Logs and backups are replayed, so every build keeps all earlier rules (U3).
@@ -24,7 +24,7 @@ impl Rules {
     /// I1 to I8.
     pub const KEYS: Self = Self::V8;
     /// The last that this build knows. New networks open with them.
-    pub const NEWEST: Self = Self::V7;
+    pub const NEWEST: Self = Self::V8;
 }
 
 impl fmt::Display for Rules {
@@ -41,7 +41,7 @@ pub const PAGE_LAYOUT: u16 = Rules::NEWEST.0;
 /// Of a snapshot's parts, on a disk or on a link.
 pub const SNAPSHOT_LAYOUT: u16 = Rules::NEWEST.0;
 /// Of the file of a shard's opening balances.
-pub const OPENING_LAYOUT: u16 = 5;
+pub const OPENING_LAYOUT: u16 = 8;
 /// Of a backup's manifest.
 pub const BACKUP_LAYOUT: u16 = 4;
 /// Of an export's folder.

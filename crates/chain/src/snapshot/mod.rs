@@ -1,7 +1,7 @@
 //! R3, N3: the final state as a sequence of parts. The same parts go to disk, to peers and to an audit.
 //!
 //! Part 0 is the [`Head`]: a final header, the committees that lead to it, and the small state. The other parts hold
-//! [`Item`]s: the streams, then the machine and its fingerprints, then the memory. Each item is proven by those before it. If the committees
+//! [`Item`]s: the streams, then the machine and its fingerprints and rows, then the memory. Each item is proven by those before it. If the committees
 //! fill more than a page, the further pages come first, one to a part, and the head counts only once the last is in.
 //! Only those parts hold certificates, so all validators make the same items after them for one height.
 //!
@@ -23,7 +23,7 @@ use crate::memory::{BlockResults, Horizon};
 use crate::state::State;
 use crate::{Acknowledged, Chain};
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Authorized, Cutting, Outline, Piece};
+use ledger::{Authorized, Cutting, Outline, Piece, RowCutting, RowPiece};
 use protocol::codec::{encode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
 use protocol::{
@@ -112,6 +112,8 @@ enum Item {
     FingerprintOutline(Vec<(Bucket, Hash)>),
     /// Those of the next of these.
     Fingerprints(Arc<Fingerprints>),
+    /// I2.
+    Rows(RowPiece),
 }
 
 /// An item that is yet to be copied out of the state.
@@ -120,6 +122,7 @@ enum Source {
     Ready(Item),
     Entries(Proof, Arc<Entries>, Range<u64>),
     Accounts(Cutting),
+    Rows(RowCutting),
     Block(Arc<BlockResults>),
 }
 
@@ -132,6 +135,7 @@ impl Source {
                 encoded_len(proof) + entries.run(run.clone()).map(encoded_len).sum::<usize>()
             }
             Self::Accounts(cutting) => cutting.encoded_len(),
+            Self::Rows(cutting) => cutting.encoded_len(),
             Self::Block(minutes) => encoded_len(&minutes.header) + size_of_val(&*minutes.records),
         }
     }
@@ -146,6 +150,7 @@ impl Source {
                 records if records.is_empty() => Item::Accounts(cutting.piece()),
                 records => Item::AccountsWithRecords(cutting.piece(), records),
             },
+            Self::Rows(cutting) => Item::Rows(cutting.piece()),
             Self::Block(minutes) => Item::Block(Box::new(minutes.header.clone()), minutes.records.to_vec()),
         }
     }
@@ -307,6 +312,7 @@ impl Taken {
             self.state.extension.fingerprints.map(|_| Source::Ready(Item::FingerprintOutline(fingerprints.outline()))),
         );
         sources.extend(fingerprints.iter().map(|(_, kept)| Source::Ready(Item::Fingerprints(kept.clone()))));
+        sources.extend(self.state.rows.cuttings().map(Source::Rows));
         sources.extend(self.blocks.iter().cloned().map(Source::Block));
         sources.extend(self.tip.header().map(|_| Source::Ready(Item::History(self.history.clone()))));
         sources

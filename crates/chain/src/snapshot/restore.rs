@@ -11,9 +11,10 @@ use crate::machine::Machine;
 use crate::memory::{BlockResults, Memory};
 use crate::state::{State, other_books};
 use crate::streams::{Sent, Streams};
-use crate::{BadSnapshot, Chain, Executed};
+use crate::{BadSnapshot, Chain, Executed, extension};
 use governance::Governance;
-use ledger::{Authorized, Import, Version};
+use ledger::opening::Remembered;
+use ledger::{Authorized, Import, RowImport, Version};
 use protocol::codec::{decode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
 use protocol::version::{self, SNAPSHOT_LAYOUT};
@@ -43,6 +44,7 @@ pub struct Restore {
     streams: Vec<(Frontier, Backlog)>,
     machine: Arriving,
     fingerprints: Arrival,
+    rows: RowImport,
     /// Newest first, each with its hash.
     blocks: Vec<(Hash, BlockResults)>,
     forgotten: Option<Frontier>,
@@ -105,6 +107,7 @@ impl Restore {
         Ok(Self {
             genesis,
             trust,
+            rows: RowImport::begin(head.extension.rows),
             head,
             next: Some(1),
             streams,
@@ -253,6 +256,7 @@ impl Restore {
                 self.fingerprints.begin(outline, self.head.extension.fingerprints)?
             }
             (Item::Fingerprints(kept), _) => self.fingerprints.add(kept)?,
+            (Item::Rows(piece), _) => self.rows.add(&piece, hashed.rows)?,
             (Item::History(forgotten), _) => self.add_history(forgotten)?,
         }
         Ok(())
@@ -321,6 +325,7 @@ impl Restore {
         self.has_streams()
             && has_machine
             && self.fingerprints.is_whole(self.head.extension.fingerprints)
+            && self.rows.is_complete()
             && (self.forgotten.is_some() || self.header().is_none())
     }
 
@@ -328,7 +333,7 @@ impl Restore {
         if self.next != Some(self.parts()) || !self.is_whole() {
             return Err(BadSnapshot::Incomplete);
         }
-        let Self { genesis, trust, head, streams, machine, fingerprints, blocks, forgotten, .. } = self;
+        let Self { genesis, trust, head, streams, machine, fingerprints, rows, blocks, forgotten, .. } = self;
         let Trust::Vouched(lineage) = trust else { return Err(BadSnapshot::Incomplete) };
         let lineage = *lineage;
         let machine = match machine {
@@ -336,8 +341,11 @@ impl Restore {
             Arriving::Ledger(import) => import.finish().map(|ledger| Machine::Ledger(ledger.into())),
             Arriving::Governance(governance) => Some(Machine::Governance(governance)),
         };
+        let (fingerprints, rows) = (fingerprints.table, rows.finish());
         let Tip::Final(tip) = head.tip else {
-            return Ok(Chain::at_genesis(lineage, genesis, Some(machine.ok_or(BadSnapshot::Incomplete)?)));
+            let (swept, fingerprints_since) = (head.extension.swept, head.extension.fingerprints_since);
+            let carried = Remembered { rows, swept, fingerprints, fingerprints_since };
+            return Ok(Chain::carrying(lineage, genesis, Some(machine.ok_or(BadSnapshot::Incomplete)?), carried));
         };
         let (machine, mut history) = machine.zip(forgotten).ok_or(BadSnapshot::Incomplete)?;
 
@@ -363,7 +371,8 @@ impl Restore {
             rejoins: head.rejoins,
             horizon: head.horizon,
             extension: head.extension,
-            fingerprints: fingerprints.table,
+            fingerprints,
+            rows,
             history,
         };
         let roots = state.seal();
@@ -438,13 +447,17 @@ impl Head {
         let is_first_committee = introductions.iter().all(|introduction| introduction.origin().is_none());
         certified(is_first_committee, "successions")?;
 
-        let machine = match (shard, genesis.openings.get(usize::from(shard.0))) {
+        let opening = match (shard, genesis.openings.get(usize::from(shard.0))) {
             (ShardId::GOVERNANCE, _) => Governance::from_genesis(genesis).root(),
             (_, Some(opening)) => opening.root,
             (_, None) => Version::default().seal(),
         };
+        let (machine, carried) = (self.roots.machine, self.extension.remembered());
+        certified(carried.opening_root(machine) == opening, "roots")?;
         let stateless = Chain::at_genesis(lineage.clone(), genesis.clone(), None);
-        certified(self.roots == StateRoots { machine, ..stateless.roots() }, "roots")?;
+        let state = State { extension: extension::at_genesis(genesis, carried), ..stateless.tip().state.clone() };
+        let bookkeeping = KeyChanges::NONE.bookkeeping(state.other_books());
+        certified(self.roots == StateRoots { machine, bookkeeping, ..stateless.roots() }, "roots")?;
         certified(self.links().eq(stateless.links()), "links")?;
         self.verify_against_roots((lineage.latest(), KeyChanges::NONE))
     }

@@ -3,7 +3,7 @@
 use super::{Item, Part};
 use crate::BadSnapshot;
 use crate::memory::BlockResults;
-use ledger::{Authorized, Built};
+use ledger::{Authorized, Built, BuiltRows};
 use protocol::Header;
 use protocol::codec::decode;
 
@@ -17,6 +17,8 @@ pub struct Unpacked {
 #[derive(Default)]
 pub(super) struct Hashed {
     pub accounts: Built,
+    /// It has taken the item's rows.
+    pub rows: BuiltRows,
     /// It has taken the item's records.
     pub block: Option<Box<BlockResults>>,
 }
@@ -33,6 +35,7 @@ fn hash(mut item: Item) -> (Item, Hashed) {
     match &mut item {
         Item::Accounts(piece) => hashed.accounts = piece.build(&Authorized::new()),
         Item::AccountsWithRecords(piece, records) => hashed.accounts = piece.build(records),
+        Item::Rows(piece) => hashed.rows = piece.build(),
         Item::Block(header, records) => {
             let header = |records| Header { records, ..Header::clone(header) };
             hashed.block = Some(Box::new(BlockResults::new(std::mem::take(records), header)));

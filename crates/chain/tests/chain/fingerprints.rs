@@ -1,4 +1,4 @@
-//! M10, block by block.
+//! M10, block by block, under the rules that had it.
 
 use crate::authorizations::*;
 use crate::authorized_moves::{commit_all, move_rider};
@@ -9,38 +9,38 @@ use protocol::fixtures::{self, START};
 use protocol::*;
 use ridgeline_chain::Chain;
 
-fn order(chain: &mut Chain, amount: u64, attempt: u8) -> &'static str {
+pub fn order(chain: &mut Chain, amount: u64, attempt: u8) -> &'static str {
     order_with(chain, amount, once_since(Second::default(), [attempt; 16]))
 }
 
-fn order_with(chain: &mut Chain, amount: u64, nonce: [u8; 16]) -> &'static str {
+pub fn order_with(chain: &mut Chain, amount: u64, nonce: [u8; 16]) -> &'static str {
     let Entry::Transfer(plain) = pay(RIDER, BUS, amount, 0) else { unreachable!() };
     let settlement = chain.commit([Entry::Transfer(Transfer { nonce, ..plain.transfer }.sign(key(RIDER)))])[0];
     if settlement.balance == PayerBalance::Withheld { "refused" } else { settlement.outcome.word() }
 }
 
-fn upgrade(all: &mut Parties, rules: Rules) {
+pub fn upgrade(all: &mut Parties, rules: Rules) {
     all.governance.commit([upgrade_to(&all.governance, rules)]);
     deliver(&all.governance, &mut all.a, START);
 }
 
-fn numbered(
+pub fn numbered(
     chain: &mut Chain,
     signer: Wallet,
     action: impl Into<AccountAction>,
     number: u16,
     since: Hour,
 ) -> &'static str {
-    let operation = by(signer, action).operation;
+    let operation = by_at(chain.tip().time(), signer, action).operation;
     let nonce = Serial { since, number, tag: *operation.id().0.first_chunk().unwrap() }.nonce();
     word(chain.commit([entry_of(&AccountOperation { nonce, ..operation }.sign(key(signer)))])[0].outcome)
 }
 
-fn flood(chain: &mut Chain, count: usize) {
+pub fn flood(chain: &mut Chain, count: usize) {
     flood_with(chain, count, once_only([0; 16]));
 }
 
-fn flood_with(chain: &mut Chain, count: usize, nonce: [u8; 16]) {
+pub fn flood_with(chain: &mut Chain, count: usize, nonce: [u8; 16]) {
     let operation = |number: usize| {
         let mut debit = debit(None, &[(RIDER, 1)]);
         debit.legs[0].reference = format!("{number} of {count}").parse().unwrap();
@@ -51,7 +51,7 @@ fn flood_with(chain: &mut Chain, count: usize, nonce: [u8; 16]) {
 
 #[test]
 fn an_order_is_paid_once_through_moves_and_snapshots_also_once_it_is_forgotten() {
-    let mut all = Parties::new();
+    let mut all = opening_with(Rules::V7);
     assert_eq!([0, 1].map(|attempt| order(&mut all.a, OPENING + 1, attempt)), ["declined"; 2]);
     assert_eq!([0, 1].map(|attempt| order(&mut all.a, 100, attempt)), ["paid", "refused"]);
     flood(&mut all.a, Fingerprints::MAX - 1);
@@ -68,16 +68,8 @@ fn an_order_is_paid_once_through_moves_and_snapshots_also_once_it_is_forgotten()
 }
 
 #[test]
-fn an_order_that_was_paid_with_a_random_nonce_is_not_paid_again() {
-    let mut a = open(A);
-    assert_eq!(order_with(&mut a, 100, [1; 16]), "paid");
-    let again = order(&mut a, 100, 0);
-    fixtures::expected_failure("K1", "it is paid", || assert!(again == "refused", "it is {again}"));
-}
-
-#[test]
 fn orders_make_the_ledger_forget_no_refund_or_payout() {
-    let mut a = open(A);
+    let mut a = opening_with(Rules::V7).a;
     let refund = |a: &mut Chain, payee, units| numbered(a, RIDER, debit(None, &[(payee, units)]), 0, Hour::default());
     assert_eq!(refund(&mut a, BUS, 1), "paid");
     flood(&mut a, Fingerprints::MAX + 1);
@@ -131,7 +123,7 @@ fn the_time_before_a_switch_counts_as_forgotten_wherever_the_bucket_goes() {
 
 #[test]
 fn a_number_of_a_series_succeeds_once_whoever_signs_it_and_a_stranger_learns_nothing() {
-    let mut a = open(A);
+    let mut a = opening_with(Rules::V7).a;
     let card = a.authorize(RIDER, card(500));
     for (signer, under, payee, number, due) in [
         (STRANGER, None, BUS, 0, "not-authorized"),
@@ -163,35 +155,8 @@ fn a_nonce_means_nothing_until_rules_6() {
 }
 
 #[test]
-fn an_order_that_two_folders_send_at_once_is_paid_once_under_rules_5() {
-    let mut a = opening_with(Rules::V5).a;
-    assert_eq!(order(&mut a, 100, 0), "paid");
-    fixtures::expected_failure("wages-3", "twice", || assert!(order(&mut a, 100, 1) != "paid", "it is paid twice"));
-}
-
-#[test]
-fn a_bucket_that_overflowed_under_rules_6_takes_an_order_whose_signer_answers_until_after_the_switch() {
-    let mut all = opening_with(Rules::V6);
-    flood(&mut all.a, Fingerprints::MAX + 1);
-    upgrade(&mut all, Rules::V7);
-    let mut since = |at: u64| order_with(&mut all.a, 1 + at / 3600, once_since(Second::of(seconds(at)), [0; 16]));
-    let (soon, next_hour) = (since(10), since(3600));
-    assert_eq!(next_hour, "paid");
-    fixtures::expected_failure("wages-5", "refused", || assert_eq!(soon, "paid"));
-}
-
-#[test]
-fn a_numbered_refund_is_not_paid_again_as_4eb78bfe_signs_it() {
-    let mut a = open(A);
-    let refund = debit(Some(a.authorize(RIDER, card(500))), &[(BUS, 100)]);
-    assert_eq!(numbered(&mut a, CARD, refund.clone(), 0, Hour::default()), "paid");
-    let again = word(a.commit([entry_of(&by(CARD, Debit { expected: Some(Amount(100)), ..refund }))])[0].outcome);
-    fixtures::expected_failure("kiosks-5", "twice", || assert!(again != "paid", "it is paid twice"));
-}
-
-#[test]
 fn a_snapshot_with_another_fingerprint_is_refused() {
-    let mut a = open(A);
+    let mut a = opening_with(Rules::V7).a;
     order(&mut a, 100, 0);
     let kept = a.fingerprints().next().unwrap().1;
     for bytes in [codec::encode(kept), Hash::of(Domain::Fingerprints, kept).0.into()] {

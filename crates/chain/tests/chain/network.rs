@@ -215,7 +215,7 @@ pub trait Drive {
     }
 
     fn committees(&self) -> Committees {
-        let mut committees = Committees::new(&genesis());
+        let mut committees = Committees::new(self.chain().genesis());
         let successions = self.chain().lineage().since(Epoch(0));
         successions.iter().for_each(|next| committees.admit(next, &Zip215).unwrap());
         committees

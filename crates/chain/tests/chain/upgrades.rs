@@ -83,7 +83,7 @@ fn an_upgrade_to_unknown_or_present_rules_enters_no_block() {
         other => panic!("{other}"),
     };
     let (old, new) = (at_rules_4(), ordered());
-    assert_eq!([refusal(&old, 8), refusal(&new, 8)], [WrongRules::Unknown(Rules(8)); 2]);
+    assert_eq!([refusal(&old, 9), refusal(&new, 9)], [WrongRules::Unknown(Rules(9)); 2]);
     assert_eq!([refusal(&old, 3), refusal(&old, 4)], [WrongRules::Reached(Rules::V4); 2]);
     assert_eq!([refusal(&new, 4), refusal(&new, 5)], [WrongRules::Reached(Rules::V5); 2]);
     assert_eq!([Action::GoOnWithout { shard: A }, Action::Upgrade { rules: Rules::V5 }].map(|it| it.rules().0), [4, 5]);
@@ -93,12 +93,12 @@ fn an_upgrade_to_unknown_or_present_rules_enters_no_block() {
 fn an_order_of_a_later_release_gets_no_vote() {
     let all = ordered();
     let mut slice = all.governance.slice_for(&all.a);
-    slice.entries = vec![StreamEntry::Order(Box::new(Order::Rules(Rules(8))))];
+    slice.entries = vec![StreamEntry::Order(Box::new(Order::Rules(Rules(9))))];
     (slice.link.stream, slice.link.counts.sent) = (slice.entries[0].hash(), 1);
     slice.link_proof = Proof { len: 1, start: 0, outside: Vec::new() };
     slice.entries_proof = slice.link_proof.clone();
     slice.source.header.links = Frontier::from_iter([slice.link.hash()]).root();
-    assert_eq!(all.a.rejection(entry(&fixtures::attested(slice))), Rejected::TooNew(Rules(8)));
+    assert_eq!(all.a.rejection(entry(&fixtures::attested(slice))), Rejected::TooNew(Rules(9)));
 }
 
 #[test]
@@ -115,8 +115,8 @@ fn a_snapshot_has_the_layout_of_its_rules_and_cannot_hide_them() {
 
         parts[0][0] = 9 - layout;
         assert!(matches!(restored(chain, &parts), Err(BadSnapshot::Mismatch("version"))));
-        parts[0][0] = 8;
-        assert!(matches!(restored(chain, &parts), Err(BadSnapshot::Version(8))));
+        parts[0][0] = 9;
+        assert!(matches!(restored(chain, &parts), Err(BadSnapshot::Version(9))));
     }
 
     let mut parts = parts(&new.a);

@@ -1,0 +1,289 @@
+//! I1 to I8: whether an account has paid this before, by its rows and by the fingerprints from before rules 8.
+
+use crate::Chain;
+use crate::execution::Execution;
+use ledger::{Account, Allowed, NotAllowed};
+use protocol::{
+    AccountAction, AccountOperation, Address, Amount, Authorization, Backing, Day, Denial, IdempotencyKey, Once, Past,
+    PayerBalance, Refund, Row, RowSubject, Rules, Second, Time, Transfer, TransferId, Unsigned,
+};
+use std::time::Duration;
+
+/// I5: the most rows that a block removes.
+pub const MAX_SWEPT: usize = 1024;
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// An operation does not go ahead.
+pub(crate) enum Refused {
+    NotAllowed(NotAllowed),
+    RepeatOf(TransferId),
+}
+
+impl From<NotAllowed> for Refused {
+    fn from(why: NotAllowed) -> Self {
+        Self::NotAllowed(why)
+    }
+}
+
+impl From<Denial> for Refused {
+    fn from(why: Denial) -> Self {
+        NotAllowed::Denied(why).into()
+    }
+}
+
+impl Refused {
+    /// I6: a program that asks by a nonce knows only the denials of rules 7.
+    fn for_nonce(self) -> Self {
+        match self {
+            Self::RepeatOf(_) => Denial::Repeated.into(),
+            Self::NotAllowed(NotAllowed::Denied(why)) if why.rules() >= Rules::KEYS => Denial::Forgotten.into(),
+            other => other,
+        }
+    }
+}
+
+/// An operation, as the ledger has judged it without its key.
+pub(crate) struct Case<'a> {
+    pub account: &'a Account,
+    pub operation: &'a AccountOperation,
+    /// What is signed: the operation, or the transfer for which that stands.
+    pub body: Unsigned<'a>,
+    /// The account's, before it.
+    pub records: &'a [Authorization],
+    pub verdict: Result<Allowed, NotAllowed>,
+}
+
+impl Case<'_> {
+    /// Anyone may repay a lien, but that gives no right to the account's keys.
+    fn is_under_lien(&self) -> bool {
+        self.records.iter().any(|it| it.is_lien() && Some(it.id) == self.operation.authorization())
+    }
+
+    pub fn is_of_stranger(&self) -> bool {
+        use Denial::{NotAuthorized, NotPermitted, WrongPayees};
+        matches!(self.verdict, Err(NotAllowed::Denied(NotAuthorized | NotPermitted | WrongPayees)))
+    }
+}
+
+impl Chain {
+    /// At the tip, with those of buckets that are still arriving.
+    pub fn rows(&self) -> impl Iterator<Item = &Row> {
+        self.tip().state.rows.iter()
+    }
+
+    pub fn rows_of(&self, account: &Address) -> impl Iterator<Item = &Row> {
+        self.tip().state.rows.of_bucket(account.bucket()).filter(move |row| row.account == *account)
+    }
+
+    /// I4: no fare whose last day is this or an earlier one is refunded here.
+    pub fn swept(&self) -> Day {
+        self.tip().state.extension.swept
+    }
+}
+
+impl Execution<'_> {
+    /// Clocks that are behind must not shorten a key's life.
+    fn latest_time(&self) -> Time {
+        self.time.max(self.state.horizon.clock.time())
+    }
+
+    /// Nor must clocks that are ahead.
+    fn today(&self) -> Day {
+        Day::of(self.state.horizon.elapsed_until(self.time))
+    }
+
+    /// Under rules 8. Returns the rows to write with it.
+    pub(crate) fn judge_keys(&self, case: Case) -> Result<(Allowed, Vec<Row>), Refused> {
+        match (case.operation.action.rules() < Rules::KEYS, self.judge_rows(case)) {
+            (true, Err(why)) => Err(why.for_nonce()),
+            (_, ruling) => ruling,
+        }
+    }
+
+    fn judge_rows(&self, mut case: Case) -> Result<(Allowed, Vec<Row>), Refused> {
+        let (Case { account, operation, records, .. }, rows) = (&case, &self.state.rows);
+        let (account, operation, records) = (*account, *operation, *records);
+        let mut new = Row::written_by(case.body, self.latest_time());
+        if !new.is_empty() && case.is_under_lien() {
+            case.verdict = Err(NotAllowed::Denied(Denial::NotPermitted));
+        }
+        match (&operation.action, new.first()) {
+            (_, None) => {
+                let of_series = operation.once().and_then(|it| self.denial_of_series(&case, it));
+                return Ok((of_series.map_or(case.verdict, |why| Err(NotAllowed::Denied(why)))?, new));
+            }
+            (AccountAction::Import(_), _) => new = self.not_yet_written(account, new),
+            (_, Some(row)) if matches!(row.subject, RowSubject::Refund { .. }) => self.judge_refund(&case, row)?,
+            (_, Some(row)) => self.judge_payment(&case, row)?,
+        }
+        if !case.is_of_stranger() {
+            rows.sponsor((account, records), operation, &mut new)?;
+        }
+        let allowed = case.verdict?;
+        // "All of it", when that is nothing.
+        if operation.action.debit().is_some() && operation.paying_legs().next().is_none() {
+            return Err(NotAllowed::Declined.into());
+        }
+        Ok((rows.back((account, operation), &mut new, allowed, self.time)?, new))
+    }
+
+    fn not_yet_written(&self, account: &Account, imported: Vec<Row>) -> Vec<Row> {
+        let mut new = Vec::<Row>::new();
+        for row in imported {
+            if self.state.rows.like(account, row.subject).chain(&new).all(|it| it.identity() != row.identity()) {
+                new.push(row);
+            }
+        }
+        new
+    }
+
+    /// I1: a stranger learns only of what it has signed itself.
+    fn judge_repeat(&self, case: &Case, first: Option<&Row>, is_same: impl Fn(&Row) -> bool) -> Result<(), Refused> {
+        match first.filter(|row| !case.is_of_stranger() || row.is_signed_by(case.operation.signer)) {
+            Some(row) if is_same(row) => Err(Refused::RepeatOf(row.first)),
+            Some(_) => Err(Denial::KeyReused.into()),
+            None => Ok(()),
+        }
+    }
+
+    fn judge_payment(&self, case: &Case, new: &Row) -> Result<(), Refused> {
+        let Case { account, operation, .. } = *case;
+        self.judge_repeat(case, self.state.rows.like(account, new.subject).next(), |it| it.subject == new.subject)?;
+        // I6: its own form comes first.
+        let (forms, since) = match operation.action.idempotency() {
+            Some(it) if it.past == Past::None => (Vec::new(), Second::NEVER),
+            Some(it) if it.past == Past::Checked => (operation.earlier_forms(case.records), Second::NEVER),
+            Some(it) => (operation.earlier_forms(case.records), Second::of(self.time - DAY * (1 + u32::from(it.days)))),
+            None => (operation.earlier_forms(case.records), operation.once().map_or(Second::NEVER, |it| it.since)),
+        };
+        let may_learn =
+            if case.is_of_stranger() { usize::from(operation.action.debit().is_some()) } else { forms.len() };
+        deny_if(forms.iter().take(may_learn).any(|&it| self.has_fingerprint(account.bucket(), it)), Denial::Repeated)?;
+        if case.is_of_stranger() {
+            return Ok(());
+        }
+        self.judge_gap(account)?;
+        forms.first().map_or(Ok(()), |&own| self.judge_past(account, Once { since, ..own }))
+    }
+
+    /// I4.
+    fn judge_refund(&self, case: &Case, new: &Row) -> Result<(), Refused> {
+        let Case { account, operation, .. } = *case;
+        let terms = |row: &Row| match row.subject {
+            RowSubject::Refund { key, amount, is_numbered, .. } => (key, amount, is_numbered),
+            _ => unreachable!("only refunds are like a refund"),
+        };
+        let ((key, amount, _), earlier) = (terms(new), Vec::from_iter(self.state.rows.like(account, new.subject)));
+        let Some(refund) = operation.action.refund() else { return self.judge_numbered_refund(case, &earlier) };
+        let is_return = |row: &&Row| refund.key == IdempotencyKey::UNUSED && terms(row).2;
+        let first = earlier.iter().copied().find(|row| terms(row).0 == key).or(earlier.iter().copied().find(is_return));
+        self.judge_repeat(case, first, |row| terms(row).1 == amount)?;
+        if case.is_of_stranger() {
+            return Ok(());
+        }
+        let Refund { fare, earlier: listed, .. } = refund;
+        deny_if(fare.expiry() > self.latest_time() + DAY, Denial::NotPermitted)?;
+        deny_if(new.last_day < self.today() || new.last_day <= self.state.extension.swept, Denial::TooOld)?;
+        if fare.network() != operation.network {
+            self.judge_gap(account)?;
+        }
+        let (count, listed_sum) = listed.map_or((0, Amount::ZERO), |it| (it.count, it.sum));
+        let series = refund.series(*account.address(), count);
+        deny_if(self.has_fingerprint(account.bucket(), series), Denial::Forgotten)?;
+        if listed.is_none() {
+            self.judge_past(account, series)?;
+        }
+        let unlisted = earlier.iter().map(|row| terms(row)).filter(|&(.., is_numbered)| !is_numbered || count == 0);
+        let refunded = Amount(unlisted.fold(listed_sum.0, |sum, (_, amount, _)| sum.saturating_add(amount.0)));
+        let fits = refunded.checked_add(amount).is_some_and(|sum| sum <= fare.share_of(*account.address()));
+        deny_if(!fits, Denial::ExceedsFare(refunded))
+    }
+
+    /// I6: the till of an older gate does not send the fare, and so may only make its first refund.
+    fn judge_numbered_refund(&self, case: &Case, earlier: &[&Row]) -> Result<(), Refused> {
+        let (bucket, series) = (case.account.bucket(), case.operation.once().expect("it has a number"));
+        if case.is_of_stranger() {
+            return Ok(());
+        }
+        deny_if(!earlier.is_empty() || self.has_fingerprint(bucket, series), Denial::Repeated)?;
+        let may_be_swept = Day::of(series.since.time()).plus(Refund::DAYS) <= self.state.extension.swept;
+        deny_if(may_be_swept || self.has_forgotten(bucket, series), Denial::Forgotten)
+    }
+
+    /// I6: nothing keeps any other series, so none goes on. A stranger learns only of an authorization's, whose id it must know.
+    fn denial_of_series(&self, case: &Case, series: Once) -> Option<Denial> {
+        let is_of_authorization = case.operation.action.debit().is_some_and(|it| it.expected.is_some());
+        let has_run = self.has_fingerprint(case.account.bucket(), series);
+        let why = if has_run { Denial::Repeated } else { Denial::Forgotten };
+        (is_of_authorization || !case.is_of_stranger()).then_some(why)
+    }
+
+    fn has_row(&self, account: &Account, subject: RowSubject) -> bool {
+        self.state.rows.like(account, subject).next().is_some()
+    }
+
+    /// I8.
+    fn judge_gap(&self, account: &Account) -> Result<(), Refused> {
+        let has_gap = self.has_row(account, RowSubject::Gap(account.bucket()));
+        deny_if(has_gap && !self.has_row(account, RowSubject::Reconciled), Denial::Gap)
+    }
+
+    /// I6: a network that was recovered under earlier rules opened with no fingerprints.
+    fn judge_past(&self, account: &Account, once: Once) -> Result<(), Refused> {
+        let genesis = self.chain.genesis();
+        let predates_network =
+            genesis.rules() < Rules::KEYS && !genesis.continues.is_empty() && once.since <= Second::of(genesis.time);
+        let may_lack = predates_network || self.may_lack_order(account.bucket(), once);
+        deny_if(may_lack && !self.has_row(account, RowSubject::Reconciled), Denial::Forgotten)
+    }
+
+    /// I6: a transfer whose nonce asks to be paid once is judged as its owner's debit. Writes its row if it may be paid, and
+    /// otherwise gives the balance with which it is declined: none for a repeat.
+    pub(crate) fn claim_key(&mut self, account: &Account, transfer: &Transfer, is_live: bool) -> Option<PayerBalance> {
+        let &Transfer { network, payer, nonce, expiry, .. } = transfer;
+        let action = transfer.as_debit().into();
+        let operation = &AccountOperation { network, account: payer, signer: payer.0, nonce, expiry, action };
+        let ledger = self.state.machine.ledger_mut();
+        let (balance, records) = (ledger.balance(account).expect("it is held here"), &ledger.authorizations(account));
+        let clocks = self.state.horizon.clocks(self.time);
+        let verdict = ledger::judge((operation.id(), operation), balance, records.clone(), clocks);
+        match self.judge_rows(Case { account, operation, body: transfer.into(), records, verdict }) {
+            Err(
+                Refused::RepeatOf(_) | Refused::NotAllowed(NotAllowed::Denied(Denial::Repeated | Denial::Forgotten)),
+            ) => Some(PayerBalance::Withheld),
+            _ if !is_live => None,
+            Err(_) => Some(balance.into()),
+            Ok((allowed, rows)) => {
+                self.state.machine.ledger_mut().set_authorizations(account, allowed.records);
+                rows.into_iter().for_each(|row| self.state.rows.insert(row));
+                None
+            }
+        }
+    }
+
+    /// I5: after the last entry. A bucket that is on its way keeps its rows, so that each deposit is released exactly once.
+    pub(crate) fn sweep(&mut self) {
+        let (today, state) = (self.today(), &mut self.state);
+        if !state.rows.has_due(today) {
+            return;
+        }
+        let (ledger, departures) = (state.machine.ledger_mut(), &state.extension.departures);
+        let is_staying = |bucket| ledger.generation(bucket).is_some() && !departures.contain(bucket);
+        for row in state.rows.sweep(today, MAX_SWEPT, is_staying) {
+            if matches!(row.subject, RowSubject::Refund { .. }) && row.last_day > state.extension.swept {
+                state.extension.swept = row.last_day;
+            }
+            if row.backing == Backing::Deposit {
+                let account = Account::new(row.account);
+                let mut records = ledger.authorizations(&account);
+                ledger::set_key_deposit(&mut records, state.rows.deposits(&account));
+                ledger.set_authorizations(&account, records);
+            }
+        }
+    }
+}
+
+fn deny_if(holds: bool, why: Denial) -> Result<(), Refused> {
+    if holds { Err(why.into()) } else { Ok(()) }
+}

@@ -1,0 +1,56 @@
+//! I3: who pays for a row. The first are free, so that an account can be emptied, and all later ones lock a unit each.
+
+use super::{Rows, Tally, span_of, tree::Span};
+use crate::{Account, Allowed, NotAllowed};
+use protocol::{AccountOperation, Authorization, Backing, Denial, Row, RowSubject, Time};
+
+impl Rows {
+    /// Names the sponsor of some new rows of an account with these `records`, unless it has too many.
+    pub fn sponsor(
+        &self,
+        (account, records): (&Account, &[Authorization]),
+        operation: &AccountOperation,
+        new: &mut [Row],
+    ) -> Result<(), Denial> {
+        let named = records.iter().find(|it| Some(it.id) == operation.authorization());
+        let (sponsor, most) = named.map_or(([0; 8], Row::MAX_OF_OWNER), |it| {
+            (*it.card.unwrap_or(it.id).0.first_chunk().expect("an id is longer"), Row::MAX_OF_AUTHORIZATION)
+        });
+        new.iter_mut().for_each(|row| row.sponsor = sponsor);
+        let fits_fare = |row: &Row| {
+            let RowSubject::Refund { fare, .. } = row.subject else { return true };
+            let beside =
+                new.iter().filter(|it| matches!(it.subject, RowSubject::Refund { fare: its, .. } if its == fare));
+            self.like(account, row.subject).count() + beside.count() <= Row::MAX_OF_FARE
+        };
+        let fits = self.counted(account, Tally::Sponsor(sponsor)) + new.len() as u32 <= most;
+        if fits && new.iter().all(fits_fare) { Ok(()) } else { Err(Denial::TooManyKeys) }
+    }
+
+    /// Finds a backing for each of the `new` rows of an operation that is allowed without them.
+    pub fn back(
+        &self,
+        (account, operation): (&Account, &AccountOperation),
+        new: &mut [Row],
+        mut allowed: Allowed,
+        now: Time,
+    ) -> Result<Allowed, NotAllowed> {
+        let mut of_bucket = self.tree.summary_of(Span::ALL, span_of(account.bucket())).free;
+        let (mut of_account, mut deposits) = (self.counted(account, Tally::Free), self.deposits(account));
+        for row in new {
+            let has_room = of_bucket < Row::FREE_OF_BUCKET.into();
+            let is_due = !has_room || of_account >= Row::FREE_OF_ACCOUNT;
+            match is_due.then(|| allowed.with_key_deposit(deposits + 1, operation, now)) {
+                Some(Ok(with_it)) => (row.backing, allowed, deposits) = (Backing::Deposit, with_it, deposits + 1),
+                Some(Err(why)) if !has_room => return Err(why),
+                _ => (row.backing, of_bucket, of_account) = (Backing::Allowance, of_bucket + 1, of_account + 1),
+            }
+        }
+        Ok(allowed)
+    }
+
+    /// How many of the account's rows lock a unit.
+    pub fn deposits(&self, account: &Account) -> u32 {
+        self.counted(account, Tally::Deposits)
+    }
+}
