@@ -135,16 +135,12 @@ pub async fn probe(key: &SecretKey, network: NetworkId, member: &Member) -> Resu
     Identity::new(key, network, Role::Client).greet(member).await.map(drop)
 }
 
-/// U6: the newest rules that this member's build is sure to know. It need not let `key` in.
+/// U6: the newest rules that this member's build knows. It need not let `key` in.
 pub async fn known_rules(key: &SecretKey, network: NetworkId, member: &Member) -> Result<Rules, LinkError> {
     let (mut link, heard) = Identity::new(key, network, Role::Client).say(Word::Rules, member).await?;
-    match hello::decode(&heard, network) {
-        Ok(Word::Rules) => Ok(Rules(u16::from_le_bytes(within(HANDSHAKE_TIMEOUT, hear(&mut link)).await?))),
-        // It is from before the question. Each link version until then came with the rules of its number.
-        Ok(Word::Mismatch) => Ok(Rules(hello::common_version(&heard))),
-        Err(LinkError::Version(version)) if version < LINK_VERSION => Ok(Rules(version)),
-        Ok(_) => Err(LinkError::NotRidgeline),
-        Err(error) => Err(error),
+    match hello::decode(&heard, network)? {
+        Word::Rules => Ok(Rules(u16::from_le_bytes(within(HANDSHAKE_TIMEOUT, hear(&mut link)).await?))),
+        _ => Err(LinkError::NotRidgeline),
     }
 }
 
@@ -180,7 +176,7 @@ mod tests {
     use protocol::fixtures::{NETWORK, wallet};
     use tokio::net::TcpListener;
 
-    const NEXT_VERSION: &[u8] = b"ridgeline\x07\x00a fixture's net.c";
+    const NEXT_VERSION: &[u8] = b"ridgeline\x08\x00a fixture's net.c";
 
     async fn listening() -> (Identity, TcpListener, Member) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -251,22 +247,22 @@ mod tests {
     async fn a_dialler_of_the_next_release_is_let_in_and_told_to_speak_our_version() {
         let (heard, answered) = greeted_with(NEXT_VERSION).await;
 
-        assert_eq!((&heard, answered.is_ok()), (b"ridgeline\x06\x00a fixture's net.w", true));
+        assert_eq!((&heard, answered.is_ok()), (b"ridgeline\x07\x00a fixture's net.w", true));
     }
 
     #[tokio::test]
     async fn a_dialler_of_the_last_release_is_answered_in_its_own_version() {
-        let (heard, answered) = greeted_with(b"ridgeline\x05\x00a fixture's net.c").await;
+        let (heard, answered) = greeted_with(b"ridgeline\x06\x00a fixture's net.c").await;
 
-        assert_eq!((&heard, answered.is_ok()), (b"ridgeline\x05\x00a fixture's net.w", true));
+        assert_eq!((&heard, answered.is_ok()), (b"ridgeline\x06\x00a fixture's net.w", true));
     }
 
     #[tokio::test]
     async fn a_dialler_of_another_version_is_refused_and_told_ours() {
-        let (heard, answered) = greeted_with(b"ridgeline\x08\x00a fixture's net.c").await;
+        let (heard, answered) = greeted_with(b"ridgeline\x09\x00a fixture's net.c").await;
 
-        assert_eq!(&heard, b"ridgeline\x06\x00a fixture's net.m");
-        assert!(matches!(answered, Err(LinkError::Version(8))));
+        assert_eq!(&heard, b"ridgeline\x07\x00a fixture's net.m");
+        assert!(matches!(answered, Err(LinkError::Version(9))));
     }
 
     #[tokio::test]
@@ -274,27 +270,28 @@ mod tests {
         let (validator, listener, member) = listening().await;
         let newer = async {
             let mut caller = validator.answer(listener.accept().await.unwrap().0).await.unwrap();
-            caller.link.outbox().extend(b"ridgeline\x07\x00a fixture's net.m");
+            caller.link.outbox().extend(b"ridgeline\x08\x00a fixture's net.m");
             poll_fn(|context| caller.link.poll_flush(context)).await.unwrap();
         };
         let client = Identity::new(&wallet(1), NETWORK, Role::Client);
 
         let (dialled, ()) = tokio::join!(client.dial(&member), newer);
 
-        assert!(dialled.err().unwrap().to_string().contains("link version 7, and this build version 6"));
+        assert!(dialled.err().unwrap().to_string().contains("link version 8, and this build version 7"));
     }
 
     #[tokio::test]
-    async fn a_build_says_which_rules_it_knows_and_an_older_one_is_judged_by_its_link_version() {
+    async fn a_build_says_which_rules_it_knows_unless_its_link_version_is_not_spoken() {
         let (stranger, (validator, listener, member)) = (wallet(1), listening().await);
         let answering = async { validator.answer(listener.accept().await.unwrap().0).await };
         let (known, answered) = tokio::join!(known_rules(&stranger, NETWORK, &member), answering);
         assert_eq!((known.unwrap(), answered.is_ok()), (Rules::NEWEST, false));
 
-        for version in 4..=6 {
+        for (version, known) in [(5, Err(5)), (6, Ok(Rules::V7))] {
             let (_, listener, member) = listening().await;
             tokio::spawn(crate::fixtures::older_build(version, wallet(0), NETWORK, listener));
-            assert_eq!(known_rules(&stranger, NETWORK, &member).await.unwrap(), Rules(version));
+            let answer = known_rules(&stranger, NETWORK, &member).await;
+            assert_eq!(answer.map_err(|why| if let LinkError::Version(it) = why { it } else { 0 }), known);
         }
     }
 }

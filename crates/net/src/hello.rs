@@ -24,7 +24,7 @@ pub(crate) enum Word {
     /// The answer to a hello of another version or network. The bytes before it say which ours are.
     Mismatch,
     /// U6: a dialler's question, in place of a role. The answer repeats it, and two bytes follow: the newest rules that
-    /// the build knows. A build from before this word answers `Mismatch`.
+    /// the build knows.
     Rules,
 }
 
@@ -75,14 +75,14 @@ mod tests {
 
     #[test]
     fn the_layout_is_pinned() {
-        assert_eq!(encode(LINK_VERSION, NETWORK, Word::Iam(Role::Client)), b"ridgeline\x06\x00a fixture's net.c");
+        assert_eq!(encode(LINK_VERSION, NETWORK, Word::Iam(Role::Client)), b"ridgeline\x07\x00a fixture's net.c");
+        assert_eq!(decode(b"ridgeline\x07\x00a fixture's net.w", NETWORK).unwrap(), Word::Welcome);
+        assert_eq!(decode(b"ridgeline\x07\x00a fixture's net.r", NETWORK).unwrap(), Word::Rules);
         assert_eq!(decode(b"ridgeline\x06\x00a fixture's net.w", NETWORK).unwrap(), Word::Welcome);
-        assert_eq!(decode(b"ridgeline\x06\x00a fixture's net.r", NETWORK).unwrap(), Word::Rules);
-        assert_eq!(decode(b"ridgeline\x05\x00a fixture's net.w", NETWORK).unwrap(), Word::Welcome);
     }
 
     #[test]
-    fn link_version_4_is_not_spoken() {
-        assert!(matches!(decode(b"ridgeline\x04\x00a fixture's net.c", NETWORK), Err(LinkError::Version(4))));
+    fn link_version_5_is_not_spoken() {
+        assert!(matches!(decode(b"ridgeline\x05\x00a fixture's net.c", NETWORK), Err(LinkError::Version(5))));
     }
 }

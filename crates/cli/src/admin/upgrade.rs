@@ -3,6 +3,7 @@
 use super::Admin;
 use futures_util::future::join_all;
 use net::LinkError;
+use protocol::version::LINK_VERSION;
 use protocol::{Action, Directory, Member, Rules};
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ impl Admin<'_> {
             match answer {
                 // Governance refuses rules that are newer still, in words that fit better.
                 Ok(known) if known < Rules::NEWEST.min(*rules) => old.push(name),
+                Err(LinkError::Version(version)) if version < LINK_VERSION => old.push(name),
                 Ok(_) => {}
                 Err(why) => silent.push(format!(
                     "{name} is silent ({why}). Unless its build knows rules {rules}, it cannot take part again"
@@ -33,7 +35,7 @@ impl Admin<'_> {
             return Ok(silent);
         }
         let refusal = format!(
-            "these run a build that is too old for rules {rules}, or too old to tell: {}. Restart each with this build first",
+            "these run a build that is too old for rules {rules}: {}. Restart each with this build first",
             old.join("; ")
         );
         Err([vec![refusal], silent].concat().join(".\nMind: "))
