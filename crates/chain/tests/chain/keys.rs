@@ -39,11 +39,11 @@ pub trait Keep: Operate {
     /// The clocks jump there, and stay until the steady clock has followed.
     fn live_until(&mut self, time: Time) {
         let mut now = time;
-        while now <= time + PROBATION + 2 * MAX_STEP {
+        while self.chain().tip().steady_time() != now - MAX_STEP {
+            assert!(now < time + 3 * PROBATION);
             self.commit_at(now, []);
             now += MAX_STEP;
         }
-        assert_eq!(self.chain().tip().steady_time(), self.chain().tip().time());
     }
 
     fn kept(&self) -> usize {
