@@ -46,6 +46,15 @@ fn fares_do_not_wait_while_snapshots_are_saved_on_a_shared_disk() {
     });
 }
 
+/// The syncs that are under way as it hangs are the last slow ones.
+#[test]
+fn a_leader_that_hangs_during_the_last_slow_syncs_is_soon_replaced() {
+    let options = format!("--shards 1 --wallets 100 --rate 5 --seconds 12 --from-ms 8000 --rtt-ms 2 {PATIENT}");
+    let disks = "slow-disk,0,0+1+2+3+4+5+6";
+    let figures = figures(&options, &format!("500,{disks},1000 8000,pause,0,leader, 8001,{disks},0"));
+    assert!(figures.wait_ms.max.ms().unwrap() < 4_000.0, "{figures}");
+}
+
 /// Its followers have nothing left to sync when their disks are quick again.
 #[test]
 fn a_leader_that_hangs_just_after_slow_syncs_is_soon_replaced() {
