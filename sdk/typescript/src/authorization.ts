@@ -58,6 +58,9 @@ export function availableOf(balance: bigint, records: Authorization[]): bigint {
   return atLeastZero(records.reduce((left, record) => left - locked(record), balance));
 }
 
+/** I3: the record that locks a unit for each of the account's idempotency keys that is not free. Nobody can use it. */
+export const isKeyDeposit = ({ id }: Pick<Authorization, "id">): boolean => id === "ff".repeat(32);
+
 /** D9: a hold that a recovery has made, and that anyone may pay to its key. */
 export const isLien = ({ id, card }: Pick<Authorization, "id" | "card">): boolean => card === id;
 

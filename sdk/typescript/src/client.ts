@@ -13,8 +13,9 @@ import { type Errand, type Gateway, type GatewayOptions, Gateways, Hung, type Pa
 import { type Genesis, genesisFromBytes, genesisHash, isFirst } from "./genesis.js";
 import { parseId } from "./hash.js";
 import { Hearsay } from "./hearsay.js";
+import type { Keyed } from "./idempotency.js";
 import type { SignedOperation } from "./operation.js";
-import type { EndingOf, Payment, Submission } from "./outcome.js";
+import { type EndingOf, endingOf, type Payment, type Submission } from "./outcome.js";
 import { type AnyReceipt, networkOf, openReceipt, type Receipt, settlementOf } from "./receipt.js";
 import { parseAnyReceipt, parseReceipt } from "./saved.js";
 import { type Authority, type Fare, type Intent, signOperation, signTransfer } from "./signing.js";
@@ -110,8 +111,12 @@ export class Client {
   }
 
   /** Makes a new transfer, and sends nothing. Put it somewhere safe before you pay it. */
-  sign(payer: Signer, fare: Fare): Promise<SignedTransfer> {
-    return signTransfer(this.genesis, payer, fare, this.#now());
+  sign(payer: Signer, fare: Fare & { idempotencyKey?: never }): Promise<SignedTransfer>;
+  /** With an idempotency key it is a debit, which need not be kept: it is safe to sign the same anew. */
+  sign(payer: OperationSigner | Authority, fare: Fare & Keyed & { idempotencyKey: string }): Promise<SignedOperation>;
+  sign(payer: Signer | OperationSigner | Authority, fare: Fare & Keyed): Promise<Transaction> {
+    if (fare.idempotencyKey === undefined) return signTransfer(this.genesis, payer as Signer, fare, this.#now());
+    return this.signOperation(payer as OperationSigner | Authority, { ...fare, kind: "debit" });
   }
 
   /** The same for an operation. `by` is the account's own key, or one that it has authorized. */
@@ -124,13 +129,13 @@ export class Client {
    * for one transfer, at any age: the money moves at most once. If the read token has seen a top-up of the payer, the
    * gateway holds the transfer back until that has arrived.
    */
-  pay(signed: SignedTransfer, patience: Patience = {}): Promise<Payment> {
-    return this.#send(signed, patience) as Promise<Payment>;
+  pay<T extends Transaction>(signed: T, patience: Patience = {}): Promise<EndingOf<T>> {
+    return this.#send(signed, patience) as Promise<EndingOf<T>>;
   }
 
   /** As `pay`, for an operation. */
   submit(signed: SignedOperation, patience: Patience = {}): Promise<Submission> {
-    return this.#send(signed, patience) as Promise<Submission>;
+    return this.pay(signed, patience);
   }
 
   /**
@@ -289,7 +294,7 @@ export class Client {
     this.#gateways.askAll({ patienceMs: DIRECTORY_PATIENCE_MS }, fetch).catch(() => {});
   }
 
-  async #send(signed: Transaction, patience: Patience) {
+  async #send(signed: Transaction, patience: Patience): Promise<Payment | Submission> {
     let isRefused = false;
     try {
       if (isOfAnotherNetwork(signed, this.genesis.network)) {
@@ -319,14 +324,7 @@ export class Client {
       this.readToken.observeReceipt(receipt);
       const isNews = receipt.anchor.certified.header.directoryVersion > this.#trust.directory.version;
       if (isNews) this.#followDirectory(DIRECTORY_INTERVAL_MS);
-      const { outcome } = settlementOf(receipt);
-      const failure = outcome.kind !== "paid" && outcome.kind !== "done" && { code: outcome.kind };
-      return {
-        outcome: outcome.kind,
-        ...failure,
-        ...(outcome.kind === "denied" && { denial: outcome.denial }),
-        receipt,
-      };
+      return endingOf(receipt);
     } catch (error) {
       if (error instanceof Invalid)
         return { outcome: "invalid", code: error.code, reason: error.verdict, detail: error.message };

@@ -1,8 +1,10 @@
 // M4: what a client learns of a transfer or an operation that it has sent.
 
+import type { Hex } from "./borsh.js";
 import type { ErrorCode, Reason, Verdict } from "./errors.js";
-import type { OperationReceipt, Receipt } from "./receipt.js";
-import type { Denial } from "./settlement.js";
+import type { Operation } from "./operation.js";
+import { type AnyReceipt, type OperationReceipt, type Receipt, settlementOf } from "./receipt.js";
+import type { Denied } from "./settlement.js";
 import type { Transaction } from "./transaction.js";
 import type { SignedTransfer } from "./transfer.js";
 
@@ -25,12 +27,29 @@ type Ending<R> =
 /** A client learns exactly one of these. Only `paid` means that money moved. */
 export type Payment = Ending<Receipt>;
 
-/** P8: an operation has two more. */
+/** P8: an operation has three more. */
 export type Submission =
   | Ending<OperationReceipt>
   /** An authorization was made, or closed. */
   | { outcome: "done"; receipt: OperationReceipt }
   /** Final: nothing changed. A denied capture may follow one that was paid. */
-  | { outcome: "denied"; code: "denied"; denial: Denial; receipt: OperationReceipt };
+  | ({ outcome: "denied"; code: "denied"; receipt: OperationReceipt } & Denied)
+  /**
+   * I1: the same has succeeded before under this idempotency key, and nothing moved this time. `first` is its id, or null
+   * if that was before rules 8. The receipt proves the repeat.
+   */
+  | { outcome: "repeated"; first: Hex | null; receipt: OperationReceipt };
 
 export type EndingOf<T extends Transaction> = T extends SignedTransfer ? Payment : Submission;
+
+/** Of a verified receipt. */
+export function endingOf(receipt: AnyReceipt): Payment | Submission {
+  const { kind, ...why } = settlementOf(receipt).outcome;
+  if (kind === "paid" || kind === "done") return { outcome: kind, receipt } as Submission;
+  const isKeyed = "operation" in receipt && hasKey(receipt.operation);
+  if (isKeyed && "denial" in why && why.denial === "repeated")
+    return { outcome: "repeated", first: why.first ?? null, receipt };
+  return { outcome: kind, code: kind, ...why, receipt } as Submission;
+}
+
+const hasKey = ({ action }: Operation) => "idempotency" in action || "refund" in action;

@@ -1,14 +1,15 @@
 // M3 to M5: the proof that a gate holds of what became of a transfer, or of an operation.
 
-import type { Address } from "./account.js";
 import { atMost, type Codec, type Hex, option, pair, struct, u8, type Value, variants } from "./borsh.js";
 import { FinalHeader, Header, headerHash } from "./certificate.js";
 import type { Committees } from "./committees.js";
 import { ensure } from "./errors.js";
 import { Hash, hashOf, Proof, verifyProof } from "./hash.js";
-import { type Leg, MAX_LEGS, Operation, operationId, payingLegs } from "./operation.js";
+import { legsOf, MAX_LEGS, Operation, operationId } from "./operation.js";
 import { Settlement, type TransferOutcome, unsealed } from "./settlement.js";
 import { Transfer, transferId } from "./transfer.js";
+
+export { accountOf, legsOf } from "./operation.js";
 
 const BlockRecord = variants({ settlement: Settlement });
 const Anchor = struct({ certified: FinalHeader, ancestor: option(pair(Header, Proof)) });
@@ -46,16 +47,6 @@ export function settlementOf(receipt: AnyReceipt): Settlement {
   const [first] = settlementsOf(receipt);
   ensure(first !== undefined, "WrongSubject");
   return first[0];
-}
-
-/** The payer's. */
-export function accountOf(receipt: AnyReceipt): Address {
-  return "transfer" in receipt ? receipt.transfer.payer : receipt.operation.account;
-}
-
-/** Whom it pays, and how much, if its outcome is `paid`. */
-export function legsOf(receipt: AnyReceipt): Leg[] {
-  return "transfer" in receipt ? [receipt.transfer] : payingLegs(receipt.operation);
 }
 
 /** Throws `Invalid` unless it proves its settlements. They may say `declined`, or be of something that is not yours. */

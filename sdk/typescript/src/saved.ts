@@ -58,7 +58,7 @@ function operationSummary(receipt: OperationReceipt) {
     outcome: outcome.kind,
     ...(outcome.kind === "denied" && { denial: outcome.denial }),
     ...{ id, network, account, signer, action: action.kind },
-    authorization: (action.kind === "authorize" ? action.card : action.authorization) ?? undefined,
+    authorization: ("card" in action ? action.card : "authorization" in action && action.authorization) || undefined,
     legs: legsOf(receipt).map(({ payee, amount, reference }) => ({ payee, amount, reference })),
     ...(action.kind === "authorize" && { terms: termsSummary(action) }),
     ...{ time, shard: shardName(shard), height },

@@ -12,25 +12,40 @@ const Head = struct({ id: Hash, expiry: u64, position: struct({ shard: Shard, he
 const Tail = struct({ bucket: Bucket, generation: u32 });
 const Seal = struct({ check: hex(16), masked: u64 });
 
-const Denial = oneOf([
-  "not-authorized",
-  "not-permitted",
-  "lapsed",
-  "wrong-payees",
-  "unexpected-total",
-  "over-limit",
-  "too-many",
-  "not-overdue",
-  "repeated",
-  "forgotten",
-]);
+const DENIALS = [
+  ...(["not-authorized", "not-permitted", "lapsed", "wrong-payees", "unexpected-total", "over-limit"] as const),
+  ...(["too-many", "not-overdue", "repeated", "forgotten", "repeat-of", "key-reused", "exceeds-fare"] as const),
+  ...(["too-old", "too-many-keys", "gap"] as const),
+];
+const DenialTag = oneOf(DENIALS);
 /** docs/payments.md says what each means. */
-export type Denial = Value<typeof Denial>;
+export type Denial = Exclude<Value<typeof DenialTag>, "repeat-of">;
+
+export interface Denied {
+  denial: Denial;
+  /** With `repeated`: the id of what succeeded under this key, unless that was before rules 8. */
+  first?: Hex;
+  /** With `exceeds-fare`: the sum of the fare's refunds so far. */
+  refunded?: bigint;
+}
+
+const Denied: Codec<Denied> = {
+  read(input) {
+    const denial = DenialTag.read(input);
+    if (denial === "repeat-of") return { denial: "repeated", first: Hash.read(input) };
+    return denial === "exceeds-fare" ? { denial, refunded: u64.read(input) } : { denial };
+  },
+  write({ denial, first, refunded }, output) {
+    DenialTag.write(first === undefined ? denial : "repeat-of", output);
+    if (first !== undefined) Hash.write(first, output);
+    if (refunded !== undefined) u64.write(refunded, output);
+  },
+};
 
 /** Those that a transfer can have. */
 export type TransferOutcome =
   ({ kind: "paid" } & Value<typeof CreditRoute>) | { kind: "declined" } | { kind: "expired" };
-export type Outcome = TransferOutcome | { kind: "done" } | { kind: "denied"; denial: Denial };
+export type Outcome = TransferOutcome | { kind: "done" } | ({ kind: "denied" } & Denied);
 
 export interface Settlement<O = Outcome> extends Value<typeof Head>, Value<typeof Tail> {
   outcome: O;
@@ -55,7 +70,7 @@ export const Settlement: Codec<Settlement> = {
     const [{ id, expiry, position }, { kind, shown }] = [Head.read(input), Form.read(input)];
     let outcome: Outcome;
     if (kind === "paid") outcome = { kind, ...CreditRoute.read(input) };
-    else outcome = kind === "denied" ? { kind, denial: Denial.read(input) } : { kind };
+    else outcome = kind === "denied" ? { kind, ...Denied.read(input) } : { kind };
     const balance = shown === "plain" ? u64.read(input) : null;
     const [sealed, { bucket, generation }] = [shown === "sealed" && { seal: Seal.read(input) }, Tail.read(input)];
     return { id, expiry, position, outcome, balance, bucket, generation, ...sealed };
@@ -66,7 +81,7 @@ export const Settlement: Codec<Settlement> = {
     Head.write(settlement, output);
     Form.write(FORMS.find((it) => it.kind === outcome.kind && it.shown === shown) as Value<typeof Form>, output);
     if (outcome.kind === "paid") CreditRoute.write(outcome, output);
-    if (outcome.kind === "denied") Denial.write(outcome.denial, output);
+    if (outcome.kind === "denied") Denied.write(outcome, output);
     if (seal) Seal.write(seal, output);
     else if (balance !== null) u64.write(balance, output);
     Tail.write(settlement, output);

@@ -7,7 +7,17 @@ import { encode, type Hex } from "./borsh.js";
 import { DemoAccount, ensure } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import { parseId } from "./hash.js";
-import { type Action, Operation, operationId, type SignedOperation } from "./operation.js";
+import { idempotencyOf, type Keyed, keyOfText, type UNUSED } from "./idempotency.js";
+import {
+  type Action,
+  accountOf,
+  type EarlierRefunds,
+  idOf,
+  Operation,
+  operationId,
+  type SignedOperation,
+  type Unsigned,
+} from "./operation.js";
 import type { SignedTransfer } from "./transfer.js";
 import { knownDemoAddresses, type OperationSigner, type Signer } from "./wallet.js";
 
@@ -38,7 +48,7 @@ export interface Authority {
   signer: OperationSigner;
 }
 
-interface Grant {
+interface Grant extends Keyed {
   /** The address of the key that may use it. */
   key: Address;
   reference?: string;
@@ -60,7 +70,17 @@ export type Intent = Lifetime & {
     /** With no `payees` it pays anyone. A card's hold ends within 48 hours. */
     | ({ kind: "hold"; payees: Address[]; amount: bigint; until: Date } & Grant)
     /** A capture also closes its hold. With `expected`, either is denied unless that is the authorization's total. */
-    | ({ kind: "debit" | "capture"; expected?: bigint } & (Share | { legs: Share[] }))
+    | ({ kind: "debit" | "capture"; expected?: bigint } & Keyed & (Share | { legs: Share[] }))
+    /** `amount` is all that you found available, even nothing. So under the same key, any amount is a repeat. */
+    | ({ kind: "cash-out"; idempotencyKey: string } & Keyed & Share)
+    /** The ledger does not know that `fare` was paid, so see to that first, as `Office.refund` does. */
+    | {
+        kind: "refund";
+        fare: Unsigned;
+        amount: bigint;
+        idempotencyKey: string | typeof UNUSED;
+        earlier?: EarlierRefunds;
+      }
     | { kind: "close"; authorization: Hex }
   );
 
@@ -78,6 +98,8 @@ export async function signTransfer(
   fare: Fare,
   now = Date.now(),
 ): Promise<SignedTransfer> {
+  const isKeyless = !idempotencyOf(fare as Keyed).idempotency;
+  ensure(isKeyless, "BadTerms", "a transfer carries no idempotency key. Sign a debit");
   const head = newHead(genesis, fare, now);
   const transfer = { ...head, nonce: fare.nonce ?? head.nonce, payer: payer.address, ...legOf(genesis, fare) };
   return { transfer, signature: await payer.sign(transfer) };
@@ -115,6 +137,7 @@ export function legOf(genesis: Genesis, { to, amount, reference = "" }: Share) {
 }
 
 function actionOf(genesis: Genesis, intent: Intent, under: Hex | null): Action {
+  const debit = { kind: "debit", authorization: under, expected: null, close: false } as const;
   switch (intent.kind) {
     case "close":
       return { kind: "close", authorization: parseId(intent.authorization) };
@@ -122,7 +145,17 @@ function actionOf(genesis: Genesis, intent: Intent, under: Hex | null): Action {
     case "capture": {
       const legs = ("legs" in intent ? intent.legs : [intent]).map((share) => legOf(genesis, share));
       const [expected, close] = [intent.expected ?? null, intent.kind === "capture"];
-      return { kind: "debit", authorization: under, expected, close, legs };
+      return { ...debit, expected, close, legs, ...idempotencyOf(intent) };
+    }
+    case "cash-out":
+      ensure(intent.idempotencyKey !== undefined, "BadTerms", "a cash-out needs an `idempotencyKey`");
+      return { ...debit, legs: [legOf(genesis, intent)], all: true, ...idempotencyOf(intent) };
+    case "refund": {
+      const { amount, idempotencyKey, earlier = null } = intent;
+      const fare =
+        "transfer" in intent.fare ? { transfer: intent.fare.transfer } : { operation: intent.fare.operation };
+      const legs = [{ payee: accountOf(fare), amount, reference: idOf(fare) }];
+      return { ...debit, legs, refund: { key: keyOfText(idempotencyKey), earlier, fare } };
     }
     case "card":
     case "mandate":
@@ -139,9 +172,10 @@ function actionOf(genesis: Genesis, intent: Intent, under: Hex | null): Action {
           ? { limit: intent.amount, periodS: 0 }
           : { limit: intent.limit, periodS: intent.periodS ?? 0 }),
         ...{ until: until ? BigInt(until.getTime()) * 1000n : NEVER, reserve: kind === "hold", reference },
+        ...idempotencyOf(intent),
       };
     }
     default:
-      throw new TypeError("an operation's kind is card, mandate, hold, debit, capture or close");
+      throw new TypeError("an operation's kind is card, mandate, hold, debit, capture, cash-out, refund or close");
   }
 }

@@ -3,19 +3,17 @@
 import type { Address } from "./account.js";
 import { type Codec, decodeEither, encode, type Hex } from "./borsh.js";
 import { Invalid } from "./errors.js";
-import { operationId, SignedOperation, verifyOperation } from "./operation.js";
+import { SignedOperation, verifyOperation } from "./operation.js";
 import { type AnyReceipt, OperationReceipt, Receipt } from "./receipt.js";
-import { SignedTransfer, transferId, verifyTransfer } from "./transfer.js";
+import { SignedTransfer, verifyTransfer } from "./transfer.js";
+
+export { idOf } from "./operation.js";
 
 export type Transaction = SignedTransfer | SignedOperation;
 
 /** Where a gateway takes each kind, and what proves its outcome. */
 export const TRANSFERS = { path: "/v1/transfers", codec: Receipt as Codec<AnyReceipt> };
 export const OPERATIONS = { path: "/v1/operations", codec: OperationReceipt as Codec<AnyReceipt> };
-
-export function idOf(signed: Transaction): Hex {
-  return "transfer" in signed ? transferId(signed.transfer) : operationId(signed.operation);
-}
 
 export function headOf(signed: Transaction): { network: Hex; account: Address; signer: Address; expiry: bigint } {
   if ("operation" in signed) return signed.operation;

@@ -4,13 +4,15 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { addressOf, bucketOf, isWeak, keyOf } from "../src/account.js";
-import { availableOf } from "../src/authorization.js";
+import { Authorization, availableOf } from "../src/authorization.js";
 import type { Codec } from "../src/borsh.js";
 import { Directory, directoryHash } from "../src/directory.js";
 import { ensure } from "../src/errors.js";
 import { rootOf, verifyProof } from "../src/hash.js";
+import { keyOfText } from "../src/idempotency.js";
 import * as sdk from "../src/index.js";
 import { balanceIn } from "../src/reading.js";
+import { Settlement } from "../src/settlement.js";
 import { verifySignature } from "../src/signature.js";
 import { VECTORS, VERDICTS } from "./repository.js";
 import { GENESIS } from "./stage.js";
@@ -180,6 +182,49 @@ test("a genesis is the same from JSON and from bytes, and its receipts verify", 
   assert.throws(() => sdk.genesisFromBytes(hexToBytes(`03${VERDICTS.genesis.slice(2)}`)), /version 3/);
   assert.throws(() => sdk.genesisFromJson(JSON.stringify({ ...VECTORS.genesis, version: 9 })), /version 9/);
   assert.throws(() => sdk.genesisFromBytes(hexToBytes(`09${VERDICTS.genesis.slice(2)}`)), /version 9/);
+});
+
+test("the operations of rules 8 have the pinned bytes and ids", () => {
+  const { operations, keys, authorizations } = VECTORS.format_8;
+  for (const { bytes, hash, signature } of Object.values<Case & { hash: string }>(operations)) {
+    const operation = read(sdk.Operation, bytes);
+    assert.equal(sdk.operationId(operation), hash);
+    sdk.verifyOperation({ operation, signature }, operation.network);
+  }
+  const { action } = read(sdk.Operation, operations.pay.bytes);
+  assert.equal("idempotency" in action && action.idempotency?.key, keyOfText(keys.of_text.text));
+  assert.ok(sdk.isKeyDeposit(read(Authorization, authorizations.key_deposit_of_12_rows)));
+});
+
+test("a refund pays back its fare's account, and holds no other refund", () => {
+  const { bytes, signature } = VECTORS.format_8.operations.refund_of_a_debit;
+  const operation = read(sdk.Operation, bytes);
+  const { action, account, network } = operation;
+  assert.ok(action.kind === "debit" && action.refund && action.legs[0]);
+  const [leg] = action.legs;
+  for (const change of [
+    { account: leg.payee },
+    ...[[{ ...leg, payee: account }], [{ ...leg, reference: "" }], [leg, leg]].map((legs) => ({
+      action: { ...action, legs },
+    })),
+  ]) {
+    const verify = () => sdk.verifyOperation({ operation: { ...operation, ...change }, signature }, network);
+    assert.equal(verdictOf(verify), "BadTerms");
+  }
+  const fare = "operation" in action.refund.fare && bytesToHex(sdk.encode(sdk.Operation, action.refund.fare.operation));
+  assert.throws(() => read(sdk.Operation, bytes.replace(fare, bytes)), /no refund/);
+});
+
+test("a denial of rules 8 names the first payment, or the sum that was refunded", () => {
+  const { settlements, operations } = VECTORS.format_8;
+  const due: Record<string, object> = {
+    repeat_of_pay: { denial: "repeated", first: operations.pay.hash },
+    exceeds_fare_130: { denial: "exceeds-fare", refunded: 130n },
+  };
+  for (const [name, bytes] of Object.entries<string>(settlements)) {
+    const why = due[name] ?? { denial: name.replaceAll("_", "-") };
+    assert.deepEqual(read(Settlement, bytes).outcome, { kind: "denied", ...why });
+  }
 });
 
 test("Merkle logs have the pinned shape", () => {

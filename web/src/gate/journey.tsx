@@ -54,7 +54,7 @@ type Sight = Awaited<ReturnType<typeof look>>;
 
 /** `words` are those for success. */
 function shownFor(answer: sdk.Submission, words?: Words): Shown {
-  const charge = answer.outcome === "done" ? "paid" : answer.outcome;
+  const charge = answer.outcome === "done" || answer.outcome === "repeated" ? "paid" : answer.outcome;
   return {
     charge,
     ...evidenceIn(answer),

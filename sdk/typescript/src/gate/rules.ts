@@ -268,7 +268,7 @@ export class BaseGate {
       await this.#state.setRefused(priceOf(fare), true);
       return "refused";
     }
-    if (answer.outcome === "unknown" || answer.outcome === "invalid") return "unknown";
+    if (answer.outcome === "unknown" || answer.outcome === "invalid" || answer.outcome === "repeated") return "unknown";
     if ("receipt" in answer) {
       const id = idOf(fare);
       await this.#tryToKeep(`the receipt of ${id}`, () =>

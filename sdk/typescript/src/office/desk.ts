@@ -203,7 +203,8 @@ export class Desk {
     if (ended.outcome === "paid" || ended.outcome === "done") return idOf(signed);
     if (ended.outcome === "invalid") throw new Invalid(ended.reason, ended.detail);
     if (ended.outcome === "unknown") throw new Unknown(ended.reason, ended.detail, ended.code);
-    const why = ended.outcome === "denied" ? ended.denial : ended.outcome === "declined" ? "declined" : "expired";
+    const why =
+      ended.outcome === "denied" ? ended.denial : ended.outcome === "never-executed" ? "expired" : ended.outcome;
     if (borne.includes(why)) return null;
     if (why === "forgotten") throw forgotten();
     throw new Stopped(why, `the ${signed.operation.action.kind} ${idOf(signed)} changed nothing: ${why}`);
