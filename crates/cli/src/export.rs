@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use archive::{Location, calendar};
 use export::Remains;
 use fleet::{Completeness, DEBTS_FILE, DebtKind, Export, KeptCut, Network, SHORTFALLS_FILE};
-use protocol::Address;
+use protocol::{Address, Bucket};
 use serde_json::json;
 use std::collections::HashSet;
 use std::fs;
@@ -107,6 +107,15 @@ fn describe(export: &Export, to: &Path, terminal: &Terminal) -> Result<Code> {
         let (file, kinds) = (to.join(DEBTS_FILE), Vec::from_iter(kinds).join(", "));
         lines.push(format!("{} lists what is not counted, and who owes it: {kinds}.", file.display()));
     }
+    let in_doubt = export.buckets_in_doubt().len();
+    if in_doubt > 0 && completeness != Completeness::BaseOnly {
+        lines.push(format!(
+            "Lost blocks may have had payments from the accounts of {} of the {} buckets. In the new network, their keyed \
+             payments and refunds get `gap` until their owners have run `ridgeline reconcile`.",
+            grouped(in_doubt as u64),
+            grouped(Bucket::COUNT as u64)
+        ));
+    }
     let credits_undone = debts.iter().filter(|it| it.kind == DebtKind::CreditUndone).count();
     let operations_left_out =
         HashSet::<_>::from_iter(debts.iter().filter_map(|it| it.authorization.and(it.transfer))).len();
@@ -117,7 +126,7 @@ fn describe(export: &Export, to: &Path, terminal: &Terminal) -> Result<Code> {
     let json = json!({
         "folder": to, "completeness": completeness, "accounts": accounts, "authorizations": authorizations, "as_of": as_of,
         "shortfalls": shortfalls.len(), "shortfall": shortfall, "operations_left_out": operations_left_out,
-        "credits_undone": credits_undone, "debts": debts.len(),
+        "credits_undone": credits_undone, "debts": debts.len(), "keys": export.keys.rows.len(), "buckets_in_doubt": in_doubt,
     });
     terminal.answer(json, lines.join("\n"))
 }

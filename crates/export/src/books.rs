@@ -1,15 +1,16 @@
 //! D2: the balances and authorizations after the transactions that are counted. A credit counts with its debit.
 
 use crate::Remains;
-use crate::records::{Records, fingerprint_of};
+use crate::keys::Written;
+use crate::records::Records;
 use crate::sums::{Sum, Sums};
 use anyhow::{Context, Result, ensure};
 use archive::{Effective, Signed};
-use fleet::{Carried, Completeness, Debt, DebtKind, Export, KeptHistory, Network, OnProgress, ShardEnd};
+use fleet::{Carried, Completeness, Debt, DebtKind, Export, ExportKeys, KeptHistory, Network, OnProgress, ShardEnd};
 use ledger::Ledger;
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Authorization, Bucket, Credit, Fingerprints, Hash,
-    MAX_WITH_LIENS, OperationId, ShardId,
+    AccountOperation, Address, Amount, Authorization, Bucket, Credit, Day, Fingerprints, Hash, MAX_WITH_LIENS,
+    OperationId, Row, Second, ShardId,
 };
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -19,11 +20,14 @@ use std::sync::{Mutex, MutexGuard};
 pub(crate) struct Books {
     pub sums: Sums,
     buckets: Vec<Mutex<Records>>,
+    /// As in [`ExportKeys`].
+    horizon: Mutex<(Day, Option<Second>)>,
 }
 
 impl Default for Books {
     fn default() -> Self {
-        Self { sums: Sums::default(), buckets: (0..Bucket::COUNT).map(|_| Mutex::default()).collect() }
+        let buckets = (0..Bucket::COUNT).map(|_| Mutex::default()).collect();
+        Self { sums: Sums::default(), buckets, horizon: Mutex::default() }
     }
 }
 
@@ -49,19 +53,26 @@ impl Books {
             let shard = ShardId(number as u16);
             let read = || {
                 let file = std::fs::File::open(network.opening(shard))?;
-                anyhow::Ok(ledger::opening::read_from(&genesis.directory.placement, shard, file, summary, || ())??)
+                let (ledger, kept) =
+                    ledger::opening::read_whole(&genesis.directory.placement, shard, file, summary, || ())??;
+                books.add_ledger(&ledger);
+                let rows = kept.rows.iter().copied().collect();
+                books.add_keys(ExportKeys { rows, swept: kept.swept, fingerprints_since: kept.fingerprints_since });
+                kept.fingerprints.iter().for_each(|(bucket, it)| books.add_fingerprints(bucket, it));
+                anyhow::Ok(())
             };
             let help =
                 || format!("cannot begin from {}; put it back, or give --from", network.opening(shard).display());
-            read().map(|ledger| books.add_ledger(&ledger)).with_context(help)
+            read().with_context(help)
         })?;
+        books.add_keys(ExportKeys::at(genesis));
         Ok(Base { books, ends: vec![ShardEnd::default(); genesis.openings.len()], ..Base::default() })
     }
 
     pub fn of_export(folder: &Path, network: &Network, remains: &Remains, progress: OnProgress) -> Result<Base> {
         let export = Export::read(folder, progress)?;
         let (listed_credits, tabled) = (export.listed_credits(folder)?, export.shortfalls_of_layout_5(folder)?);
-        let Export { mut cut, balances, records, claims } = export;
+        let Export { mut cut, balances, records, keys, claims } = export;
         ensure!(cut.genesis == **network.genesis(), "it is an export of another network");
         let books = Self::default();
         if cut.completeness == Completeness::Final {
@@ -80,6 +91,7 @@ impl Books {
         records.authorized.into_iter().for_each(|(address, records)| books.authorize(address, records));
         books.buckets.iter().zip(records.generations).for_each(|(it, generation)| lock(it).generation = generation);
         claims.carried.fingerprints.iter().for_each(|(&bucket, it)| books.add_fingerprints(bucket, it));
+        books.add_keys(keys);
         let mut went_on = cut.doubtful_shards();
         went_on.iter().for_each(|shard| cut.shards[usize::from(shard.0)].retired = false);
         went_on.extend(claims.debts.iter().filter(|it| it.kind == DebtKind::BlocksLost).filter_map(|it| it.shard));
@@ -98,7 +110,13 @@ impl Books {
     }
 
     pub fn add_fingerprints(&self, bucket: Bucket, some: &Fingerprints) {
-        lock(&self.buckets[bucket.index()]).base_fingerprints.merge(some);
+        lock(&self.buckets[bucket.index()]).keys.add_fingerprints(some);
+    }
+
+    pub fn add_keys(&self, ExportKeys { rows, swept, fingerprints_since }: ExportKeys) {
+        rows.into_iter().for_each(|row| lock(&self.buckets[row.bucket().index()]).keys.add_row(row));
+        let mut horizon = lock(&self.horizon);
+        *horizon = (horizon.0.max(swept), horizon.1.max(fingerprints_since));
     }
 
     pub fn add_ledger(&self, ledger: &Ledger) {
@@ -115,8 +133,12 @@ impl Books {
         self.sums.add(address, amount.0.into());
     }
 
-    pub fn authorize(&self, address: Address, records: Vec<Authorization>) {
-        lock(&self.buckets[address.bucket().index()]).authorized.insert(address, records);
+    /// I8: rows that are carried over lock no deposit.
+    pub fn authorize(&self, address: Address, mut records: Vec<Authorization>) {
+        records.retain(|it| !it.is_key_deposit());
+        if !records.is_empty() {
+            lock(&self.buckets[address.bucket().index()]).authorized.insert(address, records);
+        }
     }
 
     /// Each shard's must come in their order.
@@ -125,8 +147,8 @@ impl Books {
             lock(&self.buckets[effective.settlements[0].bucket.index()]).count(effective, &self.sums);
         } else {
             self.sums.count(&effective);
-            if let Some(dated) = fingerprint_of(&effective) {
-                lock(&self.buckets[effective.settlements[0].bucket.index()]).fingerprints.push(dated);
+            if let Some(written) = Written::by(&effective) {
+                lock(&self.buckets[effective.settlements[0].bucket.index()]).keys.count(written);
             }
         }
     }
@@ -142,7 +164,7 @@ impl Books {
         let mut buckets: Vec<_> = self.buckets.into_par_iter().map(close).collect();
         let payee_lists = payee_lists.into_iter().map(|list| (Authorization::bind(&list), list));
         let payee_lists = payee_lists.chain(buckets.iter_mut().flat_map(|it| it.payee_lists.drain())).collect();
-        Closed { sums: self.sums.finish(), buckets, payee_lists }
+        Closed { sums: self.sums.finish(), buckets, payee_lists, horizon: *lock(&self.horizon) }
     }
 }
 
@@ -152,6 +174,7 @@ pub(crate) struct Closed {
     pub sums: Vec<Sum>,
     pub buckets: Vec<Records>,
     pub payee_lists: HashMap<Option<Hash>, Vec<Address>>,
+    horizon: (Day, Option<Second>),
 }
 
 impl Closed {
@@ -168,15 +191,17 @@ impl Closed {
         self.buckets[account.bucket().index()].authorized.get(&account).is_none_or(|it| it.len() < MAX_WITH_LIENS)
     }
 
-    /// M10: the newest of each bucket.
-    pub fn fingerprints(&self) -> BTreeMap<Bucket, Fingerprints> {
-        let newest = |(index, records): (usize, &Records)| {
-            let (mut all, mut kept) = (records.fingerprints.clone(), records.base_fingerprints.clone());
-            all.sort_by_key(|&(at, _)| at);
-            all.into_iter().for_each(|(at, it)| kept.keep(it.list, at, it.fingerprint));
-            (Bucket::new(index), kept)
-        };
-        self.buckets.par_iter().enumerate().map(newest).filter(|(_, it)| it.count() > 0).collect()
+    pub fn fingerprints(&self, are_frozen: bool) -> BTreeMap<Bucket, Fingerprints> {
+        let of_bucket =
+            |(index, records): (usize, &Records)| (Bucket::new(index), records.keys.fingerprints(are_frozen));
+        self.buckets.par_iter().enumerate().map(of_bucket).filter(|(_, it)| it.count() > 0).collect()
+    }
+
+    /// Without the rows whose last day is before `today`.
+    pub fn keys(&self, today: Day) -> ExportKeys {
+        let (rows, swept): (Vec<Vec<Row>>, Vec<_>) = self.buckets.par_iter().map(|it| it.keys.rows(today)).unzip();
+        let swept = swept.into_iter().fold(self.horizon.0, Day::max);
+        ExportKeys { rows: rows.concat(), swept, fingerprints_since: self.horizon.1 }
     }
 
     pub fn open_payee_lists(&self) -> Vec<Vec<Address>> {
@@ -186,9 +211,9 @@ impl Closed {
 }
 
 fn touches_records(operation: &AccountOperation) -> bool {
-    operation.authorization().is_some() || matches!(operation.action, AccountAction::Authorize(_))
+    operation.authorization().is_some() || operation.action.terms().is_some()
 }
 
-fn lock(records: &Mutex<Records>) -> MutexGuard<'_, Records> {
-    records.lock().expect("counting does not panic")
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("counting does not panic")
 }

@@ -4,7 +4,7 @@ use crate::books::Closed;
 use crate::sums::amount;
 use anyhow::{Result, ensure};
 use fleet::{Claims, Completeness, DebtKind, Export, ExportRecords, ShardEnd};
-use protocol::{Address, Authorization, Domain, Genesis, Hash, NetworkId, TransferId};
+use protocol::{Address, Authorization, Day, Domain, Genesis, Hash, NetworkId, Rules, TransferId};
 use std::collections::BTreeMap;
 
 /// With a bearer in `claims`, what the sources lack is lost for good.
@@ -18,7 +18,8 @@ pub(crate) fn close(genesis: &Genesis, mut books: Closed, ends: Vec<ShardEnd>, m
     };
     claims.bearer.into_iter().try_for_each(|bearer| add_liens(&mut books, &claims, bearer, genesis.network))?;
     claims.carried.payee_lists = books.open_payee_lists();
-    claims.carried.fingerprints = books.fingerprints();
+    claims.carried.fingerprints = books.fingerprints(genesis.rules() >= Rules::KEYS);
+    let keys = books.keys(Day::of(ends.iter().filter(|it| !it.retired).map(|it| it.time).min().unwrap_or_default()));
     let amounts = |sign: i128| {
         let sums = books.sums.iter().filter(move |(_, sum)| sum.signum() == sign);
         sums.map(|&(address, sum)| Ok((address, amount(sum.abs())?))).collect::<Result<_>>()
@@ -28,7 +29,7 @@ pub(crate) fn close(genesis: &Genesis, mut books: Closed, ends: Vec<ShardEnd>, m
     let mut authorized = Vec::from_iter(books.buckets.into_iter().flat_map(|it| it.authorized));
     authorized.sort_by_key(|&(address, _)| address);
     let records = ExportRecords { authorized, overdrawn, generations };
-    Ok(Export::new(genesis.clone(), ends, completeness, balances, records, claims))
+    Ok(Export::new(genesis.clone(), ends, completeness, balances, records, keys, claims))
 }
 
 fn bear(books: &mut Closed, claims: &Claims, bearer: Address) -> Result<()> {

@@ -9,6 +9,7 @@ mod closing;
 mod counting;
 mod debts;
 mod histories;
+mod keys;
 mod records;
 mod rolling;
 mod snapshots;
@@ -20,7 +21,8 @@ mod voted;
 use anyhow::{Context, Result, ensure};
 use archive::Location;
 use archived::Archived;
-use books::{Base, Books};
+use books::{Base, Books, lock};
+use chain::Chain;
 use client::Client;
 use fleet::{Claims, Export, Meter, Network, OnProgress, Step};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -29,7 +31,7 @@ use rolling::Source;
 use snapshots::Remainder;
 use sources::Sources;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 /// Each is a whole shard in memory.
 const SNAPSHOTS_AT_ONCE: usize = 16;
@@ -55,24 +57,45 @@ pub async fn from_validators(
 ) -> Result<(Export, bool)> {
     let governance = audit::pull(client, genesis, ShardId::GOVERNANCE, patience).await?;
     let shards = Vec::from_iter(governance.directory().shards().filter(|&shard| shard != ShardId::GOVERNANCE));
-    let (books, meter) = (Books::default(), Meter::start(Step::VerifyingShards, shards.len() as u64, progress));
+    let (states, meter) = (States::default(), Meter::start(Step::VerifyingShards, shards.len() as u64, progress));
     let is_suspended = governance.governance().is_some_and(|it| it.is_suspended());
     let pulls = stream::iter(shards).map(async |shard| match is_suspended {
         true => audit::pull_suspended(client, genesis, shard, governance.tip().time(), patience).await,
         false => audit::pull(client, genesis, shard, patience).await,
     });
-    let count = |chain: chain::Chain| {
-        chain.ledger().iter().for_each(|ledger| books.add_ledger(ledger));
+    let count = |chain: Chain| {
+        states.add(&chain);
         meter.add(1);
-        (Remainder::of(&chain), chain.tip().is_suspended())
+        chain.tip().is_suspended()
     };
-    let states: Vec<_> = pulls.buffer_unordered(SNAPSHOTS_AT_ONCE).map_ok(count).try_collect().await?;
-    let help = "money is moving. Run `ridgeline admin suspend` and wait a few seconds, or export from an archive";
-    let Base { books, ends, histories, carried, .. } =
-        snapshots::fit(books, states.iter().map(|(state, _)| state)).context(help)?;
-    ensure!(states.iter().all(|it| it.1 == is_suspended), "the network has just been suspended or reopened; try again");
-    let claims = Claims { histories, carried, ..Claims::default() };
-    Ok((closing::close(genesis, books.close(Vec::new()), ends, claims)?, is_suspended))
+    let suspended: Vec<_> = pulls.buffer_unordered(SNAPSHOTS_AT_ONCE).map_ok(count).try_collect().await?;
+    let export = states.export(genesis)?;
+    ensure!(
+        suspended.iter().all(|&it| it == is_suspended),
+        "the network has just been suspended or reopened; try again"
+    );
+    Ok((export, is_suspended))
+}
+
+/// D3: one verified state of each ledger shard.
+#[derive(Default)]
+pub struct States {
+    books: Books,
+    remainders: Mutex<Vec<Remainder>>,
+}
+
+impl States {
+    pub fn add(&self, chain: &Chain) {
+        chain.ledger().iter().for_each(|ledger| self.books.add_ledger(ledger));
+        lock(&self.remainders).push(Remainder::of(chain));
+    }
+
+    pub fn export(self, genesis: &Genesis) -> Result<Export> {
+        let help = "money is moving. Run `ridgeline admin suspend` and wait a few seconds, or export from an archive";
+        let Base { books, ends, histories, carried, .. } =
+            snapshots::fit(self.books, &*lock(&self.remainders)).context(help)?;
+        closing::close(genesis, books.close(Vec::new()), ends, Claims { histories, carried, ..Claims::default() })
+    }
 }
 
 /// No validator is asked, and no source is changed. Backups are copied into `scratch` while they are read.

@@ -1,12 +1,13 @@
 //! D2, D5: the authorizations of one bucket's accounts. An operation's money and its record are counted together.
 
+use crate::keys::{Keys, Written};
 use crate::sums::Sums;
 use archive::{Effective, Signed};
 use fleet::{Debt, DebtKind};
 use ledger::Clocks;
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Authorization, Authorize, Debit, Fingerprints, Generation, Hash,
-    Height, MAX_HOLDS_OF_A_CARD, Once, OperationId, Second, Time,
+    AccountOperation, Address, Amount, Authorization, Authorize, Debit, Generation, Hash, Height, MAX_HOLDS_OF_A_CARD,
+    OperationId, Time,
 };
 use std::collections::{BTreeMap, HashMap};
 
@@ -26,35 +27,14 @@ pub(crate) struct Records {
     pub undone: Vec<Effective>,
     /// What the others show to be lost.
     pub lost: BTreeMap<OperationId, Debt>,
-    /// M10: those of the base, and of all that is counted on top of it.
-    pub base_fingerprints: Fingerprints,
-    pub fingerprints: Vec<(Second, Once)>,
+    pub keys: Keys,
 }
 
 impl Default for Records {
     fn default() -> Self {
-        let (authorized, later, made, payee_lists, misfits, undone, lost, fingerprints) = Default::default();
-        Self {
-            authorized,
-            generation: Generation(1),
-            later,
-            made,
-            payee_lists,
-            misfits,
-            undone,
-            lost,
-            fingerprints,
-            base_fingerprints: Fingerprints::default(),
-        }
+        let (authorized, later, made, payee_lists, misfits, undone, lost, keys) = Default::default();
+        Self { authorized, generation: Generation(1), later, made, payee_lists, misfits, undone, lost, keys }
     }
-}
-
-pub(crate) fn fingerprint_of(effective: &Effective) -> Option<(Second, Once)> {
-    let fingerprint = match &effective.signed {
-        Signed::Transfer(it) => it.once(),
-        Signed::Operation(it) => it.once(),
-    };
-    fingerprint.map(|it| (Second::of(effective.time), it))
 }
 
 impl Records {
@@ -98,15 +78,12 @@ impl Records {
             self.mend(operation, &effective);
         }
         sums.count(&effective);
-        self.fingerprints.extend(fingerprint_of(&effective));
-        match &operation.action {
-            AccountAction::Authorize(terms) => {
-                self.made.insert(settlement.id, (settlement.generation, settlement.position.height));
-                if terms.payees.len() > 1 {
-                    self.payee_lists.insert(Authorization::bind(&terms.payees), terms.payees.clone());
-                }
+        Written::by(&effective).into_iter().for_each(|it| self.keys.count(it));
+        if let Some(terms) = operation.action.terms() {
+            self.made.insert(settlement.id, (settlement.generation, settlement.position.height));
+            if terms.payees.len() > 1 {
+                self.payee_lists.insert(Authorization::bind(&terms.payees), terms.payees.clone());
             }
-            _ => {}
         }
     }
 
@@ -129,7 +106,7 @@ impl Records {
     /// P17: the total of a hold for any payee says which line is next. No total could stand for the lines after a lost
     /// debit without it, so those are undone, and paid anew.
     fn is_of_payout(&self, operation: &AccountOperation, effective: &Effective) -> bool {
-        let AccountAction::Debit(Debit { authorization: Some(id), expected: Some(_), .. }) = operation.action else {
+        let Some(&Debit { authorization: Some(id), expected: Some(_), .. }) = operation.action.debit() else {
             return false;
         };
         let record = self.find(operation.account, id).or_else(|| effective.changed.iter().find(|it| it.id == id));
@@ -144,8 +121,8 @@ impl Records {
         let missing = |id| debt(DebtKind::AuthorizationLost, Amount::ZERO, id);
         let named = operation.authorization();
         let record = named.and_then(|id| self.find(account, id)).copied();
-        match (&operation.action, record) {
-            (AccountAction::Debit(debit), Some(record)) => {
+        match (operation.action.debit().zip(record), operation.action.terms()) {
+            (Some((debit, record)), _) => {
                 let action = Debit { expected: None, ..debit.clone() }.into();
                 if self.judge(&AccountOperation { action, ..*operation }, effective) {
                     let lacking = debit.expected.and_then(|it| it.checked_sub(record.total));
@@ -159,7 +136,7 @@ impl Records {
                     self.lost.extend([missing(record.id)]);
                 }
             }
-            (AccountAction::Authorize(terms), _) => {
+            (_, Some(terms)) => {
                 let action = Authorize { card: None, ..terms.clone() }.into();
                 let of_card = self.authorized.get(&account).into_iter().flatten().filter(|it| it.card == named);
                 if of_card.count() < MAX_HOLDS_OF_A_CARD

@@ -4,8 +4,8 @@ use crate::books::{Base, Books};
 use crate::histories;
 use anyhow::{Context, Result, ensure};
 use chain::Chain;
-use fleet::{Carried, KeptHistory, ShardEnd, StreamPlace};
-use protocol::{Bucket, Directory, Fingerprints, Height, Parcel, ShardId, StreamCounts, StreamEntry};
+use fleet::{Carried, ExportKeys, KeptHistory, ShardEnd, StreamPlace};
+use protocol::{Bucket, Directory, Fingerprints, Height, Parcel, Rules, ShardId, StreamCounts, StreamEntry};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -19,6 +19,7 @@ pub(crate) struct Remainder {
     kept: Vec<Vec<StreamEntry>>,
     pub directory: Arc<Directory>,
     fingerprints: Vec<(Bucket, Fingerprints)>,
+    keys: ExportKeys,
 }
 
 impl Remainder {
@@ -33,6 +34,7 @@ impl Remainder {
             counts,
             directory: chain.directory().clone(),
             fingerprints: chain.fingerprints().map(|(bucket, it)| (bucket, it.clone())).collect(),
+            keys: keys_of(chain),
         }
     }
 
@@ -51,6 +53,13 @@ impl Remainder {
         let count = self.counts(receiver.shard).sent.checked_sub(receiver.counts(self.shard).received)?;
         kept.get(kept.len().checked_sub(count as usize)?..)
     }
+}
+
+fn keys_of(chain: &Chain) -> ExportKeys {
+    let (genesis, since) = (chain.genesis(), chain.fingerprints_since());
+    let is_dated = genesis.rules() < Rules::V6 && chain.tip().rules() >= Rules::V7;
+    let fingerprints_since = if is_dated { since } else { since.max(ExportKeys::at(genesis).fingerprints_since) };
+    ExportKeys { rows: chain.rows().copied().collect(), swept: chain.swept(), fingerprints_since }
 }
 
 fn end_of(chain: &Chain) -> ShardEnd {
@@ -86,6 +95,7 @@ pub(crate) fn fit<'a>(books: Books, states: impl IntoIterator<Item = &'a Remaind
     let shards = (1..directory.committees.len()).map(ShardId::from_slot);
     let (ends, mut in_flight) = (shards.clone().map(end).collect::<Result<_>>()?, Vec::new());
     states.values().flat_map(|it| &it.fingerprints).for_each(|(bucket, it)| books.add_fingerprints(*bucket, it));
+    states.values().for_each(|it| books.add_keys(it.keys.clone()));
     for (sender, receiver) in states.values().flat_map(|sender| states.values().map(move |it| (sender, it))) {
         let apart =
             || format!("the states of shards {} and {} are from different moments", sender.shard, receiver.shard);
@@ -102,7 +112,10 @@ pub(crate) fn fit<'a>(books: Books, states: impl IntoIterator<Item = &'a Remaind
                     Parcel::Fingerprints(all) => {
                         all.iter().for_each(|(bucket, it)| books.add_fingerprints(*bucket, it))
                     }
-                    Parcel::Memory(_) | Parcel::Rows { .. } | Parcel::Title { .. } => {}
+                    Parcel::Rows { rows, swept } => {
+                        books.add_keys(ExportKeys { rows: rows.clone(), swept: *swept, fingerprints_since: None })
+                    }
+                    Parcel::Memory(_) | Parcel::Title { .. } => {}
                 },
                 StreamEntry::Change(_) | StreamEntry::Order(_) | StreamEntry::Confirmation(_) => {}
             }

@@ -1,5 +1,6 @@
 //! D5: which credits have landed though their debits are not counted. A move may have sent them on (G2).
 
+use crate::books::lock;
 use crate::rolling::{Shown, Source};
 use anyhow::{Context, Result};
 use archive::{Effective, Unplaced};
@@ -7,7 +8,7 @@ use fleet::{Carried, ShardEnd, StreamPlace};
 use protocol::{Address, Amount, Credit, Height, Outcome, Settlement, ShardId};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::Mutex;
 
 type Placed = (StreamPlace, Credit);
 
@@ -167,10 +168,6 @@ fn placed_by_none(sources: &[&dyn Source], shown: &[Shown]) -> Result<BTreeSet<U
         left.retain(|it| shown.unplaced.contains(it) || !judged.contains(&(it.shard, it.height)));
     }
     Ok(left)
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("counting does not panic")
 }
 
 #[cfg(test)]

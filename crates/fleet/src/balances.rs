@@ -1,9 +1,11 @@
 //! The opening balances: read from a file of addresses and amounts, or derived.
 
+use crate::create::now;
 use crate::progress::Meter;
 use crate::{Completeness, Cut, Derived, DerivedCard, Export, OnProgress, Step};
 use anyhow::{Context, Result, bail, ensure};
 use input::{Layout, Table};
+use ledger::opening::Carried;
 use protocol::{Address, Amount, Placement, gist};
 use rayon::prelude::*;
 use std::fs::File;
@@ -25,8 +27,9 @@ pub(crate) struct Balances {
     batches: Vec<Vec<Vec<(Address, Amount)>>>,
     /// By shard.
     pub authorized: Vec<ledger::Authorized>,
-    /// Of the export that they come from.
+    /// Of the export that they come from, as is the next.
     pub cut: Option<Cut>,
+    pub carried: Carried,
 }
 
 impl Balances {
@@ -49,7 +52,12 @@ impl Balances {
             meter.add(end - start);
             batch
         });
-        Ok(Self { batches: batches.collect(), authorized: vec![Vec::new(); shards], cut: None })
+        Ok(Self {
+            batches: batches.collect(),
+            authorized: vec![Vec::new(); shards],
+            cut: None,
+            carried: Carried::default(),
+        })
     }
 
     pub fn with_cards(mut self) -> Self {
@@ -62,20 +70,21 @@ impl Balances {
 
     /// From a table of addresses and balances, or from an export.
     pub fn read(path: &Path, shards: usize, progress: OnProgress) -> Result<Self> {
-        let (rows, authorized, cut) = match Export::folder_of(path) {
-            None => (read_table(path, progress)?, Vec::new(), None),
+        let (rows, authorized, cut, carried) = match Export::folder_of(path) {
+            None => (read_table(path, progress)?, Vec::new(), None, Carried::default()),
             Some(folder) => {
-                let Export { cut, balances, records, .. } = Export::read(&folder, progress)?;
+                let mut export = Export::read(&folder, progress)?;
+                let (carried, Export { cut, balances, records, .. }) = (export.take_carried(now()?), export);
                 ensure!(
                     cut.completeness != Completeness::BaseOnly,
                     "{} lists debts that nobody bears. Export again, and say who does with --shortfalls-from",
                     path.display()
                 );
-                (balances, records.authorized, Some(cut))
+                (balances, records.authorized, Some(cut), carried)
             }
         };
         let batches = rows.par_chunks(LINES_AT_ONCE).map(|rows| by_shard(rows.iter().copied(), shards)).collect();
-        Ok(Self { batches, authorized: by_shard(authorized.into_iter(), shards), cut })
+        Ok(Self { batches, authorized: by_shard(authorized.into_iter(), shards), cut, carried })
     }
 
     pub fn count(&self) -> usize {

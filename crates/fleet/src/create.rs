@@ -221,8 +221,13 @@ fn write_openings(dir: &Path, shards: usize, balances: &Balances, progress: OnPr
     let placement = Placement::even(shards);
     let write = |index| {
         let shard = ShardId(index as u16);
-        let (bytes, opening) =
-            ledger::opening::write_with(&placement, shard, &balances.of_shard(index), &balances.authorized[index])?;
+        let (bytes, opening) = ledger::opening::write_carrying(
+            &placement,
+            shard,
+            &balances.of_shard(index),
+            &balances.authorized[index],
+            &balances.carried,
+        )?;
         write_synced(&dir.join(opening_file(shard)), &bytes)?;
         meter.add(1);
         Ok(opening)
@@ -264,9 +269,13 @@ pub(crate) fn config_of(id: ValidatorId, listen: &str, tuning: &Tuning) -> NodeC
     NodeConfig { verify_threads, store, validator, ..defaults }
 }
 
+pub(crate) fn now() -> Result<Time> {
+    Ok(Time(0) + UNIX_EPOCH.elapsed().context("this machine's clock is set before 1970")?)
+}
+
 fn genesis(accounts: &Accounts, openings: Vec<Opening>, founding: Founding, cut: Option<&Cut>) -> Result<Genesis> {
     let Founding { members, standbys, access_keys, archives, constitution } = founding;
-    let time = Time(0) + UNIX_EPOCH.elapsed().context("this machine's clock is set before 1970")?;
+    let time = now()?;
     let mut network = NetworkId([0; 16]);
     match cut {
         None => {

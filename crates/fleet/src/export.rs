@@ -3,17 +3,18 @@
 //! ```text
 //! balances.csv     `address,balance`, in order of key
 //! records.bin      the authorizations, and what only a later export needs
+//! keys.bin         I8: the rows of the keyed payments and refunds that are counted
 //! debts.csv        D5: all that is not counted, and who owes it to whom, if there is any
 //! shortfalls.csv   those of them that the bearer pays
 //! claims.bin       the same debts, and the hashes by which old receipts are checked (D7)
 //! earlier/         the cut and the claims from which the old network opened, if it did, and so on
-//! cut.json         the old genesis, how far each shard is counted, and hashes of the balances, both `.bin` and itself; written last
+//! cut.json         the old genesis, how far each shard is counted, and hashes of the balances, each `.bin` and itself; written last
 //! ```
 
 use crate::balances::read_table;
 use crate::create::write_synced;
 use crate::progress::Meter;
-use crate::{Claims, Debt, DebtKind, Network, OnProgress, Step};
+use crate::{Claims, Debt, DebtKind, ExportKeys, Network, OnProgress, Step};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Authorized;
@@ -32,6 +33,7 @@ use std::path::{Path, PathBuf};
 pub(crate) const CUT_FILE: &str = "cut.json";
 pub(crate) const BALANCES_FILE: &str = "balances.csv";
 const RECORDS_FILE: &str = "records.bin";
+const KEYS_FILE: &str = "keys.bin";
 pub const SHORTFALLS_FILE: &str = "shortfalls.csv";
 pub const DEBTS_FILE: &str = "debts.csv";
 const CLAIMS_FILE: &str = "claims.bin";
@@ -53,13 +55,17 @@ pub struct Cut {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[borsh(serialize_with = "write_if_any")]
     pub claims: Option<Hash>,
+    /// Of the keys, from layout 8 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "write_if_any")]
+    keys: Option<Hash>,
     /// Of all the rest. Only the file has it, from layout 7 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[borsh(skip)]
     checksum: Option<Hash>,
 }
 
-/// So a cut of layout 5 keeps its hash, which is a network's id.
+/// So a cut of an earlier layout keeps its hash, which is a network's id.
 fn write_if_any<W: Write>(hash: &Option<Hash>, writer: &mut W) -> io::Result<()> {
     hash.iter().try_for_each(|hash| BorshSerialize::serialize(hash, writer))
 }
@@ -184,11 +190,15 @@ impl KeptCut {
     }
 }
 
-fn read_claims(cut: &Cut, folder: &Path) -> Result<Option<Claims>> {
-    let (Some(hash), path) = (cut.claims, folder.join(CLAIMS_FILE)) else { return Ok(None) };
-    let bytes = fs::read(&path).with_context(|| format!("cannot read {}; copy it from the export", path.display()))?;
+fn read_checked<T: BorshDeserialize>(path: &Path, hash: Hash) -> Result<T> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}; copy it from the export", path.display()))?;
     ensure!(Hash::of(Domain::Export, &bytes) == hash, "{} is not as it was exported; copy it again", path.display());
-    let mut claims: Claims = borsh::from_slice(&bytes)?;
+    Ok(borsh::from_slice(&bytes)?)
+}
+
+fn read_claims(cut: &Cut, folder: &Path) -> Result<Option<Claims>> {
+    let Some(hash) = cut.claims else { return Ok(None) };
+    let mut claims: Claims = read_checked(&folder.join(CLAIMS_FILE), hash)?;
     // Later layouts too, since their base may have been of that one.
     claims.carried.fingerprints.values_mut().for_each(protocol::Fingerprints::doubt_full_pool);
     Ok(Some(claims))
@@ -245,6 +255,7 @@ pub struct Export {
     /// In order of key, and none is zero.
     pub balances: Vec<(Address, Amount)>,
     pub records: ExportRecords,
+    pub keys: ExportKeys,
     pub claims: Claims,
 }
 
@@ -255,12 +266,15 @@ impl Export {
         completeness: Completeness,
         balances: Vec<(Address, Amount)>,
         records: ExportRecords,
+        keys: ExportKeys,
         claims: Claims,
     ) -> Self {
-        let (contents, hash) = (digest(&balances, &records), Hash::of(Domain::Export, &codec::encode(&claims)));
+        let [of_claims, of_keys] =
+            [codec::encode(&claims), codec::encode(&keys)].map(|it| Some(Hash::of(Domain::Export, &it)));
+        let (version, contents) = (EXPORT_LAYOUT, digest(&balances, &records));
         let cut =
-            Cut { version: EXPORT_LAYOUT, completeness, contents, shards, genesis, claims: Some(hash), checksum: None };
-        Self { cut, balances, records, claims }
+            Cut { version, completeness, contents, shards, genesis, claims: of_claims, keys: of_keys, checksum: None };
+        Self { cut, balances, records, keys, claims }
     }
 
     /// The export that `path` names, by its folder or by its balances. Those alone would leave every card behind.
@@ -281,7 +295,11 @@ impl Export {
             digest(&balances, &records) == cut.contents,
             "{BALANCES_FILE} or {RECORDS_FILE} in {name} is not as it was exported; copy the folder again, or export anew"
         );
-        Ok(Self { claims: read_claims(&cut, folder)?.unwrap_or_default(), cut, balances, records })
+        let keys = match cut.keys {
+            Some(hash) => read_checked(&folder.join(KEYS_FILE), hash)?,
+            None => ExportKeys::at(&cut.genesis),
+        };
+        Ok(Self { claims: read_claims(&cut, folder)?.unwrap_or_default(), cut, balances, records, keys })
     }
 
     /// The credits without debits whose place in their stream is not known, by sender. Layout 5 has them in its table.
@@ -316,6 +334,7 @@ impl Export {
     /// Into an empty folder.
     pub fn write(&self, folder: &Path, progress: OnProgress) -> Result<()> {
         write_synced(&folder.join(RECORDS_FILE), &codec::encode(&self.records))?;
+        write_synced(&folder.join(KEYS_FILE), &codec::encode(&self.keys))?;
         write_synced(&folder.join(CLAIMS_FILE), &codec::encode(&self.claims))?;
         let (Claims { debts, bearer, .. }, shortfalls) = (&self.claims, Vec::from_iter(self.claims.shortfalls()));
         let rows = self.balances.len() + debts.len() + shortfalls.len();

@@ -104,7 +104,7 @@ fn stored_export(claims: Claims) -> (Export, tempfile::TempDir) {
     }]);
     let records = ExportRecords { authorized: Vec::new(), overdrawn: Vec::new(), generations: Vec::new() };
     let balances = vec![(Derived::Wallet(0).address(), Amount(1))];
-    let export = Export::new(genesis, Vec::new(), Completeness::Whole, balances, records, claims);
+    let export = Export::new(genesis, Vec::new(), Completeness::Whole, balances, records, Default::default(), claims);
     export.write(folder.path(), &|_| ()).unwrap();
     (Export::read(folder.path(), &|_| ()).unwrap(), folder)
 }

@@ -45,7 +45,7 @@ pub const OPENING_LAYOUT: u16 = 8;
 /// Of a backup's manifest.
 pub const BACKUP_LAYOUT: u16 = 4;
 /// Of an export's folder.
-pub const EXPORT_LAYOUT: u16 = 7;
+pub const EXPORT_LAYOUT: u16 = 8;
 /// Of a receipt that is saved as JSON.
 pub const RECEIPT_LAYOUT: u16 = 5;
 

@@ -13,3 +13,7 @@
 **Cost.** A debit with `--expected` that was truly lost needs `--allow-duplicate`, as it did with the old export.
 
 **Test.** `lost_orders::liens_do_not_make_an_export_of_layout_5_vouch_for_its_totals`.
+
+**A lead from reading, which was a bug.** `payout run` did not look for that row. It called the lines of a lost hold unpaid, and told the operator to put them in a new file, though `4eb78bfe` counted the debits of a hold that it
+did not know. On real processes, a line that was `unknown` before the liens was `unpaid` after them. It was not run with that release's own program: the export was a later one, rewritten in its layout.
+The test is `recovered_jobs::liens_do_not_make_an_export_of_layout_5_call_a_lost_holds_lines_unpaid`.

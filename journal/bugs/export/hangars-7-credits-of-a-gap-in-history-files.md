@@ -1,6 +1,6 @@
 # History files made an export misjudge the credits of a gap (hangars-7, hangars-8, lockers-1 to lockers-4)
 
-**Found by** two independent testers of recoveries, on real processes. The third was found while these were mended. **Fixed,** but for what stays.
+**Found by** two independent testers of recoveries, on real processes. The third was found while these were mended. **Fixed,** in the end by another design: see the last paragraph.
 
 Each takes `--accept-gaps`, and an archive with `--files`. A file keeps no place in a stream for a credit whose debit is in a gap.
 
@@ -22,3 +22,5 @@ The expected failure is `filed_credits::a_credit_that_was_on_its_way_at_the_base
 **Cost.** Such an export reads one more file for each shard with a gap. If files have credits without a place, it scans `movements` once more for each. Neither was timed.
 
 **Tests.** `streams::tests::nor_is_one_that_a_gap_sent_on_…`, `gaps::an_export_learns_which_credits_had_landed_…`, `filed::tests`, `filed_credits.rs`, and `lost_tails::equal_fares_in_a_gap_and_after_it_…`.
+
+**Ending.** All the matching in the table is deleted, and with it what stayed. [Files keep each credit's place](../../decisions/credits-in-files.md). The shop that was paid 705 gets 705.

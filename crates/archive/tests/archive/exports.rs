@@ -21,7 +21,7 @@ use tempfile::TempDir;
 
 const FARE: u64 = 7;
 /// It neither pays nor is paid.
-const BEARER: u64 = WALLETS - 1;
+pub const BEARER: u64 = WALLETS - 1;
 
 /// A network's folder, with its exports.
 pub struct Site {
@@ -59,28 +59,28 @@ impl Site {
 }
 
 /// Two archives with the same blocks and the same gaps. One moves its rows to files.
-struct Twins {
-    plain: Books,
-    filed: Books,
+pub struct Twins {
+    pub plain: Books,
+    pub filed: Books,
     folder: TempDir,
 }
 
 impl Twins {
-    fn of(world: &World) -> Self {
+    pub fn of(world: &World) -> Self {
         Self { plain: Books::in_sqlite(world), filed: Books::in_sqlite(world), folder: TempDir::new().unwrap() }
     }
 
-    fn catch_up(&mut self, world: &World, shards: &[ShardId]) {
+    pub fn catch_up(&mut self, world: &World, shards: &[ShardId]) {
         [&mut self.plain, &mut self.filed].into_iter().for_each(|it| it.catch_up(world, shards.iter().copied()));
     }
 
     /// No gap ends in the middle of some moves, nor where the archive is.
-    fn skip(&mut self, world: &World, shard: ShardId) {
+    pub fn skip(&mut self, world: &World, shard: ShardId) {
         assert_eq!(self.plain.skip(world, shard).is_ok(), self.filed.skip(world, shard).is_ok());
     }
 
     /// Only a partition with a transfer is closed.
-    fn file(&mut self, world: &mut World) {
+    pub fn file(&mut self, world: &mut World) {
         world.pay(0, 0, 1, "");
         self.catch_up(world, &SHARDS);
         files::export(&self.filed, self.folder.path(), 100).unwrap();

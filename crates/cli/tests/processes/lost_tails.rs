@@ -73,7 +73,7 @@ pub fn rewrite_in_layout_5(rig: &Rig, export: &str, retired: &[usize]) {
     let file = format!("{export}/cut.json");
     let mut cut: serde_json::Value = serde_json::from_str(&rig.shell.read(&file)).unwrap();
     cut["version"] = 5.into();
-    cut.as_object_mut().unwrap().retain(|key, _| key != "claims" && key != "checksum");
+    cut.as_object_mut().unwrap().retain(|key, _| !["claims", "keys", "checksum"].contains(&key.as_str()));
     retired.iter().for_each(|&shard| cut["shards"][shard]["retired"] = true.into());
     rig.shell.write(&file, &cut.to_string());
     fs::remove_file(rig.shell.path(export).join("claims.bin")).unwrap();
@@ -526,13 +526,13 @@ fn a_final_export_of_layout_5_gets_its_liens_without_its_sources() {
     let (capture, accounts @ [_, hotel, ..]) = lose_a_spent_capture(&rig, 0);
     export(&rig, &format!("last {ARCHIVE}"));
     // That layout let the payee keep the credit, with no lien.
-    let fleet::Export { cut, balances, mut records, mut claims } =
+    let fleet::Export { cut, balances, mut records, keys, mut claims } =
         fleet::Export::read(&rig.shell.path("last"), &|_| ()).unwrap();
     records.authorized.retain(|(account, _)| *account != hotel.address());
     claims.debts.retain(|it| it.kind == fleet::DebtKind::CreditSpent);
     claims.debts[0].kind = fleet::DebtKind::CreditWithoutDebit;
     fs::create_dir(rig.shell.path("old")).unwrap();
-    let old = fleet::Export::new(cut.genesis, cut.shards, cut.completeness, balances, records, claims);
+    let old = fleet::Export::new(cut.genesis, cut.shards, cut.completeness, balances, records, keys, claims);
     old.write(&rig.shell.path("old"), &|_| ()).unwrap();
     rewrite_in_layout_5(&rig, "old", &[]);
 

@@ -56,6 +56,7 @@ mod read_tokens;
 mod reboots;
 mod recipes;
 mod recovered_jobs;
+mod recovered_keys;
 mod recovery;
 mod repeated_grants;
 mod retirements;
