@@ -9,7 +9,7 @@ async function journeyPage(context: TestContext) {
   const [network, window] = [new Network(), await Window.open()];
   context.after(() => Promise.all([window.close(), network.close()]));
   await network.init("--shards 1");
-  await network.up();
+  const pids = await network.up();
   const { url, genesis } = await network.gateway("--anonymous pay,balance:all,operate --console", CONSOLE);
   const { page } = window;
   const once = async (name: string) => {
@@ -29,15 +29,24 @@ async function journeyPage(context: TestContext) {
     });
     return said;
   };
-  const shows = async (rows: Record<string, string>) => {
+  const shows = async (rows: Record<string, string>, tab = page) => {
     for (const [name, amount] of Object.entries(rows)) {
-      await page.getByRole("row", { name: new RegExp(`^${name}.* ${amount}$`) }).waitFor();
+      await tab.getByRole("row", { name: new RegExp(`^${name}.* ${amount}$`) }).waitFor();
     }
   };
   await page.goto(`${url}/?genesis=${genesis}#gate`);
   await page.getByRole("link", { name: "lost card" }).click();
   assert.equal(await press("Issue a card"), "Card issued");
-  return { window, page, once, press, shows };
+  const signalThree = (signal: NodeJS.Signals) => {
+    for (const seat of [4, 5, 6]) process.kill(pids[`shard-0-seat-${seat}`] as number, signal);
+  };
+  const secondTab = async () => {
+    const tab = await page.context().newPage();
+    await tab.goto(page.url());
+    await tab.getByRole("row", { name: /^Balance/ }).waitFor();
+    return tab;
+  };
+  return { window, page, once, press, shows, signalThree, secondTab };
 }
 
 test("a card taps in and out, and once it is lost only its successor does", NEEDS_CHROMIUM, async (context) => {
@@ -101,8 +110,67 @@ test("a hold that grew too old for its ride is not said to have had one", NEEDS_
   await page.route("**/v1/operations?*", (route) => route.fulfill({ status: 504, json: {} }));
   assert.equal(await once("Tap in"), "Closed: unknown");
   await page.unrouteAll({ behavior: "ignoreErrors" });
-  await page.getByText("Paid: tap again").waitFor();
+  await page.getByText("Held: tap in again").waitFor();
   await page.clock.setFixedTime(Date.now() + 11 * 60_000);
-  const status = page.getByRole("status").filter({ hasNotText: "Paid: tap again" });
+  const status = page.getByRole("status").filter({ hasNotText: "Held: tap in again" });
   assert.match(await status.innerText(), /^Held, and too old/);
+});
+
+test("a tap out that a stall and a reload interrupt is shown as it ends", NEEDS_CHROMIUM, async (context) => {
+  const { page, once, press, shows, signalThree } = await journeyPage(context);
+  assert.equal(await press("Tap in"), "Open: tapped in");
+  await shows({ Held: "900" });
+  signalThree("SIGSTOP");
+  try {
+    assert.equal(await once("Tap out"), "Unknown");
+    await page.reload();
+    await page.getByText("A tap out is unsettled").waitFor();
+  } finally {
+    signalThree("SIGCONT");
+  }
+  // On a busy machine the stall may outlast the capture's life.
+  const end = page.getByRole("status").filter({ hasText: /Fare taken: tap out again|Closed: expired/ });
+  const isTaken = (await end.innerText()).startsWith("Fare taken");
+  await shows(isTaken ? { Held: "0", Balance: "9,580" } : { Held: "900", Balance: "10,000" });
+  assert.equal(await press("Tap out"), "Open: tapped out");
+  await shows({ Held: "0", Balance: "9,580" });
+});
+
+test("a second tab learns of each step, and calls no hold paid", NEEDS_CHROMIUM, async (context) => {
+  const { press, shows, secondTab } = await journeyPage(context);
+  const tab = await secondTab();
+  assert.equal(await press("Tap in"), "Open: tapped in");
+  await tab.getByRole("status").filter({ hasText: "another tab" }).waitFor();
+  assert.match(await tab.getByRole("status").innerText(), /^Tapped in, in another tab/);
+  await shows({ Held: "900" }, tab);
+  assert.equal(await press("Tap out"), "Open: tapped out");
+  await tab.getByText("Tapped out, in another tab").waitFor();
+  await shows({ Held: "0", Balance: "9,580", "The card's limit": "8,100" }, tab);
+  assert.equal(await press("Report the card lost"), "Card replaced");
+  await shows({ "The card's limit": "9,000" }, tab);
+  await tab.getByRole("button", { name: "Try the lost card", disabled: false }).waitFor();
+});
+
+test("a failure of the browser's storage is shown, and stops no asking", NEEDS_CHROMIUM, async (context) => {
+  const { page, once, press, shows } = await journeyPage(context);
+  await page.route("**/v1/operations?*", (route) => route.fulfill({ status: 504, json: {} }));
+  assert.equal(await once("Tap in"), "Closed: unknown");
+  // It lasts until the list of unsettled fares has been refused twice, which a loop that had died would never do.
+  await page.evaluate(`{
+    const [{ get, getAllKeys }, fail] = [IDBObjectStore.prototype, () => { throw new Error("no disk"); }];
+    window.lists = 0;
+    Object.assign(IDBObjectStore.prototype, {
+      get(key) { return key === "checkpoint" ? get.call(this, key) : fail(); },
+      getAllKeys() { window.lists++; fail(); },
+    });
+    window.mend = () => Object.assign(IDBObjectStore.prototype, { get, getAllKeys });
+  }`);
+  assert.equal(await once("Tap in"), "Unknown");
+  await page.getByText(/This step broke off.*no disk/).waitFor();
+  await eventually("it has asked twice", async () => Number(await page.evaluate("window.lists")) >= 2);
+  await page.evaluate("void window.mend()");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.getByText(/Held: tap in again|Closed: expired/).waitFor();
+  assert.equal(await press("Tap in"), "Open: tapped in");
+  await shows({ Held: "900" });
 });

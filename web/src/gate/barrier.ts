@@ -4,26 +4,38 @@ import * as sdk from "@ridgeline/sdk";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Access } from "../token.js";
 import type { Kept } from "./kept.js";
+import { pause, useRepeat } from "./repeat.js";
 
 export const PATIENCE = { patienceMs: 3_000 };
 
 /** A step takes at least this long, so that the second click of a double-click finds its button off. */
 const LEAST_STEP_MS = 600;
 /** Between two looks at what other tabs, and the asking in the background, have made of a card's fare. */
-const LOOK_MS = 500;
+export const LOOK_MS = 500;
+/** Between two rounds of asking the gateway in the background. */
+export const ASK_MS = 2_000;
 
 export type Words = [headline: string, meaning: string];
 
-const UNSETTLED: Words = ["A fare is unsettled", "It may yet be paid. The next tap signs nothing new."];
-const PAID_LATE: Words = [
-  "Paid: tap again",
-  "The receipt has come. The next tap gives the ride, and pays nothing more.",
-];
+/** What a gate says of a fare that went through: at its tap, if the receipt came later, and if another tab gave the ride. */
+type Successes = Record<"open" | "late" | "elsewhere", Words>;
+
+const PAID: Successes = {
+  open: ["Open", "Paid, and final."],
+  late: ["Paid: tap again", "The receipt has come. The next tap gives the ride, and pays nothing more."],
+  elsewhere: ["Paid, in another tab", "That tab gave the ride for this fare."],
+};
+const HELD: Successes = {
+  open: ["Open: tapped in", "The card holds the highest fare, until the exit is known."],
+  late: ["Held: tap in again", "The receipt has come. The next tap in gives the ride, and holds nothing more."],
+  elsewhere: ["Tapped in, in another tab", "That tab gave the ride for this hold."],
+};
+const UNSETTLED: Words = ["A fare is unsettled", "It may yet go through. The next tap signs nothing new."];
+const UNKNOWN: Words = ["Unknown", "No receipt came. It is safe to try again."];
 const HONOURED_LATE: Words = [
   "Honoured: tap again",
-  "Nobody can tell whether it was paid. The next tap gives the ride, and pays nothing more.",
+  "Nobody can tell whether it went through. The next tap gives the ride, and signs nothing new.",
 ];
-const PAID_ELSEWHERE: Words = ["Paid, in another tab", "That tab gave the ride for this fare."];
 const TOO_OLD: Words = ["Held, and too old for a ride", "The hold came late, and no tap used it. Tap out closes it."];
 
 /** What every gate on the page stands on. */
@@ -48,19 +60,31 @@ export interface Shown {
   card?: string;
 }
 
-export function evidenceIn(answer: Answer): Omit<Shown, "charge"> {
+function evidenceIn(answer: Answer): Omit<Shown, "charge"> {
   if ("receipt" in answer) return { receipt: answer.receipt };
   const detail = answer.code === "unreachable" ? "the gateway does not answer" : answer.detail;
   return { detail, needsToken: answer.outcome === "unknown" && answer.reason === "unauthorized" };
 }
 
+/** `words` are those for success. */
+export function shownFor(answer: sdk.Submission, words?: Words): Shown {
+  const charge = answer.outcome === "done" || answer.outcome === "repeated" ? "paid" : answer.outcome;
+  return {
+    charge,
+    ...evidenceIn(answer),
+    words: charge === "paid" ? words : charge === "unknown" ? UNKNOWN : undefined,
+  };
+}
+
 export class PageGate extends sdk.BaseGate {
   /** The last for each card. */
   readonly answers = new Map<string, Answer>();
+  readonly words: Successes;
   readonly #kept: Kept;
 
   constructor({ client, kept }: Pick<Station, "client" | "kept">, hold?: sdk.GateTerms["hold"]) {
     super(client, kept, { ...PATIENCE, merchant: merchantOf(client), reference: "console", hold, warn: console.warn });
+    this.words = hold ? HELD : PAID;
     this.#kept = kept;
   }
 
@@ -74,8 +98,8 @@ export class PageGate extends sdk.BaseGate {
     const kind = receipt && sdk.settlementOf(receipt).outcome.kind;
     const unproven = (await this.#kept.read(`honoured/${id}`)) ? "honoured" : "unknown";
     const charge: sdk.Charge = kind === "done" ? "paid" : (kind ?? unproven);
-    const ended = kind !== "done" || id === (await this.#idAt(`ridden/${card}`)) ? PAID_ELSEWHERE : TOO_OLD;
-    const words = charge === "paid" ? (pending === undefined ? ended : PAID_LATE) : undefined;
+    const ended = kind !== "done" || id === (await this.#idAt(`ridden/${card}`)) ? this.words.elsewhere : TOO_OLD;
+    const words = charge === "paid" ? (pending === undefined ? ended : this.words.late) : undefined;
     return { id, pending, receipt, charge, words };
   }
 
@@ -99,7 +123,6 @@ type Latest = Awaited<ReturnType<PageGate["latestOf"]>>;
 const HIDDEN = new Error("the tab is hidden, so its barrier has not opened");
 /** The gate stays alive behind the console's other pages. */
 export const isGatePage = (hash: string): boolean => hash.startsWith("#gate");
-const pause = (ms: number) => new Promise((done) => setTimeout(done, ms));
 
 export const merchantOf = ({ genesis }: sdk.Client) => sdk.Wallet.demo(genesis, "merchant", 0).address;
 
@@ -135,23 +158,15 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
     else if (pending !== undefined && id !== told.unknown) setShown({ charge, words: UNSETTLED });
   };
 
-  useLayoutEffect(() => {
-    let isWanted = !isBusy;
-    const watch = async (card: string) => {
-      for (; isWanted; await pause(LOOK_MS)) {
-        const latest = await untold(card);
-        const news = `${latest?.id} ${latest?.charge} ${latest?.pending}`;
-        if (!isWanted || !latest || news === told.news) continue;
-        told.news = news;
-        tell(card, latest);
-        await after();
-      }
-    };
-    if (watched) watch(watched);
-    return () => {
-      isWanted = false;
-    };
-  }, [gate, watched, isBusy]);
+  useRepeat(LOOK_MS, !isBusy, [gate, watched], async (signal) => {
+    if (!watched) return;
+    const latest = await untold(watched);
+    const news = `${latest?.id} ${latest?.charge} ${latest?.pending}`;
+    if (signal.aborted || !latest || news === told.news) return;
+    told.news = news;
+    tell(watched, latest);
+    await after();
+  });
 
   /** Its `show` returns once that is on the screen. A hidden tab draws nothing, and must not hold up the others. */
   const run = async (step: (show: (shown: Shown, ifHidden?: () => void) => Promise<void>) => Promise<void>) => {
@@ -175,8 +190,12 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
     setShown(undefined);
     await kept
       .oneTabAtATime(() => step(show))
-      .then(after)
-      .catch((why) => (why === left.signal.reason || why === HIDDEN ? undefined : Promise.reject(why)))
+      .catch((why) => {
+        if (why === left.signal.reason || why === HIDDEN) return;
+        setShown({ charge: "unknown", words: ["Unknown", `This step broke off, and may have taken effect. ${why}`] });
+      })
+      .then(() => (left.signal.aborted ? undefined : after()))
+      .catch(console.warn)
       .finally(() => least.then(() => setBusy(false)));
   };
 
@@ -198,12 +217,14 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
         const keepOwed = () => {
           told.ended.set(address, "");
           [told.unknown, told.news] = [id, ""];
-          setShown(isHonoured ? { charge: "honoured", words: HONOURED_LATE } : { charge: "paid", words: PAID_LATE });
+          setShown(
+            isHonoured ? { charge: "honoured", words: HONOURED_LATE } : { charge: "paid", words: gate.words.late },
+          );
           throw HIDDEN;
         };
         if (!file && !isHonoured) {
           return show(
-            { charge: "paid", words: words.paid, detail: "it was verified, and could not be kept" },
+            { charge: "paid", words: gate.words.open, detail: "it was verified, and could not be kept" },
             keepOwed,
           );
         }
@@ -211,7 +232,7 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
           return show({ charge: "honoured", detail: "no gateway has proved what became of the fare" }, keepOwed);
         const { receipt } = sdk.parseAnyReceipt(file);
         client.readToken.observeReceipt(receipt);
-        await show({ charge: "paid", words: words.paid, receipt }, keepOwed);
+        await show({ charge: "paid", words: gate.words.open, receipt }, keepOwed);
       });
       if (charge === "paid" || charge === "honoured") return;
       const { id, pending } = await gate.latestOf(address);
@@ -224,9 +245,11 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
 
   /** Whether the next tap only repeats one of this tab's, which another has settled. */
   const isRepeat =
-    shown?.words === PAID_ELSEWHERE &&
+    shown?.words === gate.words.elsewhere &&
     told.ended.get(watched ?? "") !== (shown.receipt && sdk.settlementOf(shown.receipt).id);
-  return { shown, isBusy, isRepeat, run, tap };
+  /** Shows news that came between two steps. */
+  const notice = (news?: Shown) => setShown(news);
+  return { shown, isBusy, isRepeat, run, tap, notice };
 }
 
 export type Barrier = ReturnType<typeof useBarrier>;

@@ -1,20 +1,21 @@
 // A card that taps in and out, and is lost. The page plays the card, both gates, the back office and the issuer.
 
 import * as sdk from "@ridgeline/sdk";
-import { useCallback, useEffect, useMemo, useState } from "preact/hooks";
+import { useCallback, useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { grouped, provenBy, shortened } from "../words.js";
 import {
-  evidenceIn,
+  ASK_MS,
   PATIENCE,
   PageGate,
   provenBalance,
-  type Shown,
   type Station,
+  shownFor,
   useBarrier,
   type Words,
 } from "./barrier.js";
-import { capture, holdOf, unsettledCapture } from "./capture.js";
+import { holdOf, unsettledCapture, useTapOut } from "./capture.js";
 import { Fares, NeedsToken, Outcome, Panels, Row, WriteOff } from "./panels.js";
+import { useRepeat } from "./repeat.js";
 
 const EXITS = { "1 zone": 180n, "3 zones": 420n, Airport: 900n };
 const HIGHEST = EXITS.Airport;
@@ -23,10 +24,7 @@ const HOLD_MS = 4 * 3_600_000;
 /** Where the page keeps the secret of the card, and of the last that was lost, with its authorization. */
 const [SEED, LOST_SEED, LOST_ID] = ["journey/seed", "journey/lost-seed", "journey/lost-id"];
 
-const TAPPED_IN: Words = ["Open: tapped in", `The card holds the highest fare, ${HIGHEST}, until the exit is known.`];
 const STOPPED: Words = ["Closed: denied", "That card is closed. Whoever found it can spend nothing."];
-const UNKNOWN: Words = ["Unknown", "No receipt came. It is safe to try again."];
-const GONE: Words = ["The hold is closed", "Its fare may have been paid. Only an archive has the receipt now."];
 
 function castOf(station: Pick<Station, "client" | "kept">) {
   const { genesis } = station.client;
@@ -52,47 +50,37 @@ async function look(station: Pick<Station, "client" | "kept">, { owner, office, 
 
 type Sight = Awaited<ReturnType<typeof look>>;
 
-/** `words` are those for success. */
-function shownFor(answer: sdk.Submission, words?: Words): Shown {
-  const charge = answer.outcome === "done" || answer.outcome === "repeated" ? "paid" : answer.outcome;
-  return {
-    charge,
-    ...evidenceIn(answer),
-    words: charge === "paid" ? words : charge === "unknown" ? UNKNOWN : undefined,
-  };
-}
-
-export function Journey(station: Station) {
+export function Journey({ isInView, ...station }: Station & { isInView: boolean }) {
   const { client, kept } = station;
   const cast = useMemo(() => castOf({ client, kept }), [client, kept]);
   const [sight, setSight] = useState<Sight | Error>();
   const [fare, setFare] = useState(EXITS["3 zones"]);
   /** The hold of a tap out whose outcome has not been shown. The ledger may have closed it already. */
   const [leaving, setLeaving] = useState<sdk.Authority>();
-  const refresh = useCallback(async () => {
-    const signed = await unsettledCapture(kept);
-    setLeaving(signed && { account: cast.owner.address, authorization: holdOf(signed), signer: cast.office });
-    await look({ client, kept }, cast).then(setSight, setSight);
-  }, [client, kept, cast]);
-  useEffect(() => void refresh(), [refresh]);
+  const { current: looks } = useRef({ begun: 0, shown: 0 });
+  /** If it fails after news, the last sight is outdated. Otherwise that stays, with the time of its proof. */
+  const refresh = useCallback(
+    async (isAfterNews = true) => {
+      const number = ++looks.begun;
+      const signed = await unsettledCapture(kept);
+      setLeaving(signed && { account: cast.owner.address, authorization: holdOf(signed), signer: cast.office });
+      const sight = await look({ client, kept }, cast).catch((why: Error) => why);
+      if (number < looks.shown || (sight instanceof Error && !isAfterNews)) return;
+      looks.shown = number;
+      setSight(sight);
+    },
+    [client, kept, cast],
+  );
+  useEffect(() => void refresh().catch(setSight), [refresh]);
   const seen = sight instanceof Error ? undefined : sight;
   const { card, lost, hold, isPending } = seen ?? {};
   const barrier = useBarrier(station, cast.gate, refresh, card?.signer.address);
+  const tapOut = useTapOut(station, barrier, refresh);
+  // Another tab or browser may change the account, and so may a step whose receipt never came.
+  useRepeat(ASK_MS, isInView && !barrier.isBusy, [refresh], () => refresh(false));
 
   const submit = async (by: sdk.Wallet | sdk.Authority, intent: sdk.Intent, words?: Words) =>
     shownFor(await client.submit(await client.signOperation(by, intent), PATIENCE), words);
-
-  const tapOut = (hold: sdk.Authority) =>
-    barrier.run((show) =>
-      capture(station, hold, fare, (answer, isGone) => {
-        const taken = "receipt" in answer && sdk.legsOf(answer.receipt)[0]?.amount;
-        const shown = shownFor(answer, [
-          "Open: tapped out",
-          `The back office took ${taken} of the hold, and let the rest go.`,
-        ]);
-        return show(isGone ? { ...shown, words: GONE } : shown);
-      }),
-    );
 
   // It closes every card, so also one that was issued in another browser, or with no receipt.
   const issue = ({ read, seed, card }: Sight) =>
@@ -127,11 +115,11 @@ export function Journey(station: Station) {
         <button
           type="button"
           class="reader"
-          {...acts(!leaving && (isPending || !hold) && card, (it) => barrier.tap(it, HIGHEST, { paid: TAPPED_IN }))}
+          {...acts(!leaving && (isPending || !hold) && card, (it) => barrier.tap(it, HIGHEST))}
         >
           Tap in
         </button>
-        <button type="button" class="reader" {...acts(leaving ?? (!isPending && hold), tapOut)}>
+        <button type="button" class="reader" {...acts(leaving ?? (!isPending && hold), (it) => tapOut(it, fare))}>
           Tap out
         </button>
       </div>
@@ -147,9 +135,9 @@ export function Journey(station: Station) {
       </div>
       {seen && <Account {...seen} />}
       {sight instanceof Error && (
-        <button type="button" class="quiet" title={sight.message} {...acts(true, refresh)}>
-          No proof of the account came. Read it again
-        </button>
+        <p class="note" title={sight.message}>
+          No proof of the account has come yet.
+        </p>
       )}
     </Panels>
   );

@@ -3,13 +3,11 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { connect } from "../connection.js";
 import type { Access } from "../token.js";
-import { PATIENCE, PageGate } from "./barrier.js";
+import { ASK_MS, PATIENCE, PageGate } from "./barrier.js";
 import { FlatFare, flatCardOf } from "./flat.js";
 import { Journey } from "./journey.js";
 import { Kept } from "./kept.js";
-
-/** Between two rounds of asking after the unsettled fares. */
-const PAUSE_MS = 2_000;
+import { pause, repeat } from "./repeat.js";
 
 async function start(bearer: string) {
   const { client, genesis } = await connect(bearer, PATIENCE);
@@ -23,10 +21,10 @@ async function start(bearer: string) {
 
 /** What it learns is kept for the next tap. */
 async function keepAsking(gate: PageGate, signal: AbortSignal): Promise<void> {
-  while (!signal.aborted) {
-    await new Promise((done) => setTimeout(done, PAUSE_MS));
+  await pause(ASK_MS);
+  await repeat(ASK_MS, signal, async () => {
     for await (const _ of gate.askAfterUnsettled());
-  }
+  });
 }
 
 export function GatePage({ isJourney, bearer, onToken }: Access & { isJourney: boolean }) {
@@ -57,7 +55,9 @@ export function GatePage({ isJourney, bearer, onToken }: Access & { isJourney: b
       <div hidden={isJourney}>
         <FlatFare {...state} onToken={onToken} />
       </div>
-      <div hidden={!isJourney}>{wasJourneySeen.current && <Journey {...state} onToken={onToken} />}</div>
+      <div hidden={!isJourney}>
+        {wasJourneySeen.current && <Journey {...state} isInView={isJourney} onToken={onToken} />}
+      </div>
     </div>
   );
 }

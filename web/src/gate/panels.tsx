@@ -8,15 +8,15 @@ import type { Barrier, PageGate, Station, Words } from "./barrier.js";
 import { Proof } from "./proof.js";
 
 const WORDS: Record<Charge, Words> = {
-  paid: ["Open", "Paid, and final."],
-  honoured: ["Open: honoured", "Nobody can tell whether this fare was paid. It gets its ride, at the operator's risk."],
-  declined: ["Closed: declined", "The card has too little. That is final, and no money moved."],
+  paid: ["Open", "That is final."],
+  honoured: ["Open: honoured", "Nobody can tell whether it went through. It gets its ride, at the operator's risk."],
+  declined: ["Closed: declined", "Too little is available. That is final, and no money moved."],
   denied: ["Closed: denied", "The ledger does not let this key do that. That is final, and no money moved."],
   expired: ["Closed: expired", "The fare came too late. That is final, and no money moved."],
   "never-executed": ["Closed: never executed", "No money moved, and none will."],
-  invalid: ["Closed: invalid", "What the card signed can never be paid, so it was not sent."],
-  unknown: ["Closed: unknown", "It may yet be paid. The next tap sends the same bytes, so it cannot be paid twice."],
-  barred: ["Closed: barred", "An earlier fare may have been paid. It is damaged, or too many were honoured today."],
+  invalid: ["Closed: invalid", "What the card signed can never go through, so it was not sent."],
+  unknown: ["Closed: unknown", "It may yet go through. The next tap sends the same bytes, which count only once."],
+  barred: ["Closed: barred", "An earlier fare may have gone through. It is damaged, or too many were honoured today."],
   refused: [
     "Closed: out of service",
     "The gateway refuses this gate's fares. Check its token and this machine's clock.",
