@@ -19,7 +19,9 @@ pub(crate) fn close(genesis: &Genesis, mut books: Closed, ends: Vec<ShardEnd>, m
     claims.bearer.into_iter().try_for_each(|bearer| add_liens(&mut books, &claims, bearer, genesis.network))?;
     claims.carried.payee_lists = books.open_payee_lists();
     claims.carried.fingerprints = books.fingerprints(genesis.rules() >= Rules::KEYS);
-    let keys = books.keys(Day::of(ends.iter().filter(|it| !it.retired).map(|it| it.time).min().unwrap_or_default()));
+    // I5: the shards' clocks alone drop no row.
+    let counted_until = ends.iter().filter(|it| !it.retired).map(|it| it.time).min().unwrap_or_default();
+    let keys = books.keys(Day::of(counted_until.min(archive::calendar::now())));
     let amounts = |sign: i128| {
         let sums = books.sums.iter().filter(move |(_, sum)| sum.signum() == sign);
         sums.map(|&(address, sum)| Ok((address, amount(sum.abs())?))).collect::<Result<_>>()

@@ -28,15 +28,18 @@ impl ExportKeys {
 }
 
 impl Export {
-    /// Those that may have had a debit in lost blocks. Such blocks may have held any bucket that has ever moved.
+    /// Those that may have had a debit in lost blocks. Such blocks may have held any bucket that has ever moved, and may
+    /// have sent on a credit to it from any other.
     pub fn buckets_in_doubt(&self) -> Vec<Bucket> {
         let lost = self.claims.debts.iter().filter(|it| it.kind == DebtKind::BlocksLost);
         let lost = BTreeSet::from_iter(lost.filter_map(|it| it.shard));
-        let last_known = Bucket::all().zip(&self.claims.carried.owners).zip(&self.records.generations);
-        let is_in_doubt = |owner: &protocol::Route, generation: Generation| {
-            lost.contains(&owner.shard) || !lost.is_empty() && owner.generation.max(generation) > Generation(1)
-        };
-        last_known.filter(|&((_, owner), &generation)| is_in_doubt(owner, generation)).map(|it| it.0.0).collect()
+        if lost.is_empty() {
+            return Vec::new();
+        }
+        let (owners, generations) = (&self.claims.carried.owners, &self.records.generations);
+        let has_moved = |it: Bucket| owners[it.index()].generation.max(generations[it.index()]) > Generation(1);
+        let doubts_all = self.claims.shortfalls().filter_map(|it| it.payee).any(|it| has_moved(it.bucket()));
+        Bucket::all().filter(|&it| doubts_all || has_moved(it) || lost.contains(&owners[it.index()].shard)).collect()
     }
 
     /// For a network that opens from it `now`.

@@ -5,6 +5,7 @@ use crate::operations::{OFFICE, operate};
 use crate::world::*;
 use export::States;
 use fastrand::Rng;
+use fleet::DebtKind::{BlocksLost, CreditWithoutDebit};
 use fleet::Export;
 use protocol::fixtures::{self, address};
 use protocol::*;
@@ -160,4 +161,36 @@ fn rows_whose_days_are_over_are_left_out_and_their_fares_stay_too_old() {
     assert_eq!(after(1), (3, Day(0)));
     assert_eq!(after(89), (2, Day(0)));
     assert_eq!(after(1), (1, Fare::Transfer(fare).last_day()));
+}
+
+#[test]
+fn clocks_that_have_jumped_ahead_drop_no_row() {
+    let mut world = World::founded_at(ridgeline_archive::calendar::now());
+    operate(&mut world, 0, 0, pay(1, 1, 0));
+    world.time += DAY * 9;
+    SHARDS.into_iter().for_each(|shard| world.block(shard, []));
+    assert_eq!((in_ledger(&world).len(), of_states(&world).keys.rows.len()), (1, 1));
+}
+
+/// The payee's shard ends at a gap, so no header names the payer's (Q5). The credit seems to come from the one that sent it on.
+#[test]
+fn a_kept_credit_that_a_lost_block_may_have_sent_on_puts_every_payer_in_doubt() {
+    let mut world = World::new();
+    let ([a, b, c], [payer, shop, _]) = (SHARDS, SHARDS.map(|it| world.wallet_in(it)));
+    let (site, mut books) = (Site::of(&world), Books::in_sqlite(&world));
+    world.deliver();
+    assert!(world.order_move(shop, c));
+    let has_moved = |directory: &Directory| directory.shard_of(&address(shop)) == c;
+    world.deliver_until(|from, to| from != a && to != a, has_moved);
+    books.catch_up(&world, SHARDS);
+    world.block(c, []);
+    books.skip(&world, c).unwrap();
+    operate(&mut world, payer, payer, pay(1, 400, shop));
+    [a, b].into_iter().for_each(|sender| world.deliver_only(|from, _| from == sender));
+    books.catch_up(&world, [c]);
+
+    let export = site.last(None, &[&books]);
+    let debts = Vec::from_iter(export.claims.debts.iter().map(|it| (it.kind, it.shard)));
+    assert_eq!(debts, [(BlocksLost, Some(b)), (BlocksLost, Some(c)), (CreditWithoutDebit, Some(b))]);
+    assert!(export.buckets_in_doubt().contains(&address(payer).bucket()));
 }

@@ -344,8 +344,8 @@ fn damaged_false_and_ill_fitting_sources_are_refused_and_leave_nothing() {
     shell.write("good/balances.csv", &table.replacen(",10000\n", ",10001\n", 1));
     shell.says("init --dir new --balances good", 1, "is not as it was exported");
     shell.write("good/balances.csv", &format!("\u{feff}{}", table.replace('\n', "\r\n")));
-    shell.write("good/cut.json", &cut.replacen("\"version\": 7", "\"version\": 8", 1));
-    shell.says("init --dir new --balances good", 1, "has format version 8");
+    shell.write("good/cut.json", &cut.replacen("\"version\": 8", "\"version\": 9", 1));
+    shell.says("init --dir new --balances good", 1, "has format version 9");
     shell.write("good/cut.json", &cut.replacen("\"height\": ", "\"height\": 1", 1));
     shell.says(&format!("export next --from good {ARCHIVE}"), 1, "cut.json in good is not as it was exported");
     shell.write("good/cut.json", &cut);
