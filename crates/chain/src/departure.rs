@@ -64,7 +64,8 @@ impl State {
 impl Execution<'_> {
     pub(crate) fn begin_departure(&mut self, run: Run, to: ShardId, batch: u32) {
         let (batch, ordered_at) = (batch.clamp(1, MAX_BLOCK_ENTRIES as u32), self.height());
-        let run = if self.state.extension.rules() >= Rules::V7 { self.start_that_fits(run, batch) } else { run };
+        let run =
+            if self.state.extension.rules() >= Rules::SHORTENED_STEPS { self.start_that_fits(run, batch) } else { run };
         let rows = run.buckets().map(|bucket| self.state.rows.count(bucket)).sum::<u64>();
         let next = (Height(0), rows.try_into().unwrap_or(u32::MAX));
         let departure = Departure { run, to, batch, ordered_at, next, sent_until: [0; 2] };

@@ -56,10 +56,10 @@ impl Execution<'_> {
 
     /// U4.
     pub(crate) fn raise_rules(&mut self, rules: Rules) {
-        let reaches_7 = self.state.extension.rules() < Rules::V7 && rules >= Rules::V7;
+        let begins_lists = self.state.extension.rules() < Rules::FINGERPRINT_LISTS && rules >= Rules::FINGERPRINT_LISTS;
         self.state.extension.raise(rules);
         let has_buckets = |ledger: &ledger::Version| Bucket::all().any(|it| ledger.generation(it).is_some());
-        if reaches_7 && self.state.machine.ledger().is_some_and(has_buckets) {
+        if begins_lists && self.state.machine.ledger().is_some_and(has_buckets) {
             self.date_fingerprints(None);
         }
     }
@@ -67,8 +67,10 @@ impl Execution<'_> {
     /// Some buckets here have fingerprints only `since` then. With none, they may have had earlier rules until now.
     pub(crate) fn date_fingerprints(&mut self, since: Option<Second>) {
         let first_rules = self.chain.genesis().rules();
-        if self.state.extension.rules() >= Rules::V7 && (since.is_some() || first_rules < Rules::V7) {
-            let has_all = first_rules >= Rules::V6;
+        if self.state.extension.rules() >= Rules::FINGERPRINT_LISTS
+            && (since.is_some() || first_rules < Rules::FINGERPRINT_LISTS)
+        {
+            let has_all = first_rules >= Rules::FINGERPRINTS;
             let since = since.unwrap_or(if has_all { Second::default() } else { Second::of(self.time).next() });
             self.state.extension.fingerprints_since = self.state.extension.fingerprints_since.max(Some(since));
         }
@@ -76,12 +78,12 @@ impl Execution<'_> {
 
     /// U4: under earlier rules a nonce means nothing.
     pub(crate) fn heeded(&self, once: Option<Once>) -> Option<Once> {
-        once.filter(|_| self.state.extension.rules() >= Rules::V6)
+        once.filter(|_| self.state.extension.rules() >= Rules::FINGERPRINTS)
     }
 
     pub(crate) fn keep_fingerprint(&mut self, bucket: Bucket, Once { list, fingerprint, .. }: Once) {
         let time = self.time;
-        if self.state.extension.rules() >= Rules::V7 {
+        if self.state.extension.rules() >= Rules::FINGERPRINT_LISTS {
             self.fingerprints_mut(bucket).keep(list, Second::of(time), fingerprint);
         } else {
             self.fingerprints_mut(bucket).keep_in_pool(Hour::of(time), fingerprint);
@@ -110,7 +112,8 @@ impl Execution<'_> {
         if self.has_fingerprint(bucket, once) {
             return Some(Denial::Repeated);
         }
-        (self.state.extension.rules() >= Rules::V7 && self.may_lack_order(bucket, once)).then_some(Denial::Forgotten)
+        (self.state.extension.rules() >= Rules::FINGERPRINT_LISTS && self.may_lack_order(bucket, once))
+            .then_some(Denial::Forgotten)
     }
 
     /// None unless the operation is a probe, which asks only what the fingerprints cover.
@@ -120,7 +123,7 @@ impl Execution<'_> {
         (bucket, once): (Bucket, Once),
     ) -> Option<Denial> {
         let may_lack = match Serial::of(&operation.nonce) {
-            None if operation.is_probe_of_orders() && self.state.extension.rules() >= Rules::V7 => {
+            None if operation.is_probe_of_orders() && self.state.extension.rules() >= Rules::FINGERPRINT_LISTS => {
                 self.may_lack_order(bucket, once)
             }
             Some(serial) if serial.number == Serial::PROBE => self.predates_fingerprints(once),

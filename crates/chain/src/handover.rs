@@ -22,7 +22,7 @@ impl Execution<'_> {
             Arc::make_mut(&mut self.state.duties).departed.insert(bucket, route);
             self.effects.iter_mut().for_each(|effects| effects.push(Effect::HandedOver { bucket, route }));
             // So that a checker can tell what each parcel holds without the ledger's pages.
-            if self.state.extension.rules() >= Rules::V6 {
+            if self.state.extension.rules() >= Rules::BATCHED_MOVES {
                 balances.sort_unstable();
             }
             accounts.extend(balances);

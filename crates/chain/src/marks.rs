@@ -8,7 +8,7 @@ impl Execution<'_> {
     /// After all else that the block sends.
     pub(crate) fn mark(&mut self) {
         let (streams, extension) = (&self.state.streams, &mut self.state.extension);
-        if extension.rules() < Rules::V5 {
+        if extension.rules() < Rules::MARKS {
             return;
         }
         let is_unseen = (extension.owes_mark || !self.records.is_empty()) && !streams.have_grown();

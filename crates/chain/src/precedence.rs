@@ -16,7 +16,7 @@ impl State {
     pub(crate) fn is_ready_for(&self, slice: &Slice) -> Result<(), Rejected> {
         let seen = self.streams.counts(slice.sender()).received - slice.span().start;
         let mut fresh = slice.entries.iter().skip(seen as usize);
-        let rules = fresh.clone().map(StreamEntry::rules).max().unwrap_or(Rules::V4);
+        let rules = fresh.clone().map(StreamEntry::rules).max().unwrap_or(Rules::OLDEST);
         if rules > Rules::NEWEST {
             return Err(Rejected::TooNew(rules));
         }
@@ -87,7 +87,7 @@ fn awaits(governance: &Governance, sender: ShardId, entry: &StreamEntry, confirm
     let StreamEntry::Confirmation(confirmation) = entry else { return true };
     let Confirmation::Holds(buckets) = &**confirmation else { return true };
     // The old owner may have cut the step short.
-    let most = if governance.rules() >= protocol::Rules::V7 { buckets.len().max(1) } else { usize::MAX };
+    let most = if governance.rules() >= Rules::SHORTENED_STEPS { buckets.len().max(1) } else { usize::MAX };
     let is_it = |it: &Move| {
         let held = buckets.iter().map(|&(bucket, _)| bucket);
         it.to == sender && it.under_way.is_some_and(|run| run.buckets().take(most).eq(held))

@@ -6,7 +6,7 @@ use protocol::{Pad, PayerBalance, Record, Rules, Signature};
 impl Execution<'_> {
     /// Right after the transfer with this signature was settled.
     pub(crate) fn seal_later(&mut self, signature: &Signature) {
-        if self.state.extension.rules() >= Rules::V5 {
+        if self.state.extension.rules() >= Rules::SEALED_BALANCES {
             self.unsealed.push((self.records.len() - 1, *signature));
         }
     }

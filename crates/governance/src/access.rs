@@ -46,7 +46,7 @@ impl Governance {
 
     /// For a validator that no stream reaches.
     pub fn rights(&self) -> Option<Rights> {
-        (self.rules() >= Rules::V6).then(|| Rights {
+        (self.rules() >= Rules::DATED_RIGHTS).then(|| Rights {
             directory_version: self.directory.version,
             access_keys: self.directory.access_keys.clone(),
             roles: self.extension.roles.clone(),
@@ -56,7 +56,7 @@ impl Governance {
 
     /// After the orders that change them, so that a shard which has this directory has obeyed those.
     pub(crate) fn date_rights(&mut self) {
-        if self.rules() >= Rules::V6 {
+        if self.rules() >= Rules::DATED_RIGHTS {
             self.change(Change::Challenge);
         }
     }

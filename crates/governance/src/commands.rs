@@ -95,7 +95,7 @@ impl Governance {
 
     /// R8: a shard must know them while governance is down.
     pub(crate) fn publish_operators(&mut self) {
-        if self.rules() >= Rules::V5 {
+        if self.rules() >= Rules::PUBLISHED_OPERATORS {
             self.extension.has_published_operators = true;
             Vec::from_iter(self.ledger_shards()).into_iter().for_each(|shard| self.tell_shard_of_operators(shard));
             self.date_rights();

@@ -167,8 +167,9 @@ impl Governance {
         let draining = self.ledger_shards().filter(|&shard| self.shard(shard).role.is_draining());
         let cancellation = self.moves.iter().any(|it| !it.waiting.is_empty()).then_some(Act::CancelMoves);
         // A shard that stays filling would order its moves anew.
-        let filling =
-            self.ledger_shards().filter(|&it| self.rules() >= Rules::V6 && self.shard(it).role == Role::Filling);
+        let filling = self
+            .ledger_shards()
+            .filter(|&it| self.rules() >= Rules::FILLING_WAITS && self.shard(it).role == Role::Filling);
         Plan {
             acts: cancellation.into_iter().chain(filling.map(|it| Act::SetRole(it, Role::Serving))).collect(),
             warnings: draining.filter(|&shard| self.is_moving(shard)).map(Warning::StillDraining).collect(),

@@ -98,7 +98,7 @@ impl<'a> Planner<'a> {
     /// If `shard` would still be short of its share: one that will have buckets to spare, and cannot give them yet, since
     /// it makes no blocks or they are on their way to it.
     pub fn awaited_donor(&self, shard: ShardId) -> Option<ShardId> {
-        let is_short = self.state.rules() >= protocol::Rules::V6 && self.projected(shard) < self.share();
+        let is_short = self.state.rules() >= protocol::Rules::FILLING_WAITS && self.projected(shard) < self.share();
         let is_serving = |donor| self.state.shard(donor).role == Role::Serving;
         self.state.ledger_shards().find(|&donor| is_short && is_serving(donor) && self.projected(donor) > self.share())
     }

@@ -78,14 +78,16 @@ impl Governance {
     /// Those that follow the shard and report, though the replacement that they came for was called off. None ever follows another.
     fn reserves(&self, shard: ShardId) -> impl Iterator<Item = &Member> {
         let follows = move |key| self.directory.assignment(key) == Some(shard) && self.report(key).is_some();
-        self.directory.standbys.iter().filter(move |it| self.rules() >= Rules::V5 && follows(&it.key))
+        self.directory.standbys.iter().filter(move |it| self.rules() >= Rules::RESERVES && follows(&it.key))
     }
 
     /// The shard whose seating or rescue may need this standby just now. A reserve has none.
     pub(crate) fn engagement(&self, standby: &PublicKey) -> Option<ShardId> {
         let is_incoming = self.seatings.iter().any(|seating| seating.incoming.key == *standby);
         let is_rescued = |shard| self.rescues.iter().any(|rescue| rescue.shard == shard);
-        self.directory.assignment(standby).filter(|&shard| self.rules() < Rules::V5 || is_incoming || is_rescued(shard))
+        self.directory
+            .assignment(standby)
+            .filter(|&shard| self.rules() < Rules::RESERVES || is_incoming || is_rescued(shard))
     }
 
     fn free_standbys(&self, condition: Condition) -> Vec<&Member> {
@@ -107,7 +109,7 @@ impl Governance {
         let shares_its_site = |other: &PublicKey| {
             let sites = self.site(&candidate.key).zip(self.site(other));
             sites.is_some_and(|(its, other)| {
-                its == other || self.rules() >= protocol::Rules::V6 && crate::is_same_site(its, other)
+                its == other || self.rules() >= protocol::Rules::LOOSE_SITES && crate::is_same_site(its, other)
             })
         };
         Crowding {
@@ -296,7 +298,7 @@ impl Governance {
     /// goes back to waiting for that shard. Not for a key of governance, without which the order might not be attested.
     fn count_again_if_held_up(&mut self, index: usize) {
         let seating @ Seating { shard, aware: Some(aware), ordered: false, .. } = &self.seatings[index] else { return };
-        let most_ms = if self.rules() >= Rules::V5 { MAX_HOLDUP_MS } else { u32::MAX };
+        let most_ms = if self.rules() >= Rules::BOUNDED_HOLDUPS { MAX_HOLDUP_MS } else { u32::MAX };
         let (shard, limit_ms) = (*shard, self.policy.dead_after_ms.min(most_ms));
         let holds_up = |it: ShardId| {
             let (state, is_awaited) = (self.shard(it), it != shard && !aware.contains(&it) && !self.awaits_charter(it));

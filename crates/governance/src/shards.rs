@@ -142,7 +142,7 @@ impl Governance {
     /// N3: whether the archives have every block of an emptied shard that its retirement notice would cover. Its validators
     /// say so, since only they know whether the network may do without archives. Before rules 6, an empty list was enough.
     pub fn is_archived(&self, shard: ShardId) -> bool {
-        self.rules() < Rules::V6 && self.directory.archives.is_empty()
+        self.rules() < Rules::AWAITED_ARCHIVES && self.directory.archives.is_empty()
             || self.shard(shard).archived >= self.settling.flush(shard).history.height
     }
 
@@ -151,7 +151,7 @@ impl Governance {
         let listed = &self.directory.archives;
         let mut added = keys.iter().filter(|key| !listed.contains(key));
         let now_lacks_some = listed.contains(&WAIVER) && !keys.contains(&WAIVER) && keys.len() < MIN_ARCHIVES;
-        let asks_for_more = if self.rules() < Rules::V6 {
+        let asks_for_more = if self.rules() < Rules::AWAITED_ARCHIVES {
             added.next().is_some()
         } else {
             now_lacks_some || added.any(|key| *key != *WAIVER)

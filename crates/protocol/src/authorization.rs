@@ -217,10 +217,10 @@ impl Denial {
     /// U4: the first that have it.
     pub fn rules(self) -> Rules {
         match self {
-            Self::Repeated | Self::Forgotten => Rules::V6,
+            Self::Repeated | Self::Forgotten => Rules::FINGERPRINTS,
             Self::RepeatOf(_) | Self::KeyReused | Self::ExceedsFare(_) => Rules::KEYS,
             Self::TooOld | Self::TooManyKeys | Self::Gap => Rules::KEYS,
-            _ => Rules::V5,
+            _ => Rules::OPERATIONS,
         }
     }
 }

@@ -130,7 +130,7 @@ impl Block {
     pub fn previewed_rules(&self) -> Rules {
         let previews =
             self.body.entries.iter().filter_map(|it| if let Entry::Preview(slice) = it { Some(slice) } else { None });
-        previews.flat_map(|slice| &slice.entries).map(StreamEntry::rules).fold(Rules::V4, Rules::max)
+        previews.flat_map(|slice| &slice.entries).map(StreamEntry::rules).fold(Rules::OLDEST, Rules::max)
     }
 
     /// A block that is not within them can never be executed, so it is not worth keeping, checking or passing on.

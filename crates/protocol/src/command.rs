@@ -139,7 +139,7 @@ impl Action {
     /// U4: the first that have it. Variants are only appended, so its number tells.
     pub fn rules(&self) -> Rules {
         const ACTIONS_OF_RULES_4: u8 = 24;
-        if crate::codec::encode(self)[0] < ACTIONS_OF_RULES_4 { Rules::V4 } else { Rules::V5 }
+        if crate::codec::encode(self)[0] < ACTIONS_OF_RULES_4 { Rules::OLDEST } else { Rules::EXTENSION }
     }
 }
 

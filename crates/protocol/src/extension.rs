@@ -48,14 +48,14 @@ impl<T> Deref for Extension<T> {
 
 impl<T: Clone> DerefMut for Extension<T> {
     fn deref_mut(&mut self) -> &mut T {
-        assert!(self.rules > Rules::V4, "no hash and no snapshot of rules 4 would hold this change");
+        assert!(self.rules > Rules::OLDEST, "no hash and no snapshot of rules 4 would hold this change");
         Arc::make_mut(&mut self.state)
     }
 }
 
 impl<T: BorshSerialize> BorshSerialize for Extension<T> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        if self.rules == Rules::V4 { Ok(()) } else { (self.rules, &*self.state).serialize(writer) }
+        if self.rules == Rules::OLDEST { Ok(()) } else { (self.rules, &*self.state).serialize(writer) }
     }
 }
 
@@ -63,10 +63,10 @@ impl<T: BorshDeserialize + Default> BorshDeserialize for Extension<T> {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let mut first = [0];
         if reader.read(&mut first)? == 0 {
-            return Ok(Self::new(Rules::V4));
+            return Ok(Self::new(Rules::OLDEST));
         }
         match Rules::deserialize_reader(&mut first.chain(&mut *reader))? {
-            rules if rules > Rules::V4 && rules <= Rules::NEWEST => {
+            rules if rules > Rules::OLDEST && rules <= Rules::NEWEST => {
                 Ok(Self { rules, state: Arc::new(T::deserialize_reader(reader)?) })
             }
             rules => refuse(&format!("this build knows no extension of rules {rules}; run a newer one")),

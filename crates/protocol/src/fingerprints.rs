@@ -69,7 +69,7 @@ impl Fingerprints {
 
     /// U4: the first that have all that it holds.
     pub fn rules(&self) -> Rules {
-        if self.lists.0.is_empty() { Rules::V6 } else { Rules::V7 }
+        if self.lists.0.is_empty() { Rules::FINGERPRINTS } else { Rules::FINGERPRINT_LISTS }
     }
 
     fn place_of(&self, id: ListId) -> Option<usize> {

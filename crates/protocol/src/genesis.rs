@@ -38,7 +38,7 @@ impl BorshSerialize for Genesis {
         let Self { version, network, derived_keys, time, openings, directory, constitution, roles, continues } = self;
         BorshSerialize::serialize(&(version, network, derived_keys, time, openings, directory, constitution), writer)?;
         write_unless_empty(roles, writer)?;
-        if self.rules() < Rules::V6 { Ok(()) } else { write_unless_empty(continues, writer) }
+        if self.rules() < Rules::CONTINUES { Ok(()) } else { write_unless_empty(continues, writer) }
     }
 }
 
@@ -47,7 +47,7 @@ impl BorshDeserialize for Genesis {
         let (version, network, derived_keys, time, openings, directory, constitution) =
             BorshDeserialize::deserialize_reader(reader)?;
         let roles = read_unless_ended(reader)?;
-        let continues = if Rules(version) < Rules::V6 { Vec::new() } else { read_unless_ended(reader)? };
+        let continues = if Rules(version) < Rules::CONTINUES { Vec::new() } else { read_unless_ended(reader)? };
         Ok(Self { version, network, derived_keys, time, openings, directory, constitution, roles, continues })
     }
 }
@@ -138,7 +138,7 @@ impl Genesis {
             return Err(GenesisError::Operators);
         }
         let has_all_rows = self.roles.iter().map(|(key, _)| key).eq(&directory.access_keys);
-        if !self.roles.is_empty() && (self.rules() < Rules::V5 || !has_all_rows) {
+        if !self.roles.is_empty() && (self.rules() < Rules::ROLES || !has_all_rows) {
             return Err(GenesisError::Roles);
         }
         if !self.continues.is_empty() && (self.roles.is_empty() || self.continues.contains(&self.network)) {

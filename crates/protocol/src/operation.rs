@@ -115,7 +115,7 @@ impl AccountAction {
     /// U4: the first under which it can execute.
     pub fn rules(&self) -> Rules {
         match self {
-            Self::Authorize(_) | Self::Debit(_) | Self::Close(_) => Rules::V5,
+            Self::Authorize(_) | Self::Debit(_) | Self::Close(_) => Rules::OPERATIONS,
             Self::Pay(_) | Self::AuthorizeOnce(_) | Self::Refund(_) | Self::Import(_) => Rules::KEYS,
         }
     }

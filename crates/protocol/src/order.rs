@@ -39,11 +39,11 @@ impl Order {
     /// U4: the first that have it.
     pub fn rules(&self) -> Rules {
         match self {
-            Self::HandOver { .. } | Self::Seat { .. } | Self::Flush { .. } => Rules::V4,
-            Self::SetAside { .. } | Self::CountAgain { .. } => Rules::V4,
-            Self::Roles(_) | Self::Suspend { .. } | Self::Operators(_) => Rules::V5,
-            Self::HandOverInBatches { .. } => Rules::V6,
-            Self::Rules(rules) => Rules::V5.max(*rules),
+            Self::HandOver { .. } | Self::Seat { .. } | Self::Flush { .. } => Rules::OLDEST,
+            Self::SetAside { .. } | Self::CountAgain { .. } => Rules::OLDEST,
+            Self::Roles(_) | Self::Suspend { .. } | Self::Operators(_) => Rules::EXTENSION,
+            Self::HandOverInBatches { .. } => Rules::BATCHED_MOVES,
+            Self::Rules(rules) => Rules::EXTENSION.max(*rules),
         }
     }
 
@@ -92,10 +92,10 @@ impl Confirmation {
     /// U4: the first that have it.
     pub fn rules(&self) -> Rules {
         match self {
-            Self::Holds(_) | Self::Sits(_) | Self::Flushed { .. } | Self::KeepsRejoining { .. } => Rules::V4,
-            Self::Resumed | Self::SetAside { .. } => Rules::V4,
-            Self::Mark | Self::Suspended { .. } => Rules::V5,
-            Self::Switched(rules) => Rules::V5.max(*rules),
+            Self::Holds(_) | Self::Sits(_) | Self::Flushed { .. } | Self::KeepsRejoining { .. } => Rules::OLDEST,
+            Self::Resumed | Self::SetAside { .. } => Rules::OLDEST,
+            Self::Mark | Self::Suspended { .. } => Rules::EXTENSION,
+            Self::Switched(rules) => Rules::EXTENSION.max(*rules),
         }
     }
 }
@@ -177,18 +177,18 @@ impl Parcel {
     /// How much of such a `most` a parcel holds under these rules. A block cannot take part of a parcel, and its leader
     /// must get six copies out before it is found silent (L3).
     pub fn capacity(most: usize, rules: Rules) -> usize {
-        if rules < Rules::V6 { most } else { most / 8 }
+        if rules < Rules::BATCHED_MOVES { most } else { most / 8 }
     }
 
     /// U4: the first that have all that it holds.
     pub fn rules(&self) -> Rules {
         match self {
-            Self::Title { fingerprints_since: Some(_), .. } => Rules::V7,
-            Self::Accounts(_) | Self::Title { .. } => Rules::V4,
+            Self::Title { fingerprints_since: Some(_), .. } => Rules::FINGERPRINT_LISTS,
+            Self::Accounts(_) | Self::Title { .. } => Rules::OLDEST,
             Self::Rows { .. } => Rules::KEYS,
-            Self::Authorizations(_) => Rules::V5,
-            Self::Fingerprints(of) => of.iter().map(|(_, it)| it.rules()).fold(Rules::V6, Rules::max),
-            Self::Memory(settlements) => settlements.iter().map(Settlement::rules).fold(Rules::V4, Rules::max),
+            Self::Authorizations(_) => Rules::OPERATIONS,
+            Self::Fingerprints(of) => of.iter().map(|(_, it)| it.rules()).fold(Rules::FINGERPRINTS, Rules::max),
+            Self::Memory(settlements) => settlements.iter().map(Settlement::rules).fold(Rules::OLDEST, Rules::max),
         }
     }
 

@@ -83,9 +83,9 @@ impl Settlement {
     /// U4: the first that have it.
     pub fn rules(&self) -> Rules {
         match (self.balance, self.outcome) {
-            (PayerBalance::Plain(_), _) => Rules::V4,
+            (PayerBalance::Plain(_), _) => Rules::OLDEST,
             (_, Outcome::Denied(why)) => why.rules(),
-            _ => Rules::V5,
+            _ => Rules::SEALED_BALANCES,
         }
     }
 
@@ -100,7 +100,7 @@ impl Settlement {
 
     /// P10: whether both are of legs of one debit. Those follow each other, wherever they are remembered.
     pub fn is_sibling_of(&self, other: &Self) -> bool {
-        self.position == other.position && self.id != other.id && self.rules() >= Rules::V5
+        self.position == other.position && self.id != other.id && self.rules() >= Rules::OPERATIONS
     }
 }
 

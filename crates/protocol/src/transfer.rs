@@ -86,7 +86,7 @@ impl Transfer {
 
     /// U4: the first under which it can execute.
     pub fn rules(&self) -> Rules {
-        if self.reference.0.len() > Reference::MAX_BYTES_UNDER_RULES_4 { Rules::V5 } else { Rules::V4 }
+        if self.reference.0.len() > Reference::MAX_BYTES_UNDER_RULES_4 { Rules::LONG_REFERENCES } else { Rules::OLDEST }
     }
 }
 

@@ -21,10 +21,64 @@ impl Rules {
     pub const V6: Self = Self(6);
     pub const V7: Self = Self(7);
     pub const V8: Self = Self(8);
-    /// I1 to I8.
-    pub const KEYS: Self = Self::V8;
+    pub const OLDEST: Self = Self::V4;
     /// The last that this build knows. New networks open with them.
     pub const NEWEST: Self = Self::V8;
+}
+
+/// Every switch: the first rules under which something holds.
+impl Rules {
+    /// U2: state that rules 4 lack, the switch itself, and the commands and orders that came with it.
+    pub const EXTENSION: Self = Self::V5;
+    /// P8.
+    pub const OPERATIONS: Self = Self::V5;
+    /// Of over 32 bytes.
+    pub const LONG_REFERENCES: Self = Self::V5;
+    /// V1.
+    pub const SEALED_BALANCES: Self = Self::V5;
+    /// V4.
+    pub const ROLES: Self = Self::V5;
+    /// R8: every shard knows the operators.
+    pub const PUBLISHED_OPERATORS: Self = Self::V5;
+    /// R9.
+    pub const MARKS: Self = Self::V5;
+    /// N3: the log may go once two archives have it, however many are listed.
+    pub const TWO_ARCHIVES: Self = Self::V5;
+    /// G3: a standby that follows a shard without taking a seat is its reserve, and is free for others.
+    pub const RESERVES: Self = Self::V5;
+    /// G3: a key that is set aside counts again if its replacement is held up for too long.
+    pub const BOUNDED_HOLDUPS: Self = Self::V5;
+    /// G4: a replacement is called off once its validator is back, or it has no grounds.
+    pub const CALLING_OFF: Self = Self::V5;
+
+    /// M10.
+    pub const FINGERPRINTS: Self = Self::V6;
+    /// G2: settlements go ahead of their buckets, and parcels are small and sorted.
+    pub const BATCHED_MOVES: Self = Self::V6;
+    /// G2: a shard that is being filled waits for a donor that makes no blocks, and stops filling when its moves are cancelled.
+    pub const FILLING_WAITS: Self = Self::V6;
+    /// V4: each change of rights makes a new directory.
+    pub const DATED_RIGHTS: Self = Self::V6;
+    /// N3: archives report to each other through governance.
+    pub const ARCHIVE_REPORTS: Self = Self::V6;
+    /// N3: a drain waits for archives that are not listed yet.
+    pub const AWAITED_ARCHIVES: Self = Self::V6;
+    /// G3: two names of a site need not be spelt alike.
+    pub const LOOSE_SITES: Self = Self::V6;
+    /// G4: a validator that was taken for dead is back once nobody misses it.
+    pub const CALLING_OFF_UNMISSED: Self = Self::V6;
+    /// D8: a genesis names the networks that it continues.
+    pub const CONTINUES: Self = Self::V6;
+
+    /// M10: each account has lists of its own, and what may have been forgotten is refused.
+    pub const FINGERPRINT_LISTS: Self = Self::V7;
+    /// G2: the old owner cuts a heavy step short.
+    pub const SHORTENED_STEPS: Self = Self::V7;
+    /// G4: a shard that is out of touch calls off no replacement.
+    pub const CALLING_OFF_IN_TOUCH: Self = Self::V7;
+
+    /// I1 to I8: idempotency keys and refunds. The fingerprints are frozen.
+    pub const KEYS: Self = Self::V8;
 }
 
 impl fmt::Display for Rules {

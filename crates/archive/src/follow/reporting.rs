@@ -69,22 +69,26 @@ impl<'a> Reporter<'a> {
                 complained_at = Instant::now();
                 tracing::warn!("this archive signs for no block, so validators keep them all: {why}");
             }
-            stop.sleep(if self.rules < Rules::V6 && *lock(&findings.may_sign) { UPGRADE_INTERVAL } else { INTERVAL });
+            stop.sleep(if self.rules < Rules::ARCHIVE_REPORTS && *lock(&findings.may_sign) {
+                UPGRADE_INTERVAL
+            } else {
+                INTERVAL
+            });
         }
         Ok(())
     }
 
     fn judge(&mut self) -> Result<Verdict, Error> {
         let Shared { settings, genesis, database, client, runtime } = self.shared;
-        if self.rules < Rules::V6 {
+        if self.rules < Rules::ARCHIVE_REPORTS {
             let Ok(governed) = runtime.block_on(client.governance(PATIENCE)) else { return Ok(Verdict::Unknown) };
             self.rules = governed.state.rules();
         }
         let Ok(directory) = runtime.block_on(client.governances_directory()) else { return Ok(Verdict::Unknown) };
         let archive = self.key.public();
-        if self.rules < Rules::V6 || !directory.archives.contains(&archive) {
+        if self.rules < Rules::ARCHIVE_REPORTS || !directory.archives.contains(&archive) {
             let is_informed = runtime.block_on(client.has_heard_governance());
-            let verdict = if self.rules < Rules::V6 { Verdict::Clear } else { Verdict::Unlisted };
+            let verdict = if self.rules < Rules::ARCHIVE_REPORTS { Verdict::Clear } else { Verdict::Unlisted };
             return Ok(if is_informed { verdict } else { Verdict::Unknown });
         }
         let (storage, time) = (database.with(|sql| storage::locate(sql, settings, &directory))?, calendar::now());

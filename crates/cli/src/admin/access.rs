@@ -61,7 +61,9 @@ impl Admin<'_> {
 
     /// Rules 4 can store no other operators in a ledger shard.
     pub(super) fn confirm_operators(&self, state: &Governance) -> Result<(), Code> {
-        if state.rules() > Rules::V4 || *state.operators() == self.network.genesis().constitution.operators {
+        if state.rules() >= Rules::PUBLISHED_OPERATORS
+            || *state.operators() == self.network.genesis().constitution.operators
+        {
             return Ok(());
         }
         let why = "governance obeys the new operators, but ledger shards take `short-muster` from those of the genesis \

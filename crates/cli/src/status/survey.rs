@@ -109,7 +109,7 @@ impl Survey {
         let seats = committees.iter().flat_map(|committee| Seat::all().map(|seat| (committee.shard(), seat)));
         let asked_at = Time::from(SystemTime::now());
         let reports = async {
-            state.as_ref().filter(|it| it.rules() >= Rules::V6)?;
+            state.as_ref().filter(|it| it.rules() >= Rules::ARCHIVE_REPORTS)?;
             client.archive_reports(network.genesis().network, None, patience).await
         };
         let (statuses, reports) = tokio::join!(client.statuses(seats, patience), reports);

@@ -218,7 +218,7 @@ pub enum Refusal {
     /// has this directory.
     #[error("this access key may not see the answer")]
     Withheld { directory_version: u64 },
-    #[error("operations, and references of over 32 bytes, need rules 5; see `ridgeline admin upgrade --help`")]
+    #[error("that needs newer rules than the network has; see `ridgeline admin upgrade --help`")]
     NeedsUpgrade,
     #[error("the operators have suspended the network; it takes no payment until they reopen it")]
     Suspended,

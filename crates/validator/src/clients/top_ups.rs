@@ -6,7 +6,7 @@
 use crate::mempool::Mempool;
 use chain::{Candidate, Chain};
 use protocol::wire::PayeeTag;
-use protocol::{BlockId, Moment, Now, Rules, SEATS, Seat, ShardId, Transaction, TransferId, WEAK_QUORUM};
+use protocol::{BlockId, Moment, Now, SEATS, Seat, ShardId, Transaction, TransferId, WEAK_QUORUM};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -108,7 +108,7 @@ impl TopUps {
         let may_help = signed.needs_money() && now.time <= signed.expiry() && senders(chain).next().is_some();
         let has_room = self.waiting.len() < MAX_WAITING
             && self.waiting.iter().filter(|it| it.payer == payer).count() < MAX_OF_A_PAYER;
-        let waits = may_help && has_room && chain.tip().rules() >= Rules::V6;
+        let waits = may_help && has_room;
         if waits {
             let (signed, since, round) = (signed.clone(), now.moment, self.round + 1);
             let (earlier_owners, senders) = (chain.earlier_owners(&signed.account()), BTreeSet::new());
@@ -121,9 +121,7 @@ impl TopUps {
     /// A leader's next question, if one is due.
     pub fn begin_round(&mut self, branch: Branch, now: Moment) -> Option<Round> {
         let (chain, directory) = (branch.chain, branch.chain.directory());
-        if chain.tip().rules() >= Rules::V6
-            && self.directory_version.replace(directory.version) != Some(directory.version)
-        {
+        if self.directory_version.replace(directory.version) != Some(directory.version) {
             self.silent.extend(senders(chain).filter(|&it| directory.is_stalled(it)));
         }
         if now < self.round_due() {

@@ -66,7 +66,7 @@ impl Retention {
 
     /// After each final block, once it has heeded a directory.
     pub fn heed_rules(&mut self, chain: &Chain, out: &mut Outbox) {
-        let are_two_enough = self.archives.len() > MIN_ARCHIVES && chain.tip().rules() >= Rules::V5;
+        let are_two_enough = self.archives.len() > MIN_ARCHIVES && chain.tip().rules() >= Rules::TWO_ARCHIVES;
         if std::mem::replace(&mut self.are_two_enough, are_two_enough) != are_two_enough {
             self.prune(out);
         }

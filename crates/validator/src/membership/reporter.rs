@@ -6,8 +6,8 @@ use chain::{Chain, Executed};
 use consensus::Replica;
 use protocol::wire::Leadership;
 use protocol::{
-    Caught, Committee, Condition, Entry, FAULTS, Health, Moment, Observations, PublicKey, Rules, SEATS, Seat,
-    SecretKey, ShardId, SignedHealth, WEAK_QUORUM,
+    Caught, Committee, Condition, Entry, FAULTS, Health, Moment, Observations, PublicKey, SEATS, Seat, SecretKey,
+    ShardId, SignedHealth, WEAK_QUORUM,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -153,11 +153,10 @@ impl Reporter {
     ) -> Observations {
         let (committee, peers) = (replica.committee(), replica.peers());
         let is_gone = |seat| peers.is_link_down(seat) || peers.is_quiet(seat, now);
-        // A build of earlier rules shows no commit when its leader leaves it out.
-        let mute_for = |seat| peers.mute_for(seat).filter(|_| chain.tip().rules() >= Rules::V6);
-        let is_absent = |seat| is_gone(seat) || !peers.is_active(seat) || mute_for(seat).is_some();
+        let is_absent = |seat| is_gone(seat) || !peers.is_active(seat) || peers.mute_for(seat).is_some();
         let since = |seat| {
-            let (key, unnoticed_us) = (committee.key(seat), mute_for(seat).unwrap_or_default().as_micros() as u64);
+            let (key, unnoticed_us) =
+                (committee.key(seat), peers.mute_for(seat).unwrap_or_default().as_micros() as u64);
             (key, self.absent_since.get(&key).copied().unwrap_or(Moment(now.0.saturating_sub(unnoticed_us))))
         };
         let absent = Seat::all().filter(|&seat| Some(seat) != replica.seat() && is_absent(seat));

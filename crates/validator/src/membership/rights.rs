@@ -16,7 +16,11 @@ impl RightsTally {
     /// final block has nothing to show, and its stream begins with its rights.
     pub fn ask(in_force: u64, (chain, newest): (&Chain, &Directory), governance: &Committee, out: &mut Outbox) {
         let has_begun = chain.final_header().is_some() || chain.directory().committee(chain.shard()).is_some();
-        if has_begun && newest.version > in_force && chain.governance().is_none() && chain.tip().rules() >= Rules::V6 {
+        if has_begun
+            && newest.version > in_force
+            && chain.governance().is_none()
+            && chain.tip().rules() >= Rules::DATED_RIGHTS
+        {
             out.push(Output::Send(governance.keys().into(), PeerMessage::Membership(Membership::WantRights)));
         }
     }

@@ -54,7 +54,7 @@ impl BlockTree {
             fetched,
             wanted: None,
             paused: false,
-            newest_rules: Rules::V4,
+            newest_rules: Rules::OLDEST,
             unwritten,
             finalized,
             stranded: None,

@@ -40,7 +40,7 @@ impl Stored {
             Self::Archived(_, tip) | Self::Spent(_, tip) => tip.next(),
             Self::Born | Self::Voting(_) | Self::Admitted => Height(0),
         };
-        LogRecord { height, bytes: codec::encode(self), rules: Rules::V4 }
+        LogRecord { height, bytes: codec::encode(self), rules: Rules::OLDEST }
     }
 }
 
