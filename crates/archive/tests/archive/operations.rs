@@ -186,3 +186,41 @@ fn a_hold_with_which_the_network_has_opened_is_found_falls_due_and_goes_on_from_
     books.catch_up(&world, SHARDS);
     assert_eq!((state(&books), overdue(&books)), (Some((false, 35)), None));
 }
+
+#[test]
+fn keyed_payments_refunds_and_their_denials_read_the_same_from_rows_and_from_files() {
+    in_both_databases(|mut world, mut books| {
+        let ([rider, bus, _], none) = (SHARDS.map(|shard| world.wallet_in(shard)), ReadToken::default());
+        let (held, key) = (hold(&mut world, rider, DAY, "a"), IdempotencyKey::of_text("17"));
+        let debit = debit(None, false, &[(bus, 250, "a")]).debit().unwrap().clone();
+        let pay = AccountAction::from(Pay { idempotency: Idempotency::new(key), all: false, debit });
+        let [paid, repeat] = [0, 1].map(|_| operate(&mut world, rider, rider, pay.clone()));
+        world.deliver();
+        books.catch_up(&world, SHARDS);
+        let look = |books: &Books, id| books.archive.operation(id, Absence::Expired(Time(0)), &none).unwrap().unwrap();
+        let fare = Fare::Operation(look(&books, paid).operation);
+        let [refund, excess] = [(100, key), (151, IdempotencyKey::UNUSED)].map(|(amount, key)| {
+            operate(&mut world, bus, bus, Refund::new(fare.clone(), Amount(amount), key, None).into())
+        });
+        let import = operate(&mut world, rider, rider, Import { entries: Vec::new(), is_complete: true }.into());
+        world.deliver();
+        world.pass(DAY);
+        books.catch_up(&world, SHARDS);
+
+        let (ids, folder) = ([held, paid, repeat, refund, excess, import], tempfile::TempDir::new().unwrap());
+        let from_rows = crate::files::answers(&world, &mut books, &ids).unwrap();
+        crate::files::export(&books, folder.path(), 1000).unwrap();
+        assert_eq!(crate::files::answers(&world, &mut books, &ids).unwrap(), from_rows);
+        books.execute(
+            "CREATE TABLE kept (number BIGINT CHECK (number = 0)); INSERT INTO kept SELECT count(*) FROM transfers",
+        );
+
+        assert_eq!(books.money(rider, FIRST_DAY).unwrap()[1..3], ["debit,250,,750", "credit,,100,850"]);
+        let proven = |id| *books.archive.operation_receipt(&look(&books, id)).unwrap().0.settlement();
+        assert_eq!((proven(repeat).first(), proven(import).outcome), (Some(paid), Outcome::Done));
+        assert_eq!(proven(excess).outcome, Outcome::Denied(Denial::ExceedsFare(Amount(100))));
+        let of_fare = paid.to_string().parse().unwrap();
+        let refunds = books.archive.operations_by_reference(address(bus), &of_fare, Cursor::END, 9, &none).unwrap();
+        assert_eq!(Vec::from_iter(refunds.items.iter().map(|it| it.id)), [refund]);
+    });
+}
