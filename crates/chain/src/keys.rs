@@ -4,8 +4,8 @@ use crate::Chain;
 use crate::execution::Execution;
 use ledger::{Account, Allowed, NotAllowed};
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Authorization, Backing, Day, Denial, IdempotencyKey, Once, Past,
-    PayerBalance, Refund, Row, RowSubject, Rules, Second, Time, Transfer, TransferId, Unsigned,
+    AccountAction, AccountOperation, Address, Amount, Authorization, Backing, Day, Debit, Denial, IdempotencyKey, Once,
+    Past, PayerBalance, Refund, Row, RowSubject, Rules, Second, Time, Transfer, TransferId, Unsigned,
 };
 use std::time::Duration;
 
@@ -110,8 +110,8 @@ impl Execution<'_> {
         }
         match (&operation.action, new.first()) {
             (_, None) => {
-                let of_series = operation.once().and_then(|it| self.denial_of_series(&case, it));
-                return Ok((of_series.map_or(case.verdict, |why| Err(NotAllowed::Denied(why)))?, new));
+                self.judge_unkeyed(&case)?;
+                return Ok((case.verdict?, new));
             }
             (AccountAction::Import(_), _) => new = self.not_yet_written(account, new),
             (_, Some(row)) if matches!(row.subject, RowSubject::Refund { .. }) => self.judge_refund(&case, row)?,
@@ -211,12 +211,19 @@ impl Execution<'_> {
         deny_if(may_be_swept || self.has_forgotten(bucket, series), Denial::Forgotten)
     }
 
-    /// I6: nothing keeps any other series, so none goes on. A stranger learns only of an authorization's, whose id it must know.
-    fn denial_of_series(&self, case: &Case, series: Once) -> Option<Denial> {
-        let is_of_authorization = case.operation.action.debit().is_some_and(|it| it.expected.is_some());
-        let has_run = self.has_fingerprint(case.account.bucket(), series);
-        let why = if has_run { Denial::Repeated } else { Denial::Forgotten };
-        (is_of_authorization || !case.is_of_stranger()).then_some(why)
+    /// I6: what an older back office sends leaves no row, and so must not go on. A stranger learns only of an authorization's
+    /// series, whose id it must know.
+    fn judge_unkeyed(&self, case: &Case) -> Result<(), Refused> {
+        let Case { account, operation, .. } = *case;
+        let expecting = operation.action.debit().filter(|it| it.expected.is_some());
+        if let Some(series) = operation.once().filter(|_| expecting.is_some() || !case.is_of_stranger()) {
+            deny_if(self.has_fingerprint(account.bucket(), series), Denial::Repeated)?;
+            return Err(Denial::Forgotten.into());
+        }
+        // Rules 5 knew a refund by its `expected` and its reference alone.
+        let fare = expecting.filter(|_| !case.is_of_stranger()).and_then(Debit::refunded_fare);
+        let has_refunds = |fare| self.has_row(account, RowSubject::refund(fare, IdempotencyKey::UNUSED, Amount::ZERO));
+        deny_if(fare.is_some_and(has_refunds), Denial::Forgotten)
     }
 
     fn has_row(&self, account: &Account, subject: RowSubject) -> bool {

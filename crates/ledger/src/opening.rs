@@ -155,12 +155,6 @@ fn tail_in(head: &[u8], tail: &[u8]) -> Result<(Authorized, Carried), OpeningErr
     decoded.or(Err(OpeningError::Format))
 }
 
-/// What a file carries over, unchecked. Its gaps are among its rows.
-pub fn carried(file: &[u8]) -> Result<Carried, OpeningError> {
-    let place = place_of_accounts(file, file.len() as u64)?;
-    Ok(tail_in(file, &file[place.end as usize..])?.1)
-}
-
 fn cut_between_buckets(mut file: impl Read, give: &mut dyn FnMut(Vec<u8>)) -> io::Result<()> {
     let (mut piece, bucket) = (Vec::with_capacity(2 * READ_BYTES), |entry: &_| decode(entry).0.bucket());
     while file.by_ref().take(READ_BYTES as u64).read_to_end(&mut piece)? == READ_BYTES {

@@ -108,6 +108,13 @@ impl Fare {
     }
 }
 
+impl Debit {
+    /// The id in its reference, if it has the one leg of a refund.
+    pub fn refunded_fare(&self) -> Option<TransferId> {
+        if let [only] = &self.legs[..] { only.reference.as_str().parse().ok() } else { None }
+    }
+}
+
 impl Refund {
     pub const DAYS: u16 = 90;
 

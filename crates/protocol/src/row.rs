@@ -230,13 +230,13 @@ impl Unsigned<'_> {
             AccountAction::Pay(it) => keyed(it.idempotency, it.terms()),
             AccountAction::AuthorizeOnce(it) => keyed(it.idempotency, Terms::of_authorization(&it.terms)),
             AccountAction::Refund(it) => Some((RowSubject::refund(it.fare.id(), it.key, it.amount()), Refund::DAYS)),
-            AccountAction::Debit(debit) => match (Serial::of(&operation.nonce), &debit.legs[..]) {
-                (None, _) => operation.once().map(|_| (RowSubject::of_order(debit), Idempotency::MAX_DAYS)),
-                (Some(Serial { number: 0, tag: key, .. }), [leg]) if debit.expected.is_none() => {
-                    let fare = start_of(&leg.reference.as_str().parse::<TransferId>().ok()?.0);
-                    Some((RowSubject::Refund { fare, key, amount: leg.amount, is_numbered: true }, Refund::DAYS))
+            AccountAction::Debit(debit) => match Serial::of(&operation.nonce) {
+                None => operation.once().map(|_| (RowSubject::of_order(debit), Idempotency::MAX_DAYS)),
+                Some(Serial { number: 0, tag: key, .. }) if debit.expected.is_none() => {
+                    let (fare, amount) = (start_of(&debit.refunded_fare()?.0), debit.sum()?);
+                    Some((RowSubject::Refund { fare, key, amount, is_numbered: true }, Refund::DAYS))
                 }
-                _ => None,
+                Some(_) => None,
             },
             AccountAction::Authorize(_) | AccountAction::Close(_) | AccountAction::Import(_) => None,
         }

@@ -204,7 +204,7 @@ fn keyed_payments_refunds_and_their_denials_read_the_same_from_rows_and_from_fil
         });
         let import = operate(&mut world, rider, rider, Import { entries: Vec::new(), is_complete: true }.into());
         world.deliver();
-        world.pass(DAY);
+        world.pass(3 * DAY);
         books.catch_up(&world, SHARDS);
 
         let (ids, folder) = ([held, paid, repeat, refund, excess, import], tempfile::TempDir::new().unwrap());

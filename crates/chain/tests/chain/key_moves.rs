@@ -14,7 +14,7 @@ use ridgeline_chain::{BadBlock, BadSnapshot, Chain, Rejected};
 use std::sync::Arc;
 
 /// The rider has enough for the deposits of thousands of rows.
-fn rich() -> Parties {
+pub fn rich() -> Parties {
     opened_with(&[(address(RIDER), Amount(1_000_000))], &Vec::new(), &Carried::default()).0
 }
 
@@ -159,8 +159,8 @@ fn a_recovered_network_opens_with_rows_that_lock_nothing_and_that_its_genesis_vo
     let mut old = rich().a;
     let paid = fill(&mut old, address(RIDER), 400, 0..3_000);
     old.send(RIDER, refund(&fare(0), 200, "1", None));
-    let (mut new, file) = recovered(&old, &[]);
-    assert_eq!(opening::carried(&file).unwrap().rows.len(), 3_001);
+    let (mut new, _) = recovered(&old, &[]);
+    assert_eq!(new.a.kept(), 3_001);
 
     // G5: a rescue may start from the snapshot of height 0.
     new.a = restored(&new.a, &parts(&new.a)).unwrap();

@@ -155,7 +155,20 @@ fn a_fare_whose_refunds_may_be_forgotten_needs_a_listing_and_a_later_fare_does_n
     assert_eq!(a.says(RIDER, refund(&later, 9, "1", None)), "paid");
 }
 
-/// kiosks-5, and refunds-x1.
+/// kiosks-5.
+#[test]
+fn a_refund_is_not_paid_again_as_4eb78bfe_signs_it() {
+    let mut a = open(A);
+    let till = a.authorize(RIDER, card(900));
+    let again = |number, total| Debit { expected: Some(Amount(total)), ..refund(&fare(number), 100, "", till).debit };
+    assert_eq!(a.says(CARD, refund(&fare(0), 100, "late", till)), "paid");
+    assert_eq!(numbered(&mut a, CARD, Debit { expected: None, ..again(1, 0) }, 0, Hour::default()), "paid");
+    assert_eq!([0, 1].map(|fare| a.says(CARD, again(fare, 200))), ["forgotten"; 2]);
+    assert_eq!([STRANGER, CARD].map(|signer| a.says(signer, again(2, 200))), ["not-authorized", "paid"]);
+    assert_eq!(a.says(STRANGER, again(0, 300)), "not-authorized");
+}
+
+/// refunds-x1.
 #[test]
 fn an_older_till_still_gives_fares_back_and_none_that_has_had_a_refund() {
     let a = &mut refunded_twice_before_the_switch().a;

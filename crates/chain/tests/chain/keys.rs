@@ -258,3 +258,16 @@ fn days_beyond_the_limits_are_invalid() {
         assert_eq!(why, ridgeline_chain::Rejected::Invalid(Invalid::BadTerms));
     }
 }
+
+#[test]
+fn a_card_and_its_holds_have_a_bounded_number_of_rows_that_takes_none_from_the_owner() {
+    let mut a = crate::key_moves::rich().a;
+    let card = a.authorize(RIDER, card(u64::MAX));
+    let hold = a.authorize(CARD, hold(Some(card), 9));
+    let (account, signer) = (address(RIDER), key(CARD).public());
+    let pay = |number: u32| keyed(&number.to_string(), fixtures::debit(Some(card), &[(account, 1)]));
+    commit_all(&mut a, (0..Row::MAX_OF_AUTHORIZATION).map(|it| fixtures::operation(account, signer, pay(it), 0)));
+    assert_eq!([u32::MAX, 7].map(|number| a.says(CARD, pay(number))), ["too-many-keys", "repeated"]);
+    assert_eq!(a.says(OFFICE, keyed("ride", debit(hold, &[(BUS, 1)]))), "too-many-keys");
+    assert_eq!([a.says(CARD, debit(card, &[(BUS, 1)])), a.says(RIDER, invoice("own", 1))], ["paid"; 2]);
+}
