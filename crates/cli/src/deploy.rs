@@ -78,6 +78,9 @@ struct GenesisArgs {
     /// The opening balances: a file with `address,balance` on each line
     #[arg(long, value_name = "FILE", required_unless_present = "wallets")]
     balances: Option<PathBuf>,
+    /// The sum of those balances, from your own books. A file with commas needs it if a digit follows a balance's comma
+    #[arg(long, value_name = "AMOUNT", requires = "balances")]
+    total: Option<u64>,
     /// For a rehearsal: demo wallets, whose keys anyone can work out
     #[arg(long, value_name = "N", conflicts_with = "balances")]
     wallets: Option<u64>,
@@ -155,7 +158,7 @@ fn genesis(topology: &Topology, args: GenesisArgs, terminal: &Terminal) -> Resul
         introduced.extend(read().with_context(|| format!("{} is not what `deploy keys` prints", path.display()))?);
     }
     let derived = Accounts::Derived { wallets: args.wallets.unwrap_or(0), merchants: args.merchants };
-    let (accounts, dir) = (args.balances.map_or(derived, Accounts::Csv), &args.network.dir);
+    let (accounts, dir) = (args.balances.map_or(derived, |path| Accounts::Csv(path, args.total)), &args.network.dir);
     let network = deploy::assemble(topology, &introduced, &accounts, dir, &terminal.fleet_progress())?;
     topology.archive_warning().inspect(|why| terminal.warn(why));
     network.warning_of_cut()?.inspect(|why| terminal.warn(why));

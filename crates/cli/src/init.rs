@@ -37,6 +37,9 @@ pub struct Args {
     /// The opening balances: a file with `address,balance` on each line, or a folder that `ridgeline export` has made
     #[arg(long, value_name = "FILE", conflicts_with_all = ["wallets", "merchants", "fit"])]
     balances: Option<PathBuf>,
+    /// The sum of those balances, from your own books. A file with commas needs it if a digit follows a balance's comma
+    #[arg(long, value_name = "AMOUNT", requires = "balances")]
+    total: Option<u64>,
     /// Demo wallets, with 10,000 units each
     #[arg(long, value_name = "N", default_value_t = 10_000)]
     wallets: u64,
@@ -102,7 +105,7 @@ impl Args {
         Ok(Plan {
             shards: self.shards.into(),
             standbys: self.standbys.into(),
-            accounts: self.balances.clone().map_or(derived, Accounts::Csv),
+            accounts: self.balances.clone().map_or(derived, |path| Accounts::Csv(path, self.total)),
             endpoints: self.endpoints.clone().map_or(consecutive, Endpoints::Listed),
             config: config.rated_for(&government.policy),
             government,
@@ -174,7 +177,7 @@ fn describe(network: &Network, plan: &Plan, terminal: &Terminal) {
                 grouped(*merchants)
             )
         }
-        Accounts::Csv(path) => format!("{}, from {}", grouped(size.accounts), path.display()),
+        Accounts::Csv(path, _) => format!("{}, from {}", grouped(size.accounts), path.display()),
     };
     let operators = &genesis.constitution.operators;
     let keys = match plan.government.operators {

@@ -3,8 +3,8 @@
 use crate::create::now;
 use crate::progress::Meter;
 use crate::{Completeness, Cut, Derived, DerivedCard, Export, OnProgress, Step};
-use anyhow::{Context, Result, bail, ensure};
-use input::{Layout, Table};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use input::{Doubt, Layout, Table};
 use ledger::opening::Carried;
 use protocol::{Address, Amount, Placement, gist};
 use rayon::prelude::*;
@@ -69,8 +69,8 @@ impl Balances {
     }
 
     /// From a table of addresses and balances, or from an export.
-    pub fn read(path: &Path, shards: usize, progress: OnProgress) -> Result<Self> {
-        let (rows, authorized, cut, carried) = match Export::folder_of(path) {
+    pub fn read(path: &Path, total: Option<u64>, shards: usize, progress: OnProgress) -> Result<Self> {
+        let ((rows, doubt), authorized, cut, carried) = match Export::folder_of(path) {
             None => (read_table(path, progress)?, Vec::new(), None, Carried::default()),
             Some(folder) => {
                 let mut export = Export::read(&folder, progress)?;
@@ -80,9 +80,11 @@ impl Balances {
                     "{} lists debts that nobody bears. Export again, and say who does with --shortfalls-from",
                     path.display()
                 );
-                (balances, records.authorized, Some(cut), carried)
+                ((balances, None), records.authorized, Some(cut), carried)
             }
         };
+        let checked = input::check_total(rows.iter().map(|(_, balance)| balance.0).sum(), total, doubt.as_ref());
+        checked.map_err(|why| anyhow!("{} cannot be used as opening balances: {why}", path.display()))?;
         let batches = rows.par_chunks(LINES_AT_ONCE).map(|rows| by_shard(rows.iter().copied(), shards)).collect();
         Ok(Self { batches, authorized: by_shard(authorized.into_iter(), shards), cut, carried })
     }
@@ -96,9 +98,11 @@ impl Balances {
     }
 }
 
+type Listed = Vec<(Address, Amount)>;
+
 /// In order of key. Every row is read, or the file is refused by its lines.
-pub(crate) fn read_table(path: &Path, progress: OnProgress) -> Result<Vec<(Address, Amount)>> {
-    let (mut rows, mut mistakes) = read_rows(path, progress)?;
+pub(crate) fn read_table(path: &Path, progress: OnProgress) -> Result<(Listed, Option<Doubt>)> {
+    let (mut rows, mut mistakes, doubt) = read_rows(path, progress)?;
     let mut supply = Amount::ZERO;
     for row in &rows {
         let Some(sum) = supply.checked_add(row.balance) else {
@@ -116,7 +120,7 @@ pub(crate) fn read_table(path: &Path, progress: OnProgress) -> Result<Vec<(Addre
         bail!("{} cannot be used as opening balances:{}", path.display(), list(mistakes));
     }
     ensure!(!rows.is_empty(), "{} lists no account; each line should be `address,balance`", path.display());
-    Ok(rows.into_iter().map(|row| (row.address, row.balance)).collect())
+    Ok((rows.into_iter().map(|row| (row.address, row.balance)).collect(), doubt))
 }
 
 fn by_shard<T: Clone>(accounts: impl Iterator<Item = (Address, T)>, shards: usize) -> Vec<Vec<(Address, T)>> {
@@ -137,7 +141,7 @@ struct Row {
 /// A line's number, and what is wrong with it.
 type Mistake = (u64, String);
 
-fn read_rows(path: &Path, progress: OnProgress) -> Result<(Vec<Row>, Vec<Mistake>)> {
+fn read_rows(path: &Path, progress: OnProgress) -> Result<(Vec<Row>, Vec<Mistake>, Option<Doubt>)> {
     let unreadable = || format!("cannot read the balances in {}", path.display());
     let file = File::open(path).with_context(unreadable)?;
     let meter = Meter::start(Step::ReadingBalances, file.metadata().with_context(unreadable)?.len(), progress);
@@ -157,7 +161,7 @@ fn read_rows(path: &Path, progress: OnProgress) -> Result<(Vec<Row>, Vec<Mistake
         }
         batch = next.with_context(unreadable)?;
     }
-    Ok((rows, mistakes))
+    Ok((rows, mistakes, table.doubt().cloned()))
 }
 
 /// A row's address and balance, or why they cannot be told.

@@ -46,8 +46,8 @@ pub enum Accounts {
     Derived { wallets: u64, merchants: u64 },
     /// The same, each with a [`DerivedCard`](crate::DerivedCard).
     WithCards { wallets: u64, merchants: u64 },
-    /// A file with `address,balance` on each line, or the folder of an [`Export`].
-    Csv(PathBuf),
+    /// A file with `address,balance` on each line, or the folder of an [`Export`]; and the sum that it must have.
+    Csv(PathBuf, Option<u64>),
 }
 
 /// What every validator's config starts with.
@@ -97,7 +97,7 @@ impl Plan {
             Accounts::Derived { wallets, merchants } | Accounts::WithCards { wallets, merchants } => {
                 wallets.saturating_add(*merchants)
             }
-            Accounts::Csv(path) => {
+            Accounts::Csv(path, _) => {
                 let table = Export::folder_of(path).map_or(path.clone(), |folder| folder.join(BALANCES_FILE));
                 fs::metadata(table).map_or(0, |file| file.len().div_ceil(MIN_ROW_BYTES))
             }
@@ -163,7 +163,7 @@ pub(crate) fn in_new_folder(
         Accounts::WithCards { wallets, merchants } => {
             Balances::derive(*wallets, *merchants, shards, progress)?.with_cards()
         }
-        Accounts::Csv(path) => Balances::read(path, shards, progress)?,
+        Accounts::Csv(path, total) => Balances::read(path, *total, shards, progress)?,
     };
 
     // Of two that race for one folder, only one can make this.
@@ -172,7 +172,7 @@ pub(crate) fn in_new_folder(
     let fill = || {
         let openings = write_openings(dir, shards, &balances, progress)?;
         let genesis = genesis(accounts, openings, found()?, balances.cut.as_ref())?;
-        if let Accounts::Csv(path) = accounts {
+        if let Accounts::Csv(path, _) = accounts {
             Export::folder_of(path).iter().try_for_each(|export| copy_cuts(export, dir))?;
         }
         write_synced(&dir.join(GENESIS_FILE), &serde_json::to_vec_pretty(&genesis)?)?;
@@ -304,7 +304,7 @@ fn genesis(accounts: &Accounts, openings: Vec<Opening>, founding: Founding, cut:
         archives,
         notices: Default::default(),
     };
-    let derived_keys = !matches!(accounts, Accounts::Csv(_)) || cut.is_some_and(|cut| cut.genesis.derived_keys);
+    let derived_keys = !matches!(accounts, Accounts::Csv(..)) || cut.is_some_and(|cut| cut.genesis.derived_keys);
     Ok(Genesis {
         version: Rules::NEWEST.0,
         network,

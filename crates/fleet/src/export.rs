@@ -290,7 +290,7 @@ impl Export {
         ensure!(is_intact, "{CUT_FILE} in {name} is not as it was exported; copy the folder again, or export anew");
         let records = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let records = borsh::from_slice(&records).with_context(|| format!("{} is damaged", path.display()))?;
-        let balances = read_table(&folder.join(BALANCES_FILE), progress)?;
+        let (balances, _) = read_table(&folder.join(BALANCES_FILE), progress)?;
         ensure!(
             digest(&balances, &records) == cut.contents,
             "{BALANCES_FILE} or {RECORDS_FILE} in {name} is not as it was exported; copy the folder again, or export anew"

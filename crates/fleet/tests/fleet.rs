@@ -58,7 +58,7 @@ fn a_spreadsheets_export_is_read_and_may_hold_all_of_64_bits() {
     let csv = dir.path().join("balances.csv");
     fs::write(&csv, format!("\u{feff}Address,Balance\r\n# treasury\r\n{a}, {}\r\n\r\n{b},1", u64::MAX - 1)).unwrap();
 
-    let network = Network::create(dir.path().join("network"), &plan(Accounts::Csv(csv)), &|_| ()).unwrap();
+    let network = Network::create(dir.path().join("network"), &plan(Accounts::Csv(csv, None)), &|_| ()).unwrap();
 
     assert_eq!(opening_balances(&network), BTreeMap::from([(a, Amount(u64::MAX - 1)), (b, Amount(1))]));
     assert!(!network.genesis().derived_keys);

@@ -12,8 +12,6 @@ pub(crate) struct Heading<const N: usize> {
     pub places: [usize; N],
     /// Up to its last name.
     pub width: usize,
-    /// With the empty ones after that.
-    pub cells: usize,
 }
 
 /// The separator is that of the first heading. Without a heading, it is the one that splits the first row.
@@ -44,29 +42,43 @@ pub(crate) fn survey<const N: usize>(head: &[u8], layout: &Layout<N>) -> io::Res
 }
 
 impl<const N: usize> Heading<N> {
-    /// A row that names the first column, and holds no data.
+    /// A row that holds no data, and names the first column, or either of two.
     pub fn of(row: &Records<impl Read>, layout: &Layout<N>) -> io::Result<Option<Self>> {
         let names: Vec<_> = row.cells().collect();
         let width = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
-        let named = |column| (0..width).filter(|&place| is_named(&names[place], column)).collect::<Vec<_>>();
-        if width < N.min(2) || named(layout.columns[0]).is_empty() || names.iter().any(|name| (layout.is_data)(name)) {
+        let named = |column| {
+            let places = |name| Vec::from_iter((0..width).filter(|&place| is_named(&names[place], name)));
+            spellings(column).map(places).find(|places| !places.is_empty()).unwrap_or_default()
+        };
+        // Of two columns, the one that is not named can only be the other.
+        let is_a_pair = N == 2 && width == 2 && (0..N).any(|place| named(layout.columns[place]) == [place]);
+        let is_known = is_a_pair || !named(layout.columns[0]).is_empty();
+        if width < N.min(2) || !is_known || names.iter().any(|name| (layout.is_data)(name)) {
             return Ok(None);
         }
-        let mut places = [0; N];
+        let mut places: [usize; N] = std::array::from_fn(|place| place);
         for (place, column) in places.iter_mut().zip(layout.columns) {
-            *place = match named(column)[..] {
-                [only] => only,
+            match named(column)[..] {
+                [only] => *place = only,
                 [] if width == 2 && looks_like_a_number(&names[1]) => return Ok(None),
-                // Of two columns, the second can only be the other one.
-                [] if N == 2 && width == 2 && is_named(&names[0], layout.columns[0]) => 1,
+                [] if is_a_pair => {}
                 [] => return Err(flaw(row.line, format!("the heading has no column `{column}`"))),
                 _ => return Err(flaw(row.line, format!("the heading has `{column}` twice. Rename one"))),
-            };
+            }
         }
-        Ok(Some(Self { line: row.line, places, width, cells: row.len() }))
+        Ok(Some(Self { line: row.line, places, width }))
     }
 }
 
-pub(crate) fn is_named(cell: &str, column: &str) -> bool {
+/// The best first. Ridgeline's own words for the same thing, and no guesses at others.
+fn spellings(column: &str) -> impl Iterator<Item = &str> {
+    [column].into_iter().chain((column == "address").then_some("account"))
+}
+
+pub(crate) fn names(cell: &str, column: &str) -> bool {
+    spellings(column).any(|name| is_named(cell, name))
+}
+
+fn is_named(cell: &str, column: &str) -> bool {
     cell.len() == column.len() && cell.replace([' ', '-'], "_").eq_ignore_ascii_case(column)
 }

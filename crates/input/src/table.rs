@@ -2,12 +2,12 @@
 //!
 //! A row that may be data is read, or refused by its line.
 
-use crate::commas::Commas;
-use crate::heading::{Heading, is_named, survey};
+use crate::heading::{Heading, names, survey};
 use crate::number::looks_like_a_number;
 use crate::records::{END, Records};
 use crate::text::{Decoded, refuse_binary};
 use std::borrow::Cow;
+use std::fmt;
 use std::io::{self, Chain, Cursor, Read};
 
 /// The heading, if there is one, is within these.
@@ -31,6 +31,38 @@ pub struct Row<'a, const N: usize> {
     pub cells: Result<[Cow<'a, str>; N], String>,
 }
 
+/// Where commas separate, a typed `1,200` is also a number and the next cell, and no reader can know which was meant.
+/// So a number is in doubt if the next cell begins with a digit, and neither is in quotes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Doubt {
+    pub line: u64,
+    text: String,
+}
+
+impl fmt::Display for Doubt {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(
+            f,
+            "line {}: `{:.40}` may be one number or two. Write one in plain digits; for two, put the second in quotes, or \
+             save the file with semicolons",
+            self.line, self.text
+        )
+    }
+}
+
+/// Holds the `sum` of a file's amounts against the `total` from its sender's books. That settles a `doubt`, since a number
+/// that was cut in two makes the sum smaller.
+pub fn check_total(sum: u64, total: Option<u64>, doubt: Option<&Doubt>) -> Result<(), String> {
+    match (total, doubt) {
+        (None, Some(doubt)) => Err(format!("{doubt}. Or give the sum from your own books as --total")),
+        (Some(total), _) if total != sum => {
+            let cause = doubt.map(|it| format!(". Perhaps it is {it}")).unwrap_or_default();
+            Err(format!("its amounts add up to {sum}, and --total is {total}{cause}"))
+        }
+        _ => Ok(()),
+    }
+}
+
 type Source<R> = Chain<Chain<Cursor<Vec<u8>>, Decoded<R>>, &'static [u8]>;
 
 pub struct Table<'a, R, const N: usize> {
@@ -40,9 +72,10 @@ pub struct Table<'a, R, const N: usize> {
     /// Of each of the layout's columns.
     places: [usize; N],
     /// The place of each column of numbers.
-    numbers: Vec<(usize, Commas)>,
+    numbers: Vec<usize>,
+    doubt: Option<Doubt>,
     has_given_a_row: bool,
-    may_have_a_title: bool,
+    has_a_plain_title: bool,
 }
 
 impl<'a, R: Read, const N: usize> Table<'a, R, N> {
@@ -54,13 +87,27 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
         let records = Records::new(Cursor::new(head).chain(source).chain(END), separator);
         let places = heading.as_ref().map_or_else(in_order, |heading| heading.places);
         let numbers = places.into_iter().zip(layout.columns).filter(|(_, column)| layout.numbers.contains(column));
-        let numbers = numbers.map(|(place, _)| (place, Commas::default())).collect();
-        Ok(Self { layout, records, heading, places, numbers, has_given_a_row: false, may_have_a_title: true })
+        let numbers = numbers.map(|(place, _)| place).collect();
+        Ok(Self {
+            layout,
+            records,
+            heading,
+            places,
+            numbers,
+            doubt: None,
+            has_given_a_row: false,
+            has_a_plain_title: false,
+        })
     }
 
-    /// For a reader that does not know all data when it sees it. A line above the heading is then a row.
-    pub fn without_a_title(self) -> Self {
-        Self { may_have_a_title: false, ..self }
+    /// For a reader that does not know all data when it sees it. A title then has one cell, and any other line is a row.
+    pub fn with_a_plain_title(self) -> Self {
+        Self { has_a_plain_title: true, ..self }
+    }
+
+    /// The first so far. Its row was given as two cells, so act on none of them until this is settled.
+    pub fn doubt(&self) -> Option<&Doubt> {
+        self.doubt.as_ref()
     }
 
     pub fn has_heading(&self) -> bool {
@@ -72,8 +119,7 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
         self.records.bytes_read()
     }
 
-    /// Passes over empty rows, comments, the title and the heading, and nothing else. Act on no row before the last: one
-    /// that only the rest of the file shows to be ambiguous is given again at the end, with its refusal.
+    /// Passes over empty rows, comments, the title and the heading, and nothing else. After the last row, ask for the [`Self::doubt`].
     pub fn next_row(&mut self) -> io::Result<Option<Row<'_, N>>> {
         while self.records.advance()? {
             let checked = if self.records.may_hide_rows() {
@@ -91,12 +137,12 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
             let cells = checked.map(|()| self.places.map(|place| self.records.cell(place)));
             return Ok(Some(Row { line: self.records.line, cells }));
         }
-        let unsettled = self.numbers.iter_mut().find_map(|(_, commas)| commas.take_unsettled());
-        Ok(unsettled.map(|(line, why)| Row { line, cells: Err(why) }))
+        Ok(None)
     }
 
     fn as_heading(&self) -> Option<Heading<N>> {
-        let is_likely = is_named(&self.records.cell(self.places[0]), self.layout.columns[0]);
+        let is_likely =
+            self.layout.columns.into_iter().zip(self.places).take(2).any(|(it, at)| names(&self.records.cell(at), it));
         is_likely.then(|| Heading::of(&self.records, &self.layout).ok()?)?
     }
 
@@ -107,9 +153,8 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
 
     /// As NumPy writes one. Passing it over would read the rows below it in the wrong order.
     fn is_a_heading_in_a_comment(&self) -> bool {
-        let is_elsewhere = |(column, place)| {
-            self.records.place_of_piece(|piece| is_named(piece, column)).is_some_and(|it| it != place)
-        };
+        let is_elsewhere =
+            |(column, place)| self.records.place_of_piece(|piece| names(piece, column)).is_some_and(|it| it != place);
         self.records.after_hash().is_some()
             && self.heading.as_ref().is_none_or(|heading| self.records.line > heading.line)
             && !self.has_data()
@@ -121,11 +166,11 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
     }
 
     fn has_a_number(&self) -> bool {
-        self.numbers.iter().any(|(place, _)| looks_like_a_number(&self.records.cell(*place)))
+        self.numbers.iter().any(|place| looks_like_a_number(&self.records.cell(*place)))
     }
 
     fn begins_with_a_number(&self) -> bool {
-        self.numbers.iter().any(|(place, _)| *place == 0)
+        self.numbers.contains(&0)
     }
 
     fn is_above_the_heading(&self) -> bool {
@@ -133,18 +178,20 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
     }
 
     fn is_title(&self) -> bool {
+        if self.has_given_a_row || !self.is_above_the_heading() || self.records.after_hash().is_some() {
+            return false;
+        }
         // A row may lack its first cell, where a title would have its words.
         let is_filled = |&place: &usize| place == 0 || !self.records.cell(place).is_empty();
-        // Where no column has numbers, only its length tells a title from a row.
-        let is_as_wide = |heading: &Heading<N>| (0..heading.width).all(|place| !self.records.cell(place).is_empty());
-        let is_full = || {
+        let may_be_a_row = if self.numbers.is_empty() {
+            // In a list of names, nothing tells a title from a mistyped entry. Excel's `sep=;` is neither.
+            self.records.line > 1 || self.records.cell(0) != "sep="
+        } else if self.has_a_plain_title {
+            self.records.cells().skip(1).any(|cell| !cell.is_empty())
+        } else {
             self.has_a_number() && self.places.iter().all(is_filled)
-                || self.numbers.is_empty() && self.heading.as_ref().is_some_and(is_as_wide)
         };
-        // In a list of one column, nothing tells a title from a mistyped entry.
-        let is_a_list = self.heading.as_ref().is_some_and(|heading| heading.width == 1);
-        let is_on_top = self.may_have_a_title && !self.has_given_a_row && self.is_above_the_heading() && !is_a_list;
-        is_on_top && self.records.after_hash().is_none() && !self.has_data() && !is_full()
+        !may_be_a_row && !self.has_data()
     }
 
     /// A remark that holds no data, or a row whose `#` stands before a value that cannot begin with one.
@@ -156,7 +203,7 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
         // A spreadsheet's error is two of: one word, in capitals, and beside other cells. So are `#N/A`, `#Error;7` and `#VALEUR !;7`.
         let is_in_capitals = rest.contains(char::is_uppercase) && !rest.contains(char::is_lowercase);
         let is_alone = self.records.cells().skip(1).all(|cell| cell.is_empty());
-        let names_a_column = self.records.any_piece(|piece| is_named(piece, self.layout.columns[0]));
+        let names_a_column = self.records.any_piece(|piece| names(piece, self.layout.columns[0]));
         let signs_of_error = [!rest.contains(char::is_whitespace), is_in_capitals, !is_alone];
         let is_remark = signs_of_error.into_iter().filter(|&it| it).count() < 2 || names_a_column;
         let is_error_at = |place| place > 0 && self.records.cell(place).starts_with('#');
@@ -188,11 +235,17 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
                 "there are more than {width} fields. Write numbers without separators, and name every column in a heading"
             ));
         }
-        let fits = self.heading.as_ref().is_some_and(|heading| heading.cells == row.len());
-        for (place, commas) in self.numbers.iter_mut().filter(|(place, _)| row.separator == b',' && place + 1 < width) {
-            let next = *place + 1;
-            let (is_read, is_quoted) = (places.contains(&next), || row.is_parted_by_a_quote(*place));
-            commas.note(row.line, [&row.cell(*place), &row.cell(next)], row.len(), fits, is_read, is_quoted)?;
+        for &place in self.numbers.iter().filter(|_| row.separator == b',') {
+            let (high, low) = (row.cell(place), row.cell(place + 1));
+            let is_digit = |it: char| it.is_ascii_digit();
+            if self.doubt.is_none()
+                && high.ends_with(is_digit)
+                && low.starts_with(is_digit)
+                && !row.is_parted_by_a_quote(place)
+            {
+                self.doubt =
+                    Some(Doubt { line: row.line, text: format!("{high},{low}").replace(char::is_control, " ") });
+            }
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Files drawn by seed, in every order of columns. An ordinary one gives its rows. Any other gives them, or is refused.
 
 use fastrand::Rng;
-use ridgeline_input::{Layout, Table, whole_number};
+use ridgeline_input::{Layout, Table, check_total, whole_number};
 
 const COLUMNS: [&str; 5] = ["payee", "amount", "reference", "name", "staff no"];
 const LAYOUT: Layout<3> =
@@ -9,7 +9,8 @@ const LAYOUT: Layout<3> =
 
 type Wage = (String, u64, String);
 
-fn read(file: &str) -> Result<Vec<Wage>, String> {
+/// `total` is that of the sender's books, and is given only if the file has a doubt.
+fn read(file: &str, total: u64) -> Result<Vec<Wage>, String> {
     let (mut table, mut wages) = (Table::new(file.as_bytes(), LAYOUT).map_err(|why| why.to_string())?, Vec::new());
     while let Some(row) = table.next_row().unwrap() {
         assert!((1..=file.lines().count() as u64).contains(&row.line));
@@ -17,7 +18,11 @@ fn read(file: &str) -> Result<Vec<Wage>, String> {
         payee.strip_prefix("toll1").and_then(|it| it.parse::<u8>().ok()).ok_or("not an address")?;
         wages.push((payee.into(), whole_number(&amount)?, reference.into()));
     }
-    Ok(wages)
+    check_total(sum(&wages), table.doubt().map(|_| total), table.doubt()).map(|()| wages)
+}
+
+fn sum(wages: &[Wage]) -> u64 {
+    wages.iter().map(|wage| wage.1).sum()
 }
 
 /// Of the first `count` columns.
@@ -67,7 +72,7 @@ fn each_sheet(check: impl Fn(Sheet, &mut Rng)) {
 
 fn is_right_or_refused(lines: &[String], wages: &[Wage]) {
     let file = lines.join("\n");
-    if let Ok(read) = read(&file) {
+    if let Ok(read) = read(&file, sum(wages)) {
         assert_eq!(read, wages, "\n{file}");
     }
 }
@@ -79,7 +84,7 @@ fn an_ordinary_file_gives_its_rows_under_a_title_and_with_numbers_as_references(
         lines.insert(rng.usize(..5), rng.choice(["", "# the north depot", "#drivers"]).unwrap().into());
         lines.insert(0, rng.choice(["", "Wages of W12", "Wages, January 2027", "Year,2027"]).unwrap().into());
         let file = lines.join("\r\n");
-        assert_eq!(read(&file), Ok(sheet.wages()), "\n{file}");
+        assert_eq!(read(&file, sum(&sheet.wages())), Ok(sheet.wages()), "\n{file}");
     });
 }
 
@@ -90,7 +95,7 @@ fn a_row_that_was_put_out_of_use_is_never_read() {
         lines[2].insert_str(0, rng.choice(["#", "# ", "## "]).unwrap());
         sheet.rows.remove(1);
         is_right_or_refused(&lines, &sheet.wages());
-        assert_eq!(read(&lines.join("\n")).is_ok(), sheet.order[0] < 2, "{lines:?}");
+        assert_eq!(read(&lines.join("\n"), sum(&sheet.wages())).is_ok(), sheet.order[0] < 2, "{lines:?}");
     });
 }
 
@@ -105,10 +110,13 @@ fn a_row_whose_text_begins_with_a_hash_is_never_dropped() {
 #[test]
 fn a_row_with_a_spreadsheets_error_is_refused_wherever_it_is_sorted_to() {
     each_sheet(|mut sheet, rng| {
+        let total = sum(&sheet.wages());
         sheet.rows[0][rng.usize(..2)] = rng.choice(["#N/A", "#Error", "#Name?", "####", "# old"]).unwrap().into();
         let mut lines = sheet.lines();
         lines.swap(1, rng.usize(..5));
-        assert!(read(&lines.join("\n")).is_err(), "{lines:?}");
+        // The rest of the total, so that only the row itself can be the reason.
+        let rest = sheet.rows[1..].iter().map(|row| row[1].parse::<u64>().unwrap()).sum();
+        assert!([total, rest].iter().all(|&it| read(&lines.join("\n"), it).is_err()), "{lines:?}");
     });
 }
 
@@ -138,10 +146,7 @@ fn a_typed_thousands_comma_never_gives_a_smaller_amount() {
         sheet.rows[1][1] = rng.choice(["1,200", "12,000", "1,050", "1,200,000"]).unwrap().into();
         // Whoever types may leave the last column empty in some rows, and then its comma out too.
         let (last, is_terse) = (*sheet.order.last().unwrap(), rng.bool());
-        // If only this row is so, and numbers follow the amounts, the file is an ordinary one with other values.
-        let next = sheet.order.iter().skip_while(|&&it| it != 1).nth(1);
-        let is_text = next.is_none_or(|&next| sheet.rows[0][next].parse::<u64>().is_err());
-        let emptied = rng.choice([0..0, 0..4, if is_text || !is_terse { 1..2 } else { 0..2 }]).unwrap();
+        let emptied = rng.choice([0..0, 0..4, 0..2, 1..2]).unwrap();
         sheet.rows[emptied].iter_mut().filter(|_| last >= 2).for_each(|row| row[last].clear());
         let trimmed = |line: String| if is_terse { line.trim_end_matches(sheet.separator).into() } else { line };
         is_right_or_refused(&Vec::from_iter(sheet.lines().into_iter().map(trimmed)), &sheet.wages());

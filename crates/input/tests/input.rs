@@ -1,6 +1,6 @@
 //! Each form of a file gives the result of a clean one, or an error with its cause and line.
 
-use ridgeline_input::{Layout, Row, Table, entries, text, whole_number};
+use ridgeline_input::{Layout, Row, Table, check_total, entries, text, whole_number};
 use std::io::Read;
 
 const LAYOUT: Layout<2> =
@@ -10,7 +10,7 @@ fn utf16(text: &str, bytes: fn(u16) -> [u8; 2]) -> Vec<u8> {
     text.encode_utf16().flat_map(bytes).collect()
 }
 
-/// Each row as `LINE: CELL=CELL`, or `LINE: WHY`.
+/// Each row as `LINE: CELL=CELL`, or `LINE: WHY`; and then the doubt.
 fn rows(source: impl Read) -> Vec<String> {
     let mut table = match Table::new(source, LAYOUT) {
         Ok(table) => table,
@@ -20,6 +20,7 @@ fn rows(source: impl Read) -> Vec<String> {
     while let Some(Row { line, cells }) = table.next_row().unwrap() {
         rows.push(format!("{line}: {}", cells.map_or_else(|why| why, |cells| cells.join("="))));
     }
+    rows.extend(table.doubt().map(|doubt| doubt.to_string().replacen("line ", "", 1)));
     rows
 }
 
@@ -31,6 +32,10 @@ fn tables_are_read_as_they_are_saved() {
         ("address,balance\rtoll1a,10\r\ntoll1b,25\r", [2, 3]),
         ("\u{feff}\"Address\",\"BALANCE\"\r\n\r\n\"toll1a\", \"10\"\r\n,\r\n toll1b\u{a0},25,\r\n,\r\n", [3, 5]),
         ("sep=;\nOpening balances, 2027;\n\naddress;balance\ntoll1a;10\ntoll1b;25\n", [5, 6]),
+        ("Account,Balance\ntoll1a,10\ntoll1b,25\n", [2, 3]),
+        ("Opening balances\nWallet;Balance\ntoll1a;10\ntoll1b;25\n", [3, 4]),
+        ("Name,Balance,Account\nDepot,10,toll1a\nKiosk,25,toll1b\n", [2, 3]),
+        ("account,address,balance\n4711,toll1a,10\n4712,toll1b,25\n", [2, 3]),
         ("address\tamount\ntoll1a\t10\ntoll1b\t25\n", [2, 3]),
         (",name,balance,address\n0,\"Depot,\nnorth\",10,toll1a\n# shops\n1,Kiosk,25,toll1b\n", [2, 5]),
         ("# a; b\n#address,balance\n####\ntoll1a,10\n#toll1c,7\n# old, gone\ntoll1b,25\n", [4, 7]),
@@ -53,7 +58,7 @@ fn no_row_is_dropped_in_silence() {
         ("address,balance\n#####,#¡REF!\n", "2: #####=#¡REF!"),
         ("address,balance\n#Error,700\n", "2: #Error=700"),
         ("address,balance\n# old, 7\n", "2: # old=7"),
-        ("Account,Balance\n", "1: expected a row, or a heading with the columns `address,balance`"),
+        ("Konto,Saldo\n", "1: expected a row, or a heading with the columns `address,balance`"),
         ("toll1a,10,7\naddress,branch,balance\n", "1: this may be a row, and it stands above the heading"),
         ("address;balance\n#VALEUR !;#VALEUR !\n", "2: #VALEUR !=#VALEUR !"),
         ("address,balance\n#,700\n", "2: #=700"),
@@ -71,9 +76,6 @@ fn no_row_is_dropped_in_silence() {
         ("address,balance,name\ntoll1a,10,\"Depot\ntoll1b,25,5\" screen\n", "2: a quote opens here"),
         ("toll1a,1,000\n", "1: there are more than 2 fields"),
         ("address,balance,\ntoll1a,1,500\n", "2: there are more than 2 fields"),
-        ("address,balance,name\ntoll1a,1,000\n", "2: `1,000` may be one number or two"),
-        ("address,balance,name\ntoll1a,1,500,\n", "2: `1,500` may be one number or two"),
-        ("address,balance,name\ntoll1a,1,200 EUR,\n", "2: `1,200 EUR` may be one number or two"),
         ("address,balance,Balance\ntoll1a,1,2\n", "line 1: the heading has `balance` twice"),
         ("Title\naddress,debit,credit\ntoll1a,1,2\n", "line 2: the heading has no column `balance`"),
         ("PK\u{3}\u{4}\0\0", "line 1: this is not UTF-8 text"),
@@ -86,7 +88,12 @@ fn no_row_is_dropped_in_silence() {
 #[test]
 fn a_name_above_its_heading_is_no_title_though_it_has_a_comma_or_a_typo() {
     let layout = Layout { columns: ["device"], numbers: &[], is_data: &|cell| cell == "Bank, gate 3" };
-    for (file, first) in [("\"Bank, gate 3\",north\ndevice,where\n", "Bank, gate 3"), ("Bus-2\ndevice\n", "Bus-2")] {
+    for (file, first) in [
+        ("\"Bank, gate 3\",north\ndevice,where\n", "Bank, gate 3"),
+        ("Bus-2\ndevice\n", "Bus-2"),
+        ("Bus-2,\ndevice,where\n", "Bus-2"),
+        ("sep=;\nBus 2\n\ndevice;where\n", "Bus 2"),
+    ] {
         let mut table = Table::new(file.as_bytes(), layout).unwrap();
         assert_eq!(table.next_row().unwrap().map(|row| row.cells), Some(Ok([first.into()])), "{file}");
     }
@@ -132,49 +139,26 @@ fn a_row_that_lacks_only_its_payee_is_no_title() {
 }
 
 #[test]
-fn an_amount_with_any_unit_or_fraction_is_doubted_if_its_row_is_longer_than_another() {
-    for amount in ["12,5", "12,50 zł"] {
-        let read = |other: &str| rows(format!("address,balance,name\ntoll1a,{amount}\n{other}\n").as_bytes());
-        assert!(read("toll1b,500").iter().any(|it| it.starts_with(&format!("2: `{amount}` may be one"))), "{amount}");
-        assert_eq!(read("toll1b,500,Kiosk").len(), 2, "{amount}");
-    }
-}
-
-#[test]
-fn thousands_with_any_unit_are_refused_even_in_a_files_only_row() {
+fn a_digit_after_an_amounts_comma_is_doubted_whatever_follows_and_whatever_other_rows_hold() {
     let others = ["", "toll1b,500", "toll1b,500,Kiosk", "toll1b,3,400 kr.", "toll1b,500,1042"];
-    let amounts = [
-        "1,200 kr",
-        "1,200EUR",
-        "1,200 kronor",
-        "1,200 kr.",
-        "1,200.50 kr",
-        "1,200:-",
-        "1,200¥",
-        "12,50¥",
-        "1,200:50",
-        "1,200/8h",
-        "1,200/4 weeks",
-        "1,200.-/40h",
-        "1,200 (week 3)",
-    ];
-    for (amount, other) in others.into_iter().flat_map(|other| amounts.map(|it| (it, other))) {
-        let read = rows(format!("address,balance,name\ntoll1a,{amount}\n{other}\n").as_bytes());
-        assert!(read.last().unwrap().starts_with(&format!("2: `{amount}` may be one")), "{read:?}");
+    let amounts = "1,000 1,500, 12,5 12,50¥ 1,200EUR 1,200.50_kr 1,200:- 1,200:50 1,200/8h 1,200/4_weeks 1,200.-/40h \
+        1,200_(week_3) 1,200x40h 2,500x3days 12,50/8h 1,200/8 1,200EUR40H 2,500X3DAYS 1,20,000 2,101/2027_rent 250,785f3ec7";
+    for (amount, other) in others.into_iter().flat_map(|other| amounts.split(' ').map(move |it| (it, other))) {
+        let file = format!("address,balance,name,note\ntoll1a,{}\n{other}\n", amount.replace('_', " "));
+        let last = rows(file.as_bytes()).pop().unwrap();
+        assert!(last.starts_with("2: `") && last.contains("may be one number or two"), "{file}: {last}");
+        assert!(!rows(file.replace(',', ";").as_bytes()).concat().contains("may be"), "{file}");
     }
 }
 
 #[test]
-fn references_of_joined_numbers_are_no_amounts() {
-    let read = rows("address,balance,name\ntoll1a,1,101-2027\ntoll1b,2,200/7\ntoll1c,3,12:30\n".as_bytes());
-    assert!(read.len() == 3 && !read.concat().contains("may be"), "{read:?}");
-}
-
-#[test]
-fn ids_after_small_amounts_are_no_units() {
-    for id in ["785f3ec7-eb32-4b30-b9ca-2f3a1c5d7e90", "785fbeca-eb32", "785f3ec7eb32", "785abcdefabc", "123KX9ZQ"] {
-        assert_eq!(rows(format!("address,balance,name\ntoll1a,250,{id}\n").as_bytes()), ["2: toll1a=250"]);
-    }
+fn only_the_right_total_settles_a_doubt_and_a_wrong_one_is_always_refused() {
+    let mut table = Table::new(&b"address,balance,name\ntoll1a,1,200EUR40H\n"[..], LAYOUT).unwrap();
+    while table.next_row().unwrap().is_some() {}
+    assert!(check_total(1, None, table.doubt()).unwrap_err().ends_with("as --total"));
+    assert!(check_total(1, Some(1200), table.doubt()).unwrap_err().contains("line 2: `1,200EUR40H`"));
+    assert_eq!(check_total(1, Some(1), table.doubt()), Ok(()));
+    assert_eq!(check_total(1, Some(2), None), Err("its amounts add up to 1, and --total is 2".into()));
 }
 
 #[test]
@@ -187,19 +171,4 @@ fn a_quote_between_two_cells_leaves_no_doubt_and_one_elsewhere_settles_none() {
     for last in [r#""toll1a",1,200 kr"#, "toll1a,1,200 kr"] {
         assert!(rows(file(last).as_bytes()).last().unwrap().starts_with("9002: `1,200 kr` may be one"));
     }
-}
-
-#[test]
-fn a_rate_is_doubted_in_a_row_that_is_longer_than_another() {
-    for amount in ["1,200x40h", "2,500x3days", "1,200per8h", "12,50/8h", "1,200/8"] {
-        let read = rows(format!("address,balance,name\ntoll1a,{amount}\ntoll1b,500\n").as_bytes());
-        assert!(read.last().unwrap().starts_with(&format!("2: `{amount}` may be one")), "{read:?}");
-    }
-}
-
-#[test]
-fn a_reference_that_looks_like_a_rate_is_refused_until_it_is_in_quotes() {
-    let last = |name: &str| rows(format!("address,balance,name\ntoll1a,250,{name}\n").as_bytes()).pop().unwrap();
-    assert!(last("101/2027 rent").contains("may be one number"));
-    assert_eq!(last("\"101/2027 rent\""), "2: toll1a=250");
 }

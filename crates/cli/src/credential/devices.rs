@@ -22,7 +22,7 @@ pub struct Device {
 pub fn read(file: &Path, scopes: &[Scope], folder: &Folder) -> Result<Vec<Device>> {
     let (mut devices, mut lines, mut grants) = (Vec::new(), HashMap::new(), HashMap::<_, Arc<Grant>>::new());
     let layout = Layout { columns: ["device", "payees", "max_amount"], numbers: &["max_amount"], is_data: &is_payees };
-    each_row(Table::new(File::open(file)?, layout)?, |line, [name, payees, most]| {
+    each_row(Table::new(File::open(file)?, layout)?.with_a_plain_title(), |line, [name, payees, most]| {
         check_name(name)?;
         if let Some(first) = lines.insert(name.to_owned(), line) {
             return Err(anyhow!("the device {name} is on line {first} too. Give each a name of its own"));
@@ -45,10 +45,16 @@ pub fn names(file: &Path, folder: &Folder, may_be_unrecorded: bool) -> Result<Ve
     let (mut names, known) = (Vec::new(), folder.names()?);
     let is_data = |cell: &str| known.contains(cell) || is_id(cell) || is_payees(cell);
     let table = Table::new(File::open(file)?, Layout { columns: ["device"], numbers: &[], is_data: &is_data })?;
-    each_row(if may_be_unrecorded { table.without_a_title() } else { table }, |_, [name]| {
+    each_row(table, |_, [name]| {
         ensure!(
             known.contains(name) || !name.contains([';', '|', ',']),
             "`{name}` may be a row with another separator. Give all rows one, or name that device as an argument"
+        );
+        ensure!(
+            may_be_unrecorded || known.contains(name),
+            "this issuer has no device or credential named {}. If that is a title, put `# ` before it. If the issuer's \
+             folder is from a backup, add --unrecorded",
+            gist(name)
         );
         check_name(name).map(|()| names.push(name.into()))
     })?;
@@ -75,7 +81,7 @@ fn each_row<const N: usize>(
         is_empty = false;
     }
     ensure!(!is_empty, "it lists no device");
-    Ok(())
+    table.doubt().map_or(Ok(()), |doubt| Err(anyhow!("{doubt}")))
 }
 
 fn is_payees(cell: &str) -> bool {

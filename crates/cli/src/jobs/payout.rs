@@ -60,6 +60,9 @@ struct Prepare {
     /// It tells this payout from an earlier one of the same lines, such as last month's
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     name: String,
+    /// The sum of the amounts, from your own books. A file with commas needs it if a digit follows an amount's comma
+    #[arg(long, value_name = "AMOUNT")]
+    total: Option<u64>,
     /// After this, anyone may release the money of the lines that are still unpaid
     #[arg(long, value_name = "TIME", value_parser = span, default_value = "24h")]
     valid_for: Duration,
@@ -96,9 +99,11 @@ pub fn payout(args: PayoutArgs, terminal: &Terminal) -> Result<Code> {
 
 fn prepare(args: Prepare, terminal: &Terminal) -> Result<Code> {
     let (desk, path, name) = (Desk::open(args.desk, terminal)?, &args.files.plan, &args.name);
-    let (payout, (account, key)) =
+    let ((payout, doubt), (account, key)) =
         (read(&args.files.file, desk.gate.genesis())?, args.party.open(desk.gate.genesis())?);
     let (count, sum) = (payout.lines().len() as u64, payout.sum());
+    let checked = input::check_total(sum.0, args.total, doubt.as_ref()).map_err(Error::msg);
+    checked.with_context(|| format!("cannot use {}", args.files.file.display()))?;
     let show = |outcome: &str| {
         let json = json!({ "outcome": outcome, "lines": count, "sum": sum, "hash": payout.hash(name) });
         terminal.answer(json, format!("{outcome}: {} lines, of {} in all", grouped(count), grouped(sum.0)))
@@ -133,7 +138,8 @@ fn prepare(args: Prepare, terminal: &Terminal) -> Result<Code> {
 
 fn run(args: Run, terminal: &Terminal) -> Result<Code> {
     let (desk, plan) = (Desk::open(args.desk, terminal)?, load(&args.files.plan)?);
-    let (payout, key) = (read(&args.files.file, desk.gate.genesis())?, args.signer.key(desk.gate.genesis())?);
+    // The plan has the hash of the lines whose total was checked.
+    let ((payout, _), key) = (read(&args.files.file, desk.gate.genesis())?, args.signer.key(desk.gate.genesis())?);
     let (count, paid) = (payout.lines().len() as u64, Cell::new(0));
     let progress = |more: usize| {
         paid.set(paid.get() + more as u64);
@@ -175,7 +181,7 @@ fn loss(network: &fleet::Network) -> Result<Option<Loss>> {
     }))
 }
 
-fn read(path: &Path, genesis: &Genesis) -> Result<Payout> {
+fn read(path: &Path, genesis: &Genesis) -> Result<(Payout, Option<input::Doubt>)> {
     let address = |cell: &str| cell.parse::<Account>()?.payee(genesis);
     let read =
         || Payout::read(File::open(path)?, |cell| address(cell).map_err(|why| why.to_string())).map_err(Error::msg);

@@ -19,6 +19,7 @@ fn every_row_of_opening_balances_is_read_or_the_file_is_refused() {
     let files = [
         format!("address,balance\r{a},1000\r\n{b},2500\n"),
         format!("Opening balances,\r\n\"address\",\"balance\"\r\n\"{a}\",\"1000\"\r\n{b},2500\r\n,\r\n"),
+        format!("Account,Balance\n{a},1000\n{b},2500\n"),
         format!("Name;Balance;Address\nDepot;1 000;{}\nKiosk;2500;{b}\n", a.to_uppercase()),
     ];
     for (number, file) in files.iter().enumerate() {
@@ -35,6 +36,10 @@ fn every_row_of_opening_balances_is_read_or_the_file_is_refused() {
         shell.write("saved.csv", &format!("address,balance\n{a},1000\n{row}\n"));
         shell.refuses("init --balances saved.csv --ignore-size", 1, complaint);
     }
+    shell.write("saved.csv", &format!("address,balance,opened\n{a},1000,2027-01-04\n{b},2,500\n"));
+    shell.refuses("init --balances saved.csv --ignore-size", 1, "may be one number or two");
+    shell.refuses("init --balances saved.csv --ignore-size --total 3500", 1, "add up to 1002, and --total is 3500");
+    shell.json("init --balances saved.csv --ignore-size --total 1002", 0);
 }
 
 #[test]
@@ -111,7 +116,19 @@ fn devices_that_were_sorted_above_their_heading_are_revoked_too() {
     shell.json("credential new-issuer metro --revocations https://metro.example/revoked.jwt", 0);
     shell.write("gates.csv", "device,payees,max_amount\nbus-1,m0,5\nbus-2,m0,5\ngate-1,m0,5\ngate-2,m0,5\n");
     shell.json("credential issue gates.csv --out issued.csv", 0);
-    shell.write("stolen.csv", "Stolen in January,\nbus-1\ndevice,where\ngate-1,north\n");
+    for (row, file) in
+        [("bus-l", "bus-l,\ndevice,where\ngate-1,north\n"), ("Stolen", "Stolen\n\ndevice,where\ngate-1,\n")]
+    {
+        shell.write("stolen.csv", file);
+        shell.says("credential revoke --from-file stolen.csv", 1, &format!("named {row}. If that is a title"));
+    }
+    for row in ["bus-3,,500", "bus-3,mO,", "bus-3,mO,5OO"] {
+        shell.write("more.csv", &format!("New gates,,\n{row}\ndevice,payees,max_amount\nbus-4,m0,5\n"));
+        shell.says("credential issue more.csv --out more-issued.csv", 1, "line 2: ");
+    }
+    shell.write("more.csv", "device,payees,max_amount,floor\nbus-4,m0,1,500\n");
+    shell.says("credential issue more.csv --out more-issued.csv", 1, "`1,500` may be one number");
+    shell.write("stolen.csv", "# Stolen in January,\nbus-1\ndevice,where\ngate-1,north\n");
     assert_eq!(shell.json("credential revoke --from-file stolen.csv", 0)["revoked"], 2);
 
     let mut lines = Vec::from_iter(shell.read("issued.csv").lines().map(String::from));
@@ -128,26 +145,20 @@ fn devices_that_were_sorted_above_their_heading_are_revoked_too() {
 }
 
 #[test]
-fn a_payout_takes_an_ordinary_reference_that_begins_like_a_rate() {
+fn an_ambiguous_payout_is_paid_only_with_the_total_of_its_senders_books() {
     let (_archive, rig) = crate::back_office::with_archive(1);
-    let prepare = |plan: &str, reference: &str| {
-        rig.shell.write("pay.csv", &format!("payee,amount,reference\nw1,2,{reference}\n"));
-        rig.shell.command(&format!("payout prepare pay.csv --signer m0 --plan {plan} --timeout 100")).output().unwrap()
-    };
-    assert!(prepare("quoted", "\"101/2027 rent\"").status.success());
-    let bare = prepare("bare", "101/2027 rent");
-    protocol::fixtures::expected_failure("signals-2", "may be one number or two", || {
-        assert!(bare.status.success(), "{}", String::from_utf8_lossy(&bare.stderr));
-    });
-}
+    let (shell, prepare) = (&rig.shell, "payout prepare pay.csv --signer m0 --plan plan --timeout 100");
+    shell.write("pay.csv", "payee,amount,reference\nw1,1,200EUR40H\nw2,500\n");
+    shell.says(prepare, 1, "line 2: `1,200EUR40H` may be one number or two");
+    shell.says(&format!("{prepare} --total 1700"), 1, "add up to 501, and --total is 1700");
+    shell.write("pay.csv", "payee,amount,reference\nw1,2,rent\n");
+    shell.says(&format!("{prepare} --total 3"), 1, "add up to 2, and --total is 3");
+    assert!(!shell.path("plan").exists());
 
-#[test]
-fn a_payout_refuses_thousands_with_a_unit_that_looks_like_a_serial() {
-    let (_archive, rig) = crate::back_office::with_archive(1);
-    let line = "payout prepare pay.csv --signer m0 --plan plan --timeout 100";
-    rig.shell.write("pay.csv", "payee,amount,reference\nw1,1,200EUR\nw2,500\n");
-    rig.shell.says(line, 1, "may be one number or two");
-    rig.shell.write("pay.csv", "payee,amount,reference\nw1,1,200EUR40H\nw2,500\n");
-    let is_taken = rig.shell.command(line).output().unwrap().status.success();
-    protocol::fixtures::expected_failure("porters-4", "read as 1", || assert!(!is_taken, "it is read as 1"));
+    shell.write("pay.csv", "payee,amount,reference\nw1,2,\"101/2027 rent\"\n");
+    let quoted = shell.json(&format!("{prepare} --dry-run"), 0);
+    shell.write("pay.csv", "payee,amount,reference\nw1,2,101/2027 rent\n");
+    assert_eq!(shell.json(&format!("{prepare} --total 2"), 0)["hash"], quoted["hash"]);
+    shell.json("payout run pay.csv --signer m0 --plan plan --timeout 100", 0);
+    assert_eq!(shell.json("balance w1 --timeout 100", 0)["balance"], 10_002);
 }

@@ -30,7 +30,7 @@ fn start_shards(shards: usize, standbys: usize, archives: u64) -> Rig {
     let accounts = (0..WALLETS).map(Derived::Wallet).chain((0..MERCHANTS).map(Derived::Merchant));
     desk.write("balances.csv", &accounts.map(|it| format!("{},100000\n", it.address())).collect::<String>());
     let rig = admin::start_planned(shards, standbys, |plan| {
-        plan.accounts = Accounts::Csv(desk.path("balances.csv"));
+        plan.accounts = Accounts::Csv(desk.path("balances.csv"), None);
         plan.government.archives = (0..archives).map(|number| key(number).public()).collect();
         short_log(&mut plan.config);
     });

@@ -1,6 +1,6 @@
 //! A payout's lines, and the file that they come from.
 
-use input::{Layout, Table};
+use input::{Doubt, Layout, Table};
 use protocol::{Address, Amount, Hash, Leg, MAX_HOLDS_OF_A_CARD, codec, gist};
 use sha2::{Digest, Sha256};
 use std::io::Read;
@@ -42,7 +42,11 @@ impl Payout {
     }
 
     /// CSV with the columns `payee`, `amount` and `reference`, as a spreadsheet may save it. `address` reads a payee.
-    pub fn read(file: impl Read, address: impl Fn(&str) -> Result<Address, String>) -> Result<Self, String> {
+    /// A new payout that comes with a doubt needs [`input::check_total`].
+    pub fn read(
+        file: impl Read,
+        address: impl Fn(&str) -> Result<Address, String>,
+    ) -> Result<(Self, Option<Doubt>), String> {
         let layout = Layout { columns: ["payee", "amount", "reference"], numbers: &["amount"], is_data: &is_data };
         let (mut table, mut lines) = (Table::new(file, layout).map_err(|why| why.to_string())?, Vec::new());
         while let Some(row) = table.next_row().map_err(|why| why.to_string())? {
@@ -57,7 +61,7 @@ impl Payout {
             });
             lines.push(Line { number: row.line, leg: leg.map_err(|why| format!("line {}: {why}", row.line))? });
         }
-        Self::new(lines)
+        Ok((Self::new(lines)?, table.doubt().cloned()))
     }
 
     pub fn lines(&self) -> &[Line] {
