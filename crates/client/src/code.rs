@@ -104,7 +104,7 @@ impl From<Unknown> for ErrorCode {
             Unknown::Stalled(_) => Self::Stalled,
             Unknown::OtherNetwork => Self::OtherNetwork,
             Unknown::TooLarge => Self::TooLarge,
-            Unknown::AwaitingCredit => Self::AwaitingCredit,
+            Unknown::AwaitingCredit | Unknown::NotLanded => Self::AwaitingCredit,
             Unknown::Refused(Refusal::Gone) | Unknown::NoSuchShard(_) | Unknown::Stopped => Self::Other,
         }
     }

@@ -181,6 +181,8 @@ pub enum Unknown {
     Stopped,
     #[error("no proof came that a top-up has reached the payer's shard, so the transfer was held back this time")]
     AwaitingCredit,
+    #[error("the top-up has left the paying account, and no proof came that its payee's shard has the credit")]
+    NotLanded,
     #[error(
         "the newest block is dated far from now; check this machine's clock, and then whether the shard has stopped"
     )]

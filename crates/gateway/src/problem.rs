@@ -146,7 +146,7 @@ impl From<Unknown> for Problem {
             Unknown::Unreachable(_) => Reason::Unreachable,
             Unknown::TimedOut => Reason::TimedOut,
             Unknown::Stalled(_) => Reason::Stalled,
-            Unknown::AwaitingCredit => Reason::AwaitingCredit,
+            Unknown::AwaitingCredit | Unknown::NotLanded => Reason::AwaitingCredit,
             _ => Reason::Other,
         };
         let mut problem = Self::new(Kind::Unknown, unknown);

@@ -7,6 +7,7 @@ mod connector;
 mod contact;
 mod driver;
 mod folders;
+mod landing;
 mod shortener;
 mod spending;
 mod top_ups;

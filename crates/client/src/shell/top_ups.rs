@@ -124,7 +124,7 @@ impl Client {
     }
 
     /// Once the payer's shard covers the token. None if this access key may not see it.
-    async fn available(
+    pub(super) async fn available(
         &self,
         payer: Address,
         mut awaited: ReadToken,
