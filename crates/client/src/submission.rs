@@ -1,7 +1,7 @@
 //! P8: how an operation on an account ends.
 
 use crate::Unknown;
-use protocol::{Denial, Invalid, OperationReceipt, Outcome, Verified};
+use protocol::{Denial, Invalid, OperationReceipt, Outcome, TransferId, Verified};
 
 type Proven = Box<Verified<OperationReceipt>>;
 
@@ -13,14 +13,15 @@ pub enum Submission {
     Paid(Proven),
     /// An authorization was made or closed.
     Done(Proven),
-    /// A denied capture may follow one that was paid, under another id (P11).
+    /// I1: a repeat of an idempotency key is among these, and says that an earlier one has succeeded.
     Denied(Denial, Proven),
     /// Too little was available.
     Declined(Proven),
     Expired(Proven),
     /// No honest validator accepts these bytes. The client saw this for itself.
     Invalid(Invalid),
-    /// It may have run, or may yet. Submit the same bytes again to find out. Sign a debit anew only with `expected` (P11).
+    /// It may have run, or may yet. Submit the same bytes again to find out. Sign anew only with the same idempotency key, or
+    /// with `expected` (P11).
     Unknown(Unknown),
 }
 
@@ -30,6 +31,11 @@ impl Submission {
             Self::Paid(it) | Self::Done(it) | Self::Denied(_, it) | Self::Declined(it) | Self::Expired(it) => Some(it),
             Self::Invalid(_) | Self::Unknown(_) => None,
         }
+    }
+
+    /// I1: if it is a repeat, the payment or the hold that has succeeded under its key.
+    pub fn first(&self) -> Option<TransferId> {
+        self.receipt()?.settlement().first()
     }
 
     pub fn word(&self) -> &'static str {

@@ -3,7 +3,7 @@
 use super::{AnyReceipt, strength_of};
 use crate::ReadToken;
 use protocol::{
-    AccountAction, Address, Amount, Anchor, Authorize, Committees, Epoch, Hash, Height, Invalid, Leg, NetworkId,
+    Address, Amount, Anchor, Authorize, Committees, Epoch, Hash, Height, Invalid, Leg, NetworkId,
     OperationId, OperationReceipt, Outcome, Rules, Settlement, ShardId, Time, Verified, View, Zip215,
 };
 use serde::{Deserialize, Serialize};
@@ -93,7 +93,7 @@ impl OperationSummary {
             action: operation.action.word().into(),
             authorization: operation.authorization(),
             legs: operation.paying_legs().map(leg).collect(),
-            terms: if let AccountAction::Authorize(it) = &operation.action { Some(TermsSummary::of(it)) } else { None },
+            terms: operation.action.terms().map(TermsSummary::of),
             time: header.time,
             shard: header.shard,
             height: header.height,
@@ -129,7 +129,7 @@ impl AnyReceipt for OperationReceipt {
     }
 
     fn rules(&self) -> Rules {
-        Rules::V5
+        self.operation.action.rules()
     }
 
     fn verified(self, committees: &Committees) -> Result<Verified<Self>, Invalid> {

@@ -2,7 +2,7 @@
 
 use crate::{Client, ReadToken, Subject, Submission, Unknown, fresh};
 use protocol::wire::Refusal;
-use protocol::{Address, Denial, OperationReceipt, SignedOperation, Verified};
+use protocol::{Address, OperationReceipt, Outcome, ShardId, SignedOperation, Verified};
 use std::time::{Duration, Instant};
 
 impl Client {
@@ -32,8 +32,8 @@ impl Client {
         let left = || fresh::time_left(began, patience);
         seen.observe_operation(receipt);
         match receipt.settlement().outcome {
-            protocol::Outcome::Paid(_) => {}
-            protocol::Outcome::Denied(Denial::Repeated) => {
+            Outcome::Paid(_) => {}
+            Outcome::Denied(why) if why.is_repeat() => {
                 self.observe_payments_of(receipt.operation.account, &mut seen, left()).await?;
             }
             _ => return Ok(()),
@@ -58,7 +58,7 @@ impl Client {
             // V4: a key that may not read learns nothing of the account's earlier owners, so it asks every shard.
             Err(Unknown::Refused(Refusal::Lacks(_))) => {
                 let directory = self.directory().await?;
-                for shard in directory.sitting().map(|it| it.shard()).filter(|&it| it != protocol::ShardId::GOVERNANCE) {
+                for shard in directory.sitting().map(|it| it.shard()).filter(|&it| it != ShardId::GOVERNANCE) {
                     self.read(Subject::Counts(shard), token, fresh::time_left(began, patience)).await?;
                 }
                 Ok(())

@@ -84,6 +84,7 @@ pub(crate) struct TransferId(pub protocol::TransferId);
 
 /// `paid`, `declined` and `expired` are final, and have a receipt. So do `done` and `denied`, which only operations have.
 /// `invalid` can never be paid. `unknown` may have been paid, or may yet be: send the same bytes again, and never sign anew.
+/// Only a top-up ends as `repeated`: an earlier one has paid it under its idempotency key.
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub(crate) enum Outcome {
@@ -94,6 +95,7 @@ pub(crate) enum Outcome {
     Unknown,
     Done,
     Denied,
+    Repeated,
 }
 
 impl From<protocol::Outcome> for Outcome {

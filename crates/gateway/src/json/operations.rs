@@ -2,7 +2,7 @@
 
 use super::{Address, Bytes, Certificate, Number, Outcome, Proof, Settled, Shard, Time, TransferId};
 use client::ReadToken;
-use protocol::Verified;
+use protocol::{Denial, Verified};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -15,10 +15,18 @@ pub(crate) struct OperationReceipt {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     denial: Option<&'static str>,
+    /// If the denial is `repeated`, what has succeeded under its idempotency key. One from before rules 8 is not named.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    first: Option<TransferId>,
+    /// If the denial is `exceeds-fare`, the sum of the fare's refunds so far.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    refunded: Option<Number>,
     /// An authorization has the id of the operation that made it.
     id: TransferId,
     account: Address,
-    #[schema(pattern = "^(authorize|debit|close)$")]
+    #[schema(pattern = "^(authorize|debit|close|import)$")]
     action: &'static str,
     /// The account's, after it. Only `paid` and `declined` have it, and only if the owner or a card signed.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -51,10 +59,13 @@ impl Settled {
         token.observe_operation(receipt);
         let (settlement, certificate) = (receipt.settlement(), &receipt.anchor.certified.certificate);
         let outcome = settlement.outcome.into();
+        let denial = if let protocol::Outcome::Denied(why) = settlement.outcome { Some(why) } else { None };
         let receipt = OperationReceipt {
             bytes: Bytes::of(&**receipt),
             outcome,
-            denial: if let protocol::Outcome::Denied(why) = settlement.outcome { Some(why.word()) } else { None },
+            denial: denial.map(Denial::word),
+            first: settlement.first().map(TransferId),
+            refunded: if let Some(Denial::ExceedsFare(sum)) = denial { Some(sum.0.into()) } else { None },
             id: TransferId(settlement.id),
             account: Address(receipt.operation.account),
             action: receipt.operation.action.word(),

@@ -23,7 +23,7 @@ use utoipa::{IntoParams, ToSchema};
 pub struct ArchivedOperation {
     id: TransferId,
     account: Address,
-    #[schema(pattern = "^(authorize|debit|close)$")]
+    #[schema(pattern = "^(authorize|debit|close|import)$")]
     action: &'static str,
     #[schema(pattern = "^(paid|done|declined|denied|expired)$")]
     outcome: &'static str,

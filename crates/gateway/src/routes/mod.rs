@@ -55,6 +55,7 @@ fn api() -> OpenApiRouter<Arc<Gateway>> {
     OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(submissions::submit))
         .routes(routes!(submissions::submit_operation))
+        .routes(routes!(submissions::top_up))
         .routes(routes!(transfers::look_up))
         .routes(routes!(absences::absence))
         .routes(routes!(absences::attested_payment))

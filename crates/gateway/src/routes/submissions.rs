@@ -8,11 +8,11 @@ use crate::json::{Bytes, Outcome, Settled, SettledOperation};
 use crate::payers::Ending;
 use crate::problem::{Kind, Problem};
 use axum::extract::State;
-use client::{ReadToken, Unknown};
-use protocol::{Invalid, Transaction};
+use client::{ReadToken, Unknown, fresh};
+use protocol::{AccountAction, Invalid, Signature, Transaction};
 use serde::Deserialize;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use utoipa::ToSchema;
 
 /// A body, by the path that it came to.
@@ -46,7 +46,7 @@ pub struct Submission {
     request_body = Submission,
     responses(
         (status = 200, description = "Paid", body = Settled),
-        (status = 402, description = "`declined`: the payer had too little. Final, with a receipt"),
+        (status = 402, description = "`declined`: the payer had too little available. Final, with a receipt"),
         (status = 410, description = "`expired`: no money moved, and none will. Final, with a receipt"),
         (status = 413, description = "`too-large`"),
         (status = 422, description = "`invalid`: a bad signature, a zero amount, a weak key, or a payee off the curve"),
@@ -64,8 +64,8 @@ pub async fn submit(
 
 /// Authorize, debit or close, or learn what became of an operation that was sent before
 ///
-/// It works as `/v1/transfers` does. A debit succeeds as `paid`, and the others as `done`. A credential that is bound to
-/// payees submits only debits and holds to those. Scope: `pay`.
+/// It works as `/v1/transfers` does. A debit succeeds as `paid`, and the others as `done`. A repeat of an idempotency key is
+/// denied as `repeated`, and its receipt's `first` names what has succeeded. A credential that is bound to payees submits only debits and holds to those. Scope: `pay`.
 #[utoipa::path(post, path = "/v1/operations", tag = "pay", security(("token" = [])), params(Wait, SeenHeader),
     request_body = Submission,
     responses(
@@ -86,6 +86,45 @@ pub async fn submit_operation(
     settle(&gateway, caller, patience, token, Submitted::Operation(submission)).await
 }
 
+/// Top up an account, and wait until it can spend the money
+///
+/// The body is a debit with an idempotency key. It succeeds, as `paid` or as `repeated`, only once the payee's shard shows
+/// the credit. That last part is the gateway's word. After `unknown`, send it again, or sign it anew with the same key.
+/// Scope: `pay`.
+#[utoipa::path(post, path = "/v1/top-ups", tag = "pay", security(("token" = [])), params(Wait, SeenHeader),
+    request_body = Submission,
+    responses(
+        (status = 200, description = "It has landed. If it is `repeated`, the receipt's `first` names the payment", body = SettledOperation),
+        (status = 402, description = "`declined` or `denied`. Final, with a receipt"),
+        (status = 410, description = "`expired`. Final, with a receipt"),
+        (status = 413, description = "`too-large`"),
+        (status = 422, description = "`invalid`"),
+        (status = 504, description = "`unknown`. With the code `awaiting-credit`, it is paid and has not been seen to land"),
+    ))]
+pub async fn top_up(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    Patience(patience): Patience,
+    Seen(mut token): Seen,
+    Body(submission): Body<Submission>,
+) -> Result<Settled, Problem> {
+    let began = Instant::now();
+    let signed = admit(&caller, Submitted::Operation(submission))?;
+    if !matches!(&signed, Transaction::Operation(it) if matches!(it.operation.action, AccountAction::Pay(_))) {
+        return Err(Problem::malformed("bytes", "a top-up is a debit with an idempotency key"));
+    }
+    let signature = *signed.signature();
+    let ending = execute(&gateway, &caller, signed, &mut token, patience).await;
+    if let Ending::Operation(receipt) = &ending {
+        let landing = gateway.reader.await_landing(receipt, &mut token, fresh::time_left(began, patience));
+        landing.await.map_err(|why| Problem::from(why).with_outcome(Outcome::Unknown))?;
+        if matches!(receipt.settlement().outcome, protocol::Outcome::Denied(why) if why.is_repeat()) {
+            return Ok(Settled { outcome: Outcome::Repeated, ..Settled::of_operation(receipt, None, token) });
+        }
+    }
+    answer(ending, &signature, token)
+}
+
 pub async fn settle(
     gateway: &Gateway,
     caller: Caller,
@@ -93,28 +132,48 @@ pub async fn settle(
     mut token: ReadToken,
     submitted: Submitted,
 ) -> Result<Settled, Problem> {
+    let signed = admit(&caller, submitted)?;
+    let signature = *signed.signature();
+    let ending = execute(gateway, &caller, signed, &mut token, patience).await;
+    answer(ending, &signature, token)
+}
+
+fn admit(caller: &Caller, submitted: Submitted) -> Result<Transaction, Problem> {
     if caller.rider.is_none() {
         caller.require(Scope::Pay)?;
     }
     let signed = submitted.decode().map_err(|why| Problem::malformed("bytes", why))?;
     caller.require_may_submit(&signed)?;
-    let signature = *signed.signature();
+    Ok(signed)
+}
+
+async fn execute(
+    gateway: &Gateway,
+    caller: &Caller,
+    signed: Transaction,
+    token: &mut ReadToken,
+    patience: Duration,
+) -> Ending {
     let counted = gateway.counters.begin();
-    let ending = pay(gateway, &caller, signed, &mut token, patience).await;
+    let ending = pay(gateway, caller, signed, token, patience).await;
     counted.end(ending.word());
+    ending
+}
+
+fn answer(ending: Ending, signature: &Signature, token: ReadToken) -> Result<Settled, Problem> {
     let (outcome, settled) = match ending {
         Ending::Transfer(it) => {
-            (it.settlement.outcome, Settled::new(&it, it.settlement.balance.open(&signature), token))
+            (it.settlement.outcome, Settled::new(&it, it.settlement.balance.open(signature), token))
         }
         Ending::Operation(it) => {
-            (it.settlement().outcome, Settled::of_operation(&it, it.settlement().balance.open(&signature), token))
+            (it.settlement().outcome, Settled::of_operation(&it, it.settlement().balance.open(signature), token))
         }
         Ending::Invalid(why) => return Err(Problem::new(Kind::Invalid, why).with_outcome(Outcome::Invalid)),
         Ending::Unknown(why) => return Err(Problem::from(why).with_outcome(Outcome::Unknown)),
     };
     let problem = match outcome {
         protocol::Outcome::Paid(_) | protocol::Outcome::Done => return Ok(settled),
-        protocol::Outcome::Declined => Problem::new(Kind::Declined, "the payer had too little"),
+        protocol::Outcome::Declined => Problem::new(Kind::Declined, "the payer had too little available"),
         protocol::Outcome::Denied(why) => Problem::new(Kind::Denied, why),
         protocol::Outcome::Expired => Problem::new(Kind::Expired, "it reached its shard after its expiry"),
     };
