@@ -3,8 +3,8 @@
 use super::{AnyReceipt, strength_of};
 use crate::ReadToken;
 use protocol::{
-    Address, Amount, Anchor, Authorize, Committees, Epoch, Hash, Height, Invalid, Leg, NetworkId,
-    OperationId, OperationReceipt, Outcome, Rules, Settlement, ShardId, Time, Verified, View, Zip215,
+    Address, Amount, Anchor, Authorize, Committees, Epoch, Hash, Height, Invalid, Leg, NetworkId, OperationId,
+    OperationReceipt, Outcome, Rules, Settlement, ShardId, Time, Verified, View, Zip215,
 };
 use serde::{Deserialize, Serialize};
 
@@ -129,7 +129,7 @@ impl AnyReceipt for OperationReceipt {
     }
 
     fn rules(&self) -> Rules {
-        self.operation.action.rules()
+        Rules::V5
     }
 
     fn verified(self, committees: &Committees) -> Result<Verified<Self>, Invalid> {
