@@ -5,7 +5,7 @@ use crate::execution::Execution;
 use ledger::{Account, Allowed, NotAllowed};
 use protocol::{
     AccountAction, AccountOperation, Address, Amount, Authorization, Backing, Day, Debit, Denial, IdempotencyKey, Once,
-    Past, PayerBalance, Refund, Row, RowSubject, Rules, Second, Time, Transfer, TransferId, Unsigned,
+    Past, PayerBalance, Refund, Row, RowSubject, Rules, Second, Time, Transfer, TransferId, Unsigned, since_of,
 };
 use std::time::Duration;
 
@@ -120,18 +120,13 @@ impl Execution<'_> {
         if !case.is_of_stranger() {
             rows.sponsor((account, records), operation, &mut new)?;
         }
-        let allowed = case.verdict?;
-        // "All of it", when that is nothing.
-        if operation.action.debit().is_some() && operation.paying_legs().next().is_none() {
-            return Err(NotAllowed::Declined.into());
-        }
-        Ok((rows.back((account, operation), &mut new, allowed, self.time)?, new))
+        Ok((rows.back((account, operation), &mut new, case.verdict?, self.time)?, new))
     }
 
     fn not_yet_written(&self, account: &Account, imported: Vec<Row>) -> Vec<Row> {
         let mut new = Vec::<Row>::new();
         for row in imported {
-            if self.state.rows.like(account, row.subject).chain(&new).all(|it| it.identity() != row.identity()) {
+            if self.state.rows.like(account, row.subject).chain(&new).all(|it| !it.subject.excludes(&row.subject)) {
                 new.push(row);
             }
         }
@@ -232,7 +227,7 @@ impl Execution<'_> {
 
     /// I8.
     fn judge_gap(&self, account: &Account) -> Result<(), Refused> {
-        let has_gap = self.has_row(account, RowSubject::Gap(account.bucket()));
+        let has_gap = self.state.rows.has_gap(account.bucket());
         deny_if(has_gap && !self.has_row(account, RowSubject::Reconciled), Denial::Gap)
     }
 
@@ -246,7 +241,8 @@ impl Execution<'_> {
     }
 
     /// I6: a transfer whose nonce asks to be paid once is judged as its owner's debit. Writes its row if it may be paid, and
-    /// otherwise gives the balance with which it is declined: none for a repeat.
+    /// otherwise gives the balance with which it is declined. A repeat has none, and nor has any other denial if its nonce is
+    /// dated: only the signer of that knows that no balance may mean something else.
     pub(crate) fn claim_key(&mut self, account: &Account, transfer: &Transfer, is_live: bool) -> Option<PayerBalance> {
         let &Transfer { network, payer, nonce, expiry, .. } = transfer;
         let action = transfer.as_debit().into();
@@ -256,9 +252,10 @@ impl Execution<'_> {
         let clocks = self.state.horizon.clocks(self.time);
         let verdict = ledger::judge((operation.id(), operation), balance, records.clone(), clocks);
         match self.judge_rows(Case { account, operation, body: transfer.into(), records, verdict }) {
-            Err(
-                Refused::RepeatOf(_) | Refused::NotAllowed(NotAllowed::Denied(Denial::Repeated | Denial::Forgotten)),
-            ) => Some(PayerBalance::Withheld),
+            Err(Refused::RepeatOf(_)) => Some(PayerBalance::Withheld),
+            Err(Refused::NotAllowed(NotAllowed::Denied(why))) if why.is_repeat() || since_of(&nonce).is_some() => {
+                Some(PayerBalance::Withheld)
+            }
             _ if !is_live => None,
             Err(_) => Some(balance.into()),
             Ok((allowed, rows)) => {

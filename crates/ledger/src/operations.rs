@@ -77,6 +77,10 @@ pub fn judge(
         _ => (case.signed_under(None).map(|_| None), Amount::ZERO),
     };
     let closed = closed.map_err(NotAllowed::Denied)?;
+    // M7: keys are free, so nothing succeeds without money. Only an import, and a debit of all that there is, could.
+    if balance == Amount::ZERO || action.debit().is_some() && spent == Amount::ZERO {
+        return Err(NotAllowed::Declined);
+    }
     // P14: one test covers a new deposit, a new hold and a debit. A hold's debit has just unlocked what it spends.
     let needed = if only_unlocks { Authorization::covered } else { Authorization::locked };
     let spare = u128::from(balance.0).checked_sub(needed(&case.records) + u128::from(spent.0));

@@ -219,7 +219,8 @@ impl AccountOperation {
 
     /// M8: as how many transfers it counts.
     pub fn weight(&self) -> usize {
-        self.paying_legs().count().max(1)
+        let entries = if let AccountAction::Import(import) = &self.action { import.entries.len() } else { 0 };
+        self.paying_legs().count().max(entries).max(1)
     }
 
     /// Before [`Self::check_form`].

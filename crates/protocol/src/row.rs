@@ -78,11 +78,6 @@ impl RowId {
     pub fn bucket(&self) -> Bucket {
         Bucket::new((self.path >> (u64::BITS as usize - Bucket::BITS)) as usize)
     }
-
-    /// Whether both are the same, or are refunds of one fare by one account.
-    pub fn shares_scope_with(&self, other: &Self) -> bool {
-        (self.path, self.account, self.scope) == (other.path, other.account, other.scope)
-    }
 }
 
 impl RowSubject {
@@ -99,14 +94,28 @@ impl RowSubject {
         Self::payment(IdempotencyKey::of_order(debit), Terms::of_debit(debit))
     }
 
+    fn scope_and_key(&self) -> ((u8, [u8; 16]), [u8; 6]) {
+        match *self {
+            Self::Payment { key, .. } => ((0, key.0), [0; 6]),
+            Self::Refund { fare, key, .. } => ((1, fare), key),
+            Self::Reconciled => ((2, [0; 16]), [0; 6]),
+            Self::Gap(_) => ((3, [0; 16]), [0; 6]),
+        }
+    }
+
+    /// Whether both have one key, or are refunds of one fare.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.scope_and_key().0 == other.scope_and_key().0
+    }
+
+    /// Whether an account has room for only one of the two.
+    pub fn excludes(&self, other: &Self) -> bool {
+        self.scope_and_key() == other.scope_and_key()
+    }
+
     /// Of its row in `account`, which is in `bucket`.
     pub fn identity(&self, account: Address, bucket: Bucket) -> RowId {
-        let (scope, refund, account) = match *self {
-            Self::Payment { key, .. } => ((0, key.0), [0; 6], account),
-            Self::Refund { fare, key, .. } => ((1, fare), key, account),
-            Self::Reconciled => ((2, [0; 16]), [0; 6], account),
-            Self::Gap(_) => ((3, [0; 16]), [0; 6], Row::NOBODY),
-        };
+        let (scope, refund) = self.scope_and_key();
         let spread = u64::from_be_bytes(start_of(&Hash::of(Domain::RowPath, &(account, scope)).0));
         let path = (bucket.index() as u64) << (u64::BITS as usize - Bucket::BITS) | spread >> Bucket::BITS;
         RowId { path, account, scope, refund }

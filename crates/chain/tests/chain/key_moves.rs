@@ -2,6 +2,7 @@
 
 use crate::authorizations::*;
 use crate::authorized_moves::move_rider;
+use crate::fingerprints::{order, order_with};
 use crate::handovers::{Parties, RIDER, deliver};
 use crate::keys::*;
 use crate::network::*;
@@ -184,6 +185,7 @@ fn an_account_that_may_have_lost_a_debit_pays_nothing_under_a_key_until_its_owne
     let of_old_network = Fare::Transfer(Transfer { network: NetworkId([1; 16]), ..transfer(TRAM, RIDER, 250, 0) });
     assert_eq!(b.send(RIDER, invoice("kept", 1)).first(), Some(kept.id));
     assert_eq!([b.says(RIDER, invoice("lost", 2)), b.says(RIDER, refund(&of_old_network, 1, "1", None))], ["gap"; 2]);
+    assert_eq!([order(b, 1, 0), order_with(b, 1, once_only([0; 16]))], ["refused", "declined"]);
     assert_eq!(b.says(STRANGER, invoice("lost", 2)), "not-authorized");
     assert_eq!([b.says(RIDER, debit(None, &[(BUS, 1)])), b.says(RIDER, refund(&fare(0), 1, "1", None))], ["paid"; 2]);
 

@@ -146,7 +146,9 @@ fn a_cash_out_empties_the_account_and_its_retry_is_a_repeat_whatever_it_finds() 
         (a.send(RIDER, all("closing", 0)).first(), a.says(RIDER, all("other", 0))),
         (Some(first.id), "declined")
     );
+    assert_eq!(a.says(RIDER, Import { entries: Vec::new(), is_complete: true }), "declined");
     a.commit([pay(BUS, RIDER, 7, 0)]);
+    assert_eq!(a.says(RIDER, all("other", 0)), "declined");
     assert_eq!((a.send(RIDER, all("closing", 7)).first(), a.funds(), a.kept()), (Some(first.id), (7, 7), 1));
 }
 

@@ -15,13 +15,13 @@ use validator::{ClientId, Input};
 const CARD: u64 = 100;
 const OFFICE: u64 = 101;
 
-fn sign(network: &Network, rider: u64, signer: u64, action: impl Into<AccountAction>) -> Arc<SignedOperation> {
+pub fn sign(network: &Network, rider: u64, signer: u64, action: impl Into<AccountAction>) -> Arc<SignedOperation> {
     let (key, now) = (fixtures::wallet(signer), network.now().time);
     let operation = fixtures::operation(address(rider), key.public(), action, now.0);
     Arc::new(AccountOperation { expiry: now + DEFAULT_LIFETIME * 3, ..operation }.sign(&key))
 }
 
-fn submit(network: &mut Network, signed: &Arc<SignedOperation>) -> Submission {
+pub fn submit(network: &mut Network, signed: &Arc<SignedOperation>) -> Submission {
     let Done::Submit(submission) = network.perform(Operation::Submit(signed.clone())) else { panic!() };
     submission.receipt().inspect(|receipt| network.gate.token.observe_operation(receipt));
     submission

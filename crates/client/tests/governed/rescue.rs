@@ -14,7 +14,7 @@ fn rider_of_a(network: &Network) -> u64 {
 }
 
 /// Destroys all of the shard's validators but these, and orders the rescue.
-fn rescue(network: &mut Network, survivors: &[PublicKey]) -> u64 {
+pub fn rescue(network: &mut Network, survivors: &[PublicKey]) -> u64 {
     let listed = network.state().directory().committee(A).unwrap().keys();
     network.kill(listed.into_iter().filter(|key| !survivors.contains(key)));
     network.until("it is marked", |network| network.state().directory().is_stalled(A));
@@ -22,7 +22,7 @@ fn rescue(network: &mut Network, survivors: &[PublicKey]) -> u64 {
 }
 
 /// From now on only the leader, and so its client, learns what becomes final.
-fn hide_certificates(network: &mut Network) {
+pub fn hide_certificates(network: &mut Network) {
     let leader = network.leader(A);
     network.meddle(move |from, _, message| {
         let tells = matches!(

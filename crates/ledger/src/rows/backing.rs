@@ -2,7 +2,7 @@
 
 use super::{Rows, Tally, span_of, tree::Span};
 use crate::{Account, Allowed, NotAllowed};
-use protocol::{AccountOperation, Authorization, Backing, Denial, Row, RowSubject, Time};
+use protocol::{AccountOperation, Authorization, Backing, Denial, Row, Time};
 
 impl Rows {
     /// Names the sponsor of some new rows of an account with these `records`, unless it has too many.
@@ -18,9 +18,7 @@ impl Rows {
         });
         new.iter_mut().for_each(|row| row.sponsor = sponsor);
         let fits_fare = |row: &Row| {
-            let RowSubject::Refund { fare, .. } = row.subject else { return true };
-            let beside =
-                new.iter().filter(|it| matches!(it.subject, RowSubject::Refund { fare: its, .. } if its == fare));
+            let beside = new.iter().filter(|it| it.subject.is_like(&row.subject));
             self.like(account, row.subject).count() + beside.count() <= Row::MAX_OF_FARE
         };
         let fits = self.counted(account, Tally::Sponsor(sponsor)) + new.len() as u32 <= most;

@@ -78,9 +78,17 @@ impl Rows {
 
     /// The account's row for that key. For a refund, those of all its fare's refunds.
     pub fn like(&self, account: &Account, subject: RowSubject) -> impl Iterator<Item = &Row> {
-        let wanted = subject.identity(*account.address(), account.bucket());
-        let rows = self.within(Span::around(wanted.path, u64::BITS)).map(|it| &it.row);
-        rows.filter(move |row| row.subject.identity(row.account, wanted.bucket()).shares_scope_with(&wanted))
+        self.at(*account.address(), account.bucket(), subject)
+    }
+
+    /// I8.
+    pub fn has_gap(&self, bucket: Bucket) -> bool {
+        self.at(Row::NOBODY, bucket, RowSubject::Gap(bucket)).next().is_some()
+    }
+
+    fn at(&self, account: Address, bucket: Bucket, subject: RowSubject) -> impl Iterator<Item = &Row> {
+        let rows = self.within(Span::around(subject.identity(account, bucket).path, u64::BITS)).map(|it| &it.row);
+        rows.filter(move |row| row.account == account && row.subject.is_like(&subject))
     }
 
     /// It has no effect if there is a row with that identity.
