@@ -32,6 +32,9 @@ def units(stage, home):
         return stage.run("sh", "-c", '"$@" || echo failed', "-", *command, env={**os.environ, "SYSTEMD_UNIT_PATH": f"{host}:{own_units}"})
 
     hosts = sorted((stage.files_of(stage.with_own_keys(PLAIN)) / "systemd").iterdir())
+    shutil.copy(DEPLOY / "systemd/ridgeline-refund-service.service", hosts[0])
+    with (hosts[0] / "ridgeline.target").open("a") as target:
+        target.write("\n[Unit]\nWants=ridgeline-refund-service.service\n")
     for host in hosts:
         for unit in host.iterdir():
             unit.write_text(unit.read_text().replace("/usr/local/bin/ridgeline", str(stage.binary)))
@@ -47,6 +50,7 @@ def manifests(stage, home):
     programs = tools.python(home)
     validate = [programs / "kubernetes-validate", "--strict"]
     files = sorted((stage.files_of(stage.with_own_keys(FOR_KUBERNETES)) / "kubernetes").iterdir())
+    assert "WARN" not in stage.run(*validate, DEPLOY / "kubernetes/refund-service.yaml")
     said = stage.run(*validate, *files)
     to_json = "import json, sys, yaml; print(json.dumps([it for name in sys.argv[1:] for it in yaml.safe_load_all(open(name))]))"
     objects = json.loads(stage.run(programs / "python", "-c", to_json, *files))

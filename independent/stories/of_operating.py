@@ -382,7 +382,8 @@ def killed_gate(network):
     network.start(2, archive=True)
     network.load()
     rng, rides = random.Random(network.options.seed), [(card, 10**n) for n in range(3) for card in range(100, 120)]
-    env = network.env | {"RIDGELINE_TOKEN": network.must("token add gate --scope pay")["token"]}
+    till = network.must(f"card issue --owner m0 --key {KEYS['w99'].address} --limit 9000")["id"]
+    env = network.env | {"RIDGELINE_TOKEN": network.must("token add gate --scope pay")["token"], "RIDGELINE_TILL": f"99:{till}"}
     command = ["node", GATE, f"http://{network.host}:{BASE_PORT + 900}", "network/genesis.json", "gate"]
     gate = Process(network, "gate", [*command, KEYS["m0"].address])
     network.others.append(gate)
@@ -420,7 +421,7 @@ def killed_gate(network):
             for victim in victims * first:
                 victim.start()
             first = False
-    time.sleep(5)
+    until("the gate has no fare left", lambda: not any(pathlib.Path(network.folder, "gate").glob("un*/toll*")))
     gate.child.kill()
     gate.child = None
     clerk = Client(network, None)

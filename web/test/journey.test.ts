@@ -105,15 +105,14 @@ test("a tap out whose receipt is withheld ends as paid, and not as denied", NEED
   await shows({ Held: "0", Balance: "9,580" });
 });
 
-test("a hold that grew too old for its ride is not said to have had one", NEEDS_CHROMIUM, async (context) => {
-  const { page, once } = await journeyPage(context);
-  await page.route("**/v1/operations?*", (route) => route.fulfill({ status: 504, json: {} }));
+test("a hold that had no ride is released, and is not said to have had one", NEEDS_CHROMIUM, async (context) => {
+  const { page, once, shows } = await journeyPage(context);
+  await page.route("**/v1/operations?*", (route) => route.fetch().then(() => route.abort()));
   assert.equal(await once("Tap in"), "Closed: unknown");
   await page.unrouteAll({ behavior: "ignoreErrors" });
-  await page.getByText("Held: tap in again").waitFor();
-  await page.clock.setFixedTime(Date.now() + 11 * 60_000);
-  const status = page.getByRole("status").filter({ hasNotText: "Held: tap in again" });
-  assert.match(await status.innerText(), /^Held, and too old/);
+  await shows({ Held: "900" });
+  await page.getByRole("status").getByText("Released", { exact: true }).waitFor();
+  await shows({ Held: "0", Balance: "10,000" });
 });
 
 test("a tap out that a stall and a reload interrupt is shown as it ends", NEEDS_CHROMIUM, async (context) => {
@@ -170,7 +169,7 @@ test("a failure of the browser's storage is shown, and stops no asking", NEEDS_C
   await eventually("it has asked twice", async () => Number(await page.evaluate("window.lists")) >= 2);
   await page.evaluate("void window.mend()");
   await page.unrouteAll({ behavior: "ignoreErrors" });
-  await page.getByText(/Held: tap in again|Closed: expired/).waitFor();
+  await page.getByText("Closed: expired").waitFor();
   assert.equal(await press("Tap in"), "Open: tapped in");
   await shows({ Held: "900" });
 });

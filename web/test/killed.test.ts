@@ -1,4 +1,4 @@
-// One ride, one charge, on the gate page of a browser that is killed.
+// A gate's rules, on the gate page of a browser that is killed.
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
@@ -112,34 +112,40 @@ test(
   },
 );
 
-test("a ride that is paid behind another page of the console stays owed", NEEDS_CHROMIUM, async (context) => {
-  const network = new Network();
-  let close = async () => {};
-  context.after(() => close().finally(() => network.close()));
-  await network.init("--shards 1");
-  await network.up();
-  const { url, genesis } = await network.gateway("--anonymous pay,balance:all,operate --console", CONSOLE);
-  const browser = await Window.open();
-  close = () => browser.close();
-  const { page } = browser;
-  await page.goto(`${url}/?genesis=${genesis}#gate`);
-  let hasLeft = false;
-  await page.route("**/v1/transfers?*", async (route) => {
-    await page.evaluate(`location.hash = "#look-up"`);
-    hasLeft = true;
-    await route.continue();
-  });
-  await eventually("a fare is sent", async () => {
-    await page.evaluate(`[...document.querySelectorAll("button")].find((it) => /^Tap/.test(it.textContent))?.click()`);
-    return hasLeft || (await page.waitForRequest("**/v1/transfers?*", { timeout: 5_000 }).then(Boolean, () => false));
-  });
-  const hiddenButton = page.getByRole("button", { name: /^Tap/, includeHidden: true });
-  await eventually("the tap has ended", async () => hasLeft && (await hiddenButton.isEnabled()));
-  await page.unrouteAll({ behavior: "wait" });
+test(
+  "a ride that is paid behind another page of the console waits for the next tap",
+  NEEDS_CHROMIUM,
+  async (context) => {
+    const network = new Network();
+    let close = async () => {};
+    context.after(() => close().finally(() => network.close()));
+    await network.init("--shards 1");
+    await network.up();
+    const { url, genesis } = await network.gateway("--anonymous pay,balance:all,operate --console", CONSOLE);
+    const browser = await Window.open();
+    close = () => browser.close();
+    const { page } = browser;
+    await page.goto(`${url}/?genesis=${genesis}#gate`);
+    let hasLeft = false;
+    await page.route("**/v1/transfers?*", async (route) => {
+      await page.evaluate(`location.hash = "#look-up"`);
+      hasLeft = true;
+      await route.continue();
+    });
+    await eventually("a fare is sent", async () => {
+      await page.evaluate(
+        `[...document.querySelectorAll("button")].find((it) => /^Tap/.test(it.textContent))?.click()`,
+      );
+      return hasLeft || (await page.waitForRequest("**/v1/transfers?*", { timeout: 5_000 }).then(Boolean, () => false));
+    });
+    const hiddenButton = page.getByRole("button", { name: /^Tap/, includeHidden: true });
+    await eventually("the tap has ended", async () => hasLeft && (await hiddenButton.isEnabled()));
+    await page.unrouteAll({ behavior: "wait" });
 
-  await page.reload();
-  await page.getByRole("link", { name: "Gate" }).click();
-  await ride(page);
-  await network.run("pay --from w99 --to m1 --amount 1 --timeout 100");
-  assert.equal((await network.run<{ balance: number }>("balance w0 --timeout 100")).balance, 9_750);
-});
+    await page.reload();
+    await page.getByRole("link", { name: "Gate" }).click();
+    await ride(page);
+    await network.run("pay --from w99 --to m1 --amount 1 --timeout 100");
+    assert.equal((await network.run<{ balance: number }>("balance w0 --timeout 100")).balance, 9_750);
+  },
+);

@@ -52,15 +52,15 @@ test("a double-click is one tap", NEEDS_CHROMIUM, async (context) => {
   assert.equal(await debited(), 500);
 });
 
-test("a receipt that comes late is shown with the new balance, and its time", NEEDS_CHROMIUM, async (context) => {
+test("a refund is shown with the new balance, and its time", NEEDS_CHROMIUM, async (context) => {
   const { page, tap, debited } = await gatePage(context);
-  await page.route("**/v1/transfers**", (route) => route.abort());
+  await page.route("**/v1/transfers**", (route) => route.fetch().then(() => route.abort()));
   assert.match(await tap(), /^Closed: unknown/);
   assert.match(await page.getByRole("region", { name: "Receipt" }).innerText(), /The gateway does not answer/);
   await page.unrouteAll({ behavior: "ignoreErrors" });
-  await page.getByText("Paid: tap again").waitFor();
+  await page.getByRole("status").getByText("Refunded", { exact: true }).waitFor();
   await page
-    .getByRole("row", { name: /^The card (proven by shard 0 at [0-9:]{8} 9,750|no proof came unknown)$/ })
+    .getByRole("row", { name: /^The card (proven by shard 0 at [0-9:]{8} 10,000|no proof came unknown)$/ })
     .waitFor();
   assert.match(await tap(), /^Open/);
   assert.equal(await debited(), 250);
@@ -74,7 +74,7 @@ test("a refused fare is not paid in silence once the token is mended", NEEDS_CHR
   await page.getByRole("button", { name: "Tap" }).click();
   await page.getByText(/That token does not allow this|Closed: unknown/).waitFor();
   await page.getByRole("button", { name: "Forget the token" }).click();
-  await page.getByText(/A fare is unsettled|Paid: tap again/).waitFor();
+  await page.getByText(/A fare is unsettled/).waitFor();
   await ride();
   assert.equal(await debited(), 250);
 });

@@ -1,20 +1,22 @@
 //! A fare gate, in full. It trusts the genesis and nothing else: not the gateway, and not any one validator.
 //!
 //! ```text
-//! echo "0 250" | RIDGELINE_TOKEN=rlt_… cargo run --example gate -- http://127.0.0.1:8080 network/genesis.json gate-state toll1…
+//! export RIDGELINE_TOKEN=rlt_… RIDGELINE_REFUNDS=http://127.0.0.1:8090
+//! echo "0 250" | cargo run --example gate -- http://127.0.0.1:8080 network/genesis.json gate-state toll1…
 //! ```
 //!
 //! Each line of input is a tap: a demo wallet's number, and the fare. Each line of output is what the gate does. The
-//! rules of "One ride, one charge" (docs/gateway.md) are in `client::gate`. This file reaches a gateway for it, and
-//! verifies the answers. It adds `directory` to the gate's folder, so that it can start while governance is down.
+//! rules of docs/gates.md are in `client::gate`. This file reaches a gateway for it, and verifies the answers. It adds
+//! `directory` to the gate's folder, so that it can start while governance is down.
 //!
-//! `RIDGELINE_TILL` is a demo wallet's number, a colon, and the id of the merchant's card for that key; or `none`. Under it the
-//! gate gives back fares that got no ride. By default a demo merchant signs those itself. A real gate never has that key.
-//! `RIDGELINE_HONOURS_A_DAY` is how many rides it may give for fares that nobody can settle.
+//! `RIDGELINE_REFUNDS` is the merchant's `ridgeline refund-service`. In its place, `RIDGELINE_TILL` has the gate sign refunds
+//! itself. That is a demo wallet's number, a colon, and the id of the merchant's card for that key.
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
-use client::gate::{Charge, Gate, GateOptions, Ledger, Till, Verdict, is_past_grace, is_refusal, save_whole};
+use client::gate::{
+    Charge, Gate, GateOptions, Ledger, RefundService, Till, Verdict, is_past_grace, is_refusal, save_whole,
+};
 use client::{AnyReceipt, SavedReceipt};
 use protocol::{
     Address, Amount, AttestedAbsence, AttestedPayment, Committees, Directory, Epoch, Genesis, Header, Height,
@@ -33,15 +35,15 @@ const WAIT_MS: u64 = 1000;
 const PAUSE: Duration = Duration::from_secs(1);
 /// An older header of governance may hide a change of keys.
 const RECENT: Duration = Duration::from_secs(10);
-/// The gate asks governance this often, since a thief would tell it no news. A rider waits this little for that.
+/// The gate asks governance this often, since a thief would tell it no news.
 const REFRESH: Duration = Duration::from_secs(60);
-const REFRESH_WAIT_MS: u64 = 200;
-/// So many are known by their addresses.
-const DEMO_MERCHANTS: u64 = 100;
+/// How long a gate that knows the directory waits for a newer one when it starts.
+const START_WAIT_MS: u64 = 200;
 
 struct Remote {
     gateways: Gateways,
     trust: Mutex<Trust>,
+    directory_file: PathBuf,
 }
 
 /// What the gate has verified of who sits where.
@@ -51,7 +53,7 @@ struct Trust {
     committees: Committees,
     /// With the time at which governance proved it.
     directory: Option<(Time, Directory)>,
-    directory_file: PathBuf,
+    is_saved: bool,
     /// When governance was last asked, whether or not it answered.
     asked_at: Time,
 }
@@ -83,35 +85,24 @@ fn main() -> Result<()> {
         gateways: gateways.clone(),
         committees: Committees::new(&genesis),
         directory: fs::read(&directory_file).ok().and_then(|bytes| codec::decode(&bytes).ok()).filter(is_ours),
-        directory_file,
+        is_saved: true,
         asked_at: Time(0),
     };
     let mut options = GateOptions::new(genesis.network, merchant.parse()?);
     options.reference = "gate-17".parse().map_err(anyhow::Error::msg)?;
-    if let Some(count) = setting("RIDGELINE_HONOURS_A_DAY") {
-        options.honours_a_day = count.parse().context("RIDGELINE_HONOURS_A_DAY must be a whole number")?;
+    options.refunds = setting("RIDGELINE_REFUNDS").map(|url| RefundService::new(&url, &gateways.token)).transpose()?;
+    if let Some(till) = setting("RIDGELINE_TILL") {
+        let (wallet, card) = till.split_once(':').context("RIDGELINE_TILL must be WALLET:CARD")?;
+        let under = Some(card.parse().map_err(anyhow::Error::msg)?);
+        options.till = Some(Till { key: SecretKey::derived("wallet", wallet.parse()?), under });
     }
-    options.till = match setting("RIDGELINE_TILL").as_deref() {
-        Some("none") => None,
-        Some(till) => {
-            let (wallet, card) = till.split_once(':').context("RIDGELINE_TILL must be WALLET:CARD, or none")?;
-            Some(Till {
-                key: SecretKey::derived("wallet", wallet.parse()?),
-                under: Some(card.parse().map_err(anyhow::Error::msg)?),
-            })
-        }
-        None => (0..DEMO_MERCHANTS)
-            .map(|number| SecretKey::derived("merchant", number))
-            .find(|key| genesis.derived_keys && Address(key.public()) == options.merchant)
-            .map(|key| Till { key, under: None }),
-    };
-    if options.till.is_none() {
-        log("this gate has no till: set RIDGELINE_TILL, or run `ridgeline give-back` on its folder");
-    }
+    let has_refunds = options.refunds.is_some() || options.till.is_some();
+    ensure!(has_refunds, "set RIDGELINE_REFUNDS to the URL of the merchant's `ridgeline refund-service`");
     // Ahead of the first rider. A new gate can charge nobody before that, so it tries harder, and again at each tap.
-    let (tries, wait_ms) = if trust.directory.is_some() { (1, REFRESH_WAIT_MS) } else { (10, WAIT_MS) };
-    let gate = Arc::new(Gate::open(state.as_ref(), Remote { gateways, trust: trust.into() }, options)?);
+    let (tries, wait_ms) = if trust.directory.is_some() { (1, START_WAIT_MS) } else { (10, WAIT_MS) };
+    let gate = Arc::new(Gate::open(state.as_ref(), Remote { gateways, trust: trust.into(), directory_file }, options)?);
     let _ = (0..tries).any(|_| gate.ledger.trust().try_governance(wait_ms));
+    gate.ledger.save_directory();
 
     // On a thread of its own, so that no rider waits for another's fare.
     let runtime = Arc::new(tokio::runtime::Builder::new_current_thread().build()?);
@@ -121,6 +112,8 @@ fn main() -> Result<()> {
             thread::sleep(PAUSE);
             let asked = beside.block_on(asker.ask_after_unsettled(|_, charge| println!("late: {charge}")));
             asked.unwrap_or_else(log);
+            asker.ledger.follow_governance().unwrap_or_else(|why| log(format_args!("{why:#}")));
+            asker.ledger.save_directory();
         }
     });
     for tap in io::stdin().lines().map_while(Result::ok) {
@@ -132,10 +125,10 @@ fn main() -> Result<()> {
             (|fare: Transfer| Ok(fare.sign(&card)), || writeln!(barrier, "open").map(|()| is_open = true));
         let tapped = runtime.block_on(gate.tap(address, Amount(fare.parse()?), sign, open));
         if is_open {
-            // A ride that cannot be struck off would be given at every tap.
+            // A fare that cannot be forgotten would open the barrier again, and then be refunded.
             tapped?;
         } else {
-            // As on a full disk. The next rider may have paid already, and the gate must be there to open.
+            // As on a full disk. The gate goes on, since it may have fares to report.
             let charge = tapped.inspect_err(|why| log(why)).unwrap_or(Charge::Refused);
             writeln!(barrier, "closed: {}", gate.advice(address, charge))?;
         }
@@ -155,10 +148,10 @@ fn setting(name: &str) -> Option<String> {
 impl Ledger for Remote {
     async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
         // With what the operator needs to look it up.
-        let (card, id, expiry) = (fare.signer(), fare.id(), archive::calendar::show(fare.expiry()));
+        let (id, expiry) = (fare.id(), archive::calendar::show(fare.expiry()));
         self.verdict(fare)
             .await
-            .inspect_err(|why| log(format_args!("unsettled/{card} (id {id}, expiry {expiry}): {why:#}")))
+            .inspect_err(|why| log(format_args!("no proof of {id} (expiry {expiry}): {why:#}")))
             .ok()
     }
 
@@ -174,6 +167,27 @@ impl Ledger for Remote {
 }
 
 impl Remote {
+    /// No tap waits for the answer.
+    fn follow_governance(&self) -> Result<()> {
+        if now().distance(self.trust().asked_at) <= REFRESH {
+            return Ok(());
+        }
+        self.trust().asked_at = now();
+        let answer = self.gateways.get(&format!("/v1/directory?wait_ms={WAIT_MS}"))?;
+        self.trust().admit_directory(&answer)
+    }
+
+    /// Apart from the taps, so that none waits for the disk between its receipt and the barrier.
+    fn save_directory(&self) {
+        let mut trust = self.trust();
+        let is_saved = std::mem::replace(&mut trust.is_saved, true);
+        let bytes = trust.directory.as_ref().filter(|_| !is_saved).map(codec::encode);
+        drop(trust);
+        if let Some(Err(why)) = bytes.map(|it| save_whole(&self.directory_file, &it)) {
+            log(format_args!("the directory cannot be kept: {why}"));
+        }
+    }
+
     /// Any error leaves the fare unsettled.
     async fn verdict(&self, fare: &Transaction) -> Result<Verdict> {
         if !is_past_grace(fare) {
@@ -236,9 +250,6 @@ impl Trust {
         if !self.directory.as_ref().is_some_and(is_enough) {
             self.try_governance(WAIT_MS);
             ensure!(self.directory.as_ref().is_some_and(is_enough), "nothing shows that its shard has the account");
-        } else if now().distance(self.asked_at) > REFRESH {
-            // Fares flow while governance is down.
-            self.try_governance(REFRESH_WAIT_MS);
         }
         self.meet_signers(&signed)?;
         let receipt = receipt.verified(&self.committees).context("the receipt is forged")?;
@@ -262,8 +273,11 @@ impl Trust {
 
     fn hear_governance(&mut self, wait_ms: u64) -> Result<()> {
         self.asked_at = now();
-        let answer = self.get(&format!("/v1/directory?wait_ms={wait_ms}"))?;
-        let (directory, reading): (Directory, _) = (decode(&answer)?, self.reading(&answer["reading"])?);
+        self.admit_directory(&self.get(&format!("/v1/directory?wait_ms={wait_ms}"))?)
+    }
+
+    fn admit_directory(&mut self, answer: &Value) -> Result<()> {
+        let (directory, reading): (Directory, _) = (decode(answer)?, self.reading(&answer["reading"])?);
         let Header { shard, time, .. } = reading.at.header;
         ensure!(shard == ShardId::GOVERNANCE, "no word of governance");
         ensure!(directory.hash() == reading.roots.directory, "the directory is forged");
@@ -272,9 +286,8 @@ impl Trust {
         // A gate whose clock has gone wrong must still follow moves. Such a word does not count as recent.
         let time = if now().distance(time) <= RECENT { Some(time) } else { self.directory.as_ref().map(|it| it.0) };
         let time = time.context("no recent word of governance; check this machine's clock")?;
-        if let Err(why) = save_whole(&self.directory_file, &codec::encode(self.directory.insert((time, directory)))) {
-            log(format_args!("the directory cannot be kept: {why}"));
-        }
+        self.is_saved &= self.directory.as_ref().is_some_and(|(_, known)| *known == directory);
+        self.directory = Some((time, directory));
         Ok(())
     }
 

@@ -31,7 +31,7 @@ Examples:
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     #[command(flatten)]
-    network: NetworkDir,
+    pub network: NetworkDir,
     #[command(flatten)]
     monitor: MonitorArg,
     /// Where to listen. Port 0 takes any that is free
@@ -76,7 +76,7 @@ pub struct Args {
     riders: bool,
     /// The archive that answers for history: a SQLite file, or a postgres:// URL
     #[arg(long, value_name = "DATABASE", env = "RIDGELINE_ARCHIVE", hide_env_values = true)]
-    archive: Option<Location>,
+    pub archive: Option<Location>,
     /// Let the web pages of this origin call it; `*` for all
     #[arg(long, value_name = "ORIGIN")]
     allow_origin: Option<Origin>,
@@ -89,6 +89,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
+    run_with(args, terminal, Ok)
+}
+
+/// `extend` is called within the runtime, before anything is served.
+pub fn run_with(args: Args, terminal: &Terminal, extend: impl FnOnce(Gateway) -> Result<Gateway>) -> Result<Code> {
     if args.openapi {
         let document = gateway::openapi();
         return terminal.answer(serde_json::from_str::<serde_json::Value>(&document)?, document);
@@ -131,7 +136,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         let cores = args.cores.and_then(|it| NonZeroUsize::new(it.into())).unwrap_or(by_default);
         let gateway = Gateway::new(connector, access, archive, cores).context("cannot start the gateway's threads")?;
         let gateway = gateway.auditing_with(auditor);
-        let gateway = gateway.with_pages(pages);
+        let gateway = extend(gateway.with_pages(pages))?;
         let _monitor = args.monitor.start(gateway.watch(&listener))?;
         let text = format!("Listening on {url}. Ctrl-C stops it.\nClients should pin the genesis {hash}");
         terminal.result(json!({ "event": "listening", "url": url, "genesis": hash }), text);

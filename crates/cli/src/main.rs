@@ -26,6 +26,7 @@ mod operations;
 mod orders;
 mod pay;
 mod receipt;
+mod refund_service;
 mod restore_archive;
 mod roll;
 mod saving;
@@ -33,6 +34,7 @@ mod service;
 mod standby;
 mod status;
 mod terminal;
+mod till;
 mod token;
 mod token_file;
 mod up;
@@ -123,6 +125,7 @@ enum Command {
     TrustDisk(vouch::TrustDisk),
     Muster(vouch::Muster),
     Gateway(gateway::Args),
+    RefundService(refund_service::Args),
     Token(token::Args),
     Credential(credential::Args),
     Archive(archive::Args),
@@ -195,6 +198,7 @@ fn main() -> ExitCode {
         Command::TrustDisk(args) => vouch::trust_disk(args, &terminal),
         Command::Muster(args) => vouch::muster(args, &terminal),
         Command::Gateway(args) => gateway::run(args, &terminal),
+        Command::RefundService(args) => refund_service::run(args, &terminal),
         Command::Token(args) => token::run(args, &terminal),
         Command::Credential(args) => credential::run(args, &terminal),
         Command::Archive(args) => archive::run(args, &terminal),

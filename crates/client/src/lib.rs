@@ -7,6 +7,7 @@ mod code;
 pub mod fresh;
 pub mod gate;
 mod operation;
+mod outgoing;
 mod saved;
 mod session;
 mod shell;
@@ -16,6 +17,7 @@ mod token;
 
 pub use code::ErrorCode;
 pub use operation::{CommandError, Done, Governed, OpId, Operation, Payment, Question, Read, Subject, Unknown};
+pub use outgoing::outgoing_tls;
 pub use saved::{
     AnyReceipt, BadReceipt, LegSummary, MAX_INTRODUCTION_BYTES, OperationSummary, SavedReceipt, Summary, TermsSummary,
 };

@@ -47,18 +47,19 @@ impl<T: DeserializeOwned> Query<T> {
 }
 
 /// A transfer to submit. JSON, whatever its `Content-Type` says.
-pub(crate) struct Body<T>(pub T);
+pub(crate) struct Body<T, const MAX_BYTES: usize = MAX_BODY_BYTES>(pub T);
 
-impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
+impl<S: Send + Sync, T: DeserializeOwned, const MAX_BYTES: usize> FromRequest<S> for Body<T, MAX_BYTES> {
     type Rejection = Response;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Response> {
-        let read = tokio::time::timeout(BODY_PATIENCE, to_bytes(request.into_body(), MAX_BODY_BYTES)).await;
+        let read = tokio::time::timeout(BODY_PATIENCE, to_bytes(request.into_body(), MAX_BYTES)).await;
         // The link may be slow, or this process may have been paused. The caller has nothing to mend, and sends it again.
         let late = |_| Problem::from(Unknown::TimedOut).with_outcome(Outcome::Unknown);
         // What is left of the body would be taken for the next request, so that needs a new connection.
         let closing = |problem| ([(CONNECTION, "close")], problem).into_response();
-        let bytes = read.map_err(late).and_then(|bytes| bytes.map_err(|why| unreadable(&why))).map_err(closing)?;
+        let bytes =
+            read.map_err(late).and_then(|bytes| bytes.map_err(|why| unreadable(&why, MAX_BYTES))).map_err(closing)?;
         // It heeds a byte order mark, and copies nothing that has none.
         let body = serde_json::from_str(&encoding_rs::UTF_8.decode(&bytes).0);
         body.map(Self).map_err(|why| Problem::malformed("the body", why).into_response())
@@ -66,14 +67,14 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
 }
 
 /// Only the limit on its length fails a body without an error of the connection.
-fn unreadable(why: &(dyn Error + 'static)) -> Problem {
+fn unreadable(why: &(dyn Error + 'static), max_bytes: usize) -> Problem {
     let causes = || std::iter::successors(Some(why), |&it| it.source());
     match causes().find_map(|it| it.downcast_ref::<io::Error>()) {
         Some(why) if matches!(why.kind(), InvalidInput | InvalidData) => Problem::malformed("the body", why),
         _ if causes().any(|it| it.is::<hyper::Error>()) => {
             Problem::new(Kind::Unknown, "the body was cut short").with_outcome(Outcome::Unknown)
         }
-        _ => Problem::new(Kind::TooLarge, format!("a body has at most {MAX_BODY_BYTES} bytes")),
+        _ => Problem::new(Kind::TooLarge, format!("a body has at most {max_bytes} bytes")),
     }
 }
 

@@ -4,6 +4,7 @@ use protocol::{Address, Amount, Transaction};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
+use std::mem::discriminant;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -92,14 +93,15 @@ pub enum Scope {
     /// Of one account, or of all.
     Balance(Option<Address>),
     History(Option<Address>),
+    /// To report a merchant's fares as unused. It is apart from `Pay`, or riders could have the fares of their rides refunded.
+    Refund(Option<Address>),
     Operate,
 }
 
 impl Scope {
     fn grants(self, wanted: Self) -> bool {
-        let is_wider =
-            matches!((self, wanted), (Self::Balance(None), Self::Balance(_)) | (Self::History(None), Self::History(_)));
-        is_wider || self == wanted
+        let is_of_all = matches!(self, Self::Balance(None) | Self::History(None) | Self::Refund(None));
+        self == wanted || is_of_all && discriminant(&self) == discriminant(&wanted)
     }
 }
 
@@ -110,6 +112,7 @@ impl fmt::Display for Scope {
             Self::Pay => f.write_str("pay"),
             Self::Balance(account) => write!(f, "balance:{}", whose(account)),
             Self::History(account) => write!(f, "history:{}", whose(account)),
+            Self::Refund(account) => write!(f, "refund:{}", whose(account)),
             Self::Operate => f.write_str("operate"),
         }
     }
@@ -127,8 +130,9 @@ impl std::str::FromStr for Scope {
             None if text == "operate" => Ok(Self::Operate),
             Some(("balance", account)) => whose(account.trim()).map(Self::Balance),
             Some(("history", account)) => whose(account.trim()).map(Self::History),
+            Some(("refund", account)) => whose(account.trim()).map(Self::Refund),
             _ => {
-                Err("the scopes are pay, balance:ADDRESS, balance:all, history:ADDRESS, history:all and operate".into())
+                Err("the scopes are pay, balance:ADDRESS, history:ADDRESS, refund:ADDRESS and operate. An address may be `all`".into())
             }
         }
     }

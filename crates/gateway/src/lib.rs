@@ -15,7 +15,6 @@ mod grant;
 mod json;
 mod listing;
 mod origin;
-mod outgoing;
 mod pages;
 mod payers;
 mod problem;
@@ -28,12 +27,13 @@ mod tokens;
 mod watch;
 
 pub use access::Access;
+pub use client::outgoing_tls;
 pub use grant::{Grant, Scope};
 pub use listing::BadListing;
 pub use origin::Origin;
-pub use outgoing::outgoing_tls;
 pub use pages::{BadPages, Pages};
 pub use routes::openapi;
+pub use routes::unused_fares::Refunds;
 pub use server::{BadTls, DEFAULT_IDLE_TIMEOUT, DEFAULT_STOP_DELAY, Listener, Tls};
 pub use threads::default_cores;
 pub use tokens::{Token, Tokens};
@@ -70,6 +70,7 @@ pub struct Gateway {
     audits: Audits,
     pages: Pages,
     stop: Arc<server::Stop>,
+    refunds: Option<Arc<Refunds>>,
 }
 
 /// What a verifier pins, if it does not hold the genesis itself.
@@ -122,6 +123,7 @@ impl Gateway {
             audits,
             pages,
             stop: Arc::default(),
+            refunds: None,
         })
     }
 
@@ -137,6 +139,11 @@ impl Gateway {
     /// Its sessions that stay connected to validators: the payers, and then the reader.
     fn clients(&self) -> Vec<Client> {
         self.payers.clients().chain([&self.reader]).cloned().collect()
+    }
+
+    /// Makes it a merchant's refund service as well.
+    pub fn with_refunds(self, refunds: Refunds) -> Self {
+        Self { refunds: Some(refunds.into()), ..self }
     }
 
     /// Q8: what the answer to a read carries. No fare waits for this.

@@ -3,7 +3,7 @@
 use crate::credentials::Credentials;
 use crate::server::Server;
 use crate::survey::Waits;
-use crate::{Gateway, Listener, payers};
+use crate::{Gateway, Listener, Refunds, payers};
 use client::{Client, ReadToken};
 use futures_util::future::{join_all, select_ok, try_join};
 use monitor::{Histogram, Sheet, Subject, Trouble};
@@ -78,6 +78,7 @@ struct Watch {
     credentials: Option<Arc<Credentials>>,
     /// An issuer that is added later, and whose list cannot be had, must not take every gateway out of service.
     had_all_lists: AtomicBool,
+    refunds: Option<Arc<Refunds>>,
 }
 
 impl Gateway {
@@ -93,6 +94,7 @@ impl Gateway {
             tokens_checksum: self.access.tokens_checksum.clone(),
             had_all_lists: credentials.as_ref().is_none_or(|it| it.issuer_without_list().is_none()).into(),
             credentials,
+            refunds: self.refunds.clone(),
         }
     }
 }
@@ -137,6 +139,7 @@ impl Subject for Watch {
         self.server.metrics(sheet);
         let help = "Links that validators refuse, since its access key has too many";
         sheet.gauge("ridgeline_gateway_refused_links", help, self.counters.refused_links.load(Relaxed).into());
+        self.refunds.iter().for_each(|it| it.metrics(sheet));
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ fare of 1 opened for a ride of 5,000 (clients-1). A gateway that kept a receipt 
 
 **Cause.** Each gate forgot a fare when it knew the outcome, or was told one, and not when the rider had ridden.
 
-**Fix.** All three gates follow [one set of rules](../../../docs/gateway.md#one-ride-one-charge). The SDK no longer passes on a gateway's
+**Fix.** All three gates follow [one set of rules](../../../docs/gates.md). The SDK no longer passes on a gateway's
 `past-grace`, and has the option `trustedGateway`. Two more cases came to light, and the same rules cover them: a kept fare whose file was damaged was dropped
 as invalid, and after a reload the console showed a kept fare at another price. An independent review found a third: the console's operator could write off a fare whose
 receipt had come since its card was barred. That fare is now kept.

@@ -4,7 +4,7 @@
 another: 500 for one ride of 250. Its read token was gone too.
 
 **Cause.** Both were in `localStorage`, which outlasts a reload, but reaches the disk only seconds later. That broke the first rule of
-[one ride, one charge](../../../docs/gateway.md#one-ride-one-charge). The page also forgot a paid fare before the frame that says "Open" was drawn, against the second.
+[one ride, one charge](../../../docs/gates.md). The page also forgot a paid fare before the frame that says "Open" was drawn, against the second.
 
 **Fix.** The fare, its receipt and the token are one record in IndexedDB. Each change is one transaction with strict durability, and the page waits for it
 before it sends a fare, or shows an outcome or a balance. A settled fare is forgotten only after its outcome has been drawn.

@@ -1,13 +1,13 @@
 // A fare gate, in full. It trusts the genesis and nothing else: not the gateway, and not any one validator.
 //
-//     echo "0 250" | RIDGELINE_TOKEN=rlt_… node dist/examples/gate.js http://127.0.0.1:8080 genesis.json gate-state toll1…
+//     export RIDGELINE_TOKEN=rlt_… RIDGELINE_REFUNDS=http://127.0.0.1:8090
+//     echo "0 250" | node dist/examples/gate.js http://127.0.0.1:8080 genesis.json gate-state toll1…
 //
 // Each line of input is a tap: a demo wallet's number, and the fare. Each line of output is what the gate does. The
-// rules of "One ride, one charge" (docs/gateway.md) are in the SDK's `Gate`.
+// rules of docs/gates.md are in the SDK's `Gate`.
 //
-// RIDGELINE_TILL is a demo wallet's number, a colon, and the id of the merchant's card for that key; or `none`. Under it the
-// gate gives back fares that got no ride. By default a demo merchant signs those itself. A real gate never has that key.
-// RIDGELINE_HONOURS_A_DAY is how many rides it may give for fares that nobody can settle.
+// RIDGELINE_REFUNDS is the merchant's `ridgeline refund-service`. In its place, RIDGELINE_TILL has the gate sign refunds
+// itself. That is a demo wallet's number, a colon, and the id of the merchant's card for that key.
 
 import fs from "node:fs";
 import { createInterface } from "node:readline";
@@ -17,8 +17,6 @@ import { Gate } from "@ridgeline/sdk/gate";
 
 /** Between two rounds of asking after the unsettled fares. */
 const PAUSE_MS = 1_000;
-/** So many are known by their addresses. */
-const DEMO_MERCHANTS = 100;
 
 // The log's disk may be full.
 process.stderr.on("error", () => {});
@@ -29,12 +27,16 @@ if (!url || !genesisFile || !folder || !merchant || !bearer) {
   console.error("usage: RIDGELINE_TOKEN=… gate GATEWAY_URL GENESIS_FILE STATE_FOLDER MERCHANT_ADDRESS");
   process.exit(2);
 }
-const { RIDGELINE_HONOURS_A_DAY: honours, RIDGELINE_TILL: till } = process.env;
+const { RIDGELINE_REFUNDS: refunds, RIDGELINE_TILL: till } = process.env;
+if (!refunds && !till) {
+  console.error("set RIDGELINE_REFUNDS to the URL of the merchant's `ridgeline refund-service`");
+  process.exit(2);
+}
 const genesis = genesisFromJson(fs.readFileSync(genesisFile, "utf8"));
 const gate = new Gate(genesis, {
   gateways: url,
-  honoursADay: honours ? Number(honours) : undefined,
-  till: chooseTill(merchant),
+  refunds: refunds || undefined,
+  till: till ? tillOf(merchant, till) : undefined,
   bearer,
   folder,
   merchant,
@@ -54,9 +56,9 @@ for await (const line of createInterface({ input: process.stdin })) {
     isOpen = true;
   };
   const charge = await gate.tap(card, BigInt(fare), open).catch((error) => {
-    // A ride that cannot be struck off would be given at every tap.
+    // A fare that cannot be forgotten would open the barrier again, and then be refunded.
     if (isOpen) throw error;
-    // As on a full disk. The next rider may have paid already, and the gate must be there to open.
+    // As on a full disk. The gate goes on, since it may have fares to report.
     console.error(`${error}`);
     return "refused" as const;
   });
@@ -64,17 +66,10 @@ for await (const line of createInterface({ input: process.stdin })) {
 }
 process.exit();
 
-function chooseTill(merchant: string): Authority | Wallet | undefined {
-  if (till && till !== "none") {
-    const [wallet, authorization] = till.split(":");
-    if (!authorization) throw new Error("RIDGELINE_TILL must be WALLET:CARD, or none");
-    return { account: merchant, authorization, signer: Wallet.demo(genesis, "wallet", Number(wallet)) };
-  }
-  for (let number = 0; !till && genesis.derivedKeys && number < DEMO_MERCHANTS; number++) {
-    const own = Wallet.demo(genesis, "merchant", number);
-    if (own.address === merchant.toLowerCase()) return own;
-  }
-  console.error("this gate has no till: set RIDGELINE_TILL, or run `ridgeline give-back` on its folder");
+function tillOf(account: string, setting: string): Authority {
+  const [wallet, authorization] = setting.split(":");
+  if (!authorization) throw new Error("RIDGELINE_TILL must be WALLET:CARD");
+  return { account, authorization, signer: Wallet.demo(genesis, "wallet", Number(wallet)) };
 }
 
 /** It runs beside the taps, so that no rider waits for another's fare. */

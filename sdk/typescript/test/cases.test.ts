@@ -1,88 +1,74 @@
-// The table of cases (docs/testing.md), played at both example gates: real processes, with a proxy before the gateway.
+// The table of cases (docs/testing.md), played at both example gates: real processes, with proxies before their servers.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { once } from "node:events";
-import { mkdirSync, mkdtempSync, readdirSync, renameSync, writeFileSync } from "node:fs";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
-import { dirname, join } from "node:path";
-import { text } from "node:stream/consumers";
+import { mkdirSync, mkdtempSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, before, describe, type TestContext, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
-import { isDeepStrictEqual } from "node:util";
 import { AttestedAbsence } from "../src/absence.js";
+import { Gate } from "../src/gate/index.js";
 import * as sdk from "../src/index.js";
-import { serial } from "../src/office/serial.js";
-import { encodeTransaction } from "../src/transaction.js";
+import { decodeTransaction } from "../src/transaction.js";
 import { expiryOf, isPastGrace } from "../src/transfer.js";
-import { BINARY, eventually, Network, PATIENT } from "./processes.js";
+import { eventually, Network, PATIENT } from "./processes.js";
 import { CASES, ROOT } from "./repository.js";
+import {
+  AGAIN,
+  fareIn,
+  faresIn,
+  GATES,
+  LOST,
+  openStation,
+  passOn,
+  proxy,
+  type Reply,
+  type Station,
+  TILL,
+} from "./station.js";
 
-const GATES = {
-  Rust: [join(dirname(BINARY), "examples/gate")],
-  TypeScript: [process.execPath, fileURLToPath(new URL("../examples/gate.js", import.meta.url))],
-};
-const AGAIN = "unknown, tap again";
-
+/** A fare of a card's that the gate finds in its folder. */
 interface Kept {
-  in: string;
-  amount: number;
-  card?: number;
-  expires_in_s?: number;
-  damaged?: boolean;
-  earlier_network?: boolean;
+  keeps: number;
+  price: number;
+  expires_in_s: number;
+  paid?: true;
+  past_grace?: true;
+  refunded?: number;
+  /** As an earlier release wrote it: so much of it is owed, or has been honoured. */
+  owed?: number;
+  honoured?: number;
+  damaged?: true;
+  earlier_network?: true;
 }
-type Fault = { answer: string | null; passes_on?: boolean; only_above?: number; only_from?: number };
+type Fault = { answer: string | null; passes_on?: boolean; only_above?: number };
 type Tap = { tap: number; price: number; told: string };
-type Lost = { loses_return: "paid" | "unsent"; by?: number; damaged?: true; as_transfer_in?: string; provably?: true };
+type Service = "up" | "down" | "loses its answers" | "says 200 to anything" | "says that it is paid";
 type Step =
   | Fault
   | Tap
-  | { idle: true }
-  | { late: string }
+  | Kept
+  | { service: Service }
   | { pays_elsewhere: number; price: number }
-  | { paid_unseen: number; price: number }
-  | { until_charged: number[] }
-  | Lost
-  | { refunds: number }
-  | { operator_gives_back_from: number }
-  | { takes_till: number; doubted_is_damaged?: true }
-  | { waits_s: number }
-  | { until_receipts: number }
-  | { restart: true; disk_is_full?: boolean | "to the last byte"; honours_a_day?: number };
-type Ride = {
-  absences?: string;
-  payments?: string;
-  till?: number | "none";
-  till_limit?: number;
-  folder: Kept[];
-  steps: Step[];
-  charged: number[];
-};
+  | { asks_twice: string }
+  | { until_left: number }
+  | { restart: true; disk_is_full?: boolean | "to the last byte"; clock_s?: number };
+type Ride = { absences?: string; payments?: string; till?: true; steps: Step[]; charged: number[] };
 
+const STORED = join(ROOT, "crates/cli/tests/stored");
 const network = new Network();
-let [url, token, wallets] = ["", "", 0];
-let client: sdk.Client;
+let [station, service, wallets] = [{} as Station, "", 0];
 before(async () => {
-  await network.init("--shards 1");
-  token = await network.token("gate", "pay");
-  const bearer = await network.token("test", "pay,balance:all");
-  await network.up();
-  const gateway = await network.gateway("--dir network");
-  url = gateway.url;
-  client = await sdk.Client.connect(gateway.genesis, { gateways: url, bearer }, PATIENT);
+  station = await openStation(network, "--shards 1");
+  service = (await station.startService()).url;
+  execFileSync("cc", ["-shared", "-fPIC", join(STORED, "elsewhere.c"), "-o", join(network.folder, "clock.so")]);
 });
 after(() => network.close());
 
-type Shown = { status: number; body: object };
-
 /** What a gateway of that `kind` answers when it is asked to prove that a fare never ran. */
-async function absence(kind: string | undefined, path: string, id: string, signed = ""): Promise<Shown> {
+async function absence(kind: string | undefined, path: string, id: string, signed = ""): Promise<Reply> {
   const asked = kind === "another fare's" || kind === "rewritten" ? path.replace(id, "ab".repeat(32)) : path;
-  const headers = { authorization: `Bearer ${token}`, "signed-bytes": signed };
-  const answer = await fetch(url + asked, { headers }).catch(() => undefined);
+  const headers = { authorization: `Bearer ${station.token}`, "signed-bytes": signed };
+  const answer = await fetch(station.url + asked, { headers }).catch(() => undefined);
   if (!kind || !answer?.ok) return { status: 504, body: {} };
   const { bytes } = (await answer.json()) as { bytes: string };
   const proof = sdk.decode(AttestedAbsence, Buffer.from(bytes, "base64"));
@@ -93,9 +79,10 @@ async function absence(kind: string | undefined, path: string, id: string, signe
 }
 
 /** The same, when it is asked to prove that a fare was paid. */
-async function payment(kind: string | undefined, path: string, id: string, signed: string): Promise<Shown> {
+async function payment(kind: string | undefined, path: string, id: string, signed: string): Promise<Reply> {
   if (kind === "an absence") return absence("true", path.replace("/payments/", "/absences/"), id);
   if (kind !== "another fare's" && kind !== "rewritten") return absence(kind, path, id, signed);
+  const { client } = station;
   const [payer, payee] = [
     sdk.Wallet.demo(client.genesis, "merchant", 1),
     sdk.Wallet.demo(client.genesis, "merchant", 2),
@@ -107,86 +94,42 @@ async function payment(kind: string | undefined, path: string, id: string, signe
   return absence(kind, asked, id, bytes);
 }
 
-/** While there is a fault, it gives that answer to every request, or to each fare above an amount. */
-async function proxy(
-  context: TestContext,
-  fault: () => Fault & { payer?: string },
-  absences?: string,
-  payments?: string,
-): Promise<string> {
-  const server = createServer(async (request, reply) => {
-    const [{ passes_on, only_above = 0, ...given }, sent] = [fault(), await text(request).catch(() => "")];
-    const fare =
-      sent && request.url?.startsWith("/v1/transfers")
-        ? sdk.decode(sdk.SignedTransfer, Buffer.from(JSON.parse(sent).bytes, "base64")).transfer
-        : undefined;
-    const operation =
-      sent && request.url?.startsWith("/v1/operations")
-        ? sdk.decode(sdk.SignedOperation, Buffer.from(JSON.parse(sent).bytes, "base64")).operation
-        : undefined;
-    const isCheap = only_above > 0 && Number(fare?.amount ?? 0) <= only_above;
-    const answer = isCheap || (given.payer && given.payer !== (fare?.payer ?? operation?.signer)) ? null : given.answer;
-    const passOn = async () => {
-      const [path, fate, id] = /^.*\/(absences|payments)\/(\w+).*$/.exec(request.url ?? "") ?? [];
-      if (path && id && fate === "absences") return absence(absences, path, id);
-      if (path && id) return payment(payments, path, id, `${request.headers["signed-bytes"]}`);
-      const [body, headers] = [sent || undefined, request.headers as Record<string, string>];
-      const passed = await fetch(url + request.url, { method: request.method, headers, body });
-      return { status: passed.status, body: await passed.text() };
-    };
-    const passed = answer === null || passes_on ? await passOn().catch(() => ({ status: 502, body: "" })) : undefined;
-    const { status, body } =
-      answer === null ? passed : CASES.answers.find((it: { name: string }) => it.name === answer);
-    reply.writeHead(status).end(typeof body === "string" ? body : JSON.stringify(body));
-  });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  context.after(() => server.close().closeAllConnections());
-  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-}
-
-async function play(
-  context: TestContext,
-  program: string[],
-  { absences, payments, till, till_limit = 10_000, folder, steps, charged }: Ride,
-): Promise<void> {
-  const [first, bystander] = [wallets, 3];
+async function play(context: TestContext, program: string[], { absences = "true", payments = "true", ...ride }: Ride) {
+  const [{ client, merchant: to, till }, first, bystander] = [station, wallets, 3];
   wallets += bystander + 1;
-  const wallet = (card: number) => sdk.Wallet.demo(client.genesis, "wallet", first + card);
-  const merchant = sdk.Wallet.demo(client.genesis, "merchant", 0);
-  const [to, state] = [merchant.address, join(network.folder, `gate-${first}`)];
-  /** The merchant's cards, by the wallet whose key each names. */
-  const tills = new Map<number, sdk.Authority>();
-  const submit = async (by: sdk.Wallet | sdk.Authority, intent: sdk.Intent) => {
-    const signed = await client.signOperation(by, { ...intent, lifetimeMs: 110_000 });
-    assert.match((await client.submit(signed, PATIENT)).outcome, /paid|done/);
-    return signed;
-  };
-  const tillOf = async (card: number): Promise<sdk.Authority> => {
-    const terms = { kind: "card", key: wallet(card).address, limit: BigInt(till_limit) } as const;
-    const known = tills.get(card) ?? sdk.authorityOf(await submit(merchant, terms), wallet(card));
-    tills.set(card, known);
-    return known;
-  };
-  context.after(async () => {
-    for (const { authorization } of tills.values()) await submit(merchant, { kind: "close", authorization });
+  const [wallet, state] = [(card: number) => station.wallet(first + card), join(network.folder, `gate-${first}`)];
+  let [fault, serviceIs, asked]: [Fault, Service, string[]] = [{ answer: null }, "up", []];
+  const gateway = await proxy(context, async (request, sent) => {
+    asked.push(request.url ?? "");
+    const [{ answer, passes_on, only_above }, fare] = [fault, sent ? fareIn(sent) : undefined];
+    const isHit = answer && (!only_above || (fare && "transfer" in fare && fare.transfer.amount > only_above));
+    const given = isHit && CASES.answers.find((it: { name: string }) => it.name === answer);
+    if (given && !passes_on) return given;
+    const [path = "", fate, id = ""] = /^.*\/(absences|payments)\/(\w+).*$/.exec(request.url ?? "") ?? [];
+    const passed = await (fate === "absences"
+      ? absence(absences, path, id)
+      : fate === "payments"
+        ? payment(payments, path, id, `${request.headers["signed-bytes"]}`)
+        : passOn(station.url, request, sent));
+    return given || passed;
   });
-  if (typeof till === "number") await tillOf(till);
-  let fault: Fault = { answer: null };
-  const payer = () => (fault.only_from === undefined ? undefined : wallet(fault.only_from).address);
-  const command = [
-    ...program,
-    await proxy(context, () => ({ ...fault, payer: payer() }), absences, payments),
-    "network/genesis.json",
-    state,
-    to,
-  ];
+  const refunds = await proxy(context, async (request, sent) => {
+    const mode = serviceIs;
+    const passed = mode === "up" || mode === "loses its answers" ? await passOn(service, request, sent) : LOST;
+    asked.push(request.url ?? "");
+    if (mode === "says 200 to anything") return { status: 200, body: { outcome: "refunded" } };
+    if (mode === "says that it is paid")
+      return { status: 200, body: { fare: sdk.idOf(fareIn(sent)), outcome: "paid" } };
+    return mode === "up" ? passed : LOST;
+  });
+  const command = [...program, gateway, "network/genesis.json", state, to];
   const logFor = (blocks: string) => (blocks === "0" ? `2>gate-${first}.log` : "");
   // A fare fits in one block of the disk, and its receipt does not.
-  const start = (blocks = "unlimited", honours = 1000) =>
+  const start = (blocks = "unlimited", clock_s = 0) =>
     network.spawn("sh", ["-c", `trap "" XFSZ; ulimit -f ${blocks}; exec "$0" "$@" ${logFor(blocks)}`, ...command], {
-      RIDGELINE_TOKEN: token,
-      RIDGELINE_TILL: typeof till === "number" ? `${first + till}:${tills.get(till)?.authorization}` : (till ?? ""),
-      RIDGELINE_HONOURS_A_DAY: `${honours}`,
+      RIDGELINE_TOKEN: station.token,
+      ...(ride.till ? { RIDGELINE_TILL: `${TILL}:${till.authorization}` } : { RIDGELINE_REFUNDS: refunds }),
+      ...(clock_s && { LD_PRELOAD: join(network.folder, "clock.so"), STORED_SKEW_S: `${clock_s}` }),
     });
   let gate = start();
   context.after(() => gate.stop());
@@ -200,178 +143,183 @@ async function play(
       while (said.startsWith("late: "));
       return said !== AGAIN || told === AGAIN;
     });
-    assert.ok(said.startsWith(told), `card ${card} was told "${said}", and not "${told}"`);
+    assert.equal(said, told, `to card ${card}`);
   };
-  const keep = async ({ in: part, amount, card = 0, expires_in_s = 110, damaged, earlier_network }: Kept) => {
-    if (part === "refused") return writeFileSync(join(state, part, `${amount}`), "");
-    const [payer, expiry] = [wallet(card), BigInt(Date.now() + 1000 * expires_in_s) * 1000n];
-    const signed = await client.sign(payer, { to, amount: BigInt(amount) });
-    const transfer = { ...signed.transfer, expiry, ...(earlier_network && { network: "ab".repeat(16) }) };
+  const keep = async (kept: Kept): Promise<void> => {
+    const [payer, expiry] = [wallet(kept.keeps), BigInt(Date.now() + 1000 * kept.expires_in_s) * 1000n];
+    const signed = await client.sign(payer, { to, amount: BigInt(kept.price) });
+    const transfer = { ...signed.transfer, expiry, ...(kept.earlier_network && { network: "ab".repeat(16) }) };
     const fare = { transfer, signature: payer.sign(transfer) };
-    const name = part === "owed" ? `${payer.address}-${amount}-${sdk.idOf(fare)}` : payer.address;
-    if (damaged) transfer.expiry ^= 1n << 63n;
-    writeFileSync(join(state, "draft"), sdk.encode(sdk.SignedTransfer, fare));
-    renameSync(join(state, "draft"), join(state, part, name));
-  };
-  /** Between two late answers, the gate has ended one round of asking and begun another. */
-  const idle = async () => {
-    for (let round = 0; round < 2; round++) {
-      await keep({ in: "unsettled", card: bystander, amount: 20_000 });
-      while ((await gate.line()) !== "late: declined");
+    if (kept.paid && (await client.pay(fare, PATIENT)).outcome === "expired") return keep(kept);
+    if (kept.past_grace) await eventually("its grace is over", () => isPastGrace(transfer, Date.now() - 5_000));
+    if (kept.refunded) {
+      const refund = { kind: "refund", fare, amount: BigInt(kept.refunded), idempotencyKey: "case-1" } as const;
+      assert.equal((await client.submit(await client.signOperation(till, refund), PATIENT)).outcome, "paid");
     }
+    const put = (part: string, name: string) => {
+      mkdirSync(join(state, part), { recursive: true });
+      writeFileSync(join(state, "draft"), sdk.encode(sdk.SignedTransfer, fare));
+      renameSync(join(state, "draft"), join(state, part, name));
+    };
+    if (kept.honoured) put("honoured", `${sdk.idOf(fare)}-${kept.honoured}`);
+    if (kept.damaged) transfer.expiry ^= 1n;
+    if (kept.owed) put("owed", `${payer.address}-${kept.owed}-${sdk.idOf(fare)}`);
+    else put("unsettled", payer.address);
   };
   const pay = async (card: number, price: number) => {
     const fare = await client.sign(wallet(card), { to, amount: BigInt(price), lifetimeMs: 110_000 });
     assert.equal((await client.pay(fare, PATIENT)).outcome, "paid");
   };
-  /** With what its key has given back as a till. */
-  const debited = async (card: number) => {
-    const isItsTill = ({ id }: { id: string }) => id === tills.get(card)?.authorization;
-    const given = tills.has(card) ? (await client.balance(to, PATIENT)).authorizations.find(isItsTill)?.total : 0n;
-    return 10_000 - Number((await client.balance(wallet(card).address, PATIENT)).balance) + Number(given);
-  };
-  const charges = () => Promise.all(charged.map((_, card) => debited(card)));
-  /** The first refund of what card 0 is owed. */
-  const refundOfOwed = () => {
-    const [, amount = "", reference = ""] = readdirSync(join(state, "owed"))[0]?.split("-") ?? [];
-    return { kind: "debit", to: wallet(0).address, amount: BigInt(amount), reference, nonce: serial(0, null) } as const;
-  };
-  /** As if the gate had signed card 0's return long ago, and heard no more of it. */
-  const loseReturn = async ({ loses_return, by = Number(till), damaged, as_transfer_in, provably }: Lost) => {
-    const refund = refundOfOwed();
-    const nonce = Buffer.from("once:").toString("hex").padEnd(32, "0");
-    const transfer = { ...refund, reference: `unused/${refund.reference.slice(0, 32)}`, nonce };
-    const sign = async (lifetimeMs: number) =>
-      as_transfer_in
-        ? client.sign(wallet(by), { ...transfer, lifetimeMs })
-        : client.signOperation(await tillOf(by), { ...refund, lifetimeMs });
-    const [lost, sent] = [await sign(-120_000), await sign(110_000)];
-    if (damaged) ("transfer" in lost ? lost.transfer : lost.operation).expiry ^= 1n << 55n;
-    const part = provably ? "doubted" : (as_transfer_in ?? "returning");
-    writeFileSync(join(state, part, refund.reference), encodeTransaction(provably ? sent : lost));
-    if (loses_return === "paid") await ("transfer" in sent ? client.pay(sent, PATIENT) : client.submit(sent, PATIENT));
-  };
-  /** As if the gate had been cut off from just after it sent the fare until its grace was over. */
-  const payUnseen = async (card: number, price: number): Promise<void> => {
-    const fare = await client.sign(wallet(card), { to, amount: BigInt(price), lifetimeMs: 3_000 });
-    if ((await client.pay(fare, PATIENT)).outcome === "expired") return payUnseen(card, price);
-    await eventually("its grace is over", () => isPastGrace(fare.transfer, Date.now() - 5_000));
-    writeFileSync(join(state, "draft"), sdk.encode(sdk.SignedTransfer, fare));
-    renameSync(join(state, "draft"), join(state, "unsettled", wallet(card).address));
-  };
-  const receipts = () => readdirSync(join(state, "receipts")).length;
 
   await tap({ tap: bystander, price: 1, told: "open" });
-  for (const kept of folder) await keep(kept);
-  for (const step of steps) {
+  await eventually("it has forgotten that fare", () => faresIn(state, "receipts").length > 0);
+  for (const step of ride.steps) {
     if ("answer" in step) fault = step;
     else if ("tap" in step) await tap(step);
-    else if ("idle" in step) await idle();
-    else if ("late" in step) while ((await gate.line()) !== `late: ${step.late}`);
+    else if ("keeps" in step) await keep(step);
+    else if ("service" in step) serviceIs = step.service;
     else if ("pays_elsewhere" in step) await pay(step.pays_elsewhere, step.price);
-    else if ("paid_unseen" in step) await payUnseen(step.paid_unseen, step.price);
-    else if ("waits_s" in step) await sleep(1000 * step.waits_s);
-    else if ("loses_return" in step) await loseReturn(step);
-    else if ("refunds" in step) await submit(merchant, { ...refundOfOwed(), amount: BigInt(step.refunds) });
-    else if ("until_receipts" in step) await eventually("it has the receipts", () => receipts() >= step.until_receipts);
-    else if ("until_charged" in step) {
-      await eventually("it is given back", async () => isDeepStrictEqual(await charges(), step.until_charged));
-    } else if ("takes_till" in step) {
-      await eventually("it has given its return up", () => readdirSync(join(state, "returning")).length === 0);
-      await gate.stop();
-      const damaged = step.doubted_is_damaged ? readdirSync(join(state, "doubted")) : [];
-      for (const name of damaged) writeFileSync(join(state, "doubted", name), "");
-      till = step.takes_till;
-      await tillOf(till);
-      gate = start();
-    } else if ("operator_gives_back_from" in step) {
-      await gate.stop();
-      const under = `--account m0 --under ${(await tillOf(step.operator_gives_back_from)).authorization}`;
-      await network.run(`give-back ${state} ${under} --till w${first + step.operator_gives_back_from} --timeout 110`);
-      gate = start();
+    else if ("asks_twice" in step) {
+      asked = [];
+      await eventually("it asks again", () => asked.filter((it) => it.includes(step.asks_twice)).length >= 2);
+    } else if ("until_left" in step) {
+      const isLeft = () => faresIn(state, "owed", "unsettled").length === 0 && faresIn(state, "unused").length;
+      await eventually(`${step.until_left} fares are left`, () => isLeft() === step.until_left);
     } else {
       await gate.stop("SIGKILL");
-      gate = start(step.disk_is_full ? (step.disk_is_full === true ? "1" : "0") : undefined, step.honours_a_day);
+      gate = start(step.disk_is_full ? (step.disk_is_full === true ? "1" : "0") : undefined, step.clock_s);
     }
   }
   await gate.stop();
   // After another payment in the one shard, so that the balances include all that is final by now.
   await pay(bystander, 1);
-  assert.deepEqual(await charges(), charged);
+  assert.deepEqual(await Promise.all(ride.charged.map((_, card) => station.debited(first + card))), ride.charged);
 }
 
-/** The first rider has signed when the answer comes. After a refusal, the second signs nothing. */
-function twoRiders({ name, refusal }: { name: string; refusal: boolean }): Ride {
-  const told = refusal ? ["out of service, see staff", "out of service, use another gate"] : [AGAIN, AGAIN];
-  const taps = told.map((told, tap) => ({ tap, price: 250, told }));
-  return { folder: [], steps: [{ answer: name }, ...taps], charged: [0, 0] };
+function oneRider({ name, refusal }: { name: string; refusal: boolean }): Ride {
+  const tap = { tap: 0, price: 250, told: refusal ? "out of service, use another gate" : AGAIN };
+  return { steps: [{ answer: name }, tap, tap], charged: [0] };
 }
 
-/** In the folder that `writer` left: card 1 is owed a ride, card 2 was refused at 300, and card 3's fare is unsettled. */
-async function goOnFromStored(context: TestContext, [program = "", ...args]: string[], writer: string) {
-  const stored = new Network();
+const startAlone = (on: Network, [program = "", ...args]: string[], url: string, state: string, refunds: string) =>
+  on.spawn(program, [...args, url, "network/genesis.json", state, station.merchant], {
+    RIDGELINE_TOKEN: station.token,
+    RIDGELINE_REFUNDS: refunds,
+  });
+
+/** It reports each fare of that folder with the amount that had no ride, and the receipt if there is one. */
+async function goOnFromStored(context: TestContext, program: string[], format: number, writer: string) {
+  const [stored, reports] = [new Network(), new Map<string, string>()];
   context.after(() => stored.close());
-  execFileSync("tar", ["-xf", join(ROOT, "crates/cli/tests/stored/gates-5.tar.xz"), "-C", stored.folder]);
-  const to = sdk.Wallet.demo(client.genesis, "merchant", 0).address;
-  const gate = stored.spawn(program, [...args, "http://127.0.0.1:1", "network/genesis.json", writer, to], {
-    RIDGELINE_TOKEN: "any",
+  execFileSync("tar", ["-xf", join(STORED, `gates-${format}.tar.xz`), "-C", stored.folder]);
+  const state = join(stored.folder, writer);
+  const idAt = (name: string) =>
+    sdk.idOf(decodeTransaction(new Uint8Array(readFileSync(join(state, "unsettled", name)))));
+  const owed = faresIn(state, "owed").map((name) => name.split("-"));
+  const due = new Map(owed.map(([, amount, id]) => [id, `${amount} paid`]));
+  for (const name of faresIn(state, "unsettled")) due.set(idAt(name), "all unproven");
+  const refunds = await proxy(context, async (_, sent) => {
+    const [{ amount, receipt }, fare] = [JSON.parse(sent), sdk.idOf(fareIn(sent))];
+    reports.set(fare, `${amount ?? "all"} ${receipt?.summary.outcome ?? "unproven"}`);
+    return { status: 200, body: { fare, outcome: "refunded" } };
   });
-  const said: string[] = [];
-  for (const line of ["1 250", "1 250", "2 300", "3 250", "3 250"]) {
-    gate.type(line);
-    said.push((await gate.line()).replace("closed: ", ""));
-  }
-  assert.deepEqual(said, ["open", AGAIN, AGAIN, "open", AGAIN]);
+  startAlone(stored, program, "http://127.0.0.1:1", writer, refunds);
+  await eventually("its folder has no fare", () => faresIn(state, "owed", "unsettled", "unused").length === 0);
+  assert.deepEqual([reports, due.size], [due, format === 5 ? 3 : 7]);
 }
 
-/** Its gateway answers no fare, as if their shard were stalled. */
-async function askAfterMany(context: TestContext, [program = "", ...args]: string[]): Promise<void> {
-  const [count, open] = [4, new Set<object>()];
-  let most = 0;
-  const server = createServer((request, reply) => {
-    if (request.method !== "POST") return void reply.writeHead(504).end();
-    most = Math.max(most, open.add(reply).size);
-    reply.on("close", () => open.delete(reply));
+/** Its refund service answers nothing, as if the merchant's shard were stalled. */
+async function reportMany(context: TestContext, program: string[]): Promise<void> {
+  const [count, state, open] = [4, mkdtempSync(join(network.folder, "gate-")), new Set<object>()];
+  const refunds = await proxy(context, ({ socket }) => {
+    open.add(socket.on("close", () => open.delete(socket)));
+    return new Promise(() => {});
   });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  context.after(() => server.close().closeAllConnections());
-  const to = sdk.Wallet.demo(client.genesis, "merchant", 0).address;
-  const state = mkdtempSync(join(network.folder, "gate-"));
-  mkdirSync(join(state, "unsettled"));
+  mkdirSync(join(state, "unused"));
   for (let card = 0; card < count; card++) {
-    const fare = await client.sign(new sdk.Wallet(sdk.Wallet.newSeed()), { to, amount: 1n, lifetimeMs: 110_000 });
-    writeFileSync(join(state, "unsettled", fare.transfer.payer), sdk.encode(sdk.SignedTransfer, fare));
+    const payer = new sdk.Wallet(sdk.Wallet.newSeed());
+    const fare = await station.client.sign(payer, { to: station.merchant, amount: 1n, lifetimeMs: -1 });
+    writeFileSync(join(state, "unused", payer.address), sdk.encode(sdk.SignedTransfer, fare));
   }
-  writeFileSync(join(state, "checkpoint"), client.checkpoint());
-  const gateway = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-  const gate = network.spawn(program, [...args, gateway, "network/genesis.json", state, to], {
-    RIDGELINE_TOKEN: token,
-  });
+  const gate = startAlone(network, program, "http://127.0.0.1:1", state, refunds);
   context.after(() => gate.stop());
-  await eventually("it asks after them all at once", () => most >= count);
+  await eventually("it reports them all at once", () => open.size >= count);
 }
 
-/** A folder in the place of the owed fare's file stands for a disk that has become read-only. */
-async function rideOnWhatStays(context: TestContext, [program = "", ...args]: string[]): Promise<void> {
-  const [card, state] = [sdk.Wallet.demo(client.genesis, "wallet", 0), mkdtempSync(join(network.folder, "gate-"))];
-  mkdirSync(join(state, "owed", `${card.address}-250-${"ab".repeat(32)}`), { recursive: true });
-  const to = sdk.Wallet.demo(client.genesis, "merchant", 0).address;
-  const gate = network.spawn(program, [...args, url, "network/genesis.json", state, to], { RIDGELINE_TOKEN: token });
+/** A folder in the place of the fare's file stands for a disk that has become read-only. */
+async function rideOnWhatStays(context: TestContext, program: string[]): Promise<void> {
+  const [card, state] = [wallets++, mkdtempSync(join(network.folder, "gate-"))];
+  const gateway = await proxy(context, async (request, sent) => {
+    for (const name of sent ? faresIn(state, "unsettled") : []) {
+      rmSync(join(state, "unsettled", name), { recursive: true });
+      mkdirSync(join(state, "unsettled", name));
+    }
+    return passOn(station.url, request, sent);
+  });
+  const gate = startAlone(network, program, gateway, state, service);
   context.after(() => gate.stop());
-  gate.type("0 250\n0 250");
-  assert.equal(await gate.line(), "open");
+  await eventually("it opens", async () => {
+    gate.type(`${card} 250`);
+    return (await gate.line()) === "open";
+  });
   await assert.rejects(gate.line(), /has ended/);
 }
 
-for (const [language, program] of Object.entries(GATES)) {
-  describe(`the ${language} example gate`, { concurrency: 4 }, () => {
-    for (const ride of CASES.rides) test(ride.name, (context) => play(context, program, ride));
-    for (const writer of Object.keys(GATES)) {
-      test(`it goes on from the ${writer} gate's folder of format 5`, (context) =>
-        goOnFromStored(context, program, writer));
+describe("the example gates", { concurrency: 12 }, () => {
+  for (const [language, program] of Object.entries(GATES)) {
+    const each = (name: string, run: (context: TestContext) => Promise<void>) => test(`${language}: ${name}`, run);
+    for (const ride of CASES.rides) each(ride.name, (context) => play(context, program, ride));
+    for (const [format, writer] of [5, 7].flatMap((it) => Object.keys(GATES).map((by) => [it, by] as const))) {
+      each(`it goes on from the ${writer} gate's folder of format ${format}`, (context) =>
+        goOnFromStored(context, program, format, writer),
+      );
     }
-    test("a fare that gets no answer keeps no other waiting", (context) => askAfterMany(context, program));
-    test("a ride that cannot be struck off stops the gate", (context) => rideOnWhatStays(context, program));
-    for (const answer of CASES.answers) test(answer.name, (context) => play(context, program, twoRiders(answer)));
+    each("a fare that gets no answer keeps no other waiting", (context) => reportMany(context, program));
+    each("a fare that cannot be forgotten stops the gate", (context) => rideOnWhatStays(context, program));
+    for (const answer of CASES.answers) each(answer.name, (context) => play(context, program, oneRider(answer)));
+  }
+});
+
+describe("the SDK's gate", { concurrency: true }, () => {
+  const open = (context: TestContext, terms: Partial<sdk.GateTerms>) => {
+    const [{ client, url, token, merchant }, folder] = [station, mkdtempSync(join(network.folder, "gate-"))];
+    const gate = new Gate(client.genesis, { gateways: url, bearer: token, folder, merchant, ...PATIENT, ...terms });
+    context.after(() => gate.close());
+    return gate;
+  };
+  const jam = () => Promise.reject(new Error("jammed"));
+
+  test("does not start without a way to refund", (context) => {
+    assert.throws(() => open(context, {}), /refund-service/);
+    assert.throws(() => open(context, { refunds: "127.0.0.1:8090" }), /http or https/);
   });
-}
+
+  test("opens for a kept fare only to whoever has its card's key", async (context) => {
+    const [gate, number] = [open(context, { refunds: service }), wallets++];
+    const card = station.wallet(number);
+    await assert.rejects(gate.tap(card, 250n, jam), /jammed/);
+    const stranger: sdk.Signer = { address: card.address, sign: (it) => station.wallet(TILL).sign(it) };
+    assert.equal(await gate.tap(stranger, 250n, () => assert.fail("it opened")), "invalid");
+    assert.deepEqual([await gate.tap(card, 250n, () => {}), await station.debited(number)], ["paid", 250]);
+  });
+
+  for (const by of ["refunds", "till"]) {
+    test(`has its ${by} release a hold that opened nothing`, async (context) => {
+      const [{ client, till }, owner, key] = [station, station.wallet(wallets++), new sdk.Wallet(sdk.Wallet.newSeed())];
+      const issue = await client.signOperation(owner, { kind: "card", key: key.address, limit: 5_000n });
+      assert.equal((await client.submit(issue, PATIENT)).outcome, "done");
+      const hold = { key: till.signer.address, lastsMs: 3_600_000 };
+      const gate = open(context, { hold, ...(by === "till" ? { till } : { refunds: service }) });
+      await assert.rejects(gate.tap(sdk.authorityOf(issue, key), 900n, jam), /jammed/);
+      await eventually("it is released", async () => {
+        for await (const { charge } of gate.askAfterUnsettled()) return charge === "released";
+        return false;
+      });
+      // Less the card's deposit.
+      await eventually(
+        "nothing is held",
+        async () => (await client.balance(owner.address, PATIENT)).available === 9_995n,
+      );
+    });
+  }
+});

@@ -17,26 +17,22 @@ export const ASK_MS = 2_000;
 
 export type Words = [headline: string, meaning: string];
 
-/** What a gate says of a fare that went through: at its tap, if the receipt came later, and if another tab gave the ride. */
+/** What a gate says of a fare that went through: at its tap, if the tab was hidden just then, and if another tab gave the ride. */
 type Successes = Record<"open" | "late" | "elsewhere", Words>;
 
 const PAID: Successes = {
   open: ["Open", "Paid, and final."],
-  late: ["Paid: tap again", "The receipt has come. The next tap gives the ride, and pays nothing more."],
+  late: ["Paid: tap again", "A tap within half a minute gives the ride. Otherwise the fare is refunded."],
   elsewhere: ["Paid, in another tab", "That tab gave the ride for this fare."],
 };
 const HELD: Successes = {
   open: ["Open: tapped in", "The card holds the highest fare, until the exit is known."],
-  late: ["Held: tap in again", "The receipt has come. The next tap in gives the ride, and holds nothing more."],
+  late: ["Held: tap in again", "A tap in within half a minute gives the ride. Otherwise the hold is released."],
   elsewhere: ["Tapped in, in another tab", "That tab gave the ride for this hold."],
 };
-const UNSETTLED: Words = ["A fare is unsettled", "It may yet go through. The next tap signs nothing new."];
+const UNSETTLED: Words = ["A fare is unsettled", "It may yet go through. A tap before it expires pays nothing more."];
 const UNKNOWN: Words = ["Unknown", "No receipt came. It is safe to try again."];
-const HONOURED_LATE: Words = [
-  "Honoured: tap again",
-  "Nobody can tell whether it went through. The next tap gives the ride, and signs nothing new.",
-];
-const TOO_OLD: Words = ["Held, and too old for a ride", "The hold came late, and no tap used it. Tap out closes it."];
+const UNUSED: Words = ["Too late for a ride", "The last fare has expired. If it went through, it is being undone."];
 
 /** What every gate on the page stands on. */
 export interface Station extends Access {
@@ -56,8 +52,6 @@ export interface Shown {
   /** Why there is no receipt. */
   detail?: string;
   needsToken?: boolean;
-  /** The key that was tapped, if the gate stayed closed. */
-  card?: string;
 }
 
 function evidenceIn(answer: Answer): Omit<Shown, "charge"> {
@@ -76,6 +70,16 @@ export function shownFor(answer: sdk.Submission, words?: Words): Shown {
   };
 }
 
+/** The page plays the merchant's refund service too. The back office's key releases holds, and the merchant's refunds fares. */
+function refundServiceOf(client: sdk.Client): sdk.Refunds {
+  const [owner, signer] = [sdk.Wallet.demo(client.genesis, "merchant", 0), officeOf(client)];
+  return (report) => {
+    const hold = { account: owner.address, authorization: sdk.idOf(report.fare), signer };
+    const till = "operation" in report.fare ? hold : owner;
+    return new sdk.Till(client, till, { ...PATIENCE, merchant: owner.address }).reverse(report);
+  };
+}
+
 export class PageGate extends sdk.BaseGate {
   /** The last for each card. */
   readonly answers = new Map<string, Answer>();
@@ -83,37 +87,40 @@ export class PageGate extends sdk.BaseGate {
   readonly #kept: Kept;
 
   constructor({ client, kept }: Pick<Station, "client" | "kept">, hold?: sdk.GateTerms["hold"]) {
-    super(client, kept, { ...PATIENCE, merchant: merchantOf(client), reference: "console", hold, warn: console.warn });
+    const [merchant, refunds] = [merchantOf(client), refundServiceOf(client)];
+    super(client, kept, { ...PATIENCE, merchant, refunds, reference: "console", hold, warn: console.warn });
     this.words = hold ? HELD : PAID;
     this.#kept = kept;
   }
 
-  /** The card's latest fare, whichever tab it was tapped in. `pending` is its price, until it has had its ride or failed. */
+  /** The card's latest fare, whichever tab it was tapped in. `pending` is its price, while a tap would send it again. */
   async latestOf(card: string) {
     const pending = await this.pendingPrice(card);
-    const id = await this.#idAt(`latest/${card}`);
+    const id = await this.#textAt(`latest/${card}`);
     const file = id && (await this.receiptOf(id));
     const receipt = file ? sdk.parseAnyReceipt(file).receipt : undefined;
     if (receipt) this.client.readToken.observeReceipt(receipt);
-    const kind = receipt && sdk.settlementOf(receipt).outcome.kind;
-    const unproven = (await this.#kept.read(`honoured/${id}`)) ? "honoured" : "unknown";
-    const charge: sdk.Charge = kind === "done" ? "paid" : (kind ?? unproven);
-    const ended = kind !== "done" || id === (await this.#idAt(`ridden/${card}`)) ? this.words.elsewhere : TOO_OLD;
-    const words = charge === "paid" ? (pending === undefined ? ended : this.words.late) : undefined;
-    return { id, pending, receipt, charge, words };
+    const ended = pending === undefined && ((await this.#textAt(`ended/${id}`)) as sdk.Charge | "");
+    const words = ended === "paid" ? this.words.elsewhere : ended === "" ? UNUSED : ended ? undefined : UNSETTLED;
+    return { id, pending, receipt, charge: ended || ("unknown" as const), words };
+  }
+
+  /** For the other tabs. A fare ends as `paid` only by its ride. */
+  noteEnd(id: string, charge: sdk.Charge): Promise<void> {
+    return this.#kept.write(`ended/${id}`, new TextEncoder().encode(charge)).catch(console.warn);
   }
 
   protected override async ask(fare: sdk.Transaction): Promise<Answer> {
     const card = "transfer" in fare ? fare.transfer.payer : fare.operation.signer;
     const id = sdk.idOf(fare);
-    if (id !== (await this.#idAt(`latest/${card}`)))
+    if (id !== (await this.#textAt(`latest/${card}`)))
       await this.#kept.write(`latest/${card}`, new TextEncoder().encode(id));
     const answer = await super.ask(fare);
     this.answers.set(card, answer);
     return answer;
   }
 
-  async #idAt(path: string): Promise<string> {
+  async #textAt(path: string): Promise<string> {
     return new TextDecoder().decode(await this.#kept.read(path));
   }
 }
@@ -124,6 +131,7 @@ const HIDDEN = new Error("the tab is hidden, so its barrier has not opened");
 /** The gate stays alive behind the console's other pages. */
 export const isGatePage = (hash: string): boolean => hash.startsWith("#gate");
 
+export const officeOf = ({ genesis }: sdk.Client) => sdk.Wallet.demo(genesis, "wallet", 2);
 export const merchantOf = ({ genesis }: sdk.Client) => sdk.Wallet.demo(genesis, "merchant", 0).address;
 
 /**
@@ -151,11 +159,10 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
   };
 
   const tell = (card: string, { id, pending, receipt, charge, words }: Latest) => {
-    if (pending === undefined && (id !== told.unknown || !["paid", "honoured"].includes(charge)))
-      told.ended.set(card, id);
-    // A barred card keeps its button.
-    if (receipt) setShown((shown) => (shown?.charge === "barred" ? shown : { charge, words, receipt }));
-    else if (pending !== undefined && id !== told.unknown) setShown({ charge, words: UNSETTLED });
+    const isOver = charge !== "unknown";
+    if (isOver && (id !== told.unknown || charge !== "paid")) told.ended.set(card, id);
+    if (pending === undefined) setShown({ charge, words, receipt, detail: "no gateway has shown one" });
+    else if (id !== told.unknown) setShown({ charge, words });
   };
 
   useRepeat(LOOK_MS, !isBusy, [gate, watched], async (signal) => {
@@ -203,44 +210,30 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
     run(async (show) => {
       const { address } = "signer" in card ? card.signer : card;
       const earlier = await untold(address);
-      if (earlier && earlier.pending === undefined && ["paid", "honoured"].includes(earlier.charge)) {
+      if (earlier?.charge === "paid") {
         told.ended.set(address, earlier.id);
         return show({ charge: earlier.charge, words: earlier.words, receipt: earlier.receipt });
       }
       gate.answers.delete(address);
-      // Rule 2: the ride stays owed until "Open" has been drawn.
-      const charge = await gate.tap(card, earlier?.pending ?? price, async (id) => {
-        told.ended.set(address, id);
-        await kept.write(`ridden/${address}`, new TextEncoder().encode(id)).catch(console.warn);
-        const file = await gate.receiptOf(id);
-        const isHonoured = !file && (await kept.read(`honoured/${id}`)) !== undefined;
-        const keepOwed = () => {
-          told.ended.set(address, "");
+      // Rule 2: the fare is kept until "Open" has been drawn.
+      const charge = await gate.tap(card, earlier?.pending ?? price, async (id, receipt) => {
+        await show({ charge: "paid", words: gate.words.open, receipt }, () => {
           [told.unknown, told.news] = [id, ""];
-          setShown(
-            isHonoured ? { charge: "honoured", words: HONOURED_LATE } : { charge: "paid", words: gate.words.late },
-          );
+          setShown({ charge: "paid", words: gate.words.late });
           throw HIDDEN;
-        };
-        if (!file && !isHonoured) {
-          return show(
-            { charge: "paid", words: gate.words.open, detail: "it was verified, and could not be kept" },
-            keepOwed,
-          );
-        }
-        if (!file)
-          return show({ charge: "honoured", detail: "no gateway has proved what became of the fare" }, keepOwed);
-        const { receipt } = sdk.parseAnyReceipt(file);
-        client.readToken.observeReceipt(receipt);
-        await show({ charge: "paid", words: gate.words.open, receipt }, keepOwed);
+        });
+        told.ended.set(address, id);
+        await gate.noteEnd(id, "paid");
       });
       if (charge === "paid" || charge === "honoured") return;
-      const { id, pending } = await gate.latestOf(address);
+      const [answer, { id, pending }] = [gate.answers.get(address), await gate.latestOf(address)];
       if (pending !== undefined) told.unknown = id;
-      else if (charge !== "unknown") told.ended.set(address, id);
-      const answer = gate.answers.get(address);
+      if (answer && "receipt" in answer) {
+        told.ended.set(address, id);
+        await gate.noteEnd(id, charge);
+      }
       const unsent = { detail: "nothing was sent", needsToken: charge === "refused" };
-      await show({ charge, card: address, words: words[charge], ...(answer ? evidenceIn(answer) : unsent) });
+      await show({ charge, words: words[charge], ...(answer ? evidenceIn(answer) : unsent) });
     });
 
   /** Whether the next tap only repeats one of this tab's, which another has settled. */

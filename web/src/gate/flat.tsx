@@ -4,7 +4,7 @@ import { type Client, Wallet } from "@ridgeline/sdk";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { grouped, provenBy } from "../words.js";
 import { merchantOf, type PageGate, provenBalance, type Station, useBarrier } from "./barrier.js";
-import { Fares, Outcome, Panels, Row, WriteOff } from "./panels.js";
+import { Fares, Outcome, Panels, Row } from "./panels.js";
 
 const FARES = { Bus: 175n, Metro: 250n, "Private train": 1_000_000n };
 
@@ -19,15 +19,13 @@ export function FlatFare({ gate, left, ...station }: Station & { gate: PageGate;
   const refresh = () => gate.pendingPrice(card.address).then(setPending);
   const barrier = useBarrier(station, gate, refresh, card.address);
   const [{ shown, isBusy }, price] = [barrier, pending ?? chosen];
-  const isBarred = shown?.charge === "barred";
   return (
     <Panels station={station} shown={shown}>
       <Fares name="Fare" fares={FARES} chosen={price} choose={choose} disabled={isBusy || pending !== undefined} />
       <button type="button" class="reader" disabled={isBusy} onClick={() => barrier.tap(card, price)}>
-        {barrier.isRepeat || (pending !== undefined && !isBarred) ? "Tap again" : "Tap"}
+        {barrier.isRepeat || pending !== undefined ? "Tap again" : "Tap"}
       </button>
       <Outcome {...barrier} />
-      <WriteOff barrier={barrier} gate={gate} />
       <table aria-label="Balances">
         <tbody>
           <Balance name="The card" account={card.address} station={station} after={shown} />

@@ -5,6 +5,7 @@ import { useCallback, useEffect, useMemo, useRef, useState } from "preact/hooks"
 import { grouped, provenBy, shortened } from "../words.js";
 import {
   ASK_MS,
+  officeOf,
   PATIENCE,
   PageGate,
   provenBalance,
@@ -14,7 +15,7 @@ import {
   type Words,
 } from "./barrier.js";
 import { holdOf, unsettledCapture, useTapOut } from "./capture.js";
-import { Fares, NeedsToken, Outcome, Panels, Row, WriteOff } from "./panels.js";
+import { Fares, NeedsToken, Outcome, Panels, Row } from "./panels.js";
 import { useRepeat } from "./repeat.js";
 
 const EXITS = { "1 zone": 180n, "3 zones": 420n, Airport: 900n };
@@ -27,8 +28,7 @@ const [SEED, LOST_SEED, LOST_ID] = ["journey/seed", "journey/lost-seed", "journe
 const STOPPED: Words = ["Closed: denied", "That card is closed. Whoever found it can spend nothing."];
 
 function castOf(station: Pick<Station, "client" | "kept">) {
-  const { genesis } = station.client;
-  const [owner, office] = [sdk.Wallet.demo(genesis, "wallet", 1), sdk.Wallet.demo(genesis, "wallet", 2)];
+  const [owner, office] = [sdk.Wallet.demo(station.client.genesis, "wallet", 1), officeOf(station.client)];
   return { owner, office, gate: new PageGate(station, { key: office.address, lastsMs: HOLD_MS }) };
 }
 
@@ -124,7 +124,6 @@ export function Journey({ isInView, ...station }: Station & { isInView: boolean 
         </button>
       </div>
       <Outcome {...barrier} />
-      <WriteOff barrier={barrier} gate={cast.gate} />
       <div class="choices">
         <button type="button" class="quiet" {...acts(!isPending && seen, issue)}>
           {card ? "Report the card lost" : "Issue a card"}

@@ -1,13 +1,12 @@
 // What the gate page keeps across a reload or a kill, and shares with its other tabs. It is in IndexedDB, since
 // `localStorage` reaches the disk only seconds later.
 
-import { decode, type GateStore, ReadToken, SignedTransfer } from "@ridgeline/sdk";
+import { decode, type GateStore, idOf, ReadToken, SignedTransfer } from "@ridgeline/sdk";
 
 const STORE = "kept";
 
 interface Entry {
   bytes: Uint8Array;
-  writtenAt: number;
 }
 
 function resultOf<T>(request: IDBRequest<T>): Promise<T> {
@@ -41,12 +40,8 @@ export class Kept implements GateStore {
     return (await this.#entry(path))?.bytes;
   }
 
-  async writtenAt(path: string): Promise<number> {
-    return (await this.#entry(path))?.writtenAt ?? 0;
-  }
-
   write(path: string, bytes: Uint8Array): Promise<void> {
-    return this.#change((store) => store.put({ bytes, writtenAt: Date.now() }, path));
+    return this.#change((store) => store.put({ bytes }, path));
   }
 
   rename(from: string, to: string): Promise<void> {
@@ -95,8 +90,11 @@ export class Kept implements GateStore {
 /** The console of format 4 kept its one fare and its token in one entry. */
 async function migrate(store: IDBObjectStore): Promise<void> {
   const { fare, token }: { fare?: Uint8Array; token?: string } = (await resultOf(store.get("card"))) ?? {};
-  if (fare)
-    store.put({ bytes: fare, writtenAt: Date.now() }, `unsettled/${decode(SignedTransfer, fare).transfer.payer}`);
+  if (fare) {
+    const signed = decode(SignedTransfer, fare);
+    store.put({ bytes: fare }, `unsettled/${signed.transfer.payer}`);
+    store.put({ bytes: new TextEncoder().encode(idOf(signed)) }, `latest/${signed.transfer.payer}`);
+  }
   if (token) store.put(token, "token");
   store.delete("card");
 }

@@ -1,5 +1,6 @@
 // Fare gates in the browser. The SDK signs here and verifies here: the gateway only carries bytes.
 
+import { idOf } from "@ridgeline/sdk";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { connect } from "../connection.js";
 import type { Access } from "../token.js";
@@ -19,11 +20,11 @@ async function start(bearer: string) {
   return { client, kept, gate, left, bearer, genesis };
 }
 
-/** What it learns is kept for the next tap. */
+/** Rule 4, for both gates. */
 async function keepAsking(gate: PageGate, signal: AbortSignal): Promise<void> {
   await pause(ASK_MS);
   await repeat(ASK_MS, signal, async () => {
-    for await (const _ of gate.askAfterUnsettled());
+    for await (const { fare, charge } of gate.askAfterUnsettled()) await gate.noteEnd(idOf(fare), charge);
   });
 }
 

@@ -4,19 +4,22 @@ import type { Charge } from "@ridgeline/sdk";
 import type { ComponentChildren } from "preact";
 import { type Access, TokenForm } from "../token.js";
 import { grouped, millis, sentence } from "../words.js";
-import type { Barrier, PageGate, Station, Words } from "./barrier.js";
+import type { Barrier, Station, Words } from "./barrier.js";
 import { Proof } from "./proof.js";
 
 const WORDS: Record<Charge, Words> = {
   paid: ["Open", "That is final."],
-  honoured: ["Open: honoured", "Nobody can tell whether it went through. It gets its ride, at the operator's risk."],
   declined: ["Closed: declined", "Too little is available. That is final, and no money moved."],
   denied: ["Closed: denied", "The ledger does not let this key do that. That is final, and no money moved."],
   expired: ["Closed: expired", "The fare came too late. That is final, and no money moved."],
   "never-executed": ["Closed: never executed", "No money moved, and none will."],
   invalid: ["Closed: invalid", "What the card signed can never go through, so it was not sent."],
-  unknown: ["Closed: unknown", "It may yet go through. The next tap sends the same bytes, which count only once."],
-  barred: ["Closed: barred", "An earlier fare may have gone through. It is damaged, or too many were honoured today."],
+  unknown: [
+    "Closed: unknown",
+    "It may yet go through. Tap again: that sends the same bytes. If you leave, it is undone.",
+  ],
+  refunded: ["Refunded", "That fare was paid and had no ride, so the merchant has paid it back."],
+  released: ["Released", "That hold had no ride, so it was let go. Nothing was charged."],
   refused: [
     "Closed: out of service",
     "The gateway refuses this gate's fares. Check its token and this machine's clock.",
@@ -35,16 +38,6 @@ export function Outcome({ shown, isBusy }: Barrier) {
 }
 
 export const NeedsToken = (access: Access) => <TokenForm scopes="pay,balance:all,operate" {...access} />;
-
-export function WriteOff({ barrier: { shown, isBusy, run }, gate }: { barrier: Barrier; gate: PageGate }) {
-  // Rule 6: no other card comes by here to show that the gate has been mended.
-  const card = (shown?.charge === "barred" || shown?.charge === "refused") && shown.card;
-  return card ? (
-    <button type="button" class="quiet" disabled={isBusy} onClick={() => run(() => gate.writeOff(card))}>
-      As the operator, write that fare off
-    </button>
-  ) : null;
-}
 
 interface Choice {
   name: string;

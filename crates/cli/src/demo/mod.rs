@@ -5,13 +5,16 @@ mod mishaps;
 mod riders;
 mod temporary;
 
+use crate::refund_service::refunds;
 use crate::service::serve;
 use crate::terminal::{Code, Terminal, grouped};
+use crate::till::WithArchive;
 use crate::up::{self, supervise, this_program};
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, Location};
 use buttons::Call;
 use client::Options;
+use client::gate::Till;
 use fleet::{Derived, Network, RunningArchives};
 use gateway::{Access, Gateway, Listener, Pages, Scope, Tokens};
 use mishaps::Mishaps;
@@ -32,8 +35,10 @@ const LEFT_ALONE_AFTER: Duration = Duration::from_secs(30 * 60);
 const PHASE: Duration = Duration::from_secs(4);
 const USUAL_DIR: &str = "network";
 const TOKEN_NAME: &str = "ridgeline-demo";
+/// The demo's gateway is its refund service too.
+const MERCHANT: Derived = Derived::Merchant(0);
 /// Neither the riders nor the console's gates spend from these wallets.
-const ACCOUNTS: [Derived; 3] = [Derived::Wallet(5), Derived::Wallet(6), Derived::Merchant(0)];
+const ACCOUNTS: [Derived; 3] = [Derived::Wallet(5), Derived::Wallet(6), MERCHANT];
 const NO_CONSOLE: &str =
     "There is no console in this build: with Node.js 20.19 or later, run `make console`, and add --console web/dist.";
 
@@ -102,7 +107,10 @@ fn run_in(dir: &Path, pages: Pages, args: &Args, terminal: &Terminal) -> Result<
         let listener = listen(args.port).context("cannot listen on 127.0.0.1")?;
         let url = listener.url()?;
         let client = connector.connect(Options::default());
+        let (ledger, till) =
+            (WithArchive::new(client.clone(), archive.clone()), Till { key: MERCHANT.key(), under: None });
         let gateway = Gateway::new(connector, access, archive, NonZeroUsize::MIN)?.with_pages(pages);
+        let gateway = gateway.with_refunds(refunds(network.clone(), ledger, till, MERCHANT.address()));
         let riders = Riders::start(&genesis, &url, args.rate)?;
         announce(args, has_console, &network, &url, &token, terminal);
 
@@ -128,13 +136,15 @@ fn run_in(dir: &Path, pages: Pages, args: &Args, terminal: &Terminal) -> Result<
     Ok(Code::Done)
 }
 
-/// Anyone may pay, read balances and operate. History takes the token, which replaces that of the last demo.
+/// Anyone may pay, read balances and operate. History and refunds take the token, which replaces that of the last demo.
 fn admit(network: &Network) -> Result<(Access, String)> {
     let file = network.dir().join("tokens.json");
     let anonymous = vec![Scope::Pay, Scope::Balance(None), Scope::Operate];
     let token = Tokens::edit(&file, |tokens| {
         tokens.remove(TOKEN_NAME);
-        tokens.add(TOKEN_NAME, [&anonymous[..], &[Scope::History(None)]].concat()).expect("the name is free")
+        tokens
+            .add(TOKEN_NAME, [&anonymous[..], &[Scope::History(None), Scope::Refund(None)]].concat())
+            .expect("the name is free")
     })?;
     Ok((Access::new(file, anonymous)?, token))
 }
@@ -153,6 +163,7 @@ fn announce(args: &Args, has_console: bool, network: &Network, url: &str, token:
         format!("  folder   {} (give other commands this --dir)", input::shell_word(network.dir())),
         format!("  genesis  {genesis}"),
         format!("  token    {token}"),
+        format!("  refunds  {url}, for gates of {MERCHANT}"),
     ];
     lines.extend(ACCOUNTS.map(|it| {
         format!("  {:8} {}, which opened with {}", it.to_string(), it.address(), grouped(it.opening_balance().0))
@@ -162,6 +173,7 @@ fn announce(args: &Args, has_console: bool, network: &Network, url: &str, token:
     let json = json!({
         "event": "ready",
         "url": url,
+        "refunds": url,
         "console": link,
         "dir": network.dir().display().to_string(),
         "genesis": genesis,

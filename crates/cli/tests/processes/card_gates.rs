@@ -1,5 +1,6 @@
 //! One ride, one charge, for a card's debit and for its hold.
 
+use crate::client_gates::options;
 use crate::recipes::{id_of, run};
 use crate::rig::{Rig, SHARD, eventually, seats_of};
 use client::gate::{Card, Charge, Gate, GateOptions, HoldTerms};
@@ -15,8 +16,8 @@ fn a_card_signs_once_for_a_ride_through_an_outage_and_a_restart_and_is_denied_on
     let card = Card { account: Wallet(0).address(), authorization: id.parse().unwrap(), key: key.public() };
     let (signatures, opened_for) = (Cell::new(0), Cell::new(None));
     let open = |folder: &str, hold: &Option<HoldTerms>| {
-        let options = GateOptions::new(rig.network.genesis().network, Merchant(0).address());
-        Gate::open(&rig.shell.path(folder), rig.client.clone(), GateOptions { hold: hold.clone(), ..options }).unwrap()
+        Gate::open(&rig.shell.path(folder), rig.client.clone(), GateOptions { hold: hold.clone(), ..options(&rig) })
+            .unwrap()
     };
     let tap = |gate: &Gate<_>| {
         let sign = |it: AccountOperation| {
@@ -49,11 +50,11 @@ fn a_card_signs_once_for_a_ride_through_an_outage_and_a_restart_and_is_denied_on
 }
 
 #[test]
-fn an_owed_hold_opens_nothing_for_another_account_or_once_half_of_its_time_is_over() {
+fn a_kept_hold_opens_nothing_for_another_account_or_once_half_of_its_time_is_over() {
     let (rig, key, lasts) = (Rig::start(1), SecretKey::derived("card", 0), Duration::from_secs(6));
     let id = id_of(&rig, &format!("card issue --owner w0 --key {} --limit 5000", key.public()));
     let card = Card { account: Wallet(0).address(), authorization: id.parse().unwrap(), key: key.public() };
-    let mut options = GateOptions::new(rig.network.genesis().network, Merchant(0).address());
+    let mut options = options(&rig);
     options.hold = Some(HoldTerms { key: Merchant(0).address().0, other_payees: Vec::new(), lasts });
     let gate = Gate::open(&rig.shell.path("entry"), rig.client.clone(), options).unwrap();
     let hold_at_a_jammed_barrier = || {
@@ -70,4 +71,12 @@ fn an_owed_hold_opens_nothing_for_another_account_or_once_half_of_its_time_is_ov
     rig.block_on(gate.tap_card(other, Amount(9), |it| Ok(it.sign(&key)), |_| panic!("it opened"))).unwrap();
     std::thread::sleep(lasts / 2);
     assert_ne!(hold_at_a_jammed_barrier(), first);
+
+    let mut released = 0;
+    eventually("both are released", || {
+        let count = |_: &_, charge| released += usize::from(charge == Charge::Released);
+        rig.block_on(gate.ask_after_unsettled(count)).unwrap();
+        released >= 2 && gate.backlog().unwrap() == Default::default()
+    });
+    assert_eq!(run(&rig, "balance w0", 0)["available"], 9995);
 }

@@ -110,6 +110,7 @@ fn start_gate(folder: &Path, url: &str) -> service::Service {
     let mut command = Command::new(program);
     command.args([url, "genesis.json", "gate", &fixtures::address(9).to_string()]);
     command.current_dir(folder).env_clear().env("RIDGELINE_TOKEN", "any").stdin(Stdio::piped());
+    command.env("RIDGELINE_REFUNDS", crate::example_gate::NOWHERE);
     service::Service::spawn(&mut command)
 }
 
@@ -134,7 +135,7 @@ fn a_new_gate_charges_nobody_until_it_has_heard_governance() {
     let gate = start_gate(folder.path(), "http://127.0.0.1:1");
     writeln!(gate.child.stdin.as_ref().unwrap(), "0 250").unwrap();
     assert_eq!(gate.line(), "closed: unknown, tap again");
-    assert_eq!(std::fs::read_dir(folder.path().join("gate/unsettled")).unwrap().count(), 0);
+    assert_eq!(crate::example_gate::fares_in(&folder.path().join("gate/unsettled")).len(), 0);
 }
 
 /// The first receipt teaches it the present keys.

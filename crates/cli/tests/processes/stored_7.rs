@@ -14,10 +14,13 @@ const NEXT_DAY_S: i64 = 1_578_384_000;
 impl Stored {
     /// Format 7, with every process's clock a day after it was killed. So its fares are young enough to be refunded.
     pub fn on_the_next_day() -> Self {
-        let mut stored = Self::unpack(7);
+        Self::unpack(7).a_day_later()
+    }
+
+    pub fn a_day_later(mut self) -> Self {
         let skew_s = NEXT_DAY_S - SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as i64;
-        stored.shell.env.push(("STORED_SKEW_S", skew_s.to_string().into()));
-        stored
+        self.shell.env.push(("STORED_SKEW_S", skew_s.to_string().into()));
+        self
     }
 
     /// Its validators and its archive, once the move is done.

@@ -1,15 +1,9 @@
 //! P18, for tills with cards of their own.
 
 use crate::back_office::{at_once, books, till, with_archive};
-use crate::example_gate::leave;
 use crate::recipes::{id_of, keygen, run};
-use crate::rig::{Rig, eventually, now};
-use client::Client;
-use client::gate::{Gate, GateOptions, Ledger, Till, Verdict};
+use crate::rig::Rig;
 use protocol::fixtures::expected_failure;
-use protocol::{Transaction, Transfer, TransferId};
-use serde_json::json;
-use std::cell::RefCell;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -119,102 +113,6 @@ fn a_refund_is_paid_while_the_riders_shard_is_down() {
     run(&rig, "history m0", 0);
     rig.kill(crate::rig::seats_of(rig.shard_of(Wallet(rider))));
     rig.shell.json(&format!("{} --timeout 60", refund(&fare, 100, "a")), 0);
-}
-
-/// The folder `gate` owes each of these wallets a ride, for a fare of 250 to m0 that has expired. Returns their ids.
-pub fn owe_rides<const N: usize>(rig: &Rig, wallets: [u64; N]) -> [String; N] {
-    use fleet::Derived::{Merchant, Wallet};
-    let options = GateOptions::new(rig.network.genesis().network, Merchant(0).address());
-    let gate = Gate::open(&rig.shell.path("gate"), rig.client.clone(), options).unwrap();
-    let fares = wallets.map(|wallet| {
-        let mut fare = None;
-        eventually("a fare that expires soon is paid", || {
-            let expiry = now() + Duration::from_secs(3);
-            let signed =
-                Transfer { expiry, ..rig.transfer(Wallet(wallet), Merchant(0), 250) }.sign(&Wallet(wallet).key());
-            rig.pay(&[fare.insert(signed).clone()])[0].word() == "paid"
-        });
-        leave(rig, wallet, fare.as_ref().unwrap());
-        fare.unwrap().transfer
-    });
-    eventually("they are settled, and have expired", || {
-        rig.block_on(gate.ask_after_unsettled(|_, _| ())).unwrap();
-        rig.block_on(gate.backlog()).unwrap().unclaimed == N && fares.iter().all(|it| now() > it.expiry)
-    });
-    fares.map(|it| it.id().to_string())
-}
-
-#[test]
-fn a_fare_is_refunded_or_given_back_whichever_comes_first() {
-    let (_archive, rig) = with_archive(1);
-    let (refund, [first, second]) = (till(&rig, "till.key"), owe_rides(&rig, [0, 1]));
-    run(&rig, &refund(&first, 100, "a"), 0);
-    assert_eq!(run(&rig, "give-back gate --till w2", 3)["left"]["foreign"], 2);
-    let ended = run(&rig, "give-back gate --till m0", 0);
-    assert_eq!((&ended["given"], &ended["left"]["refunded"]), (&json!([{ "fare": second, "amount": 250 }]), &json!(1)));
-    rig.shell.says(&format!("{} --state other --timeout 100", refund(&second, 1, "a")), 1, "250 was refunded already");
-    run(&rig, &refund(&first, 150, "b"), 0);
-    assert_eq!([&books(&rig, "w0")[0], &books(&rig, "w1")[0]], [10_000; 2]);
-}
-
-/// It loses the first question about one transaction.
-struct Unsteady(Client, RefCell<Option<TransferId>>);
-
-impl Ledger for Unsteady {
-    async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
-        let is_lost = self.1.borrow_mut().take_if(|it| *it == fare.id()).is_some();
-        if is_lost { None } else { Ledger::ask(&self.0, fare).await }
-    }
-
-    async fn can_verify(&self) -> bool {
-        Ledger::can_verify(&self.0).await
-    }
-}
-
-#[test]
-fn a_doubted_return_that_was_paid_leaves_no_ride_though_one_question_about_it_is_lost() {
-    use fleet::Derived::{Merchant, Wallet};
-    use protocol::{Amount, Debit, Hour, Leg, Serial};
-    let rig = Rig::start(1);
-    let ([fare], key, network) = (owe_rides(&rig, [0]), Merchant(0).key(), rig.network.genesis().network);
-    let legs = vec![Leg { payee: Wallet(0).address(), amount: Amount(250), reference: fare.parse().unwrap() }];
-    let debit = Debit { authorization: None, expected: None, close: false, legs };
-    let mut back = client::new_operation(network, Merchant(0).address(), key.public(), debit.into());
-    back.nonce = Serial { since: Hour::NEVER, number: 0, tag: [0; 6] }.nonce();
-    let back = back.sign(&key);
-    assert_eq!(rig.block_on(rig.client.submit(back.clone(), crate::rig::DEADLINE)).word(), "paid");
-    let back = Transaction::from(back);
-    std::fs::write(rig.shell.path(&format!("gate/doubted/{fare}")), back.to_bytes()).unwrap();
-
-    let options =
-        GateOptions { till: Some(Till { key, under: None }), ..GateOptions::new(network, Merchant(0).address()) };
-    let gate =
-        Gate::open(&rig.shell.path("gate"), Unsteady(rig.client.clone(), Some(back.id()).into()), options).unwrap();
-    eventually("the till is done with it", || {
-        let left = rig.block_on(gate.give_back_all(|_, _| ())).unwrap();
-        left.unclaimed + left.returning == 0
-    });
-    let rides = rig.block_on(gate.backlog()).unwrap().refunded;
-    expected_failure("booths-7", "keeps its ride", || assert_eq!(rides, 0, "the card keeps its ride"));
-}
-
-#[test]
-fn a_gate_takes_no_till_that_cannot_debit_its_merchant() {
-    use fleet::Derived::{Merchant, Wallet};
-    let rig = Rig::stopped(1, |_| ());
-    let mut options = GateOptions::new(rig.network.genesis().network, Merchant(0).address());
-    options.till = Some(Till { key: Wallet(2).key(), under: None });
-    let refusal = Gate::open(&rig.shell.path("gate"), rig.client.clone(), options).err().unwrap();
-    assert_eq!(refusal.kind(), std::io::ErrorKind::InvalidInput);
-}
-
-#[test]
-fn a_fare_that_was_refunded_by_hand_is_not_given_back() {
-    let rig = Rig::start(1);
-    let [fare] = owe_rides(&rig, [0]);
-    run(&rig, &format!("pay --from m0 --to w0 --amount 250 --reference {fare}"), 0);
-    let given = run(&rig, "give-back gate --till m0", 0)["given"].clone();
-    expected_failure("refunds-x1", "paid back twice", || assert_eq!(given, json!([]), "it is paid back twice"));
 }
 
 #[test]

@@ -2,12 +2,10 @@
 
 use crate::now;
 use protocol::{
-    AccountAction, Address, Amount, DEFAULT_LIFETIME, GRACE, MAX_LIFETIME, OperationId, PublicKey, SecretKey, Time,
-    Transaction, Zip215, codec,
+    Address, Amount, Authorize, DEFAULT_LIFETIME, GRACE, MAX_LIFETIME, OperationId, PublicKey, Transaction, Zip215,
+    codec,
 };
 use std::time::Duration;
-
-const MAX_HOLD_AGE: Duration = Duration::from_secs(600);
 
 /// P9: a card that debits another key's account, as it presents itself.
 #[derive(Clone, Copy, Debug)]
@@ -33,9 +31,18 @@ pub fn is_past_grace(fare: &Transaction) -> bool {
     now() > fare.expiry() + GRACE
 }
 
-/// M2: whether no shard takes it yet, by this machine's clock. It was signed under one that was ahead.
-pub(super) fn is_postdated(fare: &Transaction) -> bool {
-    fare.expiry() > now() + MAX_LIFETIME
+/// Rule 3: whether it may still open the barrier. One that is dated too far ahead was signed under a wrong clock, and a hold
+/// that is half over could be released in mid-journey.
+pub(super) fn is_live(fare: &Transaction) -> bool {
+    let (now, signed) = (now(), fare.expiry() - DEFAULT_LIFETIME);
+    let is_stale = hold_of(fare).is_some_and(|hold| now.since(signed) > hold.until.since(signed) / 2);
+    (now..=now + MAX_LIFETIME).contains(&fare.expiry()) && !is_stale
+}
+
+/// Rule 3: whether both take the same sum from the same account, in the same way, for the same merchant.
+pub(super) fn is_same_ride(one: &Transaction, other: &Transaction) -> bool {
+    let terms = |it: &Transaction| (it.network(), it.account(), it.signer(), legs_of(it), hold_of(it).map(|it| it.key));
+    terms(one) == terms(other)
 }
 
 /// For the network that it names.
@@ -43,46 +50,32 @@ pub(super) fn is_well_signed(fare: &Transaction) -> bool {
     fare.verify(fare.network(), &Zip215).is_ok()
 }
 
+/// Whom it pays or may pay, and how much at most.
+fn legs_of(fare: &Transaction) -> Vec<(Address, Amount)> {
+    match (fare, hold_of(fare)) {
+        (_, Some(hold)) => hold.payees.iter().map(|&payee| (payee, hold.limit)).collect(),
+        (Transaction::Transfer(signed), _) => vec![(signed.transfer.payee, signed.transfer.amount)],
+        (Transaction::Operation(signed), _) => signed.operation.paying_legs().map(|it| (it.payee, it.amount)).collect(),
+    }
+}
+
+/// What it pays `merchant`, or holds for it.
+pub fn paid_to(merchant: Address, fare: &Transaction) -> Amount {
+    let legs = legs_of(fare).into_iter().filter(|(payee, _)| *payee == merchant);
+    Amount(legs.fold(0, |sum, (_, amount)| sum.saturating_add(amount.0)))
+}
+
 pub(super) fn price_of(fare: &Transaction) -> Amount {
-    match fare {
-        Transaction::Transfer(signed) => signed.transfer.amount,
-        Transaction::Operation(signed) => match &signed.operation.action {
-            AccountAction::Debit(debit) => debit.sum().unwrap_or(Amount::ZERO),
-            AccountAction::Authorize(hold) => hold.limit,
-            _ => Amount::ZERO,
-        },
-    }
+    legs_of(fare).first().map_or(Amount::ZERO, |&(_, amount)| amount)
 }
 
-/// None for a hold.
-pub(super) fn payee_of(fare: &Transaction) -> Option<Address> {
-    match fare {
-        Transaction::Transfer(signed) => Some(signed.transfer.payee),
-        Transaction::Operation(signed) => signed.operation.paying_legs().next().map(|leg| leg.payee),
-    }
-}
-
-/// P13: if it is a hold, the time from which anyone may release it.
-pub(super) fn held_until(fare: &Transaction) -> Option<Time> {
+pub(super) fn hold_of(fare: &Transaction) -> Option<&Authorize> {
     let Transaction::Operation(signed) = fare else { return None };
-    if let AccountAction::Authorize(hold) = &signed.operation.action { Some(hold.until) } else { None }
+    signed.operation.action.terms().filter(|it| it.reserve)
 }
 
-/// Whether it is a hold that could be released in mid-journey. That pays for no ride.
-pub(super) fn is_stale(fare: &Transaction) -> bool {
-    let signed = fare.expiry() - DEFAULT_LIFETIME;
-    held_until(fare).is_some_and(|until| now().since(signed) > MAX_HOLD_AGE.min(until.since(signed) / 2))
-}
-
-/// Of an account that nobody has ever paid.
-pub(super) fn penniless_key() -> SecretKey {
-    let mut seed = [0; 32];
-    aws_lc_rs::rand::fill(&mut seed).expect("the system has randomness");
-    SecretKey::from_seed(seed)
-}
-
-/// The bytes of one kind never verify as the other.
-pub(super) fn decode(bytes: &[u8]) -> Option<Transaction> {
-    let operation = || codec::decode(bytes).map(Transaction::Operation);
-    codec::decode(bytes).map(Transaction::Transfer).or_else(|_| operation()).ok()
+/// None unless it is a well-signed transfer or operation. The bytes of one kind never verify as the other.
+pub fn decode(bytes: &[u8]) -> Option<Transaction> {
+    let kinds = [codec::decode(bytes).map(Transaction::Transfer), codec::decode(bytes).map(Transaction::Operation)];
+    kinds.into_iter().flatten().find(is_well_signed)
 }

@@ -1,9 +1,12 @@
 //! How a gate reaches the network, and what it can learn there.
 
-use super::is_past_grace;
+use super::{Charge, is_past_grace};
 use crate::{AnyReceipt, Client, Payment, SavedReceipt, Submission, Unknown, now};
 use protocol::wire::Refusal;
-use protocol::{AbsenceClaim, AttestedAbsence, AttestedPayment, OperationReceipt, Receipt, Transaction, Verified};
+use protocol::{
+    AbsenceClaim, AttestedAbsence, AttestedPayment, EarlierRefunds, OperationReceipt, Outcome, Receipt, Settlement,
+    ShardId, Transaction, Verified,
+};
 use serde_json::Value;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -22,29 +25,66 @@ pub trait Ledger {
     /// G1: a rider is not charged by a gate that could believe no receipt.
     fn can_verify(&self) -> impl Future<Output = bool>;
 
+    /// Whether the gate itself is turned away, if it cannot verify.
+    fn is_refused(&self) -> impl Future<Output = bool> {
+        async { false }
+    }
+
     /// M9: for a fare that is past its grace, and of which [`Self::ask`] has found nothing.
     fn prove_paid(&self, _fare: &Transaction) -> impl Future<Output = Option<Verified<AttestedPayment>>> {
         async { None }
     }
+
+    /// What a fare was refunded before the ledger kept count of that. It takes an archive.
+    fn earlier_refunds(&self, _fare: &Transaction) -> impl Future<Output = Option<EarlierRefunds>> {
+        async { None }
+    }
 }
 
-/// Rule 4: what settles a fare.
+/// What the network has shown of a fare.
 pub enum Verdict {
     Receipt(Proven<Receipt>),
     OperationReceipt(Proven<OperationReceipt>),
     /// M9.
     NeverExecuted(Verified<AttestedAbsence>),
-    /// Rule 6: the fault is the gate's own, such as its token, its merchant or its clock. It settles nothing.
+    /// The fault is the gate's own, such as its token, its merchant or its clock. It settles nothing.
     Refused,
 }
 
 impl Verdict {
-    pub(super) fn is_receipt(&self) -> bool {
-        matches!(self, Self::Receipt(_) | Self::OperationReceipt(_))
+    /// It is `Unknown` if the proof is of something else.
+    pub fn charge_of(&self, fare: &Transaction) -> Charge {
+        match (self, self.settlement_of(fare).map(|it| it.outcome)) {
+            (_, Some(Outcome::Paid(_) | Outcome::Done)) => Charge::Paid,
+            (_, Some(Outcome::Expired)) => Charge::Expired,
+            (_, Some(Outcome::Declined)) => Charge::Declined,
+            (_, Some(Outcome::Denied(_))) => Charge::Denied,
+            (Self::NeverExecuted(it), _) if it.claim == AbsenceClaim::of(fare) => Charge::NeverExecuted,
+            (Self::Refused, _) => Charge::Refused,
+            _ => Charge::Unknown,
+        }
+    }
+
+    pub(super) fn settlement_of(&self, signed: &Transaction) -> Option<&Settlement> {
+        let settlement = match self {
+            Self::Receipt(proven) => AnyReceipt::settled(&proven.0),
+            Self::OperationReceipt(proven) => AnyReceipt::settled(&proven.0),
+            Self::NeverExecuted(_) | Self::Refused => return None,
+        };
+        (settlement.id == signed.id()).then_some(settlement)
+    }
+
+    /// As `ridgeline verify` reads it.
+    pub(super) fn receipt_file(&self) -> Option<Value> {
+        match self {
+            Self::Receipt(proven) => serde_json::to_value(&proven.1).ok(),
+            Self::OperationReceipt(proven) => serde_json::to_value(&proven.1).ok(),
+            Self::NeverExecuted(_) | Self::Refused => None,
+        }
     }
 }
 
-/// Rule 6: whether this answer to `fare`, by a gateway or a proxy, lays the fault with the gate. `body` is null unless it is JSON.
+/// Whether this answer to `fare`, by a gateway or a proxy, lays the fault with the gate. `body` is null unless it is JSON.
 pub fn is_refusal(fare: &Transaction, status: u16, body: &Value) -> bool {
     let is_clock_wrong = matches!(body["reason"].as_str(), Some("too-early" | "past-grace")) && now() <= fare.expiry();
     let is_turned_away =
@@ -82,6 +122,10 @@ impl Ledger for Client {
             }
         };
         timeout(PATIENCE, heard).await.is_ok()
+    }
+
+    async fn is_refused(&self) -> bool {
+        self.is_key_refused(ShardId::GOVERNANCE).await
     }
 
     async fn prove_paid(&self, fare: &Transaction) -> Option<Verified<AttestedPayment>> {

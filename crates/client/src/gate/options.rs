@@ -1,6 +1,6 @@
 //! A gate's settings, and the fares that follow from them.
 
-use super::{Card, HoldTerms, Till};
+use super::{Card, HoldTerms, RefundService, Till};
 use crate::{new_operation, now, random_nonce};
 use protocol::{
     AccountAction, AccountOperation, Address, Amount, Authorize, Debit, Leg, MAX_CARD_HOLD, MAX_LIFETIME, NetworkId,
@@ -11,17 +11,17 @@ pub struct GateOptions {
     pub network: NetworkId,
     pub merchant: Address,
     pub reference: Reference,
-    /// Rule 5: how many fares in 24 hours get their ride without a receipt. Beyond that, their cards are barred.
-    pub honours_a_day: usize,
     /// With these, [`Gate::tap_card`](super::Gate::tap_card) holds the price, and does not debit it.
     pub hold: Option<HoldTerms>,
-    /// Rule 8: with this, the gate gives back fares that got no ride.
+    /// Rule 4: who refunds the fares that had no ride. A gate needs this or a `till`.
+    pub refunds: Option<RefundService>,
+    /// With this, the gate signs those refunds itself. Whoever steals it can spend what the till can.
     pub till: Option<Till>,
 }
 
 impl GateOptions {
     pub fn new(network: NetworkId, merchant: Address) -> Self {
-        Self { network, merchant, reference: Reference::default(), honours_a_day: 1000, hold: None, till: None }
+        Self { network, merchant, reference: Reference::default(), hold: None, refunds: None, till: None }
     }
 
     pub(super) fn transfer(&self, payer: Address, amount: Amount, expiry: Time) -> Transfer {

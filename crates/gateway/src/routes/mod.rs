@@ -12,6 +12,7 @@ mod parameters;
 mod statements;
 mod submissions;
 mod transfers;
+pub(crate) mod unused_fares;
 pub(crate) mod waiting_feeds;
 
 pub(crate) use submissions::{Submitted, settle};
@@ -59,6 +60,7 @@ fn api() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(transfers::look_up))
         .routes(routes!(absences::absence))
         .routes(routes!(absences::attested_payment))
+        .routes(routes!(unused_fares::report))
         .routes(routes!(balances::balance))
         .routes(routes!(balances::reading))
         .routes(routes!(network::genesis))

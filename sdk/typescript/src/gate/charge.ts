@@ -1,11 +1,9 @@
-// How a tap ends.
+// How a tap ends, and how a fare that had no ride does.
 
-/** What became of a tap, or of a fare. Only for the first two is a ride given. */
+/** What became of a tap, or of a fare. Only for the first is a ride given. */
 export type Charge =
-  /** Also for a hold that was made, and for a ride that was owed from earlier. */
+  /** Also for a hold that was made. */
   | "paid"
-  /** Nobody can tell whether it was paid, and the operator bears that risk. */
-  | "honoured"
   | "declined"
   /** The card is closed, has lapsed, or is over its limit. */
   | "denied"
@@ -14,15 +12,26 @@ export type Charge =
   | "invalid"
   /** The rider should tap again. */
   | "unknown"
-  /** The card's earlier fare is damaged, or is in doubt and cannot be honoured. */
-  | "barred"
-  /** Rule 6: the gate needs its operator. Its `advice` says whether the rider may use another. */
-  | "refused";
+  /** The gate needs its operator: its token, its clock or its settings are wrong. */
+  | "refused"
+  /** It was paid, had no ride, and has been paid back. */
+  | "refunded"
+  /** It was a hold that had no ride, and it holds nothing now. */
+  | "released";
 
 /** Where a rider needs more than the charge's name. */
-export const ADVICE: Partial<Record<Charge, string>> = {
+export const ADVICE: Partial<Record<string, string>> = {
   "never-executed": "never executed",
   unknown: "unknown, tap again",
-  barred: "barred until an earlier fare is settled, see staff",
-  refused: "out of service, see staff before you pay elsewhere",
+  refused: "out of service, use another gate",
 };
+
+const COSTLESS: unknown[] = ["declined", "denied", "expired", "never-executed", "refunded", "released"];
+
+/** Rule 4: whether a fare that ends so has cost its rider nothing. */
+export const costsNothing = (charge: unknown): charge is Charge => COSTLESS.includes(charge);
+
+/** Why an unused fare is not settled yet. The gate keeps it, and tries again. */
+export class Setback extends Error {
+  override readonly name = "Setback";
+}

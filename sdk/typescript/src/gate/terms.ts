@@ -1,14 +1,18 @@
 // A gate's settings, and the fares that follow from them.
 
-import type { Address } from "../account.js";
+import { type Address, parseAddress } from "../account.js";
+import type { Hex } from "../borsh.js";
 import type { Client } from "../client.js";
+import type { GatewayOptions } from "../gateway.js";
 import { type Authority, MAX_LIFETIME_MS } from "../signing.js";
-import type { Transaction } from "../transaction.js";
-import { type OperationSigner, type Signer, Wallet } from "../wallet.js";
+import { headOf, type Transaction } from "../transaction.js";
+import type { OperationSigner, Signer } from "../wallet.js";
+import { holdOf, paidTo } from "./fare.js";
+import type { Refunds } from "./reports.js";
 
 export const MAX_HOLD_MS = 48 * 3_600_000;
 
-export interface GateTerms {
+export interface GateTerms extends Pick<GatewayOptions, "bearer" | "fetch"> {
   merchant: Address;
   reference?: string;
   /** With these, a card holds the price, and does not pay it. */
@@ -20,18 +24,21 @@ export interface GateTerms {
     /** At most 48 hours, of which the last two minutes are left as leeway for the gate's clock. */
     lastsMs: number;
   };
-  /** Rule 8: a card or a hold of the merchant's, or its own key. With it the gate gives back fares that got no ride. */
+  /**
+   * Rule 4: the URL of the merchant's `ridgeline refund-service`, or a function that does its work. A gate needs this or a
+   * `till`. Its `bearer` needs the scope `refund:MERCHANT`.
+   */
+  refunds?: string | Refunds;
+  /** A card or a hold of the merchant's, or its own key, to sign those refunds with. Whoever steals the gate can spend it. */
   till?: Authority | OperationSigner;
   /** How long a rider is kept waiting for one fare: 1 s unless given. */
   patienceMs?: number;
-  /** Rule 5: how many fares in 24 hours get their ride without a receipt: 1,000 unless given. Later ones bar their cards. */
-  honoursADay?: number;
   /** Hears what the operator should know. `console.error` unless given. */
   warn?: (line: string) => void;
   now?: () => number;
 }
 
-export type FullTerms = GateTerms & Required<Pick<GateTerms, "patienceMs" | "honoursADay" | "warn" | "now">>;
+export type FullTerms = GateTerms & Required<Pick<GateTerms, "patienceMs" | "warn" | "now">>;
 
 /** An account's own key, or a card. */
 export type Payer = Signer | Authority;
@@ -43,10 +50,12 @@ export function pinned(card: Payer, address: Address): Payer {
   return { account, authorization, signer: { address, signOperation: (it) => signer.signOperation(it) } };
 }
 
-/** One of the same kind, whose account nobody has ever paid. */
-export function penniless(like: Payer): Payer {
-  const signer = new Wallet(Wallet.newSeed());
-  return "authorization" in like ? { account: signer.address, authorization: like.authorization, signer } : signer;
+/** Rule 3: whether a fare of this card's is what it would sign now for that price. */
+export function isSameRide(fare: Transaction, network: Hex, terms: GateTerms, by: Payer, price: bigint): boolean {
+  const account = "authorization" in by ? parseAddress(by.account) : by.address;
+  const isSameAccount = headOf(fare).network === network && headOf(fare).account === account;
+  const holdKey = terms.hold && parseAddress(terms.hold.key);
+  return isSameAccount && paidTo(terms.merchant, fare) === price && holdOf(fare)?.key === holdKey;
 }
 
 export function signFare(

@@ -1,0 +1,106 @@
+//! `ridgeline refund-service`.
+
+use crate::terminal::{Code, Terminal};
+use crate::till::{TillArgs, WithArchive};
+use anyhow::Result;
+use archive::Archive;
+use client::gate::{Charge, Report, Setback, Settled, Till, paid_to};
+use client::{AnyReceipt, Client, Options, SavedReceipt, fresh};
+use fleet::Network;
+use gateway::Refunds;
+use protocol::{Address, Amount, OperationReceipt, Outcome, Receipt, Transaction, Zip215};
+use serde::Deserialize;
+use serde_json::Value;
+use std::sync::Arc;
+use std::time::Duration;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+/// Keys that left so lately may pass as present, as they do at a gate.
+const LEEWAY: Duration = Duration::from_secs(10);
+const EXAMPLES: &str = "\
+Examples:
+  ridgeline refund-service --till m0                             a demo, on this machine only
+  ridgeline refund-service --account MERCHANT --under CARD --till till.key --archive network/archive.sqlite \\
+    --listen 0.0.0.0:8443 --tls-cert cert.pem --tls-key key.pem";
+
+/// Refund the fares that a merchant's gates report as unused, until SIGTERM or Ctrl-C
+///
+/// It holds the key, so that no gate does. A gate needs a token or a credential with the scope refund:MERCHANT. The service
+/// refunds only a fare that is proven paid to the merchant, and only to the account that paid it. It keeps no state, so you
+/// can run several. In all else it is a gateway.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES, mut_arg("listen", |it| it.default_value("127.0.0.1:8090")))]
+#[group(id = "refund-service")]
+pub struct Args {
+    #[command(flatten)]
+    till: TillArgs,
+    #[command(flatten)]
+    gateway: crate::gateway::Args,
+}
+
+pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
+    let network = Network::open(&args.gateway.network.dir)?;
+    let (till, merchant) = args.till.open(network.genesis())?;
+    let archive = args.gateway.archive.clone().map(|it| Archive::new(it, network.genesis().clone()));
+    crate::gateway::run_with(args.gateway, terminal, |gateway| {
+        let client = network.connector()?.connect(Options::default());
+        Ok(gateway.with_refunds(refunds(network, WithArchive::new(client, archive), till, merchant)))
+    })
+}
+
+pub fn refunds(network: Network, ledger: WithArchive, till: Till, merchant: Address) -> Refunds {
+    let service = Arc::new(Service { network, ledger, till, merchant });
+    Refunds::new(merchant, move |report| {
+        let service = service.clone();
+        async move { service.settle(report).await }
+    })
+}
+
+struct Service {
+    network: Network,
+    ledger: WithArchive,
+    till: Till,
+    merchant: Address,
+}
+
+impl Service {
+    async fn settle(&self, mut report: Report) -> Result<Settled, Setback> {
+        let network = self.network.genesis().network;
+        if paid_to(self.merchant, &report.fare) == Amount::ZERO {
+            return Err(Setback::OtherMerchant(self.merchant));
+        }
+        if report.fare.network() != network {
+            return Err(Setback::OtherNetwork);
+        }
+        let charge = if self.proves_payment(&report).await { Charge::Paid } else { report.look_up(&self.ledger).await };
+        if charge.costs_nothing() {
+            return Ok(charge.into());
+        }
+        self.till.reverse(&self.ledger, network, self.merchant, &report, charge == Charge::Paid).await
+    }
+
+    /// The gate may be a thief's, so its proofs count only by the keys that sit now.
+    async fn proves_payment(&self, Report { fare, receipt, attested, .. }: &Report) -> bool {
+        let client = &self.ledger.client;
+        let by_receipt = match (receipt, fare) {
+            (Some(file), Transaction::Transfer(_)) => is_paid_by::<Receipt>(file, fare, client).await,
+            (Some(file), Transaction::Operation(_)) => is_paid_by::<OperationReceipt>(file, fare, client).await,
+            (None, _) => None,
+        };
+        if by_receipt == Some(true) {
+            return true;
+        }
+        let Some(attested) = attested else { return false };
+        let governance = fresh::governance(client, PATIENCE).await;
+        governance.is_ok_and(|it| attested.clone().verify(fare, it.directory(), &Zip215).is_ok())
+    }
+}
+
+/// None if it proves nothing here. Of a receipt whose keys have left, the archive has a copy that does.
+async fn is_paid_by<R: AnyReceipt>(file: &Value, fare: &Transaction, client: &Client) -> Option<bool> {
+    let mut committees = client.committees().await.ok()?;
+    let receipt = SavedReceipt::<R>::deserialize(file).ok()?.verify_knowing(fare.network(), &mut committees).ok()?;
+    let (signed, settlement) = (&receipt.anchor().certified.header, R::settled(&receipt));
+    let have_left = fresh::history_by_last_word(signed, LEEWAY, client, PATIENCE).await.ok()?.is_some();
+    (!have_left && settlement.id == fare.id()).then_some(matches!(settlement.outcome, Outcome::Paid(_)))
+}

@@ -1,0 +1,129 @@
+//! `ridgeline refund-service`, before honest gates and stolen ones.
+
+use crate::client_gates::{ride, tap};
+use crate::example_gate::{debited, never_sent};
+use crate::recipes::{id_of, keygen, run};
+use crate::rig::{Rig, SHARD, eventually, now, seats_of};
+use crate::service::{Answer, Caller, Service, add_token, gateway};
+use crate::shell::private_host;
+use crate::unused_fares::{paid_fare, report_all};
+use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
+use client::gate::{Card, Charge, Gate, GateOptions, HoldTerms, RefundService};
+use fleet::Derived::{Merchant, Wallet};
+use protocol::{Amount, SecretKey, SignedTransfer, Transfer, codec};
+use serde_json::{Value, json};
+use std::time::Duration;
+
+/// For m0. Its caller has a gate's token.
+fn start(rig: &Rig, options: &str) -> (Service, Caller, GateOptions) {
+    let token = add_token(rig, "gate", &format!("pay,refund:{}", Merchant(0).address()));
+    let service = Service::start(rig, &format!("refund-service --listen 127.0.0.1:0 {options}"));
+    let caller = Caller::of(&service).bearing(&token);
+    let refunds = Some(RefundService::new(&caller.url, &token).unwrap());
+    (service, caller, GateOptions { refunds, ..GateOptions::new(rig.network.genesis().network, Merchant(0).address()) })
+}
+
+fn report(caller: &Caller, fare: &SignedTransfer, receipt: &Value) -> Answer {
+    let body = json!({ "bytes": BASE64.encode(codec::encode(fare)), "receipt": receipt });
+    caller.call("POST", "/v1/unused-fares", &body.to_string())
+}
+
+/// Its outcome, and what it has paid back.
+fn settle(caller: &Caller, fare: &SignedTransfer, receipt: &Value) -> [Value; 2] {
+    let mut answer = Value::Null;
+    eventually("it is settled", || {
+        answer = report(caller, fare, receipt).json;
+        answer["fare"] == fare.transfer.id().to_string()
+    });
+    ["outcome", "amount"].map(|name| answer[name].clone())
+}
+
+fn receipt_of(rig: &Rig, fare: &SignedTransfer) -> Value {
+    let payment = rig.pay(std::slice::from_ref(fare)).remove(0);
+    serde_json::to_value(rig.block_on(rig.client.save(payment.receipt().unwrap())).unwrap()).unwrap()
+}
+
+/// K2.
+#[test]
+fn a_rider_who_walks_away_from_a_gate_without_a_key_pays_once() {
+    let rig = Rig::start(1);
+    let card = id_of(&rig, &format!("card issue --owner m0 --key {} --limit 9000", keygen(&rig, "till.key")));
+    let (_service, _, options) = start(&rig, &format!("--account m0 --under {card} --till till.key"));
+    let open = |folder| {
+        let options =
+            GateOptions { refunds: options.refunds.clone(), ..GateOptions::new(options.network, options.merchant) };
+        Gate::open(&rig.shell.path(folder), rig.client.clone(), options).unwrap()
+    };
+    let (first, second) = (open("first"), open("second"));
+    rig.pay(&[rig.fare(Wallet(1), Merchant(1), 1)]);
+    seats_of(SHARD).skip(4).for_each(|id| rig.validators.pause(id).unwrap());
+    assert_eq!(tap(&rig, &first, 0), Charge::Unknown);
+    seats_of(SHARD).skip(4).for_each(|id| rig.validators.resume(id).unwrap());
+    assert_eq!(ride(|| tap(&rig, &second, 0)), Charge::Paid);
+    eventually("it has paid at both", || debited(&rig, 0) == 500);
+
+    assert_eq!((report_all(&rig, &first), debited(&rig, 0)), (vec![Charge::Refunded], 250));
+    assert_eq!(run(&rig, "authorizations m0", 0)["authorizations"][0]["total"], 250);
+}
+
+#[test]
+fn it_refunds_only_for_the_merchants_gates_only_what_is_proven_paid_and_only_once() {
+    let (rig, monitor) = (Rig::start(1), format!("{}:9100", private_host()));
+    let others = [("payer", "pay".into()), ("rival", format!("pay,refund:{}", Merchant(1).address()))];
+    let others = others.map(|(name, scopes)| add_token(&rig, name, &scopes));
+    let (_service, gate, _) = start(&rig, &format!("--till m0 --monitor {monitor}"));
+    let paid = paid_fare(&rig, 0, 0);
+    let receipt = receipt_of(&rig, &paid);
+    for token in &others {
+        assert_eq!(report(&gate.bearing(token), &paid, &receipt).kind(), (403, "forbidden"));
+    }
+    assert_eq!(report(&gate.bearing("any"), &paid, &receipt).kind(), (401, "unauthorized"));
+    let (_gateway, plain) = gateway(&rig, "--anonymous pay");
+    assert_eq!(report(&plain, &paid, &receipt).kind(), (404, "no-such-route"));
+
+    let rivals = paid_fare(&rig, 1, 1);
+    assert_eq!(report(&gate, &rivals, &receipt_of(&rig, &rivals)).kind(), (402, "denied"));
+    let altered =
+        SignedTransfer { transfer: Transfer { amount: Amount(999), ..paid.transfer.clone() }, ..paid.clone() };
+    assert_eq!(report(&gate, &altered, &receipt).kind(), (400, "malformed"));
+
+    // With another fare's receipt, with that rewritten, and with one that says it was declined.
+    let (unsent, live) = (never_sent(&rig, 2), rig.fare(Wallet(2), Merchant(0), 250));
+    let mut rewritten = receipt.clone();
+    rewritten["summary"]["id"] = json!(unsent.transfer.id());
+    for proof in [&receipt, &rewritten, &json!("paid")] {
+        assert_eq!(report(&gate, &live, proof).kind(), (504, "unknown"));
+        assert_eq!(settle(&gate, &unsent, proof), ["never-executed", "0"]);
+    }
+    let dear = Transfer { expiry: now() + Duration::from_secs(10), ..rig.transfer(Wallet(3), Merchant(0), 20_000) };
+    let dear = dear.sign(&Wallet(3).key());
+    assert_eq!(settle(&gate, &dear, &receipt_of(&rig, &dear))[1], "0");
+    assert_eq!([0, 1, 2, 3].map(|wallet| debited(&rig, wallet)), [250, 250, 0, 0]);
+
+    assert_eq!(settle(&gate, &paid, &receipt)[0], "refunded");
+    for proof in [&receipt, &Value::Null] {
+        assert_eq!(settle(&gate, &paid, proof), ["refunded", "0"]);
+    }
+    assert_eq!(debited(&rig, 0), 0);
+    let watcher = Caller { url: format!("http://{monitor}"), ..gate };
+    assert!(watcher.get("/metrics").text.contains("ridgeline_refund_service_reports_total{outcome=\"refunded\"} 3"));
+    assert_eq!(watcher.get("/health").status, 200);
+}
+
+#[test]
+fn a_hold_that_opened_nothing_is_released_and_one_that_did_is_not() {
+    let (rig, key) = (Rig::start(1), SecretKey::derived("card", 0));
+    let id = id_of(&rig, &format!("card issue --owner w0 --key {} --limit 5000", key.public()));
+    let card = Card { account: Wallet(0).address(), authorization: id.parse().unwrap(), key: key.public() };
+    let (_service, _, mut options) = start(&rig, "--till m0");
+    let lasts = Duration::from_secs(3600);
+    options.hold = Some(HoldTerms { key: Merchant(0).address().0, other_payees: Vec::new(), lasts });
+    let gate = Gate::open(&rig.shell.path("entry"), rig.client.clone(), options).unwrap();
+    let tap = |opened| rig.block_on(gate.tap_card(card, Amount(900), |it| Ok(it.sign(&key)), |_| opened));
+    assert_eq!(ride(|| tap(Ok(())).unwrap()), Charge::Paid);
+    eventually("the barrier jams", || tap(Err(std::io::Error::other("jammed"))).is_err());
+    assert_eq!(report_all(&rig, &gate), [Charge::Released]);
+    assert_eq!(debited(&rig, 0), 0);
+    // Less the deposits of the card, and of the first hold.
+    assert_eq!(run(&rig, "balance w0", 0)["available"], 10_000 - 900 - 2 * 5);
+}

@@ -1,0 +1,218 @@
+//! Rule 4 of the gates, with a till and with `give-back`: a fare that had no ride is refunded, and only once.
+
+use crate::back_office::{till, with_archive};
+use crate::client_gates::{options, ride, tap};
+use crate::example_gate::{debited, fares_in, leave, never_sent};
+use crate::recipes::{id_of, run};
+use crate::rig::{Rig, SHARD, eventually, now};
+use crate::service::Service;
+use client::gate::{Backlog, Charge, Gate, Ledger, Verdict, is_past_grace};
+use fleet::Derived::{Merchant, Wallet};
+use protocol::{Amount, SignedTransfer, Transaction, Transfer};
+use serde_json::json;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+/// It expires within three seconds.
+pub fn paid_fare(rig: &Rig, wallet: u64, merchant: u64) -> SignedTransfer {
+    let mut fare = None;
+    eventually("a fare that expires soon is paid", || {
+        let expiry = now() + Duration::from_secs(3);
+        let signed = Transfer { expiry, ..rig.transfer(Wallet(wallet), Merchant(merchant), 250) };
+        rig.pay(&[fare.insert(signed.sign(&Wallet(wallet).key())).clone()])[0].word() == "paid"
+    });
+    fare.unwrap()
+}
+
+/// The folder `gate` has a fare of 250 from that wallet, whose receipt was lost.
+fn paid_unseen(rig: &Rig, wallet: u64) -> SignedTransfer {
+    drop(gate_over(rig, rig.client.clone()));
+    let fare = paid_fare(rig, wallet, 0);
+    leave(rig, wallet, &fare);
+    fare
+}
+
+fn gate_over<L: Ledger>(rig: &Rig, ledger: L) -> Gate<L> {
+    Gate::open(&rig.shell.path("gate"), ledger, options(rig)).unwrap()
+}
+
+/// Returns how its fares have ended.
+pub fn report_all(rig: &Rig, gate: &Gate<impl Ledger>) -> Vec<Charge> {
+    let mut ended = Vec::new();
+    eventually("its folder has no fare", || {
+        rig.block_on(gate.ask_after_unsettled(|_, charge| ended.push(charge))).unwrap();
+        gate.backlog().unwrap() == Backlog::default()
+    });
+    ended
+}
+
+/// A ledger that answers as its function does.
+struct Answering<F>(F);
+
+impl<F: AsyncFn(&Transaction) -> Option<Verdict>> Ledger for Answering<F> {
+    async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
+        self.0(fare).await
+    }
+
+    async fn can_verify(&self) -> bool {
+        true
+    }
+}
+
+/// booths-7, and porters-5.
+#[test]
+fn a_refund_whose_answers_are_lost_is_paid_once_and_leaves_no_ride() {
+    let (rig, lost) = (Rig::start(1), Cell::new(0));
+    paid_unseen(&rig, 0);
+    let losing = Answering(async |asked: &Transaction| {
+        let verdict = Ledger::ask(&rig.client, asked).await?;
+        let is_refund = asked.account() == Merchant(0).address();
+        lost.update(|count| count + u32::from(is_refund));
+        (!is_refund).then_some(verdict)
+    });
+    let gate = gate_over(&rig, losing);
+    eventually("three answers are lost", || {
+        rig.block_on(gate.ask_after_unsettled(|_, charge| panic!("it is {charge}"))).unwrap();
+        lost.get() >= 3
+    });
+    assert_eq!(debited(&rig, 0), 0);
+    assert_eq!((ride(|| tap(&rig, &gate, 0)), debited(&rig, 0)), (Charge::Paid, 250));
+    drop(gate);
+    assert_eq!(report_all(&rig, &gate_over(&rig, rig.client.clone())), [Charge::Refunded]);
+    assert_eq!(debited(&rig, 0), 250);
+}
+
+/// refunds-x1.
+#[test]
+fn an_office_and_a_gate_refund_a_fare_once_between_them() {
+    let (_archive, rig) = with_archive(1);
+    let (refund, fares) = (till(&rig, "till.key"), [0, 1, 2].map(|it| paid_unseen(&rig, it).transfer.id().to_string()));
+    run(&rig, &refund(&fares[0], 100, "a"), 0);
+    run(&rig, &refund(&fares[1], 250, "a"), 0);
+    let mut given = run(&rig, "give-back gate --till m0", 0)["given"].as_array().unwrap().clone();
+    given.sort_by_key(|it| it["amount"].as_u64());
+    assert_eq!(given, [json!({ "fare": fares[0], "amount": 150 }), json!({ "fare": fares[2], "amount": 250 })]);
+    for fare in &fares {
+        assert!(!rig.shell.command(&format!("{} --timeout 100", refund(fare, 1, "b"))).status().unwrap().success());
+    }
+    assert_eq!([0, 1, 2].map(|wallet| debited(&rig, wallet)), [0; 3]);
+}
+
+#[test]
+fn a_fare_that_expires_during_its_tap_opens_the_barrier_and_is_not_reported() {
+    let rig = Rig::start(1);
+    let lasting = Transfer { expiry: now() + Duration::from_secs(20), ..rig.transfer(Wallet(0), Merchant(0), 250) };
+    let fare = lasting.sign(&Wallet(0).key());
+    assert_eq!(rig.pay(std::slice::from_ref(&fare))[0].word(), "paid");
+    leave(&rig, 0, &fare);
+    let (asked, end) = (RefCell::new(Vec::new()), fare.transfer.expiry + Duration::from_secs(3));
+    let slow = Answering(async |it: &Transaction| {
+        let is_first = asked.borrow().is_empty();
+        asked.borrow_mut().push(it.id());
+        tokio::time::sleep(if is_first { end.since(now()) } else { Duration::ZERO }).await;
+        Ledger::ask(&rig.client, it).await
+    });
+    let gate = gate_over(&rig, slow);
+    let tap = gate.tap(Wallet(0).address(), Amount(250), |it| Ok(it.sign(&Wallet(0).key())), || Ok(()));
+    let round = async {
+        tokio::time::sleep((fare.transfer.expiry + Duration::from_secs(1)).since(now())).await;
+        gate.ask_after_unsettled(|_, charge| panic!("it is {charge}")).await
+    };
+    let (tapped, _) = rig.block_on(async { tokio::join!(tap, round) });
+    assert_eq!((tapped.unwrap(), asked.take()), (Charge::Paid, vec![fare.transfer.id()]));
+    assert_eq!((gate.backlog().unwrap(), debited(&rig, 0)), (Backlog::default(), 250));
+}
+
+#[test]
+fn a_fare_whose_renaming_a_power_cut_has_undone_is_refunded() {
+    let rig = Rig::start(1);
+    paid_unseen(&rig, 0);
+    let folder = rig.shell.path("gate/unsettled");
+    std::fs::rename(&fares_in(&folder)[0], folder.join(".spare")).unwrap();
+    assert_eq!(report_all(&rig, &gate_over(&rig, rig.client.clone())), [Charge::Refunded]);
+    assert_eq!(debited(&rig, 0), 0);
+}
+
+#[test]
+fn fares_that_their_shard_has_forgotten_are_settled_though_there_is_no_archive() {
+    let rig = Rig::start(1);
+    let paid = paid_unseen(&rig, 0);
+    eventually("its grace is over", || is_past_grace(&paid.clone().into()));
+    eventually("its shard has forgotten it", || rig.pay(std::slice::from_ref(&paid))[0].receipt().is_none());
+    leave(&rig, 1, &never_sent(&rig, 1));
+    let ended = report_all(&rig, &gate_over(&rig, rig.client.clone()));
+    assert!(ended.len() == 2 && ended.contains(&Charge::Refunded) && ended.contains(&Charge::NeverExecuted));
+    assert_eq!([debited(&rig, 0), debited(&rig, 1)], [0; 2]);
+}
+
+#[test]
+fn give_back_says_which_fares_need_the_operator_and_keeps_them() {
+    let rig = Rig::start(1);
+    paid_unseen(&rig, 0);
+    rig.shell.write(&format!("gate/unsettled/{}", Wallet(1).address()), "damaged");
+    let card = id_of(&rig, &format!("card issue --owner m0 --key {} --limit 249", Wallet(2).address()));
+    let small = format!("give-back gate --account m0 --under {card} --till w2");
+    for (line, why) in [("give-back gate --till w2", "not a fare of the merchant"), (&small, "limit")] {
+        let ended = run(&rig, line, 3);
+        assert!(ended["left"]["unused"] == 2 && ended["setbacks"].to_string().contains(why), "{ended}");
+    }
+    let ended = run(&rig, "give-back gate --till m0", 3);
+    assert!(ended["given"][0]["amount"] == 250 && ended["setbacks"][0]["why"].to_string().contains("damaged"));
+    assert_eq!((debited(&rig, 0), &ended["left"]["unused"]), (0, &json!(1)));
+}
+
+#[test]
+fn give_back_keeps_to_its_timeout_however_many_fares_are_in_doubt() {
+    let rig = Rig::stopped(1, |_| ());
+    drop(gate_over(&rig, rig.client.clone()));
+    (0..60).for_each(|wallet| leave(&rig, wallet, &never_sent(&rig, wallet)));
+    let began = Instant::now();
+    assert_eq!(rig.shell.json("give-back gate --till m0 --timeout 2", 6)["left"]["unused"], 60);
+    assert!(began.elapsed() < Duration::from_secs(30), "it took {:?}", began.elapsed());
+}
+
+#[test]
+fn passes_of_give_back_that_are_cut_short_come_to_every_fare() {
+    let (rig, asked) = (Rig::stopped(1, |_| ()), RefCell::new(BTreeSet::new()));
+    let silent = Answering(async |fare: &Transaction| {
+        asked.borrow_mut().insert(fare.account());
+        std::future::pending().await
+    });
+    let gate = gate_over(&rig, silent);
+    (0..20).for_each(|wallet| leave(&rig, wallet, &never_sent(&rig, wallet)));
+    for _ in 0..3 {
+        let pass = async { tokio::time::timeout(Duration::from_millis(20), gate.give_back_all(|_, _| ())).await };
+        assert!(rig.block_on(pass).is_err());
+    }
+    assert_eq!(asked.borrow().len(), 20);
+}
+
+#[test]
+fn give_back_settles_a_fare_whose_outcome_only_the_archive_knows() {
+    let rig = Rig::start(1);
+    let _archive = Service::start(&rig, "archive");
+    // It runs and pays nothing, as a declined one does.
+    let mut fare = None;
+    let has_receipt = |fare| rig.block_on(rig.client.pay(fare, Duration::from_secs(2))).receipt().is_some();
+    eventually("a fare runs at the end of its grace", || {
+        let expiry = now() - protocol::GRACE + Duration::from_secs(5);
+        let late = Transfer { expiry, ..rig.transfer(Wallet(0), Merchant(0), 250) };
+        has_receipt(fare.insert(late.sign(&Wallet(0).key())).clone())
+    });
+    let fare = fare.unwrap();
+    drop(gate_over(&rig, rig.client.clone()));
+    leave(&rig, 0, &fare);
+    eventually("its shard has forgotten it", || is_past_grace(&fare.clone().into()) && !has_receipt(fare.clone()));
+    rig.pay(&[rig.fare(Wallet(1), Merchant(1), 1)]);
+    rig.wait_until_all_are_current(SHARD);
+    eventually("the archive has it", || {
+        let found = rig.shell.command(&format!("lookup {} --json", fare.transfer.id())).output().unwrap();
+        String::from_utf8_lossy(&found.stdout).contains("\"expired\"")
+    });
+
+    let without = rig.shell.json("give-back gate --till m0 --database missing.sqlite --timeout 2", 6);
+    assert_eq!(without["left"]["unused"], 1);
+    assert_eq!(rig.shell.json("give-back gate --till m0 --timeout 100", 0)["given"], json!([]));
+    assert_eq!(debited(&rig, 0), 0);
+}

@@ -1,0 +1,133 @@
+//! The one route of `ridgeline refund-service`: a gate reports a fare that had no ride.
+
+use crate::Gateway;
+use crate::access::Caller;
+use crate::extract::Body;
+use crate::grant::Scope;
+use crate::json::{Bytes, Number, TransferId};
+use crate::problem::{Kind, Problem};
+use axum::Json;
+use axum::extract::State;
+use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
+use client::Unknown;
+use client::gate::{Charge, Report, Setback, Settled, decode};
+use futures_util::future::BoxFuture;
+use monitor::Sheet;
+use protocol::{Address, Amount};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use tokio::sync::Semaphore;
+use utoipa::ToSchema;
+
+/// A receipt's file carries up to 16 KB of changes of keys, in base64.
+const MAX_BODY_BYTES: usize = 64 << 10;
+/// After an outage every gate reports at once. Those beyond this are told to come again.
+const MAX_AT_ONCE: usize = 1024;
+const OUTCOMES: [&str; 5] = ["refunded", "released", "unpaid", "unknown", "stuck"];
+
+type Settle = dyn Fn(Report) -> BoxFuture<'static, Result<Settled, Setback>> + Send + Sync;
+
+/// Whoever settles a merchant's unused fares. The key stays inside it.
+pub struct Refunds {
+    merchant: Address,
+    settle: Box<Settle>,
+    room: Semaphore,
+    /// By [`OUTCOMES`].
+    counts: [AtomicU64; OUTCOMES.len()],
+}
+
+impl Refunds {
+    /// `settle` must verify the proofs of a report.
+    pub fn new<F>(merchant: Address, settle: impl Fn(Report) -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Result<Settled, Setback>> + Send + 'static,
+    {
+        let settle: Box<Settle> = Box::new(move |report| Box::pin(settle(report)));
+        Self { merchant, settle, room: Semaphore::new(MAX_AT_ONCE), counts: Default::default() }
+    }
+
+    pub(crate) fn metrics(&self, sheet: &mut Sheet) {
+        let counts = OUTCOMES.into_iter().zip(self.counts.iter().map(|count| count.load(Relaxed)));
+        sheet.counters("ridgeline_refund_service_reports_total", "Reports of unused fares", "outcome", counts);
+    }
+
+    fn count(&self, word: &str) {
+        self.counts[OUTCOMES.iter().position(|&it| it == word).expect("it is listed")].fetch_add(1, Relaxed);
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UnusedFare {
+    /// The signed transfer, debit or hold, as it was submitted.
+    bytes: Bytes,
+    /// How much of it had no ride, unless that is all of it.
+    #[schema(pattern = "^[0-9]+$")]
+    amount: Option<String>,
+    /// The file of its receipt. Without a proof, the service asks the validators and its archive.
+    #[schema(value_type = Option<Object>)]
+    receipt: Option<serde_json::Value>,
+    /// The validators' word that it was paid.
+    attested: Option<Bytes>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct SettledFare {
+    fare: TransferId,
+    /// `refunded` or `released`; or, if it was never paid, `declined`, `denied`, `expired` or `never-executed`.
+    #[schema(value_type = String)]
+    outcome: Charge,
+    /// What this request has paid back. It is zero if an earlier one did.
+    amount: Number,
+}
+
+/// Report a fare that had no ride, to have it refunded
+///
+/// Only `ridgeline refund-service` serves this. Send it again, until the answer is 200. Scope: the merchant's `refund`.
+#[utoipa::path(post, path = "/v1/unused-fares", tag = "pay", security(("token" = [])), request_body = UnusedFare,
+    responses(
+        (status = 200, description = "It has cost its rider nothing", body = SettledFare),
+        (status = 402, description = "`denied`: the merchant's operator must act on the `detail`"),
+        (status = 404, description = "`no-such-route`: this is a gateway, and no refund service"),
+        (status = 413, description = "`too-large`"),
+        (status = 504, description = "`unknown`: nothing is proven yet"),
+    ))]
+pub async fn report(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    Body(unused): Body<UnusedFare, MAX_BODY_BYTES>,
+) -> Result<Json<SettledFare>, Problem> {
+    const NO_SERVICE: &str = "this is a gateway. Report unused fares to the merchant's `ridgeline refund-service`";
+    let refunds = gateway.refunds.as_ref().ok_or_else(|| Problem::new(Kind::NoSuchRoute, NO_SERVICE))?;
+    caller.require(Scope::Refund(Some(refunds.merchant))).inspect_err(|_| refunds.count("stuck"))?;
+    let fare = BASE64.decode(&unused.bytes.0).ok().and_then(|bytes| decode(&bytes));
+    let fare = fare.ok_or_else(|| Problem::malformed("bytes", "it is not a well-signed fare, in base64"))?;
+    let attested =
+        unused.attested.map(|it| it.decode()).transpose().map_err(|it| Problem::malformed("attested", it))?;
+    let amount =
+        unused.amount.map(|it| it.parse().map(Amount)).transpose().map_err(|it| Problem::malformed("amount", it))?;
+    let id = fare.id();
+    let _place = refunds.room.try_acquire().map_err(|_| Unknown::Overloaded)?;
+    match (refunds.settle)(Report { fare, amount, receipt: unused.receipt, attested }).await {
+        Ok(Settled { outcome, amount }) => {
+            refunds.count(match outcome {
+                Charge::Refunded => "refunded",
+                Charge::Released => "released",
+                _ => "unpaid",
+            });
+            let reporter = caller.holder.as_deref().unwrap_or("a stranger");
+            tracing::info!("{reporter} reports the fare {id} as unused: {outcome}, and {} paid back", amount.0);
+            Ok(Json(SettledFare { fare: TransferId(id), outcome, amount: amount.0.into() }))
+        }
+        Err(why) if why.is_lasting() => {
+            refunds.count("stuck");
+            tracing::warn!("the fare {id} had no ride, and {why}");
+            Err(Problem::new(Kind::Denied, why))
+        }
+        Err(why) => {
+            refunds.count("unknown");
+            Err(Problem::new(Kind::Unknown, why))
+        }
+    }
+}
