@@ -50,3 +50,7 @@ The expected failures for what stays, wages-3 and wages-5 are in the chain's `fi
 The first two were seen to fail with a ledger that looks up no fingerprint.
 
 An independent tester of the clients showed the slow clock's window with a key that only pays (turnstiles-10): 18 of 20 orders were paid twice. Now none is.
+
+**Fourth fix, in the ledger.** [Rules 8](../../decisions/idempotency-keys.md) know a payment by a key that belongs to the account, so the command, the SDKs and a replaced card all meet the same row.
+wages-3 ends because a keyed payment enters no block before the switch, and two at once pay once after it. wages-5 ends because a signer can say that it has checked the past, whatever the hour.
+A payment without a key still looks like any fare: that is now a stated rule. The tests are in the chain's `keys.rs` and `key_upgrades.rs`, in place of the three expected failures.

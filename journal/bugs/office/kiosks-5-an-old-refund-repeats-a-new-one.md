@@ -11,6 +11,10 @@
 | Pay one unit apart, with the old nonce | that debit has no number, so two tills at once pay it twice, and a refund of 1 has no other part |
 | The ledger denies a debit with no number, if its payee and reference have a series | it needs new rules, and would deny second refunds by hand |
 
-**Open.** The old program pays nothing under a closed card. So upgraded tills get new cards, and the old ones are closed.
+**Under rules 7** it stayed open. The old program pays nothing under a closed card. So upgraded tills get new cards, and the old ones are closed.
 
 **Test.** The expected failure `a_numbered_refund_is_not_paid_again_as_4eb78bfe_signs_it`, in the chain's `fingerprints.rs`.
+
+**Fix.** [Rules 8](../../decisions/idempotency-keys.md) took the second option, narrowed. They deny as `forgotten` only a debit with `expected` and no key, whose one leg names a fare that has a refund's row.
+A refund by hand has no `expected`, and goes through. Denying every such debit with 64 hexadecimal digits as its reference would have stopped a `collect` whose reference is a hash.
+The test is now `a_refund_is_not_paid_again_as_4eb78bfe_signs_it`, in `key_upgrades.rs`. A fare's first refund by that program is a plain debit, and the ledger does not count it.

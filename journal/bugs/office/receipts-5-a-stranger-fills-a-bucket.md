@@ -12,3 +12,6 @@
 What is forgotten is then refused, and never paid twice. Orders in different full buckets, or one in each block, still cost a hash of 41 KB each.
 
 **Tests.** `forgotten::a_strangers_orders_in_the_bucket_…` on real processes, and `fingerprints.rs` in the tests of `protocol` and of `chain`.
+
+**Ending.** [Rules 8](../../decisions/idempotency-keys.md) evict nothing. A stranger who fills a bucket's free rows makes its other accounts lock a unit for each new key, and that is all.
+The test is `a_stranger_who_fills_the_bucket_…` in the chain's `keys.rs`.
