@@ -93,6 +93,15 @@ impl DatabaseArg {
         (self.database.is_some() || network.dir().join(DATABASE_FILE).exists()).then(|| self.location(network))
     }
 
+    /// What leads a printed command to the same archive. A URL may hold a password, so it is not printed.
+    pub fn as_option(&self) -> String {
+        match &self.database {
+            Some(Location::Sqlite(path)) => format!(" --database {}", input::shell_word(path)),
+            Some(Location::Postgres(_)) if std::env::var_os("RIDGELINE_ARCHIVE").is_none() => " --database URL".into(),
+            _ => String::new(),
+        }
+    }
+
     pub fn named(self) -> Option<Location> {
         self.database
     }

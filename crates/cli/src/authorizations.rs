@@ -5,7 +5,7 @@ use crate::gate::{Gate, GateArgs};
 use crate::receipt::limits;
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::Result;
-use protocol::{Address, Amount, Time};
+use protocol::{Address, Amount, Authorization, Time};
 use serde_json::json;
 
 /// List an account's open cards, mandates and holds, with a proof that is verified here
@@ -24,10 +24,13 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let gate = Gate::open(args.gate)?;
     let address = args.account.address(gate.genesis())?;
     let Some(read) = crate::balance::read(&gate, address, terminal)? else { return Ok(Code::Unknown) };
-    let (balance, available, count) = (read.balance(), read.available(), read.authorizations().len());
+    let (deposit, open): (Vec<&Authorization>, _) = read.authorizations().iter().partition(|it| it.is_key_deposit());
+    let (balance, available, count) = (read.balance(), read.available(), open.len());
+    let for_keys = Amount(Authorization::locked(&Vec::from_iter(deposit.into_iter().copied())) as u64);
     let mut lines = vec![format!("{count} open. Of {}, {} is available", grouped(balance.0), grouped(available.0))];
     let mut records = Vec::new();
-    for it in read.authorizations() {
+    lines.extend((for_keys > Amount::ZERO).then(|| format!("Idempotency keys lock {}", grouped(for_keys.0))));
+    for it in open {
         let (kind, key, now) = (it.kind().word(), Address(it.key), read.reading.at.header.time);
         // P13: a hold can be debited until it is closed.
         let has_lapsed = now > it.until && !it.reserve;
@@ -56,6 +59,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         "address": address,
         "balance": balance,
         "available": available,
+        "locked_by_keys": for_keys,
         "authorizations": records,
     });
     terminal.answer(json, lines.join("\n"))

@@ -6,7 +6,6 @@
 //! unsettled/ID.json    M2: signed transfers and operations whose outcome it has not learnt
 //! paid/ORDER.json      the one that paid or carried out each order
 //! settled/ID.json      those that have left `unsettled/`, for a resend that is repeated
-//! upgraded/NETWORK-N   M10: empty. That bucket has been seen under rules 7
 //! ```
 
 use crate::connection::connected_by;
@@ -93,10 +92,6 @@ impl Gate {
 
     pub fn paid_file(&self, order: TransferId) -> PathBuf {
         self.paid_folder().join(format!("{order}.json"))
-    }
-
-    pub fn upgraded_file(&self, bucket: protocol::Bucket) -> PathBuf {
-        self.state.join("upgraded").join(format!("{}-{}", self.genesis().network, bucket.index()))
     }
 
     pub fn paid_folder(&self) -> PathBuf {

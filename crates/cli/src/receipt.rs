@@ -9,6 +9,10 @@ use protocol::{
 };
 use serde::Serialize;
 
+/// P14: a receipt shows the balance, which may be enough.
+const LOCKED: &str =
+    "\nDeposits and holds are in the balance, but are not available. `ridgeline authorizations` lists them.";
+
 /// What `verify` went by, to judge whether the receipt's keys still sit.
 #[derive(Clone, Copy)]
 pub enum Basis {
@@ -87,20 +91,15 @@ pub trait Described: AnyReceipt {
     fn describe(&self, settlement: &Settlement, after: &str) -> Vec<String>;
     /// The payee, the amount and the outcome of each payment in it.
     fn payments(&self) -> Vec<(Address, Amount, Outcome)>;
-    /// M10: whether it was refused because its order was paid before, or may have been.
-    fn is_repeat(&self) -> bool;
-    fn is_surely_repeat(&self) -> bool {
-        self.is_repeat()
+    /// I6: whether it is of a transfer that was declined for its key, and not for want of money.
+    fn is_refused_transfer(&self) -> bool {
+        false
     }
 }
 
 impl Described for Receipt {
-    fn is_repeat(&self) -> bool {
-        Receipt::is_repeat(self)
-    }
-
-    fn is_surely_repeat(&self) -> bool {
-        self.is_repeat() && protocol::since_of(&self.transfer.nonce).is_none()
+    fn is_refused_transfer(&self) -> bool {
+        self.is_repeat()
     }
 
     fn payments(&self) -> Vec<(Address, Amount, Outcome)> {
@@ -115,10 +114,9 @@ impl Described for Receipt {
                 format!("paid {amount}, from shard {} to shard {}", settlement.position.shard, route.shard)
             }
             Outcome::Declined if self.is_repeat() => {
-                let has = if self.is_surely_repeat() { "has" } else { "has, or may have," };
-                format!("declined: another transfer {has} paid this order. This one moved no money.")
+                "declined: another payment has paid this order, or may have. This one moved no money.".into()
             }
-            Outcome::Declined => format!("declined: the payer has less than {amount}. No money moved."),
+            Outcome::Declined => format!("declined: too little is available to pay {amount}. No money moved.{LOCKED}"),
             Outcome::Expired => {
                 format!("expired: the transfer of {amount} came too late. No money moved, and none will.")
             }
@@ -134,10 +132,6 @@ impl Described for Receipt {
 }
 
 impl Described for OperationReceipt {
-    fn is_repeat(&self) -> bool {
-        self.settlements.iter().any(|(it, _)| it.outcome == Outcome::Denied(protocol::Denial::Repeated))
-    }
-
     fn payments(&self) -> Vec<(Address, Amount, Outcome)> {
         let legs = self.operation.paying_legs().zip(&self.settlements);
         legs.map(|(leg, (settlement, _))| (leg.payee, leg.amount, settlement.outcome)).collect()
@@ -167,10 +161,11 @@ impl Described for OperationReceipt {
             }
             _ => ("close".into(), "done: the authorization is closed".into()),
         };
-        let is_capture = matches!(&self.operation.action, AccountAction::Debit(debit) if debit.close);
+        lines.extend(settlement.first().map(|first| format!("  first     {first}")));
+        let is_capture = self.operation.action.debit().is_some_and(|debit| debit.close);
         let headline = match settlement.outcome {
             Outcome::Paid(_) | Outcome::Done => success,
-            Outcome::Declined => format!("declined: too little is available for the {asked}. Nothing changed."),
+            Outcome::Declined => format!("declined: too little is available for the {asked}. Nothing changed.{LOCKED}"),
             Outcome::Denied(why @ protocol::Denial::NotAuthorized) if is_capture => format!(
                 "denied: {why}. This {asked} changed nothing, but an earlier capture may have been paid: \
                  `ridgeline collect --owed 0` shows the hold's total."

@@ -14,7 +14,7 @@ use client::{BadReceipt, Checkpoint, Client, ErrorCode, Options, SavedReceipt};
 use fleet::{Claims, Cut, DEBTS_FILE, Debt, Network};
 use protocol::version::{self, RECEIPT_LAYOUT};
 use protocol::{
-    Anchor, Committees, CreditRoute, Directory, Header, HistoryRoot, Invalid, OperationReceipt, Outcome, Receipt,
+    Anchor, Committees, CreditRoute, Directory, Fare, Header, HistoryRoot, Invalid, OperationReceipt, Outcome, Receipt,
     ShardId, Time, Verified, Zip215, codec,
 };
 use serde_json::json;
@@ -89,12 +89,28 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             version::mismatch(found, RECEIPT_LAYOUT)
         );
     }
-    let is_operation = match crate::saving::parse::<serde_json::Value>(&bytes) {
-        Ok(file) => file["summary"].get("action").is_some(),
-        Err(_) => codec::decode::<Receipt>(&bytes).is_err() && codec::decode::<OperationReceipt>(&bytes).is_ok(),
-    };
-    let check = if is_operation { check::<OperationReceipt> } else { check::<Receipt> };
+    let check = if is_of_operation(&bytes) { check::<OperationReceipt> } else { check::<Receipt> };
     check(bytes, network, args, terminal)
+}
+
+fn is_of_operation(bytes: &[u8]) -> bool {
+    match crate::saving::parse::<serde_json::Value>(bytes) {
+        Ok(file) => file["summary"].get("action").is_some(),
+        Err(_) => codec::decode::<Receipt>(bytes).is_err() && codec::decode::<OperationReceipt>(bytes).is_ok(),
+    }
+}
+
+/// What a receipt says was paid. Nothing is verified, so it serves only where its holder's word would.
+pub fn unverified_payment(bytes: &[u8]) -> Option<Fare> {
+    fn read<R: Described>(bytes: &[u8]) -> Option<R> {
+        codec::decode(bytes).ok().or_else(|| crate::saving::parse::<SavedReceipt<R>>(bytes).ok()?.unverified().ok())
+    }
+    if is_of_operation(bytes) {
+        let is_paid = |it: &OperationReceipt| it.settlements.first().is_some_and(|(it, _)| it.outcome.is_success());
+        read(bytes).filter(is_paid).map(|it| Fare::Operation(it.operation))
+    } else {
+        read(bytes).filter(|it: &Receipt| it.settlement.outcome.is_success()).map(|it| Fare::Transfer(it.transfer))
+    }
 }
 
 fn check<R: Described>(bytes: Vec<u8>, network: Network, args: Args, terminal: &Terminal) -> Result<Code> {

@@ -44,13 +44,14 @@ impl Office {
             let standing = desk.standing(under).await?;
             standing.require_key(under.key)?;
             let (before, is_open) = (standing.record.total, standing.is_open);
-            let amount = Amount(owed.0.saturating_sub(before.0)).min(standing.spendable);
+            let due = Amount(owed.0.saturating_sub(before.0));
             let was_fresh = std::mem::replace(&mut is_fresh, true);
+            // If an old reading allows nothing, the ledger may know better.
+            let is_worth_trying = is_open && !was_fresh && standing.spendable == Amount::ZERO;
+            let amount = if is_worth_trying { due } else { due.min(standing.spendable) };
             if amount > Amount::ZERO {
-                let legs = vec![Leg { payee, amount, reference: reference.clone() }];
-                match desk.swap(desk.debit_of(under, before, false, legs), under.key).await {
+                match desk.swap(under, before, Leg { payee, amount, reference: reference.clone() }).await {
                     Ok(true) => debited = Amount(debited.0 + amount.0),
-                    // The reading was out of date.
                     Ok(false) | Err(Error::Declined | Error::Denied(Denial::OverLimit | Denial::Lapsed)) => continue,
                     Err(why) => return Err(why),
                 }
@@ -59,9 +60,6 @@ impl Office {
             let outstanding = Amount(owed.0.saturating_sub(total.0));
             if outstanding == Amount::ZERO || !is_open || was_fresh {
                 return Ok(Collected { debited, total, outstanding, is_open });
-            }
-            if amount == Amount::ZERO {
-                desk.barrier(under.account, under.key).await?;
             }
         }
     }

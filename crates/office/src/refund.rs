@@ -1,17 +1,9 @@
-//! P18: refunds that never add up to more than their fare.
-//!
-//! The refunds of a fare are a series (M10). Each takes the lowest number that the archive does not prove to be paid, and the
-//! ledger denies a number that is. So a refund that is paid has counted all those before it, whatever the archive left out.
+//! P18: refunds. The ledger keeps their sum within the fare (I4). That the fare was paid is checked here, by its receipt.
 
-use crate::desk::{Desk, Proven};
-use crate::{Authority, Error, Office};
+use crate::desk::Desk;
+use crate::{Error, Office, Spender, past};
 use archive::{Absence, ArchivedTransfer, Witnesses};
-use client::new_operation;
-use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Debit, Denial, Leg, OperationId, Outcome, Serial, Time,
-    TransferId,
-};
-use sha2::{Digest, Sha256};
+use protocol::{Address, Amount, Denial, Fare, IdempotencyKey, OperationId, Outcome, Refund, Rules, TransferId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct Refunded {
@@ -23,133 +15,74 @@ pub struct Refunded {
     pub is_new: bool,
 }
 
-struct Refund<'a> {
-    card: Authority<'a>,
-    leg: Leg,
-    /// The hash of the idempotency key. The debit bears its last six bytes.
-    nonce: [u8; 16],
-    /// What the fare paid to the merchant, and when.
-    paid: u128,
-    paid_at: Time,
-    /// The fare's. Unlike `paid_at`, it is not the archive's word.
-    expiry: Time,
-}
-
 impl Office {
-    /// Pays `amount` back to the account of `fare`, once for each `idempotency_key`, `under` any card of the merchant's.
-    pub async fn refund(
+    /// Pays `amount` back to the account of `fare`, once for each `idempotency_key`. It finds the fare in the archive.
+    pub async fn refund<'a>(
         &mut self,
-        under: Authority<'_>,
+        by: impl Into<Spender<'a>>,
         fare: TransferId,
         amount: Amount,
         idempotency_key: &str,
     ) -> Result<Refunded, Error> {
-        let absence = Absence::AsOf(Witnesses::new(self.client.clone()).inquire());
-        let mut desk = Desk::with_deadline(self);
-        let found = desk.ask(move |archive, token| archive.transfer(fare, absence.clone(), token)).await;
-        let fare = match found {
-            Err(Error::Archive(archive::Error::Predates { .. })) => return Err(Error::MayBeOldFare(fare)),
-            found => found?.ok_or(Error::NoSuchFare(fare))?,
-        };
-        let paid = paid_to(under.account, &fare);
-        if paid == 0 {
-            return Err(Error::NotItsPayee(under.account));
-        }
-        desk.verify(fare.clone()).await?;
-        // The whole debit's id, also if it was found by a leg's.
-        let reference = fare.id().to_string().parse().expect("a reference holds an id");
-        let leg = Leg { payee: fare.transfer.payer, amount, reference };
-        let nonce = *Sha256::digest(idempotency_key).first_chunk().expect("a hash is longer");
-        Refund { card: under, leg, nonce, paid, paid_at: fare.time, expiry: fare.settlement.expiry }
-            .run(&mut desk)
-            .await
+        let (by, absence) = (by.into(), Absence::AsOf(Witnesses::new(self.client.clone()).inquire()));
+        let finding = Desk::with_deadline(self).ask(move |archive, token| {
+            let row = match archive.transfer(fare, absence.clone(), token) {
+                Err(archive::Error::Predates { .. }) => return Err(Error::MayBeOldFare(fare)),
+                found => found?.ok_or(Error::NoSuchFare(fare))?,
+            };
+            past::prove(archive, &row)?;
+            Ok(past::fare_of(&row))
+        });
+        let fare = finding.await?.ok_or(Error::NotItsPayee(by.account))?;
+        let before = (self.archive.genesis().rules() < Rules::KEYS).then(Vec::new);
+        self.refund_fare(by, (fare, before), amount, idempotency_key).await
     }
-}
 
-impl Refund<'_> {
-    async fn run(&self, desk: &mut Desk<'_>) -> Result<Refunded, Error> {
-        let (Authority { account, id: card, key }, Leg { payee, amount, .. }) = (self.card, self.leg.clone());
-        let (is_checked, mut taken) = (desk.heeds_numbers(account, key).await?, None);
-        loop {
-            let proven = desk.read(account).await?;
-            let earlier = self.earlier(desk, &proven).await?;
-            if let Some(same) = earlier.iter().find(|it| it.transfer.nonce[10..] == self.nonce[10..]) {
-                if same.transfer.amount != amount {
-                    return Err(Error::KeyReused(same.transfer.amount));
+    /// The same for a fare whose receipt the caller has verified as paid.
+    ///
+    /// `before` is None if the fare's network began under rules 8, and no archive is then asked. Otherwise it has the fare's
+    /// [earlier refunds](past::earlier_refunds) in any earlier network, and those of this one are listed here.
+    pub async fn refund_fare(
+        &mut self,
+        by: Spender<'_>,
+        (fare, before): (Fare, Option<Vec<ArchivedTransfer>>),
+        amount: Amount,
+        idempotency_key: &str,
+    ) -> Result<Refunded, Error> {
+        let (mut desk, payee, paid) = (Desk::with_deadline(self), fare.payer(), fare.share_of(by.account));
+        if paid == Amount::ZERO {
+            return Err(Error::NotItsPayee(by.account));
+        }
+        let mut refund = Refund::new(fare, amount, IdempotencyKey::of_text(idempotency_key), by.under);
+        // The first list may be older than the last refund that the ledger has. The second reaches its denial.
+        for _ in 0..2 {
+            if let Some(before) = &before {
+                let (merchant, fare) = (by.account, refund.fare.clone());
+                let listing = desk.ask(move |archive, token| past::earlier_refunds(archive, merchant, &fare, token));
+                let earlier = [&before[..], &listing.await?].concat();
+                // Those refunds bear the end of their key in their nonce.
+                if let Some(same) = earlier.iter().find(|it| it.transfer.nonce[10..] == refund.key.0[10..]) {
+                    if same.transfer.amount != amount {
+                        return Err(Error::KeyReused);
+                    }
+                    desk.catch_up(by.account).await?;
+                    return Ok(Refunded { id: same.id(), payee, amount, is_new: false });
                 }
-                return Ok(Refunded { id: same.id(), payee, amount, is_new: false });
+                refund.earlier = Some(past::earlier_of(&earlier));
             }
-            let returns = self.returns(desk).await?;
-            let refunded = earlier.iter().chain(&returns).map(|it| u128::from(it.transfer.amount.0)).sum();
-            if refunded + u128::from(amount.0) > self.paid {
-                return Err(Error::ExceedsFare { paid: self.paid, refunded });
+            let settlement = desk.settle(by.account, by.key, refund.clone()).await?;
+            if let Some(id) = settlement.first() {
+                desk.observe_payments_of(by.account).await?;
+                return Ok(Refunded { id, payee, amount, is_new: false });
             }
-            let used = Vec::from_iter(earlier.iter().filter_map(number_of));
-            let number = (0..Serial::PROBE).find(|it| !used.contains(it)).unwrap_or(Serial::PROBE);
-            if !is_checked {
-                return Err(Error::NeedsUpgrade);
-            } else if Some(number) <= taken {
-                return Err(Error::hidden("a refund of that fare"));
-            }
-            let debit = Debit { authorization: Some(card), expected: None, close: false, legs: vec![self.leg.clone()] };
-            let debit = new_operation(desk.office.network, account, key.public(), debit.into());
-            let debit = desk.numbered(
-                AccountOperation { nonce: self.nonce, ..debit },
-                number,
-                Serial::start_of_refunds(self.expiry),
-            );
-            let id = debit.id();
-            match desk.submit(debit, key).await {
-                // The next list reaches this denial, so it must have that number.
-                Err(Error::Denied(Denial::Repeated)) => taken = Some(number),
-                Err(why @ Error::Denied(Denial::NotAuthorized)) => {
-                    return desk.standing(self.card).await?.require_key(key).and(Err(why));
-                }
-                ended => return ended.map(|()| Refunded { id, payee, amount, is_new: true }),
-            }
+            return Err(match settlement.outcome {
+                Outcome::Paid(_) => return Ok(Refunded { id: settlement.id, payee, amount, is_new: true }),
+                Outcome::Denied(Denial::Forgotten) => continue,
+                Outcome::Denied(Denial::KeyReused) => Error::KeyReused,
+                Outcome::Denied(Denial::ExceedsFare(refunded)) => Error::ExceedsFare { paid, refunded },
+                failure => Error::of_failure(failure),
+            });
         }
+        Err(Error::hidden("a refund of that fare"))
     }
-
-    /// The fare's refunds, as far as the archive lists them. Each is proven.
-    async fn earlier(&self, desk: &mut Desk<'_>, proven: &Proven) -> Result<Vec<ArchivedTransfer>, Error> {
-        let mut earlier = desk.sent(proven, self.leg.reference.clone(), self.paid_at).await?;
-        earlier.retain(|it| is_paid(it) && it.transfer.payee == self.leg.payee);
-        for refund in &earlier {
-            desk.verify(refund.clone()).await?;
-        }
-        Ok(earlier)
-    }
-
-    /// What gates gave back of the fare while a till could be any account. Today's returns are among the refunds.
-    async fn returns(&self, desk: &mut Desk<'_>) -> Result<Vec<ArchivedTransfer>, Error> {
-        let reference = format!("unused/{:.32}", self.leg.reference.as_str()).parse().expect("it is short enough");
-        let mut returns = desk.received(self.leg.payee, reference, self.paid_at).await?;
-        returns.retain(is_paid);
-        for back in &returns {
-            desk.verify(back.clone()).await?;
-        }
-        Ok(returns)
-    }
-}
-
-/// None unless it is of the fare's series. A payout's line, for one, may bear the fare's id too.
-fn number_of(refund: &ArchivedTransfer) -> Option<u16> {
-    let AccountOperation { action: AccountAction::Debit(debit), nonce, .. } = &refund.part_of.as_ref()?.operation
-    else {
-        return None;
-    };
-    Serial::of(nonce).filter(|_| debit.expected.is_none() && debit.legs.len() == 1).map(|it| it.number)
-}
-
-fn is_paid(transfer: &ArchivedTransfer) -> bool {
-    matches!(transfer.settlement.outcome, Outcome::Paid(_))
-}
-
-fn paid_to(merchant: Address, fare: &ArchivedTransfer) -> u128 {
-    let movements = match &fare.part_of {
-        _ if !is_paid(fare) => Vec::new(),
-        Some(whole) => whole.operation.movements().collect(),
-        None => vec![fare.transfer.movement()],
-    };
-    movements.iter().filter(|it| it.payee == merchant).map(|it| u128::from(it.amount.0)).sum()
 }

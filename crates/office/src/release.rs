@@ -1,6 +1,7 @@
 //! P13: giving riders back the money of holds that nobody captured.
 
-use crate::desk::{Desk, PAGE};
+use crate::desk::Desk;
+use crate::past::PAGE;
 use crate::{Authority, Error, Office};
 use archive::{Cursor, calendar};
 use futures_util::{StreamExt, stream};
@@ -16,7 +17,7 @@ impl Office {
     pub async fn release_overdue_holds(&mut self, key: &SecretKey) -> Result<u64, Error> {
         let began = calendar::now();
         let released = self.release_listed(key).await?;
-        Desk::without_deadline(self).ask(move |archive, _| archive.require_blocks_until(began)).await?;
+        Desk::without_deadline(self).ask(move |archive, _| Ok(archive.require_blocks_until(began)?)).await?;
         Ok(released + self.release_listed(key).await?)
     }
 
@@ -26,7 +27,7 @@ impl Office {
         let mut first = self.clone();
         while let Some(after) = next {
             let desk = Desk::without_deadline(&mut first);
-            let page = desk.ask(move |archive, token| archive.overdue_holds(after, PAGE, token)).await?;
+            let page = desk.ask(move |archive, token| Ok(archive.overdue_holds(after, PAGE, token)?)).await?;
             let directory = self.client.directory().await?;
             let closing = page.items.iter().map(async |hold| {
                 let (account, id, mut office) = (hold.account, hold.record.id, first.clone());

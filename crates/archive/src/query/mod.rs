@@ -99,6 +99,10 @@ impl Archive {
         }
     }
 
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
     /// With these files, it also notices the loss of an account's first movements.
     pub fn with_openings(self, file: impl Fn(ShardId) -> PathBuf) -> Self {
         let shards = (1..=self.genesis.openings.len()).map(ShardId::from_slot);

@@ -1,8 +1,11 @@
-//! `ridgeline collect`, `refund` and `holds release`: a back office's jobs, which are safe to run again from any machine.
+//! `ridgeline collect` and `holds release`, and what they share with the back office's other jobs. Each is safe to run again from any machine.
 
 mod payout;
+pub mod reconcile;
+mod refund;
 
 pub use payout::{PayoutArgs, payout};
+pub use refund::{RefundArgs, refund};
 
 use crate::accounts::Account;
 use crate::archive::DatabaseArg;
@@ -13,19 +16,15 @@ use crate::pay::units;
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Result, bail};
 use archive::Archive;
-use clap::builder::NonEmptyStringValueParser;
 use client::ErrorCode;
-use office::{Authority, Collected, Error, Office, Refunded};
-use protocol::{Address, Amount, OperationId, Reference, SecretKey, TransferId};
+use office::{Authority, Collected, Error, Office};
+use protocol::{Address, Amount, OperationId, Reference, SecretKey};
 use serde_json::json;
 
 #[derive(clap::Args)]
 struct DeskArgs {
     #[command(flatten)]
     database: DatabaseArg,
-    /// Take the archive's word on refunds and payouts that are older than the ledger remembers. Give it only for your own
-    #[arg(long)]
-    trust_archive: bool,
     #[command(flatten)]
     gate: GateArgs,
 }
@@ -33,7 +32,6 @@ struct DeskArgs {
 struct Desk<'a> {
     gate: Gate,
     archive: Archive,
-    trusts_archive: bool,
     terminal: &'a Terminal,
 }
 
@@ -42,7 +40,7 @@ impl<'a> Desk<'a> {
         let gate = Gate::open(args.gate)?;
         let archive = Archive::new(args.database.location(&gate.network), gate.network.genesis().clone());
         let archive = archive.with_openings(|shard| gate.network.opening(shard));
-        Ok(Self { archive, trusts_archive: args.trust_archive, gate, terminal })
+        Ok(Self { archive, gate, terminal })
     }
 
     /// Runs the job, remembers what it has seen (Q2), and then shows its result or why it has none.
@@ -53,14 +51,8 @@ impl<'a> Desk<'a> {
     ) -> Result<Code> {
         let (gate, archive, token) = (&self.gate, self.archive.clone(), self.gate.token()?);
         let (ended, seen) = gate.connected(async |client| {
-            let mut office = Office {
-                client,
-                archive,
-                trusts_archive: self.trusts_archive,
-                network: gate.genesis().network,
-                patience: gate.patience,
-                token,
-            };
+            let mut office =
+                Office { client, archive, network: gate.genesis().network, patience: gate.patience, token };
             let ended = match job(&mut office).await {
                 Err(Error::Unknown(why)) => {
                     Err((explain(why, &office.client).await, office.client.code_of(why).await, why.into()))
@@ -75,25 +67,20 @@ impl<'a> Desk<'a> {
             (Ok(()), Ok(result)) => return show(result),
         };
         let cause = match &error {
-            Error::PartlyPrepared { cause, .. }
-            | Error::Unconfirmed { cause, .. }
-            | Error::Unfinished { cause, .. } => cause,
+            Error::PartlyPrepared { cause, .. } | Error::Unfinished { cause, .. } => cause,
             other => other,
         };
         // None of these says that nothing was paid: an earlier run, or an earlier step of this one, may have paid.
         let (outcome, code, advice) = match cause {
             Error::Gap(_) | Error::Archive(archive::Error::Gap { .. }) => {
-                ("unknown", Code::Unknown, "\nName a whole archive with --database, or give a payout --not-before.")
+                ("unknown", Code::Unknown, "\nName a whole archive with --database.")
             }
-            Error::Forgotten => (
-                "unknown",
-                Code::Unknown,
-                "\nIf the archive is your own, add --trust-archive. A new payout may do with --not-before.",
-            ),
+            Error::Unreconciled => ("unknown", Code::Unknown, "\nHave the account's owner run `ridgeline reconcile`."),
+            Error::MayBeOldFare(_) => ("unknown", Code::Unknown, "\nName that network's archive with --old-database."),
             Error::Unknown(_) | Error::Archive(_) | Error::Expired => {
                 ("unknown", Code::Unknown, "\nIt is safe to run this again.")
             }
-            Error::NotCarriedOver(_) | Error::MayBeAdvanced | Error::MayBeOldFare(_) => (
+            Error::NotCarriedOver(_) | Error::MayBeAdvanced => (
                 "unknown",
                 Code::Unknown,
                 "\nBefore you pay or charge this anew, see \"After a recovery\" in docs/payments.md.",
@@ -102,15 +89,11 @@ impl<'a> Desk<'a> {
             Error::Denied(_) | Error::Tampered(_) | Error::NoSuchAuthorization(_) => ("denied", Code::Declined, ""),
             Error::Invalid(_) => ("invalid", Code::Invalid, ""),
             Error::NoSuchFare(_) => ("not-found", Code::NotFound, ""),
-            Error::SeenBefore(_) => bail!(
+            Error::SeenBefore => bail!(
                 "{reason}. To go on with that payout, run its plan, or get that back with --recover. To pay the same \
                  lines a second time, give another --name"
             ),
             Error::NeverPrepared => bail!("{reason}. If you have its plan, run that"),
-            Error::Abandoned(_) => bail!("{reason}. Prepare them under another --name"),
-            Error::MayBeOldPayout { opened } => {
-                bail!("{reason}. If not, give --not-before {}", archive::calendar::show(*opened))
-            }
             _ => bail!("{reason}"),
         };
         let mut json = json!({ "outcome": outcome, "code": name, "reason": reason });
@@ -133,7 +116,7 @@ pub fn repay_liens(gate: &Gate, database: &DatabaseArg, payees: Vec<Address>, ke
     let location = database.clone().location(&gate.network);
     let (archive, network) = (Archive::new(location, gate.network.genesis().clone()), gate.genesis().network);
     let seen = gate.connected(async |client| {
-        let mut office = Office { client, archive, trusts_archive: false, network, patience: gate.patience, token };
+        let mut office = Office { client, archive, network, patience: gate.patience, token };
         office.repay_liens(payees, key).await;
         office.token
     });
@@ -180,47 +163,6 @@ pub fn collect(args: CollectArgs, terminal: &Terminal) -> Result<Code> {
         Ok(if it.outstanding == Amount::ZERO { Code::Done } else { Code::Declined })
     };
     desk.run(async |office| office.collect(under, payee, args.owed, &reference).await, show)
-}
-
-/// Pay back all or part of a fare, once, and never more than it paid
-///
-/// The money goes to the fare's account, with the fare's id as its reference. Any cards of the merchant's account may
-/// refund at the same time. The ledger numbers them, so an archive cannot hide one. It needs rules 6.
-#[derive(clap::Args)]
-#[command(after_help = "\
-Example:
-  ridgeline refund FARE --account m0 --under CARD --signer till.key --amount 100 --idempotency-key case-881")]
-pub struct RefundArgs {
-    /// The id of the transfer or the debit
-    fare: TransferId,
-    #[command(flatten)]
-    party: Party,
-    /// The id of a card of the merchant's, whose key signs
-    #[arg(long, value_name = "ID", requires = "account")]
-    under: OperationId,
-    /// Whole minor units
-    #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
-    amount: Amount,
-    /// Your name for this refund, such as its case's number. A fare is refunded once for each
-    #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
-    idempotency_key: String,
-    #[command(flatten)]
-    desk: DeskArgs,
-}
-
-pub fn refund(args: RefundArgs, terminal: &Terminal) -> Result<Code> {
-    let desk = Desk::open(args.desk, terminal)?;
-    let (account, key) = args.party.open(desk.gate.genesis())?;
-    let under = Authority { account, id: args.under, key: &key };
-    let show = |it: Refunded| {
-        let when = if it.is_new { "" } else { " before, and not again" };
-        terminal.result(
-            it,
-            format!("refunded {}{when}\n  to        {}\n  operation {}", grouped(it.amount.0), it.payee, it.id),
-        );
-        Ok(Code::Done)
-    };
-    desk.run(async |office| office.refund(under, args.fare, args.amount, &args.idempotency_key).await, show)
 }
 
 /// Release the holds that are overdue

@@ -3,13 +3,14 @@
 use super::{Desk, DeskArgs};
 use crate::accounts::{Account, Signer};
 use crate::operations::{Party, span};
+use crate::pay::earlier_network::Earlier;
 use crate::saving::{parse, write_whole};
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Context, Error, Result, ensure};
 use archive::calendar;
-use fleet::DebtKind::CreditWithoutDebit;
-use office::payout::{Funding, Line, Loss, Payout, Plan};
-use protocol::{Genesis, OperationId, Time};
+use office::Spender;
+use office::payout::{Line, Payout, Plan};
+use protocol::{Genesis, OperationId};
 use serde_json::json;
 use std::cell::Cell;
 use std::fs::{self, File};
@@ -58,7 +59,7 @@ struct Prepare {
     #[arg(long, value_name = "ID", requires = "account")]
     under: Option<OperationId>,
     /// It tells this payout from an earlier one of the same lines, such as last month's
-    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    #[arg(long, value_name = "TEXT", visible_alias = "idempotency-key", default_value = "", hide_default_value = true)]
     name: String,
     /// The sum of the amounts, from your own books. A file with commas needs it if a digit follows an amount's comma
     #[arg(long, value_name = "AMOUNT")]
@@ -66,10 +67,7 @@ struct Prepare {
     /// After this, anyone may release the money of the lines that are still unpaid
     #[arg(long, value_name = "TIME", value_parser = span, default_value = "24h")]
     valid_for: Duration,
-    /// Your word that these lines were not prepared before this time, for an archive with a gap or a recovered network
-    #[arg(long, value_name = "TIME", value_parser = calendar::parse)]
-    not_before: Option<Time>,
-    /// Only write the plan again, of a payout that was prepared and may have begun
+    /// Only write the plan again, of a payout that was prepared and may have begun. It needs an archive
     #[arg(long)]
     recover: bool,
     /// Only check the file, and print its count of lines and their sum
@@ -116,18 +114,14 @@ fn prepare(args: Prepare, terminal: &Terminal) -> Result<Code> {
         "{} exists, and is not this payout's plan. Name a new file",
         path.display()
     );
-    let (until, not_before) = (calendar::now() + args.valid_for, args.not_before.unwrap_or_default());
-    let from = Funding { account, card: args.under, key: &key, until, not_before };
+    let (from, until) = (Spender { account, under: args.under, key: &key }, calendar::now() + args.valid_for);
+    let written = load(path).ok();
     desk.run(
-        async |office| {
-            if args.recover {
-                return office.recover_plan(&payout, name, from).await;
-            }
-            // A plan shows that the lines were prepared, whatever --not-before says, so their holds must be found.
-            if path.exists() {
-                office.recover_plan(&payout, name, from).await?;
-            }
-            office.prepare_payout(&payout, name, from).await
+        async |office| match written {
+            _ if args.recover => office.recover_plan(&payout, name, account).await,
+            // Its holds' keys may have lapsed, or been lost in a recovery.
+            Some(plan) if plan.is_for(&payout) => office.require_unused(&plan, from).await.map(|()| plan),
+            _ => office.prepare_payout(&payout, name, from, until).await,
         },
         |plan| {
             let written = write_whole(path, 0o644, |file| Ok(serde_json::to_writer_pretty(file, &plan)?));
@@ -160,7 +154,7 @@ fn run(args: Run, terminal: &Terminal) -> Result<Code> {
             .result(json!({ "outcome": outcome, "lines": count, "paid": paid.get(), "unpaid_lines": unpaid }), text);
         Ok(code)
     };
-    let loss = loss(&desk.gate.network)?;
+    let loss = Earlier::all(&desk.gate.network)?.first().and_then(Earlier::loss);
     desk.run(
         async |office| match (office.run_payout(&payout, &plan, &key, progress).await, loss) {
             (Err(why), Some(loss)) => loss.resolve(why, &payout, &plan),
@@ -168,17 +162,6 @@ fn run(args: Run, terminal: &Terminal) -> Result<Code> {
         },
         show,
     )
-}
-
-fn loss(network: &fleet::Network) -> Result<Option<Loss>> {
-    Ok(network.cut()?.zip(network.claims()?).map(|(cut, claims)| {
-        let kept = claims.debts.iter().filter(|it| it.kind == CreditWithoutDebit);
-        Loss {
-            network: cut.genesis.network,
-            heights: cut.shards.iter().map(|end| end.height).collect(),
-            kept: kept.filter_map(|it| Some((it.payee?, it.amount))).collect(),
-        }
-    }))
 }
 
 fn read(path: &Path, genesis: &Genesis) -> Result<(Payout, Option<input::Doubt>)> {

@@ -5,7 +5,7 @@ use super::{Party, Sending, span};
 use crate::accounts::{Account, Signer};
 use crate::gate::{Gate, GateArgs};
 use crate::keys::public_key;
-use crate::pay::units;
+use crate::pay::{Keying, units};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Result, ensure};
 use protocol::{Address, Amount, Authorize, Genesis, MAX_LEGS, OperationId, PublicKey, Reference, Time};
@@ -105,6 +105,8 @@ pub struct HoldArgs {
     #[arg(long, value_name = "TEXT")]
     reference: Option<Reference>,
     #[command(flatten)]
+    keying: Keying,
+    #[command(flatten)]
     sending: Sending,
     #[command(flatten)]
     gate: GateArgs,
@@ -136,7 +138,7 @@ fn grant(args: Grant, payees: &[Account], lost: Option<OperationId>, terminal: &
         period_s: args.per.map_or(0, |span| span.as_secs() as u32),
         ..terms(args.key, payees, args.limit, args.reference, gate.genesis())?
     };
-    let sign = || owner.sign_terms(terms.clone(), args.valid_for, gate.genesis());
+    let sign = || owner.sign_terms((terms.clone(), None), args.valid_for, gate.genesis());
     match lost {
         Some(lost) => {
             Replacement { lost, new_key: args.key, owner: &owner, sending: &args.sending, gate: &gate, terminal }
@@ -150,7 +152,8 @@ pub fn hold(args: HoldArgs, terminal: &Terminal) -> Result<Code> {
     let gate = Gate::open(args.gate)?;
     let terms = terms(args.key, &args.to, args.amount, args.reference, gate.genesis())?;
     let terms = Authorize { card: args.under, reserve: true, ..terms };
-    args.sending.send_signed(args.party.sign_terms(terms, Some(args.valid_for), gate.genesis())?, &gate, terminal)
+    let signed = args.party.sign_terms((terms, args.keying.chosen()), Some(args.valid_for), gate.genesis())?;
+    args.sending.send_signed(signed, &gate, terminal)
 }
 
 fn terms(

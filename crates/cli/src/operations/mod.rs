@@ -14,7 +14,8 @@ use crate::pay::{Sender, Shown};
 use crate::terminal::{Code, Terminal};
 use anyhow::Result;
 use protocol::{
-    AccountAction, AccountOperation, Address, Authorize, DEFAULT_LIFETIME, Genesis, SecretKey, Time, Transaction,
+    AccountAction, AccountOperation, Address, Authorize, AuthorizeOnce, DEFAULT_LIFETIME, Genesis, Idempotency,
+    SecretKey, Time, Transaction,
 };
 use std::path::PathBuf;
 use std::time::Duration;
@@ -42,10 +43,19 @@ impl Party {
     }
 
     /// Its end and its expiry are counted from one instant, so that a later run can tell `valid_for` from them.
-    fn sign_terms(&self, terms: Authorize, valid_for: Option<Duration>, genesis: &Genesis) -> Result<Transaction> {
+    fn sign_terms(
+        &self,
+        (terms, idempotency): (Authorize, Option<Idempotency>),
+        valid_for: Option<Duration>,
+        genesis: &Genesis,
+    ) -> Result<Transaction> {
         let ((account, key), now) = (self.open(genesis)?, archive::calendar::now());
         let terms = Authorize { until: valid_for.map_or(Time::NEVER, |span| now + span), ..terms };
-        let operation = client::new_operation(genesis.network, account, key.public(), AccountAction::Authorize(terms));
+        let action = match idempotency {
+            Some(idempotency) => AuthorizeOnce { idempotency, terms }.into(),
+            None => terms.into(),
+        };
+        let operation = client::new_operation(genesis.network, account, key.public(), action);
         Ok(AccountOperation { expiry: now + DEFAULT_LIFETIME, ..operation }.sign(&key).into())
     }
 }
@@ -81,7 +91,9 @@ impl Sending {
 
     fn send_signed(&self, signed: Transaction, gate: &Gate, terminal: &Terminal) -> Result<Code> {
         let sender = self.sender(gate, terminal)?;
-        let code = sender.send_new(signed, self.save_operation.as_deref(), self.allow_duplicate)?;
+        // The ledger answers for one that has an idempotency key.
+        let may_duplicate = self.allow_duplicate || signed.unsigned().subject().is_some();
+        let code = sender.send_new(signed, self.save_operation.as_deref(), may_duplicate)?;
         Ok(self.ended(code, terminal))
     }
 

@@ -89,7 +89,7 @@ impl Replacement<'_> {
         if let Some((earlier, file)) = unsettled::earlier(gate, issuing, terminal)? {
             anyhow::bail!(
                 "a card with this key and these terms may have been issued, so nothing was sent. To learn that:\n  {}",
-                unsettled::resend_command(gate, &earlier, &file)
+                unsettled::resend_command(gate, &self.sending.database, &earlier, &file)
             );
         }
         let is_open = |id| read.authorizations().iter().any(|it| it.id == id);

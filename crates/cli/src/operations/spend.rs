@@ -3,10 +3,10 @@
 use super::{Party, Sending};
 use crate::accounts::Account;
 use crate::gate::{Gate, GateArgs};
-use crate::pay::{NotBefore, units};
+use crate::pay::{self, Keying, units};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Result, ensure};
-use protocol::{AccountAction, AccountOperation, Amount, Debit, Leg, MAX_LEGS, OperationId, Reference};
+use protocol::{AccountAction, Amount, DEFAULT_LIFETIME, Debit, Leg, MAX_LEGS, OperationId, Reference};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -17,8 +17,8 @@ Exit codes: 0 paid, 3 declined or denied, 4 expired, 5 invalid, 6 unknown. With 
 
 /// Pay by a card or a mandate, or split a fare among up to 8 payees
 ///
-/// All are paid, or none. Like `pay`, it is saved before it is sent, and is paid once from one --state folder, however
-/// often it is run. With a --reference, that holds across folders as it does for `pay`.
+/// All are paid, or none. It is paid once as `pay` is: by its --idempotency-key, or else by its payees, amounts and --reference,
+/// whichever key signs.
 ///
 /// After an unknown outcome, `ridgeline pay --resend` sends the same one again.
 #[derive(clap::Args)]
@@ -56,7 +56,7 @@ struct Order {
     #[arg(long, value_name = "UNITS", value_parser = units, requires = "under")]
     expected: Option<Amount>,
     #[command(flatten)]
-    not_before: NotBefore,
+    keying: Keying,
     #[command(flatten)]
     sending: Sending,
     #[command(flatten)]
@@ -103,14 +103,12 @@ fn send(order: Order, authorization: Option<OperationId>, close: bool, terminal:
     let legs = order.to.iter().map(leg).collect::<Result<_>>()?;
     let debit = Debit { authorization, expected: order.expected, close, legs };
     let ((account, key), sending) = (order.party.open(gate.genesis())?, &order.sending);
-    let operation = || client::new_operation(gate.genesis().network, account, key.public(), debit.clone().into());
-    let payees = operation().paying_legs().map(|leg| leg.payee).collect();
-    let code = sending.sender(&gate, terminal)?.sign_and_send(
-        |nonce| Ok(AccountOperation { nonce, ..operation() }.sign(&key).into()),
-        (&reference, order.not_before),
-        sending.save_operation.as_deref(),
-        sending.allow_duplicate,
-    )?;
+    let payees = debit.paying_legs().map(|leg| leg.payee).collect();
+    let (network, chosen) = (gate.genesis().network, order.keying.chosen());
+    let terms =
+        pay::Order { network, account, key: &key, debit, lifetime: DEFAULT_LIFETIME, is_transfer: false, chosen };
+    let code =
+        sending.sender(&gate, terminal)?.pay(&terms, sending.save_operation.as_deref(), sending.allow_duplicate)?;
     let code = sending.ended(code, terminal);
     if code == Code::Done {
         crate::jobs::repay_liens(&gate, &order.sending.database, payees, &key);

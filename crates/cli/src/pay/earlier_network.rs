@@ -1,63 +1,124 @@
 //! D8: orders, and signed transfers, of a network that this one continues.
 
-use super::sending::Sending;
+use super::sending::{Ended, Sending};
 use super::unsettled;
 use crate::gate::Gate;
 use crate::receipt::{self, Basis, Described};
 use crate::saving::write_whole;
 use crate::terminal::{Code, Terminal};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use archive::{Absence, Archive, Location};
 use client::{ErrorCode, ReadToken, SavedReceipt};
-use fleet::{Completeness, Debt, DebtKind, KeptCut, Network};
+use fleet::{Claims, Completeness, Cut, Debt, DebtKind, Network};
+use office::payout::Loss;
 use protocol::{
-    AccountAction, AuthorizationKind, Committees, Debit, Height, NetworkId, ShardId, Transaction, Verified,
+    Address, Amount, AuthorizationKind, Committees, Debit, Genesis, Height, NetworkId, Outcome, Settlement, ShardId,
+    Transaction, Verified,
 };
 use serde_json::json;
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-/// The cut at which `earlier` ended, if the network's folder has it.
-pub(super) fn cut_of(earlier: NetworkId, network: &Network) -> Result<Option<KeptCut>> {
-    let mut next = network.kept_cut()?;
-    while let Some(later) = next.as_ref().filter(|it| it.cut.genesis.network != earlier) {
-        next = later.earlier()?;
+/// A network that this one continues, by the cut at which it ended.
+pub struct Earlier {
+    cut: Cut,
+    /// None in layout 5.
+    claims: Option<Claims>,
+}
+
+impl Earlier {
+    /// Newest first, as far as the network's folder has their cuts.
+    pub fn all(network: &Network) -> Result<Vec<Self>> {
+        let (mut all, mut next) = (Vec::new(), network.kept_cut()?);
+        while let Some(kept) = next {
+            next = kept.earlier()?;
+            all.push(Self { claims: kept.claims()?, cut: kept.cut });
+        }
+        Ok(all)
     }
-    Ok(next)
+
+    pub fn of(id: NetworkId, network: &Network) -> Result<Option<Self>> {
+        Ok(Self::all(network)?.into_iter().find(|it| it.genesis().network == id))
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.cut.genesis
+    }
+
+    /// D7.
+    pub fn has_carried(&self, Settlement { id, position: at, .. }: &Settlement) -> bool {
+        self.cut.history_with(at.shard, at.height).is_some()
+            && !self.claims.as_ref().is_some_and(|it| it.has_undone(*id))
+    }
+
+    /// An export of layout 5 does not, even once it has been given liens.
+    pub fn lists_all_debts(&self) -> bool {
+        self.claims.as_ref().is_some_and(|it| !it.doubts_totals())
+    }
+
+    /// D5: the credits that their payees have kept for good, though their debits were lost.
+    pub fn kept_credits(&self) -> Vec<(Address, Amount)> {
+        let kept = self.claims.iter().flat_map(|it| &it.debts).filter(|it| it.kind == DebtKind::CreditWithoutDebit);
+        kept.filter_map(|it| Some((it.payee?, it.amount))).collect()
+    }
+
+    pub fn loss(&self) -> Option<Loss> {
+        let heights = self.cut.shards.iter().map(|end| end.height).collect();
+        self.lists_all_debts().then(|| Loss { network: self.genesis().network, heights, kept: self.kept_credits() })
+    }
+
+    /// The first of these that is an archive of this network.
+    pub fn archive_among(&self, databases: &[Location]) -> Result<Archive> {
+        let mut failure = anyhow!("no archive of it was named with --old-database");
+        for database in databases {
+            let archive = Archive::new(database.clone(), self.genesis().clone().into());
+            match archive.progress() {
+                Ok(_) => return Ok(archive),
+                Err(why) => failure = why.into(),
+            }
+        }
+        Err(failure)
+    }
+
+    pub fn require_reaches_cut(&self, archive: Archive) -> Result<()> {
+        let written = archive.replay()?;
+        for (shard, end) in (0..).map(ShardId).zip(&self.cut.shards) {
+            let reach = written.reach(shard, Height(0))?.map_or(Height(0), |it| it.height);
+            ensure!(reach >= end.height, "that archive lacks blocks of shard {shard} that the cut counts");
+        }
+        Ok(())
+    }
 }
 
 /// Nothing is sent. That network's archive says what became of it, and the cut whether that counts here.
-pub(super) fn settle(sending: &Sending, kept: &KeptCut, database: Option<Location>) -> Code {
-    let archive = database.map(|it| Archive::new(it, kept.cut.genesis.clone().into())).context("no archive was named");
+pub(super) fn settle(sending: &Sending, kept: &Earlier) -> Ended {
+    let database = sending.by.database.clone().named();
+    let archive = database.map(|it| Archive::new(it, kept.genesis().clone().into())).context("no archive was named");
     archive.and_then(|archive| ask(sending, kept, archive)).unwrap_or_else(|why| {
-        let why = format!("it is of the earlier network {}, and {why:#}", kept.cut.genesis.network);
+        let why = format!("it is of the earlier network {}, and {why:#}", kept.genesis().network);
         let advice = "Name an archive of that network, which reaches the cut, with --database. If there is none, and the \
                       payer's exported balance shows that it was not paid, run its order with --allow-duplicate.";
-        sending.unknown(ErrorCode::OtherNetwork, &why, advice)
+        Some(sending.unknown(ErrorCode::OtherNetwork, &why, advice))
     })
 }
 
-fn ask(sending: &Sending, kept: &KeptCut, archive: Archive) -> Result<Code> {
+fn ask(sending: &Sending, kept: &Earlier, archive: Archive) -> Result<Ended> {
     let (id, absence) = (sending.signed.id(), Absence::Expired(sending.signed.expiry()));
     match Absence::of_own_network(archive.transfer(id, absence, &ReadToken::default())) {
         Ok(Some(found)) => match &found.part_of {
             Some(whole) => show(sending, kept, archive.operation_receipt(whole)?),
             None => show(sending, kept, archive.receipt(&found)?),
         },
-        Ok(None) => Ok(sending.never_executed()),
+        Ok(None) => Ok(Some(sending.never_executed())),
         // That network stopped before it had closed this expiry. Only its blocks within the cut matter here.
         Err(why) if why.is_too_soon() => {
-            let written = archive.replay()?;
-            for (shard, end) in (0..).map(ShardId).zip(&kept.cut.shards) {
-                let reach = written.reach(shard, Height(0))?.map_or(Height(0), |it| it.height);
-                ensure!(reach >= end.height, "that archive lacks blocks of shard {shard} that the cut counts");
-            }
+            kept.require_reaches_cut(archive)?;
             let text = "not carried over: it is of the old network, and no block that this one counts has executed it.\n\
                         That is the archive's word: there is no receipt.";
-            sending.terminal.result(json!({ "outcome": "not-carried-over", "carried_over": false, "id": id }), text);
+            sending.by.terminal.result(json!({ "outcome": "not-carried-over", "carried_over": false, "id": id }), text);
             release(sending, kept);
-            Ok(Code::NotCarriedOver)
+            Ok(Some(Code::NotCarriedOver))
         }
         Err(why) => Err(why.into()),
     }
@@ -65,36 +126,36 @@ fn ask(sending: &Sending, kept: &KeptCut, archive: Archive) -> Result<Code> {
 
 fn show<R: Described>(
     sending: &Sending,
-    kept: &KeptCut,
+    kept: &Earlier,
     (receipt, committees): (Verified<R>, Committees),
-) -> Result<Code> {
-    if let Some(code) = sending.refused_as_repeat(&receipt, receipt.is_surely_repeat()) {
-        return Ok(code);
-    }
+) -> Result<Ended> {
     let settlement = R::settled(&receipt);
-    let is_undone = kept.claims()?.is_some_and(|it| it.has_undone(settlement.id));
-    let at = settlement.position;
-    let basis = Basis::Cut { is_carried_over: kept.cut.history_with(at.shard, at.height).is_some() && !is_undone };
+    // A repeat there says nothing of this network, which may have lost the first payment.
+    if receipt.is_refused_transfer() || matches!(settlement.outcome, Outcome::Denied(why) if why.is_repeat()) {
+        sending.forget();
+        return Ok(None);
+    }
+    let basis = Basis::Cut { is_carried_over: kept.has_carried(settlement) };
     let balance = settlement.balance.open(sending.signed.signature());
     if let Err(why) = sending.keep(Ok(SavedReceipt::whole(&receipt, &committees))) {
-        sending.terminal.warn(format!("{why:#}"));
+        sending.by.terminal.warn(format!("{why:#}"));
     }
-    let code = receipt::show(&receipt, balance, Some(basis), &kept.cut.genesis, sending.terminal);
+    let code = receipt::show(&receipt, balance, Some(basis), &kept.cut.genesis, sending.by.terminal);
     match code {
         // If this fails it stays unsettled, which stops a second payment just as well.
-        Code::Done => drop(unsettled::note_paid(sending.gate, &sending.signed)),
+        Code::Done => drop(unsettled::note_paid(sending.by.gate, &sending.signed)),
         Code::NotCarriedOver => release(sending, kept),
         _ => sending.forget(),
     }
-    Ok(code)
+    Ok(Some(code))
 }
 
 /// The payer still has the money, so the order may be run anew. But where there are debts, its payee may have it too (D5).
-fn release(sending: &Sending, kept: &KeptCut) {
+fn release(sending: &Sending, kept: &Earlier) {
     if kept.cut.completeness == Completeness::Whole {
         return sending.forget();
     }
-    sending.terminal.warn(
+    sending.by.terminal.warn(
         "the export lists debts. If this is a `credit-without-debit` among them, its payee has the money, and the payer owes \
          it to the account that bore that. If not, run its order with --allow-duplicate",
     );
@@ -104,8 +165,7 @@ fn release(sending: &Sending, kept: &KeptCut) {
 /// network's does not show there, and that network's cut leaves no doubt, the recovery has lost it, and its order is run anew.
 pub(super) fn forget_if_lost(signed: &Transaction, gate: &Gate, terminal: &Terminal) -> Result<()> {
     let Transaction::Operation(it) = signed else { return Ok(()) };
-    let AccountAction::Debit(ref debit @ Debit { authorization: Some(id), close, expected, .. }) = it.operation.action
-    else {
+    let Some(debit @ &Debit { authorization: Some(id), close, expected, .. }) = it.operation.action.debit() else {
         return Ok(());
     };
     if gate.genesis().is_first() || !close && expected.is_none() {
@@ -114,12 +174,12 @@ pub(super) fn forget_if_lost(signed: &Transaction, gate: &Gate, terminal: &Termi
     let paid = unsettled::success_of(gate, signed)?.and_then(|file| unsettled::load(&file).ok());
     let earlier = unsettled::earlier(gate, signed, terminal)?.map(|(it, _)| it).or(paid);
     let Some(earlier) = earlier.filter(|it| it.network() != signed.network()) else { return Ok(()) };
-    let Some(kept) = cut_of(earlier.network(), &gate.network)? else { return Ok(()) };
+    let Some(kept) = Earlier::of(earlier.network(), &gate.network)? else { return Ok(()) };
     let mut token = gate.token()?;
     let read = gate.connected(async |client| client.balance(signed.account(), &mut token, gate.patience).await)?;
     let mut open = read.iter().flat_map(|it| it.authorizations());
     if let Some(record) = open.find(|it| it.id == id && expected.is_none_or(|total| total == it.total))
-        && leaves_no_doubt(&kept, debit, record.kind())?
+        && leaves_no_doubt(&kept, debit, record.kind())
     {
         unsettled::forget(gate, &earlier);
     }
@@ -127,20 +187,20 @@ pub(super) fn forget_if_lost(signed: &Transaction, gate: &Gate, terminal: &Termi
 }
 
 /// Whether a debit that does not show in its authorization is certainly due to its payees.
-fn leaves_no_doubt(kept: &KeptCut, debit: &Debit, under: AuthorizationKind) -> Result<bool> {
+fn leaves_no_doubt(kept: &Earlier, debit: &Debit, under: AuthorizationKind) -> bool {
     let is_whole = kept.cut.completeness == Completeness::Whole;
     // D5.2 undoes no credit for a card's sake, and layout 5 has no claims to go by.
-    let Some(claims) = kept.claims()?.filter(|_| under != AuthorizationKind::Card) else { return Ok(is_whole) };
+    let Some(claims) = kept.claims.as_ref().filter(|_| under != AuthorizationKind::Card) else { return is_whole };
     if debit.expected.is_some() && claims.doubts_totals() {
-        return Ok(false);
+        return false;
     }
     if debit.close && under == AuthorizationKind::Hold {
-        return Ok(true);
+        return true;
     }
     // D5.4: the total then lacks another debit, so it may be the expected one although this one is counted.
     let lowers_total = |it: &Debt| it.kind == DebtKind::DebitLost && it.authorization == debit.authorization;
     let is_its_credit = |it: &Debt| debit.legs.iter().any(|leg| it.payee == Some(leg.payee) && it.amount == leg.amount);
-    Ok(!claims.debts.iter().any(lowers_total) && !claims.shortfalls().any(is_its_credit))
+    !claims.debts.iter().any(lowers_total) && !claims.shortfalls().any(is_its_credit)
 }
 
 /// Copies the orders that the old network's default `--state` folder remembers into the new one's. The old folder is

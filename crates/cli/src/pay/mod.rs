@@ -1,13 +1,15 @@
 //! `ridgeline pay`.
 
-mod earlier_network;
-mod elsewhere;
+pub mod earlier_network;
+mod once;
 mod order;
+mod repeats;
 mod sending;
+pub mod top_up;
 pub mod unsettled;
 
 pub use earlier_network::inherit_orders;
-pub use elsewhere::NotBefore;
+pub use once::{Keying, Order};
 pub use sending::{Sender, Shown};
 
 use crate::accounts::{Account, Signer};
@@ -15,14 +17,14 @@ use crate::archive::DatabaseArg;
 use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result};
-use protocol::{Address, Amount, DEFAULT_LIFETIME, MAX_LIFETIME, Reference, SecretKey, SignedTransfer, Time, Transfer};
+use protocol::{Address, Amount, DEFAULT_LIFETIME, Debit, Leg, MAX_LIFETIME, Reference};
 use std::path::PathBuf;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 const EXAMPLES: &str = "\
 Examples:
   ridgeline pay --from w0 --to m0 --amount 250 --reference order-1042 --receipt fare.json
-  ridgeline pay --from alice.key --to toll1… --amount 1000 --json
+  ridgeline pay --from alice.key --to toll1… --amount 1000 --idempotency-key invoice-7 --json
   ridgeline pay --resend network/client/unsettled/5f0c….json
 
 Exit codes: 0 paid, 3 declined, 4 expired, 5 invalid, 6 unknown, 9 never executed, 10 not carried over.
@@ -34,26 +36,24 @@ With 1 or 2, this run has paid nothing.";
 /// transfer again with --resend, which can never pay twice. A shard forgets a transfer a minute after its expiry, so
 /// --resend also asks the archive, if there is one.
 ///
-/// An order is its payer, payee, amount and reference, and is paid once from one --state folder, however often it is
-/// run, and across a recovery. To pay the same again, give it a --reference of its own.
-///
-/// With a --reference, it is refused from any other folder or machine too. So is one of which neither the ledger nor the
-/// archive can tell whether it was paid. Without a reference, two folders make two payments.
+/// With an --idempotency-key, the ledger pays it once, from whichever machine, and a repeat names the first payment. With only a
+/// --reference, the key is derived from the payee, the amount and the reference, and a repeat exits with 1. With neither, it is
+/// paid once from one --state folder, and two folders make two payments.
 ///
 /// After a recovery, --resend settles a transfer of the old network by the old archive, which --database must name.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     #[command(flatten)]
-    order: Option<Order>,
+    order: Option<Payment>,
     /// Send a saved transfer or operation again, byte for byte, to learn its outcome
-    #[arg(long, value_name = "FILE", conflicts_with = "Order", required_unless_present = "Order")]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["Payment", "idempotency_key"], required_unless_present = "Payment")]
     resend: Option<PathBuf>,
     /// Save the receipt to this new file, for `ridgeline verify`
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
     #[command(flatten)]
-    not_before: NotBefore,
+    keying: Keying,
     #[command(flatten)]
     database: DatabaseArg,
     #[command(flatten)]
@@ -61,7 +61,7 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
-struct Order {
+struct Payment {
     /// The payer: a key file, or a demo account such as w0
     #[arg(long, value_name = "KEY")]
     from: Signer,
@@ -89,32 +89,22 @@ pub fn units(text: &str) -> Result<Amount, String> {
     text.parse().map(Amount).map_err(|_| format!("an amount is a whole number of units, at most {}", u64::MAX))
 }
 
-impl Order {
-    fn sign(&self, key: &SecretKey, nonce: [u8; 16], gate: &Gate) -> Result<SignedTransfer> {
-        let payee = self.to.payee(gate.genesis())?;
-        let now = Time(0) + UNIX_EPOCH.elapsed().context("this machine's clock is set before 1970")?;
-        let reference = self.reference.clone().unwrap_or_default();
-        let transfer = Transfer {
-            network: gate.genesis().network,
-            payer: Address(key.public()),
-            payee,
-            amount: self.amount,
-            nonce,
-            reference,
-            expiry: now + self.expires_in.map_or(DEFAULT_LIFETIME, Duration::from_secs),
-        };
-        Ok(transfer.sign(key))
-    }
-}
-
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let gate = Gate::open(args.gate)?;
     let sender = Sender::new(&gate, args.receipt, &args.database, terminal)?;
     if let Some(order) = &args.order {
-        let key = order.from.key(gate.genesis())?;
-        let sign = |nonce| Ok(order.sign(&key, nonce, &gate)?.into());
-        let terms = (&order.reference.clone().unwrap_or_default(), args.not_before);
-        return sender.sign_and_send(sign, terms, order.save_transfer.as_deref(), order.allow_duplicate);
+        let (key, payee) = (order.from.key(gate.genesis())?, order.to.payee(gate.genesis())?);
+        let legs = vec![Leg { payee, amount: order.amount, reference: order.reference.clone().unwrap_or_default() }];
+        let terms = Order {
+            network: gate.genesis().network,
+            account: Address(key.public()),
+            key: &key,
+            debit: Debit { authorization: None, expected: None, close: false, legs },
+            lifetime: order.expires_in.map_or(DEFAULT_LIFETIME, Duration::from_secs),
+            is_transfer: true,
+            chosen: args.keying.chosen(),
+        };
+        return sender.pay(&terms, order.save_transfer.as_deref(), order.allow_duplicate);
     }
     let file = args.resend.context("name a payment, or --resend")?;
     sender.resend(unsettled::load_or_follow(&file)?, file)

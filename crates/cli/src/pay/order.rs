@@ -1,6 +1,6 @@
 //! M2: when two signed transfers or operations are one order.
 
-use protocol::{AccountAction, AccountOperation, NetworkId, Reference, Time, Transaction, Transfer, TransferId};
+use protocol::{AccountAction, AccountOperation, NetworkId, Past, Reference, Time, Transaction, Transfer, TransferId};
 
 /// The same whenever one command is run: it leaves out the nonce, and the times that are counted from now.
 pub fn order_of(signed: &Transaction) -> TransferId {
@@ -15,14 +15,17 @@ pub fn order_in(network: NetworkId, signed: &Transaction) -> TransferId {
     }
 }
 
-pub fn of_transfer(network: NetworkId, transfer: &Transfer) -> TransferId {
+fn of_transfer(network: NetworkId, transfer: &Transfer) -> TransferId {
     Transfer { network, nonce: [0; 16], expiry: Time(0), ..transfer.clone() }.id()
 }
 
-pub fn of_operation(network: NetworkId, operation: &AccountOperation) -> TransferId {
+fn of_operation(network: NetworkId, operation: &AccountOperation) -> TransferId {
     let mut order = AccountOperation { network, nonce: [0; 16], expiry: Time(0), ..operation.clone() };
-    if let AccountAction::Authorize(terms) = &mut order.action {
-        terms.until = Time(0);
+    match &mut order.action {
+        AccountAction::Authorize(terms) => terms.until = Time(0),
+        // Its key says no more than its terms do, and folders of format 7 have such an order with none.
+        AccountAction::Pay(pay) if pay.idempotency.past != Past::None => order.action = pay.debit.clone().into(),
+        _ => {}
     }
     order.id()
 }
@@ -47,16 +50,4 @@ pub fn is_named(signed: &Transaction) -> bool {
             _ => true,
         },
     }
-}
-
-/// False if its authorization denies it once it has been paid.
-pub fn can_repeat(signed: &Transaction) -> bool {
-    let Transaction::Operation(it) = signed else { return true };
-    !matches!(&it.operation.action, AccountAction::Debit(debit) if debit.close || debit.expected.is_some())
-}
-
-/// M10: the ledger pays an order with a reference once. Without one, the same payment from elsewhere is another order.
-pub fn nonce(reference: &Reference, may_duplicate: bool) -> [u8; 16] {
-    let random = client::random_nonce();
-    if may_duplicate || reference.as_str().is_empty() { random } else { protocol::once_only(random) }
 }

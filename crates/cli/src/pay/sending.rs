@@ -1,7 +1,7 @@
 //! M2 to M4: sending a transfer or an operation so that it runs at most once, and showing what became of it.
 
-use super::elsewhere::{self, Memory, NotBefore};
-use super::{earlier_network, order, unsettled};
+use super::earlier_network::{self, Earlier};
+use super::unsettled;
 use crate::archive::DatabaseArg;
 use crate::connection::explain;
 use crate::gate::Gate;
@@ -9,29 +9,34 @@ use crate::receipt::{self, Described};
 use crate::saving::save_new;
 use crate::terminal::{Code, Terminal};
 use anyhow::{Result, bail, ensure};
-use archive::{Absence, Archive, Location, calendar, patiently};
+use archive::{Absence, Archive, calendar, patiently};
 use client::{Client, ErrorCode, Payment, ReadToken, SavedReceipt, Submission, Unknown};
 use protocol::wire::Refusal;
-use protocol::{
-    Committees, Denial, GRACE, Invalid, Outcome, Reference, Second, Time, Timing, Transaction, Verified, Zip215,
-};
+use protocol::{Committees, Denial, GRACE, Invalid, Outcome, Past, Timing, Transaction, Verified, Zip215};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-/// An access key may not read at all.
+/// An order is refused as a repeat even if no reading comes.
 const READ_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Sender<'a> {
-    gate: &'a Gate,
-    terminal: &'a Terminal,
-    receipt_file: Option<PathBuf>,
-    archive: Option<Archive>,
-    /// What `--database` names, which may be of an earlier network.
-    named_database: Option<Location>,
+    pub(super) gate: &'a Gate,
+    pub(super) terminal: &'a Terminal,
+    pub(super) receipt_file: Option<PathBuf>,
+    pub(super) archive: Option<Archive>,
+    /// It may name an archive of an earlier network.
+    pub(super) database: DatabaseArg,
     pub shown: Shown,
+    /// Q10: whether it sends top-ups.
+    pub(super) awaits_landing: bool,
+    /// The timeout counts from here.
+    began: Instant,
 }
+
+/// None if the ledger has refused it because it may have been paid before. Nothing has then been shown.
+pub(super) type Ended = Option<Code>;
 
 /// What is printed of a success.
 #[derive(Clone, Copy)]
@@ -61,74 +66,52 @@ impl<'a> Sender<'a> {
             terminal,
             receipt_file,
             archive,
-            named_database: database.clone().named(),
+            database: database.clone(),
             shown: Shown::Receipt,
+            awaits_landing: false,
+            began: Instant::now(),
         })
     }
 
     /// See [`unsettled::record`].
     pub fn send_new(&self, signed: Transaction, copy: Option<&Path>, may_duplicate: bool) -> Result<Code> {
-        self.sign_and_send(|_| Ok(signed.clone()), (&Reference::default(), NotBefore::default()), copy, may_duplicate)
+        Ok(self.attempt(signed, copy, may_duplicate)?.unwrap_or_else(|| self.in_doubt("")))
     }
 
-    /// The same for an order, which `sign` gives a nonce. What is sent is signed only after the checks, which may wait.
-    pub fn sign_and_send(
-        &self,
-        sign: impl Fn([u8; 16]) -> Result<Transaction>,
-        (reference, not_before): (&Reference, NotBefore),
-        copy: Option<&Path>,
-        may_duplicate: bool,
-    ) -> Result<Code> {
-        let (mut nonce, began) = (order::nonce(reference, may_duplicate), Instant::now());
-        let signed = sign(nonce)?;
-        if let Err(why) = signed.verify(self.gate.genesis().network, &Zip215) {
-            return Ok(invalid(why, self.terminal));
+    pub(super) fn attempt(&self, new: Transaction, copy: Option<&Path>, may_duplicate: bool) -> Result<Ended> {
+        if let Err(why) = new.verify(self.gate.genesis().network, &Zip215) {
+            return Ok(Some(invalid(why, self.terminal)));
         }
         if !may_duplicate {
-            earlier_network::forget_if_lost(&signed, self.gate, self.terminal)?;
-            let since =
-                match elsewhere::unpaid_until(&signed, not_before, (self.archive.as_ref(), self.gate), self.terminal) {
-                    Err(ref why) if let Some(elsewhere::Unanswered { code, .. }) = why.downcast_ref() => {
-                        self.terminal.error(*code, &format!("{why:#}"));
-                        return Ok(Code::Failed);
-                    }
-                    since => since?,
-                };
-            if since != Time::NEVER {
-                nonce = protocol::once_since(Second::of(since), client::random_nonce());
-            }
+            earlier_network::forget_if_lost(&new, self.gate, self.terminal)?;
         }
-        let new = sign(nonce)?;
-        let (signed, file) = unsettled::record(self.gate, new.clone(), copy, may_duplicate, self.terminal)?;
+        let folder = (self.gate, &self.database);
+        let (signed, file) = unsettled::record(folder, new.clone(), copy, may_duplicate, self.terminal)?;
         let is_new = signed == new;
-        self.send(signed, file, is_new, began)
+        self.send(signed, file, is_new)
     }
 
     /// One that is saved in `file`, perhaps by another folder's command.
     pub fn resend(&self, signed: Transaction, file: PathBuf) -> Result<Code> {
         let ours = self.gate.genesis().network;
         let is_foreign = signed.is_of_another_network(ours);
-        let cut = if is_foreign { earlier_network::cut_of(signed.network(), &self.gate.network)? } else { None };
+        let cut = if is_foreign { Earlier::of(signed.network(), &self.gate.network)? } else { None };
         if (cut.is_some() || signed.verify(ours, &Zip215).is_ok())
             && let Err(why) = unsettled::adopt(self.gate, &signed)
         {
             self.terminal.warn(format!("this folder will not remember the order: {why:#}"));
         }
-        match cut {
-            Some(cut) => Ok(earlier_network::settle(&self.sending(signed, file), &cut, self.named_database.clone())),
-            None => self.send(signed, file, false, Instant::now()),
-        }
+        let ended = match cut {
+            Some(cut) => earlier_network::settle(&Sending { by: self, signed, file }, &cut),
+            None => self.send(signed, file, false)?,
+        };
+        Ok(ended.unwrap_or_else(|| self.refused()))
     }
 
-    fn sending(&self, signed: Transaction, file: PathBuf) -> Sending<'a> {
-        let Self { gate, terminal, receipt_file, shown, .. } = self.clone();
-        Sending { gate, terminal, signed, file, receipt_file, shown, began: Instant::now() }
-    }
-
-    fn send(&self, signed: Transaction, file: PathBuf, is_new: bool, began: Instant) -> Result<Code> {
+    fn send(&self, signed: Transaction, file: PathBuf, is_new: bool) -> Result<Ended> {
         match signed.verify(self.gate.genesis().network, &Zip215) {
             // From here on money may have moved, so nothing may end in the exit code that says it has not.
-            Ok(()) => Sending { began, ..self.sending(signed, file) }.run(self.archive.clone(), is_new),
+            Ok(()) => Sending { by: self, signed, file }.run(is_new),
             // These are faults of the file or of the folder, and not of the transfer.
             Err(why @ (Invalid::WrongNetwork | Invalid::BadSignature)) => bail!(
                 "cannot resend {}: {why}. Nothing was sent, but the transfer may have been paid before. Do not pay again: \
@@ -136,7 +119,7 @@ impl<'a> Sender<'a> {
                 file.display(),
                 signed.id()
             ),
-            Err(why) => Ok(invalid(why, self.terminal)),
+            Err(why) => Ok(Some(invalid(why, self.terminal))),
         }
     }
 }
@@ -148,31 +131,25 @@ fn invalid(why: Invalid, terminal: &Terminal) -> Code {
 }
 
 pub(super) struct Sending<'a> {
-    pub gate: &'a Gate,
-    pub terminal: &'a Terminal,
+    pub by: &'a Sender<'a>,
     pub signed: Transaction,
     /// Where the signed transfer is.
     file: PathBuf,
-    receipt_file: Option<PathBuf>,
-    shown: Shown,
-    /// The timeout counts from here.
-    began: Instant,
 }
 
 impl Sending<'_> {
     fn time_left(&self) -> Duration {
-        let patience = self.gate.patience;
-        patience.saturating_sub(self.began.elapsed()).max(patience.min(archive::MIN_PATIENCE))
+        let patience = self.by.gate.patience;
+        patience.saturating_sub(self.by.began.elapsed()).max(patience.min(archive::MIN_PATIENCE))
     }
 
     /// No archive can have one that `is_new`, and one that hangs would use up its lifetime.
-    fn run(&self, archive: Option<Archive>, is_new: bool) -> Result<Code> {
-        if let Some(Ok(code)) =
-            archive.as_ref().filter(|_| !is_new).map(|archive| self.ask_archive(archive, Duration::ZERO))
-        {
+    fn run(&self, is_new: bool) -> Result<Ended> {
+        let archive = self.by.archive.as_ref();
+        if let Some(Ok(code)) = archive.filter(|_| !is_new).map(|archive| self.ask_archive(archive, Duration::ZERO)) {
             return Ok(code);
         }
-        let sent = self.gate.connected(async |client| {
+        let sent = self.by.gate.connected(async |client| {
             let ended = tokio::select! {
                 biased;
                 Ok(()) = tokio::signal::ctrl_c() => Err(Unknown::Stopped),
@@ -187,6 +164,19 @@ impl Sending<'_> {
             Ok(code) => return Ok(code),
             Err(unknown) => unknown,
         };
+        let error = error.given_expiry(self.signed.expiry());
+        // Its key makes a new run safe, and a resend would say too little: neither that it has landed, nor anything before the
+        // upgrade.
+        if is_new
+            && self.signed.unsigned().subject().is_some()
+            && (self.by.awaits_landing || error == ErrorCode::NeedsUpgrade)
+        {
+            self.forget();
+            let advice = "Run the same command again, which can never pay twice.";
+            let json = json!({ "outcome": "unknown", "code": error, "reason": explanation, "advice": advice });
+            self.by.terminal.result(json, format!("unknown: {explanation}.\n{advice}"));
+            return Ok(Some(Code::Unknown));
+        }
         let is_forgotten = why == Unknown::Refused(Refusal::PastGrace)
             || Timing::of(self.signed.expiry(), calendar::now()) == Timing::PastGrace;
         let advice = match archive {
@@ -194,7 +184,7 @@ impl Sending<'_> {
                 "Its shard can say what became of it until {} s after it expires. After that, only an archive can.",
                 GRACE.as_secs()
             ),
-            Some(archive) => match self.ask_archive(&archive, self.time_left()) {
+            Some(archive) => match self.ask_archive(archive, self.time_left()) {
                 Ok(code) => return Ok(code),
                 Err(why) => format!("Its shard has forgotten it, and the archive has no answer: {why:#}."),
             },
@@ -202,51 +192,61 @@ impl Sending<'_> {
                      `ridgeline archive`."
                 .into(),
         };
-        Ok(self.unknown(error.given_expiry(self.signed.expiry()), &explanation, &advice))
+        Ok(Some(self.unknown(error, &explanation, &advice)))
     }
 
-    async fn ask_shard(&self, client: &Client) -> Result<Code, Unknown> {
+    async fn ask_shard(&self, client: &Client) -> Result<Ended, Unknown> {
         // If it is damaged, no new transfer gets this far, and no outcome of an old one is shown.
-        let (mut token, patience) = (self.gate.token().unwrap_or_default(), self.time_left());
-        match &self.signed {
-            Transaction::Transfer(it) => match client.pay_after(it.clone(), &mut token, patience).await {
-                Payment::Invalid(why) => Ok(invalid(why, self.terminal)),
-                Payment::Unknown(why) => Err(why),
-                ended => Ok(self.answered(ended.receipt(), &token, client).await),
-            },
-            Transaction::Operation(it) => match client.submit_after((**it).clone(), &mut token, patience).await {
-                Submission::Invalid(why) => Ok(invalid(why, self.terminal)),
-                Submission::Unknown(why) => Err(why),
-                ended => Ok(self.answered(ended.receipt(), &token, client).await),
-            },
-        }
-    }
-
-    async fn answered(&self, receipt: Option<&Verified<impl Described>>, seen: &ReadToken, client: &Client) -> Code {
-        let receipt = receipt.expect("every final outcome has one");
-        let was_paid_before = match self.signed.once() {
-            // A transfer's receipt does not say why it was refused. But what is remembered now was remembered then.
-            Some(once) if receipt.is_repeat() && !receipt.is_surely_repeat() => {
-                let memory = elsewhere::ask_ledger(self.gate, client, self.signed.account(), once.since).await;
-                matches!(memory, Ok(Memory::Whole | Memory::Unchecked(Some(_))))
+        let (mut token, patience) = (self.by.gate.token().unwrap_or_default(), self.time_left());
+        let operation = match &self.signed {
+            Transaction::Transfer(it) => {
+                return match client.pay_after(it.clone(), &mut token, patience).await {
+                    Payment::Invalid(why) => Ok(Some(invalid(why, self.by.terminal))),
+                    Payment::Unknown(why) => Err(why),
+                    ended => self.answered(ended.receipt(), token, client).await,
+                };
             }
-            _ => receipt.is_surely_repeat(),
+            Transaction::Operation(it) => (**it).clone(),
         };
-        let mut seen = seen.clone();
-        if was_paid_before {
-            // Q2: the refusal does not name that payment's credit, and a reading after it has all that the shard has sent.
-            drop(client.balance(self.signed.account(), &mut seen, self.time_left().min(READ_PATIENCE)).await);
+        let submission = match self.by.awaits_landing {
+            true => client.top_up(operation, &mut token, patience).await,
+            false => client.submit_after(operation, &mut token, patience).await,
+        };
+        match submission {
+            Submission::Invalid(why) => Ok(Some(invalid(why, self.by.terminal))),
+            Submission::Unknown(why) => Err(why),
+            ended => self.answered(ended.receipt(), token, client).await,
         }
-        self.settled((receipt, was_paid_before), &seen, client.save(receipt).await.map_err(Into::into))
     }
 
-    fn archived(&self, (receipt, committees): (Verified<impl Described>, Committees), seen: &ReadToken) -> Code {
-        self.settled((&receipt, receipt.is_surely_repeat()), seen, Ok(SavedReceipt::whole(&receipt, &committees)))
+    async fn answered<R: Described>(
+        &self,
+        receipt: Option<&Verified<R>>,
+        mut seen: ReadToken,
+        client: &Client,
+    ) -> Result<Ended, Unknown> {
+        let receipt = receipt.expect("every final outcome has one");
+        if matches!(R::settled(receipt).outcome, Outcome::Denied(why) if why.is_repeat()) && !self.by.awaits_landing {
+            let patience = if self.has_chosen_key() { self.time_left() } else { self.time_left().min(READ_PATIENCE) };
+            let observed = client.observe_payments_of(self.signed.account(), &mut seen, patience).await;
+            observed.or_else(|why| if self.has_chosen_key() { Err(why) } else { Ok(()) })?;
+        }
+        Ok(self.settled(receipt, &seen, client.save(receipt).await.map_err(Into::into)))
+    }
+
+    fn has_chosen_key(&self) -> bool {
+        let Transaction::Operation(it) = &self.signed else { return false };
+        it.operation.action.refund().is_some()
+            || it.operation.action.idempotency().is_some_and(|it| it.past == Past::None)
+    }
+
+    fn archived(&self, (receipt, committees): (Verified<impl Described>, Committees), seen: &ReadToken) -> Ended {
+        self.settled(&receipt, seen, Ok(SavedReceipt::whole(&receipt, &committees)))
     }
 
     /// M3: fails unless the archive has the transfer, or has every block that could have executed it.
-    fn ask_archive(&self, archive: &Archive, patience: Duration) -> Result<Code> {
-        let (id, absence, token) = (self.signed.id(), Absence::Expired(self.signed.expiry()), self.gate.token()?);
+    fn ask_archive(&self, archive: &Archive, patience: Duration) -> Result<Ended> {
+        let (id, absence, token) = (self.signed.id(), Absence::Expired(self.signed.expiry()), self.by.gate.token()?);
         let find = || {
             let show = |found: archive::ArchivedTransfer| match &found.part_of {
                 Some(whole) => archive.operation_receipt(whole).map(|it| self.archived(it, &token)),
@@ -254,96 +254,74 @@ impl Sending<'_> {
             };
             Absence::of_own_network(archive.transfer(id, absence.clone(), &token))?.map(show).transpose()
         };
-        Ok(patiently(patience, find)?.unwrap_or_else(|| self.never_executed()))
+        Ok(patiently(patience, find)?.unwrap_or_else(|| Some(self.never_executed())))
     }
 
     pub fn never_executed(&self) -> Code {
         let id = self.signed.id();
         let text = "never executed: no shard has run this transfer, and none can any more. No money moved, so you may pay \
                     again.\nThat is the archive's word: there is no receipt.";
-        self.terminal.result(json!({ "outcome": "never-executed", "code": ErrorCode::NeverExecuted, "id": id }), text);
+        self.by
+            .terminal
+            .result(json!({ "outcome": "never-executed", "code": ErrorCode::NeverExecuted, "id": id }), text);
         self.forget();
         Code::NotFound
     }
 
     pub fn forget(&self) {
-        unsettled::forget(self.gate, &self.signed);
+        unsettled::forget(self.by.gate, &self.signed);
     }
 
-    fn settled<R: Described>(
-        &self,
-        (receipt, was_paid_before): (&Verified<R>, bool),
-        seen: &ReadToken,
-        saved: Result<SavedReceipt<R>>,
-    ) -> Code {
+    fn settled<R: Described>(&self, receipt: &Verified<R>, seen: &ReadToken, saved: Result<SavedReceipt<R>>) -> Ended {
         let (mut seen, settlement) = (seen.clone(), R::settled(receipt));
         R::add_to(receipt, &mut seen);
-        if let Err(why) = self.gate.remember(&seen, &self.gate.genesis().directory) {
-            return self.unknown(
-                ErrorCode::Other,
-                &format!("{why:#}"),
-                "Mend that first, so that a later balance includes the transfer.",
-            );
+        if let Err(why) = self.by.gate.remember(&seen, &self.by.gate.genesis().directory) {
+            let advice = "Mend that first, so that a later balance includes the transfer.";
+            return Some(self.unknown(ErrorCode::Other, &format!("{why:#}"), advice));
         }
-        if let Some(code) = self.refused_as_repeat::<R>(receipt, was_paid_before) {
-            return code;
+        if let Some(ended) = self.refused_by_key(receipt) {
+            return ended;
         }
         let kept = self.keep(saved);
         let balance = settlement.balance.open(self.signed.signature());
-        let code = match (self.shown, settlement.outcome.is_success()) {
+        let code = match (self.by.shown, settlement.outcome.is_success()) {
             (Shown::Nothing, true) => Code::Done,
             (Shown::Id, true) => {
-                self.terminal.result(json!({ "id": settlement.id }), settlement.id);
+                self.by.terminal.result(json!({ "id": settlement.id }), settlement.id);
                 Code::Done
             }
-            _ => receipt::show(receipt, balance, None, self.gate.genesis(), self.terminal),
+            _ => receipt::show(receipt, balance, None, self.by.gate.genesis(), self.by.terminal),
         };
         match kept {
             Ok(()) if settlement.outcome.is_success() => {
                 // If this fails it stays unsettled, which stops a second payment just as well.
-                drop(unsettled::note_paid(self.gate, &self.signed));
+                drop(unsettled::note_paid(self.by.gate, &self.signed));
             }
             Ok(()) => self.forget(),
-            Err(why) => self.terminal.warn(format!("{why:#}\nTo get the receipt again: {}", self.resend_command())),
+            Err(why) => self.by.terminal.warn(format!("{why:#}\nTo get the receipt again: {}", self.resend_command())),
         }
-        code
+        Some(code)
     }
 
-    /// M10. The exit code of `declined` would tell a script that the order is unpaid.
-    pub fn refused_as_repeat<R: Described>(&self, receipt: &Verified<R>, was_paid_before: bool) -> Option<Code> {
-        if was_paid_before {
-            return Some(self.repeated());
-        }
-        (receipt.is_repeat() || R::settled(receipt).outcome == Outcome::Denied(Denial::Forgotten))
-            .then(|| self.in_doubt())
-    }
-
-    fn repeated(&self) -> Code {
+    /// I1: none unless it was refused because it has been paid before, or may have been.
+    fn refused_by_key<R: Described>(&self, receipt: &Verified<R>) -> Option<Ended> {
+        let settlement = R::settled(receipt);
+        let ended = match (settlement.outcome, settlement.first()) {
+            (_, Some(first)) if self.has_chosen_key() => Some(self.by.repeated(first)),
+            (Outcome::Denied(why), first) if why.is_repeat() => {
+                Some(self.by.paid_before("ledger", self.signed.account(), first))
+            }
+            (Outcome::Denied(Denial::Gap), _) => Some(self.by.in_doubt("")),
+            (Outcome::Denied(Denial::Forgotten), _) => None,
+            _ if receipt.is_refused_transfer() => None,
+            _ => return None,
+        };
         self.forget();
-        let text = format!(
-            "the ledger shows that this order was paid before, and has not paid it again.\nTo find that payment:\n  \
-             ridgeline history {} {}\n{}",
-            self.signed.account(),
-            self.gate.as_options(),
-            elsewhere::ADVICE
-        );
-        self.terminal.error(ErrorCode::Other, &text);
-        Code::Failed
-    }
-
-    fn in_doubt(&self) -> Code {
-        self.forget();
-        let text = format!(
-            "the ledger has refused this order, since it may have been paid before: only an archive knows all of this \
-             payer's orders. This run has paid nothing.\n{}",
-            elsewhere::ADVICE_IN_DOUBT
-        );
-        self.terminal.error(ErrorCode::Gap, &text);
-        Code::Failed
+        Some(ended)
     }
 
     pub fn keep(&self, saved: Result<SavedReceipt<impl Described>>) -> Result<()> {
-        self.receipt_file.as_ref().map_or(Ok(()), |path| save_new(path, &saved?))
+        self.by.receipt_file.as_ref().map_or(Ok(()), |path| save_new(path, &saved?))
     }
 
     pub fn unknown(&self, error: ErrorCode, why: &str, advice: &str) -> Code {
@@ -365,12 +343,13 @@ impl Sending<'_> {
             "unknown: {why}.\nThis {what}. Do not pay again: send the same one, which can \
              never pay twice.\n{advice}\n  {resend}"
         );
-        self.terminal.result(json, text);
+        self.by.terminal.result(json, text);
         Code::Unknown
     }
 
     fn resend_command(&self) -> String {
-        let receipt = self.receipt_file.as_ref().map(|path| format!(" --receipt {}", input::shell_word(path)));
-        unsettled::resend_command(self.gate, &self.signed, &self.file) + &receipt.unwrap_or_default()
+        let receipt = self.by.receipt_file.as_ref().map(|path| format!(" --receipt {}", input::shell_word(path)));
+        unsettled::resend_command(self.by.gate, &self.by.database, &self.signed, &self.file)
+            + &receipt.unwrap_or_default()
     }
 }

@@ -2,6 +2,7 @@
 //! which are kept for good, through recoveries too (D8).
 
 use super::order::{is_named, order_in, order_of, validity};
+use crate::archive::DatabaseArg;
 use crate::gate::Gate;
 use crate::saving::{parse, save_new};
 use crate::terminal::Terminal;
@@ -117,8 +118,9 @@ fn earlier_networks(gate: &Gate) -> Vec<NetworkId> {
 }
 
 /// The command that gets the outcome of `signed`, which is saved in `file`.
-pub fn resend_command(gate: &Gate, signed: &Transaction, file: &Path) -> String {
-    let archive = if signed.network() == gate.genesis().network { "" } else { " --database OLD_ARCHIVE" };
+pub fn resend_command(gate: &Gate, database: &DatabaseArg, signed: &Transaction, file: &Path) -> String {
+    let is_ours = signed.network() == gate.genesis().network;
+    let archive = if is_ours { database.as_option() } else { " --database OLD_ARCHIVE".into() };
     format!("ridgeline pay {} --resend {}{archive}", gate.as_options(), input::shell_word(file))
 }
 
@@ -132,7 +134,7 @@ pub fn earlier(gate: &Gate, signed: &Transaction, terminal: &Terminal) -> Result
 /// payment whose outcome is unknown: whoever runs a failed command again means to pay once. Returns the transfer to
 /// send, and its file. For an order with a reference that has just been paid, that is the earlier transfer.
 pub fn record(
-    gate: &Gate,
+    (gate, database): (&Gate, &DatabaseArg),
     signed: Transaction,
     copy: Option<&Path>,
     may_duplicate: bool,
@@ -152,7 +154,7 @@ pub fn record(
             "an earlier {noun} with {terms} may have been {paid_or_done}, so nothing was sent.\n\
              To learn its outcome, which can never pay twice:\n  {}\n\
              To make a second payment as well, add --allow-duplicate",
-            resend_command(gate, &earlier, &file)
+            resend_command(gate, database, &earlier, &file)
         );
     }
     // Only after the unsettled ones, since another command may be moving it from there to here.
@@ -166,14 +168,14 @@ pub fn record(
             String::new()
         };
         let said = format!("this order was {paid_or_done} before, by the {noun} {}{difference}", earlier.id());
-        let advice = super::elsewhere::ADVICE;
+        let advice = super::once::ADVICE;
         // Without a reference, or so long after, it may be meant as a new payment. Exit code 0 would say that one was made.
         ensure!(
             difference.is_empty()
                 && is_named(&earlier)
                 && Timing::of(earlier.expiry(), calendar::now()) != Timing::PastGrace,
             "{said}, so nothing was sent.\nTo get its receipt:\n  {}\n{advice}",
-            resend_command(gate, &earlier, &paid)
+            resend_command(gate, database, &earlier, &paid)
         );
         terminal.warn(format!("{said}, and is not {paid_or_done} again. What follows is of that {noun}.\n{advice}"));
         copy.into_iter().try_for_each(|path| save_new(path, &Saved::of(&earlier)))?;

@@ -54,7 +54,7 @@ fn a_mandate_that_has_just_become_final_is_collected_by_a_client_that_has_not_se
     let archive =
         archive::Archive::new(archive::Location::Sqlite(rig.shell.path("network/archive.sqlite")), genesis.clone());
     let (client, network, token) = (rig.another_client(), genesis.network, Default::default());
-    let office = Office { client, archive, trusts_archive: false, network, patience: DEADLINE, token };
+    let office = Office { client, archive, network, patience: DEADLINE, token };
     for rider in (0..200).map(Wallet) {
         let terms = Authorize { payees: vec![shop.address()], ..fixtures::card(shop.address().0, 9) };
         let made = rig.block_on(rig.client.submit(rig.operation(rider, &rider.key(), terms), DEADLINE));

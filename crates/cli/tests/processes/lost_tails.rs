@@ -368,14 +368,7 @@ fn a_wage_that_was_spent_before_its_debit_was_lost_is_not_paid_again_by_the_libr
         let options = client::Options { busy_patience: DEADLINE, stalled_patience: DEADLINE, ..Default::default() };
         let client = client::Client::new(genesis, new.access_key().unwrap(), options);
         let (archive, network) = (archive::Archive::new(database, genesis.clone()), genesis.network);
-        let mut office = office::Office {
-            client,
-            archive,
-            trusts_archive: false,
-            network,
-            patience: DEADLINE,
-            token: Default::default(),
-        };
+        let mut office = office::Office { client, archive, network, patience: DEADLINE, token: Default::default() };
         assert!(office.run_payout(&payout, &plan, &boss.key(), drop).await.unwrap().is_empty());
         office.client.balance(worker.address(), &mut office.token, DEADLINE).await.unwrap().balance()
     });

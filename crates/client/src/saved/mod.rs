@@ -130,6 +130,15 @@ impl<R: AnyReceipt> SavedReceipt<R> {
         Self { version, summary, proof, needs_epoch }
     }
 
+    fn decode(&self) -> Result<ReceiptProof<R>, BadReceipt<R>> {
+        let bytes = BASE64.decode(&self.proof).map_err(|error| BadReceipt::Malformed(error.to_string()))?;
+        codec::decode(&bytes).map_err(|error| BadReceipt::Malformed(error.to_string()))
+    }
+
+    pub fn unverified(&self) -> Result<R, BadReceipt<R>> {
+        Ok(self.decode()?.receipt)
+    }
+
     /// Checks the proof, and that the summary says exactly what is proven.
     pub fn verify(&self, genesis: &Genesis) -> Result<Verified<R>, BadReceipt<R>> {
         self.verify_knowing(genesis.network, &mut Committees::new(genesis))
@@ -145,9 +154,7 @@ impl<R: AnyReceipt> SavedReceipt<R> {
         if !version::reads(self.version, RECEIPT_LAYOUT) {
             return Err(BadReceipt::Version(self.version));
         }
-        let bytes = BASE64.decode(&self.proof).map_err(|error| BadReceipt::Malformed(error.to_string()))?;
-        let ReceiptProof::<R> { receipt, introductions } =
-            codec::decode(&bytes).map_err(|error| BadReceipt::Malformed(error.to_string()))?;
+        let ReceiptProof { receipt, introductions } = self.decode()?;
         if receipt.network() != network {
             return Err(Invalid::WrongNetwork.into());
         }

@@ -7,9 +7,8 @@ mod run;
 
 pub use lines::{Line, Payout};
 pub use loss::Loss;
-pub use prepare::Funding;
 
-use protocol::{Address, Hash, Height, NetworkId, OperationId, Reference, ShardId};
+use protocol::{Address, Hash, Height, IdempotencyKey, NetworkId, OperationId, Reference, ShardId};
 
 /// What [`prepare_payout`](crate::Office::prepare_payout) gives, to be saved. It holds no secret, and no progress.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -22,7 +21,7 @@ pub struct Plan {
     pub holds: Vec<OperationId>,
     /// Of all the above, since holds that changed places would pay some lines twice.
     checksum: Hash,
-    /// The TypeScript SDK's plans lack it, as do those of format 5.
+    /// The TypeScript SDK's plans lack it, as do those of format 5, and those that were written again with no archive.
     #[serde(skip_serializing_if = "Option::is_none")]
     origin: Option<Origin>,
 }
@@ -54,6 +53,11 @@ impl Plan {
         *self == Self::new(self.account, &self.name, payout.hash(&self.name), self.holds.clone(), origin)
     }
 
+    /// I7: the idempotency key of each hold, with its id.
+    pub fn keys(&self) -> impl Iterator<Item = (IdempotencyKey, OperationId)> {
+        self.holds.iter().enumerate().map(|(part, &id)| (key_of_hold(self.hash, part), id))
+    }
+
     /// That of each hold, if that network is known to have made them.
     fn blocks_in(&self, network: NetworkId) -> &[(ShardId, Height)] {
         self.origin.as_ref().filter(|it| it.network == network).map_or(&[], |it| &it.blocks)
@@ -63,4 +67,14 @@ impl Plan {
 /// What the hold of that part bears.
 fn reference_of(hash: Hash, part: usize) -> Reference {
     format!("payout {hash:.48}/{part}").parse().expect("it is short enough")
+}
+
+/// So it can be told from an archived hold.
+fn key_of_hold(hash: Hash, part: usize) -> IdempotencyKey {
+    IdempotencyKey::of_text(reference_of(hash, part).as_str())
+}
+
+/// `number` counts the part's debits from 0.
+fn key_of_debit(hash: Hash, part: usize, number: usize) -> IdempotencyKey {
+    IdempotencyKey::of_text(&format!("payout {hash}/{part}/{number}"))
 }

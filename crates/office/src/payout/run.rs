@@ -1,11 +1,11 @@
 //! Paying a payout's lines from its holds.
 
 use super::lines::sum;
-use super::{Line, Payout, Plan, reference_of};
+use super::{Line, Payout, Plan, key_of_debit};
 use crate::desk::Desk;
 use crate::{Authority, Error, Office};
 use futures_util::future::join_all;
-use protocol::{Amount, Denial, MAX_LEGS, SecretKey, Serial, Time};
+use protocol::{Amount, Debit, Denial, Hash, Idempotency, MAX_LEGS, Outcome, Pay, SecretKey};
 
 impl Office {
     /// Pays the lines that are not paid yet. It returns those that never will be, since their hold was closed first.
@@ -22,8 +22,9 @@ impl Office {
         }
         let mut offices = vec![self.clone(); plan.holds.len()];
         let holds = plan.holds.iter().map(|&id| Authority { account: plan.account, id, key });
-        let parts = offices.iter_mut().zip(holds).zip(payout.parts());
-        let ended = join_all(parts.map(|((office, hold), lines)| office.run_part(hold, lines, &progress))).await;
+        let parts = holds.zip(payout.parts()).enumerate();
+        let parts = parts.map(|(number, (hold, lines))| Part { hash: plan.hash, number, hold, lines });
+        let ended = join_all(parts.zip(&mut offices).map(|(part, office)| part.run(office, &progress))).await;
         offices.iter().for_each(|office| self.token.merge(&office.token));
         if plan.blocks_in(self.network).is_empty() {
             self.repay_liens(payout.lines().iter().map(|line| line.leg.payee), key).await;
@@ -36,7 +37,6 @@ impl Office {
                     why @ (Error::NoSuchAuthorization(_)
                     | Error::NotCarriedOver(_)
                     | Error::Tampered(_)
-                    | Error::Forgotten
                     | Error::Archive(archive::Error::Gap { .. })),
                 ) => {
                     unknown.extend(lines.iter().map(|line| line.number));
@@ -52,77 +52,77 @@ impl Office {
             let unpaid = unpaid.iter().map(|line| line.number).collect();
             return Err(Error::Unfinished { paid, unpaid, unknown, cause });
         }
-        // The lines' fate is settled, and a spare that stays is released when it is overdue.
-        let _ = self.close_spares(payout, plan, key).await;
         Ok(unpaid)
     }
+}
 
-    /// A hold of a `prepare` that was killed in an outage can arrive after the plan is written.
-    async fn close_spares(&mut self, payout: &Payout, plan: &Plan, key: &SecretKey) -> Result<(), Error> {
-        let (mut desk, account) = (Desk::with_deadline(self), plan.account);
-        let proven = desk.read(account).await?;
-        for (part, lines) in payout.parts().enumerate() {
-            let terms = (key.public(), sum(lines), Amount::ZERO);
-            let alike = Vec::from_iter(proven.open().iter().filter(|it| (it.key, it.limit, it.total) == terms));
-            if alike.is_empty() {
-                continue;
-            }
-            for listed in desk.authorized(&proven, reference_of(plan.hash, part), proven.time()).await? {
-                if alike.iter().any(|it| it.id == listed.id) {
-                    desk.close(Authority { account, id: listed.id, key }).await?;
-                }
-            }
+/// The lines of one hold. Each debit pays the next 8, and has an idempotency key.
+struct Part<'a, 'k> {
+    hash: Hash,
+    number: usize,
+    hold: Authority<'k>,
+    lines: &'a [Line],
+}
+
+impl<'a> Part<'a, '_> {
+    /// Returns the lines that stay unpaid.
+    async fn run(self, office: &mut Office, progress: &impl Fn(usize)) -> Result<&'a [Line], Error> {
+        let (mut desk, Self { hold, lines, .. }) = (Desk::without_deadline(office), &self);
+        // A hold that is gone has mostly paid all its lines, which the key of its last debit proves with no archive.
+        let last = (lines.len() - 1) / MAX_LEGS * MAX_LEGS;
+        if desk.read(hold.account).await?.find(hold.id).is_none()
+            && self.pay(&mut desk, last, sum(&lines[..last])).await?
+        {
+            progress(lines.len());
+            return desk.observe_payments_of(hold.account).await.map(|()| &[][..]);
         }
-        Ok(())
-    }
-
-    async fn run_part<'a>(
-        &mut self,
-        hold: Authority<'_>,
-        lines: &'a [Line],
-        progress: &impl Fn(usize),
-    ) -> Result<&'a [Line], Error> {
-        let (mut desk, mut left, mut total) = (Desk::without_deadline(self), lines, Amount::ZERO);
-        let next_of = |left: &'a [Line]| &left[..left.len().min(MAX_LEGS)];
-        let advance = |left: &mut &'a [Line], total: &mut Amount| {
-            let paid = next_of(left);
-            (*left, *total) = (&left[paid.len()..], Amount(total.0 + sum(paid).0));
-            progress(paid.len());
+        let (mut paid, mut total) = (0, Amount::ZERO);
+        let advance = |paid: &mut usize, total: &mut Amount| {
+            let next = self.next_after(*paid);
+            (*paid, *total) = (*paid + next.len(), Amount(total.0 + sum(next).0));
+            progress(next.len());
         };
-        let debit = |desk: &Desk, left: &[Line], total, since| {
-            let legs = left.iter().take(MAX_LEGS).map(|line| line.leg.clone()).collect();
-            let debit = desk.debit_of(hold, total, left.len() <= MAX_LEGS, legs);
-            match u16::try_from((lines.len() - left.len()) / MAX_LEGS) {
-                Ok(number) if number < Serial::PROBE => desk.numbered(debit, number, since),
-                _ => debit,
-            }
-        };
-        while !left.is_empty() {
-            let standing = desk.standing(hold).await?;
+        while paid < lines.len() {
+            let standing = desk.standing(*hold).await?;
             standing.require_key(hold.key)?;
-            while total < standing.record.total && !left.is_empty() {
-                advance(&mut left, &mut total);
+            while total < standing.record.total && paid < lines.len() {
+                advance(&mut paid, &mut total);
             }
             if (standing.record.total, standing.record.limit) != (total, sum(lines)) {
                 return Err(Error::Tampered(hold.id));
             }
-            if !standing.is_open && !left.is_empty() {
-                // M10: its total is the archive's word. The ledger says whether the next debit was ever paid.
-                match desk.swap(debit(&desk, left, total, Time(0)), hold.key).await {
-                    Err(Error::Denied(Denial::Repeated)) => return Err(Error::hidden("a debit of this payout")),
-                    Ok(false) if desk.read(hold.account).await?.find(hold.id).is_none() => break,
-                    ended => ended?,
-                };
-                continue;
+            // A closed hold's total is the archive's word. If that is too low, the next debit is a repeat.
+            while paid < lines.len() && self.pay(&mut desk, paid, total).await? {
+                advance(&mut paid, &mut total);
             }
-            while !left.is_empty() {
-                match desk.swap(debit(&desk, left, total, Time::NEVER), hold.key).await {
-                    Ok(true) => advance(&mut left, &mut total),
-                    Ok(false) | Err(Error::Denied(Denial::Repeated)) => break,
-                    Err(why) => return Err(why),
-                }
+            if !standing.is_open && desk.read(hold.account).await?.find(hold.id).is_none() {
+                break;
             }
         }
-        Ok(left)
+        desk.observe_payments_of(hold.account).await.map(|()| &lines[paid..])
+    }
+
+    fn next_after(&self, paid: usize) -> &'a [Line] {
+        &self.lines[paid..self.lines.len().min(paid + MAX_LEGS)]
+    }
+
+    /// Whether the lines that follow the first `paid`, whose sum is `total`, are paid now or were before. False if the hold
+    /// is closed, or has another total.
+    async fn pay(&self, desk: &mut Desk<'_>, paid: usize, total: Amount) -> Result<bool, Error> {
+        let (Authority { account, id, key }, lines) = (self.hold, self.next_after(paid));
+        let (legs, close) = (lines.iter().map(|it| it.leg.clone()).collect(), paid + lines.len() == self.lines.len());
+        let debit = Debit { authorization: Some(id), expected: Some(total), close, legs };
+        let idempotency = Idempotency::new(key_of_debit(self.hash, self.number, paid / MAX_LEGS));
+        let mut outcome =
+            desk.settle(account, key, Pay { idempotency, all: false, debit: debit.clone() }).await?.outcome;
+        // I3: the hold has the lines' money, but maybe none for a key. `expected` still pays them once.
+        if let Outcome::Declined | Outcome::Denied(Denial::TooManyKeys) = outcome {
+            outcome = desk.settle(account, key, debit).await?.outcome;
+        }
+        match outcome {
+            Outcome::Paid(_) | Outcome::Denied(Denial::RepeatOf(_)) => Ok(true),
+            Outcome::Denied(Denial::UnexpectedTotal | Denial::NotAuthorized) => Ok(false),
+            failure => Err(Error::of_failure(failure)),
+        }
     }
 }

@@ -1,0 +1,94 @@
+//! `ridgeline refund` (P18).
+
+use super::{Desk, DeskArgs};
+use crate::operations::Party;
+use crate::pay::earlier_network::Earlier;
+use crate::pay::units;
+use crate::terminal::{Code, Terminal, grouped};
+use anyhow::{Context, Result, ensure};
+use archive::{Absence, ArchivedTransfer, Location};
+use clap::builder::NonEmptyStringValueParser;
+use client::ReadToken;
+use office::{Error, Refunded, Spender, past};
+use protocol::{Address, Amount, Fare, OperationId, Rules, TransferId};
+
+/// Pay back all or part of a fare, once, and never more than it paid
+///
+/// The money goes to the fare's account, with the fare's id as its reference. The ledger keeps the sum of a fare's refunds
+/// within the fare, for 90 days, whoever sends them. The archive only supplies the fare, whose receipt is verified here.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  ridgeline refund FARE --account m0 --under CARD --signer till.key --amount 100 --idempotency-key case-881")]
+pub struct RefundArgs {
+    /// The id of the transfer or the debit
+    fare: TransferId,
+    #[command(flatten)]
+    party: Party,
+    /// The id of a card of the merchant's, whose key signs, unless the owner does
+    #[arg(long, value_name = "ID", requires = "account")]
+    under: Option<OperationId>,
+    /// Whole minor units
+    #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
+    amount: Amount,
+    /// Your name for this refund, such as its case's number. A fare is refunded once for each
+    #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
+    idempotency_key: String,
+    /// For a fare from before a recovery: an archive of the network in which it was paid
+    #[arg(long, value_name = "DATABASE")]
+    old_database: Option<Location>,
+    #[command(flatten)]
+    desk: DeskArgs,
+}
+
+pub fn refund(args: RefundArgs, terminal: &Terminal) -> Result<Code> {
+    let desk = Desk::open(args.desk, terminal)?;
+    let (account, key) = args.party.open(desk.gate.genesis())?;
+    let (by, name) = (Spender { account, under: args.under, key: &key }, &args.idempotency_key);
+    let old = args.old_database.map(|it| old_fare(&desk, it, account, args.fare)).transpose()?.flatten();
+    let show = |it: Refunded| {
+        let when = if it.is_new { "" } else { " before, and not again" };
+        terminal.result(
+            it,
+            format!("refunded {}{when}\n  to        {}\n  operation {}", grouped(it.amount.0), it.payee, it.id),
+        );
+        Ok(Code::Done)
+    };
+    desk.run(
+        async |office| match old {
+            Some(fare) => office.refund_fare(by, fare, args.amount, name).await,
+            None => office.refund(by, args.fare, args.amount, name).await,
+        },
+        show,
+    )
+}
+
+/// With what that network's ledger may not know of its refunds. None if that archive does not have it.
+fn old_fare(
+    desk: &Desk,
+    database: Location,
+    merchant: Address,
+    id: TransferId,
+) -> Result<Option<(Fare, Option<Vec<ArchivedTransfer>>)>> {
+    let (networks, databases, none) = (Earlier::all(&desk.gate.network)?, [database], ReadToken::default());
+    let found = networks.iter().find_map(|it| Some((it, it.archive_among(&databases).ok()?)));
+    let (earlier, archive) = found.context("--old-database is no archive of a network whose cut this folder has")?;
+    let row = match archive.transfer(id, Absence::AsOf(Default::default()), &none) {
+        Ok(Some(row)) => row,
+        Err(why) if why.code() == client::ErrorCode::ArchiveDown => return Err(why.into()),
+        _ => return Ok(None),
+    };
+    past::prove(&archive, &row)?;
+    let fare = past::fare_of(&row).ok_or(Error::NotItsPayee(merchant))?;
+    let settlement =
+        row.part_of.as_ref().map_or(row.settlement, |it| protocol::Settlement { id: it.id, ..it.settlement });
+    ensure!(earlier.has_carried(&settlement), "that fare was not carried over, so its payer still has the money");
+    if earlier.genesis().rules() >= Rules::KEYS {
+        return Ok(Some((fare, None)));
+    }
+    let mut refunds = past::earlier_refunds(&archive, merchant, &fare, &none)?;
+    earlier.require_reaches_cut(archive)?;
+    let kept = earlier.kept_credits();
+    refunds.retain(|it| earlier.has_carried(&it.settlement) || kept.contains(&(it.transfer.payee, it.transfer.amount)));
+    Ok(Some((fare, Some(refunds))))
+}

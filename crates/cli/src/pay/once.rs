@@ -1,0 +1,192 @@
+//! I1, I6: how a command's payment gets its idempotency key, and what is done when the ledger lacks its past.
+
+use super::sending::Sender;
+use super::{earlier_network, unsettled};
+use crate::connection::explain;
+use crate::terminal::Code;
+use anyhow::Result;
+use archive::{ArchivedTransfer, calendar};
+use clap::builder::NonEmptyStringValueParser;
+use client::{ErrorCode, ReadToken, fresh, random_nonce};
+use office::past;
+use protocol::{
+    AccountAction, AccountOperation, Address, Debit, Idempotency, IdempotencyKey, Leg, NetworkId, Past, Pay, Rules,
+    Second, SecretKey, Transaction, Transfer, Zip215,
+};
+use std::path::Path;
+use std::time::Duration;
+
+pub const ADVICE: &str = "To make a second payment, give it a --reference of its own, or add --allow-duplicate";
+
+#[derive(clap::Args)]
+pub struct Keying {
+    /// Your name for this payment. The account has one success for each, whoever signs, from whichever machine
+    #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new(), conflicts_with = "allow_duplicate")]
+    idempotency_key: Option<String>,
+    /// For how many days the ledger keeps that key [default: 400]
+    #[arg(long, value_name = "DAYS", requires = "idempotency_key", value_parser = key_days())]
+    key_days: Option<u16>,
+}
+
+pub fn key_days() -> clap::builder::RangedI64ValueParser<u16> {
+    clap::value_parser!(u16).range(1..=i64::from(Idempotency::MAX_DAYS))
+}
+
+impl Keying {
+    pub fn chosen(&self) -> Option<Idempotency> {
+        let key = Idempotency::new(IdempotencyKey::of_text(self.idempotency_key.as_ref()?));
+        Some(Idempotency { days: self.key_days.unwrap_or(key.days), ..key })
+    }
+}
+
+/// What a command has been asked to pay. It is signed only as it is sent, since the checks before that may wait.
+pub struct Order<'a> {
+    pub network: NetworkId,
+    pub account: Address,
+    pub key: &'a SecretKey,
+    pub debit: Debit,
+    pub lifetime: Duration,
+    /// Whether its caller expects a transfer's receipt. It then has one leg, and the owner signs.
+    pub is_transfer: bool,
+    pub chosen: Option<Idempotency>,
+}
+
+impl Order<'_> {
+    fn operation(&self, action: impl Into<AccountAction>) -> Transaction {
+        let operation = client::new_operation(self.network, self.account, self.key.public(), action.into());
+        AccountOperation { expiry: calendar::now() + self.lifetime, ..operation }.sign(self.key).into()
+    }
+
+    fn transfer(&self, nonce: [u8; 16]) -> Transaction {
+        let (Leg { payee, amount, reference }, expiry) = (self.debit.legs[0].clone(), calendar::now() + self.lifetime);
+        let transfer = Transfer { network: self.network, payer: self.account, payee, amount, nonce, reference, expiry };
+        transfer.sign(self.key).into()
+    }
+
+    fn plain(&self) -> Transaction {
+        if self.is_transfer { self.transfer(random_nonce()) } else { self.operation(self.debit.clone()) }
+    }
+
+    fn keyed(&self, idempotency: Idempotency) -> Transaction {
+        self.operation(Pay { idempotency, all: false, debit: self.debit.clone() })
+    }
+
+    fn debit_once(&self, past: Past) -> Transaction {
+        self.keyed(Idempotency { past, ..Idempotency::new(IdempotencyKey::of_order(&self.debit)) })
+    }
+
+    /// The ledger derives the same key from it.
+    fn transfer_once(&self, past: Past) -> Transaction {
+        self.transfer(match past {
+            Past::Ask => protocol::once_since(Second::of(past::start_of_keys()), random_nonce()),
+            _ => protocol::once_only(random_nonce()),
+        })
+    }
+}
+
+impl Sender<'_> {
+    pub fn pay(&self, order: &Order, copy: Option<&Path>, may_duplicate: bool) -> Result<Code> {
+        if let Some(chosen) = order.chosen {
+            return self.send_new(order.keyed(chosen), copy, true);
+        }
+        let (plain, gate) = (order.plain(), self.gate);
+        let has_reference = order.debit.legs.iter().any(|leg| !leg.reference.as_str().is_empty());
+        if may_duplicate || !has_reference || plain.verify(order.network, &Zip215).is_err() {
+            return self.send_new(plain, copy, may_duplicate);
+        }
+        earlier_network::forget_if_lost(&plain, gate, self.terminal)?;
+        if unsettled::earlier(gate, &plain, self.terminal)?.is_none() && unsettled::success_of(gate, &plain)?.is_none()
+        {
+            // The ledger has no key of a payment that was sent with none. An archive that is at hand may show it.
+            match self.search(order, &ReadToken::default(), gate.patience / 2) {
+                Some(Ok(Some(row))) => return self.archived_repeat(&plain, &row),
+                Some(Err(why)) => self.terminal.warn(format!("cannot search the archive for this order: {why}")),
+                _ => {}
+            }
+            if order.is_transfer && !self.heeds_nonces()? {
+                return Ok(Code::Failed);
+            }
+        }
+        // A capture, or a debit with `expected`, is denied by its authorization once it has been paid.
+        let past = if order.debit.close || order.debit.expected.is_some() { Past::Checked } else { Past::Ask };
+        if let Some(code) = self.send_once(order, past, copy)? {
+            return Ok(code);
+        }
+        // No archive of this network has what an earlier one paid.
+        let searched = gate.genesis().is_first().then(|| gate.token()).transpose()?;
+        let why = match searched.and_then(|token| self.search(order, &token, gate.patience)) {
+            Some(Ok(Some(row))) => return self.archived_repeat(&plain, &row),
+            Some(Ok(None)) => match self.send_once(order, Past::Checked, copy)? {
+                Some(code) => return Ok(code),
+                None => String::new(),
+            },
+            Some(Err(why)) => format!(" Nor can the archive: {why}."),
+            None => String::new(),
+        };
+        Ok(self.in_doubt(&why))
+    }
+
+    /// None if the ledger lacks the order's past.
+    fn send_once(&self, order: &Order, past: Past, copy: Option<&Path>) -> Result<Option<Code>> {
+        let attempt = |signed, may_duplicate| {
+            let ended = self.attempt(signed, copy, may_duplicate)?;
+            // The copy is of the last that is sent.
+            copy.filter(|_| ended.is_none()).map(std::fs::remove_file).transpose()?;
+            Ok(ended)
+        };
+        if !order.is_transfer {
+            return attempt(order.debit_once(past), false);
+        }
+        // A transfer's receipt has no room to say why it was refused, or which payment came first. That of a debit has.
+        attempt(order.transfer_once(past), false)?
+            .map_or_else(|| attempt(order.debit_once(past), true), |it| Ok(Some(it)))
+    }
+
+    /// None if there is no archive.
+    fn search(
+        &self,
+        order: &Order,
+        token: &ReadToken,
+        patience: Duration,
+    ) -> Option<Result<Option<ArchivedTransfer>, office::Error>> {
+        let search =
+            |archive| past::patiently(patience, || past::earlier_payment(archive, order.account, &order.debit, token));
+        self.archive.as_ref().map(search)
+    }
+
+    fn archived_repeat(&self, order: &Transaction, row: &ArchivedTransfer) -> Result<Code> {
+        // Q2: it is called paid only once it is in the token.
+        let seen = past::prove(self.archive.as_ref().expect("the row is an archive's"), row)?;
+        self.gate.remember(&seen, &self.gate.genesis().directory)?;
+        Ok(self.paid_before("archive", order.account(), Some(row.id())))
+    }
+
+    /// Rules from before 7 would pay a transfer whatever its nonce asks. If they may still hold, it says so.
+    fn heeds_nonces(&self) -> Result<bool> {
+        if self.gate.genesis().rules() >= Rules::V7 {
+            return Ok(true);
+        }
+        let patience = self.gate.patience;
+        let is_upgraded = |it: &governance::Governance| it.rules() >= Rules::V7 && it.upgrade_under_way().is_none();
+        let asked = self.gate.connected(async |client| {
+            let state = match client.governance(patience).await {
+                Ok(known) if is_upgraded(&known.state) => return Ok(true),
+                Ok(_) => fresh::governance(&client, patience).await,
+                Err(why) => Err(why),
+            };
+            match state {
+                Ok(state) => Ok(is_upgraded(&state)),
+                Err(why) => Err((client.code_of(why).await, explain(why, &client).await)),
+            }
+        })?;
+        let (code, why) = match asked {
+            Ok(true) => return Ok(true),
+            Ok(false) => {
+                (ErrorCode::NeedsUpgrade, "an order with a --reference needs `ridgeline admin upgrade`".into())
+            }
+            Err(unknown) => unknown,
+        };
+        self.terminal.error(code, &format!("the order was not sent: {why}"));
+        Ok(false)
+    }
+}

@@ -1,0 +1,152 @@
+//! I6: what an archive knows of payments that have no row in the ledger, as those from before rules 8 have none.
+//!
+//! Every function blocks. Each list reaches as far as the token has seen of the account, and what it returns is proven.
+
+use crate::Error;
+use archive::{Archive, ArchivedOperation, ArchivedTransfer, Cursor, Direction, Page, calendar};
+use client::ReadToken;
+use protocol::{
+    AccountAction, Address, Amount, Debit, EarlierRefunds, Fare, Idempotency, IdempotencyKey, Reference, Serial, Time,
+};
+use std::time::Duration;
+
+pub const PAGE: u32 = 1000;
+
+/// No key that is older is kept, so no older payment needs to be known.
+pub fn start_of_keys() -> Time {
+    calendar::now() - Duration::from_secs(24 * 3600) * (1 + u32::from(Idempotency::MAX_DAYS))
+}
+
+/// Asks again while the archive is behind.
+pub fn patiently<T>(patience: Duration, mut question: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+    archive::patiently(patience, || match question() {
+        Err(Error::Archive(why)) => Err(why),
+        answer => Ok(answer),
+    })?
+}
+
+/// Gives `visit` the items of a list that goes back in time, until it returns false. It fails if it comes to the end of an
+/// archive that may lack an item from after `since`.
+pub fn walk<T>(
+    archive: &Archive,
+    since: Time,
+    list: impl Fn(Cursor) -> Result<Page<T>, archive::Error>,
+    mut visit: impl FnMut(T) -> bool,
+) -> Result<(), Error> {
+    let (since, mut cursor) = (since.max(archive.continued_at().unwrap_or_default()), Cursor::END);
+    loop {
+        let page = list(cursor)?;
+        if !page.items.into_iter().all(&mut visit) {
+            return Ok(());
+        }
+        match (page.next, page.freshness.whole_since) {
+            (Some(next), _) => cursor = next,
+            (None, Some(end)) if end > since => return Err(Error::Gap(end)),
+            (None, _) => return Ok(()),
+        }
+    }
+}
+
+/// Fails unless the archive can prove this row. Returns a token that has seen it.
+pub fn prove(archive: &Archive, row: &ArchivedTransfer) -> Result<ReadToken, archive::Error> {
+    let mut token = ReadToken::default();
+    match &row.part_of {
+        Some(whole) => token.observe_operation(&archive.operation_receipt(whole)?.0),
+        None => token.observe_receipt(&archive.receipt(row)?.0),
+    }
+    Ok(token)
+}
+
+/// What a row has paid, as a debit. None if it has paid nothing.
+pub fn debit_of(row: &ArchivedTransfer) -> Option<Debit> {
+    let debit = row.part_of.as_ref().map_or(Some(row.transfer.as_debit()), |it| it.operation.action.debit().cloned());
+    debit.filter(|_| row.settlement.outcome.is_success())
+}
+
+/// None unless the row is of a payment that was paid, and is no refund. It is not proven yet.
+pub fn fare_of(row: &ArchivedTransfer) -> Option<Fare> {
+    debit_of(row)?;
+    match &row.part_of {
+        Some(whole) => whole.operation.action.refund().is_none().then(|| Fare::Operation(whole.operation.clone())),
+        None => Some(Fare::Transfer(row.transfer.clone())),
+    }
+}
+
+/// The payment of the same amounts to the same payees, with the same references, whoever signed it.
+pub fn earlier_payment(
+    archive: &Archive,
+    account: Address,
+    debit: &Debit,
+    token: &ReadToken,
+) -> Result<Option<ArchivedTransfer>, Error> {
+    let Some(leg) = debit.paying_legs().next() else { return Ok(None) };
+    let (order, mut found) = (IdempotencyKey::of_order(debit), None);
+    let list = |before| archive.search((account, Direction::Debit), &leg.reference, before, PAGE, token);
+    walk(archive, start_of_keys(), list, |row| {
+        found = debit_of(&row).is_some_and(|it| IdempotencyKey::of_order(&it) == order).then_some(row);
+        found.is_none()
+    })?;
+    found.iter().try_for_each(|row| prove(archive, row).map(drop))?;
+    Ok(found)
+}
+
+/// The oldest hold that bears this reference.
+pub(crate) fn earlier_hold(
+    archive: &Archive,
+    account: Address,
+    reference: &Reference,
+    token: &ReadToken,
+) -> Result<Option<ArchivedOperation>, Error> {
+    let (list, mut oldest) = (|before| archive.operations_by_reference(account, reference, before, PAGE, token), None);
+    let walked = walk(archive, start_of_keys(), list, |it| {
+        if it.settlement.outcome.is_success() && it.left(it.id).is_some() {
+            oldest = Some(it);
+        }
+        true
+    });
+    match (oldest, walked) {
+        (Some(hold), Ok(()) | Err(Error::Gap(_))) => Ok(archive.operation_receipt(&hold).map(|_| Some(hold))?),
+        (_, walked) => walked.map(|()| None),
+    }
+}
+
+/// The fare's refunds that were sent as plain debits or transfers. Among them is what any account has paid the rider with the
+/// reference `unused/`, as the tills of format 5 did, as far as the archive has that.
+pub fn earlier_refunds(
+    archive: &Archive,
+    merchant: Address,
+    fare: &Fare,
+    token: &ReadToken,
+) -> Result<Vec<ArchivedTransfer>, Error> {
+    let (id, rider, none, mut found) = (fare.id(), fare.payer(), ReadToken::default(), Vec::new());
+    let lists = [
+        ((merchant, Direction::Debit), id.to_string(), token),
+        ((rider, Direction::Credit), format!("unused/{id:.32}"), &none),
+    ];
+    for (party, reference, token) in lists {
+        let reference = reference.parse().expect("a reference holds an id");
+        let list = |before| archive.search(party, &reference, before, PAGE, token);
+        walk(archive, Serial::start_of_refunds(fare.expiry()), list, |row| {
+            found.extend((row.transfer.payee == rider && fare_of(&row).is_some()).then_some(row));
+            true
+        })?;
+    }
+    found.iter().try_for_each(|row| prove(archive, row).map(drop))?;
+    Ok(found)
+}
+
+/// What a new refund says of [`earlier_refunds`].
+pub fn earlier_of(refunds: &[ArchivedTransfer]) -> EarlierRefunds {
+    let numbers = Vec::from_iter(refunds.iter().filter_map(number_of));
+    EarlierRefunds {
+        count: (0..Serial::PROBE).find(|it| !numbers.contains(it)).unwrap_or(Serial::PROBE),
+        sum: Amount(refunds.iter().fold(0, |sum, it| it.transfer.amount.0.saturating_add(sum))),
+    }
+}
+
+/// None unless it is of the fare's series. A payout's line, for one, may bear the fare's id too.
+fn number_of(refund: &ArchivedTransfer) -> Option<u16> {
+    let operation = &refund.part_of.as_ref()?.operation;
+    let AccountAction::Debit(debit) = &operation.action else { return None };
+    Serial::of(&operation.nonce).filter(|_| debit.expected.is_none() && debit.legs.len() == 1).map(|it| it.number)
+}
