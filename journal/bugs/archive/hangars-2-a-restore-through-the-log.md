@@ -1,6 +1,6 @@
 # A restore through the log spoiled rows, or hid damage (hangars-2, hangars-5)
 
-**Found by** an independent tester of [storms-1's fix](storms-1-a-restored-page-kept-its-checksum.md), on real processes, and by a review of it. **Fixed,** but for what a gateway serves meanwhile.
+**Found by** an independent tester of [storms-1's fix](storms-1-a-restored-page-kept-its-checksum.md), on real processes, and by a review of it. **Fixed.**
 
 **How it showed.** `.restore` in `sqlite3` put a backup back while a gateway had the file open, so its pages stayed in the log.
 
@@ -24,3 +24,8 @@ An archive's start, an export and `restore-archive` look through the log, and re
 **Cost.** One read of 100 bytes for each page that a checkpoint writes, and one pass over the log at a start. Neither was timed.
 
 **Tests.** `archive/sqlite_restores.rs`. The expected failure is `a_gateway_serves_no_damaged_page_of_a_backup`. An archive that runs during the restore has no test.
+
+**Ending** (hangars-5). A page in the log that differs from its checksum is refused as it is read, if its transaction wrote every page. That is the rule of the pass at a start, for one frame.
+It tells a restore from an `ANALYZE`, which was the reason not to check. Checkpoints read through the same call, so a running archive gives that page no new checksum either; that has no test.
+Each page that is read from the log costs one more CRC, and a page that differs costs a look at its transaction's frame headers. Neither was timed. The expected failure is an ordinary test.
+A page that another program changes again after the restore is in a small transaction, and passes as `ANALYZE`'s do.

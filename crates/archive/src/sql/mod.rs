@@ -145,6 +145,11 @@ pub(crate) trait Connection: Send {
     /// How to get page checksums, if it has none.
     fn advice_on_checksums(&mut self) -> Result<Option<String>, Error>;
 
+    /// Whether a commit reaches the disk. A server's settings can change at any time.
+    fn syncs(&mut self) -> Result<bool, Error> {
+        Ok(true)
+    }
+
     /// Leaves all of a SQLite database in its main file.
     fn empty_log(&mut self) -> Result<(), Error> {
         Ok(())

@@ -3,7 +3,7 @@
 use crate::checksums::{PAGE_BYTES, lists, sqlite, write};
 use crate::world::*;
 use client::ReadToken;
-use protocol::fixtures::{address, expected_failure};
+use protocol::fixtures::address;
 use ridgeline_archive::{Archive, Cursor, Database, Error, restore};
 use rusqlite::backup::Progress;
 use rusqlite::{Connection, MAIN_DB};
@@ -117,7 +117,5 @@ fn a_gateway_serves_no_damaged_page_of_a_backup() {
     assert!(matches!(history(&open(&rotten)), Err(Error::Damaged(_))));
 
     let served = history(&restore_under_a_reader(&world, &rotten, &file));
-    expected_failure("hangars-5", "it serves Ok", || {
-        assert!(matches!(served, Err(Error::Damaged(_))) || served == Ok(truth), "it serves {served:?}");
-    });
+    assert!(matches!(served, Err(Error::Damaged(_))), "it serves {served:?} for {truth}");
 }

@@ -187,6 +187,27 @@ fn an_archive_signs_again_after_a_restart_of_its_server_though_the_other_is_down
     eventually("it signs again", || front.figure(NOT_APART) == 0.0);
 }
 
+#[test]
+fn an_archive_signs_for_nothing_once_its_server_has_stopped_syncing() {
+    let (rig, server) = (start(2), Postgres::start());
+    let set_fsync = |to: &str| {
+        server.execute(&format!("ALTER SYSTEM SET fsync = {to}"));
+        server.execute("SELECT pg_reload_conf()");
+    };
+    let _ours = Service::start(&rig, &archive(1, &server.url()));
+    wait_for_archive(&rig, &server.url());
+    set_fsync("off");
+    let _other = Service::start(&rig, &archive(0, "first.sqlite"));
+    let mut payments = pay_for_several_snapshots(&rig);
+    ["first.sqlite", &server.url()].iter().for_each(|database| wait_for_archive(&rig, database));
+    payments.extend(pay_for_several_snapshots(&rig));
+    assert_nothing_is_dropped(&rig);
+
+    set_fsync("on");
+    pay_until_first_block_is_gone(&rig, &mut payments);
+    assert_archived(&rig, &server.url(), &payments);
+}
+
 fn start_together(rig: &Rig, databases: [&str; 2]) -> ([Service; 2], Vec<Payment>) {
     let archives = [0, 1].map(|number| Service::start(rig, &archive(number, databases[number as usize])));
     let mut payments = pay_for_several_snapshots(rig);

@@ -374,7 +374,13 @@ impl<'a> Follower<'a> {
             }
             let Ok(directory) = runtime.block_on(client.governances_directory()) else { return Ok(()) };
             signing::claim(database, &settings.database, key.public(), &directory.archives)?;
-            if *crate::lock(&settings.findings.may_sign) {
+            if !database.with(|sql| sql.syncs())? {
+                self.complain(&"PostgreSQL has `fsync = off`, so this archive signs for no block, and validators keep them all. Switch it \
+                     on, and run `sync` on its server");
+                // What was written meanwhile gets its whole wait again.
+                self.signing = Signing::default();
+                self.signing.put_off();
+            } else if *crate::lock(&settings.findings.may_sign) {
                 self.source.tell(Archived::sign(&genesis.scope(self.shard), height, key));
             } else {
                 self.signing.put_off();

@@ -245,6 +245,10 @@ impl Connection for Postgres {
         Ok(is_off.then(|| advice.into()))
     }
 
+    fn syncs(&mut self) -> Result<bool, Error> {
+        Ok(!self.query("SELECT 1::bigint WHERE current_setting('fsync') = 'on'", &[])?.is_empty())
+    }
+
     fn require_whole(&mut self, format: Format) -> Result<(), Error> {
         if let Some(mut row) = self.query(&is_whole(format), &[])?.pop() {
             let tables = Some([row.number()?, row.number()?]);

@@ -1,7 +1,9 @@
 //! SQLite sums each frame of its write-ahead log, but looks at those sums only after a crash. This checks them whenever a page is
 //! read from there, and so before it gets its checksum in the main file. See "WAL File Format" in SQLite's manual.
 
-use super::{CHECKSUM_BYTES, Layout, check_and_clear, checksum, layer, layout, note_first_page, read_plainly};
+use super::{
+    CHECKSUM_BYTES, HEADER_BYTES, Layout, check_and_clear, checksum, layer, layout, note_first_page, read_plainly,
+};
 use rusqlite::ffi::{self, sqlite3_file};
 use std::ffi::{c_int, c_void};
 use std::io::{self, ErrorKind};
@@ -113,6 +115,35 @@ fn clear_checksum(frame_header: &[u8], page: &mut [u8]) {
     }
 }
 
+/// What [`restores_damage`] says of a whole log, for the one committed page whose frame is at `frame`.
+///
+/// # Safety
+/// As for [`layer`], of a log.
+unsafe fn is_restored_damage(log: *mut sqlite3_file, frame: i64, number: u32, page: &[u8]) -> bool {
+    let is_blank = page.iter().all(|&byte| byte == 0);
+    if is_blank || check_and_clear(&mut page.to_vec(), (i64::from(number) - 1) * page.len() as i64) {
+        return false;
+    }
+    let head_at = |at: i64| {
+        let mut head = [0u8; FRAME_HEADER_BYTES as usize + HEADER_BYTES];
+        let is_read = at >= LOG_HEADER_BYTES
+            && unsafe { read_plainly(log, head.as_mut_ptr().cast(), head.len() as c_int, at) } == ffi::SQLITE_OK;
+        is_read.then_some(head)
+    };
+    let step = i64::from(FRAME_HEADER_BYTES) + page.len() as i64;
+    let is_open = |at: &i64| head_at(*at).is_some_and(|head| number_at(&head, 1) == 0);
+    let first = (1..).map(|back| frame - back * step).take_while(is_open).last().unwrap_or(frame);
+    let mut has_checksums = false;
+    for (pages, head) in (1..).zip((0..).map_while(|nth| head_at(first + nth * step))) {
+        has_checksums |=
+            number_at(&head, 0) == 1 && Layout::of(&head[FRAME_HEADER_BYTES as usize..]).guards(page.len());
+        if number_at(&head, 1) > 0 {
+            return has_checksums && pages + 1 >= number_at(&head, 1);
+        }
+    }
+    false
+}
+
 pub(super) unsafe extern "C" fn read(file: *mut sqlite3_file, buffer: *mut c_void, bytes: c_int, offset: i64) -> c_int {
     let (frame, page_bytes) = (offset - i64::from(FRAME_HEADER_BYTES), i64::from(bytes));
     let is_page = bytes >= 512 && (bytes as usize).is_power_of_two() && frame >= LOG_HEADER_BYTES;
@@ -134,7 +165,14 @@ pub(super) unsafe extern "C" fn read(file: *mut sqlite3_file, buffer: *mut c_voi
         if is_sound && number_at(&header, 0) == 1 {
             note_first_page((*layer(file)).main, page);
         }
-        if !page.ends_with(&[0; CHECKSUM_BYTES]) && layout((*layer(file)).main).is_ok_and(|it| it.guards(page.len())) {
+        let has_checksums = layout((*layer(file)).main).is_ok_and(|it| it.guards(page.len()));
+        if has_checksums
+            && !(*layer(file)).has_open_frames
+            && is_restored_damage(file, frame, number_at(&header, 0), page)
+        {
+            return ffi::SQLITE_IOERR_DATA;
+        }
+        if has_checksums && !page.ends_with(&[0; CHECKSUM_BYTES]) {
             clear_checksum(&header, page);
         }
         let verdict = if is_sound { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_DATA };
