@@ -155,3 +155,14 @@ and theirs must count at the same time. If they do not by the end of the standby
 **Cost.** A seating waits a few seconds for peers that have just restarted. The first version [called it off](vaults-3-a-dead-validator-was-said-to-be-back.md).
 
 **Test.** `liars_that_hide_a_validators_return_…`, in `client/tests/misled/challenges.rs`. Without the fix, the validator is replaced in both of its cases.
+
+## It takes three faults in governance
+
+Both cases that stay need governance's *block time* to be behind, since that is what a report's age and a challenge's life are held against. A block needs five votes. With at most two faulty
+validators, a wrong clock counting as a fault, three of those are honest and have right clocks. Such a voter refuses a block that is dated over 5 s before its own clock (L6). So block time is at most 5 s behind,
+and an answer that was kept or delayed for longer than a report's life is too old when it arrives. It takes five votes for a late time, so five clocks that are behind, or three beside two liars. The two expected failures have seven.
+
+What two faults leave is what any network leaves: a report may take as long as its life to arrive, and its validator may return in those seconds. Then the seating is called off, as above.
+
+`two_wrong_clocks_make_no_decision_late`, in `client/tests/misled/challenges.rs`, suspends two of governance with their clocks, the leader or not, holds every answer for that minute, and then gives it to all seven.
+No validator is called dead. The same story with seven wrong clocks calls it dead, so the test can fail. Its first version suspended governance before the challenge had left, and that control showed that it proved nothing.

@@ -164,7 +164,60 @@ fn a_validator_that_came_back_while_governance_was_suspended_keeps_its_seat() {
     });
 }
 
-/// As above, so a standby is chosen. The liars send its reports, and keep back those that would call it off.
+/// Governance's `wrong` seats are suspended for a minute with their clocks, just after it has asked about a dead validator.
+/// That one comes back. The network holds every later report for that minute, and then gives it to all of governance.
+fn is_late_under_wrong_clocks(wrong: impl IntoIterator<Item = usize>) -> bool {
+    let mut network = settled_network(1);
+    let (governors, victim) = (network.committee(GOV).keys(), network.committee(A).key(Seat::new(4)));
+    let leader = governors.iter().position(|&key| key == network.leader(GOV)).unwrap();
+    let (hold, held) = mpsc::channel();
+    network.meddle(move |from, _, message| match message {
+        PeerMessage::Membership(Membership::Health(it))
+            if !governors.contains(&from) && it.health.directory_version > 0 =>
+        {
+            hold.send(it.clone()).unwrap();
+            false
+        }
+        _ => true,
+    });
+    network.kill([victim]);
+    network.until("it asks", |network| network.state().directory().version > 0);
+    network.wait(secs(1));
+    let wrong = wrong.into_iter().map(|seat| governors[(leader + seat) % SEATS]);
+    let suspended = Vec::from_iter(wrong.map(|key| (key, network.machine(key).validator.take())));
+    network.wait(secs(3));
+    network.boot([victim]);
+    network.wait(secs(57));
+    for (key, validator) in suspended {
+        network.set_clock(key, -60_000);
+        let machine = network.machine(key);
+        (machine.validator, machine.frozen_for) = (validator, secs(60));
+    }
+    let mut kept = Vec::new();
+    for _ in 0..300 {
+        network.wait(millis(200));
+        kept.extend(held.try_iter());
+        let then = shifted(network.now().time, -60_000);
+        for report in kept.extract_if(.., |it| it.health.time <= then) {
+            let message = PeerMessage::Membership(Membership::Health(report.clone()));
+            for to in governors {
+                network.give(to, Input::Message(report.health.validator, message.clone()), millis(0));
+            }
+        }
+    }
+    network.causes().iter().any(|cause| matches!(cause, Cause::Dead { .. }))
+}
+
+/// L6: a block needs five votes, and so three right clocks that bear out its time. By that time the answers are too old.
+#[test]
+fn two_wrong_clocks_make_no_decision_late() {
+    for pair in [[0, 1], [0, 6], [1, 2], [3, 5]] {
+        assert!(!is_late_under_wrong_clocks(pair), "{pair:?}, counted from the leader");
+    }
+    assert!(is_late_under_wrong_clocks(0..SEATS), "not even seven make it late, so this shows nothing");
+}
+
+/// Five are suspended with the answers on their way, so a standby is chosen. The liars send its reports, and keep back those that would call it off.
 #[test]
 fn liars_that_hide_a_validators_return_from_a_suspended_governance_do_not_cost_it_its_seat() {
     fn victim() -> PublicKey {
