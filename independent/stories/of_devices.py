@@ -85,7 +85,7 @@ def device_credentials(network: Network) -> tuple[bool, str]:
         "another's signature": (pay(bus.rpartition(".")[0] + "." + gate.rpartition(".")[2], 1), 401),
     }
     older = (listed := folder / "issuer/public/revoked.jwt").read_bytes()
-    network.must("credential revoke gate")
+    network.run("credential revoke gate", code=6)
     time.sleep(15)
     cases["revoked"] = (submit(network, fare, gate), pay(bus)), (401, 402)
     listed.write_bytes(older)

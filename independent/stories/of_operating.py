@@ -351,7 +351,7 @@ def access(network):
         if (status := get(network, path, tokens.get(scope), 910)[0])
         not in ((200,) if path in allowed.get(scope, ()) else (401, 403))
     ]
-    network.must("token remove t1")
+    network.run("token remove t1", code=6)
     time.sleep(3)
     wrong += ["a removed token"] * (get(network, paths[0], [*tokens.values()][1], 910)[0] != 401)
     guest = pathlib.Path(network.folder, "guest")

@@ -177,7 +177,7 @@ def narrow_tokens(network: Network) -> tuple[bool, str]:
         broken["P84 a list shows its payer's balance"] += [row] * (f'"{left}"' in json.dumps(row["answer"]))
 
     (listed := pathlib.Path(network.folder, "network/tokens.json")).chmod(0o640)
-    network.must("token remove app")
+    network.run("token remove app", code=6)
     time.sleep(3)
     statuses = [ask(network, balance_path, tokens["app"])["status"]]
     gateway.kill()

@@ -22,7 +22,7 @@ pub struct Gateways {
 /// For a command that takes access away.
 #[derive(clap::Args)]
 pub struct Check {
-    /// Each gateway's --monitor address. Waits until they have the change, and otherwise exits with 6, and names them
+    /// Each gateway's --monitor address. Exits with 0 only once they have the change, and otherwise with 6
     #[arg(long, env = "RIDGELINE_GATEWAY_MONITORS", value_name = "HOST:PORT", value_delimiter = ',')]
     check: Vec<String>,
     #[command(flatten)]
@@ -48,11 +48,11 @@ impl Check {
     /// Tells of an edit, by these `fields` and this `text`, and whether the gateways have it.
     pub fn report(self, version: &Version, mut fields: Value, text: &str, terminal: &Terminal) -> Code {
         if self.check.is_empty() {
-            fields["gateways"] = "unknown".into();
-            let doubt = "It is unknown which gateways have it. Name them in --check, or to the verb `check`.";
+            (fields["outcome"], fields["gateways"]) = ("unknown".into(), "unknown".into());
+            let doubt = "unknown: no gateway has confirmed it. Name them in --check, or to the verb `check` once they \
+                         have the file.";
             terminal.result(fields, format!("{text}\n{doubt}"));
-            // A script copies or publishes the file only if this has succeeded.
-            return Code::Done;
+            return Code::Unknown;
         }
         terminal.warn(text);
         Gateways { monitors: self.check, patience: self.patience }.confirm(version, fields, terminal)

@@ -165,6 +165,7 @@ fn main() -> ExitCode {
         Err(error) => error.exit(),
     };
     let terminal = Terminal::new(cli.json);
+    let delivered = |code| terminal.delivered(code);
     let ended = match cli.command {
         Command::Init(args) => init::run(args, &terminal),
         Command::Up(args) => up::run(args, &terminal),
@@ -188,14 +189,14 @@ fn main() -> ExitCode {
         Command::Refund(args) => jobs::refund(args, &terminal),
         Command::Reconcile(args) => jobs::reconcile::run(args, &terminal),
         Command::GiveBack(args) => give_back::run(args, &terminal),
-        Command::Verify(args) => verify::run(args, &terminal),
-        Command::Status(args) => status::run(args, &terminal),
+        Command::Verify(args) => verify::run(args, &terminal).and_then(delivered),
+        Command::Status(args) => status::run(args, &terminal).and_then(delivered),
         Command::Export(args) => export::run(args, &terminal),
-        Command::Audit(args) => audit::run(args, &terminal),
+        Command::Audit(args) => audit::run(args, &terminal).and_then(delivered),
         Command::Admin(args) => admin::run(*args, &terminal),
         Command::Standby(args) => standby::run(args, &terminal),
         Command::Contacts(args) => contacts::run(args, &terminal),
-        Command::Deploy(args) => deploy::run(args, &terminal),
+        Command::Deploy(args) => deploy::run(args, &terminal).and_then(delivered),
         Command::Roll(args) => roll::run(args, &terminal),
         Command::Backup(args) => backup::back_up(args, &terminal),
         Command::Restore(args) => backup::restore(args, &terminal),
@@ -208,7 +209,7 @@ fn main() -> ExitCode {
         Command::Archive(args) => archive::run(args, &terminal),
         Command::RestoreArchive(args) => restore_archive::run(args, &terminal),
         Command::History(args) => history::history(args, &terminal),
-        Command::Lookup(args) => history::lookup(args, &terminal),
+        Command::Lookup(args) => history::lookup(args, &terminal).and_then(delivered),
         Command::Feed(args) => history::feed(args, &terminal),
         Command::Statement(args) => history::statement(args, &terminal),
         Command::Totals(args) => history::totals(args, &terminal),

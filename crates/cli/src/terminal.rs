@@ -9,7 +9,7 @@ use serde::Serialize;
 use std::fmt::Display;
 use std::io::{ErrorKind, IsTerminal, Write, stderr, stdout};
 use std::process::ExitCode;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 /// M4's outcomes never share a code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,11 +47,13 @@ impl From<Code> for ExitCode {
 pub struct Terminal {
     json: bool,
     step: Mutex<Option<(String, ProgressBar)>>,
+    /// Why a result could not be printed.
+    loss: OnceLock<String>,
 }
 
 impl Terminal {
     pub fn new(json: bool) -> Self {
-        Self { json, step: Mutex::default() }
+        Self { json, step: Mutex::default(), loss: OnceLock::new() }
     }
 
     pub fn is_json(&self) -> bool {
@@ -62,7 +64,13 @@ impl Terminal {
     pub fn result(&self, json: impl Serialize, text: impl Display) {
         if let Err(why) = self.answer(json, text) {
             self.warn(format!("{why:#}"));
+            self.loss.get_or_init(|| format!("{why:#}"));
         }
+    }
+
+    /// For a command that is run for what it prints. It has not succeeded if some of that was lost.
+    pub fn delivered(&self, code: Code) -> anyhow::Result<Code> {
+        self.loss.get().filter(|_| code == Code::Done).map_or(Ok(code), |why| Err(anyhow::anyhow!("{why}")))
     }
 
     /// A result that is what the command was run for, so that it has failed if that is lost, as on a full disk.

@@ -22,3 +22,5 @@ Exiting with 6 there would do harm: `revoke && publish`, as scripts have it, wou
 
 **The next tester** (counters-2) put the older file back during the wait, and the check said `done`, since the gateway had what the file now held. A later file counts only while it lacks the token, or revokes all that the signed list does.
 The tests are `a_removal_is_not_confirmed_by_…` and `a_revocation_is_not_confirmed_by_…`.
+
+**Ending.** Without gateways they now exit with 6 ([why](../../decisions/checked-successes.md)). The two expected failures are ordinary tests. A gateway that lacks the file still takes the token, and no command calls that a success.

@@ -14,3 +14,5 @@
 
 **A later tester** (counters-11) had a device above the heading pass for a title under `--unrecorded`, since the folder did not know it. With that flag no line is a title. The test is `devices_that_were_sorted_above_their_heading_…`.
 The next (signals-1) did the same without the flag, and had `bus-b;North` revoked as a name. A line that fills all the heading's cells is now no title, and an unknown name with a separator is refused.
+
+**Ending.** `bus-l,` above the heading still passed for a title. A list of devices to revoke now has [no title](../../decisions/control-totals.md#titles-above-devices), unless it is a comment.

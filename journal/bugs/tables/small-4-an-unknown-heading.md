@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `no_row_is_dropped_in_silence` in `crates/input/tests/input.rs`.
+
+**Later.** `account` is taken for `address`, and of two columns it is enough that one is named. So that file is read.

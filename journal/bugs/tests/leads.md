@@ -4,7 +4,6 @@ From independent testers, and from reading while other bugs were mended. Each wa
 
 | Where | Lead |
 |---|---|
-| Tables | In a file of devices to revoke with several columns, a mistyped name above the heading passes for a title if its line leaves a cell empty, as `Stolen in January,` must |
 | Simulator | It sends no operation that runs once, fills no bucket with fingerprints (M10), and knows no liens (D9) |
 | The checker of real runs | It knows nothing of M10, since the lab's clients send nothing that runs once. It would blame a refused repeat, a handover with fingerprints, and a step that they cut short. Counting them in a step alone would mend none of its verdicts |
 | The model | It has one process for each key, so R10 is only tested. Two would change its state, and every clause about a validator's own signatures |

@@ -92,7 +92,7 @@ pub fn combine(args: &CombineArgs, dir: &Path, terminal: &Terminal) -> Result<Co
 }
 
 pub fn show(args: &ShowArgs, dir: &Path, terminal: &Terminal) -> Result<Code> {
-    Ok(present(&read(std::slice::from_ref(&args.file))?, &args.file, dir, terminal))
+    terminal.delivered(present(&read(std::slice::from_ref(&args.file))?, &args.file, dir, terminal))
 }
 
 /// G5: nobody signs in passing what rests on their word.

@@ -74,7 +74,7 @@ impl Admin<'_> {
         let state = &self.await_reports(&action, state).await?;
         let planned = self.show_plan(&action, state).await;
         if planned != Code::Done || how.dry_run {
-            return Ok(planned);
+            return self.terminal.delivered(planned);
         }
         let mut signed = SignedCommand::unsigned(state.draft(action, state.time() + how.life()));
         let keys = self.signing_keys(how, |key| state.operators().keys.contains(&key.public()))?;
@@ -136,7 +136,7 @@ impl Admin<'_> {
         let state = &self.await_reports(&signed.command.action, state).await?;
         let planned = self.show_plan(&signed.command.action, state).await;
         if planned != Code::Done || args.dry_run {
-            return Ok(planned);
+            return self.terminal.delivered(planned);
         }
         self.send(signed, args.no_wait).await
     }

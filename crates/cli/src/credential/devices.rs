@@ -50,13 +50,14 @@ pub fn names(file: &Path, folder: &Folder, may_be_unrecorded: bool) -> Result<Ve
             known.contains(name) || !name.contains([';', '|', ',']),
             "`{name}` may be a row with another separator. Give all rows one, or name that device as an argument"
         );
+        check_name(name)?;
         ensure!(
             may_be_unrecorded || known.contains(name),
-            "this issuer has no device or credential named {}. If that is a title, put `# ` before it. If the issuer's \
-             folder is from a backup, add --unrecorded",
-            gist(name)
+            "this issuer has no device or credential named {name}. If that is a title, put `# ` before it. If the issuer's \
+             folder is from a backup, add --unrecorded"
         );
-        check_name(name).map(|()| names.push(name.into()))
+        names.push(name.into());
+        Ok(())
     })?;
     // The file that `issue` writes has both, and a device's name also reaches the credential that has replaced this one.
     let text = input::read_text(file)?;

@@ -1,13 +1,13 @@
 //! `ridgeline statement` and `totals`: an accountant's questions to an archive.
 
 use super::remote::Query;
-use super::shown::{UNCHECKED, warn_of_start};
+use super::shown::{verdict, warn_of_start};
 use super::{Reader, Source, SourceArgs};
 use crate::accounts::Account;
 use crate::terminal::{Code, Terminal};
 use anyhow::Result;
 use archive::calendar::{self, Day};
-use archive::{Grouping, Layout, Newest};
+use archive::{Grouping, Layout};
 use std::io::{Write, stdout};
 use std::thread;
 
@@ -56,16 +56,10 @@ fn check_start(reader: &Reader, days: &[calendar::Day], terminal: &Terminal) {
     }
 }
 
-fn check_end(reader: &Reader, newest: Option<Newest>, terminal: &Terminal) -> Result<()> {
-    if !reader.check_end(newest)? {
-        terminal.warn(UNCHECKED);
-    }
-    Ok(())
-}
-
 /// Print the statement of a day or several as CSV, from the opening balance to the closing one
 ///
-/// With --json, each line is an object whose keys are the columns.
+/// With --json, each line is an object whose keys are the columns. It exits with 1 if it is broken off, and with 6 if the
+/// validators have not confirmed its end within --timeout.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  ridgeline statement m0 2027-01-31 --zone Europe/Oslo > statement.csv\n  \
     ridgeline statement toll1… 2027-01-01 --last-day 2027-01-31 --day-starts 04:00 --gateway https://pay.example")]
@@ -85,15 +79,13 @@ pub fn statement(args: StatementArgs, terminal: &Terminal) -> Result<Code> {
             Source::Database(reader) => reader,
             Source::Gateway(remote) => {
                 let path = format!("statements/{}", days[0].date);
-                return remote
-                    .download(account, &path, args.period.into_query(terminal), terminal)
-                    .map(|()| Code::Done);
+                return remote.download(account, &path, args.period.into_query(terminal), terminal);
             }
         };
         check_start(reader, &days, terminal);
         let (archive, token) = (reader.archive.clone().accepting_lag(args.period.so_far), reader.gate.token()?);
         let mut statement = reader.patiently(|| archive.statement(account, calendar::span_of(&days), &token))?;
-        check_end(reader, statement.newest(), terminal)?;
+        let is_checked = reader.check_end(statement.newest(), reader.time_left())?;
         let mut piece = reader.patiently(|| statement.next_as(layout))?;
         reader.remember(statement.token())?;
         while let Some(text) = piece {
@@ -104,7 +96,7 @@ pub fn statement(args: StatementArgs, terminal: &Terminal) -> Result<Code> {
                 anyhow::Ok(next?)
             })?;
         }
-        Ok(Code::Done)
+        Ok(verdict(is_checked, terminal))
     })
 }
 
@@ -131,24 +123,22 @@ pub struct TotalsArgs {
 
 pub fn totals(args: TotalsArgs, terminal: &Terminal) -> Result<Code> {
     let days = args.period.days()?;
-    Source::run(args.source, args.account, terminal, |source, account| {
-        match source {
-            Source::Gateway(remote) => {
-                let mut query = args.period.into_query(terminal);
-                query.extend([("prefix", args.prefix), ("delimiter", args.delimiter)]);
-                remote.download(account, &format!("totals/{}", days[0].date), query, terminal)?;
-            }
-            Source::Database(reader) => {
-                check_start(reader, &days, terminal);
-                let grouping = Grouping::of(args.prefix, args.delimiter);
-                let archive = reader.archive.clone().accepting_lag(args.period.so_far);
-                let mut totals = archive.totals(account, days, grouping, &reader.gate.token()?);
-                while !reader.patiently(|| totals.advance())? {}
-                check_end(reader, totals.newest(), terminal)?;
-                reader.remember(totals.token())?;
-                stdout().write_all(totals.into_text(layout(terminal)).as_bytes())?;
-            }
+    Source::run(args.source, args.account, terminal, |source, account| match source {
+        Source::Gateway(remote) => {
+            let mut query = args.period.into_query(terminal);
+            query.extend([("prefix", args.prefix), ("delimiter", args.delimiter)]);
+            remote.download(account, &format!("totals/{}", days[0].date), query, terminal)
         }
-        Ok(Code::Done)
+        Source::Database(reader) => {
+            check_start(reader, &days, terminal);
+            let grouping = Grouping::of(args.prefix, args.delimiter);
+            let archive = reader.archive.clone().accepting_lag(args.period.so_far);
+            let mut totals = archive.totals(account, days, grouping, &reader.gate.token()?);
+            while !reader.patiently(|| totals.advance())? {}
+            let is_checked = reader.check_end(totals.newest(), reader.time_left())?;
+            reader.remember(totals.token())?;
+            stdout().write_all(totals.into_text(layout(terminal)).as_bytes())?;
+            Ok(verdict(is_checked, terminal))
+        }
     })
 }

@@ -28,7 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// List an account's debits and credits, newest first, from the archive
 ///
-/// It includes all that this client has seen final, or says that the archive is behind.
+/// It includes all that this client has seen final. It exits with 6 if the list may lack something: the archive is behind
+/// or has a gap there, or the validators have not confirmed its newest movement.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  ridgeline history m0\n  ridgeline history m0 --reference order-1042")]
 pub struct HistoryArgs {
@@ -61,11 +62,13 @@ fn reference_to_find(text: &str) -> Result<Reference, String> {
 pub fn history(args: HistoryArgs, terminal: &Terminal) -> Result<Code> {
     let (before, limit) = (args.cursor.unwrap_or(Cursor::END), args.limit);
     Source::run(args.source, args.account, terminal, |source, account| {
-        let Some(reference) = &args.reference else { return source.history(account, before, limit)?.show(terminal) };
+        let Some(reference) = &args.reference else {
+            return source.history(account, before, limit)?.show(source.genesis(), terminal);
+        };
         let side = if args.outgoing { Direction::Debit } else { Direction::Credit };
         let mut page = source.search((account, side), reference, before, limit)?;
         page.items.iter_mut().for_each(|it| it.is_outgoing = args.outgoing);
-        page.show(terminal)
+        page.show(source.genesis(), terminal)
     })
 }
 
@@ -90,7 +93,7 @@ pub struct LookupArgs {
 
 pub fn lookup(args: LookupArgs, terminal: &Terminal) -> Result<Code> {
     Reader::run(args.reader, terminal, |reader| {
-        let (Reader { archive, gate }, token) = (reader, reader.gate.token()?);
+        let (Reader { archive, gate, .. }, token) = (reader, reader.gate.token()?);
         let (asked, id, started) = (archive.clone(), args.id, Instant::now());
         let find = move |absence: Absence, timeout| patiently(timeout, || asked.transfer(id, absence.clone(), &token));
         let found = match args.expiry {

@@ -1,9 +1,9 @@
 //! The archive behind a gateway, for whoever has a credential and nothing else of the network.
 
 use super::OWN_FOLDER;
-use super::shown::{ShownPage, UNCHECKED, warn_of_start};
+use super::shown::{ShownPage, verdict, warn_of_start};
 use crate::gate::GateArgs;
-use crate::terminal::Terminal;
+use crate::terminal::{Code, Terminal};
 use crate::token_file::TokenFile;
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -11,7 +11,7 @@ use client::{ErrorCode, ReadToken};
 use protocol::{Address, Genesis, codec};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use std::io::{copy, stdout};
+use std::io::{BufRead, BufReader, BufWriter, Write, stdout};
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -127,6 +127,7 @@ pub struct Remote {
     link: Link,
     /// On the gateway's word, as its lists are.
     pub genesis: Genesis,
+    pub patience: Duration,
     /// None for a client that has no folder.
     tokens: Option<TokenFile>,
 }
@@ -138,7 +139,7 @@ impl Remote {
         let bytes = answer["bytes"].as_str().and_then(|text| BASE64_STANDARD.decode(text).ok());
         let genesis: Genesis = codec::decode(&bytes.unwrap_or_default()).context("the gateway gives no genesis")?;
         let tokens = gate.existing_state().map(|state| TokenFile::new(state, genesis.network, gate.timeout));
-        Ok(Self { link, genesis, tokens })
+        Ok(Self { link, genesis, patience: gate.timeout, tokens })
     }
 
     fn get(&self, account: Address, path: &str, query: Query, is_download: bool) -> Result<Response<Body>> {
@@ -159,17 +160,31 @@ impl Remote {
         serde_json::from_value(answer).context("cannot understand the gateway's page")
     }
 
-    /// To standard output, as it comes.
-    pub fn download(&self, account: Address, path: &str, query: Query, terminal: &Terminal) -> Result<()> {
+    /// To standard output, as it comes, in whole lines. A proxy may end a download that was cut as if it were whole, so only
+    /// its last line shows that it is. Totals, in which each day has such a line, also come with their length.
+    pub fn download(&self, account: Address, path: &str, query: Query, terminal: &Terminal) -> Result<Code> {
         let (head, body) = self.get(account, path, query, true)?.into_parts();
         let header = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
         self.remember(header("read-token"))?;
         header("whole-since").inspect(|since| warn_of_start(since, terminal));
-        if header("unchecked") != Some("false") {
-            terminal.warn(UNCHECKED);
+        let cut = |why| broken("it was broken off, and lacks its last line", ureq::Error::Io(why));
+        let (mut body, mut out) = (BufReader::new(body.into_reader()), BufWriter::new(stdout().lock()));
+        let (mut line, mut last) = (Vec::new(), Vec::new());
+        while body.read_until(b'\n', &mut line).map_err(cut)? > 0 && line.ends_with(b"\n") {
+            out.write_all(&line).context("cannot print it")?;
+            std::mem::swap(&mut line, &mut last);
+            line.clear();
         }
-        copy(&mut body.into_reader(), &mut stdout().lock())
-            .map(drop)
-            .context("it was broken off, and lacks its last line")
+        out.flush().context("cannot print it")?;
+        ensure!(
+            line.is_empty() && ends_a_day(&String::from_utf8_lossy(&last)),
+            cut(std::io::ErrorKind::UnexpectedEof.into())
+        );
+        Ok(verdict(header("unchecked") == Some("false"), terminal))
     }
+}
+
+fn ends_a_day(line: &str) -> bool {
+    let json = serde_json::from_str::<Value>(line).unwrap_or_default();
+    matches!(json["kind"].as_str().or(line.split(',').nth(1)), Some("closing" | "so far"))
 }

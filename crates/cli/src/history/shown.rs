@@ -2,12 +2,22 @@
 
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::Result;
-use archive::{ArchivedTransfer, Movement, Page, calendar};
+use archive::{ArchivedTransfer, Cursor, Movement, Page, calendar};
+use protocol::Genesis;
 use serde::{Deserialize, Deserializer, Serialize};
 use std::fmt::{self, Display};
 
-pub const UNCHECKED: &str = "the newest movement was not checked against a proven balance, since the validators did \
+const UNCHECKED: &str = "the newest movement was not checked against a proven balance, since the validators did \
                              not answer, or the archive lags; or the oldest was not, since the reader lacks openings/";
+
+/// Of an answer that is printed whole. Only one whose ends were checked is a success.
+pub fn verdict(is_checked: bool, terminal: &Terminal) -> Code {
+    if is_checked {
+        return Code::Done;
+    }
+    terminal.warn(UNCHECKED);
+    Code::Unknown
+}
 
 pub fn warn_of_start(since: &str, terminal: &Terminal) {
     terminal.warn(format!("the archive has a gap, or its network continues another: it is complete only from {since}"));
@@ -20,7 +30,7 @@ pub struct ShownPage<T> {
     as_of: String,
     pub whole_since: Option<String>,
     pub behind: bool,
-    unchecked: bool,
+    pub unchecked: bool,
 }
 
 impl<T: Serialize + Display> ShownPage<T> {
@@ -38,11 +48,21 @@ impl<T: Serialize + Display> ShownPage<T> {
         }
     }
 
-    pub fn show(&self, terminal: &Terminal) -> Result<Code> {
+    /// Whether it goes back as far as a gap. What came before a recovered network opened is not this archive's to have.
+    fn reaches_a_gap(&self, genesis: &Genesis) -> Result<bool, String> {
+        let Some(since) = self.whole_since.as_deref().map(calendar::parse).transpose()? else { return Ok(false) };
+        let end = self.next.as_deref().map(str::parse::<Cursor>).transpose()?;
+        Ok(since > genesis.time && end.is_none_or(|end| end < Cursor::before(since)))
+    }
+
+    /// It is a success only if the page is known to lack nothing.
+    pub fn show(&self, genesis: &Genesis, terminal: &Terminal) -> Result<Code> {
         let more = self.next.as_ref().map(|next| format!("For more, add: --cursor {next}"));
         let lines = self.items.iter().map(T::to_string).chain([more.unwrap_or("There are no more.".into())]);
         self.warn(terminal);
-        terminal.answer(self, Vec::from_iter(lines).join("\n"))
+        terminal.answer(self, Vec::from_iter(lines).join("\n"))?;
+        let may_lack_some = self.unchecked || self.behind || self.reaches_a_gap(genesis).map_err(anyhow::Error::msg)?;
+        Ok(if may_lack_some { Code::Unknown } else { Code::Done })
     }
 
     pub fn warn(&self, terminal: &Terminal) {

@@ -9,7 +9,7 @@ use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result};
 use archive::{Archive, Cursor, Direction, Error, Newest, PROOF_PATIENCE, patiently};
 use client::{ErrorCode, ReadToken};
-use protocol::{Address, Reference};
+use protocol::{Address, Genesis, Reference};
 use serde_json::json;
 use std::time::{Duration, Instant};
 
@@ -41,7 +41,14 @@ pub enum Source<'a> {
     Gateway(&'a Remote),
 }
 
-impl Source<'_> {
+impl<'a> Source<'a> {
+    pub fn genesis(self) -> &'a Genesis {
+        match self {
+            Self::Gateway(remote) => &remote.genesis,
+            Self::Database(reader) => reader.gate.genesis(),
+        }
+    }
+
     pub fn run(
         args: SourceArgs,
         account: Account,
@@ -61,11 +68,21 @@ impl Source<'_> {
 
     pub fn history(self, account: Address, before: Cursor, limit: u32) -> Result<ShownPage<ShownMovement>> {
         match self {
-            Self::Gateway(remote) => remote.page(account, "history", paging(before, limit)),
-            Self::Database(reader @ Reader { archive, gate }) => {
+            Self::Gateway(remote) => {
+                // A gateway waits only briefly for the proof of a page.
+                let deadline = Instant::now() + remote.patience;
+                loop {
+                    let page = remote.page(account, "history", paging(before, limit))?;
+                    if !page.unchecked || Instant::now() >= deadline {
+                        return Ok(page);
+                    }
+                    std::thread::sleep(super::POLL_INTERVAL);
+                }
+            }
+            Self::Database(reader @ Reader { archive, gate, .. }) => {
                 let token = gate.token()?;
                 let page = reader.patiently(|| archive.history(account, before, limit, &token))?;
-                let is_checked = reader.check_end(page.newest)?;
+                let is_checked = reader.check_end(page.newest, reader.time_left())?;
                 reader.remember(&reader.patiently(|| archive.token_of_movements(account, &page.items))?)?;
                 Ok(ShownPage::of(&page, is_checked))
             }
@@ -85,7 +102,7 @@ impl Source<'_> {
                 query.extend([("reference", Some(reference.as_str().into())), ("outgoing", Some(outgoing))]);
                 remote.page(account, "transfers", query)
             }
-            Self::Database(reader @ Reader { archive, gate }) => {
+            Self::Database(reader @ Reader { archive, gate, .. }) => {
                 let token = gate.token()?;
                 let page = reader.patiently(|| archive.search(party, reference, before, limit, &token))?;
                 reader.remember(&reader.patiently(|| archive.token_of_transfers(&page.items))?)?;
@@ -108,7 +125,7 @@ impl Source<'_> {
                 let page = reader.patiently(|| archive.feed(account, after, limit))?;
                 reader.remember(&reader.patiently(|| archive.token_of_movements(account, &page.items))?)?;
                 if page.items.is_empty() && Instant::now() >= *next_check {
-                    reader.check_end(page.newest)?;
+                    reader.check_end(page.newest, PROOF_PATIENCE.min(reader.gate.patience))?;
                     *next_check = Instant::now() + CHECK_INTERVAL;
                 }
                 Ok(ShownPage::of(&page, true))
@@ -139,13 +156,15 @@ fn cannot_tell(problem: &str, error: &anyhow::Error, terminal: &Terminal) -> Cod
 pub struct Reader {
     pub archive: Archive,
     pub gate: Gate,
+    began: Instant,
 }
 
 impl Reader {
     pub fn run(args: ReaderArgs, terminal: &Terminal, work: impl FnOnce(&Self) -> Result<Code>) -> Result<Code> {
         let gate = Gate::open(args.gate)?;
         let archive = Archive::new(args.database.location(&gate.network), gate.network.genesis().clone());
-        let reader = Self { archive: archive.with_openings(|shard| gate.network.opening(shard)), gate };
+        let reader =
+            Self { archive: archive.with_openings(|shard| gate.network.opening(shard)), gate, began: Instant::now() };
         work(&reader).or_else(|error| {
             let problem = match error.downcast_ref::<Error>() {
                 Some(why) if why.is_too_soon() => "behind",
@@ -170,13 +189,19 @@ impl Reader {
         self.gate.remember(seen, &self.gate.genesis().directory).context(OWN_FOLDER)
     }
 
+    /// Of --timeout. A question that has begun gets a little more.
+    pub fn time_left(&self) -> Duration {
+        self.gate.patience.saturating_sub(self.began.elapsed()).max(archive::MIN_PATIENCE)
+    }
+
     /// Whether the end of an answer is known to lack nothing. It is not if the validators are silent, or the archive lags.
-    pub fn check_end(&self, newest: Option<Newest>) -> Result<bool, Error> {
-        let (Some(newest), patience) = (newest, self.gate.patience.min(PROOF_PATIENCE)) else { return Ok(true) };
+    pub fn check_end(&self, newest: Option<Newest>, patience: Duration) -> Result<bool, Error> {
+        let Some(newest) = newest else { return Ok(true) };
+        let asked_at = Instant::now();
         // What the archive has can be read without an access key.
         let proof = self.gate.connected(async |client| newest.ask_validators(&client, patience).await);
         let Ok(Some(proven)) = proof else { return Ok(false) };
-        match patiently(patience, || self.archive.check_newest(&newest, &proven)) {
+        match patiently(patience.saturating_sub(asked_at.elapsed()), || self.archive.check_newest(&newest, &proven)) {
             Err(why) if why.is_too_soon() => Ok(false),
             checked => checked.map(|()| newest.is_start_checked(&proven)),
         }

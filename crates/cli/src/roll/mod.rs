@@ -128,7 +128,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     lines.extend((*skipped > 0).then(|| format!("  {skipped} more ran the wanted build already")));
     lines.extend(unconfirmed.iter().map(|endpoint| format!("  not seen to restart: {endpoint}")));
     let json = json!({
-        "event": "done",
+        "event": if unconfirmed.is_empty() { "done" } else { "unknown" },
         "restarted": count,
         "builds": restarted,
         "skipped": skipped,
@@ -136,7 +136,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         "seconds": seconds,
     });
     terminal.result(json, lines.join("\n"));
-    Ok(Code::Done)
+    Ok(if unconfirmed.is_empty() { Code::Done } else { Code::Unknown })
 }
 
 impl Roll<'_> {

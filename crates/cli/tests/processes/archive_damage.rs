@@ -5,6 +5,11 @@ use crate::service::{Service, gateway};
 use archive::calendar;
 use fleet::Derived::Merchant;
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
+
+const LISTEN: &str = "gateway --listen 127.0.0.1:0 --anonymous history:all --archive network/archive.sqlite";
 
 pub fn pay(rig: &Rig, amount: u64, reference: &str) {
     rig.shell.json(&format!("pay --from w0 --to m0 --amount {amount} --reference {reference} --timeout 100"), 0);
@@ -56,10 +61,67 @@ fn a_list_is_given_while_the_validators_are_down_and_says_that_it_is_unchecked()
     let _archive = Service::start(&rig, "archive");
     pay(&rig, 1, "fare");
     await_archived(&rig, "network/archive.sqlite");
+    let gateway = Service::start(&rig, LISTEN);
+    let (listening, days) = (gateway.json(), days_of(&rig));
     rig.kill(crate::rig::seats_of(crate::rig::SHARD));
 
-    let page = rig.shell.json("history m0", 0);
-    assert_eq!((page["items"].as_array().unwrap().len(), &page["unchecked"]), (1, &true.into()));
+    for source in [String::new(), format!("--gateway {}", listening["url"].as_str().unwrap())] {
+        let page = rig.shell.json(&format!("history m0 --timeout 3 {source}"), 6);
+        assert_eq!((page["items"].as_array().unwrap().len(), &page["unchecked"]), (1, &true.into()));
+        for command in ["statement", "totals"] {
+            let [out, said] = rig.shell.run(&format!("{command} m0 {days} --so-far --timeout 3 {source}"), 6);
+            assert!(out.contains(",so far,") && said.contains("was not checked"), "{command} {source}: {out}{said}");
+        }
+    }
+}
+
+/// From the network's first day up to tomorrow, so that midnight may pass.
+fn days_of(rig: &Rig) -> String {
+    let [first, last] = [rig.network.genesis().time, now() + Duration::from_secs(86_400)].map(calendar::show);
+    format!("{first:.10} --last-day {last:.10}")
+}
+
+/// It speaks HTTP/1.0, as nginx does to its upstream, where the end of the connection is the end of the body.
+/// It keeps as much of a statement as `cut` says.
+fn proxy_that_cuts(gateway: &str, cut: fn(&str) -> usize) -> String {
+    let (listener, gateway) = (TcpListener::bind("127.0.0.1:0").unwrap(), gateway.replace("http://", ""));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().map(Result::unwrap) {
+            let head = BufReader::new(&client).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+            let request = Vec::from_iter(head).join("\r\n").replace("HTTP/1.1", "HTTP/1.0");
+            let mut upstream = TcpStream::connect(&gateway).unwrap();
+            write!(upstream, "{request}\r\n\r\n").unwrap();
+            let answer = std::io::read_to_string(upstream).unwrap();
+            let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+            let kept = if request.contains("/statements/") { cut(body) } else { body.len() };
+            write!(client, "{head}\r\n\r\n{}", &body[..kept]).unwrap();
+        }
+    });
+    url
+}
+
+#[test]
+fn a_statement_that_a_proxy_ends_early_fails_and_has_no_half_line() {
+    let rig = Rig::start(1);
+    let _archive = Service::start(&rig, "archive");
+    let gateway = Service::start(&rig, LISTEN);
+    let url = gateway.json()["url"].as_str().unwrap().to_owned();
+    pay(&rig, 1, "x,closing,so-far");
+    await_archived(&rig, "network/archive.sqlite");
+    let cuts: [fn(&str) -> usize; 4] =
+        [|body| body.trim_end().rfind('\n').unwrap() + 1, |body| body.len() - 3, |body| body.len() - 1, |_| 0];
+    for layout in ["", "--json"] {
+        let ask = |cut| {
+            format!("statement m0 {} {layout} --timeout 100 --gateway {}", days_of(&rig), proxy_that_cuts(&url, cut))
+        };
+        assert!(rig.shell.run(&ask(str::len), 0)[0].contains("so far"));
+        for cut in cuts {
+            let [out, said] = rig.shell.run(&ask(cut), 1);
+            assert!(!out.contains("so far") && (out.is_empty() || out.ends_with('\n')), "{out}");
+            assert!(format!("{out}{said}").contains("lacks its last line"), "{out}{said}");
+        }
+    }
 }
 
 #[test]

@@ -76,7 +76,7 @@ fn a_device_pays_only_its_payees_up_to_its_limit_until_it_is_revoked() {
     let paid = api.bearing(&token).pay(&rig.fare(Wallet(1), Merchant(2), 2_000));
     assert_eq!(paid.json["receipt"]["balance"], "7000");
 
-    let revoked = rig.shell.json(&format!("credential revoke gate-17 {}", first["gate-18"].0), 0);
+    let revoked = rig.shell.json(&format!("credential revoke gate-17 {}", first["gate-18"].0), 6);
     let (began, gate) = (Instant::now(), api.bearing(&first["gate-17"].1));
     assert_eq!((&revoked["revoked"], &revoked["number"]), (&3.into(), &1.into()));
     eventually("the gateway has the list", || {
@@ -96,7 +96,7 @@ fn a_gateway_needs_a_list_and_never_goes_back_to_an_older_one() {
     new_issuer(&rig);
     let (issued, older) = (issue(&rig, GATES), rig.shell.read(LIST));
     let statuses = |api: &Caller| ["gate-17", "gate-18"].map(|gate| status(&rig, &api.bearing(&issued[gate].1)));
-    rig.shell.run("credential revoke gate-17", 0);
+    rig.shell.run("credential revoke gate-17", 6);
     fs::rename(rig.shell.path(LIST), rig.shell.path("newer")).unwrap();
 
     let (first, api) = gateway(&rig, "");
@@ -126,9 +126,9 @@ fn an_issuer_from_a_backup_revokes_the_credentials_that_it_has_no_record_of() {
     let new = issue(&rig, &format!("{GATES}bus-4,m0,any\n"));
     fs::remove_dir_all(&folder).and_then(|()| fs::rename(backup, folder)).unwrap();
 
-    rig.shell.run("credential revoke gate-17", 0);
+    rig.shell.run("credential revoke gate-17", 6);
     rig.shell.says("credential revoke bus-4", 1, "--unrecorded");
-    assert_eq!(rig.shell.json("credential revoke bus-4 --unrecorded", 0)["revoked"], 1);
+    assert_eq!(rig.shell.json("credential revoke bus-4 --unrecorded", 6)["revoked"], 1);
     let (anew, (_gateway, api)) = (issue(&rig, GATES), gateway(&rig, ""));
     eventually("the gateway has the list", || status(&rig, &api.bearing(&new["gate-18"].1)) == 200);
     let credentials = [&old["gate-17"], &new["gate-17"], &new["bus-4"], &anew["gate-17"]];
@@ -150,12 +150,12 @@ fn a_credential_stays_revoked_when_its_issuer_is_put_back_from_a_backup() {
         let files = fs::read_dir(rig.shell.path("network/revocations")).into_iter().flatten().flatten();
         Vec::from_iter(files.map(|it| it.path()).filter(|it| it.extension().unwrap() == "jwt"))
     };
-    rig.shell.run("credential revoke gate-17", 0);
+    rig.shell.run("credential revoke gate-17", 6);
     let (first, api) = gateway(&rig, "");
     eventually("the gateway has kept the list", || kept().len() == 1);
 
     rig.shell.write(LIST, &backup);
-    (0..2).for_each(|_| drop(rig.shell.run("credential revoke gate-18", 0)));
+    (0..2).for_each(|_| drop(rig.shell.run("credential revoke gate-18", 6)));
     eventually("the gateway has kept the higher list", || {
         kept().iter().any(|it| fs::read_to_string(it).unwrap() == rig.shell.read(LIST))
     });
@@ -167,7 +167,7 @@ fn a_credential_stays_revoked_when_its_issuer_is_put_back_from_a_backup() {
 
     rig.shell.says(&format!("credential revoke {}", later.0), 1, "--unrecorded");
     let mut mend = rig.shell.command(&format!("credential revoke {} --unrecorded --from-list", later.0));
-    assert!(mend.args(kept()).status().unwrap().success());
+    assert_eq!(mend.args(kept()).status().unwrap().code(), Some(6));
     eventually("the list is whole again", || front.figure(AGE) < 15.0);
     assert_eq!(statuses(&api), [401; 3]);
 }
@@ -204,7 +204,9 @@ fn a_spreadsheets_file_is_read_and_a_wrong_one_changes_nothing() {
     new_issuer(&rig);
     let saved = "\u{feff}Gates of line 4\r\n\r\nMax amount;Note;Device;Payees\r\n1 000;new;\"Gare, porte #2\";\"m0, m1\"\r\n;;;\r\n";
     assert_eq!(Vec::from_iter(issue(&rig, saved).into_keys()), ["Gare, porte #2"]);
-    assert_eq!(rig.shell.json("credential revoke --from-file gates.csv", 0)["revoked"], 1);
+    rig.shell.says("credential revoke --from-file gates.csv", 1, "line 1: this may be a row");
+    rig.shell.write("gates.csv", &saved.replace("Gates of", "# Gates of"));
+    assert_eq!(rig.shell.json("credential revoke --from-file gates.csv", 6)["revoked"], 1);
 
     for (row, phrase) in [
         ("gate-17,m0,1", "line 4: the device gate-17 is on line 2 too"),
@@ -244,7 +246,7 @@ fn an_old_file_of_credentials_does_not_revoke_the_new_ones() {
     let old = rig.shell.read("old.csv");
     rig.shell.write("ids.csv", &Vec::from_iter(old.lines().skip(1).map(|it| it.split(',').nth(1).unwrap())).join("\n"));
     for file in ["ids.csv", "new.csv"] {
-        assert_eq!(rig.shell.json(&format!("credential revoke --from-file {file}"), 0)["revoked"], 2);
+        assert_eq!(rig.shell.json(&format!("credential revoke --from-file {file}"), 6)["revoked"], 2);
     }
 }
 
@@ -256,7 +258,7 @@ fn a_clock_that_was_years_ahead_takes_no_id_off_the_list_for_good() {
         issue(&rig, GATES);
         let rows = String::from_iter((0..count).map(|number| format!("stolen-{number},m0,any\n")));
         issue(&rig, &format!("device,payees,max_amount\n{rows}"));
-        let revoke_the_stolen = || rig.shell.json("credential revoke --from-file gates.csv", 0)["revoked"].clone();
+        let revoke_the_stolen = || rig.shell.json("credential revoke --from-file gates.csv", 6)["revoked"].clone();
         assert_eq!(revoke_the_stolen(), count);
 
         let (source, library) =
@@ -264,7 +266,8 @@ fn a_clock_that_was_years_ahead_takes_no_id_off_the_list_for_good() {
         let built = std::process::Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
         assert!(built.unwrap().success());
         let mut ahead = rig.shell.command("credential revoke gate-17");
-        assert!(ahead.env("LD_PRELOAD", library).env("STORED_SKEW_S", "100000000").status().unwrap().success());
+        let ended = ahead.env("LD_PRELOAD", library).env("STORED_SKEW_S", "100000000").status().unwrap();
+        assert_eq!(ended.code(), Some(6));
         assert_eq!(revoke_the_stolen(), 0);
     }
 }
@@ -333,15 +336,13 @@ fn a_check_names_the_gateway_that_has_not_been_served_the_latest_list() {
 
     let is_done = rig.shell.command("credential revoke gate-17").status().unwrap().success();
     assert!(rig.shell.json(&format!("credential check {} --timeout 1", front.0), 6)["gateways"][&front.0].is_string());
-    protocol::fixtures::expected_failure("K32", "still pays", || {
-        assert!(!is_done || status(&rig, &gate) == 401, "the command has succeeded, and the device still pays");
-    });
+    assert!(!is_done && status(&rig, &gate) != 401, "the command must not succeed while the device still pays");
     publish();
     rig.shell.run(&format!("credential check {} --timeout 100", front.0), 0);
     assert_eq!(status(&rig, &gate), 401);
 
     // A folder from a backup gives its next list the number that the gateway has.
     rig.shell.write(LIST, &backup);
-    rig.shell.run("credential revoke gate-18", 0);
+    rig.shell.run("credential revoke gate-18", 6);
     rig.shell.run(&format!("credential check {} --timeout 1", front.0), 6);
 }

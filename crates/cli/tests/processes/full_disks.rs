@@ -44,7 +44,16 @@ fn a_command_whose_answer_is_lost_fails_but_a_fare_stays_paid() {
         assert!(said.contains("cannot print"), "{line}: {said}");
         output.status.code()
     };
+    rig.shell.json("pay --from w1 --to m0 --amount 7 --receipt fare.json --timeout 100", 0);
+    rig.shell.events("admin pause --draft draft.json --timeout 100", 0);
+    rig.shell.write("topology.toml", include_str!("../../../../deploy/topology.toml"));
     for line in [
+        "verify fare.json --offline",
+        "status --wait 100",
+        "audit --timeout 100",
+        "deploy plan",
+        "admin show draft.json",
+        "admin set-policy dead_after_ms=60000 --dry-run --timeout 100",
         "contacts --timeout 100",
         "token add gate --scope pay",
         "token list",

@@ -167,7 +167,7 @@ fn a_token_opens_only_its_scopes_and_only_until_it_is_removed() {
 
     let gate = nobody.bearing(&add_token(&rig, "gate", "pay"));
     eventually("the new token is known", || gate.submit(&fare, 0).status == 504);
-    rig.shell.json("token remove shop", 0);
+    rig.shell.json("token remove shop", 6);
     eventually("the old token is refused", || shop.submit(&fare, 0).status == 401);
 }
 

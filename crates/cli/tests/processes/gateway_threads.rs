@@ -94,7 +94,7 @@ fn what_one_thread_has_answered_another_reads_and_a_removed_token_works_on_none(
         assert_eq!(balance(&reader.with("Read-Token", &seen)), before + nth as u64 + 1);
     }
 
-    rig.shell.json("token remove gate", 0);
+    rig.shell.json("token remove gate", 6);
     eventually("one thread refuses it", || gates[0].get(&path).status == 401);
     assert!(gates.iter().all(|gate| gate.get(&path).status == 401));
 }

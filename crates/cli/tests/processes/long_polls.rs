@@ -61,7 +61,7 @@ fn a_poll_whose_token_is_removed_meanwhile_is_shown_no_later_fare() {
     let waiting = poll(&api, &format!("{feed}30000"), &format!("Authorization: Bearer {token}\r\n"));
     assert_eq!(till.get_patiently(&format!("{feed}1000")).status, 200);
 
-    rig.shell.json("token remove till", 0);
+    rig.shell.json("token remove till", 6);
     eventually("the token is refused", || till.get(&format!("{feed}0")).status == 401);
     pay(&rig, 1, "later");
     let answer = waiting();

@@ -170,6 +170,21 @@ fn an_upgrade_shows_in_the_status_and_stops_at_a_host_that_lacks_the_new_build()
 }
 
 #[test]
+fn a_roll_that_has_not_seen_a_silent_standby_restart_is_no_success() {
+    let rig = admin::start(1, 1);
+    rig.kill([ValidatorId::Standby(0)]);
+    let line = format!("roll --restart true --build {} --json", build_of(BINARY));
+    // Until its last report has lapsed, it is skipped like the others.
+    eventually("it is silent", || {
+        let roll = rig.shell.command(&line).output().unwrap();
+        let last: Value = serde_json::from_str(String::from_utf8_lossy(&roll.stdout).lines().last().unwrap()).unwrap();
+        let is_silent = last["unconfirmed"] != serde_json::json!([]);
+        assert_eq!(roll.status.code(), Some(if is_silent { 6 } else { 0 }), "{last}");
+        is_silent
+    });
+}
+
+#[test]
 fn it_stops_at_a_validator_that_is_replaced_before_it_comes_back() {
     let rig = admin::start(1, 2);
     admin::admin(&rig, "resume");

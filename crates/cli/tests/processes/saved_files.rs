@@ -129,15 +129,15 @@ fn devices_that_were_sorted_above_their_heading_are_revoked_too() {
     shell.write("more.csv", "device,payees,max_amount,floor\nbus-4,m0,1,500\n");
     shell.says("credential issue more.csv --out more-issued.csv", 1, "`1,500` may be one number");
     shell.write("stolen.csv", "# Stolen in January,\nbus-1\ndevice,where\ngate-1,north\n");
-    assert_eq!(shell.json("credential revoke --from-file stolen.csv", 0)["revoked"], 2);
+    assert_eq!(shell.json("credential revoke --from-file stolen.csv", 6)["revoked"], 2);
 
     let mut lines = Vec::from_iter(shell.read("issued.csv").lines().map(String::from));
     lines.sort();
     shell.write("sorted.csv", &lines.join("\n"));
-    assert_eq!(shell.json("credential revoke --from-file sorted.csv", 0)["revoked"], 2);
+    assert_eq!(shell.json("credential revoke --from-file sorted.csv", 6)["revoked"], 2);
 
     shell.write("unknown.csv", "bus-8,north\ndevice,where\ngate-9,south\n");
-    assert_eq!(shell.json("credential revoke --from-file unknown.csv --unrecorded", 0)["revoked"], 2);
+    assert_eq!(shell.json("credential revoke --from-file unknown.csv --unrecorded", 6)["revoked"], 2);
     shell.write("unknown.csv", "bus-7,north\ndevice,where\ngate-1,south\n");
     shell.says("credential revoke --from-file unknown.csv", 1, "bus-7");
     shell.write("joined.csv", "device,where\ngate-2,south\nbus-6;north\n");

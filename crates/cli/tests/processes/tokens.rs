@@ -24,7 +24,7 @@ fn the_file_keeps_its_owner_its_mode_and_its_link() {
     let mut remove = Command::new("sh");
     remove.args(["-c", r#"umask 077; "$0" token remove gate --dir network"#, BINARY]).current_dir(rig.shell.path(""));
     let removed = remove.output().unwrap();
-    assert!(removed.status.success());
+    assert_eq!(removed.status.code(), Some(6));
     assert!(String::from_utf8_lossy(&removed.stdout).contains("from network/tokens.json\nIt goes on working at"));
 
     assert!(link.is_symlink());
@@ -71,7 +71,7 @@ fn a_removal_fails_and_names_the_gateway_where_the_token_still_works() {
     assert_eq!(api.bearing(&tokens[0]).pay(&rig.fares(1)[0]).status, 401);
     let doubt = rig.shell.json(&format!("token remove second --check {},{} --timeout 3", current.0, stale.0), 6);
     assert!(doubt["gateways"][&stale.0].is_string() && doubt["removed"] == "second", "{doubt}");
-    assert_eq!(rig.shell.json("token remove third", 0)["gateways"], "unknown");
+    assert_eq!(rig.shell.json("token remove third", 6)["gateways"], "unknown");
 }
 
 #[test]
@@ -125,9 +125,7 @@ fn a_check_names_the_gateway_that_has_an_older_copy_of_the_file() {
 
     let is_done = rig.shell.command("token remove gate").status().unwrap().success();
     assert!(rig.shell.json(&format!("token check {} --timeout 3", front.0), 6)["gateways"][&front.0].is_string());
-    protocol::fixtures::expected_failure("K33", "still pays", || {
-        assert!(!is_done || status() == 401, "the command has succeeded, and the token still pays");
-    });
+    assert!(!is_done && status() != 401, "the command must not succeed while the token still pays");
     copy();
     rig.shell.run(&format!("token check {} --timeout 100", front.0), 0);
     assert_eq!(status(), 401);

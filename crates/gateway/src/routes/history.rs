@@ -23,11 +23,12 @@ const LARGEST_PAGE: u32 = 1000;
 /// Whether the end of an answer is known to lack nothing. It is not if the validators are silent, or the archive lags.
 pub(super) async fn check_end(gateway: &Gateway, newest: Option<Newest>, patience: Duration) -> Result<bool, Problem> {
     let (Some(newest), Some(archive)) = (newest, gateway.archive.clone()) else { return Ok(true) };
-    let patience = patience.min(PROOF_PATIENCE);
+    let asked_at = Instant::now();
     let proof = newest.ask_validators(&gateway.reader, patience.max(archive::MIN_PATIENCE));
     let Some(proven) = proof.await else { return Ok(false) };
     if !newest.agrees_with(&proven) {
-        match patiently(gateway, Queue::Lists, patience, archive, move |it| it.check_newest(&newest, &proven)).await {
+        let left = patience.saturating_sub(asked_at.elapsed());
+        match patiently(gateway, Queue::Lists, left, archive, move |it| it.check_newest(&newest, &proven)).await {
             Err(why) if why.is_too_soon() || why == archive::Error::Busy => return Ok(false),
             checked => drop(checked?),
         }
@@ -158,7 +159,8 @@ pub async fn history(
     };
     let started = Instant::now();
     let (page, seen) = ask_archive(&gateway, Queue::Lists, patience, question).await?;
-    let is_checked = check_end(&gateway, page.newest, patience.saturating_sub(started.elapsed())).await?;
+    let left = patience.saturating_sub(started.elapsed());
+    let is_checked = check_end(&gateway, page.newest, left.min(PROOF_PATIENCE)).await?;
     Ok(list(&gateway, (page, seen), &token, is_checked).await)
 }
 
