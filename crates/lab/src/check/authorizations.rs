@@ -2,10 +2,11 @@
 //!
 //! It uses an [`Authorization`] only as a row of fields. Its methods and the limits beside it are the ledger's.
 
+use super::keys::{self, DEPOSITS_ID};
 use protocol::Denial::*;
 use protocol::{
     AccountAction, AccountOperation, Address, Amount, Authorization, Authorize, Debit, Denial, Domain, Hash, NetworkId,
-    Outcome, Time,
+    Outcome, PayerBalance, Time,
 };
 use std::time::Duration;
 
@@ -15,13 +16,32 @@ const MOST_HOLDS_OF_A_CARD: usize = 8;
 const LONGEST_HOLD_OF_A_CARD: Duration = Duration::from_secs(48 * 60 * 60);
 
 /// An account as an operation finds it.
+#[derive(Clone, Copy)]
 pub struct Case<'a> {
     pub operation: &'a AccountOperation,
     pub balance: Amount,
     pub records: &'a [Authorization],
     pub block_time: Time,
-    /// M3's `now`.
-    pub steady_time: Time,
+    pub steady_clock: Time,
+}
+
+/// An outcome that moves nothing, and what its settlement has in place of a balance.
+#[derive(Clone, Copy)]
+pub struct Refusal {
+    pub outcome: Outcome,
+    pub balance: PayerBalance,
+}
+
+impl From<Outcome> for Refusal {
+    fn from(outcome: Outcome) -> Self {
+        Self { outcome, balance: PayerBalance::Withheld }
+    }
+}
+
+impl From<Denial> for Refusal {
+    fn from(why: Denial) -> Self {
+        Outcome::Denied(why).into()
+    }
 }
 
 /// P14. It is below zero in no true state.
@@ -37,20 +57,20 @@ pub fn spend(balance: Amount, records: &[Authorization], amount: Amount) -> Opti
 
 /// P10: those above zero. None unless it is a debit.
 pub fn paying_legs(operation: &AccountOperation) -> Vec<(Address, Amount)> {
-    let AccountAction::Debit(debit) = &operation.action else { return Vec::new() };
+    let Some(debit) = operation.action.debit() else { return Vec::new() };
     debit.legs.iter().filter(|leg| leg.amount != Amount::ZERO).map(|leg| (leg.payee, leg.amount)).collect()
 }
 
 /// M4: what makes an operation invalid, its signature aside.
 pub fn malformed(operation: &AccountOperation, network: NetworkId) -> Option<&'static str> {
     let is_unusable = |it: &Address| it.0.is_weak() || !it.0.is_usable();
-    let (names_bad_key, amount, has_bad_terms) = match &operation.action {
-        AccountAction::Authorize(it) => {
+    let (names_bad_key, amount, has_bad_terms) = match (operation.action.terms(), operation.action.debit()) {
+        (Some(it), _) => {
             (it.payees.iter().chain([&Address(it.key)]).any(is_unusable), wide(it.limit), it.reserve && it.period_s > 0)
         }
-        AccountAction::Debit(it) => (
+        (_, Some(it)) => (
             it.legs.iter().any(|leg| is_unusable(&leg.payee)),
-            sum(operation),
+            sum(operation).max(matches!(&operation.action, AccountAction::Pay(pay) if pay.all).into()),
             it.authorization.is_none() && (it.close || it.expected.is_some()),
         ),
         _ => (false, 1, false),
@@ -58,7 +78,7 @@ pub fn malformed(operation: &AccountOperation, network: NetworkId) -> Option<&'s
     first_of([
         (operation.network != network, "it is for another network"),
         (amount == 0 || amount > u64::MAX.into(), "its amount is zero, or overflows"),
-        (has_bad_terms, "its terms contradict each other"),
+        (has_bad_terms || keys::malformed(operation), "its terms contradict each other"),
         (names_bad_key || operation.account.0.is_weak() || operation.signer.is_weak(), "it names an unusable key"),
     ])
     .err()
@@ -70,15 +90,22 @@ impl Case<'_> {
         if self.block_time > self.operation.expiry {
             return Err(Outcome::Expired);
         }
-        let (named, made) = match &self.operation.action {
-            AccountAction::Authorize(terms) => self.authorize(terms).map(|(card, made)| (card, Some(made))),
-            AccountAction::Debit(debit) => self.debit(debit).map(|named| (named, None)),
-            _ => self.close().map(|()| (None, None)),
+        let action = &self.operation.action;
+        let (named, made) = match (action.terms(), action.debit(), action) {
+            (Some(terms), ..) => self.authorize(terms).map(|(card, made)| (card, Some(made))),
+            (_, Some(debit), _) => self.debit(debit).map(|named| (named, None)),
+            (.., AccountAction::Close(_)) => self.close().map(|()| (None, None)),
+            _ => self.signing().map(|_| (None, None)),
         }
         .map_err(Outcome::Denied)?;
         let after = |it: &Authorization| if Some(it.id) == self.operation.authorization() { named } else { Some(*it) };
         let records = Vec::from_iter(self.records.iter().filter_map(after).chain(made));
         if sum(self.operation) > available(self.balance, &records) { Err(Outcome::Declined) } else { Ok(records) }
+    }
+
+    /// M3's `now`.
+    pub fn steady_time(&self) -> Time {
+        self.block_time.min(self.steady_clock)
     }
 
     /// P8, V1: if it is paid or declined.
@@ -91,12 +118,13 @@ impl Case<'_> {
         let (card, time) = (self.signing()?, self.block_time);
         let is_short_hold = terms.reserve && terms.until <= time + LONGEST_HOLD_OF_A_CARD;
         let holds = |card: Authorization| self.records.iter().filter(|it| it.card == Some(card.id)).count();
+        let open = self.records.iter().filter(|it| it.id != DEPOSITS_ID).count();
         let charged = card.and_then(|card| self.charge(card, wide(terms.limit)));
         first_of([
             (card.is_some_and(|it| !is_card(&it) || !is_short_hold), NotPermitted),
             (card.is_some_and(|it| time > it.until) || time > terms.until, Lapsed),
             (card.is_some() && charged.is_none(), OverLimit),
-            (self.records.len() >= MOST_RECORDS || card.is_some_and(|it| holds(it) >= MOST_HOLDS_OF_A_CARD), TooMany),
+            (open >= MOST_RECORDS || card.is_some_and(|it| holds(it) >= MOST_HOLDS_OF_A_CARD), TooMany),
         ])?;
         let made = Authorization {
             id: self.operation.id(),
@@ -132,7 +160,7 @@ impl Case<'_> {
     fn close(&self) -> Result<(), Denial> {
         let record = self.named().ok_or(NotAuthorized)?;
         match (record.reserve, record.key == self.operation.signer, self.is_by_owner()) {
-            (true, ..) if record.until < self.steady_time => Ok(()),
+            (true, ..) if record.until < self.steady_time() => Ok(()),
             (true, true, _) | (false, _, true) => Ok(()),
             (true, false, true) => Err(NotOverdue),
             (false, true, false) => Err(NotPermitted),
@@ -141,7 +169,7 @@ impl Case<'_> {
     }
 
     /// P11, P13. None if that is over its limit.
-    fn charge(&self, record: Authorization, amount: i128) -> Option<Authorization> {
+    pub(super) fn charge(&self, record: Authorization, amount: i128) -> Option<Authorization> {
         let period = self.block_time.0.checked_div(u64::from(record.period_s) * 1_000_000).unwrap_or(0);
         let used = amount + if period == record.period { wide(record.used) } else { 0 };
         (used <= wide(record.limit)).then_some(Authorization { period, used: Amount(used as u64), ..record })
@@ -156,7 +184,7 @@ impl Case<'_> {
         }
     }
 
-    fn named(&self) -> Option<Authorization> {
+    pub(super) fn named(&self) -> Option<Authorization> {
         self.records.iter().copied().find(|it| Some(it.id) == self.operation.authorization())
     }
 
@@ -169,7 +197,7 @@ fn is_card(record: &Authorization) -> bool {
     !record.reserve && record.payees.is_none()
 }
 
-fn sum(operation: &AccountOperation) -> i128 {
+pub(super) fn sum(operation: &AccountOperation) -> i128 {
     paying_legs(operation).into_iter().map(|(_, amount)| wide(amount)).sum()
 }
 
@@ -177,6 +205,6 @@ fn wide(amount: Amount) -> i128 {
     amount.0.into()
 }
 
-fn first_of<T, const N: usize>(reasons: [(bool, T); N]) -> Result<(), T> {
+pub(super) fn first_of<T, const N: usize>(reasons: [(bool, T); N]) -> Result<(), T> {
     reasons.into_iter().try_for_each(|(applies, reason)| if applies { Err(reason) } else { Ok(()) })
 }

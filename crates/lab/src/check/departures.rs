@@ -1,8 +1,9 @@
-//! G2, done again by hand: which results each block sends ahead of their buckets, and which block hands those over.
+//! G2, done again by hand: which rows and results each block sends ahead of their buckets, and which block hands those over.
 
+use super::keys::Table;
 use super::memory::Memory;
 use chain::READ_PER_SENT;
-use protocol::{Bucket, MAX_BLOCK_ENTRIES, Parcel, Position, Rules, Run, ShardId, Slice, TransferId};
+use protocol::{Bucket, MAX_BLOCK_ENTRIES, Parcel, Position, Row, Rules, Run, ShardId, Slice, TransferId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Of one shard.
@@ -18,6 +19,8 @@ pub struct Departure {
     pub run: Run,
     pub to: ShardId,
     most: usize,
+    /// How many rows must still go before any result.
+    rows_ahead: usize,
     /// How many of all the shard's records it has passed.
     passed: usize,
     /// The length of the stream after each batch.
@@ -29,15 +32,21 @@ pub struct Departure {
 }
 
 pub struct Batch {
-    /// What each of its parcels holds.
+    /// What each of its parcels holds. Those of rows go first.
+    pub rows: Vec<Vec<Row>>,
     pub parcels: Vec<Vec<TransferId>>,
     pub is_last: bool,
 }
 
 impl Departures {
-    pub fn begin(&mut self, run: Run, to: ShardId, batch: u32) {
+    pub fn begin(&mut self, run: Run, to: ShardId, batch: u32, table: &Table) {
+        let rows_ahead = run.buckets().map(|bucket| table.count(bucket)).sum();
         let (most, (lengths, positions, carried)) = ((batch as usize).clamp(1, MAX_BLOCK_ENTRIES), Default::default());
-        self.pending.push(Departure { run, to, most, passed: 0, lengths, positions, carried });
+        self.pending.push(Departure { run, to, most, rows_ahead, passed: 0, lengths, positions, carried });
+    }
+
+    pub fn contain(&self, bucket: Bucket) -> bool {
+        self.pending.iter().any(|it| it.run.contains(bucket))
     }
 
     pub fn note(&mut self, slice: &Slice) {
@@ -57,8 +66,15 @@ impl Departure {
     pub fn next_batch<T: Copy>(
         &mut self,
         memory: &Memory<T>,
+        table: &mut Table,
         describe: impl Fn(T) -> (TransferId, Bucket, Position),
     ) -> Batch {
+        let rows = table.send(self.run, self.most);
+        let sent = rows.iter().map(Vec::len).sum();
+        self.rows_ahead = self.rows_ahead.saturating_sub(sent);
+        if self.rows_ahead > 0 {
+            return Batch { rows, parcels: Vec::new(), is_last: false };
+        }
         let unread = Vec::from_iter(memory.records_from(self.passed).map(|it| (describe(it.result), it)));
         let moving = unread.iter().filter(|((_, bucket, _), _)| self.run.contains(*bucket));
         let last_block: BTreeMap<_, _> = moving.map(|((id, ..), record)| (*id, record.block)).collect();
@@ -73,7 +89,7 @@ impl Departure {
         }
         let most = Parcel::capacity(Parcel::MAX_SETTLEMENTS, Rules::V6);
         let parcels = parcels(needed, Vec::len, most).iter().map(|it| it.concat()).collect();
-        Batch { parcels, is_last: entries.peek().is_none() }
+        Batch { rows, parcels, is_last: entries.peek().is_none() && sent < self.most }
     }
 
     /// A batch that was not the last has gone, in parcels at these positions.
@@ -85,11 +101,17 @@ impl Departure {
 
 /// Under rules 7, the start of an ordered run that leaves. `size` gives a bucket's funded accounts, its records, and the
 /// weight of its fingerprints.
-pub fn leaving(run: Run, batch: u32, rules: Rules, size: impl Fn(Bucket) -> (usize, usize, usize)) -> Run {
+pub fn leaving(
+    run: Run,
+    batch: u32,
+    rules: Rules,
+    table: &Table,
+    size: impl Fn(Bucket) -> (usize, usize, usize),
+) -> Run {
     let mut room = 180 * (batch as usize).clamp(1, MAX_BLOCK_ENTRIES);
-    for (taken, (accounts, records, fingerprints)) in (0..).zip(run.buckets().filter(|_| rules >= Rules::V7).map(size))
-    {
-        let Some(left) = room.checked_sub(40 * accounts + 200 * records + 20 * fingerprints) else {
+    for (taken, bucket) in (0..).zip(run.buckets().filter(|_| rules >= Rules::V7)) {
+        let ((accounts, records, fingerprints), rows) = (size(bucket), table.count(bucket));
+        let Some(left) = room.checked_sub(40 * accounts + 200 * records + 20 * fingerprints + 128 * rows) else {
             return Run { len: taken.max(1), ..run };
         };
         room = left;

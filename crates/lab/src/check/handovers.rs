@@ -1,11 +1,12 @@
-//! G2: a handover holds all of its buckets, once: every account with its balance and authorizations, every result whose expiry is
+//! G2: a handover holds all of its buckets, once: every account with its balance and authorizations, every row, every result whose expiry is
 //! not closed (M3), and the title.
 //!
 //! How a handover is cut into parcels is the sender's business. So the checker takes the parcels as their receiver's log
 //! shows them, and holds their contents against the sender's replay.
 
 use super::holdings::Released;
-use protocol::{Bucket, ClosedExpiries, Parcel, Settlement, ShardId, Slice, StreamEntry, TransferId};
+use super::keys::Place;
+use protocol::{Bucket, ClosedExpiries, Day, Parcel, Row, Settlement, ShardId, Slice, StreamEntry, TransferId};
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// The parcels in one shard's final blocks, by their sender and their position in its stream.
@@ -22,9 +23,12 @@ impl Arrivals {
         }
     }
 
-    /// The settlements that went ahead of their buckets, at these positions.
+    /// The rows and settlements that went ahead of their buckets, at these positions.
     pub fn ahead<'a>(&'a self, from: ShardId, positions: &[u64]) -> impl Iterator<Item = &'a Parcel> {
-        positions.iter().filter_map(move |&at| self.0.get(&(from, at))).filter(|it| matches!(it, Parcel::Memory(_)))
+        positions
+            .iter()
+            .filter_map(move |&at| self.0.get(&(from, at)))
+            .filter(|it| matches!(it, Parcel::Memory(_) | Parcel::Rows { .. }))
     }
 
     /// The parcels from a position on, up to the first title, or up to whatever is no parcel.
@@ -45,6 +49,8 @@ pub struct Owed {
     pub buckets: BTreeMap<Bucket, Released>,
     /// Every result that the sender ever knew of those buckets' payers.
     pub settlements: HashMap<TransferId, Settlement>,
+    pub rows: Vec<Row>,
+    pub swept: Day,
 }
 
 impl Owed {
@@ -54,6 +60,7 @@ impl Owed {
         let mut records: BTreeMap<_, _> = self.buckets.values().flat_map(|it| it.records.clone()).collect();
         let mut accounts: BTreeMap<_, _> = self.buckets.into_values().flat_map(|released| released.accounts).collect();
         let (mut faults, mut carried) = (Vec::new(), HashSet::new());
+        let (mut rows, mut swept) = (BTreeMap::from_iter(self.rows.iter().map(|it| (Place::of_row(it), it))), Day(0));
         let mut refused = &ClosedExpiries::default();
         for parcel in parcels {
             match parcel {
@@ -69,7 +76,14 @@ impl Owed {
                         shown.iter().filter(|(account, shown)| records.remove(account).as_ref() != Some(shown));
                     faults.extend(false_ones.map(|it| format!("it gives {:?} other authorizations than it has", it.0)));
                 }
-                Parcel::Fingerprints(_) | Parcel::Rows { .. } => {
+                Parcel::Rows { rows: shown, swept: its } => {
+                    let false_ones = shown.iter().filter(|&it| rows.remove(&Place::of_row(it)) != Some(it));
+                    faults.extend(
+                        false_ones.map(|it| format!("it carries a row for {:?} that it does not have", it.first)),
+                    );
+                    swept = swept.max(*its);
+                }
+                Parcel::Fingerprints(_) => {
                     faults.push("it has fingerprints, and the lab's clients ask for none".into())
                 }
                 Parcel::Memory(settlements) => {
@@ -86,6 +100,10 @@ impl Owed {
         }
         faults.extend(accounts.iter().map(|(account, held)| format!("it loses {account:?}, which holds {held}")));
         faults.extend(records.keys().map(|account| format!("it loses the authorizations of {account:?}")));
+        faults.extend(
+            rows.values().map(|row| format!("it loses the row of {:?}, which could now be paid again", row.first)),
+        );
+        faults.extend((swept != self.swept).then(|| "it does not say how far it has swept refunds".into()));
         let forgotten =
             self.settlements.values().filter(|it| !refused.contains(it.expiry) && !carried.contains(&it.id));
         faults.extend(forgotten.map(|it| format!("it forgets {:?}, which could now run again", it.id)));

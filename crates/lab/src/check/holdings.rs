@@ -45,6 +45,10 @@ impl<'a> Holdings<'a> {
         Self { shard, opening, held: held.collect(), handed_over: HashMap::new(), placement }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+
     /// None for a bucket that is not held here.
     pub fn generation(&self, bucket: Bucket) -> Option<Generation> {
         self.held.get(&bucket).map(|holding| holding.owners.generation)

@@ -75,6 +75,10 @@ impl<T: Copy> Memory<T> {
         self.times().0
     }
 
+    pub fn steady_clock(&self) -> Time {
+        Time(self.steady as u64)
+    }
+
     /// The block in hand takes a title.
     pub fn follow(&mut self, steady_time: Time) {
         let block = self.blocks.back().expect("a block has begun").0;
@@ -123,7 +127,7 @@ impl<T: Copy> Memory<T> {
 
     /// The time of the block in hand and that of the steady clock, the earlier first.
     fn times(&self) -> (Time, Time) {
-        let (block, steady) = (self.blocks.back().expect("a block has begun").0, Time(self.steady as u64));
+        let (block, steady) = (self.blocks.back().expect("a block has begun").0, self.steady_clock());
         (block.min(steady), block.max(steady))
     }
 }

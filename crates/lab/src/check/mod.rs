@@ -13,6 +13,7 @@ pub(crate) mod departures;
 mod executions;
 mod handovers;
 mod holdings;
+pub(crate) mod keys;
 mod logs;
 mod opening;
 mod replay;
@@ -22,6 +23,7 @@ mod agreement;
 mod finality;
 pub(crate) mod memory;
 mod money;
+mod once;
 mod outcomes;
 mod reads;
 mod reads_across_moves;
@@ -79,6 +81,7 @@ fn check_all(run: &Path, openings: Option<&Path>, findings: &Findings, tally: &m
         money::check_audit_anchors(part, anchors, findings)?;
     }
     money::check(&record.setup.genesis, &opening, &replays, findings, tally);
+    once::check(&replays, findings, tally);
     reads::check_balances(&replays, findings);
 
     let late_credits = reads_across_moves::LateCredits::gather(&replays);

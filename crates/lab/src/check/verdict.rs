@@ -21,7 +21,8 @@ pub enum Promise {
     Money,
     /// A client's later reads include every transfer that it has seen final.
     Reads,
-    /// A transfer may be delayed or refused, but never has conflicting results.
+    /// A transfer may be delayed or refused, but never has conflicting results. A key has one success, and a fare's refunds
+    /// stay within it.
     OneOutcome,
 }
 
@@ -85,6 +86,10 @@ pub struct Tally {
     /// With operations, and the further legs of debits.
     pub transfers: u64,
     pub operations: u64,
+    /// Successes under a key, denials that named one, and refunds that were paid.
+    pub keys: u64,
+    pub repeats: u64,
+    pub refunds: u64,
     pub credits: u64,
     /// Of those, how many came after their bucket had left, and followed it.
     pub credits_forwarded: u64,
@@ -132,6 +137,11 @@ impl fmt::Display for Verdict {
         )?;
         if let Tally { buckets_moved: buckets @ 1.., credits_forwarded, .. } = self.tally {
             writeln!(f, "Moves:      {buckets} buckets handed over, {credits_forwarded} credits sent on behind them")?;
+        }
+        if let Tally { keys, repeats, refunds, .. } = self.tally
+            && keys + refunds > 0
+        {
+            writeln!(f, "Keys:       {keys} successes, {refunds} refunds, {repeats} repeats")?;
         }
         if !self.settled_from_log.is_empty() {
             let count = self.settled_from_log.len();

@@ -4,6 +4,7 @@
 use super::mix::{ms, pick, span};
 use super::riders::{LIFETIMES, Wish};
 use super::world::World;
+use crate::check::keys::DEPOSITS_ID;
 use protocol::AuthorizationKind::{Card, Hold, Mandate};
 use protocol::fixtures::{card, debit};
 use protocol::{
@@ -14,7 +15,7 @@ use std::sync::{Arc, LazyLock};
 
 /// Few accounts and few keys, so that they meet often.
 const CARDHOLDERS: usize = 5;
-static KEYS: LazyLock<[SecretKey; 3]> = LazyLock::new(|| [0, 1, 2].map(|it| SecretKey::derived("cardholder", it)));
+pub static KEYS: LazyLock<[SecretKey; 3]> = LazyLock::new(|| [0, 1, 2].map(|it| SecretKey::derived("cardholder", it)));
 
 impl World {
     pub fn tap_a_card(&mut self) {
@@ -26,7 +27,7 @@ impl World {
     fn use_account(&mut self, rider: usize) {
         let (owner, anyone) = (self.cast.accounts[rider].0.clone(), &KEYS[self.rng.usize(..KEYS.len())]);
         let records = self.checks.truth.books.records(&self.cast.address(rider), usize::MAX);
-        let Some(&record) = self.rng.choice(records).filter(|_| self.rng.u8(..6) > 0) else {
+        let Some(&record) = self.rng.choice(records).filter(|it| self.rng.u8(..6) > 0 && it.id != DEPOSITS_ID) else {
             let kind = pick(&mut self.rng, &[Card, Card, Card, Mandate, Hold]);
             let terms = self.terms(rider, kind, None);
             return self.present(rider, &owner, terms);
@@ -67,7 +68,7 @@ impl World {
         Authorize { card: by, payees, until, period_s, ..card(key, limit) }
     }
 
-    fn bound_payees(&self, rider: usize) -> Vec<Address> {
+    pub fn bound_payees(&self, rider: usize) -> Vec<Address> {
         Vec::from([1, 5].map(|step| self.cast.address((rider + step) % self.cast.accounts.len())))
     }
 
@@ -84,7 +85,7 @@ impl World {
         Debit { expected, close, ..debit(Some(record.id), &legs) }
     }
 
-    fn present(&mut self, rider: usize, key: &SecretKey, action: impl Into<AccountAction>) {
+    pub fn present(&mut self, rider: usize, key: &SecretKey, action: impl Into<AccountAction>) {
         let (network, account) = (self.cast.genesis.network, self.cast.address(rider));
         let (nonce, expiry) = (self.rng.u128(..).to_le_bytes(), self.riders_time() + pick(&mut self.rng, &LIFETIMES));
         let mut signed =
@@ -95,11 +96,12 @@ impl World {
 
     /// A new record is soon used. Once one is closed, whatever made or used it is sent again.
     pub fn follow_operation(&mut self, rider: usize, signed: Arc<SignedOperation>, outcome: Outcome) {
-        let (id, closes) = match &signed.operation.action {
+        let action = &signed.operation.action;
+        let (id, closes) = match (action.debit(), action) {
             _ if !outcome.is_success() => return,
-            AccountAction::Authorize(_) => (signed.operation.id(), false),
-            AccountAction::Debit(Debit { authorization: Some(id), close, .. }) => (*id, *close),
-            AccountAction::Close(id) => (*id, true),
+            _ if action.terms().is_some() => (signed.operation.id(), false),
+            (Some(Debit { authorization: Some(id), close, .. }), _) => (*id, *close),
+            (_, AccountAction::Close(id)) => (*id, true),
             _ => return,
         };
         if closes {

@@ -1,14 +1,16 @@
 //! The genesis and its accounts. Building a shard's 16,384 buckets costs more than many a seed, so each thread does it
 //! once for each genesis.
 
-use super::government::Government;
+use super::government::{Government, Origin};
 use chain::Chain;
 use fleet::DerivedCard;
-use protocol::{Address, Amount, Authorization, Genesis, Member, Placement, SecretKey, ShardId, fixtures};
+use ledger::opening::Carried;
+use protocol::{Address, Amount, Authorization, Genesis, Member, Placement, SecretKey, ShardId, Time, fixtures};
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
+const DAY_US: u64 = 86_400_000_000;
 const ACCOUNTS_PER_SHARD: usize = 8;
 
 pub struct Cast {
@@ -16,6 +18,8 @@ pub struct Cast {
     /// Each rider's key and opening balance. Some have little and some nothing, so that fares are declined.
     pub accounts: Vec<(SecretKey, Amount)>,
     has_cards: bool,
+    origin: Origin,
+    pub carried: Carried,
     /// By slot.
     chains: Vec<Chain>,
 }
@@ -31,7 +35,7 @@ impl Cast {
         let fits = |cast: &Rc<Self>| {
             let Genesis { openings, directory, constitution, .. } = &*cast.genesis;
             (openings.len(), directory.standbys.len(), &constitution.policy) == (shards, *standbys, policy)
-                && cast.genesis.rules() == *rules
+                && (cast.genesis.rules(), cast.origin) == (*rules, government.origin)
         };
         MADE.with_borrow_mut(|made| {
             if !made.iter().any(fits) {
@@ -55,24 +59,31 @@ impl Cast {
         accounts: Vec<(SecretKey, Amount)>,
         has_cards: bool,
     ) -> Self {
-        let placement = Placement::even(shards);
+        let (placement, origin) = (Placement::even(shards), government.origin);
+        let midnight = Time((fixtures::START.0 / DAY_US + 1) * DAY_US);
+        let time = if origin == Origin::Usual { fixtures::START } else { midnight - super::mix::ms(2000) };
+        let carried = match origin {
+            Origin::Recovered => super::past::carried([0, 1, 2, 3].map(|it| Address(accounts[it].0.public())), time),
+            _ => Carried::default(),
+        };
         let open = |shard| {
             let all = accounts.iter().map(|(key, balance)| (Address(key.public()), *balance));
             let held: Vec<_> =
                 all.filter(|it| it.1 > Amount::ZERO && placement.route(it.0.bucket()).shard == shard).collect();
             let cards = held.iter().filter(|_| has_cards).map(|it| (it.0, vec![DerivedCard(it.0).record()])).collect();
-            ledger::opening::write_with(&placement, shard, &held, &cards).expect("the accounts are distinct and funded")
+            ledger::opening::write_carrying(&placement, shard, &held, &cards, &carried)
+                .expect("the accounts are distinct and funded")
         };
         let (files, openings): (Vec<_>, Vec<_>) = (0..shards as u16).map(ShardId).map(open).unzip();
         let mut genesis = fixtures::genesis(openings);
-        genesis.version = government.rules.0;
+        (genesis.version, genesis.time) = (government.rules.0, time);
         genesis.constitution.policy = government.policy.clone();
         genesis.directory.standbys = (0..government.standbys).map(|number| standby(number).1).collect();
         let genesis = Arc::new(genesis);
         let chain =
             |(shard, file): (_, Vec<u8>)| Chain::from_genesis(genesis.clone(), shard, &file).expect("it is our own");
         let chains = genesis.directory.shards().zip([Vec::new()].into_iter().chain(files)).map(chain).collect();
-        Self { genesis, accounts, has_cards, chains }
+        Self { genesis, accounts, has_cards, origin, carried, chains }
     }
 
     pub fn at_genesis(&self, shard: ShardId) -> Chain {

@@ -14,6 +14,8 @@ pub const BRISK_REPORTS_MS: u32 = 600;
 pub struct Government {
     /// Of the genesis.
     pub rules: Rules,
+    /// I5, I8: what its genesis has to do with keys.
+    pub origin: Origin,
     /// U4: when the operators first try to raise them.
     pub upgrade: Option<Duration>,
     /// In the genesis. Operators hire more.
@@ -30,11 +32,21 @@ pub struct Government {
     pub disaster: Option<Duration>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Origin {
+    Usual,
+    /// Two seconds before midnight, when rows lapse.
+    Late,
+    /// The same, with the rows and gaps of a recovery.
+    Recovered,
+}
+
 impl Government {
     /// It only keeps the directory.
     pub fn idle() -> Self {
         Self {
             rules: Rules::NEWEST,
+            origin: Origin::Usual,
             upgrade: None,
             standbys: 0,
             policy: Policy { paused: true, ..Policy::default() },
@@ -95,7 +107,7 @@ impl fmt::Display for Government {
             "  {} standbys; lag {:?}; a disaster at {:?}; {:?}",
             self.standbys, self.lag, self.disaster, self.policy
         )?;
-        writeln!(f, "  rules {}; an upgrade at {:?}", self.rules, self.upgrade)?;
+        writeln!(f, "  rules {}; {:?}; an upgrade at {:?}", self.rules, self.origin, self.upgrade)?;
         write!(f, "  a command every {:?} from {wishes:?}, {}% ambushed", self.between_commands, self.ambushed_percent)
     }
 }

@@ -1,14 +1,15 @@
 //! Coverage: the rare things that a seed reached, as seen from outside. A campaign that reaches none proves little.
 
-use super::checks::{Seen, Truth};
+use super::checks::{Item, Seen, Truth};
 use super::machine::{Role, Who};
 use super::riders::{Errand, Wish};
+use crate::check::keys::number_of;
 use clap::ValueEnum;
 use client::{Done, Payment, Unknown};
 use consensus::{Note, Reason};
 use governance::{Act, Cause};
 use protocol::wire::{CatchUp, ConsensusMessage, PeerMessage, Refusal, ValidatorState};
-use protocol::{AccountAction, Denial, OperationReceipt, Outcome, Rules};
+use protocol::{AccountAction, Backing, Denial, OperationReceipt, Outcome, Rules};
 use protocol::{AlreadyChecked, BlockId, Entry, Epoch, Height, Kind, QUORUM, Report, ShardId, View};
 use std::collections::{BTreeMap, BTreeSet};
 use validator::{Event, Input, Output, Validator};
@@ -137,6 +138,36 @@ pub enum Mark {
     PaidUnderMovedRecord,
     /// An operation ran on a network that had opened with rules 4
     OperatedAfterUpgrade,
+    /// A key was repeated, and its first payment named. From here on, only seeds with keys reach them
+    KeyRepeated,
+    /// ...by a new owner of its account
+    RepeatedAfterMove,
+    /// ...in a shard that had been rescued
+    RepeatedAfterRescue,
+    /// ...where the first was of the network before a recovery
+    RepeatedAfterRecovery,
+    /// A key was denied as reused
+    KeyReused,
+    /// A keyed payment was denied, since the same was paid under rules 7
+    RepeatedAfterUpgrade,
+    /// A refund was denied, since its fare had had others
+    RefundExceededFare,
+    /// A refund was paid beside those of rules 7
+    RefundedAfterUpgrade,
+    /// An old till's return was denied under rules 8, since its fare had had a refund
+    OldReturnRepeated,
+    /// A refund was denied as too old
+    RefundTooOld,
+    /// A payment was denied, since a recovery may have lost its key
+    GapDenied,
+    /// A row was swept
+    RowSwept,
+    /// ...and its key paid again
+    LapsedKeyPaidAgain,
+    /// ...and its deposit released
+    DepositReleased,
+    /// An account moved with rows that had deposits
+    DepositsMoved,
 }
 
 #[derive(Default)]
@@ -205,6 +236,14 @@ impl Marks {
             self.mark(Mark::MovedBack, distinct < owners.len());
             self.mark(Mark::ThreeOwners, distinct >= 3);
         }
+        for table in books.tables() {
+            self.mark(Mark::RowSwept, table.tally.0 > 0);
+            self.mark(Mark::DepositReleased, table.tally.1 > 0);
+        }
+        self.mark(Mark::LapsedKeyPaidAgain, books.promises.lapsed > 0);
+        let is_deposited =
+            |item: &Item| matches!(item, Item::Rows(rows, _) if rows.iter().any(|it| it.backing == Backing::Deposit));
+        self.mark(Mark::DepositsMoved, books.items().any(is_deposited));
         for memory in books.memories() {
             self.mark(Mark::TimeWentBack, memory.tally.setbacks > 0);
             self.mark(Mark::TransferForgotten, memory.tally.forgotten > 0);
@@ -318,6 +357,29 @@ impl Marks {
         self.mark(Mark::OperationAnsweredByNewOwner, anchor.header().shard != shard);
         self.mark(Mark::PaidUnderMovedRecord, is_debit && outcome.is_success() && has_moved);
         self.mark(Mark::OperatedAfterUpgrade, truth.genesis.rules() < Rules::V5);
+
+        let (first, denied) = (settlements[0].0.first(), |why| outcome == Outcome::Denied(why));
+        let paid_in = first.and_then(|it| truth.books.fate(&it)).map(|it| it.position);
+        let mut rescues =
+            truth.governance.directory().notices.charters.iter().filter(|it| it.committee.shard() == shard);
+        let is_rescued =
+            paid_in.is_some_and(|at| rescues.any(|it| it.start.is_some_and(|start| at.height <= start.height)));
+        self.mark(Mark::KeyRepeated, first.is_some());
+        self.mark(Mark::RepeatedAfterMove, paid_in.is_some_and(|it| it.shard != shard));
+        self.mark(Mark::RepeatedAfterRescue, is_rescued);
+        self.mark(Mark::RepeatedAfterRecovery, first.is_some_and(|it| it.0 == [it.0[0]; 32]));
+        self.mark(Mark::KeyReused, denied(Denial::KeyReused));
+        self.mark(Mark::RepeatedAfterUpgrade, denied(Denial::Repeated) && operation.action.idempotency().is_some());
+        self.mark(Mark::RefundExceededFare, matches!(outcome, Outcome::Denied(Denial::ExceedsFare(sum)) if sum.0 > 0));
+        let earlier = operation.action.refund().and_then(|it| it.earlier).filter(|it| it.count > 0);
+        self.mark(
+            Mark::RefundedAfterUpgrade,
+            outcome.is_success() && earlier.is_some() && truth.genesis.rules() == Rules::V7,
+        );
+        let is_return = number_of(operation) == Some(0) && truth.genesis.rules() == Rules::V8;
+        self.mark(Mark::OldReturnRepeated, is_return && denied(Denial::Repeated));
+        self.mark(Mark::RefundTooOld, denied(Denial::TooOld));
+        self.mark(Mark::GapDenied, denied(Denial::Gap));
     }
 
     fn paid(&mut self, payment: &Payment) {

@@ -2,7 +2,7 @@
 //! deeper than a little of everything would.
 
 use super::faults::{FAULTS, Fault, HOST_FAULTS, Milestone, SLOW_FAULTS};
-use super::government::{BRISK_REPORTS_MS, Government};
+use super::government::{BRISK_REPORTS_MS, Government, Origin};
 use crate::workload::Lie;
 use clap::ValueEnum;
 use fastrand::Rng;
@@ -19,6 +19,8 @@ const FIRST_WITH_SLOW_WORK: u64 = 200_000_000;
 const FIRST_WITH_OLD_HOSTS: u64 = 210_000_000;
 /// From this seed on, riders sign orders again (M10).
 pub const FIRST_WITH_ORDERS: u64 = 250_000_000;
+/// From this seed on, riders send keys and refunds (I1 to I8). Those before it that sign orders again stay under rules 7.
+pub const FIRST_WITH_KEYS: u64 = 300_000_000;
 
 #[derive(Clone)]
 pub struct Mix {
@@ -48,6 +50,12 @@ pub struct Mix {
     pub lies: Vec<Option<Lie>>,
     /// P8: whether most taps are of cards, holds and mandates.
     pub has_operations: bool,
+    /// I1, I4: whether half of the taps have keys, or are refunds.
+    pub has_keys: bool,
+    /// I3: whether one account uses up its free rows at the start.
+    pub has_many_rows: bool,
+    /// I5: when days pass, and how many.
+    pub days_pass: Option<(Duration, u32)>,
     pub between_taps: Duration,
     pub largest_burst: usize,
     pub one_way: Duration,
@@ -107,6 +115,9 @@ impl Mix {
             liars_rush: false,
             lies: vec![None],
             has_operations: false,
+            has_keys: false,
+            has_many_rows: false,
+            days_pass: None,
             between_taps: ms(40),
             largest_burst: 1,
             one_way: ms(1),
@@ -129,6 +140,7 @@ impl Mix {
         }
         .with_drawn_rules()
         .with_slow_work()
+        .with_keys()
     }
 
     /// L1, L3: a storm's load is too light to make a shard brisk. So one seed in 32 plays its faults and liars once more,
@@ -173,6 +185,31 @@ impl Mix {
             self.faults.extend(HOST_FAULTS.iter().take(self.faults.len()));
         }
         self
+    }
+
+    fn with_keys(mut self) -> Self {
+        let (rng, government) =
+            (&mut Rng::with_seed(self.seed ^ u64::from_le_bytes(*b"withkeys")).fork(), &mut self.government);
+        let is_newest = government.rules == Rules::NEWEST;
+        if self.seed < FIRST_WITH_KEYS {
+            government.rules = if is_newest && self.seed >= FIRST_WITH_ORDERS { Rules::V7 } else { government.rules };
+            return self;
+        }
+        government.origin = Origin::Late;
+        match rng.u8(..3) {
+            0 if is_newest => {
+                (government.rules, government.upgrade) = (Rules::V7, Some(self.storm * rng.u32(10..70) / 100))
+            }
+            1 if is_newest => government.origin = Origin::Recovered,
+            _ => {}
+        }
+        // A shard needs some fifty blocks to believe a new date.
+        if self.one_way < ms(10) && rng.u8(..3) == 0 {
+            self.days_pass = Some((self.storm * rng.u32(30..90) / 100, pick(rng, &[2, 3, 3, 9, 92, 402])));
+            self.storm += ms(3000);
+        }
+        let between_taps = self.between_taps.min(span(rng, ms(25), ms(100)));
+        Self { has_keys: true, has_many_rows: rng.u8(..8) == 0, between_taps, ..self }
     }
 
     /// G3, X5: whether `acquaintances.json` outlives a process. Lower seeds play as they did when bugs were found by them.
@@ -276,6 +313,9 @@ impl Mix {
             liars_rush: rng.u8(..4) < if improvises { 3 } else { 1 },
             lies: drawn.into_iter().map(Some).chain(rng.bool().then_some(None)).collect(),
             has_operations: seed >= FIRST_WITH_OPERATIONS && !seed.is_multiple_of(5),
+            has_keys: false,
+            has_many_rows: false,
+            days_pass: None,
             between_taps: span(rng, ms(25), ms(if has_straggler { 40 } else { 300 })),
             largest_burst: if large { pick(rng, &[50, 600, 3000]) } else { pick(rng, &[1, 4, 12, 40]) },
             one_way: span(rng, Duration::from_micros(50), ms(40)),
@@ -320,6 +360,8 @@ impl fmt::Display for Mix {
         writeln!(f, "  a storm of {:?}, with a fault every {:?} from {faults:?}", self.storm, self.between_faults)?;
         writeln!(f, "  {:?}, who may {:?}; rushing: {}", self.traitors, self.lies, self.liars_rush)?;
         writeln!(f, "  a tap every {:?}, in bursts of up to {}", self.between_taps, self.largest_burst)?;
+        let Self { has_keys, has_many_rows, days_pass, .. } = self;
+        writeln!(f, "  keys: {has_keys}; many rows: {has_many_rows}; days pass: {days_pass:?}")?;
         writeln!(f, "  {:?} one way, {:?} a sync, {:?} to wake", self.one_way, self.disk_sync, self.wake_up)?;
         let Self { syncs_block, snapshot_time, has_crowds, fatal_milestones, .. } = self;
         writeln!(f, "  syncs block: {syncs_block}; a snapshot takes {snapshot_time:?}; crowds: {has_crowds}")?;

@@ -6,11 +6,11 @@ use super::mix::{Mix, ms, pick, span};
 use super::network::Party;
 use super::world::World;
 use crate::answers::{heard, observe};
+use crate::check::keys::rules_for;
 use crate::record::Answer;
 use client::{Done, OpId, Operation, ReadToken, Subject};
 use protocol::{
-    Address, Amount, Moment, Reference, Rules, ShardId, SignedOperation, SignedTransfer, Time, Timing, Transaction,
-    Transfer,
+    Address, Amount, Moment, Reference, ShardId, SignedOperation, SignedTransfer, Time, Timing, Transaction, Transfer,
 };
 use std::collections::BTreeMap;
 use std::fmt;
@@ -32,6 +32,8 @@ pub struct Riders {
     pub first_settled: Vec<(usize, Transaction)>,
     /// By authorization: the operation that made it, and those that have used it since.
     pub signed_under: BTreeMap<protocol::OperationId, Vec<Arc<SignedOperation>>>,
+    /// A few that were paid, for refunds.
+    pub fares: Vec<protocol::Fare>,
     /// The riders who tap. The others are only paid.
     pub travelling: Vec<usize>,
     /// Whether a third of all fares go to the [`FAVOURITE`].
@@ -86,6 +88,7 @@ impl Riders {
             under_way,
             first_settled: Vec::new(),
             signed_under: BTreeMap::new(),
+            fares: Vec::new(),
             favour_one_payee: mix.government.wishes.iter().any(|wish| wish.name == "pass_one_account_round"),
             last_tap: Moment::NEVER,
         }
@@ -109,6 +112,9 @@ impl World {
     }
 
     pub fn tap(&mut self) {
+        if self.mix.has_keys && self.rng.bool() {
+            return self.tap_with_a_key();
+        }
         if self.mix.has_operations && self.rng.u8(..3) > 0 {
             return self.tap_a_card();
         }
@@ -212,7 +218,7 @@ impl World {
             Wish::Pay(signed) => self.is_out_of_time(signed.transfer.payer, signed.transfer.expiry),
             Wish::Submit(signed) => {
                 let (account, is_late) = (signed.operation.account, self.now() > self.riders.last_tap);
-                let lacks_upgrade = self.checks.truth.books.rules(self.home(account)) < Rules::V5;
+                let lacks_upgrade = self.checks.truth.books.rules(self.home(account)) < rules_for(&signed.operation);
                 is_late && lacks_upgrade || self.is_out_of_time(account, signed.operation.expiry)
             }
             Wish::Read(_) => false,
@@ -226,12 +232,15 @@ impl World {
             || Timing::of(expiry, true_time.min(block_time)) == Timing::PastGrace
     }
 
-    fn home(&self, account: Address) -> ShardId {
+    pub fn home(&self, account: Address) -> ShardId {
         *self.checks.truth.books.owners(&account).last().expect("an account has an owner")
     }
 
     /// Reads that would miss the transfer if anything let them, and resends that would pay it twice.
     fn follow_up(&mut self, rider: usize, payee: Address, signed: Transaction) {
+        if self.mix.has_keys && self.checks.truth.books.fate(&signed.id()).is_some_and(|it| it.outcome == "paid") {
+            self.note_fare(&signed);
+        }
         if self.riders.first_settled.len() < 8 {
             self.riders.first_settled.push((rider, signed.clone()));
         }

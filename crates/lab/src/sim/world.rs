@@ -102,6 +102,9 @@ impl World {
         (0..self.machines.len()).for_each(|machine| self.start(machine));
         self.begin_storm();
         self.keep_tapping();
+        if self.mix.has_many_rows {
+            self.agenda.after(self.mix.government.upgrade.unwrap_or_default(), Self::fill_with_rows);
+        }
         self.keep_commanding();
         self.mix.government.upgrade.into_iter().for_each(|at| self.agenda.after(at, Self::keep_upgrading));
         self.keep_vouching(Vec::new());

@@ -19,6 +19,9 @@ pub struct Load {
     /// Every account opens with a card, and the cards pay the fares
     #[arg(long, help_heading = "Load", conflicts_with = "workload")]
     pub cards: bool,
+    /// Each fare has an idempotency key. One in four is an earlier one that is signed anew, or refunded
+    #[arg(long, help_heading = "Load", conflicts_with = "workload")]
+    pub keys: bool,
     /// Fares a second [default: 1250 for each shard]
     #[arg(long, value_name = "PER_S", help_heading = "Load", conflicts_with = "workload")]
     pub rate: Option<f64>,
@@ -70,6 +73,9 @@ impl Load {
                 for &(pays_per_s, seconds) in &self.then {
                     let traffic = Traffic { pays_per_s, seconds, seed: seeds.u64(..) };
                     workload.append(traffic.generate(workload.population)?)?;
+                }
+                if self.keys {
+                    workload.add_keys(&mut seeds);
                 }
                 workload
             }

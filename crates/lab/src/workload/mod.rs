@@ -82,11 +82,11 @@ impl Workload {
 
 impl fmt::Display for Workload {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Population { shards, wallets, merchants, cards } = self.population;
+        let Population { shards, wallets, merchants, .. } = self.population;
         let [pays, resends, reads] = [Op::Pay, Op::Resend, Op::Read].map(|op| self.count(op));
         write!(f, "{shards} shards, {wallets} wallets, {merchants} merchants; ")?;
-        if cards {
-            write!(f, "{} operations, ", self.rows.iter().filter(|row| row.op.is_operation()).count())?;
+        if let operations @ 1.. = self.rows.iter().filter(|row| row.op.is_operation()).count() {
+            write!(f, "{operations} operations, ")?;
         }
         write!(f, "{pays} pays, {resends} resends, {reads} reads and {} faults ", self.faults.len())?;
         write!(f, "in {:.1} s", self.span_us as f64 / 1e6)

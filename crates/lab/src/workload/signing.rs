@@ -4,8 +4,8 @@ use super::{Account, Op, Workload};
 use fleet::DerivedCard;
 use protocol::fixtures::{card, debit};
 use protocol::{
-    AccountAction, AccountOperation, Address, Authorize, DEFAULT_LIFETIME, Debit, NetworkId, OperationId, SecretKey,
-    SignedOperation, Time, Transfer, TransferId,
+    AccountAction, AccountOperation, Address, Authorize, DEFAULT_LIFETIME, Debit, Fare, Idempotency, IdempotencyKey,
+    NetworkId, OperationId, Pay, Refund, SecretKey, SignedOperation, Time, Transfer, TransferId,
 };
 use std::time::Duration;
 
@@ -32,6 +32,24 @@ impl<F: Fn(Account) -> Address> Signing<'_, F> {
     pub fn operation(&self, number: u32) -> SignedOperation {
         let (row, (nonce, expiry)) = (&self.workload.rows[number as usize], self.nonce_and_expiry(number));
         let (account, payee, amount) = ((self.address)(row.from), (self.address)(row.to), row.amount.0);
+        let sign = |key: SecretKey, account, action| {
+            AccountOperation { network: self.network, account, signer: key.public(), nonce, expiry, action }.sign(&key)
+        };
+        let keyed = |order, card| {
+            let idempotency = Idempotency::new(IdempotencyKey(self.nonce_and_expiry(order).0));
+            Pay { idempotency, all: false, debit: debit(card, &[(payee, amount)]) }.into()
+        };
+        match (row.op, self.workload.makers.get(&number)) {
+            (Op::Order, _) if !self.workload.population.cards => {
+                return sign(row.from.key(), account, keyed(number, None));
+            }
+            (Op::Reorder, Some(&order)) => return sign(row.from.key(), account, keyed(order, None)),
+            (Op::Refund, Some(&fare)) => {
+                let key = IdempotencyKey(u128::from(amount).to_be_bytes());
+                return sign(row.to.key(), payee, Refund::new(self.fare(fare, account), row.amount, key, None).into());
+            }
+            _ => {}
+        }
         let (id, its_key) = self.authorization(number, account);
         let action = match row.op {
             Op::Debit => debit(Some(id), &[(payee, amount)]).into(),
@@ -44,15 +62,23 @@ impl<F: Fn(Account) -> Address> Signing<'_, F> {
                 Authorize { card: Some(id), payees: vec![payee], until, reserve: true, ..card(payee.0, amount) }.into()
             }
             Op::Capture => Debit { close: true, ..debit(Some(id), &[(payee, amount)]) }.into(),
+            Op::Order => keyed(number, Some(id)),
             Op::Close => AccountAction::Close(id),
             Op::Issue => {
                 let terms = card(issued_key(number).public(), DerivedCard::LIMIT.0);
                 Authorize { period_s: DerivedCard::PERIOD_S, ..terms }.into()
             }
-            Op::Pay | Op::Resend | Op::Read => unreachable!("row {number} is no operation"),
+            Op::Pay | Op::Resend | Op::Read | Op::Reorder | Op::Refund => unreachable!("no card signs row {number}"),
         };
         let key = if matches!(row.op, Op::Close | Op::Issue) { row.from.key() } else { its_key };
-        AccountOperation { network: self.network, account, signer: key.public(), nonce, expiry, action }.sign(&key)
+        sign(key, account, action)
+    }
+
+    fn fare(&self, number: u32, payer: Address) -> Fare {
+        match self.workload.rows[number as usize].op {
+            Op::Pay => Fare::Transfer(self.transfer(number, payer)),
+            _ => Fare::Operation(self.operation(number).operation),
+        }
     }
 
     /// The one that a row uses or closes, with its key. A hold's key is its payee's own.

@@ -28,10 +28,16 @@ pub enum Op {
     Close,
     /// The owner authorizes a new card.
     Issue,
+    /// A payment under a new idempotency key. The client's latest card signs it, if it has cards.
+    Order,
+    /// The owner signs the client's latest order anew, under the same key.
+    Reorder,
+    /// The payee of the client's latest pay or order refunds the amount, which is its key too.
+    Refund,
 }
 
 impl Op {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 12] = [
         Self::Pay,
         Self::Resend,
         Self::Read,
@@ -41,6 +47,9 @@ impl Op {
         Self::Capture,
         Self::Close,
         Self::Issue,
+        Self::Order,
+        Self::Reorder,
+        Self::Refund,
     ];
 
     /// Whether it signs something new. Reports count all those as pays.
@@ -50,6 +59,10 @@ impl Op {
 
     pub fn is_operation(self) -> bool {
         self.signs() && self != Self::Pay
+    }
+
+    fn needs_cards(self) -> bool {
+        self.is_operation() && !matches!(self, Self::Order | Self::Reorder | Self::Refund)
     }
 
     pub fn word(self) -> &'static str {
@@ -63,6 +76,9 @@ impl Op {
             Self::Capture => "capture",
             Self::Close => "close",
             Self::Issue => "issue",
+            Self::Order => "order",
+            Self::Reorder => "reorder",
+            Self::Refund => "refund",
         }
     }
 }
@@ -89,6 +105,7 @@ impl Row {
 }
 
 /// For a row that uses or closes an authorization, the row that made it. One that is left out means the opening card.
+/// For a reorder or a refund, the row of its order or its fare.
 pub type Makers = HashMap<u32, u32>;
 
 pub fn read_trace(path: &Path, population: &Population) -> Result<(Vec<Row>, Makers)> {
@@ -101,6 +118,7 @@ pub fn read_trace(path: &Path, population: &Population) -> Result<(Vec<Row>, Mak
     let mut rows: Vec<Row> = Vec::new();
     let mut latest_pay = vec![NONE; population.size()];
     let (mut latest_card, mut latest_hold, mut makers) = (HashMap::new(), HashMap::new(), Makers::new());
+    let (mut latest_order, mut latest_fare) = (HashMap::new(), vec![NONE; population.size()]);
     table::read(path, ["at_us", "op", "from", "to", "amount"], |[at_us, op, from, to, amount]| {
         let (at_us, from) = (parse("at_us", at_us)?, account("from", from)?);
         ensure!(rows.last().is_none_or(|last| last.at_us <= at_us), "time goes back here; sort the rows by at_us");
@@ -108,10 +126,12 @@ pub fn read_trace(path: &Path, population: &Population) -> Result<(Vec<Row>, Mak
         let original = rows.len() as u32;
         let latest = &mut latest_pay[population.index(from)];
         let Some(op) = Op::ALL.into_iter().find(|it| it.word() == op) else {
-            bail!("op is `{op}`: give pay, resend or read, or with cards debit, split, hold, capture, close or issue")
+            bail!(
+                "op is `{op}`: give pay, resend, read, order, reorder or refund, or with cards debit, split, hold, capture, close or issue"
+            )
         };
         ensure!(
-            population.cards || !op.is_operation(),
+            population.cards || !op.needs_cards(),
             "{} needs cards: add `\"cards\": true` to genesis.json",
             op.word()
         );
@@ -121,22 +141,33 @@ pub fn read_trace(path: &Path, population: &Population) -> Result<(Vec<Row>, Mak
         let bare = Row { at_us, op, from, to: from, amount: Amount::ZERO, original };
         let amount = || parse("amount", amount).map(Amount);
         let row = match op {
-            Op::Pay | Op::Debit | Op::Split | Op::Hold => Row { amount: amount()?, to: account("to", to)?, ..bare },
+            Op::Pay | Op::Debit | Op::Split | Op::Hold | Op::Order => {
+                Row { amount: amount()?, to: account("to", to)?, ..bare }
+            }
             Op::Resend if *latest == NONE => bail!("{from} resends, but has not paid yet"),
             Op::Resend => Row { at_us, op, ..rows[*latest as usize] },
             Op::Read => Row { to: account("to", to)?, ..bare },
-            Op::Capture => {
-                let Some(&hold) = latest_hold.get(&from) else { bail!("{from} has made no hold to capture") };
-                makers.insert(original, hold);
-                Row { to: rows[hold as usize].to, amount: amount()?, ..bare }
+            Op::Capture | Op::Reorder | Op::Refund => {
+                let (maker, lack) = match op {
+                    Op::Capture => (latest_hold.get(&from), "hold to capture"),
+                    Op::Reorder => (latest_order.get(&from), "order to sign anew"),
+                    _ => (latest_fare.get(population.index(from)).filter(|&&it| it != NONE), "pay or order to refund"),
+                };
+                let Some(&maker) = maker else { bail!("{from} has made no {lack}") };
+                makers.insert(original, maker);
+                Row { to: rows[maker as usize].to, amount: amount()?, ..bare }
             }
             Op::Close | Op::Issue => bare,
         };
-        if matches!(op, Op::Debit | Op::Split | Op::Hold | Op::Close) {
+        if matches!(op, Op::Debit | Op::Split | Op::Hold | Op::Close | Op::Order) {
             makers.extend(latest_card.get(&from).map(|&card| (original, card)));
         }
         latest_card.extend((op == Op::Issue).then_some((from, original)));
         latest_hold.extend((op == Op::Hold).then_some((from, original)));
+        latest_order.extend((op == Op::Order).then_some((from, original)));
+        if matches!(op, Op::Pay | Op::Order) {
+            latest_fare[population.index(from)] = original;
+        }
         rows.push(row);
         Ok(())
     })?;

@@ -56,6 +56,32 @@ impl Traffic {
     }
 }
 
+impl Workload {
+    /// Makes its fares orders, and some of them the repeats and refunds of earlier ones. Half of those race their order.
+    pub(super) fn add_keys(&mut self, rng: &mut Rng) {
+        let (mut orders, mut revisited) = (Vec::<Row>::new(), Vec::new());
+        for row in self.rows.iter_mut().filter(|row| row.op.signs()) {
+            if orders.is_empty() || rng.u8(..4) > 0 {
+                row.op = Op::Order;
+                orders.push(*row);
+                continue;
+            }
+            if revisited.is_empty() || rng.bool() {
+                revisited.push(orders[orders.len() - 1]);
+            }
+            let order = revisited[if rng.bool() { revisited.len() - 1 } else { rng.usize(..revisited.len()) }];
+            let price = order.amount.0;
+            let (op, amount) = match rng.u8(..8) {
+                0..3 => (Op::Reorder, price),
+                3 => (Op::Reorder, price + 1),
+                _ => (Op::Refund, price / rng.u64(1..=4)),
+            };
+            *row = Row { op, amount: Amount(amount), from: order.from, to: order.to, ..*row };
+            self.makers.insert(row.original, order.original);
+        }
+    }
+}
+
 impl Population {
     /// Whether these accounts can make so many fares a second, for so long.
     pub(super) fn check_traffic(&self, per_s: f64, seconds: f64) -> Result<()> {

@@ -7,6 +7,7 @@ mod faults;
 mod floods;
 mod full_size;
 mod grey;
+mod keys;
 mod lifecycle;
 mod machines;
 mod moves;

@@ -14,8 +14,10 @@ use super::departures::{Departures, leaving};
 use super::executions::Execution;
 use super::handovers::Owed;
 use super::holdings::Holdings;
+use super::keys::Table;
 use super::logs::{self, FinalLog};
 use super::memory::Memory;
+use super::once::Keyed;
 use super::{About, Findings, Promise, opening};
 use crate::record::Record;
 use anyhow::Result;
@@ -32,6 +34,8 @@ pub struct Replay {
     pub shard: ShardId,
     pub executions: Vec<Execution>,
     pub operations: u64,
+    /// I1, I4: the keyed operations and refunds that succeeded or were repeats.
+    pub keyed: Vec<Keyed>,
     /// Its streams, by the receiver's slot and then by position.
     pub sent: Vec<Vec<Crossing>>,
     /// What it applied, by the sender's slot and then by position, each with the sender's height that vouched for it.
@@ -82,6 +86,7 @@ pub fn all(
             shard: log.shard,
             executions: Vec::new(),
             operations: 0,
+            keyed: Vec::new(),
             sent: vec![Vec::new(); logs.len()],
             landed: vec![Vec::new(); logs.len()],
             claims,
@@ -97,6 +102,8 @@ pub fn all(
             holdings: Holdings::new(log.shard, genesis.directory.placement.clone(), opening),
             arriving: HashMap::new(),
             arriving_records: HashMap::new(),
+            table: Table::default(),
+            first_rules: genesis.rules(),
             memories: Vec::new(),
             memory: Memory::default(),
             departures: Departures::default(),
@@ -126,6 +133,8 @@ struct Books<'a> {
     /// By sender: the accounts whose title has not come yet.
     arriving: HashMap<ShardId, Vec<(Address, Amount)>>,
     arriving_records: HashMap<ShardId, Vec<(Address, Vec<Authorization>)>>,
+    table: Table,
+    first_rules: Rules,
     /// The results that came with buckets.
     memories: Vec<Settlement>,
     memory: Memory<Settlement>,
@@ -155,8 +164,10 @@ impl Books<'_> {
             match entry {
                 Entry::Transfer(signed) => self.transfer(signed, index),
                 Entry::Operation(signed) => {
-                    if parents_rules < Rules::V5 {
-                        self.violation(Promise::Money, format!("entry {index} is an operation, before rules 5"));
+                    if let due = super::keys::rules_for(&signed.operation)
+                        && parents_rules < due
+                    {
+                        self.violation(Promise::Money, format!("entry {index} is an operation, before rules {due}"));
                     }
                     self.operation(signed, index);
                 }
@@ -165,6 +176,7 @@ impl Books<'_> {
                 }
             }
         }
+        self.sweep();
         self.advance_departures();
         for settlement in self.memory.end_block() {
             self.records.push(protocol::Record::Settlement(settlement).hash());
@@ -232,6 +244,9 @@ impl Books<'_> {
             }
         }
         for (position, entry) in span.zip(&slice.entries).filter(|&(position, _)| position >= cursor) {
+            if self.rules < Rules::V7 && entry.rules() >= Rules::V7 && !self.holdings.is_empty() {
+                self.table.date_fingerprints(None, self.first_rules, self.time);
+            }
             self.rules = self.rules.max(entry.rules());
             let crossing = match entry {
                 StreamEntry::Credit(credit) if !is_governance => self.receive_credit(credit, (from, position)),
@@ -286,7 +301,7 @@ impl Books<'_> {
                             .contents(bucket)
                             .map_or((0, 0, 0), |it| (it.accounts.len(), it.records.values().map(Vec::len).sum(), 0))
                     };
-                    self.departures.begin(leaving(run, batch, self.rules, size), to, batch)
+                    self.departures.begin(leaving(run, batch, self.rules, &self.table, size), to, batch, &self.table)
                 }
                 _ => {}
             },
@@ -298,19 +313,21 @@ impl Books<'_> {
     fn advance_departures(&mut self) {
         for mut departure in std::mem::take(&mut self.departures.pending) {
             if !self.departures.must_wait(&departure) {
-                let batch = departure.next_batch(&self.memory, |it| (it.id, it.bucket, it.position));
+                let batch = departure.next_batch(&self.memory, &mut self.table, |it| (it.id, it.bucket, it.position));
                 if batch.is_last {
                     self.hand_over(departure.run, departure.to, &departure.positions);
                     continue;
                 }
                 let parcel = Crossing { height: self.height, amount: Amount::ZERO, payee: None };
-                departure.sent_at(batch.parcels.iter().map(|_| self.append(departure.to, parcel)).collect());
+                departure.sent_at(
+                    (0..batch.rows.len() + batch.parcels.len()).map(|_| self.append(departure.to, parcel)).collect(),
+                );
             }
             self.departures.pending.push(departure);
         }
     }
 
-    /// G2. Settlements have gone `ahead` at those positions.
+    /// G2. Rows and settlements have gone `ahead` at those positions.
     fn hand_over(&mut self, run: Run, to: ShardId, ahead: &[u64]) {
         let (from, buckets) = (self.replay.shard, self.holdings.release(run, to));
         let (Some(receiver), false) = (self.logs.get(to.slot()), buckets.is_empty()) else {
@@ -321,7 +338,8 @@ impl Books<'_> {
         let position = self.replay.sent[to.slot()].len() as u64;
         let parcels = receiver.arrivals.handover(from, position);
         let all = Vec::from_iter(receiver.arrivals.ahead(from, ahead).chain(parcels.iter().copied()));
-        for fault in (Owed { buckets, settlements }).faults(&all) {
+        let (rows, swept) = (self.table.give_up(run), self.table.swept);
+        for fault in (Owed { buckets, settlements, rows, swept }).faults(&all) {
             let seen = format!("block {} hands over {run}, and {fault}", self.height);
             self.findings.violation(Promise::Money, About::Stream { from, to, position }, seen);
         }
@@ -335,13 +353,19 @@ impl Books<'_> {
         match parcel {
             Parcel::Accounts(accounts) => self.arriving.entry(from).or_default().extend(accounts),
             Parcel::Authorizations(of) => self.arriving_records.entry(from).or_default().extend_from_slice(of),
-            Parcel::Fingerprints(_) | Parcel::Rows { .. } => {}
+            Parcel::Fingerprints(_) => {}
+            Parcel::Rows { rows, swept } => {
+                self.table.receive(rows, *swept).unwrap_or_else(|seen| self.violation(Promise::OneOutcome, seen));
+            }
             Parcel::Memory(settlements) => {
                 settlements.iter().for_each(|&it| self.record(it));
                 self.replay.inherited.extend(settlements.iter().map(|it| (it.id, self.height)));
                 self.memories.extend(settlements);
             }
-            Parcel::Title { buckets, steady_time, .. } => {
+            Parcel::Title { buckets, steady_time, fingerprints_since, .. } => {
+                if self.rules >= Rules::V7 {
+                    self.table.date_fingerprints(*fingerprints_since, self.first_rules, self.time);
+                }
                 self.memory.follow(*steady_time);
                 for (bucket, owners) in buckets {
                     self.replay.acquired.entry(*bucket).or_default().push((self.height, owners.generation));

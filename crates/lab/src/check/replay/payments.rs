@@ -4,6 +4,8 @@ use super::Books;
 use crate::check::Promise;
 use crate::check::authorizations::{self, Case};
 use crate::check::executions::Execution;
+use crate::check::keys::{self, NoFingerprints};
+use crate::check::once::Keyed;
 use crate::lie::is_junk_payer;
 use protocol::{
     Address, Amount, Credit, GRACE, MAX_LIFETIME, NetworkId, Outcome, Pad, PayerBalance, Position, Rules, Settlement,
@@ -34,12 +36,16 @@ impl Books<'_> {
     pub(super) fn operation(&mut self, SignedOperation { operation, signature }: &SignedOperation, index: u32) {
         let (account, flaw) = (operation.account, authorizations::malformed(operation, self.network));
         let blank = self.admit(operation.id(), account, operation.expiry, flaw, index);
-        let (balance, records, steady_time) =
-            (self.balance(&account), &self.holdings.records(&account), self.memory.steady_time());
-        let case = Case { operation, balance, records, block_time: self.time, steady_time };
-        let mut results = Vec::new();
-        match case.decide() {
-            Err(outcome) => results.push((account, outcome)),
+        let (balance, records, steady_clock) =
+            (self.balance(&account), &self.holdings.records(&account), self.memory.steady_clock());
+        let case = Case { operation, balance, records, block_time: self.time, steady_clock };
+        let (mut results, mut no_balance) = (Vec::new(), PayerBalance::Withheld);
+        let has_keys = self.rules >= Rules::V8 && flaw.is_none();
+        match if has_keys { self.table.decide(&case, &NoFingerprints) } else { case.decide().map_err(Into::into) } {
+            Err(refusal) => {
+                results.push((account, refusal.outcome));
+                no_balance = refusal.balance;
+            }
             Ok(records) => {
                 self.holdings.set_records(account, records);
                 for (payee, amount) in authorizations::paying_legs(operation) {
@@ -49,13 +55,25 @@ impl Books<'_> {
                 results.extend(results.is_empty().then_some((account, Outcome::Done)));
             }
         }
+        if has_keys && keys::rules_for(operation) == Rules::V8 {
+            let answer = Settlement { outcome: results[0].1, balance: no_balance, ..blank };
+            self.replay.keyed.extend(Keyed::of(operation, &answer, self.time));
+        }
         let sealed = PayerBalance::sealed(self.balance(&account), &Pad::of(signature));
         for (leg, (payee, outcome)) in (0..).zip(results) {
             let is_shown = matches!(outcome, Outcome::Paid(_) | Outcome::Declined) && case.may_see_balance();
-            let balance = if is_shown { sealed } else { PayerBalance::Withheld };
+            let balance = if is_shown { sealed } else { no_balance };
             self.settle(Settlement { id: blank.id.of_leg(leg), outcome, balance, ..blank }, payee, leg > 0);
         }
         self.replay.operations += 1;
+    }
+
+    /// I5.
+    pub(super) fn sweep(&mut self) {
+        let is_staying = |bucket| self.holdings.generation(bucket).is_some() && !self.departures.contain(bucket);
+        for account in self.table.sweep(keys::day_of(self.memory.steady_time()), is_staying) {
+            self.holdings.set_records(account, self.table.relock(account, &self.holdings.records(&account)));
+        }
     }
 
     /// Reports why the entry may not be in this block. Returns its settlement, but for the outcome and the balance.

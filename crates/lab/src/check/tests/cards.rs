@@ -9,21 +9,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// Keys that own no account.
-const CARD: u64 = 100;
+pub const CARD: u64 = 100;
 const OFFICE: u64 = 101;
 
 /// Ann, in the east, has 1,000 and a card with a limit of 700. It has made a hold of 400 for Cat, in the west.
-struct Journey {
-    story: Story,
-    ann: u64,
-    bob: u64,
+pub struct Journey {
+    pub story: Story,
+    pub ann: u64,
+    pub bob: u64,
     cat: u64,
     card: OperationId,
     hold: OperationId,
 }
 
 impl Journey {
-    fn begin() -> Self {
+    pub fn begin() -> Self {
         let story = Story::new(2);
         let ([ann, bob], [cat], none) = (story.wallets(EAST), story.wallets(WEST), TransferId([0; 32]));
         let mut it = Self { story, ann, bob, cat, card: none, hold: none };
@@ -41,7 +41,7 @@ impl Journey {
         Debit { expected: Some(Amount::ZERO), ..debit(Some(self.hold), &[(address(self.cat), amount)]) }
     }
 
-    fn fare(&self, amount: u64) -> Debit {
+    pub fn fare(&self, amount: u64) -> Debit {
         debit(Some(self.card), &[(address(self.bob), amount)])
     }
 
@@ -55,7 +55,7 @@ impl Journey {
         Arc::new(fixtures::operation(address(self.ann), address(signer).0, action, nonce).sign(&wallet(signer)))
     }
 
-    fn submit(&mut self, signer: u64, action: impl Into<AccountAction>) -> Settlement {
+    pub fn submit(&mut self, signer: u64, action: impl Into<AccountAction>) -> Settlement {
         let (signed, shard) = (self.sign(signer, action), self.story.shard_of(self.ann));
         self.story.block(shard, [Entry::Operation(signed.clone())]);
         let chain = self.story.chain(shard);
@@ -73,7 +73,7 @@ impl Journey {
     }
 
     /// All validators certify another result of the last operation, and its client is told that.
-    fn falsify(mut self, change: impl Fn(&mut Settlement)) -> Story {
+    pub fn falsify(mut self, change: impl Fn(&mut Settlement)) -> Story {
         self.story.close();
         assert_passes(&self.story);
         let told = &mut self.last_receipt().settlements[0].0;
@@ -84,7 +84,7 @@ impl Journey {
         self.story
     }
 
-    fn move_west(&mut self) {
+    pub fn move_west(&mut self) {
         self.story.command(Action::MoveRun { run: Run::of(address(self.ann).bucket()), to: WEST });
         for (from, to) in [(ShardId::GOVERNANCE, EAST), (EAST, WEST), (WEST, ShardId::GOVERNANCE)] {
             self.story.relay(from, to, 0);

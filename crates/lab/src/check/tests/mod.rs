@@ -3,6 +3,7 @@
 mod cards;
 mod good;
 mod incomplete;
+mod keys;
 mod moves;
 mod planted;
 mod story;

@@ -19,6 +19,7 @@ pub mod retirements;
 mod slander;
 mod truth;
 
+pub use books::Item;
 pub use truth::{MAX_SHARDS, Truth};
 
 use super::cast::Cast;

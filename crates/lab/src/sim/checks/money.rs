@@ -1,8 +1,9 @@
-//! Money is conserved, and credits land exactly once: at each of its final heights, a validator's balances, authorizations and streams
+//! Money is conserved, and credits land exactly once: at each of its final heights, a validator's balances, authorizations, rows and streams
 //! are those of the books. It serves just the accounts that they give it, and parcels count as money in streams.
 
 use super::books::Item;
 use super::{Checker, Seen, Truth, Verdict, ensure};
+use crate::check::keys::checksum;
 use protocol::{Height, ShardId};
 use std::collections::BTreeMap;
 
@@ -37,6 +38,9 @@ impl Checker for Money {
                 format!("{who:?} has {found:?} for {account:?} at height {height}; the books have {due:?}")
             })?;
         }
+        let (found, due) =
+            ((chain.rows().map(checksum).fold(0, u64::wrapping_add), chain.swept()), books.rows_at(who.shard, height));
+        ensure(found == due, || format!("{who:?} has the rows {found:?} at height {height}; the books have {due:?}"))?;
         let sum = |run: &[(Height, Item)]| (run.len() as u64, run.iter().map(|(_, item)| item.value()).sum());
         for link in chain.links().filter(|link| ![link.peer, who.shard].contains(&ShardId::GOVERNANCE)) {
             let (out, back) = (books.stream(who.shard, link.peer), books.stream(link.peer, who.shard));

@@ -2,7 +2,7 @@
 
 use crate::sim::checks::Seen;
 use crate::sim::mix::{ms, pick, span};
-use crate::sim::riders::Wish;
+use crate::sim::riders::{FAVOURITE, Wish};
 use crate::sim::world::World;
 use protocol::{SEATS, ShardId, Time};
 use std::time::Duration;
@@ -64,8 +64,16 @@ pub fn hurry_calendar(world: &mut World, victim: usize) {
     let (shard, turns) = (world.machines[victim].who.shard, world.rng.u32(20..200));
     if world.shards().any(|it| it == shard) {
         world.trace.fault(world.now(), format_args!("the calendar hurries, as fast as shard {shard} follows"));
-        world.hurry_calendar(shard, Time(0), turns);
+        world.hurry_calendar(shard, Time(0), turns, HURRIED_STEP);
     }
+}
+
+/// I5: the true time leaps by days, and then hurries until the shards' steady clocks have followed (M3).
+pub fn pass_days(world: &mut World, days: u32) {
+    world.trace.fault(world.now(), format_args!("{days} days pass"));
+    world.pass_time(Duration::from_secs(86_400) * days);
+    let shard = world.home(world.cast.address(FAVOURITE));
+    world.hurry_calendar(shard, Time(0), 90, chain::MAX_STEP);
 }
 
 /// The clocks of a whole shard go back to when a transfer that it may have forgotten was live, and it is sent again.
@@ -92,14 +100,14 @@ impl World {
     }
 
     /// In each turn it takes a step, if the shard has a final block from after the `last` one. Taps make for blocks.
-    fn hurry_calendar(&mut self, shard: ShardId, mut last: Time, turns: u32) {
+    fn hurry_calendar(&mut self, shard: ShardId, mut last: Time, turns: u32, step: Duration) {
         if self.checks.truth.time(shard) >= last {
-            self.pass_time(HURRIED_STEP);
+            self.pass_time(step);
             last = self.time();
         }
         self.tap();
         if turns > 0 {
-            self.later_in_storm(self.block_interval(), move |world| world.hurry_calendar(shard, last, turns - 1));
+            self.later_in_storm(self.block_interval(), move |world| world.hurry_calendar(shard, last, turns - 1, step));
         } else if self.rng.bool() {
             replay_in_the_past(self, shard);
         }

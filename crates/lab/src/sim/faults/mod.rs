@@ -99,6 +99,9 @@ impl World {
             let straggler = pick(&mut self.rng, &honest);
             processes::keep_straggling(self, straggler);
         }
+        if let Some((delay, days)) = self.mix.days_pass {
+            self.later_in_storm(delay, move |world| clocks::pass_days(world, days));
+        }
         self.mix.government.lag.inspect(|&delay| self.lag(ShardId(0), delay));
         if let Some(delay) = self.mix.government.disaster {
             self.later_in_storm(delay, |world| {

@@ -12,7 +12,7 @@ use protocol::{Entry, Parcel, ShardId};
 #[test]
 fn seeds_with_operations_pass_and_reach_their_marks() {
     let campaign = play_seeds(FIRST_WITH_OPERATIONS..FIRST_WITH_OPERATIONS + 300, Disks::Usual);
-    let mut due = Mark::value_variants().iter().filter(|&&mark| mark >= Mark::SplitPaid);
+    let mut due = Mark::value_variants().iter().filter(|&&mark| (Mark::SplitPaid..Mark::KeyRepeated).contains(&mark));
     assert!(due.all(|mark| campaign.marks.contains_key(mark)), "{campaign}");
 }
 

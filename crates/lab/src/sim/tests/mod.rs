@@ -3,6 +3,7 @@ mod cards;
 mod clocks;
 mod crashes;
 mod governance;
+mod keys;
 mod orders;
 mod planted;
 mod rescues;

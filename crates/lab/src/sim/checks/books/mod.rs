@@ -5,14 +5,16 @@
 mod moves;
 mod orders;
 mod payments;
+mod rows;
 
 use super::{Verdict, ensure};
 use crate::check::departures::Departures;
+use crate::check::keys::Promises;
 use crate::check::memory::Memory;
 use crate::sim::cast::Cast;
 use crate::sim::memo::Memo;
 use protocol::{Address, Amount, Block, Change, Credit, Entry, Genesis, Header, Height, Order};
-use protocol::{Authorization, Outcome, PayerBalance, Rules};
+use protocol::{Authorization, Bucket, Day, Denial, Outcome, PayerBalance, Row, Rules};
 use protocol::{Parcel, Position, Route, Run, ShardId, Slice, StreamEntry, Time, TransferId, Verifier};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,6 +29,8 @@ pub struct Books {
     rules: BTreeMap<ShardId, Rules>,
     fates: BTreeMap<TransferId, Fate>,
     orders: orders::Orders,
+    shelves: BTreeMap<ShardId, rows::Shelf>,
+    pub promises: Promises,
     memories: BTreeMap<ShardId, Memory<TransferId>>,
     departures: BTreeMap<ShardId, Departures>,
     /// By sender and receiver.
@@ -34,6 +38,7 @@ pub struct Books {
 }
 
 struct Account {
+    bucket: Bucket,
     /// The last may not have the title yet.
     owners: Vec<ShardId>,
     /// Its one life, through all its owners. An index into it is a stage.
@@ -54,6 +59,7 @@ pub struct Fate {
     pub position: Position,
     /// One of M4's words, `done`, or why it was denied.
     pub outcome: &'static str,
+    pub denial: Option<Denial>,
     pub balance: PayerBalance,
     /// The shard to which the credit was sent, and its place in that stream. None if it was applied at once.
     pub credit: Option<(ShardId, u64)>,
@@ -83,6 +89,8 @@ pub enum Item {
     Authorizations(Vec<(Address, Vec<Authorization>)>),
     /// How many each of its lists has.
     Fingerprints(Vec<(protocol::Bucket, usize)>),
+    /// With how far their sender has swept.
+    Rows(Vec<Row>, Day),
     /// So many of these.
     Memory(usize, Arc<BTreeSet<TransferId>>),
     /// With the expiries of the transfers that have run, and are in no `Memory`.
@@ -94,7 +102,7 @@ impl Item {
         match self {
             Self::Credit(credit, _) => credit.amount.0.into(),
             Self::Accounts(balances) => balances.values().map(|balance| u128::from(balance.0)).sum(),
-            Self::Authorizations(_) | Self::Fingerprints(_) | Self::Memory(..) | Self::Title(..) => 0,
+            Self::Authorizations(_) | Self::Fingerprints(_) | Self::Rows(..) | Self::Memory(..) | Self::Title(..) => 0,
         }
     }
 }
@@ -105,11 +113,18 @@ impl Books {
             let (address, balance) = (cast.address(number), Some(cast.accounts[number].1));
             let shard = cast.genesis.directory.shard_of(&address);
             let records = cast.card(number).into_iter().collect();
-            (address, Account { owners: vec![shard], life: vec![Holding { shard, from: Height(0), balance, records }] })
+            (
+                address,
+                Account {
+                    bucket: address.bucket(),
+                    owners: vec![shard],
+                    life: vec![Holding { shard, from: Height(0), balance, records }],
+                },
+            )
         };
         let (accounts, (hearsay, rules, fates, memories, departures, streams)) =
             ((0..cast.accounts.len()).map(open).collect(), Default::default());
-        Self {
+        let mut books = Self {
             genesis: cast.genesis.clone(),
             verifier,
             accounts,
@@ -120,7 +135,20 @@ impl Books {
             departures,
             streams,
             orders: Default::default(),
+            shelves: Default::default(),
+            promises: Default::default(),
+        };
+        let (placement, carried) = (&cast.genesis.directory.placement, &cast.carried);
+        for row in carried.rows.iter().copied().chain(carried.gaps.iter().map(|&it| Row::gap(it, carried.opened))) {
+            books.promises.carry(&row);
+            books.shelf(placement.route(row.bucket()).shard).table.insert(row).expect("they are distinct");
         }
+        for shard in cast.genesis.directory.shards().filter(|&it| it != ShardId::GOVERNANCE) {
+            let shelf = books.shelf(shard);
+            (shelf.buckets, shelf.table.swept) = (placement.buckets_of(shard).count(), carried.swept);
+            shelf.note(Height(0));
+        }
+        books
     }
 
     /// Oldest first. The last holds the account, or is about to.
@@ -184,6 +212,11 @@ impl Books {
         self.streams.get(&(from, to)).unwrap_or(&UNUSED)
     }
 
+    /// All that any shard has sent.
+    pub fn items(&self) -> impl Iterator<Item = &Item> {
+        self.streams.values().flat_map(|it| &it.sent).map(|(_, item)| item)
+    }
+
     /// The sender and receiver of a credit or a parcel that is still on its way.
     pub fn in_flight(&self) -> Option<(ShardId, ShardId)> {
         self.streams.iter().find(|(_, stream)| stream.sent.len() > stream.landed.len()).map(|(&ends, _)| ends)
@@ -197,16 +230,24 @@ impl Books {
     pub fn enter(&mut self, block: &Block) -> Verdict {
         let (genesis_time, parents_rules) = (self.genesis.time, self.rules(block.header.shard));
         self.memory(&block.header).begin_block(block.header.time, genesis_time);
+        self.promises.pass(block.header.time);
         (0..).zip(&block.body.entries).try_for_each(|(index, entry)| match entry {
             Entry::Transfer(signed) => self.settle(signed, &block.header, index),
-            Entry::Operation(_) if parents_rules < Rules::V5 => Err("a block holds an operation before rules 5".into()),
+            Entry::Operation(signed)
+                if let due = crate::check::keys::rules_for(&signed.operation)
+                    && parents_rules < due =>
+            {
+                Err(format!("a block holds an operation before rules {due}"))
+            }
             Entry::Operation(signed) => self.operate(signed, &block.header, index),
             Entry::Slice(slice) => self.land(slice, &block.header),
             Entry::Rejoin(_) | Entry::Command(_) | Entry::Health(_) | Entry::Successions(_) | Entry::Preview(_) => {
                 Ok(())
             }
         })?;
+        self.sweep(&block.header);
         self.advance_departures(&block.header)?;
+        self.shelf(block.header.shard).note(block.header.height);
         self.memory(&block.header).end_block();
         Ok(())
     }
@@ -275,14 +316,22 @@ impl Books {
             stream.landed.extend(is_new.then_some(header.height));
             let is_due = is_governed || item.as_ref().is_some_and(|item| self.matches(entry, item));
             ensure(is_due, || format!("{entry:?} is at {at} from {from:?}, where the books have {item:?}"))?;
-            self.rules.insert(header.shard, self.rules(header.shard).max(entry.rules()));
+            self.raise_rules(entry.rules(), header);
             match item {
                 _ if !is_new => {}
-                Some(item) => self.take_in(entry, item, header),
+                Some(item) => self.take_in(entry, item, header)?,
                 None => self.obey(entry, header)?,
             }
         }
         Ok(())
+    }
+
+    fn raise_rules(&mut self, rules: Rules, at: &Header) {
+        let (before, at_genesis) = (self.rules(at.shard), self.genesis.rules());
+        self.rules.insert(at.shard, before.max(rules));
+        if before < Rules::V7 && rules >= Rules::V7 && self.shelf(at.shard).buckets > 0 {
+            self.shelf(at.shard).table.date_fingerprints(None, at_genesis, at.time);
+        }
     }
 
     fn matches(&self, entry: &StreamEntry, item: &Item) -> bool {
@@ -297,6 +346,7 @@ impl Books {
             (Parcel::Fingerprints(found), Item::Fingerprints(due)) => {
                 found.iter().map(|(bucket, it)| (*bucket, it.count())).eq(due.iter().copied())
             }
+            (Parcel::Rows { rows, swept }, Item::Rows(due, due_day)) => (rows, swept) == (due, due_day),
             (Parcel::Memory(found), Item::Memory(count, due)) => {
                 let true_ones = found.iter().filter(|it| due.contains(&it.id) && self.fates[&it.id].is(it));
                 found.len() == *count && true_ones.map(|it| it.id).collect::<BTreeSet<_>>().len() == *count
@@ -310,11 +360,16 @@ impl Books {
         }
     }
 
-    fn take_in(&mut self, entry: &StreamEntry, item: Item, header: &Header) {
-        if let StreamEntry::Parcel(parcel) = entry
-            && let Parcel::Memory(settlements) = &**parcel
-        {
-            settlements.iter().for_each(|it| self.memory(header).note(it.expiry, it.id));
+    fn take_in(&mut self, entry: &StreamEntry, item: Item, header: &Header) -> Verdict {
+        let at_genesis = self.genesis.rules();
+        match if let StreamEntry::Parcel(parcel) = entry { Some(&**parcel) } else { None } {
+            Some(Parcel::Memory(settlements)) => {
+                settlements.iter().for_each(|it| self.memory(header).note(it.expiry, it.id))
+            }
+            Some(Parcel::Title { fingerprints_since, .. }) if self.rules(header.shard) >= Rules::V7 => {
+                self.shelf(header.shard).table.date_fingerprints(*fingerprints_since, at_genesis, header.time);
+            }
+            _ => {}
         }
         match item {
             Item::Credit(credit, id) => {
@@ -322,7 +377,9 @@ impl Books {
                 let fate = self.fates.get_mut(&id).expect("a credit follows its debit");
                 (fate.credited, fate.forwardings) = (credited, fate.forwardings + u32::from(sent_on.is_some()));
             }
-            Item::Title(_, _, steady_time, balances) => {
+            Item::Rows(rows, swept) => self.shelf(header.shard).table.receive(&rows, swept)?,
+            Item::Title(run, _, steady_time, balances) => {
+                self.shelf(header.shard).buckets += usize::from(run.len);
                 self.memory(header).follow(steady_time);
                 for (account, balance) in balances {
                     self.set(&account, header.shard, header.height, Some(balance));
@@ -330,6 +387,7 @@ impl Books {
             }
             Item::Accounts(_) | Item::Authorizations(_) | Item::Fingerprints(_) | Item::Memory(..) => {}
         }
+        Ok(())
     }
 
     fn obey(&mut self, entry: &StreamEntry, header: &Header) -> Verdict {
@@ -358,6 +416,14 @@ fn word(outcome: Outcome) -> &'static str {
 }
 
 impl Fate {
+    /// I1: what it is a repeat of.
+    pub fn first(&self) -> Option<TransferId> {
+        let (Some(Denial::RepeatOf(start)), PayerBalance::EndOfFirst(end)) = (self.denial, self.balance) else {
+            return None;
+        };
+        [&start[..], &end].concat().try_into().ok().map(TransferId)
+    }
+
     pub fn is(&self, shown: &protocol::Settlement) -> bool {
         let credit = match shown.outcome {
             Outcome::Paid(route) => route.position.map(|position| (route.shard, position)),
@@ -365,5 +431,6 @@ impl Fate {
         };
         (self.position, self.outcome, self.balance, self.credit, self.expiry)
             == (shown.position, word(shown.outcome), shown.balance, credit, shown.expiry)
+            && self.denial.is_none_or(|why| shown.outcome == Outcome::Denied(why))
     }
 }

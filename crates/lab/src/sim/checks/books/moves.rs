@@ -3,7 +3,7 @@
 use super::{Books, Item};
 use crate::check::departures::{leaving, parcels};
 use crate::sim::checks::Verdict;
-use protocol::{Amount, Generation, Header, Parcel, Route, Run, ShardId, TransferId};
+use protocol::{Amount, Day, Generation, Header, Parcel, Route, Row, Run, ShardId, TransferId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -19,8 +19,9 @@ impl Books {
                 size.2 + self.orders.weight_of(account),
             );
         }
-        let run = leaving(run, batch, self.rules(header.shard), |it| sizes.get(&it).copied().unwrap_or_default());
-        self.departures.entry(header.shard).or_default().begin(run, to, batch);
+        let (rules, table) = (self.rules(header.shard), &self.shelves.entry(header.shard).or_default().table);
+        let run = leaving(run, batch, rules, table, |it| sizes.get(&it).copied().unwrap_or_default());
+        self.departures.entry(header.shard).or_default().begin(run, to, batch, table);
     }
 
     /// After a block's last entry.
@@ -29,19 +30,27 @@ impl Books {
         for mut departure in std::mem::take(&mut departures.pending) {
             if !departures.must_wait(&departure) {
                 let describe = |id| (id, self.fates[&id].payer.bucket(), self.fates[&id].position);
-                let batch = departure.next_batch(&self.memories[&header.shard], describe);
+                let table = &mut self.shelves.entry(header.shard).or_default().table;
+                let batch = departure.next_batch(&self.memories[&header.shard], table, describe);
+                let mut positions = self.send_rows(batch.rows, header, departure.to);
                 let items =
                     batch.parcels.into_iter().map(|it| Item::Memory(it.len(), Arc::new(BTreeSet::from_iter(it))));
                 if batch.is_last {
                     self.hand_over(departure.run, departure.to, items.collect(), &departure.carried, header)?;
                     continue;
                 }
-                departure.sent_at(items.map(|item| self.send(item, header, departure.to)).collect());
+                positions.extend(items.map(|item| self.send(item, header, departure.to)));
+                departure.sent_at(positions);
             }
             departures.pending.push(departure);
         }
         self.departures.insert(header.shard, departures);
         Ok(())
+    }
+
+    fn send_rows(&mut self, parcels: Vec<Vec<Row>>, from: &Header, to: ShardId) -> Vec<u64> {
+        let swept = self.shelf(from.shard).table.swept;
+        parcels.into_iter().map(|rows| self.send(Item::Rows(rows, swept), from, to)).collect()
     }
 
     /// As rules 4 and 5 order it.
@@ -92,7 +101,14 @@ impl Books {
         let accounts =
             funded.chunks(capacity(Parcel::MAX_ACCOUNTS)).map(|some| Item::Accounts(some.iter().copied().collect()));
         let title = Item::Title(run, forgotten, self.memories[&shard].steady_time(), balances);
-        for item in accounts.chain(records).chain(self.orders.items(run, rules)).chain(memories).chain([title]) {
+        let shelf = self.shelf(shard);
+        let (rows, swept) = (shelf.table.send(run, usize::MAX), shelf.table.swept);
+        shelf.table.give_up(run);
+        shelf.buckets -= usize::from(run.len);
+        let rows = rows.into_iter().chain((swept > Day(0)).then(Vec::new)).map(|rows| Item::Rows(rows, swept));
+        for item in
+            accounts.chain(records).chain(self.orders.items(run, rules)).chain(rows).chain(memories).chain([title])
+        {
             self.send(item, header, to);
         }
         Ok(())

@@ -1,39 +1,73 @@
-//! M10: the transfers that were paid with a nonce that runs once. Riders sign too few for a bucket to forget any, and date
-//! them to 1970 or not at all. No seed stops at rules 6.
+//! M10: the transfers and refunds that were paid under rules 7 with a nonce that runs once. Riders sign too few for a bucket
+//! to forget any. They date transfers to 1970 or not at all, and give them no reference. No seed stops at rules 6.
 
 use super::Item;
 use crate::check::departures::parcels;
-use protocol::{Address, Amount, Parcel, Rules, Run, Transfer};
-use std::collections::BTreeSet;
+use crate::check::keys::{Fingerprints, number_of, old_refund_of};
+use protocol::{AccountOperation, Address, Amount, Debit, Denial, Parcel, Rules, Run, Transfer};
+use std::collections::BTreeMap;
 
-/// Each payer's payees and amounts, in the order of the payers' first.
+/// In the order in which they were begun. Each has the highest number of each of its series.
 #[derive(Default)]
-pub struct Orders(Vec<(Address, BTreeSet<(Address, Amount)>)>);
+pub struct Orders(Vec<(Address, BTreeMap<Series, u16>)>);
 
-fn runs_once(transfer: &Transfer, rules: Rules) -> bool {
-    rules >= Rules::V7 && transfer.nonce.starts_with(b"once:")
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Series {
+    Order(Address, Amount),
+    Refunds([u8; 16]),
+}
+
+impl Fingerprints for Orders {
+    fn has_order(&self, account: Address, debit: &Debit) -> bool {
+        let is_paid = |leg: &protocol::Leg| self.has(account, Series::Order(leg.payee, leg.amount), 0);
+        matches!(&debit.legs[..], [leg] if !debit.close && leg.reference.as_str().is_empty() && is_paid(leg))
+    }
+
+    fn has_refund(&self, account: Address, fare: [u8; 16], number: u16) -> bool {
+        self.has(account, Series::Refunds(fare), number)
+    }
+}
+
+fn series_of(refund: &AccountOperation) -> Option<(Series, u16)> {
+    old_refund_of(refund)
+        .map(|(fare, number, _)| (Series::Refunds(*fare.0.first_chunk().expect("an id is longer")), number))
 }
 
 impl Orders {
-    pub fn refuse(&self, transfer: &Transfer, rules: Rules, at_genesis: Rules) -> bool {
-        let &Transfer { payer, payee, amount, nonce, .. } = transfer;
-        let is_paid = || self.0.iter().any(|(of, paid)| *of == payer && paid.contains(&(payee, amount)));
-        runs_once(transfer, rules) && (is_paid() || at_genesis < Rules::V6 && nonce.starts_with(b"once:since"))
+    fn has(&self, account: Address, series: Series, number: u16) -> bool {
+        self.0.iter().any(|(of, list)| *of == account && list.get(&series) >= Some(&number))
     }
 
-    pub fn note(&mut self, paid: &Transfer, rules: Rules) {
-        if runs_once(paid, rules) {
-            let order = [(paid.payee, paid.amount)];
-            match self.0.iter_mut().find(|(payer, _)| *payer == paid.payer) {
-                Some((_, earlier)) => earlier.extend(order),
-                None => self.0.push((paid.payer, order.into())),
-            }
+    fn keep(&mut self, account: Address, series: Series, number: u16) {
+        let is_alike = |other: &Series| std::mem::discriminant(other) == std::mem::discriminant(&series);
+        match self.0.iter_mut().find(|(of, list)| *of == account && list.keys().all(is_alike)) {
+            Some((_, list)) => _ = list.insert(series, number),
+            None => self.0.push((account, [(series, number)].into())),
         }
+    }
+
+    pub fn refuse(&self, order: &Transfer, at_genesis: Rules) -> bool {
+        self.has(order.payer, Series::Order(order.payee, order.amount), 0)
+            || at_genesis < Rules::V6 && order.nonce.starts_with(b"once:since")
+    }
+
+    pub fn note(&mut self, paid: &Transfer) {
+        self.keep(paid.payer, Series::Order(paid.payee, paid.amount), 0);
+    }
+
+    /// It comes before every other denial. A stranger hears only the answer to a probe.
+    pub fn deny(&self, operation: &AccountOperation, is_stranger: bool) -> Option<Denial> {
+        let has_run = series_of(operation).is_some_and(|(series, number)| self.has(operation.account, series, number));
+        (number_of(operation) == Some(u16::MAX) || has_run && !is_stranger).then_some(Denial::Repeated)
+    }
+
+    pub fn note_operation(&mut self, paid: &AccountOperation) {
+        series_of(paid).into_iter().for_each(|(series, number)| self.keep(paid.account, series, number));
     }
 
     /// A list weighs two more than it has.
     pub fn weight_of(&self, payer: &Address) -> usize {
-        self.0.iter().find(|(of, _)| of == payer).map_or(0, |(_, paid)| paid.len() + 2)
+        self.0.iter().filter(|(of, _)| of == payer).map(|(_, list)| list.len() + 2).sum()
     }
 
     /// What a handover carries of them.

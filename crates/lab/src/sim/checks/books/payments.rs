@@ -1,12 +1,13 @@
 //! What riders signed: transfers and operations, one at a time.
 
 use super::{Account, Books, Fate, Holding, word};
-use crate::check::authorizations::{self, Case};
+use crate::check::authorizations::{self, Case, Refusal};
+use crate::check::keys::as_operation;
 use crate::lie::is_junk_payer;
 use crate::sim::checks::{Verdict, ensure};
 use protocol::{
-    Address, Amount, Credit, GRACE, Header, Height, Pad, PayerBalance, Position, Rules, SignedOperation,
-    SignedTransfer, Time, TransferId,
+    Address, Amount, Authorization, Credit, Denial, GRACE, Header, Height, Outcome, Pad, PayerBalance, Position, Rules,
+    ShardId, SignedOperation, SignedTransfer, Time, Transfer, TransferId,
 };
 
 impl Books {
@@ -19,19 +20,19 @@ impl Books {
         if !self.accounts.contains_key(&payer) && is_junk_payer(&payer) {
             let life =
                 vec![Holding { shard, from: Height(0), balance: Some(Amount::ZERO), records: Default::default() }];
-            self.accounts.insert(payer, Account { owners: vec![shard], life });
+            self.accounts.insert(payer, Account { bucket: payer.bucket(), owners: vec![shard], life });
         }
         let (blank, before) = self.admit(id, payer, expiry, header, index)?;
-        let fate = match authorizations::spend(before, self.records(&payer, blank.debited), transfer.amount) {
-            _ if self.orders.refuse(transfer, self.rules(shard), self.genesis.rules()) => {
-                return self.note(id, Fate { outcome: "declined", payee, ..blank }, header);
-            }
+        let is_order = self.rules(shard) >= Rules::V7 && transfer.nonce.starts_with(b"once:");
+        let is_covered = authorizations::spend(before, self.records(&payer, blank.debited), transfer.amount).is_some();
+        let fate = match if is_order { self.order(transfer, before, is_covered, header) } else { Some(is_covered) } {
+            None => return self.note(id, Fate { outcome: "declined", payee, ..blank }, header),
             _ if header.time > expiry => Fate { outcome: "expired", payee, ..blank },
-            None => Fate { outcome: "declined", payee, ..blank },
-            Some(_) => self.pay(id, blank, Credit { payee, amount: transfer.amount }, header),
+            Some(false) => Fate { outcome: "declined", payee, ..blank },
+            Some(true) => self.pay(id, blank, Credit { payee, amount: transfer.amount }, header),
         };
-        if fate.outcome == "paid" {
-            self.orders.note(transfer, self.rules(shard));
+        if is_order && fate.outcome == "paid" {
+            self.promises.succeed(id, &as_operation(transfer), header.time)?;
         }
         let (debited, balance) = self.payers_holding(&fate);
         let is_sealed = self.rules(shard) >= Rules::V5;
@@ -40,19 +41,60 @@ impl Books {
         self.note(id, Fate { balance, debited, ..fate }, header)
     }
 
+    /// M10, I6: whether a transfer that asks to run once can be paid. None if it is refused for that.
+    fn order(&mut self, transfer: &Transfer, balance: Amount, is_covered: bool, at: &Header) -> Option<bool> {
+        if self.rules(at.shard) < Rules::V8 {
+            let is_new = !self.orders.refuse(transfer, self.genesis.rules());
+            if is_new && is_covered && at.time <= transfer.expiry {
+                self.orders.note(transfer);
+            }
+            return is_new.then_some(is_covered);
+        }
+        let (operation, records) = (&as_operation(transfer), &self.records(&transfer.payer, usize::MAX).to_vec());
+        let case =
+            Case { operation, balance, records, block_time: at.time, steady_clock: self.memory(at).steady_clock() };
+        match self.shelves.entry(at.shard).or_default().table.decide_order(transfer.id(), &case, &self.orders) {
+            Ok(records) => {
+                self.set_records(&transfer.payer, at, records);
+                Some(true)
+            }
+            Err(Outcome::Denied(Denial::Repeated | Denial::RepeatOf(_))) => None,
+            Err(Outcome::Denied(_)) if transfer.nonce.starts_with(b"once:since") => None,
+            Err(_) => Some(false),
+        }
+    }
+
+    fn decide(&mut self, case: &Case, shard: ShardId) -> Result<Vec<Authorization>, Refusal> {
+        use Denial::{NotAuthorized, NotPermitted, WrongPayees};
+        if self.rules(shard) >= Rules::V8 {
+            return self.shelves.entry(shard).or_default().table.decide(case, &self.orders);
+        }
+        let verdict = case.decide();
+        let is_stranger = matches!(verdict, Err(Outcome::Denied(NotAuthorized | NotPermitted | WrongPayees)));
+        let denial = self.orders.deny(case.operation, is_stranger).filter(|_| verdict != Err(Outcome::Expired));
+        let records = denial.map_or(verdict, |why| Err(Outcome::Denied(why)))?;
+        self.orders.note_operation(case.operation);
+        Ok(records)
+    }
+
     /// P8 to P14. Each paying leg has a fate of its own.
     pub(super) fn operate(&mut self, signed: &SignedOperation, header: &Header, index: u32) -> Verdict {
         let (operation, account, id) = (&signed.operation, signed.operation.account, signed.operation.id());
         let verified = signed.clone().verify(self.genesis.network, &*self.verifier);
         verified.map_err(|why| format!("{id:?} is invalid: {why}"))?;
         let (blank, balance) = self.admit(id, account, operation.expiry, header, index)?;
-        let (records, steady_time) =
-            (&self.records(&account, blank.debited).to_vec(), self.memory(header).steady_time());
-        let case = Case { operation, balance, records, block_time: header.time, steady_time };
+        let (records, steady_clock) =
+            (&self.records(&account, blank.debited).to_vec(), self.memory(header).steady_clock());
+        let case = Case { operation, balance, records, block_time: header.time, steady_clock };
         let mut fates = Vec::new();
-        match case.decide() {
-            Err(outcome) => fates.push(Fate { outcome: word(outcome), ..blank }),
+        match self.decide(&case, header.shard) {
+            Err(Refusal { outcome, balance }) => {
+                let denial = if let Outcome::Denied(why) = outcome { Some(why) } else { None };
+                fates.push(Fate { outcome: word(outcome), denial, balance, ..blank });
+                fates[0].first().map_or(Ok(()), |first| self.promises.repeat(operation, first))?;
+            }
             Ok(records) => {
+                self.promises.succeed(id, operation, header.time)?;
                 self.set_records(&account, header, records);
                 for (leg, (payee, amount)) in (0..).zip(authorizations::paying_legs(operation)) {
                     fates.push(self.pay(id.of_leg(leg), blank, Credit { payee, amount }, header));
@@ -63,7 +105,7 @@ impl Books {
         let (debited, balance) = self.payers_holding(&blank);
         let is_shown = matches!(fates[0].outcome, "paid" | "declined") && case.may_see_balance();
         let balance =
-            if is_shown { PayerBalance::sealed(balance, &Pad::of(&signed.signature)) } else { PayerBalance::Withheld };
+            if is_shown { PayerBalance::sealed(balance, &Pad::of(&signed.signature)) } else { fates[0].balance };
         (0..)
             .zip(fates)
             .try_for_each(|(leg, fate)| self.note(id.of_leg(leg), Fate { balance, debited, ..fate }, header))
@@ -84,7 +126,22 @@ impl Books {
         ensure(time <= expiry + GRACE, || format!("{id:?} executes after its grace"))?;
         let (position, outcome, balance) = (Position { shard, height, index }, "done", PayerBalance::Withheld);
         let (credit, credited, forwardings, payee) = (None, None, 0, payer);
-        Ok((Fate { position, outcome, balance, credit, debited, credited, forwardings, payer, payee, expiry }, before))
+        Ok((
+            Fate {
+                position,
+                outcome,
+                denial: None,
+                balance,
+                credit,
+                debited,
+                credited,
+                forwardings,
+                payer,
+                payee,
+                expiry,
+            },
+            before,
+        ))
     }
 
     fn pay(&mut self, id: TransferId, blank: Fate, due: Credit, at: &Header) -> Fate {
