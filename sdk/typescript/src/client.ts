@@ -14,6 +14,7 @@ import { type Genesis, genesisFromBytes, genesisHash, isFirst } from "./genesis.
 import { parseId } from "./hash.js";
 import { Hearsay } from "./hearsay.js";
 import type { Keyed } from "./idempotency.js";
+import { proveLanding } from "./landing.js";
 import type { SignedOperation } from "./operation.js";
 import { type EndingOf, endingOf, type Payment, type Submission } from "./outcome.js";
 import { type AnyReceipt, networkOf, openReceipt, type Receipt, settlementOf } from "./receipt.js";
@@ -43,6 +44,10 @@ const ABSENCE_MS = 2_000;
 const SHORTENING_MS = 1_000;
 /** Without an expiry, "not found" takes a gateway a second or two. */
 const LOOK_UP_MS = 5_000;
+/** I2: an issuer makes too many to keep their keys for long. */
+const TOP_UP_KEY_DAYS = 7;
+
+export type TopUp = Fare & Keyed & { idempotencyKey: string };
 
 export interface Options extends GatewayOptions {
   /** What an earlier run, or another client, has seen. */
@@ -139,6 +144,16 @@ export class Client {
   }
 
   /**
+   * Q10: pays once for each idempotency key, and ends as `paid` or `repeated` only once the rider's shard shows the credit.
+   * Until then it is `unknown`: call it again with the same key.
+   */
+  async topUp(from: OperationSigner | Authority, order: TopUp, patience: Patience = {}): Promise<Submission> {
+    ensure(order.idempotencyKey !== undefined, "BadTerms", "a top-up needs an `idempotencyKey`");
+    const signed = await this.sign(from, { ...order, keyDays: order.keyDays ?? TOP_UP_KEY_DAYS });
+    return this.#send(signed, patience, true) as Promise<Submission>;
+  }
+
+  /**
    * Pays or submits each, many at once, and tells `ended` of each outcome as it comes. They succeed or fail one by one. It
    * takes the next only when there is room, so a generator can sign each just in time.
    */
@@ -225,6 +240,14 @@ export class Client {
     return this.#verify(parseAnyReceipt(file).receipt, patience);
   }
 
+  /** For a receipt that has been decoded. As `lookUp` does, it goes by governance's last word, and so mostly asks nobody. */
+  async confirm<R extends AnyReceipt>(receipt: R, patience: Patience = {}): Promise<R> {
+    const isOurs = networkOf(receipt) === this.genesis.network;
+    const check = async (gateway: Gateway) => this.#trust.receipt(receipt, gateway, true).catch(() => null);
+    // Only `verify` tells a forgery from a gateway that lags.
+    return (isOurs && (await this.#persist(patience, check))) || this.#verify(receipt, patience);
+  }
+
   async #verify<R extends AnyReceipt>(decoded: R, patience: Patience): Promise<R> {
     if (networkOf(decoded) !== this.genesis.network && !isFirst(this.genesis)) {
       const why = "it is of another network, which this one may continue. Check it with `ridgeline verify`";
@@ -294,7 +317,7 @@ export class Client {
     this.#gateways.askAll({ patienceMs: DIRECTORY_PATIENCE_MS }, fetch).catch(() => {});
   }
 
-  async #send(signed: Transaction, patience: Patience): Promise<Payment | Submission> {
+  async #send(signed: Transaction, patience: Patience, isTopUp = false): Promise<Payment | Submission> {
     let isRefused = false;
     try {
       if (isOfAnotherNetwork(signed, this.genesis.network)) {
@@ -310,9 +333,12 @@ export class Client {
       const awaited = needsMoney(signed) ? this.readToken.awaitedBy(account, this.#now()) : undefined;
       const isForgotten = isPastGrace(headOf(signed), this.#now());
       const topic = isForgotten ? "forgotten" : routeOf(this.#trust.directory, bucketOf(account)).shard;
-      const receipt = await this.#persist({ ...patience, topic }, (it) =>
-        this.#settle(signed, awaited, it, () => (isRefused = true)),
-      );
+      const receipt = await this.#persist({ ...patience, topic }, async (gateway) => {
+        const receipt = await this.#settle(signed, { awaited, isTopUp }, gateway, () => (isRefused = true));
+        // The token learns only of a top-up that has landed, so one that is stuck holds up no other read.
+        if (isTopUp && receipt) this.readToken.merge(await proveLanding(receipt, this.#trust, gateway));
+        return receipt;
+      });
       if (receipt === null)
         return {
           outcome: "never-executed",
@@ -365,7 +391,12 @@ export class Client {
   }
 
   /** Only a proof says what happened, and never the gateway's status or `outcome`. Null if it never ran. */
-  async #settle(signed: Transaction, awaited: ReadToken | undefined, gateway: Gateway, onRefusal: () => void) {
+  async #settle(
+    signed: Transaction,
+    { awaited, isTopUp }: { awaited: ReadToken | undefined; isTopUp: boolean },
+    gateway: Gateway,
+    onRefusal: () => void,
+  ) {
     const [id, head] = [idOf(signed), headOf(signed)];
     const isForgotten = isPastGrace(head, this.#now());
     if (isForgotten && (await this.#isAbsent(signed, gateway))) return null;
@@ -375,7 +406,10 @@ export class Client {
           `${path}/${id}?expiry=${expiryOf(head)}&network=${head.network}`,
           "transfer" in signed ? { signature: signed.signature } : {},
         )
-      : await gateway.ask(path, { body: encodeTransaction(signed), readToken: awaited?.toString() });
+      : await gateway.ask(isTopUp ? "/v1/top-ups" : path, {
+          body: encodeTransaction(signed),
+          readToken: awaited?.toString(),
+        });
     if (!isForgotten && answer.blamesSender(this.#now() <= millisOf(head.expiry))) onRefusal();
     if (isForgotten && answer.isProblem("not-found")) {
       throw new Unknown("not-in-archive", "a gateway says that it was never executed, and nothing proves that");

@@ -34,7 +34,7 @@ export interface GatewayOptions {
   gateways: string | string[];
   /**
    * The URL of a gateway of your own. It is asked in turn with the others. An `Office` takes the word of no other gateway
-   * on what was refunded or paid out.
+   * where the ledger cannot check it: on a closed authorization's total, and on what was paid before rules 8.
    */
   trustedGateway?: string;
   /** From `ridgeline token add`, or `ridgeline credential issue`. A function, such as `asRider` gives, is called for each request but the genesis's. */

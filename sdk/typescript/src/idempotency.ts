@@ -26,6 +26,8 @@ export interface Keyed {
   idempotencyKey?: string | undefined;
   /** For how many days after today the ledger keeps the key: 1 to 400, and 400 unless given. */
   keyDays?: number | undefined;
+  /** For a key that stands for something which may have been paid before rules 8, as a payout's does. */
+  past?: Idempotency["past"];
 }
 
 export function keyOfText(text: string | typeof UNUSED): Hex {
@@ -38,7 +40,7 @@ export function keyOfText(text: string | typeof UNUSED): Hex {
 export const areKeyDays = (days: number): boolean => Number.isInteger(days) && days >= 1 && days <= MOST_KEY_DAYS;
 
 /** The field of an action, or nothing without a key. */
-export function idempotencyOf({ idempotencyKey, keyDays }: Keyed): { idempotency?: Idempotency } {
+export function idempotencyOf({ idempotencyKey, keyDays, past = "none" }: Keyed): { idempotency?: Idempotency } {
   if (idempotencyKey === undefined) {
     ensure(keyDays === undefined, "BadTerms", "`keyDays` needs an `idempotencyKey`");
     return {};
@@ -46,5 +48,5 @@ export function idempotencyOf({ idempotencyKey, keyDays }: Keyed): { idempotency
   ensure(idempotencyKey !== "", "Malformed", "an idempotency key may not be empty");
   const days = keyDays ?? MOST_KEY_DAYS;
   ensure(areKeyDays(days), "BadTerms", `\`keyDays\` is a whole number from 1 to ${MOST_KEY_DAYS}`);
-  return { idempotency: { key: keyOfText(idempotencyKey), days, past: "none" } };
+  return { idempotency: { key: keyOfText(idempotencyKey), days, past } };
 }

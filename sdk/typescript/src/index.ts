@@ -9,7 +9,7 @@ export type { Balance } from "./balance.js";
 export type { Batching } from "./batch.js";
 export { decode, encode, type Hex } from "./borsh.js";
 export { GOVERNANCE, type Header, headerHash, shardName } from "./certificate.js";
-export { Client, type Options } from "./client.js";
+export { Client, type Options, type TopUp } from "./client.js";
 export { Committees, Introduction } from "./committees.js";
 export type { Directory, Retirement } from "./directory.js";
 export { DemoAccount, ERROR_CODES, type ErrorCode, Invalid, type Reason, Unknown, type Verdict } from "./errors.js";

@@ -49,6 +49,10 @@ export function endingOf(receipt: AnyReceipt): Payment | Submission {
   const isKeyed = "operation" in receipt && hasKey(receipt.operation);
   if (isKeyed && "denial" in why && why.denial === "repeated")
     return { outcome: "repeated", first: why.first ?? null, receipt };
+  if ("denial" in why && why.denial === "gap") {
+    const detail = "a recovery may have lost this payment's key. The account's owner must run `ridgeline reconcile`";
+    return { outcome: "unknown", code: "gap", reason: "gap", detail };
+  }
   return { outcome: kind, code: kind, ...why, receipt } as Submission;
 }
 

@@ -100,13 +100,21 @@ test("any key learns what became of a payout, and one spoiled hold hides no othe
   await assert.rejects(office.preparePayout(lines, { from: shop, until }), { reason: "seen-before" });
 });
 
-test("a payout closes a spare hold that came after its plan", async () => {
-  const [from, lines, until] = [merchant(4), [{ to, amount: 7n }], inAnHour()];
-  const plan = await office.preparePayout(lines, { from, until });
-  for (const reference of [`payout ${plan.hash.slice(0, 48)}/0`, "another's"]) {
-    await grant(from, (key) => ({ kind: "hold", key, payees: [], amount: 7n, until, reference }), from);
+test("a refund by a receipt, and a payout, need no archive", async () => {
+  const [from, payer] = [merchant(4), rider(5)];
+  const { url } = await network.gateway("--anonymous pay,balance:all");
+  const alone = new sdk.Office(new sdk.Client(client.genesis, { gateways: url }), PATIENT);
+  const paid = await submit(payer, { kind: "debit", to: from.address, amount: 250n });
+  assert.ok(paid.outcome === "paid");
+  const [lines, funding] = [Array(9).fill({ to: payer.address, amount: 7n }), { from, until: inAnHour() }];
+  const plan = await alone.preparePayout(lines, funding);
+  for (const isNew of [true, false]) {
+    assert.equal((await alone.refund(from, { fare: paid.receipt, amount: 100n, idempotencyKey: "a" })).isNew, isNew);
+    assert.deepEqual(await alone.runPayout(lines, plan, from), []);
   }
-  assert.deepEqual([await office.runPayout(lines, plan, from), (await openIn(from)).length], [[], 1]);
+  await assert.rejects(alone.preparePayout(lines, funding), { reason: "seen-before" });
+  await openIn(from);
+  assert.equal(await balance(payer), 9_850n + 63n);
 });
 
 test("holds are not called released by a list from before the call", async () => {

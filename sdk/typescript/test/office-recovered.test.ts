@@ -39,12 +39,12 @@ test("a payout, a collection and a refund that are repeated after a recovery pay
   const office = new sdk.Office(later, PATIENT);
 
   const gap = { name: "Unknown", code: "gap" };
-  await assert.rejects(office.preparePayout(lines, funding), gap);
+  await assert.rejects(office.preparePayout(lines, funding), { reason: "seen-before" });
   await assert.rejects(office.recoverPlan(lines, funding), gap);
-  await assert.rejects(office.runPayout(lines, plan, shop), { ...gap, unknown: lines, unpaid: [] });
+  assert.deepEqual(await office.runPayout(lines, plan, shop), []);
   await assert.rejects(collect(office), gap);
   await assert.rejects(refund(office), gap);
-  const next = await office.preparePayout(lines, { ...funding, name: "next", notBefore: new Date() });
+  const next = await office.preparePayout(lines, { ...funding, name: "next" });
   assert.deepEqual(await office.runPayout(lines, next, shop), []);
   assert.equal((await later.balance(worker.address, PATIENT)).balance, 10_000n + 2n * 1_200n - 500n);
 });
@@ -73,6 +73,10 @@ test("a wage that was spent before its debit was lost cannot be spent again, and
 
   const later = await openAnew(network);
   const office = new sdk.Office(later, PATIENT);
+  await assert.rejects(office.runPayout(lines, plan, boss), { code: "gap", unknown: lines });
+  const { operation } = await later.signOperation(boss, { kind: "close", authorization: "00".repeat(32) });
+  operation.action = { kind: "import", entries: [], isComplete: true };
+  assert.equal((await later.submit({ operation, signature: boss.signOperation(operation) }, PATIENT)).outcome, "done");
   assert.deepEqual(await office.runPayout(lines, plan, boss), []);
   assert.equal((await later.balance(worker.address, PATIENT)).available, 495n);
   assert.deepEqual([await office.releaseHolds(), await office.releaseHolds()], [1, 0]);

@@ -73,8 +73,7 @@ test("refunds are paid once for each key, and never exceed the merchant's leg", 
   const refund = (idempotencyKey: string, amount = 100n, by = office) =>
     by.refund(till, { fare, amount, idempotencyKey });
 
-  // After its probe, and then after its debit.
-  for (const sent of [1, 2]) await assert.rejects(refund("é", 100n, killedAfter(sent)), sdk.Unknown);
+  await assert.rejects(refund("é", 100n, killedAfter(1)), sdk.Unknown);
   const { id } = await refund("é");
   assert.deepEqual(await refund("é"), { id, isNew: false });
   await assert.rejects(refund("é", 99n), { reason: "key-reused" });
@@ -94,16 +93,22 @@ test("refunds are paid once for each key, and never exceed the merchant's leg", 
   const same = `refund ${fare} --account m2 --under ${till.authorization} --signer w900 --amount 100 --idempotency-key é`;
   assert.equal((await network.run<{ id: string }>(`${same} --timeout 100`)).id, id);
   assert.equal(await balance(rider(2)), 9_450n);
+  await assert.rejects(office.refund(till, { fare: id, amount: 1n, idempotencyKey: "e" }), { reason: "no-such-fare" });
+});
 
-  const withAGap: typeof fetch = async (...request) => {
-    const answer = await fetch(...request);
-    return Response.json({ ...(await answer.json()), whole_since: new Date() }, { status: answer.status });
+test("a fare that was not paid, or not to this account, or whose receipt is forged, is not refunded", async () => {
+  const [shop, payer] = [merchant(6), rider(76)];
+  const pay = async (amount: bigint) => {
+    const ended = await client.pay(await client.sign(payer, { to: shop.address, amount }), PATIENT);
+    assert.ok("receipt" in ended);
+    return ended.receipt;
   };
-  const blind = new sdk.Office(
-    new sdk.Client(client.genesis, { ...access, readToken: client.readToken, fetch: withAGap }),
-    PATIENT,
-  );
-  await assert.rejects(refund("e", 1n, blind), { reason: "gap" });
+  const [declined, paid] = [await pay(20_000n), await pay(250n)];
+  const refund = (by: sdk.Wallet, fare: sdk.Receipt) => office.refund(by, { fare, amount: 9n, idempotencyKey: "a" });
+  await assert.rejects(refund(shop, declined), { reason: "exceeds-fare" });
+  await assert.rejects(refund(merchant(5), paid), { reason: "exceeds-fare" });
+  await assert.rejects(refund(shop, { ...paid, transfer: declined.transfer }), sdk.Invalid);
+  assert.equal(await balance(payer), 9_750n);
 });
 
 test("a payout pays each line once, through kills and with two runners", async () => {
@@ -114,7 +119,7 @@ test("a payout pays each line once, through kills and with two runners", async (
   }));
   const from = await issue(merchant(3), 50_000n);
   const funding = { from, until: inAnHour() };
-  await assert.rejects(killedAfter(3).preparePayout(lines, funding), sdk.Unknown);
+  await assert.rejects(killedAfter(2).preparePayout(lines, funding), sdk.Unknown);
   const plan = await office.preparePayout(lines, funding);
   for (const sent of [1, 20]) await assert.rejects(killedAfter(sent).runPayout(lines, plan, from.signer), sdk.Unknown);
   const run = (order: typeof lines) => office.runPayout(order, plan, from.signer);
@@ -145,14 +150,15 @@ test("a payout that is too large locks nothing, and one whose hold was closed na
   assert.equal((await client.balance(from.address, PATIENT)).available, 10_000n);
 });
 
-test("lines are not prepared again if a hold that seems younger has paid them", async () => {
-  const [from, line, until] = [merchant(3), { to, amount: 7n }, inAnHour()];
-  const reference = `payout ${(await office.preparePayout([line], { from, until })).hash.slice(0, 48)}/0`;
-  const terms = { kind: "hold" as const, key: from.address, payees: [], amount: 7n, until, reference };
-  const younger = await client.signOperation(from, terms);
-  await client.submit(younger, PATIENT);
-  await submit(sdk.authorityOf(younger, from), { kind: "capture", legs: [line] });
-  await assert.rejects(office.preparePayout([line], { from, until }), { reason: "seen-before" });
+test("a payout that has taken all the money is seen before, and one that is too large to key is still paid", async () => {
+  const [from, lines] = [newKey(), Array.from({ length: 17_000 }, (_, at) => ({ to, amount: 1n, reference: `${at}` }))];
+  await submit(merchant(3), { kind: "debit", to: from.address, amount: 17_000n + 8n * 5n });
+  const funding = { from, until: inAnHour() };
+  const plan = await office.preparePayout(lines, funding);
+  assert.deepEqual(await office.preparePayout(lines, funding), plan);
+  for (const _ of [1, 2]) assert.deepEqual(await office.runPayout(lines, plan, from), []);
+  await assert.rejects(office.preparePayout(lines, funding), { reason: "seen-before" });
+  assert.equal(await balance(from), 40n);
 });
 
 test("the SDK runs the plan of the command line, and neither pays those lines again", async () => {
@@ -210,47 +216,8 @@ test("a rider's own key or card reads and pays for that account alone, with no t
   }
 });
 
-/** A refund of a whole fare that is paid, and a way to repeat it through a gateway that leaves out what `hides` picks. */
-async function hiddenRefund(payer: sdk.Wallet, hides: (item: { action?: string }) => boolean) {
-  const shop = merchant(7);
-  const till = await issue(shop, 600n);
-  const paid = await submit(payer, { kind: "debit", to: shop.address, amount: 250n });
-  assert.ok(paid.outcome === "paid");
-  const hiding: typeof fetch = async (asked, request) => {
-    const answer = await fetch(String(asked).replace("/liar/", "/"), request);
-    if (!/liar.*reference=/.test(String(asked))) return answer;
-    const thinned = JSON.parse(await answer.text(), (name, value) =>
-      name === "items" ? value.filter((it: object) => !hides(it)) : value,
-    );
-    return Response.json(thinned, { status: answer.status });
-  };
-  const claim = { fare: sdk.settlementOf(paid.receipt).id, amount: 250n, idempotencyKey: "a" };
-  await office.refund(till, claim);
-  return (options: { trustedGateway?: string } = {}) => {
-    const deceived = { ...access, ...options, gateways: `${url}/liar`, readToken: client.readToken, fetch: hiding };
-    return new sdk.Office(new sdk.Client(client.genesis, deceived), PATIENT).refund(till, claim);
-  };
-}
-
-test("a gateway whose lists are empty gets no refund paid again", async () => {
-  await assert.rejects((await hiddenRefund(rider(70), () => true))(), { reason: "bad-answer" });
-  assert.equal(await balance(rider(70)), 10_000n);
-});
-
-const isPayment = (item: { action?: string }) => item.action !== "authorize";
-
-test("beside a trusted gateway, one that hides a refund gets none paid again", async () => {
-  assert.equal((await (await hiddenRefund(rider(71), isPayment))({ trustedGateway: url })).isNew, false);
-  assert.equal(await balance(rider(71)), 10_000n);
-});
-
-test("the only gateway, which hides a refund, gets none paid again", async () => {
-  await assert.rejects((await hiddenRefund(rider(72), isPayment))(), { reason: "bad-answer" });
-  assert.equal(await balance(rider(72)), 10_000n);
-});
-
-/** Its only gateway passes each field of the archive's answers through `forge`. */
-function deceivedBy(forge: (name: string, value: unknown) => unknown, patience = PATIENT): sdk.Office {
+/** Its only gateway passes each field of the archive's lists and authorizations through `forge`. */
+function deceivedBy(forge: (name: string, value: unknown) => unknown): sdk.Office {
   const forging: typeof fetch = async (asked, request) => {
     const answer = await fetch(asked, request);
     if (!/reference=|\/authorizations\//.test(String(asked))) return answer;
@@ -258,138 +225,66 @@ function deceivedBy(forge: (name: string, value: unknown) => unknown, patience =
   };
   return new sdk.Office(
     new sdk.Client(client.genesis, { ...access, readToken: client.readToken, fetch: forging }),
-    patience,
+    PATIENT,
   );
 }
 
-test("a gateway that understates a refund gets no more than the fare refunded", async () => {
-  const till = await issue(merchant(7), 600n);
-  const paid = await submit(rider(73), { kind: "debit", to: till.account, amount: 250n });
+const blinded = deceivedBy((name, value) => (name === "items" ? [] : value));
+const claiming = (total: bigint) =>
+  deceivedBy((name, value) => {
+    const record = Buffer.from(String(value), "base64");
+    if (name !== "bytes" || record.toString("hex", 0, 16) === client.genesis.network) return value;
+    // Its period and what is used come after it.
+    record.writeBigUInt64LE(total, record.length - 24);
+    return record.toString("base64");
+  });
+
+test("K13: a gateway that hides a refund gets none paid again, and no more than the fare", async () => {
+  const [till, payer] = [await issue(merchant(7), 600n), rider(70)];
+  const paid = await submit(payer, { kind: "debit", to: till.account, amount: 250n });
   assert.ok(paid.outcome === "paid");
-  const claim = { fare: sdk.settlementOf(paid.receipt).id, amount: 200n };
-  await office.refund(till, { ...claim, idempotencyKey: "a" });
-  const deceived = deceivedBy((name, value) => (name === "amount" ? "1" : value));
-  await assert.rejects(deceived.refund(till, { ...claim, idempotencyKey: "b" }), { reason: "exceeds-fare" });
-  assert.equal(await balance(rider(73)), 9_950n);
+  const claim = { fare: sdk.idOf(paid.receipt), amount: 200n, idempotencyKey: "a" };
+  const { id } = await office.refund(till, claim);
+  assert.deepEqual(await blinded.refund(till, claim), { id, isNew: false });
+  await assert.rejects(blinded.refund(till, { ...claim, idempotencyKey: "b" }), /of which 200 was refunded/);
+  const back = await submit(till, { kind: "refund", fare: paid.receipt, amount: 50n, idempotencyKey: sdk.UNUSED });
+  assert.equal(back.outcome, "paid");
+  await assert.rejects(blinded.refund(till, { ...claim, amount: 1n, idempotencyKey: "c" }), { reason: "exceeds-fare" });
+  assert.equal(await balance(payer), 10_000n);
 });
 
 test("a gateway that hides a payout, or its debits, gets no line prepared again or called unpaid", async () => {
   const [from, lines] = [rider(74), [{ to: rider(75).address, amount: 30n }]];
   const plan = await office.preparePayout(lines, { from, until: inAnHour() });
   assert.deepEqual(await office.runPayout(lines, plan, from), []);
-  const blinded = deceivedBy((name, value) => (name === "items" ? [] : value));
-  const deceived = deceivedBy((name, value) => {
-    if (name !== "bytes") return value;
-    const record = Buffer.from(String(value), "base64");
-    // Its total, its period and what is used.
-    return record.fill(0, record.length - 24).toString("base64");
-  });
-  await assert.rejects(blinded.preparePayout(lines, { from, until: inAnHour() }), /leaves out a hold/);
-  await assert.rejects(deceived.runPayout(lines, plan, from), /leaves out a debit/);
+  await assert.rejects(blinded.preparePayout(lines, { from, until: inAnHour() }), { reason: "seen-before" });
+  assert.deepEqual(await claiming(0n).runPayout(lines, plan, from), []);
   assert.equal((await client.balance(from.address, PATIENT)).available, 9_970n);
 });
 
-test("a gateway gets no paid payout called abandoned, and no made-up hold into its plan", async () => {
-  const [from, lines] = [rider(78), Array(300).fill({ to, amount: 1n })];
-  const funding = { from, until: inAnHour() };
-  const plan = await office.preparePayout(lines, funding);
-  await office.runPayout(lines, plan, from);
-  const unused = (bytes: unknown) => {
-    const record = Buffer.from(String(bytes), "base64");
-    return plan.holds.includes(record.toString("hex", 0, 32))
-      ? record.fill(0, record.length - 24).toString("base64")
-      : bytes;
-  };
-  let lists = 0;
-  const hiding = deceivedBy((name, value) =>
-    name === "bytes" ? unused(value) : name === "items" && lists++ % 2 ? [] : value,
+test("a hold that was closed half-way has its unpaid lines named rightly, or not at all", async () => {
+  const [from, lines] = [rider(77), Array(24).fill({ to, amount: 1n })];
+  const plan = await office.preparePayout(lines, { from, until: inAnHour() });
+  await assert.rejects(killedAfter(1).runPayout(lines, plan, from), sdk.Unknown);
+  await submit(from, { kind: "close", authorization: plan.holds[0] ?? "" });
+  for (const signer of [from, newKey()]) assert.equal((await office.runPayout(lines, plan, signer)).length, 16);
+  await assert.rejects(claiming(0n).runPayout(lines, plan, from), /leaves out a debit/);
+  for (const total of [16n, 24n])
+    await assert.rejects(claiming(total).runPayout(lines, plan, from), { unknown: lines });
+});
+
+test("a gateway gets no made-up hold into a plan", async () => {
+  const [from, lines] = [rider(78), [{ to, amount: 1n }]];
+  await office.preparePayout(lines, { from, until: inAnHour() });
+  // These bytes are in its nonce.
+  const inventing = deceivedBy((name, value) =>
+    name === "bytes" ? Buffer.from(String(value), "base64").fill(7, 90, 96).toString("base64") : value,
   );
-  await assert.rejects(hiding.preparePayout(lines, funding), /leaves out a hold/);
-
-  const inventing: typeof fetch = async (asked, request) => {
-    const answer = await fetch(String(asked).replace(/(?<=authorizations\/)\w+/, plan.holds[0] ?? ""), request);
-    if (!String(asked).includes("reference=")) return answer;
-    // These bytes are in its nonce.
-    const renamed = (name: string, value: string) =>
-      name === "bytes" ? Buffer.from(value, "base64").fill(7, 90, 96).toString("base64") : value;
-    return Response.json(JSON.parse(await answer.text(), renamed), { status: answer.status });
-  };
-  const deceived = new sdk.Office(new sdk.Client(client.genesis, { ...access, fetch: inventing }), PATIENT);
-  await assert.rejects(deceived.recoverPlan(lines, funding), /cannot prove it/);
+  await assert.rejects(inventing.recoverPlan(lines, { from }), /cannot prove it/);
 });
 
-test("a refund counts what a gate has given back", async () => {
-  const [till, payer] = [await issue(merchant(7), 600n), rider(79)];
-  const paid = await submit(payer, { kind: "debit", to: till.account, amount: 250n });
-  assert.ok(paid.outcome === "paid");
-  const claim = { fare: sdk.settlementOf(paid.receipt).id, idempotencyKey: "a" };
-  const back = { to: payer.address, amount: 200n, reference: `unused/${claim.fare.slice(0, 32)}` };
-  assert.equal((await submit(rider(80), { kind: "debit", ...back })).outcome, "paid");
-  await assert.rejects(office.refund(till, { ...claim, amount: 51n }), { reason: "exceeds-fare" });
-  // P39: as while a shard is down that has neither account.
-  const lagging = deceivedBy((name, value) => (/^as_?of$/i.test(name) ? "2020-01-01T00:00:00.000000Z" : value));
-  await lagging.refund(till, { ...claim, amount: 49n, idempotencyKey: "b" });
-  await office.refund(till, { ...claim, amount: 1n });
-  assert.equal(await balance(payer), 10_000n);
-});
-
-test("a refund with a token for one account does not wait for a spare gateway that is down", async () => {
-  const [till, payer] = [await issue(merchant(7), 600n), rider(82)];
-  const paid = await submit(payer, { kind: "debit", to: till.account, amount: 250n });
-  assert.ok(paid.outcome === "paid");
-  const scoped: typeof fetch = async (asked, request) => {
-    if (String(asked).includes("/spare/")) throw new TypeError("fetch failed");
-    const isRiders = String(asked).includes(`${payer.address}/transfers`);
-    return isRiders
-      ? Response.json({ error: "no such scope", code: "forbidden" }, { status: 403 })
-      : fetch(asked, request);
-  };
-  const options = { ...access, gateways: [url, `${url}/spare`], readToken: client.readToken, fetch: scoped };
-  const [claim, began] = [{ fare: sdk.settlementOf(paid.receipt).id, amount: 9n, idempotencyKey: "a" }, Date.now()];
-  await new sdk.Office(new sdk.Client(client.genesis, options), { patienceMs: 60_000 }).refund(till, claim);
-  assert.ok(Date.now() - began < 55_000);
-});
-
-test("a gateway that does not know the token gets no return overlooked", async () => {
-  const [till, payer] = [await issue(merchant(7), 600n), rider(83)];
-  const paid = await submit(payer, { kind: "debit", to: till.account, amount: 250n });
-  assert.ok(paid.outcome === "paid");
-  const claim = { fare: sdk.settlementOf(paid.receipt).id, amount: 250n, idempotencyKey: "a" };
-  const back = { to: payer.address, amount: 1n, reference: `unused/${claim.fare.slice(0, 32)}` };
-  assert.equal((await submit(rider(80), { kind: "debit", ...back })).outcome, "paid");
-  let isFirst = true;
-  const spare: typeof fetch = async (asked, request) => {
-    if (!isFirst || !String(asked).includes(`${payer.address}/transfers`)) return fetch(asked, request);
-    isFirst = false;
-    return Response.json({ error: "no such token", code: "unauthorized" }, { status: 401 });
-  };
-  const hindered = new sdk.Client(client.genesis, { ...access, readToken: client.readToken, fetch: spare });
-  await assert.rejects(new sdk.Office(hindered, PATIENT).refund(till, claim), { reason: "exceeds-fare" });
-  assert.ok(!isFirst);
-});
-
-test("an archive that lacks a return gets it overlooked by no token, and not beside one that has it", async () => {
-  const [till, payer] = [await issue(merchant(7), 600n), rider(84)];
-  const paid = await submit(payer, { kind: "debit", to: till.account, amount: 250n });
-  assert.ok(paid.outcome === "paid");
-  const claim = { fare: sdk.settlementOf(paid.receipt).id, amount: 250n, idempotencyKey: "a" };
-  const back = { to: payer.address, amount: 1n, reference: `unused/${claim.fare.slice(0, 32)}` };
-  assert.equal((await submit(rider(80), { kind: "debit", ...back })).outcome, "paid");
-  let stalePages = 2;
-  const uneven: typeof fetch = async (asked, request) => {
-    const [, path] = new RegExp(`/accounts/${payer.address}(/history|/transfers)?`).exec(String(asked)) ?? [];
-    if (!String(asked).includes(payer.address)) return fetch(asked, request);
-    if (!path) return Response.json({ error: "no such scope", code: "forbidden" }, { status: 403 });
-    const answer = await fetch(asked, request);
-    if (!answer.ok || (path === "/history" && stalePages-- <= 0)) return answer;
-    return Response.json({ ...Object(await answer.json()), items: [], as_of: "2020-01-01T00:00:00.000000Z" });
-  };
-  const hindered = new sdk.Client(client.genesis, { ...access, readToken: client.readToken, fetch: uneven });
-  await assert.rejects(new sdk.Office(hindered, PATIENT).refund(till, claim), { reason: "exceeds-fare" });
-});
-
-test("a payout whose card is closed half-way is not called unpaid on the archive's word", async () => {
-  const [owner, lines] = [rider(81), Array(300).fill({ to, amount: 1n })];
+test("a payout whose card is closed half-way names the holds that stay, and is not called unpaid", async () => {
+  const [owner, lines, until] = [rider(81), Array(300).fill({ to, amount: 1n }), inAnHour()];
   const card = await issue(owner, 600n);
   const closing: sdk.OperationSigner = {
     address: card.signer.address,
@@ -399,58 +294,11 @@ test("a payout whose card is closed half-way is not called unpaid on the archive
       return card.signer.signOperation(operation);
     },
   };
-  const until = inAnHour();
-  await assert.rejects(
-    office.preparePayout(lines, { from: { ...card, signer: closing }, until }),
-    /cannot say whether/,
-  );
-  for (const { id } of (await client.balance(owner.address, PATIENT)).authorizations)
-    await submit({ ...card, authorization: id }, { kind: "close", authorization: id });
-  await assert.rejects(office.preparePayout(lines, { from: owner, until }), { reason: "abandoned" });
-});
-
-test("what the ledger has forgotten is refunded or paid out only if the archive is trusted", async () => {
-  const [shop, payer] = [merchant(6), rider(76)];
-  const [till, paid] = [await issue(shop), await submit(payer, { kind: "debit", to: shop.address, amount: 250n })];
-  assert.ok(paid.outcome === "paid");
-  // Each takes the number 0 of a series of its own, whatever is forgotten.
-  const common = { nonce: `${Buffer.from("next:").toString("hex")}ffffff`.padEnd(32, "0"), lifetimeMs: 110_000 };
-  await Promise.all(
-    Array.from({ length: 15 }, async (_, lane) => {
-      for (let at = 0; at < 69; at++) {
-        const terms = { key: shop.address, payees: [], until: inAnHour(), amount: 1n, reference: `${lane}/${at}` };
-        const held = await submit(shop, { kind: "hold", ...terms, ...common });
-        assert.ok(held.outcome === "done");
-        await submit(shop, { kind: "close", authorization: sdk.settlementOf(held.receipt).id });
-      }
-    }),
-  );
-  async function* orders() {
-    for (let at = 0; at <= 1024; at++) {
-      yield client.signOperation(shop, { kind: "debit", to: shop.address, amount: 1n, reference: `${at}`, ...common });
-    }
-  }
-  await client.payAll(orders(), ({ outcome }) => assert.equal(outcome, "paid"), PATIENT);
-
-  const claim = { fare: sdk.settlementOf(paid.receipt).id, amount: 250n, idempotencyKey: "a" };
-  const [lines, funding] = [[{ to, amount: 3n }], { from: shop, until: inAnHour() }];
-  await assert.rejects(office.refund(till, claim), { reason: "gap" });
-  await assert.rejects(office.preparePayout(lines, funding), { reason: "gap" });
-  const trusting = new sdk.Office(client, { ...PATIENT, trustArchive: true });
-  await trusting.preparePayout(lines, funding);
-  assert.equal((await trusting.refund(till, claim)).isNew, true);
-  assert.equal(await balance(payer), 10_000n);
-});
-
-test("expected to fail (K13): a gateway that hides a refund without a number gets none paid again", async () => {
-  const [till, payer] = [await issue(merchant(7), 600n), rider(77)];
-  const paid = await submit(payer, { kind: "debit", to: till.account, amount: 250n });
-  assert.ok(paid.outcome === "paid");
-  const fare = sdk.settlementOf(paid.receipt).id;
-  await submit(till, { kind: "debit", to: payer.address, amount: 250n, reference: fare });
-  await deceivedBy((name, value) => (name === "items" ? [] : value))
-    .refund(till, { fare, amount: 250n, idempotencyKey: "a" })
-    .catch((error) => assert.ok(error instanceof sdk.Unknown));
-  const mended = "K13 no longer shows: make this an ordinary test, and take it off docs/known-issues.md";
-  assert.equal(await balance(payer), 10_250n, mended);
+  const error = await office.preparePayout(lines, { from: { ...card, signer: closing }, until }).catch((it) => it);
+  const [hold, ...others] = (await client.balance(owner.address, PATIENT)).authorizations;
+  assert.ok(hold && others.length === 0 && error.message.endsWith(`close these holds: ${hold.id}`), error);
+  await assert.rejects(office.preparePayout(lines, { from: owner, until }), { reason: "wrong-key" });
+  await submit({ ...card, authorization: hold.id }, { kind: "close", authorization: hold.id });
+  await assert.rejects(office.preparePayout(lines, { from: owner, until }), { reason: "seen-before" });
+  await assert.rejects(office.recoverPlan(lines, { from: owner }), { reason: "never-prepared" });
 });

@@ -21,7 +21,7 @@ export async function transit(scope: { after(end: () => unknown): void }, rules?
     writeFileSync(join(network.folder, "network/genesis.json"), genesis);
   }
   const bearer = await network.token("office", "pay,balance:all,history:all");
-  await network.up();
+  const pids = await network.up();
   network.start("archive");
   const { url, genesis: pinned } = await network.gateway("--riders --archive network/archive.sqlite");
   const access = { gateways: url, bearer };
@@ -37,5 +37,5 @@ export async function transit(scope: { after(end: () => unknown): void }, rules?
   const issue = (owner: sdk.Wallet, limit = 2_000n, chip = newKey()) =>
     grant(owner, (key) => ({ kind: "card", key, limit }), chip);
   const balance = async ({ address }: { address: string }) => (await client.balance(address, PATIENT)).balance;
-  return { network, url, pinned, bearer, access, client, submit, grant, issue, balance };
+  return { network, pids, url, pinned, bearer, access, client, submit, grant, issue, balance };
 }

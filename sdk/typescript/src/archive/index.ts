@@ -10,7 +10,6 @@ import { parseId } from "../hash.js";
 import type { Hearsay } from "../hearsay.js";
 import { parseExactly } from "../json.js";
 import { Operation } from "../operation.js";
-import { ReadToken } from "../token.js";
 import {
   ArchivedTransfer,
   flag,
@@ -38,13 +37,6 @@ export interface Paging extends Steps {
   from?: Date;
   /** Pass over an archive that may lack items from after this time, and throw `gap` if all may. The feed goes by its cursor. */
   wholeSince?: bigint;
-  /** Take what the archive has, though the read token has seen more. */
-  soFar?: boolean;
-}
-
-export interface Demanding<T> extends Paging {
-  /** Throws `Unknown` to pass over a page, so that the next gateway is asked. */
-  demand?: (page: Page<T>) => void;
 }
 
 /** Its patience is for the first line, and then for each piece. */
@@ -101,7 +93,7 @@ export class Archive {
   ) {}
 
   /** Debits and credits, newest first. */
-  async history(account: Address, paging: Demanding<Movement> = {}): Promise<Page<Movement>> {
+  async history(account: Address, paging: Paging = {}): Promise<Page<Movement>> {
     return this.#page(Movement, under(account, "history"), {}, paging);
   }
 
@@ -172,7 +164,7 @@ export class Archive {
     return totals;
   }
 
-  #page<T>(item: Shape<T>, path: string, query: Query, paging: Demanding<T>, isFeed = false): Promise<Page<T>> {
+  #page<T>(item: Shape<T>, path: string, query: Query, paging: Paging, isFeed = false): Promise<Page<T>> {
     const { cursor, limit, from, wholeSince } = paging;
     // What this throws fails only one attempt, so the next gateway is asked.
     const usable: Shape<Page<T>> = (json) => {
@@ -185,15 +177,13 @@ export class Archive {
       if (isFeed && page.behind && page.items.length === 0) {
         throw new Unknown("behind", "the archive may lack newer movements. Go on from the last cursor later");
       }
-      paging.demand?.(page);
       return page;
     };
     return this.#get(usable, withQuery(path, { ...query, cursor, limit, from: from?.toISOString() }), paging);
   }
 
-  #get<T>(shape: Shape<T>, path: string, patience: Pick<Paging, keyof Patience | "soFar">): Promise<T> {
-    return this.persist(patience, async (gateway, seen) => {
-      const readToken = patience.soFar ? new ReadToken().toString() : seen;
+  #get<T>(shape: Shape<T>, path: string, patience: Patience): Promise<T> {
+    return this.persist(patience, async (gateway, readToken) => {
       const json = (await gateway.ask(path, { readToken })).archived();
       const value = shape(json);
       this.hearsay.hear(gateway.url, readToken, String(Object(json).read_token));

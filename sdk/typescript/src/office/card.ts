@@ -6,7 +6,7 @@ import type { Hex } from "../borsh.js";
 import { Unknown } from "../errors.js";
 import { parseId } from "../hash.js";
 import { operationId } from "../operation.js";
-import { anchoredHeader, settlementOf } from "../receipt.js";
+import { anchoredHeader } from "../receipt.js";
 import { millisOf } from "../transfer.js";
 import { type Desk, least } from "./desk.js";
 
@@ -35,10 +35,9 @@ export async function cardStatus(desk: Desk, { account, authorization, key }: Ca
 }
 
 /** By the receipt of its close, so that no gateway can put it later. */
-async function closedAt({ client, patience }: Desk, account: Address, id: Hex): Promise<bigint> {
-  const [last] = (await client.archive.operationsUnder(account, id, { ...patience, limit: 1 })).items;
-  const isItsClose = last?.account === account && last.action.kind === "close" && last.action.authorization === id;
-  const receipt = isItsClose ? await client.lookUp(operationId(last), patience) : null;
-  if (receipt && settlementOf(receipt).outcome.kind === "done") return anchoredHeader(receipt).time;
-  throw new Unknown("gap", `the archive cannot prove when the card ${id} was closed`);
+async function closedAt(desk: Desk, account: Address, id: Hex): Promise<bigint> {
+  const [last] = (await desk.client.archive.operationsUnder(account, id, { ...desk.patience, limit: 1 })).items;
+  if (last?.action.kind !== "close" || last.action.authorization !== id)
+    throw new Unknown("gap", `the archive cannot prove when the card ${id} was closed`);
+  return anchoredHeader(await desk.prove(operationId(last), account)).time;
 }

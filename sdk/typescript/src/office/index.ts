@@ -11,7 +11,7 @@ import { type Authority, legOf, type Share } from "../signing.js";
 import { millisOf } from "../transfer.js";
 import { type OperationSigner, Wallet } from "../wallet.js";
 import { type Card, type CardStatus, cardStatus } from "./card.js";
-import { Desk, least, OVERTAKEN, requireKey } from "./desk.js";
+import { Desk, least, OVERTAKEN, requireKey, type Why } from "./desk.js";
 import { runPayout } from "./payout.js";
 import { Payout, type Plan } from "./plan.js";
 import { type Funding, preparePayout, recoverPlan } from "./prepare.js";
@@ -34,12 +34,9 @@ export interface Collected {
 export class Office {
   readonly #desk: Desk;
 
-  /**
-   * The patience is for each answer. With `trustArchive`, the gateway's word is taken on refunds and payouts that are older
-   * than the ledger remembers (M10). Give it only with your own `trustedGateway`.
-   */
-  constructor(client: Client, { trustArchive = false, ...patience }: Patience & { trustArchive?: boolean } = {}) {
-    this.#desk = new Desk(client, patience, trustArchive);
+  /** The patience is for each answer. */
+  constructor(client: Client, patience: Patience = {}) {
+    this.#desk = new Desk(client, patience);
   }
 
   /** P16: brings a mandate's or a hold's total as near to `owed` as it can. That is the price of all taps ever stored under it. */
@@ -47,20 +44,20 @@ export class Office {
     under: Authority,
     { to, owed, reference }: { to: Address; owed: bigint; reference?: string },
   ): Promise<Collected> {
-    // Only a reading that follows a receipt of this call can say that something stays owed.
+    const desk = this.#desk;
+    // Each of these says that the reading was out of date, and the next one includes the receipt that says so.
+    const outdated: Why[] = [...OVERTAKEN, "declined", "over-limit", "lapsed"];
     for (let [debited, isFresh] = [0n, false]; ; isFresh = true) {
-      const standing = await this.#desk.standing(under, to);
-      requireKey(standing, under);
-      const { total: expected, spendable, isOpen } = standing;
-      const amount = least(atLeastZero(owed - expected), spendable);
+      const standing = isFresh || owed <= 0n ? await desk.standing(under) : await desk.open(under);
+      if (standing) requireKey(standing, under);
+      const { total: expected = 0n, spendable = 0n, isOpen = true } = standing ?? {};
+      const due = atLeastZero(owed - expected);
+      // A first reading may be seconds old, so where it shows that nothing can be paid, the ledger is still asked.
+      const amount = isFresh || spendable > 0n ? least(due, spendable) : due;
       const debit = { kind: "debit", to, amount, reference, expected } as const;
-      // Each of these says that the reading was out of date.
-      if (amount > 0n && !(await this.#desk.submit(under, debit, [...OVERTAKEN, "declined", "over-limit", "lapsed"])))
-        continue;
+      if (amount > 0n && (await desk.submit(under, debit, outdated)).failure) continue;
       debited += amount;
-      const outstanding = atLeastZero(owed - expected - amount);
-      if (outstanding === 0n || !isOpen || isFresh) return { debited, total: expected + amount, outstanding, isOpen };
-      if (amount === 0n) await this.#desk.barrier(under, to);
+      if (due === amount || isFresh) return { debited, total: expected + amount, outstanding: due - amount, isOpen };
     }
   }
 
@@ -70,11 +67,11 @@ export class Office {
   }
 
   /**
-   * P18: pays `amount` back to the account of `fare`, once for each `idempotencyKey`, and never more than the fare in all,
-   * `under` any card of the merchant's.
+   * P18: pays `amount` back to the account of `fare`, once for each `idempotencyKey`, and never more than the fare in all.
+   * `by` is the merchant's own key, or any card of its.
    */
-  refund(under: Authority, order: RefundOrder): Promise<Refunded> {
-    return refund(this.#desk, under, order);
+  refund(by: Authority | OperationSigner, order: RefundOrder): Promise<Refunded> {
+    return refund(this.#desk, by, order);
   }
 
   /** P17: reserves the money for these lines, in any order. Save the plan, as JSON. It refuses lines that were paid before under this `name`. */

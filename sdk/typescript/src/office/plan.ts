@@ -35,10 +35,19 @@ export interface Line extends Share {
   encoded: Hex;
 }
 
+/** The lines of one hold. */
+export interface Part {
+  lines: Line[];
+  amount: bigint;
+  /** What the hold bears, which is also its idempotency key. */
+  reference: string;
+  /** With which the idempotency keys of its debits begin. */
+  keyPrefix: string;
+}
+
 export class Payout {
   readonly hash: Hex;
-  /** The lines of each hold, and the reference that it bears. */
-  readonly parts: { lines: Line[]; reference: string }[];
+  readonly parts: Part[];
 
   constructor(
     shares: Share[],
@@ -53,10 +62,11 @@ export class Payout {
     for (const { encoded } of lines) hasher.update(hexToBytes(encoded));
     this.hash = bytesToHex(hasher.digest());
     const size = Math.max(Math.ceil(lines.length / MOST_HOLDS_OF_A_CARD), LEAST_LINES_OF_A_PART);
-    this.parts = Array.from({ length: Math.ceil(lines.length / size) }, (_, part) => ({
-      lines: lines.slice(part * size, (part + 1) * size),
-      reference: `payout ${this.hash.slice(0, 48)}/${part}`,
-    }));
+    this.parts = Array.from({ length: Math.ceil(lines.length / size) }, (_, part) => {
+      const own = lines.slice(part * size, (part + 1) * size);
+      const [reference, keyPrefix] = [`payout ${this.hash.slice(0, 48)}/${part}`, `payout ${this.hash}/${part}`];
+      return { lines: own, amount: sumOf(own), reference, keyPrefix };
+    });
   }
 
   planWith(account: Address, holds: Hex[]): Plan {

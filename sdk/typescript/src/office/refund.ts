@@ -1,21 +1,21 @@
-// P18: the refunds of a fare are a series (M10). Each takes the lowest number that no receipt shows to be paid, and the ledger
-// denies a number that is. So a refund that is paid has counted all those before it, whatever the gateway left out.
+// P18: the ledger keeps a fare's refunds within the fare, and pays each key once (I4). It does not know that the fare was paid.
 
-import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { type Address, parseAddress } from "../account.js";
-import type { ArchivedTransfer } from "../archive/shapes.js";
 import type { Hex } from "../borsh.js";
-import { ensure, Unknown } from "../errors.js";
-import { sumOf } from "../operation.js";
-import { type AnyReceipt, accountOf, anchoredHeader, legsOf, settlementOf } from "../receipt.js";
+import { ensure } from "../errors.js";
+import { keyOfText } from "../idempotency.js";
+import { type EarlierRefunds, idOf, shareOf, sumOf } from "../operation.js";
+import { type AnyReceipt, settlementOf } from "../receipt.js";
 import type { Authority } from "../signing.js";
-import { type Desk, hidden, lacksScope, type Proven, requireKey, Stopped } from "./desk.js";
-import { numberOf, PROBE, SKEW_MICROS, tagOf } from "./serial.js";
+import type { OperationSigner } from "../wallet.js";
+import { type Desk, hidden, type Ruling, requireKey, Stopped, type Why } from "./desk.js";
+import { olderRefunds, olderReturns } from "./older.js";
 
 export interface RefundOrder {
-  fare: Hex;
+  /** Its id, for an archive to look up; or its receipt, which is verified again. */
+  fare: Hex | AnyReceipt;
   amount: bigint;
+  /** It names one of this fare's refunds. */
   idempotencyKey: string;
 }
 
@@ -26,110 +26,64 @@ export interface Refunded {
   isNew: boolean;
 }
 
-interface Terms {
-  to: Address;
-  amount: bigint;
-  reference: string;
-  /** From the hash of the idempotency key. */
-  tag: Hex;
+const ANSWERS: Why[] = ["repeated", "key-reused", "exceeds-fare", "forgotten", "not-authorized"];
+
+export async function refund(desk: Desk, by: Authority | OperationSigner, order: RefundOrder): Promise<Refunded> {
+  const { amount, idempotencyKey } = order;
+  ensure(amount > 0n, "ZeroAmount", "a refund's amount must be above zero");
+  const merchant = parseAddress("authorization" in by ? by.account : by.address);
+  const fare = await paidFare(desk, order.fare);
+  const paid = settlementOf(fare).outcome.kind === "paid" ? shareOf(fare, merchant) : 0n;
+  if (paid === 0n) throw new Stopped("exceeds-fare", "that fare paid nothing to this account");
+
+  const send = (earlier?: EarlierRefunds) =>
+    desk.submit(by, { kind: "refund", fare, amount, idempotencyKey, earlier }, ANSWERS);
+  const hasPast = desk.client.genesis.version < 8;
+  const { id, failure, first, refunded } = await (hasPast
+    ? afterOlderRefunds(desk, merchant, fare, order, send)
+    : send());
+  if (failure === null) return { id, isNew: true };
+  // The client's later reads of the rider then include the first.
+  if (first) return desk.read(merchant).then(() => ({ id: first, isNew: false }));
+  if (failure === "forgotten") throw hidden("a refund of that fare");
+  if (failure === "key-reused")
+    throw new Stopped(failure, "this key has refunded another amount of that fare. Another refund needs another key");
+  if (failure === "exceeds-fare")
+    throw new Stopped(failure, `that fare paid ${paid} to this account, of which ${refunded} was refunded already`);
+  if ("authorization" in by) requireKey(await desk.standing(by), by);
+  throw new Stopped(failure, `the refund ${id} changed nothing: ${failure}`);
 }
 
-/** A refund that is proven to be paid. */
-interface Earlier {
-  id: Hex;
-  amount: bigint;
-  tag: Hex;
-  /** Null unless it is of the fare's series. A payout's line, for one, may bear the fare's id too. */
-  number: number | null;
+async function paidFare({ client, patience }: Desk, fare: Hex | AnyReceipt): Promise<AnyReceipt> {
+  const receipt = await (typeof fare === "string" ? client.lookUp(fare, patience) : client.confirm(fare, patience));
+  if (receipt === null) throw new Stopped("no-such-fare", `the archive has no fare ${fare}`);
+  if ("operation" in receipt && "refund" in receipt.operation.action)
+    throw new Stopped("no-such-fare", `${idOf(receipt)} is a refund, and no fare`);
+  return receipt;
 }
 
-export async function refund(desk: Desk, card: Authority, order: RefundOrder): Promise<Refunded> {
-  const { paid, time, terms } = await termsOf(desk, parseAddress(card.account), order);
-  const { to, amount, reference, tag } = terms;
-  const isChecked = await desk.heedsNumbers(card, to);
-  for (let taken = -1; ; ) {
-    const proven = await desk.read(card.account);
-    const earlier = await provenAmong(desk, await desk.sent(proven, reference, time), terms, proven.account);
-    const same = earlier.find((it) => it.tag === tag);
-    if (same?.amount === amount) return { id: same.id, isNew: false };
-    if (same) {
-      throw new Stopped(
-        "key-reused",
-        `this key has refunded ${same.amount} of that fare. Another refund needs another key`,
-      );
-    }
-    const refunded = sumOf(earlier) + sumOf(await returnsOf(desk, proven, terms, time));
-    if (refunded + amount > paid) {
-      throw new Stopped(
-        "exceeds-fare",
-        `that fare paid ${paid} to this account, of which ${refunded} was refunded already`,
-      );
-    }
-    if (!isChecked) throw new Stopped("needs-upgrade", "a refund needs rules 6, under which the ledger checks it");
-    let number = 0;
-    while (number < PROBE && earlier.some((it) => it.number === number)) number++;
-    if (number <= taken) throw hidden("a refund of that fare");
-
-    requireKey(await desk.standing(card, to), card);
-    await desk.requireMemorySince(time - SKEW_MICROS, card, to);
-    const nonce = desk.numbered(number, time - SKEW_MICROS, tag);
-    const id = await desk.submit(card, { kind: "debit", to, amount, reference, nonce }, ["repeated"]);
-    if (id !== null) return { id, isNew: true };
-    // The next list reaches this denial, so it must have that number.
-    taken = number;
-  }
-}
-
-/** With what the fare paid to the merchant, and when. */
-async function termsOf(
+/** I6: the ledger checks how many numbers the older refunds take. Where it cannot, only the user's own gateway is believed. */
+async function afterOlderRefunds(
   desk: Desk,
   merchant: Address,
-  { fare, amount, idempotencyKey }: RefundOrder,
-): Promise<{ terms: Terms; paid: bigint; time: bigint }> {
-  ensure(amount > 0n, "ZeroAmount", "a refund's amount must be above zero");
-  const receipt = await desk.client.lookUp(fare, desk.patience);
-  if (receipt === null) throw new Stopped("no-such-fare", `the archive has no fare ${fare}`);
-  const { id: reference, outcome } = settlementOf(receipt);
-  const paid = outcome.kind === "paid" ? sumOf(legsOf(receipt).filter((it) => it.payee === merchant)) : 0n;
-  const tag = tagOf(bytesToHex(sha256(utf8ToBytes(idempotencyKey)).subarray(0, 16)));
-  return { terms: { to: accountOf(receipt), amount, reference, tag }, paid, time: anchoredHeader(receipt).time };
-}
-
-/** What gates gave back while a till could be any account. A token for one account shows only the merchant's own. */
-async function returnsOf(desk: Desk, merchant: Proven, terms: Terms, since: bigint): Promise<Earlier[]> {
-  const reference = `unused/${terms.reference.slice(0, 32)}`;
-  const rows = (await desk.mayList(terms.to, reference))
-    ? await desk
-        .received(merchant, terms.to, reference, since)
-        .catch((error) => (lacksScope(error) ? null : Promise.reject(error)))
-    : null;
-  return provenAmong(desk, rows ?? (await desk.sent(merchant, reference, since)), { ...terms, reference });
-}
-
-/** Those that paid the rider with this reference, by their receipts, and `from` that account if one is named. */
-async function provenAmong(
-  desk: Desk,
-  rows: ArchivedTransfer[],
-  { to, reference }: Terms,
-  from?: Address,
-): Promise<Earlier[]> {
-  const earlier: Earlier[] = [];
-  const listed = rows.filter((it) => it.outcome === "paid" && it.payee === to);
-  for (const id of new Set(listed.map((it) => it.id))) {
-    const receipt = await desk.client.lookUp(id, desk.patience);
-    if (receipt === null)
-      throw new Unknown("bad-answer", `the archive lists the refund ${id}, and has no receipt of it`);
-    const amount = sumOf(legsOf(receipt).filter((it) => it.payee === to && it.reference === reference));
-    if (amount > 0n && (!from || accountOf(receipt) === from) && settlementOf(receipt).outcome.kind === "paid") {
-      earlier.push({ id, amount, ...placeOf(receipt) });
-    }
+  fare: AnyReceipt,
+  { amount, idempotencyKey }: RefundOrder,
+  send: (earlier?: EarlierRefunds) => Promise<Ruling>,
+): Promise<Ruling> {
+  let older = await olderRefunds(desk, merchant, fare);
+  if (older.length === 0) {
+    const ruling = await send();
+    if (ruling.failure !== "forgotten") return ruling;
+    older = await olderRefunds(desk, merchant, fare);
   }
-  return earlier;
-}
+  const [id, same] = [idOf(fare), older.find((it) => it.tag === keyOfText(idempotencyKey).slice(20))];
+  if (same) return same.amount === amount ? { id, failure: "repeated", first: same.id } : { id, failure: "key-reused" };
 
-function placeOf(receipt: AnyReceipt): Pick<Earlier, "tag" | "number"> {
-  if ("transfer" in receipt) return { tag: tagOf(receipt.transfer.nonce), number: null };
-  const { action, nonce } = receipt.operation;
-  const isOfSeries = action.kind === "debit" && action.expected === null && action.legs.length === 1;
-  return { tag: tagOf(nonce), number: isOfSeries ? numberOf(nonce) : null };
+  const mayBeUnnumbered = desk.client.genesis.version < 6;
+  const sum = sumOf(older) + (mayBeUnnumbered ? sumOf(await olderReturns(desk, merchant, fare)) : 0n);
+  if (sum + amount > shareOf(fare, merchant)) return { id, failure: "exceeds-fare", refunded: sum };
+  if (older.length === 0 || mayBeUnnumbered) desk.requireOwnGateway();
+  let count = 0;
+  while (older.some((it) => it.number === count)) count++;
+  return send({ count, sum });
 }

@@ -1,0 +1,59 @@
+// I6: before rules 8 a refund was a plain debit with the fare's id as its reference, so only an archive lists those.
+
+import type { Address } from "../account.js";
+import type { Paging } from "../archive/index.js";
+import type { Hex } from "../borsh.js";
+import { Unknown } from "../errors.js";
+import { accountOf, idOf, legsOf, sumOf } from "../operation.js";
+import { type AnyReceipt, anchoredHeader } from "../receipt.js";
+import type { Desk } from "./desk.js";
+
+/** `next:`, with which a numbered nonce begins. */
+const NUMBERED = "6e6578743a";
+
+export interface OlderRefund {
+  id: Hex;
+  amount: bigint;
+  /** In its fare's series, which the ledger still checks. A payout's line may bear a fare's id too, and has none. */
+  number: number | null;
+  /** The end of its nonce, which is that of its idempotency key. */
+  tag: Hex;
+}
+
+/** The merchant's own, each proven. */
+export async function olderRefunds(desk: Desk, merchant: Address, fare: AnyReceipt): Promise<OlderRefund[]> {
+  // The list then reaches as far as this reading.
+  await desk.read(merchant);
+  return paidBack(desk, fare, idOf(fare), merchant);
+}
+
+/** What gates of rules 4 and 5 gave back, from any account. A token for one account shows only the merchant's. */
+export async function olderReturns(desk: Desk, merchant: Address, fare: AnyReceipt): Promise<OlderRefund[]> {
+  const reference = `unused/${idOf(fare).slice(0, 32)}`;
+  try {
+    return await paidBack(desk, fare, reference);
+  } catch (error) {
+    // A 401 may come from a spare gateway that has yet to get the token, so it is no reason to look at less.
+    if (error instanceof Unknown && error.code === "forbidden") return paidBack(desk, fare, reference, merchant);
+    throw error;
+  }
+}
+
+async function paidBack(desk: Desk, fare: AnyReceipt, reference: string, from?: Address): Promise<OlderRefund[]> {
+  const rider = accountOf(fare);
+  const search = (it: Paging) => desk.client.archive.search(from ?? rider, reference, { ...it, outgoing: !!from });
+  const rows = await desk.wholeList(anchoredHeader(fare).time, search);
+  const older: OlderRefund[] = [];
+  for (const id of new Set(rows.filter((it) => it.outcome === "paid" && it.payee === rider).map((it) => it.id))) {
+    const receipt = await desk.prove(id, from);
+    const amount = sumOf(legsOf(receipt).filter((it) => it.payee === rider && it.reference === reference));
+    const { nonce, action } = "transfer" in receipt ? { ...receipt.transfer, action: null } : receipt.operation;
+    const debit = action?.kind === "debit" ? action : null;
+    // The ledger counts those of rules 8 itself.
+    if (amount === 0n || debit?.refund) continue;
+    const isOfSeries = debit?.expected === null && debit.legs.length === 1 && nonce.startsWith(NUMBERED);
+    const number = isOfSeries ? Number.parseInt(nonce.slice(18, 20) + nonce.slice(16, 18), 16) : null;
+    older.push({ id, amount, number, tag: nonce.slice(20) });
+  }
+  return older;
+}
