@@ -2,8 +2,9 @@
 
 from ._native import Key, Signed
 from .archive import Archive, ArchivedTransfer, Movement, Page, StatementLine
-from .client import Authority, Client, Payment
+from .client import Authority, Client
 from .errors import Error
+from .payment import Payment
 from .proofs import Authorization, Balance, Leg, Receipt, Verifier
 
 __all__ = [

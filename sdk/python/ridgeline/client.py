@@ -7,17 +7,19 @@ from dataclasses import dataclass
 from datetime import datetime, timedelta
 from functools import partial
 from os import PathLike
-from typing import Literal
 
-from ._native import Batch, Key, Link, Signed
+from ._native import Batch, Key, Link, Signed, is_refund
 from .archive import Archive
 from .errors import Error
 from .failures import Failures
 from .gateway import Gateway
-from .proofs import Balance, Final, Leg, Receipt, balance_of, receipt_of, time_of
+from .payment import DOUBTS, Payment, settled
+from .proofs import Balance, Leg, Receipt, balance_of, proof_in, receipt_of, time_of
 
 # A shard that should have forgotten a payment is still asked, since this clock may be ahead.
 FORGOTTEN_PATIENCE = timedelta(seconds=2)
+# An issuer makes too many top-ups to keep their keys for long.
+TOP_UP_KEY_DAYS = 7
 UNPROVEN = "the gateway says that it never ran, and nothing proves that"
 
 
@@ -30,26 +32,10 @@ class Authority:
     key: Key
 
 
-@dataclass(frozen=True)
-class Payment:
-    """After `unknown` or `refused`, pay the same `signed` again, and never sign anew."""
-
-    signed: Signed
-    outcome: Final | Literal["invalid", "never-executed", "refused", "unknown"]
-    receipt: Receipt | None = None
-    code: str | None = None
-    detail: str | None = None
-
-    def __bool__(self) -> bool:
-        """Whether it was paid or done. Where nobody knows, there is no answer, and it raises."""
-        if self.outcome in ("refused", "unknown"):
-            raise Error(self.code or "other", f"it may have been paid, so pay the same bytes again: {self.detail}")
-        return self.code is None
-
-
-def settled(signed: Signed, receipt: Receipt) -> Payment:
-    code = None if receipt.outcome in ("paid", "done") else receipt.outcome
-    return Payment(signed, receipt.outcome, receipt, code, receipt.denial)
+def keyed(key: str | None, days: int | None) -> tuple[str, int | None] | None:
+    if key is None and days is not None:
+        raise Error("malformed", "`key_days` needs an `idempotency_key`")
+    return None if key is None else (key, days)
 
 
 class Client:
@@ -84,11 +70,26 @@ class Client:
         """Such as `w0` or `m0`, on a demo network only."""
         return self._link.demo_key(name)
 
-    def sign(self, payer: Key, to: str, amount: int, reference: str = "") -> Signed:
-        """A transfer that lasts 30 s. Nothing is sent: store its `bytes()` before you pay it."""
+    def sign(
+        self,
+        payer: Key | Authority,
+        to: str,
+        amount: int,
+        reference: str = "",
+        *,
+        idempotency_key: str | None = None,
+        key_days: int | None = None,
+    ) -> Signed:
+        """A payment that lasts 30 s. Nothing is sent: without a key, store its `bytes()` before you pay it.
+
+        The account has one success for each `idempotency_key`, for 400 days or `key_days`, so it is safe to sign anew.
+        """
+        leg = Leg(to, amount, reference)
+        if keyed(idempotency_key, key_days):
+            return self.sign_debit(payer, [leg], idempotency_key=idempotency_key, key_days=key_days)
         if not isinstance(payer, Key):
             raise TypeError("a transfer takes the account's own Key; an Authority signs with sign_debit")
-        return self._sign(payer, transfer=Leg(to, amount, reference))
+        return self._sign(payer, transfer=leg)
 
     def sign_authorization(
         self,
@@ -101,6 +102,8 @@ class Client:
         period_s: int = 0,
         until: datetime | None = None,
         reference: str = "",
+        idempotency_key: str | None = None,
+        key_days: int | None = None,
     ) -> Signed:
         """A card for the key with this address; with `payees`, a mandate; with `hold`, a hold."""
         if hold and until is None:
@@ -109,13 +112,50 @@ class Client:
             raise Error("malformed", "a mandate needs a payee. For a card, which may pay anyone, leave `payees` out")
         micros = until and round(until.timestamp() * 1e6)
         terms = {"key": key, "limit": limit, "payees": payees or (), "period_s": period_s, "reference": reference}
-        return self._sign(by, authorize=terms | {"reserve": hold, "until": micros})
+        more = {"reserve": hold, "until": micros, "keyed": keyed(idempotency_key, key_days)}
+        return self._sign(by, authorize=terms | more)
 
     def sign_debit(
-        self, by: Key | Authority, legs: Sequence[Leg], *, expected: int | None = None, close: bool = False
+        self,
+        by: Key | Authority,
+        legs: Sequence[Leg],
+        *,
+        expected: int | None = None,
+        close: bool = False,
+        cash_out: bool = False,
+        idempotency_key: str | None = None,
+        key_days: int | None = None,
     ) -> Signed:
-        """All of its 1 to 8 legs are paid, or none. With `close`, it captures a hold."""
-        return self._sign(by, debit={"legs": legs, "expected": expected, "close": close})
+        """All of its 1 to 8 legs are paid, or none. With `close`, it captures a hold.
+
+        With `cash_out`, its one leg is all that you found available, so under the same key any amount is a repeat.
+        """
+        if cash_out and idempotency_key is None:
+            raise Error("malformed", "a cash-out needs an `idempotency_key`")
+        terms = {"legs": legs, "expected": expected, "close": close, "all": cash_out}
+        return self._sign(by, debit=terms | {"keyed": keyed(idempotency_key, key_days)})
+
+    def sign_refund(self, by: Key | Authority, fare: str | Receipt, amount: int, *, idempotency_key: str) -> Signed:
+        """`fare` is an id, for the archive to look up, or what `pay` or `verify` gave. It raises unless that was paid.
+
+        The ledger pays each of a fare's keys once, and keeps its refunds within what it paid this account.
+        """
+        receipt = self.look_up(fare) if isinstance(fare, str) else fare
+        if receipt is None:
+            raise Error("not-found", f"the archive has no fare {fare}")
+        merchant = by.account.lower() if isinstance(by, Authority) else by.address
+        if receipt.outcome != "paid" or all(leg.payee != merchant for leg in receipt.legs):
+            raise Error("invalid", f"the fare {receipt.id} paid nothing to {merchant}")
+        if self._link.began_before_keys():
+            self._require_no_older_refund(merchant, receipt.id)
+        return self._sign(by, refund={"proof": list(proof_in(receipt.file)), "amount": amount, "key": idempotency_key})
+
+    def _require_no_older_refund(self, merchant: str, fare: str) -> None:
+        """Before rules 8 a refund was a plain payment with the fare's id as its reference, which no ledger counts."""
+        page = self.archive.search(merchant, fare, outgoing=True)
+        receipts = (self.look_up(it.id) for it in page.items if it.outcome == "paid")
+        if page.next or not all(it and is_refund(proof_in(it.file)) for it in receipts):
+            raise Error("gap", DOUBTS["forgotten"])
 
     def sign_close(self, by: Key | Authority, authorization: str) -> Signed:
         return self._sign(by, close=authorization)
@@ -125,15 +165,43 @@ class Client:
 
         If a signal interrupts it, the outcome is unknown: pay the same `signed` again.
         """
-        sending = Batch()
-        sending.start(self._link, 0, signed, self._patience_for(signed))
-        return self._payment(signed, sending.next_ended()[1])
+        return self._pay(signed, is_top_up=False)
 
-    def pay_all(self, batch: Iterable[Signed], ended: Callable[[Payment], object], *, concurrency: int = 256) -> None:
+    def top_up(
+        self,
+        by: Key | Authority,
+        to: str,
+        amount: int,
+        reference: str = "",
+        *,
+        idempotency_key: str,
+        key_days: int = TOP_UP_KEY_DAYS,
+    ) -> Payment:
+        """It is `paid` or `repeated` only once the rider's shard shows the credit. Until then, call it again."""
+        signed = self.sign(by, to, amount, reference, idempotency_key=idempotency_key, key_days=key_days)
+        return self._pay(signed, is_top_up=True)
+
+    def refund(self, by: Key | Authority, fare: str | Receipt, amount: int, *, idempotency_key: str) -> Payment:
+        """Pays what `sign_refund` makes."""
+        return self.pay(self.sign_refund(by, fare, amount, idempotency_key=idempotency_key))
+
+    def _pay(self, signed: Signed, *, is_top_up: bool) -> Payment:
+        sending = Batch()
+        self._start(sending, 0, signed, is_top_up)
+        return self._payment(signed, sending.next_ended()[1], is_top_up=is_top_up)
+
+    def pay_all(
+        self,
+        batch: Iterable[Signed],
+        ended: Callable[[Payment], object],
+        *,
+        concurrency: int = 256,
+        top_ups: bool = False,
+    ) -> None:
         """Tells `ended` of each outcome. It takes the next only when there is room, so a generator signs just in time.
 
         If `batch`, `ended` or a signal's handler raises, as at Ctrl-C, it takes no more, tells once of each that it has
-        sent, and then raises the first error.
+        sent, and then raises the first error. With `top_ups`, each needs an idempotency key, and ends as `top_up` does.
         """
         if concurrency < 1:
             raise Error("malformed", "concurrency is at least 1")
@@ -141,12 +209,12 @@ class Client:
         under_way: dict[int, Signed] = {}
 
         def send(tag: int, signed: Signed) -> None:
-            sending.start(self._link, tag, signed, self._patience_for(signed))
+            self._start(sending, tag, signed, top_ups)
             under_way[tag] = signed
 
         def tell_one() -> None:
             tag, text = sending.next_ended()
-            payment = self._payment(under_way.pop(tag), text)
+            payment = self._payment(under_way.pop(tag), text, is_top_up=top_ups)
             # A second Ctrl-C ends a callback that hangs.
             failures.call(lambda: ended(payment), may_interrupt=failures.was_signalled)
 
@@ -197,11 +265,14 @@ class Client:
         key, under = (by.key, (by.account, by.id)) if isinstance(by, Authority) else (by, None)
         return self._link.sign(key, json.dumps([intent, under]))
 
-    def _patience_for(self, signed: Signed) -> timedelta:
+    def _start(self, sending: Batch, tag: int, signed: Signed, is_top_up: bool) -> None:
+        if is_top_up and not signed._has_key():
+            raise Error("malformed", "a top-up needs an `idempotency_key`")
         is_for_the_archive = self._gateway is not None and signed._is_past_grace()
-        return min(self._patience, FORGOTTEN_PATIENCE) if is_for_the_archive else self._patience
+        patience = min(self._patience, FORGOTTEN_PATIENCE) if is_for_the_archive else self._patience
+        sending.start(self._link, tag, signed, is_top_up, patience)
 
-    def _payment(self, signed: Signed, text: str) -> Payment:
+    def _payment(self, signed: Signed, text: str, *, is_top_up: bool = False) -> Payment:
         ended = json.loads(text)
         match ended.get("code"):
             case None:
@@ -212,6 +283,9 @@ class Client:
                 return Payment(signed, "never-executed", **ended)
             case "unauthorized":
                 return Payment(signed, "refused", **ended)
+            # An archive's receipt would not show that it has landed.
+            case _ if is_top_up:
+                pass
             case code if code == "past-grace" or (code != "other-network" and signed._is_past_grace()):
                 network, expiry = signed._validity()
                 # A receipt of rules 4 is only for whoever has the signed fare.

@@ -1,6 +1,7 @@
 """What the Rust verifier has proven, in Python's types."""
 
 import json
+from base64 import b64decode
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from typing import Any, Literal, NamedTuple
@@ -31,19 +32,28 @@ class Receipt:
     legs: list[Leg]
     time: datetime
     file: str = field(repr=False)
+    # With the denial `repeated`: the id of what succeeded under this key, unless that was before rules 8.
+    first: str | None = None
+    # With `exceeds-fare`: the sum of the fare's refunds so far.
+    refunded: int | None = None
+
+
+def proof_in(file: str) -> bytes:
+    return b64decode(json.loads(file)["proof"])
 
 
 def receipt_of(file: str) -> Receipt:
     it = json.loads(file)["summary"]
     legs = [Leg(leg["payee"], leg["amount"], leg["reference"]) for leg in it.get("legs", [it])]
     account = it.get("payer") or it["account"]
-    return Receipt(it["id"], it["outcome"], it.get("denial"), account, legs, time_of(it["time"]), file)
+    more = _native.denial_in(proof_in(file)) if "denial" in it else (None, None)
+    return Receipt(it["id"], it["outcome"], it.get("denial"), account, legs, time_of(it["time"]), file, *more)
 
 
 @dataclass(frozen=True)
 class Authorization:
     id: str
-    kind: Literal["card", "mandate", "hold"]
+    kind: Literal["card", "mandate", "hold", "key-deposit"]
     key: str
     limit: int
     period_s: int

@@ -26,5 +26,7 @@ fn decode<T: borsh::BorshDeserialize>(bytes: &[u8]) -> PyResult<T> {
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{link::Batch, link::Link, proofs::Verifier, signing::Key, signing::Signed};
+    use super::{
+        link::Batch, link::Link, proofs::Verifier, proofs::denial_in, proofs::is_refund, signing::Key, signing::Signed,
+    };
 }

@@ -67,7 +67,7 @@ impl Shared {
         Ok(json!(self.client.save(receipt).await?))
     }
 
-    async fn settle(self: &Arc<Self>, signed: Transaction, patience: Duration) -> Value {
+    async fn settle(self: &Arc<Self>, signed: Transaction, is_top_up: bool, patience: Duration) -> Value {
         let invalid = |why| Ok(json!({ "code": ErrorCode::Invalid, "detail": format!("{why}") }));
         let began = Instant::now();
         if client::gate::is_past_grace(&signed)
@@ -90,11 +90,17 @@ impl Shared {
                 Payment::Unknown(why) => Err(why),
                 ended => self.file_of(ended.receipt()).await,
             },
-            Transaction::Operation(it) => match self.client.submit_after((*it).clone(), &mut token, patience).await {
-                Submission::Invalid(why) => invalid(why),
-                Submission::Unknown(why) => Err(why),
-                ended => self.file_of(ended.receipt()).await,
-            },
+            Transaction::Operation(it) => {
+                let submission = match is_top_up {
+                    true => self.client.top_up((*it).clone(), &mut token, patience).await,
+                    false => self.client.submit_after((*it).clone(), &mut token, patience).await,
+                };
+                match submission {
+                    Submission::Invalid(why) => invalid(why),
+                    Submission::Unknown(why) => Err(why),
+                    ended => self.file_of(ended.receipt()).await,
+                }
+            }
         };
         self.seen().merge_copy(&token, had_lied);
         match ended {
@@ -312,6 +318,10 @@ impl Link {
         self.shared.genesis.time.0
     }
 
+    fn began_before_keys(&self) -> bool {
+        self.shared.genesis.rules() < protocol::Rules::KEYS
+    }
+
     fn read_token(&self, py: Python) -> PyResult<String> {
         let mut token = self.shared.seen().token.clone();
         self.wait(py, |it| async move {
@@ -347,9 +357,12 @@ impl Batch {
         Self { done, ended: ended.into() }
     }
 
-    fn start(&self, link: &Link, tag: u64, signed: &Signed, patience: Duration) -> PyResult<()> {
+    fn start(&self, link: &Link, tag: u64, signed: &Signed, is_top_up: bool, patience: Duration) -> PyResult<()> {
         let (shared, signed) = (link.shared.clone(), signed.0.clone());
-        link.spawn(async move { (tag, shared.settle(signed, patience).await.to_string()) }, self.done.clone())
+        link.spawn(
+            async move { (tag, shared.settle(signed, is_top_up, patience).await.to_string()) },
+            self.done.clone(),
+        )
     }
 
     fn next_ended(&mut self, py: Python) -> PyResult<(u64, String)> {

@@ -3,8 +3,8 @@
 use crate::{Error, decode, malformed};
 use client::{AnyReceipt, ErrorCode, SavedReceipt};
 use protocol::{
-    Address, Amount, AttestedBalance, Authorization, Committees, Genesis, Invalid, NetworkId, OperationReceipt,
-    Reading, Receipt, Time, Zip215,
+    Address, Amount, AttestedBalance, Authorization, Committees, Denial, Fare, Genesis, Introduction, Invalid,
+    NetworkId, OperationReceipt, Outcome, Reading, Receipt, Time, Zip215,
 };
 use pyo3::prelude::*;
 use serde_json::json;
@@ -16,11 +16,36 @@ pub fn invalid(why: Invalid) -> PyErr {
 
 pub fn holdings(account: Address, balance: Amount, available: Amount, records: &[Authorization]) -> String {
     let record = |it: &Authorization| {
-        let (kind, key, until) = (it.kind().word(), Address(it.key), Some(it.until).filter(|&it| it != Time::NEVER));
+        let kind = if it.is_key_deposit() { "key-deposit" } else { it.kind().word() };
+        let (key, until) = (Address(it.key), Some(it.until).filter(|&it| it != Time::NEVER));
         json!({ "id": it.id, "kind": kind, "key": key, "limit": it.limit, "period_s": it.period_s, "until": until, "total": it.total })
     };
     let records = Vec::from_iter(records.iter().map(record));
     json!({ "account": account, "balance": balance, "available": available, "authorizations": records }).to_string()
+}
+
+/// From the `proof` of a receipt's file, which has been verified.
+fn receipt_in<R: borsh::BorshDeserialize>(proof: &[u8]) -> PyResult<R> {
+    decode::<(R, Vec<Introduction>)>(proof).map(|(receipt, _)| receipt)
+}
+
+pub fn fare_in(proof: &[u8]) -> PyResult<Fare> {
+    let transfer = receipt_in(proof).map(|it: Receipt| Fare::Transfer(it.transfer));
+    transfer.or_else(|_| receipt_in(proof).map(|it: OperationReceipt| Fare::Operation(it.operation)))
+}
+
+#[pyfunction]
+pub fn is_refund(proof: &[u8]) -> PyResult<bool> {
+    Ok(matches!(fare_in(proof)?, Fare::Operation(it) if it.action.refund().is_some()))
+}
+
+/// What a file's summary leaves out of a denial: the first payment of a repeat, or the sum of a fare's refunds.
+#[pyfunction]
+pub fn denial_in(proof: &[u8]) -> PyResult<(Option<String>, Option<u64>)> {
+    let OperationReceipt { settlements, .. } = receipt_in(proof)?;
+    let (it, _) = settlements.first().ok_or_else(|| invalid(Invalid::WrongSubject))?;
+    let refunded = if let Outcome::Denied(Denial::ExceedsFare(sum)) = it.outcome { Some(sum.0) } else { None };
+    Ok((it.first().map(|id| id.to_string()), refunded))
 }
 
 #[pyclass]

@@ -1,9 +1,11 @@
 //! Keys, and what they sign.
 
-use crate::{decode, malformed};
+use crate::proofs::fare_in;
+use crate::{decode, error, malformed};
+use client::ErrorCode;
 use protocol::{
-    AccountAction, Address, Amount, Authorize, DEFAULT_LIFETIME, Debit, Genesis, Leg, OperationId, SecretKey, Time,
-    Transaction, Transfer,
+    AccountAction, Address, Amount, Authorize, AuthorizeOnce, DEFAULT_LIFETIME, Debit, Genesis, Idempotency,
+    IdempotencyKey, Leg, OperationId, Pay, Refund, SecretKey, Time, Transaction, Transfer,
 };
 use pyo3::prelude::*;
 use std::path::PathBuf;
@@ -58,6 +60,10 @@ impl Signed {
         Time::from(SystemTime::now()).since(self.0.expiry()) > protocol::GRACE
     }
 
+    fn _has_key(&self) -> bool {
+        matches!(&self.0, Transaction::Operation(it) if it.operation.action.idempotency().is_some())
+    }
+
     /// The network that it was signed for, and its expiry in microseconds.
     fn _validity(&self) -> (String, u64) {
         (self.0.network().to_string(), self.0.expiry().0)
@@ -65,6 +71,18 @@ impl Signed {
 }
 
 type Line = (Address, Amount, String);
+
+/// An idempotency key, and for how many days it is kept.
+type Keyed = Option<(String, Option<u16>)>;
+
+fn idempotency_of(keyed: Keyed) -> PyResult<Option<Idempotency>> {
+    let Some((key, days)) = keyed else { return Ok(None) };
+    let days = days.unwrap_or(Idempotency::MAX_DAYS);
+    if key.is_empty() || !(1..=Idempotency::MAX_DAYS).contains(&days) {
+        return Err(malformed("an idempotency key is not empty, and is kept for 1 to 400 days"));
+    }
+    Ok(Some(Idempotency { days, ..Idempotency::new(IdempotencyKey::of_text(&key)) }))
+}
 
 #[derive(serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -78,11 +96,20 @@ pub enum Intent {
         until: Option<Time>,
         reserve: bool,
         reference: String,
+        keyed: Keyed,
     },
     Debit {
         legs: Vec<Line>,
         expected: Option<Amount>,
         close: bool,
+        all: bool,
+        keyed: Keyed,
+    },
+    Refund {
+        /// Of the fare's receipt.
+        proof: Vec<u8>,
+        amount: Amount,
+        key: String,
     },
     Close(OperationId),
 }
@@ -114,14 +141,31 @@ impl Intent {
                     .sign(key)
                     .into());
             }
-            Self::Authorize { key, payees, limit, period_s, until, reserve, reference } => {
+            Self::Authorize { key, payees, limit, period_s, until, reserve, reference, keyed } => {
                 let (key, payees) = (real(key)?.0, payees.into_iter().map(real).collect::<PyResult<_>>()?);
                 let (until, reference) = (until.unwrap_or(Time::NEVER), reference.parse().map_err(malformed)?);
-                Authorize { card: authorization, key, payees, limit, period_s, until, reserve, reference }.into()
+                let terms = Authorize { card: authorization, key, payees, limit, period_s, until, reserve, reference };
+                match idempotency_of(keyed)? {
+                    Some(idempotency) => AuthorizeOnce { idempotency, terms }.into(),
+                    None => terms.into(),
+                }
             }
-            Self::Debit { legs, expected, close } => {
-                Debit { authorization, expected, close, legs: legs.into_iter().map(leg).collect::<PyResult<_>>()? }
-                    .into()
+            Self::Debit { legs, expected, close, all, keyed } => {
+                let legs = legs.into_iter().map(leg).collect::<PyResult<_>>()?;
+                let debit = Debit { authorization, expected, close, legs };
+                match idempotency_of(keyed)? {
+                    Some(idempotency) => Pay { idempotency, all, debit }.into(),
+                    None => debit.into(),
+                }
+            }
+            Self::Refund { proof, amount, key } => {
+                let fare = fare_in(&proof)?;
+                if fare.network() != network {
+                    let why =
+                        "that fare is of another network, and may not have been carried over. Use `ridgeline refund`";
+                    return Err(error(ErrorCode::OtherNetwork, why));
+                }
+                Refund::new(fare, amount, IdempotencyKey::of_text(&key), authorization).into()
             }
             Self::Close(id) => AccountAction::Close(id),
         };

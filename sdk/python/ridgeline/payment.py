@@ -1,0 +1,45 @@
+"""What a client learns of a transfer or an operation that it has sent."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from ._native import Signed
+from .errors import Error
+from .proofs import Final, Receipt
+
+# These denials say that the ledger cannot tell whether the same was paid before.
+DOUBTS = {
+    "gap": "a recovery may have lost this payment's key; the account's owner must run `ridgeline reconcile`",
+    "forgotten": "this fare may have had refunds before rules 8, which only `ridgeline refund` counts",
+}
+
+
+@dataclass(frozen=True)
+class Payment:
+    """After `unknown` or `refused`, pay the same `signed` again. Sign anew only under the same idempotency key."""
+
+    signed: Signed
+    outcome: Final | Literal["repeated", "invalid", "never-executed", "refused", "unknown"]
+    receipt: Receipt | None = None
+    code: str | None = None
+    detail: str | None = None
+
+    @property
+    def first(self) -> str | None:
+        """Of a repeat: the id of the payment that succeeded under its key, unless that was before rules 8."""
+        return self.receipt.first if self.receipt else None
+
+    def __bool__(self) -> bool:
+        """Whether it was paid or done, now or before. Where nobody knows, there is no answer, and it raises."""
+        if self.outcome in ("refused", "unknown"):
+            raise Error(self.code or "other", f"it may have been paid, so pay the same bytes again: {self.detail}")
+        return self.code is None
+
+
+def settled(signed: Signed, receipt: Receipt) -> Payment:
+    if receipt.denial == "repeated":
+        return Payment(signed, "repeated", receipt)
+    if receipt.denial in DOUBTS:
+        return Payment(signed, "unknown", receipt, "gap", DOUBTS[receipt.denial])
+    code = None if receipt.outcome in ("paid", "done") else receipt.outcome
+    return Payment(signed, receipt.outcome, receipt, code, receipt.denial)
