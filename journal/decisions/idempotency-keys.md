@@ -36,7 +36,7 @@ Transfers are free, so rows that cost nothing are free state for 400 days. But a
 | **Free rows from a pool for each bucket, then a deposit** | built |
 
 A bucket has 2,048 free rows, as it had fingerprints. So free state has a bound: 33 million rows in a network, or 4 GB in snapshots, and it takes that many payments to get there.
-One account takes at most 1,024 while it can afford deposits, so that an issuer leaves room for its 6,000 neighbours. If it cannot, it may take the rest: so it can still pay out its last unit.
+One account takes at most 1,024 while it can afford deposits, so that an issuer leaves room for its neighbours. If it cannot, it may take the rest: so it can still pay out its last unit.
 
 **What this costs.** An account with over 1,024 live keys cannot be emptied until they lapse. A stranger can fill a chosen bucket with 2,048 payments. Its accounts then need five units to spare for a key, and a cash-out leaves those behind.
 Nothing is forgotten or refused for good.
