@@ -129,11 +129,22 @@ fn command() -> Box<SignedCommand> {
     Box::new(fixtures::endorse(governance.draft(Action::GoOnWithout { shard: NEIGHBOUR }, Time::NEVER)))
 }
 
-fn operations() -> [std::sync::Arc<SignedOperation>; 3] {
+fn operations() -> [std::sync::Arc<SignedOperation>; 7] {
     let (owner, payee, id) = (fixtures::wallet(0), fixtures::address(1), TransferId([1; 32]));
     let hold = Authorize { card: Some(id), payees: vec![payee], reserve: true, ..fixtures::card(payee.0, 9) };
     let debit = Debit { expected: Some(Amount(1)), ..fixtures::debit(Some(id), &[(payee, 2), (payee, 0)]) };
-    let actions = [hold.into(), debit.into(), AccountAction::Close(id)];
+    let idempotency = Idempotency::new(IdempotencyKey::UNUSED);
+    let refund = Refund::new(Fare::Transfer(fixtures::transfer(1, 0, 9, 0).transfer), Amount(1), idempotency.key, None);
+    let entries = vec![Imported { subject: RowSubject::refund(id, idempotency.key, Amount(1)), first: id, days: 1 }];
+    let actions = [
+        hold.clone().into(),
+        debit.clone().into(),
+        AccountAction::Close(id),
+        Pay { idempotency, all: false, debit }.into(),
+        AuthorizeOnce { idempotency, terms: hold }.into(),
+        refund.into(),
+        Import { entries, is_complete: true }.into(),
+    ];
     actions.map(|action| fixtures::operation(Address(owner.public()), owner.public(), action, 0).sign(&owner).into())
 }
 
@@ -147,7 +158,7 @@ fn authorized() -> (Address, Vec<Authorization>) {
 }
 
 /// The outcomes that only operations have, and records on their way to another shard.
-fn parcels() -> [Parcel; 6] {
+fn parcels() -> [Parcel; 7] {
     let settled = Settlement { balance: PayerBalance::Withheld, ..SAMPLES.receipts[0].settlement };
     let outcomes =
         [settled.outcome, Outcome::Declined, Outcome::Expired, Outcome::Done, Outcome::Denied(Denial::Lapsed)];
@@ -158,12 +169,14 @@ fn parcels() -> [Parcel; 6] {
         steady_time: fixtures::START,
         buckets: Vec::new(),
     };
+    let rows = operations().iter().flat_map(|it| Row::written_by((&it.operation).into(), fixtures::START)).collect();
     let fingerprints = Parcel::Fingerprints(vec![fingerprints()]);
     [
         Parcel::Accounts(Vec::new()),
         Parcel::Authorizations(vec![authorized()]),
         memory,
         fingerprints,
+        Parcel::Rows { rows, swept: Day(1) },
         title(None),
         title(Some(Second::of(fixtures::START))),
     ]
@@ -195,8 +208,7 @@ fn reading_with_records() -> Box<Reading> {
 }
 
 fn entries() -> Vec<Entry> {
-    let [authorize, debit, close] = operations().map(Entry::Operation);
-    vec![
+    let others = [
         Entry::Transfer(SAMPLES.fares[0].clone()),
         Entry::Slice(Box::new(SAMPLES.slice.clone())),
         Entry::Rejoin(Rejoin::sign(&fixtures::committee(SHARD), Seat::new(0), [0; 16], secret(0))),
@@ -204,10 +216,8 @@ fn entries() -> Vec<Entry> {
         Entry::Health(health()),
         Entry::Successions(SAMPLES.page.clone()),
         Entry::Preview(Box::new(SAMPLES.preview.clone())),
-        authorize,
-        debit,
-        close,
-    ]
+    ];
+    others.into_iter().chain(operations().map(Entry::Operation)).collect()
 }
 
 fn run() -> FinalRun {

@@ -38,7 +38,7 @@ pub static SAMPLES: LazyLock<Samples> = LazyLock::new(live);
 fn fares_of(shard: ShardId) -> Vec<SignedTransfer> {
     let fares = (0..2 * WALLETS).map(|n| {
         let mut fare = fixtures::transfer(n % WALLETS, (n + 3) % WALLETS, 45 * (n + 1), n).transfer;
-        // So that blocks and snapshots have fingerprints (M10).
+        // So that blocks and snapshots have rows (I6).
         if n % 2 == 0 {
             fare.nonce = protocol::once_only(fare.nonce);
         }

@@ -5,6 +5,7 @@ mod model;
 mod opening;
 mod pieces;
 mod records;
+mod rows;
 
 use crate::Ledger;
 use protocol::{Address, Amount, Bucket, Domain, Hash, Placement, PublicKey, ShardId};
