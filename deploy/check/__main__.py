@@ -8,6 +8,7 @@ import tempfile
 import traceback
 from pathlib import Path
 
+from proxies import haproxy, nginx
 from rehearse import rehearsal
 from stage import Stage
 from tools import Missing
@@ -18,7 +19,7 @@ if len(sys.argv) < 3:
 binary, home = (Path(argument).resolve() for argument in sys.argv[1:3])
 home.mkdir(parents=True, exist_ok=True)
 failed = False
-for check in alerts, units, manifests, rehearsal:
+for check in alerts, units, manifests, nginx, haproxy, rehearsal:
     if sys.argv[3:] and check.__name__ not in sys.argv[3:]:
         continue
     stage, passed = Stage(binary, Path(tempfile.mkdtemp(prefix=f"{check.__name__}-", dir=home))), True

@@ -19,7 +19,7 @@ def attempt(*command):
         raise Missing(f"{command[0]} failed: {(error.stderr or error.stdout).strip()[-300:]}") from error
 
 
-def debian(home, program, *packages):
+def debian(home, program, *packages, version="--version"):
     """The command that runs `program`: the machine's own, unless RIDGELINE_INSTALL_TOOLS is set."""
     if shutil.which(program) and "RIDGELINE_INSTALL_TOOLS" not in os.environ:
         return [program]
@@ -28,8 +28,8 @@ def debian(home, program, *packages):
         unpack(home / "apt", packages, root)
     libraries = [*root.glob("**/lib/*-linux-*"), *root.glob("**/lib/*-linux-*/systemd"), *root.glob("**/lib/systemd")]
     command = ["env", "LD_LIBRARY_PATH=" + ":".join(map(str, libraries))] if libraries else []
-    command.append(next((path for path in root.glob(f"**/bin/{program}")), root / program))
-    attempt(*command, "--version")
+    command.append(next((path for path in root.glob(f"**/*bin/{program}")), root / program))
+    attempt(*command, version)
     return command
 
 
