@@ -4,7 +4,16 @@ import { base64 } from "@scure/base";
 import { Absent, Answer } from "./answer.js";
 import type { Hex } from "./borsh.js";
 import { ensure, Invalid, type Reason, Unknown } from "./errors.js";
-import { type Exchange, overFetch, overNode, type Reply, type Transport } from "./transport.js";
+import {
+  describe,
+  type Exchange,
+  overFetch,
+  overNode,
+  type Reply,
+  redialling,
+  retryAfterMs,
+  type Transport,
+} from "./transport.js";
 
 /** How long one gateway may take over a request, before another has its turn. */
 const TURN_MS = 2_000;
@@ -56,6 +65,18 @@ export type Errand = Patience & { isBatch?: boolean; needsTrust?: boolean; topic
 
 type Settings = Omit<GatewayOptions, "bearer"> & { bearer(): string | undefined; transport: Transport };
 
+function sleep(ms: number, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const wake = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", wake);
+      resolve();
+    };
+    const timer = setTimeout(wake, Math.min(ms, 2 ** 31 - 1));
+    signal?.addEventListener("abort", wake);
+  });
+}
+
 const canonical = (url: string) => new URL(url).href.replace(/\/$/, "");
 
 /** What a gateway sent may be forged, and the truth still be anything. */
@@ -83,8 +104,9 @@ export class Gateways {
     this.#urls = [...new Set([options.gateways, options.trustedGateway ?? []].flat().map(canonical))];
     if (this.#urls.length === 0) throw new TypeError("give the URL of at least one gateway");
     const bearer = () => (typeof options.bearer === "function" ? network && options.bearer(network) : options.bearer);
-    this.#options = { ...options, bearer, transport: overFetch(options.fetch) };
-    this.#forBatches = overNode && !options.fetch ? { ...this.#options, transport: overNode } : this.#options;
+    this.#options = { ...options, bearer, transport: redialling(overFetch(options.fetch)) };
+    this.#forBatches =
+      overNode && !options.fetch ? { ...this.#options, transport: redialling(overNode) } : this.#options;
     const own = this.#urls.length > 1 && options.trustedGateway;
     this.#trusted = own ? new Gateways({ ...options, gateways: own }, network) : undefined;
   }
@@ -100,10 +122,14 @@ export class Gateways {
     const detour = topic === undefined ? undefined : this.#detours.get(topic);
     const [first, count] = [detour ?? this.#turn, this.#urls.length];
     const latest: Unknown[] = [];
+    /** For each gateway, the end of the rest that it has asked for. */
+    const resting = this.#urls.map(() => 0);
     for (let tries = 1; ; tries++) {
       const turn = (first + tries - 1) % count;
+      if ((resting[turn] as number) > Math.max(performance.now(), Math.min(...resting))) continue;
+      const gateway = new Gateway(this.#urls[turn] as string, options, deadline, signal);
       try {
-        const result = await attempt(new Gateway(this.#urls[turn] as string, options, deadline, signal));
+        const result = await attempt(gateway);
         if (topic !== undefined) this.#detours.delete(topic);
         if (tries > 1 || detour !== undefined) {
           this.#turn = turn;
@@ -114,6 +140,7 @@ export class Gateways {
         const unknown = asUnknown(error);
         if (!(unknown instanceof Unknown)) throw error;
         latest[turn] = unknown;
+        resting[turn] = gateway.restsUntil;
         if (!(unknown instanceof Hung)) this.#hung.delete(turn);
         else if (!signal?.aborted && !this.#hung.has(turn)) this.#hung.set(turn, false);
 
@@ -121,7 +148,7 @@ export class Gateways {
         const absent = latest.find((it) => it instanceof Absent);
         // At random, so that a thousand gates do not come back to a busy shard at once.
         const longest = Math.min(FIRST_PAUSE_MS * (2 ** rounds - 1), LONGEST_PAUSE_MS);
-        const pause = longest * (0.5 + Math.random() / 2);
+        const pause = Math.max(longest * (0.5 + Math.random() / 2), Math.min(...resting) - performance.now());
         const isAnswered = lasting.length === count || (rounds > 0 && absent !== undefined);
         if (isAnswered || signal?.aborted || performance.now() + pause >= deadline) {
           const next = this.#nextAfter(turn) ?? first;
@@ -129,7 +156,7 @@ export class Gateways {
           if (this.#turn === first && (topic === undefined || this.#hung.has(first))) this.#turn = next;
           throw absent ?? lasting.find((it) => it.reason === "unauthorized") ?? lasting[0] ?? unknown;
         }
-        await new Promise((resolve) => setTimeout(resolve, pause));
+        await sleep(pause, signal);
       }
     }
   }
@@ -176,6 +203,9 @@ interface Details {
 
 /** One gateway, for the length of one attempt. */
 export class Gateway {
+  /** By `performance.now()`: when its last answer's `Retry-After` is over. */
+  restsUntil = 0;
+
   constructor(
     readonly url: string,
     private readonly options: Settings,
@@ -233,7 +263,12 @@ export class Gateway {
     };
     const url = `${this.url}${path}${path.includes("?") ? "&" : "?"}wait_ms=${Math.max(0, Math.ceil(waitMs))}`;
     const post = body && { method: "POST", body: JSON.stringify({ bytes: base64.encode(body) }) };
-    return this.options.transport(url, { headers, ...post });
+    const { reply, cancel } = this.options.transport(url, { headers, ...post });
+    const heed = (it: Reply) => {
+      this.restsUntil = performance.now() + retryAfterMs(it);
+      return it;
+    };
+    return { reply: reply.then(heed), cancel };
   }
 
   async #within<T>(limitMs: number, exchange: Exchange, step: () => Promise<T>): Promise<T> {
@@ -250,7 +285,7 @@ export class Gateway {
     } catch (error) {
       if (isLate) throw new Hung("timed-out", `${this.url} did not answer in time`);
       exchange.cancel();
-      throw new Unknown("unreachable", `no answer from ${this.url}: ${error}`);
+      throw new Unknown("unreachable", `no answer from ${this.url}: ${describe(error)}`);
     } finally {
       clearTimeout(timer);
       this.signal?.removeEventListener("abort", abort);

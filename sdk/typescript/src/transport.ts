@@ -24,6 +24,42 @@ export interface Exchange {
 
 export type Transport = (url: string, request: Request) => Exchange;
 
+/** The error, and all that lies behind it. `fetch` says only that it failed, and keeps the reason in `cause`. */
+function causesOf(error: unknown, depth = 4): unknown[] {
+  const { cause, errors } = Object(error) as { cause?: unknown; errors?: unknown };
+  const behind = depth > 0 ? [cause ?? [], errors ?? []].flat() : [];
+  return [error, ...behind.flatMap((it) => causesOf(it, depth - 1))];
+}
+
+export const describe = (error: unknown) => causesOf(error).map(String).join(", since ");
+
+/** As when the other side closes an idle connection just as we use it. */
+const wasHungUpOn = (error: unknown) =>
+  causesOf(error).some((it) => ["ECONNRESET", "EPIPE", "UND_ERR_SOCKET"].includes(Object(it).code));
+
+/** Sends a request once more if the connection closed before any answer. Every request to a gateway is idempotent. */
+export const redialling =
+  (transport: Transport): Transport =>
+  (url, request) => {
+    let [exchange, isCancelled] = [transport(url, request), false];
+    const reply = exchange.reply.catch((error) => {
+      if (isCancelled || !wasHungUpOn(error)) throw error;
+      exchange = transport(url, request);
+      return exchange.reply;
+    });
+    const cancel = () => {
+      isCancelled = true;
+      exchange.cancel();
+    };
+    return { reply, cancel };
+  };
+
+/** What its `Retry-After` asks for, in seconds or as a date. */
+export function retryAfterMs({ header }: Reply): number {
+  const asked = header("retry-after")?.trim() ?? "";
+  return Math.max(0, /^\d+$/.test(asked) ? Number(asked) * 1000 : Date.parse(asked) - Date.now()) || 0;
+}
+
 export const overFetch =
   (given?: typeof fetch): Transport =>
   (url, request) => {

@@ -14,7 +14,7 @@ use serde_json::Value;
 use std::io::{BufRead, BufReader, BufWriter, Write, stdout};
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 use ureq::Body;
 use ureq::http::{Response, Uri};
 
@@ -25,7 +25,10 @@ const MAX_WAIT: Duration = Duration::from_secs(30);
 const SLACK: Duration = Duration::from_secs(10);
 /// Totals by prefix begin only once all of their lines are read.
 const DOWNLOAD_PATIENCE: Duration = Duration::from_secs(3600);
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const MAX_PAUSE: Duration = Duration::from_secs(1);
 
+type Answered = Result<Response<Body>, ureq::Error>;
 pub type Query = Vec<(&'static str, Option<String>)>;
 
 #[derive(clap::Args)]
@@ -59,7 +62,7 @@ struct Link {
     url: String,
     agent: ureq::Agent,
     bearer: Option<String>,
-    wait: Duration,
+    patience: Duration,
 }
 
 impl Link {
@@ -80,20 +83,37 @@ impl Link {
         let config = ureq::Agent::config_builder().tls_config(gateway::outgoing_tls());
         let config = config.max_redirects(0).http_status_as_error(false).timeout_connect(Some(SLACK));
         let agent = if is_local { config.proxy(None) } else { config }.build().into();
-        Ok(Self { url: url.to_string().trim_end_matches('/').into(), agent, bearer, wait: patience.min(MAX_WAIT) })
+        Ok(Self { url: url.to_string().trim_end_matches('/').into(), agent, bearer, patience })
     }
 
-    /// A download may take any time once it has begun.
+    /// It asks again, while its patience lasts, if the gateway restarts or a proxy turns it away.
     fn get(&self, path: &str, query: Query, seen: &ReadToken, is_download: bool) -> Result<Response<Body>> {
-        let given = query.into_iter().filter_map(|(name, value)| Some((name, value?)));
+        let (deadline, mut backoff) = (Instant::now() + self.patience, FIRST_PAUSE);
+        loop {
+            let left = || deadline.saturating_duration_since(Instant::now());
+            let answered = self.send(path, &query, seen, is_download, left().min(MAX_WAIT));
+            match least_pause(&answered).map(|least| least.max(backoff)) {
+                Some(pause) if pause < left() => std::thread::sleep(pause),
+                _ => return self.judge(answered),
+            }
+            backoff = MAX_PAUSE.min(2 * backoff);
+        }
+    }
+
+    /// A download may take an hour to begin, and another to end.
+    fn send(&self, path: &str, query: &Query, seen: &ReadToken, is_download: bool, wait: Duration) -> Answered {
+        let given = query.iter().filter_map(|(name, value)| Some((name, value.as_ref()?)));
         let request = self.agent.get(format!("{}/v1/{path}", self.url)).query_pairs(given);
-        let mut request = request.query("wait_ms", self.wait.as_millis().to_string());
+        let mut request = request.query("wait_ms", wait.as_millis().to_string());
         if let Some(bearer) = &self.bearer {
             request = request.header("Authorization", format!("Bearer {bearer}"));
         }
         let limits = request.header("Read-Token", seen.to_string()).config();
-        let limits = limits.timeout_global((!is_download).then_some(self.wait + SLACK));
-        let answered = limits.timeout_recv_response(Some(DOWNLOAD_PATIENCE)).build().call();
+        let limits = limits.timeout_global((!is_download).then_some(wait + SLACK));
+        limits.timeout_recv_response(Some(DOWNLOAD_PATIENCE)).timeout_recv_body(Some(DOWNLOAD_PATIENCE)).build().call()
+    }
+
+    fn judge(&self, answered: Answered) -> Result<Response<Body>> {
         let mut response =
             answered.map_err(|why| broken(&format!("the gateway at {} has not answered", self.url), why))?;
         let status = response.status();
@@ -102,11 +122,36 @@ impl Link {
         }
         let body: Value = json_of(&mut response).unwrap_or_default();
         let name = body["type"].as_str().unwrap_or_default().trim_start_matches("urn:ridgeline:problem:").into();
-        let detail = body["detail"].as_str().unwrap_or("is that the address of a Ridgeline gateway?");
+        let detail = body["detail"].as_str().unwrap_or(match status.as_u16() {
+            429 | 502..=504 => "a proxy has answered in its place",
+            _ => "is that the address of a Ridgeline gateway?",
+        });
         let advice =
             if status == 401 { format!(". Put yours in {TOKEN_VARIABLE}, or use --token-file") } else { "".into() };
         let code = ErrorCode::of_answer(status.as_u16(), &body);
         Err(Problem { name, code, text: format!("the gateway says {status}: {detail}{advice}") }.into())
+    }
+}
+
+/// None if asking again will not help. The gateway's own problems come only once it has waited for us.
+fn least_pause(answered: &Answered) -> Option<Duration> {
+    use std::io::ErrorKind::*;
+    match answered {
+        Err(ureq::Error::Io(why)) => {
+            let is_gone = [ConnectionRefused, ConnectionReset, ConnectionAborted, BrokenPipe, UnexpectedEof];
+            is_gone.contains(&why.kind()).then_some(Duration::ZERO)
+        }
+        Ok(it)
+            if matches!(it.status().as_u16(), 429 | 502 | 503)
+                && it.body().mime_type() != Some("application/problem+json") =>
+        {
+            let Some(asked) = it.headers().get("retry-after").and_then(|it| it.to_str().ok()) else {
+                return Some(Duration::ZERO);
+            };
+            let until = || httpdate::parse_http_date(asked).ok()?.duration_since(SystemTime::now()).ok();
+            Some(asked.parse().ok().map(Duration::from_secs).or_else(until).unwrap_or_default())
+        }
+        _ => None,
     }
 }
 

@@ -141,7 +141,7 @@ impl Routes {
             headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin.clone());
             headers.insert(
                 header::ACCESS_CONTROL_EXPOSE_HEADERS,
-                HeaderValue::from_static("read-token, unchecked, whole-since"),
+                HeaderValue::from_static("read-token, retry-after, unchecked, whole-since"),
             );
         }
         // Answers depend on the caller's tokens and on the moment, so no cache may keep one. Pages say otherwise.
