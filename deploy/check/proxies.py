@@ -98,6 +98,7 @@ class Site:
                     let_riders_pass()
                     self.gateways[host].terminate()
                     assert self.gateways[host].wait(DEADLINE_S) == 0
+                    let_riders_pass()
                     self.gateways[host] = self.start_gateway(host)
                 let_riders_pass()
             finally:

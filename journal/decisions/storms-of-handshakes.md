@@ -1,0 +1,34 @@
+# Storms of TLS handshakes
+
+## The problem
+
+24,000 gates moved to two spare gateways, and with RSA-2048 almost nothing was paid for 26 s. Each handshake was signed in the order of arrival, on the threads
+that serve fares, even if its caller had given up. A gate gives up after 3 s and dials again, so once the queue is longer than that, all the work is wasted.
+
+## Options
+
+| | |
+|---|---|
+| A semaphore on the serving threads | bounds the queue, and a fare still waits behind 1 ms signatures. Not built |
+| Other threads, oldest first, skipping those who left | those served have waited nearly their 3 s, and leave during the handshake. Not built |
+| Other threads, newest first, skipping those who left | **chosen** |
+| The same at a lower priority | on a machine with other work, handshakes would starve. Not built |
+
+One thread accepts, reads each ClientHello and finishes each handshake. Only the step that signs goes to a pool, with a thread for each core. A caller that says nothing never
+joins the line. The line needs no bound of its own: each who waits holds a stranger's place, and losing that closes the socket.
+
+## Measured
+
+One gateway pinned to two cores, RSA-2048, no resumption. 300 connected gates pay 300 fares a second for 10 s, while 16,000 others connect within one second.
+One run each, on a machine with a load of 40 on 32 cores, so the two cores were shared with compilers. The new build was a debug build, and the old one a release.
+
+| | Connected gates: p50 | p99 | Longest | All 16,000 are in after |
+|---|---|---|---|---|
+| `054f3004` | 266 ms | 4,254 ms | 4,348 ms | 12.5 s |
+| New | 49 ms | 120 ms | 158 ms | 14.4 s |
+
+The guess was that the storm would also end sooner. It did not here: at this size the old build's storm ended too, and its median newcomer waited less (3.1 s against 7.8).
+Newest first makes an unlucky gate wait out its 3 s and dial again, and 19,836 tries ended so, none of them signed. The storm that never ended was not run again.
+The gain that is shown is the connected gates'. The aims of 10 s and 100 ms are yet to be measured on idle cores, with a release build.
+
+Sessions are not resumed across gateways. That needs a shared ticket key, and is a matter of cost.
