@@ -35,7 +35,8 @@ class Site:
         subnet = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}"
         self.stage, self.front, self.hosts = stage, f"{subnet}.3", [f"{subnet}.1", f"{subnet}.2"]
         certify = "req -x509 -newkey rsa:2048 -nodes -subj /CN=gateway -keyout tls.key -out tls.crt -addext"
-        stage.run(*tools.debian(home, "openssl", "openssl"), *certify.split(), f"subjectAltName=IP:{self.front}")
+        openssl = tools.debian(home, "openssl", "openssl", version="version")
+        stage.run(*openssl, *certify.split(), f"subjectAltName=IP:{self.front}")
         (stage.folder / "tls.pem").write_text("".join((stage.folder / it).read_text() for it in ("tls.crt", "tls.key")))
         self.tls = ssl.create_default_context(cafile=stage.folder / "tls.crt")
         text = (DEPLOY / "proxies" / settings).read_text().replace("10.0.0.", f"{subnet}.")

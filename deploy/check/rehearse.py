@@ -62,7 +62,7 @@ def start_target(stage, units, host):
 
 def rehearsal(stage, home):
     prometheus, promtool = (tools.debian(home, program, "prometheus") for program in ("prometheus", "promtool"))
-    openssl = tools.debian(home, "openssl", "openssl")
+    openssl = tools.debian(home, "openssl", "openssl", version="version")
     subnet = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}"
     *hosts, front = [f"{subnet}.{number}" for number in range(1, 10)]
     (stage.folder / front).mkdir()

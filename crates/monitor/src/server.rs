@@ -37,10 +37,11 @@ struct Paths {
     subject: Box<dyn Subject>,
     started: SystemTime,
     /// Each path's last answer, and when it was made. The lock is held while the next is worked out.
-    latest: [Arc<Mutex<Option<(Instant, Answer)>>>; 3],
+    latest: [Arc<Mutex<Latest>>; 3],
 }
 
 type Answer = Result<String, String>;
+type Latest = Option<(Instant, Answer)>;
 
 impl Monitor {
     pub fn start(address: &str, subject: impl Subject) -> Result<Self, CannotListen> {

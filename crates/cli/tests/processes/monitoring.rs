@@ -109,7 +109,8 @@ fn real_processes_show_what_they_do_under_the_names_that_the_alerts_and_the_manu
 
     let with_tls = Monitored::anywhere();
     crate::serving::certify(&rig, 4000);
-    let _secured = gateway(&rig, &format!("--tls-cert cert.pem --tls-key key.pem --monitor {}", with_tls.0));
+    let options = format!("--listen 127.0.0.1:0 --tls-cert cert.pem --tls-key key.pem --monitor {}", with_tls.0);
+    let _refunds = Service::start(&rig, &format!("refund-service --till m0 {options}"));
     let exposed: String =
         all.iter().copied().chain([&with_tls]).map(|process| process.says("/metrics", 200, "")).collect();
     for (at, _) in ALERTS.match_indices("ridgeline_") {
