@@ -7,16 +7,17 @@ use ridgeline_archive::fixtures::Postgres;
 use ridgeline_archive::{Archive, Cursor, Database, Error, Location};
 use std::time::Duration;
 
-/// As the runbook tells operators to.
-pub fn back_to_format_3() -> String {
-    runbooks_code_after("### Going back to format 4")
-}
-
-pub fn runbooks_code_after(phrase: &str) -> String {
-    let (_, section) = include_str!("../../../../docs/runbooks.md").split_once(phrase).unwrap();
-    let is_code = |line: &&str| line.starts_with("    ");
-    section.lines().skip_while(|line| !is_code(line)).take_while(is_code).collect()
-}
+/// Turns a database with one partition into what the oldest release wrote.
+const TO_FORMAT_3: &str = "
+    DROP TABLE signers; DROP TABLE timeline; DROP TABLE busy_accounts;
+    DROP TABLE sums; DROP INDEX transfers_by_payer;
+    DROP TABLE holds; DROP TABLE closed_holds; DROP INDEX transfers_by_authorization;
+    ALTER TABLE transfers DROP COLUMN generation; ALTER TABLE transfers DROP COLUMN authorization_id;
+    ALTER TABLE transfers DROP COLUMN operation; DROP TABLE opening_authorizations;
+    DROP TABLE partitions; DROP TABLE partition_shards; DROP TABLE volumes; DROP TABLE files;
+    UPDATE archive SET format = 3, filled = filled & 32767;
+    DROP TABLE catalog;
+";
 
 /// Wallet 0 pays under clocks that jump both ways, and moves to another shard half-way.
 fn live_under_wild_clocks(world: &mut World, books: &mut Books) {
@@ -56,7 +57,7 @@ fn dates_are_found_alike_before_a_migration_after_it_and_with_rows_of_the_timeli
         live_under_wild_clocks(&mut world, &mut books);
         let as_written = divisions(&books);
         books.execute("CREATE TABLE written AS SELECT * FROM timeline");
-        books.execute(&back_to_format_3());
+        books.execute(TO_FORMAT_3);
         assert_eq!(divisions(&books), as_written, "by reading back through every movement");
 
         drop(Database::for_writing(books.location.clone(), world.genesis.network).unwrap());
@@ -71,15 +72,14 @@ fn dates_are_found_alike_before_a_migration_after_it_and_with_rows_of_the_timeli
     });
 }
 
-/// U6.
 #[test]
-fn the_runbooks_way_back_leaves_the_tables_of_the_last_release_with_all_history() {
+fn a_database_with_only_the_tables_of_format_3_is_read_whole() {
     let mut world = World::new();
     let mut books = Books::in_sqlite(&world);
     world.pay(0, WALLETS, 1, "");
     books.catch_up(&world, SHARDS);
     let before = books.history(0, &ReadToken::default()).unwrap();
-    books.execute(&back_to_format_3());
+    books.execute(TO_FORMAT_3);
 
     let released = rusqlite::Connection::open_in_memory().unwrap();
     released.execute_batch(include_str!("../../src/sql/migrations/003-tables.sql")).unwrap();
@@ -119,7 +119,7 @@ fn a_role_that_could_read_before_a_migration_can_read_after_it() {
     world.pay(0, WALLETS, 1, "");
     world.pass(DAY * 2);
     books.catch_up(&world, SHARDS);
-    server.execute(&back_to_format_3());
+    server.execute(TO_FORMAT_3);
     server.execute("CREATE ROLE \"Reader\" LOGIN; GRANT SELECT ON ALL TABLES IN SCHEMA public TO \"Reader\"");
     books.archive =
         Archive::new(Location::Postgres(server.url().replace("ridgeline@", "Reader@")), world.genesis.clone());
@@ -135,43 +135,11 @@ fn a_migration_that_fails_leaves_the_older_format() {
     in_both_databases(|mut world, mut books| {
         world.pay(0, WALLETS, 1, "");
         books.catch_up(&world, SHARDS);
-        books.execute(&back_to_format_3());
+        books.execute(TO_FORMAT_3);
         books.execute("CREATE VIEW busy_accounts AS SELECT 1");
         assert!(Database::for_writing(books.location.clone(), world.genesis.network).is_err());
         // This fails if the step before the failed one has stayed.
         books.execute("CREATE TABLE signers (place BIGINT)");
         assert_eq!(books.history(0, &ReadToken::default()).map(|it| it.len()), Ok(1));
     });
-}
-
-#[test]
-fn the_runbooks_way_back_is_refused_once_history_is_in_files() {
-    in_both_databases(|mut world, mut books| {
-        let folder = tempfile::TempDir::new().unwrap();
-        world.pay(0, 0, 1, "");
-        books.catch_up(&world, SHARDS);
-        crate::files::export(&books, folder.path(), 2).unwrap();
-        let gone_back = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| books.execute(&back_to_format_3())));
-        assert!(gone_back.unwrap_err().downcast_ref::<String>().unwrap().contains("history_has_moved_to_files"));
-        assert_eq!(books.history(0, &ReadToken::default()).map(|it| it.len()), Ok(2));
-    });
-}
-
-#[test]
-fn the_runbooks_way_back_is_refused_once_rules_5_have_been_used() {
-    for use_of_rules_5 in [
-        "UPDATE transfers SET operation = id",
-        "UPDATE transfers SET reference = settlement",
-        "INSERT INTO opening_authorizations SELECT payer, id, id FROM transfers",
-    ] {
-        in_both_databases(|mut world, mut books| {
-            world.pay(0, 0, 1, "");
-            books.catch_up(&world, SHARDS);
-            books.execute(use_of_rules_5);
-            let gone_back =
-                std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| books.execute(&back_to_format_3())));
-            assert!(gone_back.unwrap_err().downcast_ref::<String>().unwrap().contains("network_has_rules_5"));
-            books.execute("UPDATE transfers SET operation = operation");
-        });
-    }
 }

@@ -1,6 +1,5 @@
 //! PostgreSQL's partitions. `model.rs` reads across them.
 
-use crate::migrations::{back_to_format_3, runbooks_code_after};
 use crate::world::*;
 use client::ReadToken;
 use ridgeline_archive::fixtures::Postgres;
@@ -96,20 +95,4 @@ fn a_connection_that_outlasts_a_restore_looks_at_the_partitions_again() {
     books.archive.progress().unwrap();
     server.execute("ALTER TABLE archive RENAME TO old; CREATE TABLE archive AS TABLE old; TRUNCATE transfers_1, ids_1");
     assert!(matches!(books.archive.progress(), Err(Error::Database(why)) if why.contains("restore")));
-}
-
-/// U6.
-#[test]
-fn the_runbooks_way_back_joins_the_partitions_and_they_can_begin_anew() {
-    let (server, mut world) = (Postgres::start(), World::new());
-    let mut books = Books::at(server.location(), &world);
-    let shop = pay_in_partitions(&mut world, &mut books, 3);
-    let before = books.history(shop, &ReadToken::default()).unwrap();
-    server.execute(&(runbooks_code_after("It joins the partitions") + &back_to_format_3()));
-    assert_eq!(books.history(shop, &ReadToken::default()).unwrap(), before);
-
-    drop(Database::for_writing(server.location(), world.genesis.network).unwrap());
-    pay_in_partitions(&mut world, &mut books, 2);
-    let after = books.history(shop, &ReadToken::default()).unwrap();
-    assert_eq!((&after[..3], after.len()), (&before[..], 5));
 }

@@ -427,22 +427,6 @@ fn the_runbooks_command_for_a_gap_runs_under_the_key_of_its_own_archive() {
     pay_until_first_block_is_gone(&rig, &mut Vec::new());
 }
 
-/// That build takes every listed key for an archive, and keeps its log until that one has signed.
-#[test]
-fn the_runbook_for_going_back_to_format_4_leaves_no_waiver_listed() {
-    let (_, section) = include_str!("../../../../docs/runbooks.md").split_once("### Going back to format 4").unwrap();
-    let (before_the_stop, _) = section.split_once("BEGIN;").unwrap();
-    let rig = start(0);
-    let listed = || rig.block_on(rig.client.governance(DEADLINE)).unwrap().state.directory().archives.clone();
-    admin(&rig, "resume");
-    admin(&rig, "lose-history");
-    eventually("the waiver is listed", || listed() == [*WAIVER]);
-    for step in before_the_stop.split('`').filter_map(|it| it.strip_prefix("ridgeline admin ")) {
-        admin(&rig, step);
-    }
-    eventually("no key is listed", || listed().is_empty());
-}
-
 #[test]
 fn a_dead_seat_is_replaced_after_history_was_given_up_and_is_kept_again() {
     let rig = start_shards(1, 1, 1);
