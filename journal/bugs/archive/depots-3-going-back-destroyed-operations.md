@@ -12,3 +12,5 @@ The runbook has a way back to `4eb78bfe`, which needs no SQL.
 **Cost.** The SQL reads `transfers` once more.
 
 **Test.** `the_runbooks_way_back_is_refused_once_rules_5_have_been_used`, in `archive/migrations.rs`.
+
+**Ending.** The way back to format 4 was dropped with rules 8, and this test with it.
