@@ -78,6 +78,8 @@ But the fingerprints already answer for nearly every account, and they know when
 
 **Older programs.** We meant to deny every old nonce. But an old `pay` reads a refused transfer as "paid before", which would have been a wrong answer. So such a transfer is now a keyed payment, with the key that the new command derives.
 An old till sends a plain debit after any answer to its probe but `repeated`. So the probe is answered as before, and number 0 is the fare's first refund. All other numbers are `forgotten`.
+Such a return has no fare, so we dated it by its nonce alone. But a till leaves a young fare's return undated, and the simulator (seed 300000787) had one run after its fare's row was swept and the clocks had gone back.
+A fare of 3 was refunded 6. Now a return is also dated by its own expiry.
 
 **What stays.** An order that a card paid before the upgrade is not recognised once that card is closed, since its fingerprint covers the card. Only an archive knows it.
 Money that is paid back without a `Refund` is not counted. Counting it would take a look-up for every plain transfer, and the ledger would still not know the price.

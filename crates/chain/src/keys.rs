@@ -12,6 +12,8 @@ use std::time::Duration;
 /// I5: the most rows that a block removes.
 pub const MAX_SWEPT: usize = 1024;
 
+/// I6: an older till dates a return only if its fare has expired over ten minutes before.
+const YOUNG: Duration = Duration::from_secs(15 * 60);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// An operation does not go ahead.
@@ -202,7 +204,8 @@ impl Execution<'_> {
             return Ok(());
         }
         deny_if(!earlier.is_empty() || self.has_fingerprint(bucket, series), Denial::Repeated)?;
-        let may_be_swept = Day::of(series.since.time()).plus(Refund::DAYS) <= self.state.extension.swept;
+        let since = series.since.time().min(case.operation.expiry - YOUNG);
+        let may_be_swept = Day::of(since).plus(Refund::DAYS) <= self.state.extension.swept;
         deny_if(may_be_swept || self.has_forgotten(bucket, series), Denial::Forgotten)
     }
 

@@ -185,4 +185,5 @@ fn an_older_till_still_gives_fares_back_and_none_that_has_had_a_refund() {
     a.live_until(seconds(92 * DAY));
     a.commit_at(seconds(7200), []);
     assert_eq!((a.kept(), [1, 2].map(|it| returns(a, &fare(it), 250, 0))), (0, ["forgotten"; 2]));
+    assert_eq!(numbered(a, RIDER, unused(1, 250).debit, 0, Hour::NEVER), "forgotten", "as a till signs a young fare's");
 }

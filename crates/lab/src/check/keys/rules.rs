@@ -213,7 +213,9 @@ impl Hearing<'_> {
     /// I6: an older gate's till makes a fare's first refund, or none.
     fn judge_return(&self, new: &Row) -> Result<(), Denial> {
         let has_had_one = self.has(new.subject) || self.past.has_refund(new.account, refund_in(new).0, 0);
-        let may_be_swept = day_of(since_of(&self.case.operation.nonce)).0 + DAYS_TO_REFUND <= self.table.swept.0;
+        let since =
+            since_of(&self.case.operation.nonce).min(self.case.operation.expiry - std::time::Duration::from_secs(900));
+        let may_be_swept = day_of(since).0 + DAYS_TO_REFUND <= self.table.swept.0;
         first_of([(!self.is_stranger && has_had_one, Repeated), (!self.is_stranger && may_be_swept, Forgotten)])
     }
 
