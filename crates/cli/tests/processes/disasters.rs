@@ -2,7 +2,7 @@
 //! After the runbook every job is run again, and each order is paid once, or is listed with who owes it.
 
 use crate::admin::{self, admin};
-use crate::lost_tails::{Row, balances, open_anew, rows, share};
+use crate::lost_tails::{Row, balances, open_anew, reconcile, rows, share};
 use crate::recipes::run;
 use crate::recovery::{TREASURY, await_archive, back_up};
 use crate::rig::{Rig, WALLETS, eventually};
@@ -280,6 +280,7 @@ fn survive(seed: u64) {
         let is_job = !matches!(order.kind, Kind::Transfer | Kind::Card);
         assert!(order.kind != Kind::Card || !(is_open && is_ended), "{order:?}");
         if is_job {
+            reconcile(rig, order.payer);
             let job = format!(
                 "{} --dir new --state elsewhere --timeout 100",
                 own[own.len() - 1].command.replace("ID", &order.id)

@@ -52,6 +52,11 @@ pub fn open_anew(rig: &Rig, export: &str, dir: &str) -> [Service; 2] {
     services
 }
 
+/// As an owner who knows of no lost payment.
+pub fn reconcile(rig: &Rig, owner: Derived) {
+    run(rig, &format!("reconcile --owner {owner} --dir new --state blank --nothing-else"), 0);
+}
+
 /// Those from `first` on that open in that shard. From `WALLETS` on they open with nothing.
 pub fn wallets<const N: usize>(rig: &Rig, shard: u16, first: u64) -> [Derived; N] {
     let mut all = (first..).map(Wallet).filter(|&it| rig.shard_of(it) == ShardId(shard));
@@ -278,6 +283,7 @@ fn operations_after_lost_ones_keep_their_records_and_a_card_that_a_backup_shows_
     assert!(listed.contains(&format!("debit-lost 500 {from} {to_bus}")), "{listed:?}");
     assert!(listed.contains(&format!("credit-undone 10 {from} {to_worker}")), "{listed:?}");
     let _new = open_anew(&rig, "last", "new");
+    reconcile(&rig, payer);
     jobs.iter().for_each(|job| drop(shell.command(&format!("{job} --dir new --timeout 100")).output().unwrap()));
     let balance = |account| run(&rig, &format!("balance {account} --dir new"), 0)["balance"].clone();
     assert_eq!([payer, bus, worker].map(balance), [8_530, 750, 720]);
@@ -303,6 +309,8 @@ fn a_wage_that_was_spent_before_its_debit_was_lost_repays_the_bearer_and_only_on
 
     let _new = open_anew(&rig, "last", "new");
     let balance = |account| run(&rig, &format!("balance {account} --dir new"), 0)["balance"].clone();
+    assert_eq!(run(&rig, &format!("payout run {first} --dir new"), 6)["code"], "gap");
+    bosses.into_iter().for_each(|boss| reconcile(&rig, boss));
     for (payout, wages) in [(&first, 1200), (&first, 1200), (&second, 2400)] {
         run(&rig, &format!("payout run {payout} --dir new"), 0);
         assert_eq!([bosses[0], worker, savings, TREASURY].map(balance), [8_800, wages - 700, 700, 10_000]);
@@ -360,6 +368,7 @@ fn a_wage_that_was_spent_before_its_debit_was_lost_is_not_paid_again_by_the_libr
     export(&rig, &format!("last {ARCHIVE}"));
 
     let _new = open_anew(&rig, "last", "new");
+    reconcile(&rig, boss);
     let new = fleet::Network::open(rig.shell.path("new")).unwrap();
     let (genesis, database) = (new.genesis(), archive::Location::Sqlite(rig.shell.path("new/archive.sqlite")));
     let payout = office::payout::Payout::read(wages.as_bytes(), |_| Ok(worker.address())).unwrap().0;
@@ -491,14 +500,15 @@ fn a_lost_card_is_closed_though_a_lien_leaves_no_room_for_the_new_one_which_a_la
 }
 
 #[test]
-fn a_folder_without_its_claims_takes_a_new_order_on_the_payers_word() {
+fn a_folder_without_its_claims_takes_a_new_order_and_no_old_one() {
     let rig = Rig::start(1);
+    let order = |reference| format!("pay --from w0 --to m0 --amount 250 --timeout 100 --reference {reference}");
+    rig.shell.run(&order("old"), 0);
     eventually("no money moves", || rig.shell.command("export live").output().unwrap().status.success());
     let _new = open_anew(&rig, "live", "new");
     fs::remove_file(rig.shell.path("new/claims.bin")).unwrap();
-    let order = "pay --from w0 --to m0 --amount 250 --reference a --dir new --timeout 100";
-    rig.shell.says(order, 1, "copy it from the export");
-    rig.shell.says(&format!("{order} --not-before now"), 0, "paid");
+    rig.shell.says(&order("old --dir new --state blank"), 1, "was paid before");
+    rig.shell.says(&order("new --dir new --state blank"), 0, "paid");
 }
 
 #[test]

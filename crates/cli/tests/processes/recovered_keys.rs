@@ -1,8 +1,9 @@
-//! I8: a recovery lets no key pay again, and no fare be refunded beyond its price. Nothing here has a folder or an archive to
-//! ask, so every answer is the ledger's.
+//! I8: a recovery lets no key pay again, and no fare be refunded beyond its price. A [`Caller`] has no folder and no archive
+//! to ask, so its answers are the ledger's.
 
 use crate::admin::{self, admin};
-use crate::lost_tails::{export, rows, share, wallets};
+use crate::lost_tails::{export, open_anew, rows, share, wallets};
+use crate::recipes::run;
 use crate::recovery::{ARCHIVE, await_archive, back_up, exported};
 use crate::rig::{DEADLINE, Rig, eventually, now};
 use crate::service::Service;
@@ -208,6 +209,36 @@ fn the_payers_of_a_lost_tail_get_gap_until_they_have_reconciled_also_after_a_sec
     assert_eq!(fourth.send(payer, pay("lost", payee, 700)).first(), Some(lost));
 }
 
+#[test]
+fn only_a_fare_that_was_carried_over_is_refunded() {
+    let rig = Rig::start(2);
+    let (shell, [rider], [shop]) = (&rig.shell, wallets(&rig, 0, 0), wallets(&rig, 1, 0));
+    let _whole = Service::start(&rig, "archive --database whole.sqlite");
+    let [lagging, _other] = [0, 1].map(|shard| share(&rig, DATABASE, shard, 2));
+    let fare = || {
+        run(&rig, &format!("pay --from {rider} --to {shop} --amount 250 --allow-duplicate"), 0)["id"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    };
+    let carried = fare();
+    await_archive(&rig, DATABASE, &BOTH);
+    drop(lagging);
+    let lost = fare();
+    // A read waits for the credit.
+    run(&rig, &format!("balance {shop}"), 0);
+    await_archive(&rig, DATABASE, &BOTH[1..]);
+    await_archive(&rig, "whole.sqlite", &BOTH);
+    export(&rig, &format!("last {ARCHIVE}"));
+
+    let _new = open_anew(&rig, "last", "new");
+    let old = "--dir new --old-database whole.sqlite --timeout 100";
+    let refund = |fare| format!("refund {fare} --signer {shop} --amount 250 --idempotency-key case {old}");
+    shell.says(&refund(&lost), 1, "not carried over");
+    (0..2).for_each(|_| drop(shell.run(&refund(&carried), 0)));
+    assert_eq!(run(&rig, &format!("balance {rider} --dir new"), 0)["balance"], 10_000);
+}
+
 /// As the command sends it, with no key of the caller's.
 fn order(payee: Derived, amount: u64, reference: &str) -> Pay {
     let legs = vec![Leg { payee: payee.address(), amount: Amount(amount), reference: reference.parse().unwrap() }];
@@ -249,6 +280,8 @@ fn a_network_from_before_fingerprints_vouches_for_no_order_through_two_recoverie
     for (export, dir) in [("export", "second"), ("of-second", "third"), ("rolled", "a")] {
         let network = Caller::recovered(&shell, export, dir, 1);
         network.denies(Wallet(0), order(Merchant(0), 1, "invoice"), Denial::Forgotten);
+        let line = format!("pay --from w0 --to m0 --amount 1 --reference invoice --dir {dir} --state blank");
+        assert_eq!(shell.json(&format!("{line} --timeout {}", DEADLINE.as_secs()), 1)["code"], "gap");
         network.succeeds(Wallet(0), pay(dir, Merchant(0), 1));
         shell.run(&format!("admin suspend --dir {dir}"), 0);
         shell.run(&format!("export of-{dir} --dir {dir}"), 0);

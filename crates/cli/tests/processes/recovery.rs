@@ -293,6 +293,7 @@ fn a_payout_a_collection_and_a_capture_whose_debits_were_lost_pay_once_when_they
     shell.run(&format!("init --dir new --balances last --shards 1 --host {}", private_host()), 0);
     let _new = ["up", "archive"].map(|it| Service::start(&rig, &format!("{it} --dir new")));
     eventually("its archive answers", || shell.command("history m0 --dir new").output().unwrap().status.success());
+    crate::lost_tails::reconcile(&rig, payer);
     run_jobs("new");
     let balance = |account| run(&format!("balance {account} --dir new"))["balance"].clone();
     assert_eq!([payer, worker, bus, shop, TREASURY].map(balance), [9_100, 10_260, 10_500, 10_840, 9_300]);

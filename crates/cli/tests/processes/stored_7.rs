@@ -3,6 +3,7 @@
 
 use crate::rig::eventually;
 use crate::service::Service;
+use crate::shell::private_host;
 use crate::stored::{Stored, WAIT_S};
 use serde_json::{Value, json};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -76,7 +77,7 @@ fn it_finishes_its_move_and_has_all_its_money_and_history() {
 /// D4, D8.
 #[test]
 fn its_export_opens_a_network_and_is_a_base_and_neither_forgets_an_order() {
-    let stored = Stored::unpack(7);
+    let stored = Stored::on_the_next_day();
     let shell = &stored.shell;
     assert_eq!(shell.json(&format!("export last --from export --archive {DATABASE}"), 0)["completeness"], "whole");
     shell.run("export states --backups backups/shard-0-seat-0 backups/shard-1-seat-0", 0);
@@ -85,10 +86,26 @@ fn its_export_opens_a_network_and_is_a_base_and_neither_forgets_an_order() {
     }
 
     for (export, count) in [("export", 7), ("last", 11)] {
-        shell.run(&format!("init --dir of-{export} --balances {export}"), 0);
+        shell.run(&format!("init --dir of-{export} --balances {export} --shards 1 --host {}", private_host()), 0);
+        let (_up, fresh) =
+            (stored.start(&format!("up --dir of-{export}")), format!("--dir of-{export} --state {export}-state"));
+        shell.run(&format!("status --dir of-{export} --wait {WAIT_S}"), 0);
+        let balances = || ["m0", "m2"].map(|it| stored.run(&format!("balance {it} {fresh}"))["available"].clone());
+        let before = balances();
         for order in &stored.orders()[..count] {
-            shell.says(&format!("{order} --dir of-{export} --state fresh"), 1, "was paid before, in the network");
+            shell.says(&format!("{order} {fresh} --timeout {WAIT_S}"), 1, "was paid before");
         }
+        // Of `split`, 120 of 200 are refunded.
+        let refund = |amount, key| {
+            let (fare, old) = (stored.text("split"), format!("--old-database {DATABASE} --timeout {WAIT_S}"));
+            format!("refund {fare} --signer m0 --amount {amount} --idempotency-key {key} {fresh} {old}")
+        };
+        shell.says(&refund(120, "case-1"), 0, "before, and not again");
+        shell.says(&refund(81, "more"), 1, "120");
+        let prepare = format!("payout prepare bonus.csv --signer m2 --plan {export}.plan {fresh} --timeout {WAIT_S}");
+        shell.says(&prepare, 1, "prepared");
+        assert_eq!(balances(), before);
+        shell.run(&refund(80, "rest"), 0);
         let verify = format!("verify receipts/order-0.json --dir of-{export} --database {DATABASE}");
         shell.says(&verify, 0, "\ncarried over");
     }
