@@ -14,6 +14,10 @@ from .gateway import Gateway
 T = TypeVar("T")
 # A gateway that is stopping answers a poll at once.
 IDLE_PAUSE_S = 0.1
+UNCHECKED = (
+    "the gateway could not check its ends against proven balances, so it may lack movements;"
+    " ask again, or pass accept_unchecked=True"
+)
 
 
 @dataclass(frozen=True)
@@ -84,14 +88,29 @@ def record(kind: type[T], sent: dict[str, Any]) -> T:
 class Archive:
     """Each answer includes all that the client's read token has seen, and is added to that."""
 
-    def __init__(self, gateway: Gateway, link: Link) -> None:
-        self._gateway, self._link = gateway, link
+    def __init__(self, gateway: Gateway, link: Link, timeout: float = 0) -> None:
+        self._gateway, self._link, self._timeout = gateway, link, timeout
 
     def history(
-        self, account: str, *, cursor: str | None = None, start: datetime | None = None, limit: int = 100
+        self,
+        account: str,
+        *,
+        cursor: str | None = None,
+        start: datetime | None = None,
+        limit: int = 100,
+        accept_gaps: bool = False,
+        accept_unchecked: bool = False,
     ) -> Page[Movement]:
         """Debits and credits, newest first. A page's `next` is the next cursor."""
-        return self._page(Movement, account, "history", start, cursor=cursor, limit=limit)
+        deadline = time.monotonic() + self._timeout
+        while True:
+            page = self._page(Movement, account, "history", start, cursor=cursor, limit=limit)
+            if accept_unchecked or not page.unchecked:
+                return page if accept_gaps else self._without_gap(page)
+            # A gateway waits only briefly for that check.
+            if time.monotonic() >= deadline:
+                raise Error("behind", UNCHECKED)
+            time.sleep(IDLE_PAUSE_S)
 
     def feed(
         self, account: str, *, cursor: str | None = None, start: datetime | None = None, accept_gaps: bool = False
@@ -116,11 +135,18 @@ class Archive:
                 time.sleep(IDLE_PAUSE_S)
 
     def search(
-        self, account: str, reference: str, *, outgoing: bool = False, cursor: str | None = None
+        self,
+        account: str,
+        reference: str,
+        *,
+        outgoing: bool = False,
+        cursor: str | None = None,
+        accept_gaps: bool = False,
     ) -> Page[ArchivedTransfer]:
         """What was sent to the account with a reference, or by it. Anyone can use any: check outcome and amount."""
         query = {"reference": reference, "outgoing": json.dumps(outgoing), "cursor": cursor}
-        return self._page(ArchivedTransfer, account, "transfers", None, **query)
+        page = self._page(ArchivedTransfer, account, "transfers", None, **query)
+        return page if accept_gaps else self._without_gap(page)
 
     def statement(
         self,
@@ -152,8 +178,14 @@ class Archive:
         if line is None or line.kind not in ("closing", "so far"):
             raise Error("unreachable", "the statement broke off before its last line; ask again")
         if line.unchecked and not accept_unchecked:
-            why = "the gateway could not check its ends against proven balances, so it may lack movements"
-            raise Error("behind", f"{why}; ask again, or pass accept_unchecked=True")
+            raise Error("behind", UNCHECKED)
+
+    def _without_gap(self, page: Page[T]) -> Page[T]:
+        reach = int(page.next.split("-")[0]) if page.next else self._link.opened_at()
+        if page.whole_since and moment(reach) < page.whole_since:
+            advice = "ask another, or pass accept_gaps=True"
+            raise Error("gap", f"this archive may lack movements before {page.whole_since}; {advice}")
+        return page
 
     def _page(self, kind: type[T], account: str, path: str, start: datetime | None, /, **query: object) -> Page[T]:
         query["from"] = start and start.astimezone(UTC).isoformat()

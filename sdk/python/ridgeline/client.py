@@ -56,7 +56,7 @@ class Client:
 
     @property
     def archive(self) -> Archive:
-        return Archive(self._require_gateway(), self._link)
+        return Archive(self._require_gateway(), self._link, self._patience.total_seconds())
 
     def read_token(self) -> str:
         """All that this client has seen final. Give it to another's `observe`."""
@@ -147,14 +147,15 @@ class Client:
         if receipt.outcome != "paid" or all(leg.payee != merchant for leg in receipt.legs):
             raise Error("invalid", f"the fare {receipt.id} paid nothing to {merchant}")
         if self._link.began_before_keys():
-            self._require_no_older_refund(merchant, receipt.id)
+            self._require_no_older_refund(merchant, receipt)
         return self._sign(by, refund={"proof": list(proof_in(receipt.file)), "amount": amount, "key": idempotency_key})
 
-    def _require_no_older_refund(self, merchant: str, fare: str) -> None:
+    def _require_no_older_refund(self, merchant: str, fare: Receipt) -> None:
         """Before rules 8 a refund was a plain payment with the fare's id as its reference, which no ledger counts."""
-        page = self.archive.search(merchant, fare, outgoing=True)
+        page = self.archive.search(merchant, fare.id, outgoing=True, accept_gaps=True)
+        may_lack = page.next or (page.whole_since and page.whole_since > fare.time)
         receipts = (self.look_up(it.id) for it in page.items if it.outcome == "paid")
-        if page.next or not all(it and is_refund(proof_in(it.file)) for it in receipts):
+        if may_lack or not all(it and is_refund(proof_in(it.file)) for it in receipts):
             raise Error("gap", DOUBTS["forgotten"])
 
     def sign_close(self, by: Key | Authority, authorization: str) -> Signed:

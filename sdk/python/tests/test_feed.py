@@ -37,6 +37,19 @@ class Feed(unittest.TestCase):
         for movement in first(GAP_ENDED, cursor=cursor_at(GAP_ENDED)), first(GAP_ENDED, start=GAP_ENDED), first(OPENED):
             self.assertEqual(movement.amount, 5)
 
+    def test_a_page_that_is_unchecked_or_reaches_back_to_a_gap_is_an_error_unless_that_is_accepted(self):
+        def archive(**said):
+            gateway = Mock(get=lambda *_, **__: io.StringIO(json.dumps({"items": [], "read_token": "none"} | said)))
+            return Archive(gateway, Mock(opened_at=lambda: int(OPENED.timestamp()) * 10**6))
+
+        gap = {"whole_since": GAP_ENDED.isoformat()}
+        self.assertRaisesRegex(Error, "could not check", archive(unchecked=True).history, "shop")
+        self.assertRaisesRegex(Error, "^gap", archive(**gap, next=cursor_at(OPENED)).history, "shop")
+        self.assertRaisesRegex(Error, "^gap", archive(**gap).search, "shop", "invoice-17")
+        for said in gap | {"next": cursor_at(GAP_ENDED)}, {"whole_since": OPENED.isoformat()}:
+            self.assertEqual(archive(**said).history("shop").items, [])
+        self.assertTrue(archive(**gap, unchecked=True).history("shop", accept_gaps=True, accept_unchecked=True).unchecked)
+
     def test_it_says_when_the_archive_is_behind(self):
         pages = [{"items": items, "behind": True, "read_token": "none"} for items in ([{"amount": "5"}], [])]
         gateway = Mock(get=Mock(side_effect=[io.StringIO(json.dumps(page)) for page in pages]))

@@ -227,6 +227,22 @@ test("a feed passes no gap unless it is told to", async () => {
   assert.equal((await first(ended, { cursor: `${ended}-1-9-0` })).length, 1);
 });
 
+test("a page that is unchecked, or reaches back to a gap, is an error unless that is accepted", async () => {
+  const opened = stage(() => null).client.genesis.time;
+  const show = (time: bigint) => new Date(Number(time / 1000n)).toISOString();
+  const ask = (said: object, paging = {}) => {
+    const sound = { items: [], next: null, read_token: `${new sdk.ReadToken()}`, behind: false, unchecked: false };
+    const { archive } = stage(() => ({ ...sound, as_of: show(opened), ...said })).client;
+    return archive.history(merchant(0).address, { ...ONCE, ...paging });
+  };
+  const gap = { whole_since: show(opened + 2_000n) };
+  await assert.rejects(ask({ unchecked: true }), /could not check/);
+  for (const next of [null, `${opened + 1_000n}-1-9-0`]) await assert.rejects(ask({ ...gap, next }), { code: "gap" });
+  await ask({ ...gap, next: `${opened + 3_000n}-1-9-0` });
+  await ask({ whole_since: show(opened) });
+  await ask({ ...gap, unchecked: true }, { acceptGaps: true, acceptUnchecked: true });
+});
+
 test("a feed leaves an archive that is behind or has a gap, and says so if all are", async () => {
   const time = "2099-01-01T00:00:00.000000Z";
   const items = [{ cursor: "1-1-9-1", time, kind: "credit", amount: "5", balance: "5", transfer: null }];

@@ -5,7 +5,10 @@ import { Asked, type Desk, Link, PATIENCE } from "./asked.js";
 const LINES = 20;
 
 export function Account({ account, client, genesis, access, lookUp, remember }: Desk & { account: string }) {
-  const history = () => client.archive.history(account, { ...PATIENCE, limit: LINES }).finally(remember);
+  const history = () =>
+    client.archive
+      .history(account, { ...PATIENCE, limit: LINES, acceptGaps: true, acceptUnchecked: true })
+      .finally(remember);
   return (
     <>
       <section class="panel" aria-label="Account">

@@ -25,7 +25,12 @@ import {
 /** A gateway that is stopping answers a poll at once. */
 const IDLE_PAUSE_MS = 100;
 
-export interface Steps extends Patience {
+export interface Asking extends Patience {
+  /** Without it, it is an error that the gateway could not hold an answer's ends against proven balances. */
+  acceptUnchecked?: boolean;
+}
+
+export interface Steps extends Asking {
   /** The `next` of the page before; for the feed, that of the last movement that you have handled. */
   cursor?: string | null;
   /** Of a page: 100 unless given, and at most 1,000. */
@@ -35,20 +40,20 @@ export interface Steps extends Patience {
 export interface Paging extends Steps {
   /** Without a cursor, start at this time. */
   from?: Date;
-  /** Pass over an archive that may lack items from after this time, and throw `gap` if all may. The feed goes by its cursor. */
+  /** Pass over an archive that may lack items from after this time, and throw `gap` if all may. */
   wholeSince?: bigint;
+  /** Without it, a page that reaches back to a gap in the archive is an error. */
+  acceptGaps?: boolean;
 }
 
 /** Its patience is for the first line, and then for each piece. */
-export interface Period extends Patience {
+export interface Period extends Asking {
   /** Go on up to and with this day. */
   lastDay?: string;
   /** Such as `Europe/Oslo`. UTC unless given. */
   zone?: string;
   /** When the business day starts, such as `04:00`. */
   dayStarts?: string;
-  /** End without an error though the gateway could not hold the ends against proven balances. The last line then says so. */
-  acceptUnchecked?: boolean;
 }
 
 export interface ArchivedAuthorization extends Authorization {
@@ -68,6 +73,11 @@ const authorizationIn: Shape<ArchivedAuthorization> = (json) => {
 };
 
 const brokenOff = () => new Unknown("unreachable", "the answer broke off before its last line. Ask again");
+
+function notChecked(): Unknown {
+  const why = "the gateway could not check its ends against proven balances, so it may lack movements";
+  return new Unknown("behind", `${why}. Ask again, or set \`acceptUnchecked\``);
+}
 
 const under = (account: Address, rest: string) => `/v1/accounts/${parseAddress(account)}/${rest}`;
 
@@ -101,7 +111,7 @@ export class Archive {
    * Each debit and credit once, oldest first, until `signal` aborts. Store each one's `cursor` as you handle it. It throws
    * `behind` if no gateway's archive is up to date, and `gap` if each may lack some of them. `acceptGaps` goes on without those.
    */
-  async *feed(account: Address, paging: Paging & { acceptGaps?: boolean } = {}): AsyncGenerator<Movement> {
+  async *feed(account: Address, paging: Paging = {}): AsyncGenerator<Movement> {
     for (let { cursor } = paging; !paging.signal?.aborted; ) {
       // The cursor of a feed that has given nothing yet has the time 0, which stands for the opening.
       const start = (cursor ? timeOf(cursor) : BigInt(paging.from?.getTime() ?? 0) * 1000n) || this.openedAt;
@@ -130,7 +140,7 @@ export class Archive {
   }
 
   /** The operations that have used or closed an authorization, last first. */
-  async operationsUnder(account: Address, id: Hex, steps: Steps = {}): Promise<Page<Operation>> {
+  async operationsUnder(account: Address, id: Hex, steps: Omit<Paging, "from"> = {}): Promise<Page<Operation>> {
     return this.#page(operationIn, under(account, `authorizations/${parseId(id)}/operations`), {}, steps);
   }
 
@@ -139,9 +149,9 @@ export class Archive {
     return nullIfAbsent(this.#get(authorizationIn, under(account, `authorizations/${parseId(id)}`), patience));
   }
 
-  /** The holds that anyone may close. Go on until `next` is null, past empty pages too. */
+  /** The holds that anyone may close. Go on until `next` is null, past empty pages too. It lacks any that were made in a gap. */
   async overdueHolds(steps: Steps = {}): Promise<Page<ArchivedAuthorization>> {
-    return this.#page(authorizationIn, "/v1/holds/overdue", {}, steps);
+    return this.#page(authorizationIn, "/v1/holds/overdue", {}, { ...steps, acceptGaps: true });
   }
 
   /** The lines of a day, `YYYY-MM-DD`, as they arrive. It is whole and checked once the loop ends without an error. */
@@ -165,15 +175,19 @@ export class Archive {
   }
 
   #page<T>(item: Shape<T>, path: string, query: Query, paging: Paging, isFeed = false): Promise<Page<T>> {
-    const { cursor, limit, from, wholeSince } = paging;
+    const { cursor, limit, from, acceptGaps, acceptUnchecked } = paging;
     // What this throws fails only one attempt, so the next gateway is asked.
     const usable: Shape<Page<T>> = (json) => {
       const page = pageOf(item)(json);
-      if (wholeSince !== undefined && page.wholeSince !== null && page.wholeSince > wholeSince) {
+      const reach = page.next === null ? this.openedAt : timeOf(page.next);
+      const since = paging.wholeSince ?? (acceptGaps ? null : reach);
+      if (since !== null && page.wholeSince !== null && page.wholeSince > since) {
         const end = new Date(Math.ceil(Number(page.wholeSince) / 1000)).toISOString();
-        const advice = isFeed ? ". Ask another archive, or set `acceptGaps`" : ", when this may have been paid already";
+        const advice = isFeed || paging.wholeSince === undefined ? ". Ask another archive, or set `acceptGaps`" : "";
         throw new Unknown("gap", `a gap or a recovery hides the time before ${end}${advice}`);
       }
+      // A feed does not hold up news for that check, and has no end that could pass for the account's.
+      if (page.unchecked && !acceptUnchecked && !isFeed) throw notChecked();
       if (isFeed && page.behind && page.items.length === 0) {
         throw new Unknown("behind", "the archive may lack newer movements. Go on from the last cursor later");
       }
@@ -225,10 +239,7 @@ export class Archive {
       throw asUnknown(error);
     }
     if (!isWhole) throw brokenOff();
-    if (unchecked && !period.acceptUnchecked) {
-      const why = "the gateway could not check its ends against proven balances, so it may lack movements";
-      throw new Unknown("behind", `${why}. Ask again, or set \`acceptUnchecked\``);
-    }
+    if (unchecked && !period.acceptUnchecked) throw notChecked();
   }
 }
 

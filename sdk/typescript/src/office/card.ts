@@ -36,7 +36,9 @@ export async function cardStatus(desk: Desk, { account, authorization, key }: Ca
 
 /** By the receipt of its close, so that no gateway can put it later. */
 async function closedAt(desk: Desk, account: Address, id: Hex): Promise<bigint> {
-  const [last] = (await desk.client.archive.operationsUnder(account, id, { ...desk.patience, limit: 1 })).items;
+  const [last] = (
+    await desk.client.archive.operationsUnder(account, id, { ...desk.patience, limit: 1, acceptGaps: true })
+  ).items;
   if (last?.action.kind !== "close" || last.action.authorization !== id)
     throw new Unknown("gap", `the archive cannot prove when the card ${id} was closed`);
   return anchoredHeader(await desk.prove(operationId(last), account)).time;

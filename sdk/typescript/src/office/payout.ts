@@ -105,7 +105,11 @@ class PartRun {
   async #wasPaid(number: number): Promise<boolean> {
     if ((await this.#debit(number)) === "repeated") return true;
     const [{ client, patience }, { account, authorization }] = [this.desk, this.hold];
-    const { items } = await client.archive.operationsUnder(account, authorization, { ...patience, limit: 2 });
+    const { items } = await client.archive.operationsUnder(account, authorization, {
+      ...patience,
+      limit: 2,
+      acceptGaps: true,
+    });
     const debit = items.find(
       ({ action }) =>
         action.kind === "debit" && action.authorization === authorization && action.expected === this.#totals[number],
