@@ -41,3 +41,6 @@ Their tests are `tills::an_archive_that_postdates_…`, and "a gateway gets no p
   The cost is two more round trips through another's gateway. The test is the SDK's `office-upgraded.test.ts`.
 - If its card was closed meanwhile, a refusal half-way said on the archive's word that no line is paid. The ledger tells a stranger nothing, so the job now says that it cannot tell, and how to find out.
   The test is the SDK's "a payout whose card is closed half-way…".
+
+**Under rules 8** the ledger adds up a fare's refunds and keeps each payout's keys, so no list enters the decision. The SDK's test is "K13: a gateway that hides a refund…", and `office-upgraded.test.ts` has what was paid before.
+A plain payment is never known to be a refund. [What still rests on a gateway's word](../../decisions/keys-in-the-sdks.md#what-was-paid-before-rules-8) was all paid without a key.

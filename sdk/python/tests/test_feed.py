@@ -48,7 +48,8 @@ class Feed(unittest.TestCase):
         self.assertRaisesRegex(Error, "^gap", archive(**gap).search, "shop", "invoice-17")
         for said in gap | {"next": cursor_at(GAP_ENDED)}, {"whole_since": OPENED.isoformat()}:
             self.assertEqual(archive(**said).history("shop").items, [])
-        self.assertTrue(archive(**gap, unchecked=True).history("shop", accept_gaps=True, accept_unchecked=True).unchecked)
+        accepted = archive(**gap, unchecked=True).history("shop", accept_gaps=True, accept_unchecked=True)
+        self.assertTrue(accepted.unchecked)
 
     def test_it_says_when_the_archive_is_behind(self):
         pages = [{"items": items, "behind": True, "read_token": "none"} for items in ([{"amount": "5"}], [])]
