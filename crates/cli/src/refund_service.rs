@@ -44,12 +44,16 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let archive = args.gateway.archive.clone().map(|it| Archive::new(it, network.genesis().clone()));
     crate::gateway::run_with(args.gateway, terminal, |gateway| {
         let client = network.connector()?.connect(Options::default());
-        Ok(gateway.with_refunds(refunds(network, WithArchive::new(client, archive), till, merchant)))
+        Ok(gateway.with_refunds(refunds(
+            WithArchive::new(network, client, archive, args.till.old_database),
+            till,
+            merchant,
+        )))
     })
 }
 
-pub fn refunds(network: Network, ledger: WithArchive, till: Till, merchant: Address) -> Refunds {
-    let service = Arc::new(Service { network, ledger, till, merchant });
+pub fn refunds(ledger: WithArchive, till: Till, merchant: Address) -> Refunds {
+    let service = Arc::new(Service { ledger, till, merchant });
     Refunds::new(merchant, move |report| {
         let service = service.clone();
         async move { service.settle(report).await }
@@ -57,7 +61,6 @@ pub fn refunds(network: Network, ledger: WithArchive, till: Till, merchant: Addr
 }
 
 struct Service {
-    network: Network,
     ledger: WithArchive,
     till: Till,
     merchant: Address,
@@ -65,14 +68,15 @@ struct Service {
 
 impl Service {
     async fn settle(&self, mut report: Report) -> Result<Settled, Setback> {
-        let network = self.network.genesis().network;
+        let network = self.ledger.network.genesis().network;
         if paid_to(self.merchant, &report.fare) == Amount::ZERO {
             return Err(Setback::OtherMerchant(self.merchant));
         }
-        if report.fare.network() != network {
-            return Err(Setback::OtherNetwork);
-        }
-        let charge = if self.proves_payment(&report).await { Charge::Paid } else { report.look_up(&self.ledger).await };
+        let charge = match report.fare.network() == network {
+            false => Charge::Unknown,
+            true if self.proves_payment(&report).await => Charge::Paid,
+            true => report.look_up(&self.ledger).await,
+        };
         if charge.costs_nothing() {
             return Ok(charge.into());
         }

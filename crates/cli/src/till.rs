@@ -1,11 +1,14 @@
 //! What `refund-service` and `give-back` share: the merchant's key, and all that can prove what became of a fare.
 
 use crate::accounts::{Account, Signer};
-use anyhow::Result;
-use archive::{Absence, Archive};
-use client::gate::{Ledger, Till, Verdict, is_past_grace};
+use crate::pay::earlier_network::Earlier;
+use anyhow::{Context, Result, ensure};
+use archive::{Absence, Archive, Location};
+use client::gate::{Ledger, Setback, Till, Verdict, is_past_grace};
 use client::{Client, ReadToken, SavedReceipt};
-use protocol::{Address, AttestedPayment, Genesis, OperationId, Transaction, Verified};
+use fleet::Network;
+use office::past;
+use protocol::{Address, AttestedPayment, EarlierRefunds, Fare, Genesis, OperationId, Rules, Transaction, Verified};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -24,6 +27,9 @@ pub struct TillArgs {
     /// The id of the merchant's card or hold for that key
     #[arg(long, value_name = "ID", requires = "account")]
     under: Option<OperationId>,
+    /// After a recovery, an archive of the old network, for its fares. Give this once for each such network
+    #[arg(long, value_name = "DATABASE")]
+    pub old_database: Vec<Location>,
 }
 
 impl TillArgs {
@@ -37,14 +43,34 @@ impl TillArgs {
 
 /// The validators, and then the archive for a receipt that they have forgotten. Its word that there is none settles nothing.
 pub struct WithArchive {
+    pub network: Network,
     pub client: Client,
     archive: Option<Archive>,
+    old_databases: Vec<Location>,
     rests_until: Mutex<Instant>,
 }
 
 impl WithArchive {
-    pub fn new(client: Client, archive: Option<Archive>) -> Self {
-        Self { client, archive, rests_until: Instant::now().into() }
+    pub fn new(network: Network, client: Client, archive: Option<Archive>, old_databases: Vec<Location>) -> Self {
+        Self { network, client, archive, old_databases, rests_until: Instant::now().into() }
+    }
+
+    /// `question` is given the network of the fare, which this one continues, and its archive.
+    async fn ask_old_archive<T: Send + 'static>(
+        &self,
+        fare: &Fare,
+        question: impl FnOnce(Earlier, Archive, Fare) -> Result<T> + Send + 'static,
+    ) -> Result<T, Setback> {
+        if self.old_databases.is_empty() {
+            return Err(Setback::OtherNetwork);
+        }
+        let (network, databases, fare) = (self.network.clone(), self.old_databases.clone(), fare.clone());
+        blocking(move || {
+            let earlier = Earlier::of(fare.network(), &network)?.context("this network does not continue its own")?;
+            let archive = earlier.archive_among(&databases)?;
+            question(earlier, archive, fare)
+        })
+        .await
     }
 }
 
@@ -73,6 +99,47 @@ impl Ledger for WithArchive {
     async fn prove_paid(&self, fare: &Transaction) -> Option<Verified<AttestedPayment>> {
         self.client.prove_paid(fare).await
     }
+
+    async fn earlier_refunds(&self, merchant: Address, fare: &Fare) -> Result<Option<EarlierRefunds>, Setback> {
+        let refunds = if fare.network() != self.network.genesis().network {
+            self.ask_old_archive(fare, move |earlier, archive, fare| earlier.refunds_of(archive, merchant, &fare))
+                .await?
+        } else if let Some(archive) = self.archive.clone().filter(|it| it.genesis().rules() < Rules::KEYS) {
+            // The list must reach the present.
+            let (mut token, fare) = (ReadToken::default(), fare.clone());
+            self.client.balance(merchant, &mut token, ARCHIVE_PATIENCE).await.map_err(|_| Setback::Unknown)?;
+            let list = move || past::earlier_refunds(&archive, merchant, &fare, &token);
+            Some(blocking(move || Ok(past::patiently(ARCHIVE_PATIENCE, &list)?)).await?)
+        } else {
+            None
+        };
+        Ok(refunds.map(|it| past::earlier_of(&it)))
+    }
+
+    async fn was_carried_over(&self, merchant: Address, fare: &Fare) -> Result<bool, Setback> {
+        self.ask_old_archive(fare, move |earlier, archive, fare| {
+            let found = archive.transfer(fare.id(), Absence::Expired(fare.expiry()), &ReadToken::default());
+            let row = match Absence::of_own_network(found) {
+                // That network stopped before it had closed this expiry.
+                Err(why) if why.is_too_soon() => None,
+                found => found?,
+            };
+            match row.filter(|row| past::fare_of(row).is_some() && earlier.has_carried_row(row)) {
+                Some(row) => Ok(past::prove(&archive, &row).map(|_| true)?),
+                None => {
+                    let may_be_kept = earlier.kept_credits().contains(&(merchant, fare.share_of(merchant)));
+                    ensure!(!may_be_kept, "the export lists a credit like it, whose debit is lost. Settle that debt");
+                    earlier.require_reaches_cut(archive).map(|()| false)
+                }
+            }
+        })
+        .await
+    }
+}
+
+async fn blocking<T: Send + 'static>(question: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T, Setback> {
+    let answer = tokio::task::spawn_blocking(question).await.expect("a question does not panic");
+    answer.map_err(|why| Setback::Archive(format!("{why:#}")))
 }
 
 fn archived_receipt(archive: &Archive, fare: &Transaction) -> Result<Option<Verdict>, archive::Error> {

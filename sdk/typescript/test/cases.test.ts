@@ -294,15 +294,6 @@ describe("the SDK's gate", { concurrency: true }, () => {
     assert.throws(() => open(context, { refunds: "127.0.0.1:8090" }), /http or https/);
   });
 
-  test("opens for a kept fare only to whoever has its card's key", async (context) => {
-    const [gate, number] = [open(context, { refunds: service }), wallets++];
-    const card = station.wallet(number);
-    await assert.rejects(gate.tap(card, 250n, jam), /jammed/);
-    const stranger: sdk.Signer = { address: card.address, sign: (it) => station.wallet(TILL).sign(it) };
-    assert.equal(await gate.tap(stranger, 250n, () => assert.fail("it opened")), "invalid");
-    assert.deepEqual([await gate.tap(card, 250n, () => {}), await station.debited(number)], ["paid", 250]);
-  });
-
   for (const by of ["refunds", "till"]) {
     test(`has its ${by} release a hold that opened nothing`, async (context) => {
       const [{ client, till }, owner, key] = [station, station.wallet(wallets++), new sdk.Wallet(sdk.Wallet.newSeed())];

@@ -1,13 +1,13 @@
 // P8 to P15 through the SDK and its gate, before real validators.
 
 import assert from "node:assert/strict";
-import { readdirSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { Gate, type GateOptions } from "../src/gate/index.js";
 import * as sdk from "../src/index.js";
 import { eventually, PATIENT } from "./processes.js";
 import { problem } from "./stage.js";
+import { faresIn } from "./station.js";
 import { inAnHour, merchant, newKey, rider, transit } from "./transit.js";
 
 const { network, access, client, submit, grant, issue, balance } = await transit({ after });
@@ -81,7 +81,15 @@ function gateIn(name: string, options: Partial<GateOptions> = {}) {
   const world = { aheadMs: 0, fetch, opened: [] as string[] };
   const folder = join(network.folder, name);
   const gate = new Gate(client.genesis, {
-    ...{ ...access, folder, merchant: to, readToken: client.readToken, trustGenesis: true, warn: () => {} },
+    ...{
+      ...access,
+      folder,
+      merchant: to,
+      till: merchant(0),
+      readToken: client.readToken,
+      trustGenesis: true,
+      warn: () => {},
+    },
     ...{ now: () => Date.now() + world.aheadMs, fetch: (...request) => world.fetch(...request), ...options },
   });
   const tap = (card: sdk.Signer | sdk.Authority, price: bigint) =>
@@ -117,7 +125,7 @@ test("a card whose debit was unknown at a restart pays once, and a closed card i
   assert.deepEqual([await ride(card, 250n), first.world.opened.length, world.opened.length], ["denied", 0, 1]);
 });
 
-test("an entry gate makes one hold for a ride, and one that is overdue opens nothing", async () => {
+test("an entry gate makes one hold for a ride, and one that has expired opens nothing", async () => {
   const [card, office] = [await issue(rider(6)), newKey()];
   const { tap, ride, world } = gateIn("entry", {
     hold: { key: office.address, otherPayees: [other], lastsMs: 600_000 },
@@ -140,21 +148,20 @@ test("an entry gate makes one hold for a ride, and one that is overdue opens not
   world.fetch = withholding;
   assert.equal(await tap(card, 900n), "unknown");
   Object.assign(world, { fetch, aheadMs: 601_000 });
-  assert.deepEqual([await tap(card, 900n), world.opened.length], ["expired", 1]);
+  assert.deepEqual([await ride(card, 900n), world.opened.length], ["refused", 1]);
   await assert.rejects(tap(rider(6), 900n), /makes holds/);
 });
 
-test("a gate that is refused honours nothing, and has no further card sign, until it is mended", async () => {
-  const { tap, ride, world, folder } = gateIn("refused");
+test("a gate that is refused opens for nobody until it is mended", async () => {
+  const { tap, ride, world } = gateIn("refused");
   world.fetch = async (_, request) => (request?.body ? problem(403, "forbidden") : problem(503, "behind"));
   assert.deepEqual([await tap(rider(7), 250n), await tap(rider(8), 250n)], ["refused", "refused"]);
-  assert.deepEqual(readdirSync(join(folder, "unsettled")), [rider(7).address]);
   world.aheadMs = 100_000;
   assert.deepEqual([await tap(rider(7), 250n), world.opened], ["refused", []]);
 
   Object.assign(world, { fetch, aheadMs: 0 });
   assert.deepEqual([await ride(rider(7), 250n), await ride(rider(8), 250n)], ["paid", "paid"]);
-  assert.deepEqual(readdirSync(join(folder, "refused")), []);
+  assert.deepEqual([await balance(rider(7)), await balance(rider(8))], [9_750n, 9_750n]);
 });
 
 test("a gate whose clock is wrong is refused, and one that has never heard governance has no card sign", async () => {
@@ -164,11 +171,11 @@ test("a gate whose clock is wrong is refused, and one that has never heard gover
 
   const deaf = gateIn("deaf", { trustGenesis: false });
   deaf.world.fetch = async () => problem(504, "unknown");
-  assert.deepEqual([await deaf.tap(rider(9), 250n), readdirSync(join(deaf.folder, "unsettled"))], ["unknown", []]);
+  assert.deepEqual([await deaf.tap(rider(9), 250n), faresIn(deaf.folder, "unsettled")], ["unknown", []]);
 });
 
-test("an owed ride goes only to whoever has the key, and showing that costs nothing", async () => {
-  const { gate, tap, world } = gateIn("owed");
+test("a kept fare opens only for whoever has the key, and showing that costs nothing", async () => {
+  const { gate, tap, world } = gateIn("kept", PATIENT);
   const jam = () => Promise.reject(new Error("jammed"));
   await eventually("it jams", async () => (await gate.tap(rider(20), 250n, jam).catch(String)) === "Error: jammed");
   const shown: sdk.SignedTransfer[] = [];
@@ -186,14 +193,14 @@ test("an owed ride goes only to whoever has the key, and showing that costs noth
 });
 
 test("a card that takes 91 s to sign gets no ride for that", async () => {
-  const [{ gate, tap, world }, key] = [gateIn("slow", PATIENT), newKey()];
+  const [{ tap, world }, key] = [gateIn("slow"), newKey()];
   const sign = (transfer: sdk.Transfer) => {
     world.aheadMs = 91_000;
     world.fetch = async () => problem(504, "unknown");
     return key.sign(transfer);
   };
-  assert.equal(await tap({ address: key.address, sign }, 250n), "expired");
-  assert.equal(await gate.pendingPrice(key.address), undefined);
+  await eventually("it has signed", async () => (await tap({ address: key.address, sign }, 250n)) && world.aheadMs > 0);
+  assert.deepEqual([await tap(key, 250n), world.opened], ["unknown", []]);
 });
 
 test("a signature in upper case opens the barrier at once", async () => {
@@ -216,8 +223,8 @@ test("where only cards are refused, paid transfers get no card a free ride", asy
   assert.deepEqual([await tap(card, 250n), world.opened.length], ["refused", 1]);
 });
 
-test("an owed hold opens only while it is fresh, and only for its own account", async () => {
-  const { gate, ride, world } = gateIn("stale", { hold: { key: newKey().address, lastsMs: 160_000 } });
+test("a kept hold opens only while it is fresh, and only for its own account", async () => {
+  const { gate, ride, world } = gateIn("stale", { hold: { key: newKey().address, lastsMs: 40_000 } });
   const card = await issue(rider(25));
   const jam = (id: string) => Promise.reject(id);
   let owed = "";
@@ -226,7 +233,7 @@ test("an owed hold opens only while it is fresh, and only for its own account", 
     return owed !== "";
   });
   assert.equal(await ride({ ...card, account: rider(26).address }, 900n), "denied");
-  world.aheadMs = 80_001;
+  world.aheadMs = 20_001;
   assert.equal(await ride(card, 900n), "paid");
   assert.notEqual(world.opened[0], owed);
 });

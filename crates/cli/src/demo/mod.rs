@@ -107,10 +107,12 @@ fn run_in(dir: &Path, pages: Pages, args: &Args, terminal: &Terminal) -> Result<
         let listener = listen(args.port).context("cannot listen on 127.0.0.1")?;
         let url = listener.url()?;
         let client = connector.connect(Options::default());
-        let (ledger, till) =
-            (WithArchive::new(client.clone(), archive.clone()), Till { key: MERCHANT.key(), under: None });
+        let (ledger, till) = (
+            WithArchive::new(network.clone(), client.clone(), archive.clone(), Vec::new()),
+            Till { key: MERCHANT.key(), under: None },
+        );
         let gateway = Gateway::new(connector, access, archive, NonZeroUsize::MIN)?.with_pages(pages);
-        let gateway = gateway.with_refunds(refunds(network.clone(), ledger, till, MERCHANT.address()));
+        let gateway = gateway.with_refunds(refunds(ledger, till, MERCHANT.address()));
         let riders = Riders::start(&genesis, &url, args.rate)?;
         announce(args, has_console, &network, &url, &token, terminal);
 

@@ -10,7 +10,7 @@ use archive::{Absence, ArchivedTransfer, Location};
 use clap::builder::NonEmptyStringValueParser;
 use client::ReadToken;
 use office::{Error, Refunded, Spender, past};
-use protocol::{Address, Amount, Fare, OperationId, Rules, TransferId};
+use protocol::{Address, Amount, Fare, OperationId, TransferId};
 
 /// Pay back all or part of a fare, once, and never more than it paid
 ///
@@ -80,15 +80,7 @@ fn old_fare(
     };
     past::prove(&archive, &row)?;
     let fare = past::fare_of(&row).ok_or(Error::NotItsPayee(merchant))?;
-    let settlement =
-        row.part_of.as_ref().map_or(row.settlement, |it| protocol::Settlement { id: it.id, ..it.settlement });
-    ensure!(earlier.has_carried(&settlement), "that fare was not carried over, so its payer still has the money");
-    if earlier.genesis().rules() >= Rules::KEYS {
-        return Ok(Some((fare, None)));
-    }
-    let mut refunds = past::earlier_refunds(&archive, merchant, &fare, &none)?;
-    earlier.require_reaches_cut(archive)?;
-    let kept = earlier.kept_credits();
-    refunds.retain(|it| earlier.has_carried(&it.settlement) || kept.contains(&(it.transfer.payee, it.transfer.amount)));
-    Ok(Some((fare, Some(refunds))))
+    ensure!(earlier.has_carried_row(&row), "that fare was not carried over, so its payer still has the money");
+    let refunds = earlier.refunds_of(archive, merchant, &fare)?;
+    Ok(Some((fare, refunds)))
 }

@@ -7,13 +7,14 @@ use crate::receipt::{self, Basis, Described};
 use crate::saving::write_whole;
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result, anyhow, ensure};
-use archive::{Absence, Archive, Location};
+use archive::{Absence, Archive, ArchivedTransfer, Location};
 use client::{ErrorCode, ReadToken, SavedReceipt};
 use fleet::{Claims, Completeness, Cut, Debt, DebtKind, Network};
+use office::past;
 use office::payout::Loss;
 use protocol::{
-    Address, Amount, AuthorizationKind, Committees, Debit, Genesis, Height, NetworkId, Outcome, Settlement, ShardId,
-    Transaction, Verified,
+    Address, Amount, AuthorizationKind, Committees, Debit, Fare, Genesis, Height, NetworkId, Outcome, Rules,
+    Settlement, ShardId, Transaction, Verified,
 };
 use serde_json::json;
 use std::fs::{self, File};
@@ -50,6 +51,29 @@ impl Earlier {
     pub fn has_carried(&self, Settlement { id, position: at, .. }: &Settlement) -> bool {
         self.cut.history_with(at.shard, at.height).is_some()
             && !self.claims.as_ref().is_some_and(|it| it.has_undone(*id))
+    }
+
+    /// The same, for all of the debit that this row may be a leg of.
+    pub fn has_carried_row(&self, row: &ArchivedTransfer) -> bool {
+        self.has_carried(&row.part_of.as_ref().map_or(row.settlement, |it| Settlement { id: it.id, ..it.settlement }))
+    }
+
+    /// Those of a fare's refunds that count here, and have no row in the ledger. None if this network can have had none such.
+    pub fn refunds_of(
+        &self,
+        archive: Archive,
+        merchant: Address,
+        fare: &Fare,
+    ) -> Result<Option<Vec<ArchivedTransfer>>> {
+        if self.genesis().rules() >= Rules::KEYS {
+            return Ok(None);
+        }
+        let mut refunds = past::earlier_refunds(&archive, merchant, fare, &ReadToken::default())?;
+        self.require_reaches_cut(archive)?;
+        let kept = self.kept_credits();
+        refunds
+            .retain(|it| self.has_carried(&it.settlement) || kept.contains(&(it.transfer.payee, it.transfer.amount)));
+        Ok(Some(refunds))
     }
 
     /// An export of layout 5 does not, even once it has been given liens.

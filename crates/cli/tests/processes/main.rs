@@ -74,6 +74,7 @@ mod shell;
 mod stored;
 mod stored_5;
 mod stored_7;
+mod stored_gates;
 mod tills;
 mod tokens;
 mod top_ups;

@@ -4,8 +4,10 @@ use crate::back_office::{till, with_archive};
 use crate::client_gates::{options, ride, tap};
 use crate::example_gate::{debited, fares_in, leave, never_sent};
 use crate::recipes::{id_of, run};
+use crate::recovery::{ARCHIVE, await_archive};
 use crate::rig::{Rig, SHARD, eventually, now};
 use crate::service::Service;
+use crate::shell::private_host;
 use client::gate::{Backlog, Charge, Gate, Ledger, Verdict, is_past_grace};
 use fleet::Derived::{Merchant, Wallet};
 use protocol::{Amount, SignedTransfer, Transaction, Transfer};
@@ -215,4 +217,28 @@ fn give_back_settles_a_fare_whose_outcome_only_the_archive_knows() {
     assert_eq!(without["left"]["unused"], 1);
     assert_eq!(rig.shell.json("give-back gate --till m0 --timeout 100", 0)["given"], json!([]));
     assert_eq!(debited(&rig, 0), 0);
+}
+
+#[test]
+fn after_a_recovery_only_the_fares_that_were_carried_over_are_refunded() {
+    let rig = Rig::start(1);
+    let (shell, _archive) = (&rig.shell, Service::start(&rig, "archive"));
+    let refunded = [0, 1].map(|wallet| paid_unseen(&rig, wallet))[1].transfer.id();
+    run(&rig, &format!("refund {refunded} --account m0 --signer m0 --amount 100 --idempotency-key a"), 0);
+    await_archive(&rig, "network/archive.sqlite", &[SHARD]);
+    shell.run(&format!("export export {ARCHIVE}"), 0);
+    paid_unseen(&rig, 2);
+    leave(&rig, 3, &never_sent(&rig, 3));
+    await_archive(&rig, "network/archive.sqlite", &[SHARD]);
+    shell.run(&format!("init --dir new --balances export --shards 1 --lose-history --host {}", private_host()), 0);
+    let _up = Service::start(&rig, "up --dir new");
+    shell.run("status --dir new --wait 100", 0);
+
+    let give_back = "give-back gate --dir new --till m0";
+    assert!(run(&rig, give_back, 3)["setbacks"].to_string().contains("--old-database"));
+    assert_eq!(run(&rig, &format!("{give_back} --old-database network/archive.sqlite"), 0)["left"]["unused"], 0);
+    run(&rig, "pay --dir new --from w99 --to m1 --amount 1", 0);
+    for wallet in 0..4 {
+        assert_eq!(run(&rig, &format!("balance w{wallet} --dir new"), 0)["balance"], 10_000, "w{wallet}");
+    }
 }

@@ -81,9 +81,11 @@ pub enum Setback {
     Denied(Denial),
     #[error("it may have been refunded before the upgrade. Only an archive can tell: name one")]
     NeedsArchive,
+    #[error("the archive cannot tell what became of it: {0}")]
+    Archive(String),
     #[error("it is not a fare of the merchant {0}")]
     OtherMerchant(Address),
-    #[error("it is of another network. If a recovery carried it over, `refund` it. Then delete its file")]
+    #[error("it is of another network. If this one continues that, name its archive with --old-database")]
     OtherNetwork,
     #[error("only the key {0} can release this hold before it is overdue")]
     OtherHoldKey(Address),

@@ -1,11 +1,11 @@
 //! How a gate reaches the network, and what it can learn there.
 
-use super::{Charge, is_past_grace};
+use super::{Charge, Setback, is_past_grace};
 use crate::{AnyReceipt, Client, Payment, SavedReceipt, Submission, Unknown, now};
 use protocol::wire::Refusal;
 use protocol::{
-    AbsenceClaim, AttestedAbsence, AttestedPayment, EarlierRefunds, OperationReceipt, Outcome, Receipt, Settlement,
-    ShardId, Transaction, Verified,
+    AbsenceClaim, Address, AttestedAbsence, AttestedPayment, EarlierRefunds, Fare, OperationReceipt, Outcome, Receipt,
+    Settlement, ShardId, Transaction, Verified,
 };
 use serde_json::Value;
 use std::time::Duration;
@@ -35,9 +35,18 @@ pub trait Ledger {
         async { None }
     }
 
-    /// What a fare was refunded before the ledger kept count of that. It takes an archive.
-    fn earlier_refunds(&self, _fare: &Transaction) -> impl Future<Output = Option<EarlierRefunds>> {
-        async { None }
+    /// I6: what a fare was refunded before the ledger kept count of that. None without an archive.
+    fn earlier_refunds(
+        &self,
+        _merchant: Address,
+        _fare: &Fare,
+    ) -> impl Future<Output = Result<Option<EarlierRefunds>, Setback>> {
+        async { Ok(None) }
+    }
+
+    /// D7: whether a fare of the network before a recovery has cost its rider anything here. It takes that network's archive.
+    fn was_carried_over(&self, _merchant: Address, _fare: &Fare) -> impl Future<Output = Result<bool, Setback>> {
+        async { Err(Setback::OtherNetwork) }
     }
 }
 

@@ -139,9 +139,8 @@ impl<L: Ledger> Gate<L> {
     async fn report(&self, file: &Path) -> Result<(Transaction, Settled), Setback> {
         let mut report = self.folder.report_of(file).ok_or(Setback::Damaged)?;
         let GateOptions { network, merchant, .. } = self.options;
-        let is_ours = report.fare.network() == network;
         // The proof is kept, since the shard may have forgotten the fare by the time that it can be refunded.
-        if is_ours && !report.claims_payment() {
+        if report.fare.network() == network && !report.claims_payment() {
             let charge = report.look_up(&self.ledger).await;
             report.receipt.iter().for_each(|it| self.folder.keep_receipt(report.fare.id(), it));
             report.attested.iter().for_each(|it| self.folder.keep_attested(it));
@@ -151,7 +150,6 @@ impl<L: Ledger> Gate<L> {
         }
         let settled = match (&self.options.refunds, &self.options.till) {
             (Some(service), _) => service.report(&report).await,
-            (None, _) if !is_ours => Err(Setback::OtherNetwork),
             (None, till) => {
                 let till = till.as_ref().expect("a gate has one or the other");
                 till.reverse(&self.ledger, network, merchant, &report, report.claims_payment()).await

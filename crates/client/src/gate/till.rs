@@ -4,8 +4,8 @@ use super::fare::{hold_of, paid_to};
 use super::{Charge, Ledger, Report, Setback, Settled, Verdict};
 use crate::{new_operation, now};
 use protocol::{
-    AccountAction, Address, Amount, Authorize, Denial, Fare, IdempotencyKey, NetworkId, OperationId, Outcome, Refund,
-    SecretKey, Time, Transaction,
+    AccountAction, Address, Amount, Authorize, Denial, EarlierRefunds, Fare, IdempotencyKey, NetworkId, OperationId,
+    Outcome, Refund, SecretKey, Time, Transaction,
 };
 use std::io::{self, ErrorKind::InvalidInput};
 
@@ -33,13 +33,22 @@ impl Till {
         Report { fare, amount, .. }: &Report,
         is_paid: bool,
     ) -> Result<Settled, Setback> {
-        let price = paid_to(merchant, fare);
-        match hold_of(fare) {
-            _ if price == Amount::ZERO => Err(Setback::OtherMerchant(merchant)),
-            Some(hold) => self.release(ledger, network, fare, hold).await,
-            None if is_paid => self.refund(ledger, network, merchant, fare, amount.filter(|&it| it < price)).await,
-            None => Err(Setback::Unproven),
+        if paid_to(merchant, fare) == Amount::ZERO {
+            return Err(Setback::OtherMerchant(merchant));
         }
+        if let Some(hold) = hold_of(fare) {
+            return self.release(ledger, network, fare, hold).await;
+        }
+        let (body, is_ours) = (Fare::of(fare).ok_or(Setback::OtherMerchant(merchant))?, fare.network() == network);
+        if is_ours && !is_paid {
+            return Err(Setback::Unproven);
+        }
+        if !is_ours && !ledger.was_carried_over(merchant, &body).await? {
+            return Ok(Charge::NeverExecuted.into());
+        }
+        // Only an old fare can have had a refund of which the ledger knows nothing.
+        let earlier = if amount.is_some() || !is_ours { ledger.earlier_refunds(merchant, &body).await? } else { None };
+        self.refund(ledger, network, merchant, &body, *amount, earlier).await
     }
 
     /// Brings the sum of the fare's refunds up to its price, or to `part` of that.
@@ -48,28 +57,30 @@ impl Till {
         ledger: &impl Ledger,
         network: NetworkId,
         merchant: Address,
-        fare: &Transaction,
+        fare: &Fare,
         part: Option<Amount>,
+        mut earlier: Option<EarlierRefunds>,
     ) -> Result<Settled, Setback> {
-        let body = Fare::of(fare).ok_or(Setback::OtherMerchant(merchant))?;
-        let (mut key, mut earlier, mut refunded) = (IdempotencyKey::UNUSED, None, Amount::ZERO);
+        let price = fare.share_of(merchant);
+        let (due, mut key) = (part.unwrap_or(price).min(price), IdempotencyKey::UNUSED);
+        let mut refunded = earlier.map_or(Amount::ZERO, |it| it.sum);
         loop {
-            let amount = Amount(part.unwrap_or(paid_to(merchant, fare)).0.saturating_sub(refunded.0));
+            let amount = Amount(due.0.saturating_sub(refunded.0));
             if amount == Amount::ZERO {
                 return Ok(Charge::Refunded.into());
             }
-            let refund = Refund { earlier, ..Refund::new(body.clone(), amount, key, self.under) };
+            let refund = Refund { earlier, ..Refund::new(fare.clone(), amount, key, self.under) };
             match self.submit(ledger, network, merchant, refund.into()).await?.0 {
                 Outcome::Paid(_) => return Ok(Settled { outcome: Charge::Refunded, amount }),
                 Outcome::Denied(why) if why.is_repeat() => return Ok(Charge::Refunded.into()),
                 Outcome::Denied(Denial::ExceedsFare(sum)) if sum > refunded => refunded = sum,
                 // Another amount was refunded under this key. Only of a whole fare can the ledger tell what is left.
-                Outcome::Denied(Denial::KeyReused) if part.is_none() && key == IdempotencyKey::UNUSED => {
+                Outcome::Denied(Denial::KeyReused) if due == price && key == IdempotencyKey::UNUSED => {
                     key = IdempotencyKey::of_text("the rest of an unused fare");
                 }
                 Outcome::Denied(Denial::KeyReused) => return Ok(Charge::Refunded.into()),
                 Outcome::Denied(Denial::Forgotten) if earlier.is_none() => {
-                    let found = ledger.earlier_refunds(fare).await.ok_or(Setback::NeedsArchive)?;
+                    let found = ledger.earlier_refunds(merchant, fare).await?.ok_or(Setback::NeedsArchive)?;
                     (earlier, refunded) = (Some(found), found.sum);
                 }
                 Outcome::Denied(why) => return Err(Setback::Denied(why)),

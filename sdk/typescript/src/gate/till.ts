@@ -35,11 +35,11 @@ export class Till {
   /** The ledger refunds a fare that was never paid just the same, so `isPaid` must rest on a proof. A hold needs none. */
   readonly reverse: Refunds = async ({ fare, amount, isPaid }) => {
     const [price, hold] = [paidTo(this.#merchant, fare), holdOf(fare)];
-    if (headOf(fare).network !== this.client.genesis.network) {
-      throw new Setback("it is of another network. If a recovery carried it over, `refund` it. Then delete its file");
-    }
     if (price === 0n) throw new Setback(`it is not a fare of the merchant ${this.#merchant}`);
     if (hold) return this.#release(fare, hold);
+    if (headOf(fare).network !== this.client.genesis.network) {
+      throw new Setback("it is of another network. If this one continues that, run `give-back --old-database`");
+    }
     if (!isPaid) throw new Setback("nothing proves yet whether it was paid. If that lasts, it takes an archive");
     return this.#refund(fare, amount !== undefined && amount < price ? amount : undefined);
   };

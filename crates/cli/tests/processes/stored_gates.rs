@@ -1,0 +1,47 @@
+//! N4, for gates' folders. `tests/stored/make_gates_7.py` says what happened to these. Mend the build, and never them.
+
+use crate::service::{Caller, Service};
+use crate::shell::BINARY;
+use crate::stored::{Stored, WAIT_S};
+use fleet::Derived::Merchant;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+#[test]
+fn what_they_owe_is_refunded_once_whatever_their_tills_and_the_office_have_given_back() {
+    let stored = Stored::of("gates-7.tar.xz").a_day_later();
+    let (shell, _services) = (&stored.shell, stored.resume());
+    let run = |line: &str| shell.json(&format!("{line} --timeout {WAIT_S}"), 0);
+    shell.run(&format!("admin upgrade --timeout {WAIT_S}"), 0);
+    let merchant = Merchant(0).address().to_string();
+    let token = shell.json(&format!("token add new --scope pay,refund:{merchant}"), 0)["token"].clone();
+    let till = format!("--account m0 --under {} --till w23", stored.text("till"));
+    let service = stored.start(&format!("refund-service {till} --listen 127.0.0.1:0 --archive network/archive.sqlite"));
+    let url = Caller::of(&service).url;
+
+    let copying = Command::new("cp").args(["-r", "Rust", "copy"]).current_dir(shell.path("")).status();
+    assert!(copying.unwrap().success());
+    let mut gate = Command::new(Path::new(BINARY).with_file_name("examples/gate"));
+    gate.args([&url, "network/genesis.json", "Rust", &merchant]).current_dir(shell.path("")).stdin(Stdio::piped());
+    gate.envs(shell.env.clone()).env("RIDGELINE_TOKEN", token.as_str().unwrap()).env("RIDGELINE_REFUNDS", &url);
+    let gate = Service::spawn(&mut gate);
+    let assert_all_have_paid_for_their_rides = |writer| {
+        for (wallet, ridden) in stored.each(writer) {
+            assert_eq!(run(&format!("balance {wallet}"))["balance"], 10_000 - ridden.as_u64().unwrap(), "{wallet}");
+        }
+    };
+    let refunded = std::iter::repeat_with(|| gate.line()).filter(|it| it == "late: refunded");
+    assert_eq!(refunded.take(6).count(), 6);
+    drop(gate);
+    run("pay --from m1 --to m2 --amount 1");
+    assert_all_have_paid_for_their_rides("Rust");
+
+    // The fares that were never sent are proven so once the network has run for the rest of their grace.
+    let give_back = |folder| shell.json(&format!("give-back {folder} {till} --timeout {}", 3 * WAIT_S), 0);
+    assert_eq!(give_back("TypeScript")["given"].as_array().unwrap().len(), 4);
+    for folder in ["Rust", "copy"] {
+        assert_eq!(give_back(folder)["given"], serde_json::json!([]));
+    }
+    run("pay --from m1 --to m2 --amount 2");
+    ["Rust", "TypeScript"].into_iter().for_each(assert_all_have_paid_for_their_rides);
+}
