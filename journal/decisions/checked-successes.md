@@ -31,7 +31,7 @@ Once `unchecked` is a failure, the 2 s that a proof was given would fail honest 
 | `up`, `trust-disk`, `muster`, `standby`, `keygen`, `token add`, `credential issue` | nothing. Their result is a file or a process of this machine, and errors in writing it are returned |
 | `backup`, `restore`, `restore-archive` | nothing. Each checks its copy. A backup of a log that has lost its end is a true copy, and warns |
 | `balance`, `authorizations`, `contacts` | nothing. Each is proven, or fails |
-| `feed` | left. It has no end to vouch for. It warns of a gap, and goes on |
+| `feed` | 0 after `--count`, though a gap may have hidden movements. Now 6. It still warns at the gap, and goes on |
 | `verify` | left: out of the network's reach it verifies against the genesis, says so, and exits with 0. That is a check, and it takes three stolen keys to fool. `--online` exits with 6 |
 
 A command that has moved money or given an order keeps its code when its output is lost, since 1 says that nothing was sent.

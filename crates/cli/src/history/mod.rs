@@ -63,12 +63,12 @@ pub fn history(args: HistoryArgs, terminal: &Terminal) -> Result<Code> {
     let (before, limit) = (args.cursor.unwrap_or(Cursor::END), args.limit);
     Source::run(args.source, args.account, terminal, |source, account| {
         let Some(reference) = &args.reference else {
-            return source.history(account, before, limit)?.show(source.genesis(), terminal);
+            return source.current(|| source.history(account, before, limit))?.show(source.opened(), terminal);
         };
         let side = if args.outgoing { Direction::Debit } else { Direction::Credit };
-        let mut page = source.search((account, side), reference, before, limit)?;
+        let mut page = source.current(|| source.search((account, side), reference, before, limit))?;
         page.items.iter_mut().for_each(|it| it.is_outgoing = args.outgoing);
-        page.show(source.genesis(), terminal)
+        page.show(source.opened(), terminal)
     })
 }
 
@@ -154,7 +154,7 @@ pub struct FeedArgs {
     /// Start at this time
     #[arg(long, value_name = "TIME", value_parser = calendar::parse, conflicts_with = "cursor")]
     from: Option<Time>,
-    /// Stop after this many
+    /// Stop after this many. It then exits with 6 if a gap in the archive may have hidden some
     #[arg(long, value_name = "N")]
     count: Option<u64>,
     #[command(flatten)]
@@ -165,9 +165,10 @@ pub fn feed(args: FeedArgs, terminal: &Terminal) -> Result<Code> {
     Source::run(args.source, args.account, terminal, |source, account| {
         let mut cursor = args.cursor.or(args.from.map(Cursor::before)).unwrap_or(Cursor::START);
         let (mut left, mut warned_of) = (args.count.unwrap_or(u64::MAX), None);
-        let mut next_check = Instant::now();
+        let (mut next_check, mut has_passed_a_gap) = (Instant::now(), false);
         while left > 0 {
             let page = source.feed(account, cursor, left.min(LARGEST_PAGE.into()) as u32, &mut next_check)?;
+            has_passed_a_gap |= page.has_gap_after(cursor, source.opened())?;
             let state = (page.behind, page.whole_since.clone());
             if warned_of.replace(state.clone()) != Some(state) {
                 page.warn(terminal);
@@ -180,6 +181,6 @@ pub fn feed(args: FeedArgs, terminal: &Terminal) -> Result<Code> {
                 thread::sleep(POLL_INTERVAL);
             }
         }
-        Ok(Code::Done)
+        Ok(if has_passed_a_gap { Code::Unknown } else { Code::Done })
     })
 }

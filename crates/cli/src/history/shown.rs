@@ -3,7 +3,7 @@
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::Result;
 use archive::{ArchivedTransfer, Cursor, Movement, Page, calendar};
-use protocol::Genesis;
+use protocol::Time;
 use serde::{Deserialize, Deserializer, Serialize};
 use std::fmt::{self, Display};
 
@@ -48,21 +48,24 @@ impl<T: Serialize + Display> ShownPage<T> {
         }
     }
 
-    /// Whether it goes back as far as a gap. What came before a recovered network opened is not this archive's to have.
-    fn reaches_a_gap(&self, genesis: &Genesis) -> Result<bool, String> {
-        let Some(since) = self.whole_since.as_deref().map(calendar::parse).transpose()? else { return Ok(false) };
-        let end = self.next.as_deref().map(str::parse::<Cursor>).transpose()?;
-        Ok(since > genesis.time && end.is_none_or(|end| end < Cursor::before(since)))
+    /// Whether a gap may hide something after `cursor`. What came before the network `opened` is not this archive's to have.
+    pub fn has_gap_after(&self, cursor: Cursor, opened: Time) -> Result<bool> {
+        let since = self.whole_since.as_deref().map(calendar::parse).transpose().map_err(anyhow::Error::msg)?;
+        Ok(since.is_some_and(|since| since > opened && cursor < Cursor::before(since)))
     }
 
-    /// It is a success only if the page is known to lack nothing.
-    pub fn show(&self, genesis: &Genesis, terminal: &Terminal) -> Result<Code> {
+    /// Of a page that goes back in time.
+    fn is_whole(&self, opened: Time) -> Result<bool> {
+        let oldest = self.next.as_deref().map_or(Ok(Cursor::START), str::parse).map_err(anyhow::Error::msg)?;
+        Ok(!self.unchecked && !self.behind && !self.has_gap_after(oldest, opened)?)
+    }
+
+    pub fn show(&self, opened: Time, terminal: &Terminal) -> Result<Code> {
         let more = self.next.as_ref().map(|next| format!("For more, add: --cursor {next}"));
         let lines = self.items.iter().map(T::to_string).chain([more.unwrap_or("There are no more.".into())]);
         self.warn(terminal);
         terminal.answer(self, Vec::from_iter(lines).join("\n"))?;
-        let may_lack_some = self.unchecked || self.behind || self.reaches_a_gap(genesis).map_err(anyhow::Error::msg)?;
-        Ok(if may_lack_some { Code::Unknown } else { Code::Done })
+        Ok(if self.is_whole(opened)? { Code::Done } else { Code::Unknown })
     }
 
     pub fn warn(&self, terminal: &Terminal) {
@@ -158,4 +161,32 @@ impl Display for ShownTransfer {
 /// A gateway writes numbers as text.
 fn from_text<'de, D: Deserializer<'de>>(json: D) -> Result<u64, D::Error> {
     String::deserialize(json)?.parse().map_err(serde::de::Error::custom)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_is_whole_unless_it_is_behind_or_reaches_back_to_a_gap() {
+        let [opened, before, gap_end, after] = [1, 2, 3, 4].map(|seconds| Time(seconds * 1_000_000));
+        for (since, next, behind, is_whole) in [
+            (None, None, false, true),
+            (None, None, true, false),
+            (Some(opened), None, false, true),
+            (Some(gap_end), None, false, false),
+            (Some(gap_end), Some(before), false, false),
+            (Some(gap_end), Some(after), false, true),
+        ] {
+            let page = ShownPage::<ShownMovement> {
+                items: Vec::new(),
+                next: next.map(|time| Cursor::before(time).to_string()),
+                as_of: calendar::show(after),
+                whole_since: since.map(calendar::show),
+                behind,
+                unchecked: false,
+            };
+            assert_eq!(page.is_whole(opened).unwrap(), is_whole, "{since:?} {next:?} {behind}");
+        }
+    }
 }

@@ -9,7 +9,7 @@ use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result};
 use archive::{Archive, Cursor, Direction, Error, Newest, PROOF_PATIENCE, patiently};
 use client::{ErrorCode, ReadToken};
-use protocol::{Address, Genesis, Reference};
+use protocol::{Address, Reference, Time};
 use serde_json::json;
 use std::time::{Duration, Instant};
 
@@ -41,11 +41,12 @@ pub enum Source<'a> {
     Gateway(&'a Remote),
 }
 
-impl<'a> Source<'a> {
-    pub fn genesis(self) -> &'a Genesis {
+impl Source<'_> {
+    /// When the network opened.
+    pub fn opened(self) -> Time {
         match self {
-            Self::Gateway(remote) => &remote.genesis,
-            Self::Database(reader) => reader.gate.genesis(),
+            Self::Gateway(remote) => remote.genesis.time,
+            Self::Database(reader) => reader.gate.genesis().time,
         }
     }
 
@@ -66,19 +67,24 @@ impl<'a> Source<'a> {
         })
     }
 
+    /// Asks again until --timeout while the archive is behind. A gateway also waits only briefly for the proof of a page.
+    pub fn current<T>(self, ask: impl Fn() -> Result<ShownPage<T>>) -> Result<ShownPage<T>> {
+        let (deadline, is_remote) = match self {
+            Self::Gateway(remote) => (Instant::now() + remote.patience, true),
+            Self::Database(reader) => (reader.began + reader.gate.patience, false),
+        };
+        loop {
+            let page = ask()?;
+            if !(page.behind || page.unchecked && is_remote) || Instant::now() >= deadline {
+                return Ok(page);
+            }
+            std::thread::sleep(super::POLL_INTERVAL);
+        }
+    }
+
     pub fn history(self, account: Address, before: Cursor, limit: u32) -> Result<ShownPage<ShownMovement>> {
         match self {
-            Self::Gateway(remote) => {
-                // A gateway waits only briefly for the proof of a page.
-                let deadline = Instant::now() + remote.patience;
-                loop {
-                    let page = remote.page(account, "history", paging(before, limit))?;
-                    if !page.unchecked || Instant::now() >= deadline {
-                        return Ok(page);
-                    }
-                    std::thread::sleep(super::POLL_INTERVAL);
-                }
-            }
+            Self::Gateway(remote) => remote.page(account, "history", paging(before, limit)),
             Self::Database(reader @ Reader { archive, gate, .. }) => {
                 let token = gate.token()?;
                 let page = reader.patiently(|| archive.history(account, before, limit, &token))?;

@@ -515,7 +515,11 @@ fn a_folder_without_its_claims_takes_a_new_order_and_no_old_one() {
 fn history_gives_all_that_follows_the_credit_at_which_a_lost_networks_feed_waits() {
     let rig = Rig::start(2);
     let (_, [_, hotel, ..]) = lose_a_spent_capture(&rig, 0);
-    let history = rig.shell.json(&format!("history {hotel} --state fresh --database {DATABASE}"), 0);
+    // The archive of one shard has stopped, so after 10 s the list is behind, and no success.
+    let listed =
+        rig.shell.command(&format!("history {hotel} --state fresh --database {DATABASE} --json")).output().unwrap();
+    let history: serde_json::Value = serde_json::from_slice(&listed.stdout).unwrap();
+    assert_eq!(listed.status.code(), Some(if history["behind"] == true { 6 } else { 0 }), "{history}");
     let [debit, credit] = &history["items"].as_array().unwrap()[..] else { panic!("{history}") };
     assert_eq!([&debit["amount"], &credit["amount"]], [700, 1200]);
     let cursor = credit["cursor"].as_str().unwrap();
