@@ -58,7 +58,7 @@ pub fn prove(archive: &Archive, row: &ArchivedTransfer) -> Result<ReadToken, arc
 }
 
 /// What a row has paid, as a debit. None if it has paid nothing.
-pub fn debit_of(row: &ArchivedTransfer) -> Option<Debit> {
+fn debit_of(row: &ArchivedTransfer) -> Option<Debit> {
     let debit = row.part_of.as_ref().map_or(Some(row.transfer.as_debit()), |it| it.operation.action.debit().cloned());
     debit.filter(|_| row.settlement.outcome.is_success())
 }
@@ -83,31 +83,37 @@ pub fn earlier_payment(
     let (order, mut found) = (IdempotencyKey::of_order(debit), None);
     let list = |before| archive.search((account, Direction::Debit), &leg.reference, before, PAGE, token);
     walk(archive, start_of_keys(), list, |row| {
-        found = debit_of(&row).is_some_and(|it| IdempotencyKey::of_order(&it) == order).then_some(row);
+        let is_it = debit_of(&row).is_some_and(|it| IdempotencyKey::of_order(&it) == order);
+        found = (is_it && fare_of(&row).is_some()).then_some(row);
         found.is_none()
     })?;
     found.iter().try_for_each(|row| prove(archive, row).map(drop))?;
     Ok(found)
 }
 
-/// The oldest hold that bears this reference.
+/// The oldest hold that bears this reference. Calls that raced under rules 5 may have made more, and none of those may be used.
 pub(crate) fn earlier_hold(
     archive: &Archive,
     account: Address,
     reference: &Reference,
     token: &ReadToken,
 ) -> Result<Option<ArchivedOperation>, Error> {
-    let (list, mut oldest) = (|before| archive.operations_by_reference(account, reference, before, PAGE, token), None);
+    let (list, mut holds) =
+        (|before| archive.operations_by_reference(account, reference, before, PAGE, token), Vec::new());
     let walked = walk(archive, start_of_keys(), list, |it| {
-        if it.settlement.outcome.is_success() && it.left(it.id).is_some() {
-            oldest = Some(it);
-        }
+        holds.extend((it.settlement.outcome.is_success() && it.left(it.id).is_some()).then_some(it));
         true
     });
-    match (oldest, walked) {
-        (Some(hold), Ok(()) | Err(Error::Gap(_))) => Ok(archive.operation_receipt(&hold).map(|_| Some(hold))?),
-        (_, walked) => walked.map(|()| None),
+    let oldest = match (holds.pop(), walked) {
+        (Some(oldest), Ok(()) | Err(Error::Gap(_))) => oldest,
+        (_, walked) => return walked.map(|()| None),
+    };
+    for spare in holds {
+        if archive.authorization(account, spare.id, token)?.is_some_and(|it| it.record.total > Amount::ZERO) {
+            return Err(Error::SeenBefore);
+        }
     }
+    Ok(archive.operation_receipt(&oldest).map(|_| Some(oldest))?)
 }
 
 /// The fare's refunds that were sent as plain debits or transfers. Among them is what any account has paid the rider with the

@@ -172,7 +172,10 @@ impl Findings {
             return Ok(());
         }
         let payment = match (unsettled::load(path), crate::verify::unverified_payment(&bytes)) {
-            (Ok(signed), _) if signed.account() == account => return Ok(self.add_if_kept(signed.unsigned())),
+            (Ok(signed), _) if signed.account() == account => {
+                self.add_if_kept(signed.unsigned());
+                return Ok(());
+            }
             (_, Some(payment)) if payment.payer() == account => payment,
             (Err(_), None) => bail!("it is no plan, no saved payment, and no receipt of a payment that was paid"),
             _ => bail!("it is a payment of another account"),

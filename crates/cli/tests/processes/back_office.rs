@@ -3,13 +3,13 @@
 use crate::archives::{has_first_block, short_log};
 use crate::recipes::{id_of, keygen, run};
 use crate::recovery::await_archive;
-use crate::rig::{Rig, SHARD, eventually, now, seats_of};
+use crate::rig::{Rig, SHARD, eventually, seats_of};
 use crate::service::Service;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::process::Stdio;
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
 pub const PREPARE: &str = "payout prepare pay.csv --signer m0 --plan plan";
 pub const RUN: &str = "payout run pay.csv --signer m0 --plan plan";
@@ -91,18 +91,6 @@ fn a_file_whose_accents_are_encoded_anew_is_the_same_payout_and_its_text_is_paid
     rig.shell.write("pay.csv", "w1,5,Ren\u{e9}e\n");
     rig.shell.says(&format!("{PREPARE}2 --name ao\u{fb}t --timeout 100"), 1, "were prepared before");
     assert_eq!(run(&rig, "history m0", 0)["items"][0]["transfer"]["reference"], "Rene\u{301}e");
-}
-
-#[test]
-fn lines_are_not_prepared_again_if_a_hold_that_seems_younger_has_paid_them() {
-    let (_archive, rig) = with_archive(1);
-    rig.shell.write("pay.csv", "w1,5,wage\n");
-    let reference = format!("payout {:.48}/0", run(&rig, PREPARE, 0)["hash"].as_str().unwrap());
-    let key = fleet::Derived::Merchant(0).address();
-    let line = format!("hold -q --signer m0 --key {key} --amount 5 --valid-for 1h --timeout 100 --reference");
-    let younger = String::from_utf8(rig.shell.command(&line).arg(reference).output().unwrap().stdout).unwrap();
-    run(&rig, &format!("capture {} --account m0 --signer m0 --to w1=5", younger.trim()), 0);
-    rig.shell.says(&format!("{PREPARE}2 --timeout 100"), 1, "were prepared before");
 }
 
 #[test]
@@ -198,14 +186,15 @@ fn refunds_never_exceed_a_fare_or_a_leg_whatever_the_tills_and_the_archive_do() 
         rig.shell.says(&format!("{line} --timeout 100"), code, phrase);
     }
 
-    // An archive that lacks a refund or a fare says that it is behind, and not that there is none.
+    // An archive that lacks a fare says that it is behind, and not that there is none. Its lack of a refund changes nothing.
     archive.stop();
-    let unseen = id_of(&rig, &format!("pay --from m0 --to w0 --amount 20 --reference {fare}"));
+    let unseen = id_of(&rig, "pay --from w0 --to m0 --amount 20");
     let began = std::time::Instant::now();
-    rig.shell.says(&format!("{} --timeout 3", refund(&fare, 20, "g")), 6, "safe to run this again");
+    rig.shell.says(&format!("{} --timeout 3", refund(&unseen, 20, "g")), 6, "safe to run this again");
     assert!(began.elapsed().as_secs() < 30);
-    [fare, unseen].iter().for_each(|id| rig.shell.says(&format!("{} --timeout 2", refund(id, 20, "g")), 6, "unknown"));
-    assert_eq!(books(&rig, "m0"), json!([100_000_010, 1]));
+    run(&rig, &refund(&fare, 20, "g"), 0);
+    rig.shell.says(&format!("{} --state other --timeout 100", refund(&fare, 1, "h")), 1, "of which 250 was refunded");
+    assert_eq!(books(&rig, "m0"), json!([100_000_030, 1]));
 }
 
 #[test]
@@ -223,12 +212,12 @@ fn an_archive_with_a_gap_lets_nothing_be_paid_that_may_lie_in_it_and_no_hold_sta
     run(&rig, &format!("lookup {new}"), 0);
     rig.shell.says(&format!("{} --timeout 100", refund(&old, 1, "a")), 6, "lacks");
     run(&rig, &refund(&new, 1, "a"), 0);
-    rig.shell.says("pay --from w999 --to w998 --amount 1 --reference a --timeout 100", 0, "has a gap");
+    rig.shell.says("pay --from w999 --to w998 --amount 1 --reference a --timeout 100", 0, "lacks blocks");
 
     rig.shell.write("pay.csv", &rows(3).concat());
-    rig.shell.says(&format!("{PREPARE} --timeout 100"), 6, "lacks");
-    assert!(!fs::exists(rig.shell.path("plan")).unwrap());
-    run(&rig, &format!("{PREPARE} --not-before {}", archive::calendar::show(now())), 0);
+    // The ledger has the keys, so the gap hides no payout.
+    [PREPARE, RUN].iter().for_each(|line| drop(run(&rig, line, 0)));
+    rig.shell.says(&format!("{PREPARE}2 --timeout 100"), 1, "were prepared before");
 
     eventually("the hold that was made in the gap is released", || run(&rig, "holds release", 0)["released"] == 1);
     assert_eq!(books(&rig, "m1")[1], 0);

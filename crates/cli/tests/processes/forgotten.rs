@@ -1,16 +1,80 @@
-//! M10: what the ledger has forgotten, or never knew, is not paid again, and stops nobody else.
+//! I6, I7: nothing that was paid before rules 8 is paid again after them, and what the ledger has forgotten stops nobody.
 
-use crate::back_office::{books, till, with_archive};
+use crate::back_office::{PREPARE, RUN, at_once, books, till, with_archive};
 use crate::recipes::{id_of, run};
 use crate::recovery::await_archive;
-use crate::rig::{Rig, SHARD, eventually};
+use crate::rig::{DEADLINE, Rig, SHARD, now};
 use crate::service::Service;
-use fleet::Derived::{self, Merchant, Wallet};
+use fleet::Derived::{Merchant, Wallet};
 use futures_util::future::join_all;
-use protocol::{AccountOperation, Address, Amount, Debit, Hour, Leg, Rules, SecretKey, Serial, Transfer, once_only};
+use protocol::{
+    AccountAction, AccountOperation, Address, Amount, Authorize, Debit, Hour, IdempotencyKey, Leg, OperationId, Rules,
+    SecretKey, Serial, Transfer, fixtures, once_only,
+};
+use serde_json::json;
 use std::time::Duration;
 
-const ORDERS: [&str; 2] = ["pay --from w0 --to m0 --amount 250", "debit --signer w0 --to m0=250"];
+const APART: &str = "--database apart.sqlite";
+
+fn at(rules: Rules) -> Rig {
+    let rig = Rig::opening_with(rules, |_| ());
+    rig.validators.start_all(&|_| ()).unwrap();
+    rig.wait_ready();
+    rig
+}
+
+/// Where the commands do not look unless they are told to.
+fn archive_apart(rig: &Rig) -> Service {
+    let archive = Service::start(rig, &format!("archive {APART}"));
+    await_archive(rig, "apart.sqlite", &[SHARD]);
+    archive
+}
+
+fn upgrade(rig: &Rig) {
+    rig.shell.events("admin upgrade --timeout 100", 0);
+}
+
+/// As an earlier release sent it, from w0.
+fn old_order(rig: &Rig, reference: &str) -> String {
+    let model = rig.transfer(Wallet(0), Merchant(0), 250);
+    let order = Transfer { nonce: once_only(model.nonce), reference: reference.parse().unwrap(), ..model };
+    assert_eq!(rig.pay(&[order.clone().sign(&Wallet(0).key())])[0].word(), "paid");
+    order.id().to_string()
+}
+
+fn by_m0(rig: &Rig, nonce: [u8; 16], action: impl Into<AccountAction>) -> client::Submission {
+    let operation = AccountOperation { nonce, ..rig.operation(Merchant(0), &Merchant(0).key(), action).operation };
+    rig.block_on(rig.client.submit(operation.sign(&Merchant(0).key()), DEADLINE))
+}
+
+fn back_to_w0(fare: &str, amount: u64) -> Debit {
+    let legs = vec![Leg { payee: Wallet(0).address(), amount: Amount(amount), reference: fare.parse().unwrap() }];
+    Debit { authorization: None, expected: None, close: false, legs }
+}
+
+/// As `054f3004` numbered it.
+fn old_refund(rig: &Rig, fare: &str, amount: u64, key: &str) {
+    let tag = *IdempotencyKey::of_text(key).0.last_chunk().unwrap();
+    assert_eq!(
+        by_m0(rig, Serial { since: Hour::NEVER, number: 0, tag }.nonce(), back_to_w0(fare, amount)).word(),
+        "paid"
+    );
+}
+
+/// As `4eb78bfe` made it for the only part of pay.csv, with no number.
+fn old_hold(rig: &Rig, sum: u64) -> OperationId {
+    let hash = &run(rig, &format!("{PREPARE} --dry-run"), 0)["hash"];
+    let reference = format!("payout {:.48}/0", hash.as_str().unwrap()).parse().unwrap();
+    let until = now() + Duration::from_secs(3600);
+    let terms = Authorize { reserve: true, until, reference, ..fixtures::card(Merchant(0).address().0, sum) };
+    by_m0(rig, client::random_nonce(), terms).receipt().unwrap().settlement().id
+}
+
+fn spend(rig: &Rig, hold: OperationId, amount: u64) {
+    let debit = fixtures::debit(Some(hold), &[(Wallet(1).address(), amount)]);
+    let debit = Debit { expected: Some(Amount::ZERO), close: true, ..debit };
+    assert_eq!(by_m0(rig, client::random_nonce(), debit).word(), "paid");
+}
 
 fn flood_with_orders(rig: &Rig, key: &SecretKey) {
     let (payer, payee) = (Address(key.public()), Address(key.public()));
@@ -23,176 +87,195 @@ fn flood_with_orders(rig: &Rig, key: &SecretKey) {
     }
 }
 
-pub fn flood_with_refunds(rig: &Rig, merchant: Derived) {
-    let (key, nonce) = (merchant.key(), Serial { since: Hour::NEVER, number: 0, tag: [0; 6] }.nonce());
-    let (account, network) = (Address(key.public()), rig.network.genesis().network);
+fn flood_with_refunds(rig: &Rig) {
+    let (key, nonce) = (Merchant(0).key(), Serial { since: Hour::NEVER, number: 0, tag: [0; 6] }.nonce());
     let refund = |number: u64| {
-        let legs = vec![Leg { payee: account, amount: Amount(1), reference: number.to_string().parse().unwrap() }];
-        let debit = Debit { authorization: None, expected: None, close: false, legs };
-        let debit = AccountOperation { nonce, ..client::new_operation(network, account, key.public(), debit.into()) };
-        rig.client.submit(debit.sign(&key), Duration::from_secs(100))
+        let legs = vec![Leg {
+            payee: Merchant(0).address(),
+            amount: Amount(1),
+            reference: number.to_string().parse().unwrap(),
+        }];
+        let debit = rig.operation(Merchant(0), &key, Debit { authorization: None, expected: None, close: false, legs });
+        rig.client.submit(AccountOperation { nonce, ..debit.operation }.sign(&key), DEADLINE)
     };
     for first in (0..2100).step_by(50) {
         assert!(rig.block_on(join_all((first..first + 50).map(refund))).iter().all(|it| it.word() == "paid"));
     }
 }
 
-pub fn archives_by_shard(rig: &Rig) -> Vec<Service> {
-    let archives = [1, 2].map(|share| Service::start(rig, &format!("archive --share {share}/2")));
-    await_archive(rig, "network/archive.sqlite", &[0, 1].map(protocol::ShardId));
-    archives.into()
-}
-
-fn at_rules_5() -> Rig {
-    let rig = Rig::opening_with(Rules::V5, |_| ());
-    rig.validators.start_all(&|_| ()).unwrap();
-    rig.wait_ready();
-    rig
-}
-
+/// By `pay` and by `debit`, each with a reference of its own.
 fn order(rig: &Rig, rest: &str, code: i32, said: &str) {
-    ORDERS.iter().for_each(|it| rig.shell.says(&format!("{it} --timeout 100 --reference {rest}"), code, said));
+    let state = || format!("--timeout 100 --state state-{}", fastrand::u64(..));
+    rig.shell.says(&format!("pay --from w0 --to m0 --amount 250 {} --reference pay-{rest}", state()), code, said);
+    rig.shell.says(&format!("debit --signer w0 --to m0=250 {} --reference debit-{rest}", state()), code, said);
+}
+
+fn old_orders(rig: &Rig) {
+    ["pay-old", "debit-old"].iter().for_each(|it| drop(old_order(rig, it)));
+}
+
+/// The usual folder sees all that the others did.
+fn paid_by_w0(rig: &Rig) -> u64 {
+    at_once(rig, "w0", []);
+    10_000 - books(rig, "w0")[0].as_u64().unwrap()
 }
 
 #[test]
-fn a_forgotten_order_is_not_paid_from_a_second_folder_and_new_ones_need_an_archive_or_a_word() {
+fn no_number_of_later_orders_has_an_old_one_paid_again_or_a_new_one_refused() {
     let rig = Rig::start(1);
-    order(&rig, "old --state first", 0, "paid");
+    order(&rig, "old", 0, "paid");
     flood_with_orders(&rig, &Wallet(0).key());
-    order(&rig, "old", 1, "may have been paid before");
-    order(&rig, "new", 1, "--not-before now");
-    order(&rig, "new --not-before now", 0, "paid");
-    order(&rig, "new --not-before now --state first", 1, "the ledger shows");
-
-    let _archive = Service::start(&rig, "archive");
-    // The ledger counts in whole seconds.
-    std::thread::sleep(Duration::from_secs(1));
-    order(&rig, "later --not-before now", 0, "paid");
-    await_archive(&rig, "network/archive.sqlite", &[SHARD]);
-    order(&rig, "old", 1, "the archive shows");
-    order(&rig, "newest", 0, "paid");
-    assert_eq!(books(&rig, "w0")[0], 10_000 - 8 * 250);
-
-    eventually("no money moves", || rig.shell.command("export live").output().unwrap().status.success());
-    rig.shell.run("init --dir recovered --balances live", 0);
-    order(&rig, "old --dir recovered --state fresh", 1, "may have been paid in the network");
-}
-
-#[test]
-fn an_order_from_before_the_ledger_kept_any_is_not_paid_from_a_second_folder() {
-    let rig = at_rules_5();
-    order(&rig, "old --state first --not-before now", 0, "paid");
-    order(&rig, "old", 1, "only an archive can tell");
-    let _archive = Service::start(&rig, "archive --database apart.sqlite");
-    await_archive(&rig, "apart.sqlite", &[SHARD]);
-    order(&rig, "new --database apart.sqlite --state first", 0, "paid");
-    order(&rig, "new --database apart.sqlite", 1, "the archive shows");
-
-    rig.shell.events("admin upgrade --timeout 100", 0);
-    std::thread::sleep(Duration::from_secs(1));
-    order(&rig, "old", 1, "may have been paid before");
-    await_archive(&rig, "apart.sqlite", &[SHARD]);
-    order(&rig, "newest --database apart.sqlite", 0, "paid");
-    assert_eq!(books(&rig, "w0")[0], 10_000 - 6 * 250);
-
-    eventually("no money moves", || rig.shell.command("export live").output().unwrap().status.success());
-    rig.shell.run("init --dir recovered --balances live", 0);
-    order(&rig, "old --dir recovered --state fresh", 1, "may have been paid in the network");
-}
-
-#[test]
-fn an_order_whose_shard_cannot_be_asked_for_its_rules_has_the_code_of_that() {
-    let rig = Rig::opening_with(Rules::V5, |_| ());
-    assert_eq!(rig.shell.json(&format!("{} --reference a --timeout 3", ORDERS[0]), 1)["code"], "unreachable");
-}
-
-#[test]
-fn before_the_upgrade_an_archive_that_hangs_does_not_outlast_an_orders_timeout() {
-    let (rig, frozen) = (at_rules_5(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let database = format!("postgres://archive@{}/archive?connect_timeout=100", frozen.local_addr().unwrap());
-    let began = std::time::Instant::now();
-    rig.shell.says(&format!("{} --reference a --timeout 10 --database {database}", ORDERS[0]), 1, "only an archive");
-    assert!(began.elapsed().as_secs() < 25, "it took {:?}", began.elapsed());
-}
-
-#[test]
-fn a_shard_that_is_being_added_holds_up_no_order_of_an_upgraded_network() {
-    let rig = Rig::opening_with(Rules::V5, |it| it.standbys = 7);
-    rig.validators.start_all(&|_| ()).unwrap();
-    rig.wait_ready();
-    let _archive = Service::start(&rig, "archive");
-    rig.shell.events("admin upgrade --timeout 100", 0);
-    std::thread::sleep(Duration::from_secs(1));
-    order(&rig, "before --not-before now", 0, "paid");
-    await_archive(&rig, "network/archive.sqlite", &[SHARD]);
-    rig.kill((0..3).map(fleet::ValidatorId::Standby));
-    rig.shell.run("admin add-shard --no-wait --timeout 100", 0);
-    let database = rig.shell.path("network/archive.sqlite").display().to_string().parse().unwrap();
-    let archive = archive::Archive::new(database, rig.network.genesis().clone());
-    eventually("the archive has heard of it", || archive.progress().is_ok_and(|all| all.len() == 2));
+    order(&rig, "old", 1, "the ledger shows");
     order(&rig, "new", 0, "paid");
-}
-
-#[test]
-fn an_order_does_not_read_all_that_its_payer_has_sent_to_others_with_that_reference() {
-    let (archive, rig) = with_archive(1);
-    let pay = |rest: &str| format!("pay --from w0 --reference wages --timeout 100 {rest}");
-    rig.shell.run(&pay("--to m0 --amount 250 --state first"), 0);
-    let wage = |amount: u64| {
-        let model = rig.transfer(Wallet(0), Wallet(0), amount);
-        Transfer { nonce: once_only(model.nonce), reference: "wages".parse().unwrap(), ..model }.sign(&Wallet(0).key())
-    };
-    for first in (1..2100).step_by(50) {
-        assert!(rig.pay(&Vec::from_iter((first..first + 50).map(wage))).iter().all(|it| it.word() == "paid"));
-    }
-    std::thread::sleep(Duration::from_secs(1));
-    await_archive(&rig, "network/archive.sqlite", &[SHARD]);
-    archive.stop();
-    // A search that came as far as this row would fail.
-    let damage = "UPDATE transfers SET amount = 9999 WHERE amount = 60; VACUUM";
-    rusqlite::Connection::open(rig.shell.path("network/archive.sqlite")).unwrap().execute_batch(damage).unwrap();
-    rig.shell.says(&pay("--to m0 --amount 250"), 1, "the archive shows");
-    rig.shell.run(&pay("--to m1 --amount 250"), 0);
-}
-
-#[test]
-fn a_new_order_needs_the_archive_of_its_own_shard_only() {
-    let rig = Rig::start(2);
-    let (ours, mut archives) = (rig.shard_of(Wallet(0)), archives_by_shard(&rig));
-    archives.remove(1 - usize::from(ours.0)).stop();
-    flood_with_orders(&rig, &Wallet(0).key());
-    std::thread::sleep(Duration::from_secs(1));
-    order(&rig, "later --not-before now", 0, "paid");
-    await_archive(&rig, "network/archive.sqlite", &[ours]);
-    order(&rig, "new", 0, "paid");
-}
-
-#[test]
-fn what_is_older_than_the_switch_of_rules_is_refunded_or_paid_out_on_the_word_of_ones_own_archive() {
-    let rig = at_rules_5();
-    let _archive = Service::start(&rig, "archive");
-    await_archive(&rig, "network/archive.sqlite", &[SHARD]);
-    let refund = till(&rig, "till.key")(&id_of(&rig, ORDERS[0]), 250, "a");
-    rig.shell.write("wages.csv", "w1,30,\n");
-    run(&rig, "payout prepare wages.csv --signer m0 --plan first", 0);
-    rig.shell.events("admin upgrade --timeout 100", 0);
-    run(&rig, "payout prepare wages.csv --signer m0 --plan second --name second", 0);
-    run(&rig, &refund, 0);
+    assert_eq!(paid_by_w0(&rig), 4 * 250);
+    let listed = run(&rig, "authorizations w0", 0);
+    assert_eq!((&listed["authorizations"], &listed["locked_by_keys"]), (&json!([]), &json!(2104 - 1024)));
 }
 
 #[test]
 fn a_strangers_orders_in_the_bucket_stop_no_order_refund_or_payout() {
     let (_archive, rig) = with_archive(1);
-    let refund = till(&rig, "till.key")(&id_of(&rig, ORDERS[0]), 250, "a");
+    let refund = till(&rig, "till.key")(&id_of(&rig, "pay --from w0 --to m0 --amount 250"), 250, "a");
     let mut keys = (0..).map(|it| SecretKey::derived("stranger", it));
-    let bucket = Address(Merchant(0).key().public()).bucket();
-    let stranger = keys.find(|it| Address(it.public()).bucket() == bucket).unwrap();
-    run(&rig, &format!("pay --from w1 --to {} --amount 1", Address(stranger.public())), 0);
+    let stranger = keys.find(|it| Address(it.public()).bucket() == Merchant(0).address().bucket()).unwrap();
+    run(&rig, &format!("pay --from w1 --to {} --amount 2000", Address(stranger.public())), 0);
     flood_with_orders(&rig, &stranger);
 
-    rig.shell.write("wages.csv", "w1,30,\n");
+    rig.shell.write("pay.csv", "w1,30,\n");
     let order = "pay --from m0 --to w1 --amount 5 --reference new --database none.sqlite";
-    for job in [&refund, "payout prepare wages.csv --signer m0 --plan plan", order] {
+    for job in [&refund, PREPARE, RUN, order] {
         run(&rig, job, 0);
+    }
+}
+
+#[test]
+fn the_next_order_is_taken_as_soon_as_the_upgrade_is_done_and_no_old_one_with_no_archive() {
+    let rig = at(Rules::V7);
+    old_orders(&rig);
+    let keyed = "debit --signer w0 --to m0=250 --reference early";
+    assert_eq!(run(&rig, keyed, 6)["code"], "needs-upgrade");
+    upgrade(&rig);
+    order(&rig, "new", 0, "paid");
+    order(&rig, "old", 1, "the ledger shows");
+    run(&rig, keyed, 0);
+    assert_eq!(paid_by_w0(&rig), 5 * 250);
+}
+
+/// Rules 6 kept only the hour in which a bucket had overflowed.
+#[test]
+fn a_bucket_that_has_just_overflowed_takes_new_orders_by_the_archive_and_no_forgotten_one() {
+    let rig = at(Rules::V6);
+    let _archive = archive_apart(&rig);
+    old_orders(&rig);
+    flood_with_orders(&rig, &Wallet(0).key());
+    upgrade(&rig);
+    order(&rig, &format!("new {APART}"), 0, "paid");
+    order(&rig, "new", 1, "the ledger shows");
+    order(&rig, &format!("old {APART}"), 1, "the archive shows");
+    ["old", "newer"].iter().for_each(|it| order(&rig, it, 1, "ridgeline reconcile"));
+
+    rig.shell.says("reconcile --owner w0 --timeout 100", 6, "archive cannot show");
+    order(&rig, "old", 1, "ridgeline reconcile");
+    run(&rig, &format!("reconcile --owner w0 {APART}"), 0);
+    order(&rig, "old", 1, "the ledger shows");
+    order(&rig, "newer", 0, "paid");
+    assert_eq!(paid_by_w0(&rig), 6 * 250);
+}
+
+#[test]
+fn under_rules_5_two_folders_at_once_pay_nothing_and_after_the_upgrade_they_pay_once() {
+    let rig = at(Rules::V5);
+    let _archive = archive_apart(&rig);
+    old_orders(&rig);
+    let twice = || [(); 2].map(|()| format!("pay --from w0 --to m0 --amount 250 --reference new {APART}"));
+    assert_eq!(at_once(&rig, "w0", twice()), [1, 1]);
+    assert_eq!(run(&rig, &twice()[0], 1)["code"], "needs-upgrade");
+    upgrade(&rig);
+    assert_eq!(at_once(&rig, "w0", twice()), [0, 1]);
+    order(&rig, "old", 1, "may have been paid before");
+    order(&rig, &format!("old {APART}"), 1, "the archive shows");
+    assert_eq!(paid_by_w0(&rig), 3 * 250);
+}
+
+#[test]
+fn an_order_whose_network_cannot_be_asked_for_its_rules_has_the_code_of_that() {
+    let rig = Rig::opening_with(Rules::V5, |_| ());
+    assert_eq!(
+        rig.shell.json("pay --from w0 --to m0 --amount 250 --reference a --timeout 3", 1)["code"],
+        "unreachable"
+    );
+}
+
+#[test]
+fn an_order_that_an_archive_cannot_vouch_for_is_not_paid() {
+    let rig = at(Rules::V5);
+    archive_apart(&rig).stop();
+    old_orders(&rig);
+    upgrade(&rig);
+    let pay = format!("pay --from w0 --to m0 --amount 250 --reference pay-old {APART} --timeout 10");
+    assert_eq!(rig.shell.json(&pay, 1)["code"], "gap");
+    assert_eq!(paid_by_w0(&rig), 500);
+}
+
+#[test]
+fn every_kind_of_refund_from_before_the_upgrade_counts_against_its_fare_even_if_the_ledger_has_forgotten_it() {
+    let rig = at(Rules::V7);
+    let _archive = Service::start(&rig, "archive");
+    let (refund, fare) = (till(&rig, "till.key"), old_order(&rig, "fare"));
+    old_refund(&rig, &fare, 100, "a");
+    assert_eq!(by_m0(&rig, IdempotencyKey::of_text("b").0, back_to_w0(&fare, 20)).word(), "paid");
+    run(&rig, &format!("pay --from m1 --to w0 --amount 30 --reference unused/{fare:.32}"), 0);
+    flood_with_refunds(&rig);
+    upgrade(&rig);
+    await_archive(&rig, "network/archive.sqlite", &[SHARD]);
+    let says =
+        |amount, key, code, said| rig.shell.says(&format!("{} --timeout 100", refund(&fare, amount, key)), code, said);
+    for _ in ["before it is reconciled", "after"] {
+        says(100, "a", 0, "and not again");
+        says(20, "b", 0, "and not again");
+        says(101, "c", 1, "150 was refunded already");
+        run(&rig, "reconcile --owner m0", 0);
+    }
+    says(100, "c", 0, "refunded 100");
+    assert_eq!(paid_by_w0(&rig), 0);
+}
+
+#[test]
+fn an_archive_that_lacks_a_refund_from_before_the_upgrade_gets_it_not_paid_again() {
+    let rig = at(Rules::V7);
+    let (refund, fare) = (till(&rig, "till.key"), old_order(&rig, "fare"));
+    archive_apart(&rig).stop();
+    old_refund(&rig, &fare, 250, "a");
+    upgrade(&rig);
+    rig.shell.json(&format!("{} {APART} --state other --timeout 10", refund(&fare, 250, "a")), 6);
+    assert_eq!(paid_by_w0(&rig), 0);
+}
+
+/// It sent a debit with `expected`, and the hash of its key as the nonce.
+#[test]
+fn a_refund_is_not_paid_again_as_format_5_signs_it() {
+    let (_archive, rig) = with_archive(1);
+    let fare = id_of(&rig, "pay --from w0 --to m0 --amount 250");
+    let card = id_of(&rig, &format!("card issue --owner m0 --key {} --limit 900", Merchant(0).address()));
+    run(&rig, &format!("refund {fare} --account m0 --under {card} --signer m0 --amount 100 --idempotency-key a"), 0);
+    let again = Debit { authorization: card.parse().ok(), expected: Some(Amount(100)), ..back_to_w0(&fare, 100) };
+    assert_eq!(by_m0(&rig, IdempotencyKey::of_text("a").0, again).word(), "denied");
+    assert_eq!(paid_by_w0(&rig), 150);
+}
+
+#[test]
+fn a_payout_with_no_fingerprint_is_not_prepared_again_though_a_younger_hold_has_paid_it() {
+    for rules in [Rules::V5, Rules::V7] {
+        let rig = at(rules);
+        let _archive = archive_apart(&rig);
+        rig.shell.write("pay.csv", "w1,30,\n");
+        let [_oldest, younger] = [(); 2].map(|()| old_hold(&rig, 30));
+        spend(&rig, younger, 30);
+        upgrade(&rig);
+        await_archive(&rig, "apart.sqlite", &[SHARD]);
+        rig.shell.says(&format!("{PREPARE} {APART} --timeout 100"), 1, "were prepared before");
+        run(&rig, &format!("{PREPARE} {APART} --name again"), 0);
+        run(&rig, &format!("reconcile --owner m0 {APART}"), 0);
+        rig.shell.says(&format!("{PREPARE}2 --timeout 100"), 1, "were prepared before");
     }
 }

@@ -1,6 +1,6 @@
 //! P13, P16, P17: what a back office's jobs do and say when an archive lags, a key changes or a limit is in the way.
 
-use crate::back_office::{PREPARE, RUN, at_once, books, rows, with_archive};
+use crate::back_office::{PREPARE, RUN, at_once, books, with_archive};
 use crate::recipes::{id_of, keygen, run};
 use crate::recovery::await_archive;
 use crate::rig::{DEADLINE, Rig, eventually, now};
@@ -8,7 +8,7 @@ use crate::service::Service;
 use fleet::Derived::{Merchant, Wallet};
 use office::payout::Plan;
 use office::{Authority, Office};
-use protocol::{Amount, Authorize, ShardId, fixtures};
+use protocol::{Amount, Authorize, AuthorizeOnce, Idempotency, IdempotencyKey, ShardId, fixtures};
 use serde_json::json;
 use std::time::Duration;
 
@@ -20,9 +20,12 @@ fn card(rig: &Rig, file: &str, limit: u64) -> String {
 /// As `payout prepare` makes it for the first part of pay.csv.
 fn first_hold(rig: &Rig, sum: u64) -> String {
     let hash = &run(rig, &format!("{PREPARE} --dry-run"), 0)["hash"];
-    let reference = format!("payout {:.48}/0", hash.as_str().unwrap()).parse().unwrap();
-    let until = now() + Duration::from_secs(3600);
+    let reference = format!("payout {:.48}/0", hash.as_str().unwrap());
+    let (idempotency, until) =
+        (Idempotency::new(IdempotencyKey::of_text(&reference)), now() + Duration::from_secs(3600));
+    let reference = reference.parse().unwrap();
     let terms = Authorize { reserve: true, until, reference, ..fixtures::card(Merchant(0).address().0, sum) };
+    let terms = AuthorizeOnce { idempotency, terms };
     let made = rig.block_on(rig.client.submit(rig.operation(Merchant(0), &Merchant(0).key(), terms), DEADLINE));
     made.receipt().unwrap().settlement().id.to_string()
 }
@@ -41,9 +44,9 @@ fn an_archive_that_lacks_the_shard_which_an_account_has_left_gets_no_payout_paid
     run(&rig, RUN, 0);
     rig.shell.events(&format!("admin place {} --to {}", Merchant(0).address(), 1 - home), 0);
 
-    for options in ["--state first", "--state second --recover"] {
-        rig.shell.says(&format!("{PREPARE}2 --database second.sqlite --timeout 3 {options}"), 6, "unknown");
-    }
+    let prepare = format!("{PREPARE}2 --database second.sqlite");
+    rig.shell.says(&format!("{prepare} --state first --timeout 100"), 1, "were prepared before");
+    rig.shell.says(&format!("{prepare} --state second --recover --timeout 3"), 6, "unknown");
     assert_eq!(books(&rig, "m0"), json!([100_000_000 - 1200, 0]));
 }
 
@@ -105,21 +108,13 @@ fn a_prepare_that_cannot_finish_names_the_holds_that_stay_and_the_way_on() {
     let (_archive, rig) = with_archive(1);
     rig.shell.write("pay.csv", &"w1,1,wage\n".repeat(300));
     let hold = first_hold(&rig, 256);
-    run(&rig, &format!("pay --from m0 --to m1 --amount {}", 100_000_000 - 300), 0);
+    // Another hold of the second part's sum is taken for that part's, so only the ledger finds that there is no room.
+    run(&rig, &format!("hold --signer m0 --key {} --amount 44", Merchant(0).address()), 0);
+    run(&rig, &format!("pay --from m0 --to m1 --amount {}", 100_000_000 - 340), 0);
     rig.shell.says(&format!("{PREPARE} --timeout 100"), 3, &hold);
     run(&rig, &format!("close {hold} --signer m0"), 0);
-    rig.shell.says(&format!("{PREPARE} --timeout 100"), 1, "only partly prepared, so none was paid");
-}
-
-#[test]
-fn a_payout_closes_a_spare_hold_that_came_after_its_plan() {
-    let (_archive, rig) = with_archive(1);
-    rig.shell.write("pay.csv", &rows(3).concat());
-    run(&rig, PREPARE, 0);
-    first_hold(&rig, 6);
-    run(&rig, &format!("{PREPARE}2 --name another"), 0);
-    run(&rig, RUN, 0);
-    assert_eq!(books(&rig, "m0"), json!([100_000_000 - 6, 1]));
+    rig.shell.says(&format!("{PREPARE} --timeout 100"), 1, "give another --name");
+    assert_eq!(books(&rig, "m0"), json!([340, 1]));
 }
 
 #[test]

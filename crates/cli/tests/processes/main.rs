@@ -37,6 +37,7 @@ mod hindered_jobs;
 mod history;
 mod hostile_peers;
 mod hosts;
+mod idempotency_keys;
 mod interrupted;
 mod long_logs;
 mod long_polls;

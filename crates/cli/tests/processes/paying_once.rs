@@ -1,6 +1,7 @@
 //! M2, M4: nothing that `pay` says or forgets leads its user to pay twice.
 
 use crate::admin;
+use crate::lost_tails::open_anew;
 use crate::recovery::await_archive;
 use crate::rig::{Rig, SHARD, eventually, now, seats_of};
 use crate::service::Service;
@@ -241,9 +242,9 @@ fn an_order_that_several_folders_run_at_once_is_paid_once_and_stays_so_through_a
     rig.shell.run("export rolled --from monday", 0);
     eventually("no money moves", || rig.shell.command("export live").output().unwrap().status.success());
     for export in ["rolled", "live"] {
-        rig.shell.run(&format!("init --dir new-{export} --balances {export}"), 0);
+        let _new = open_anew(&rig, export, &format!("new-{export}"));
         for order in &orders {
-            rig.shell.says(&format!("{order} --dir new-{export} --state fresh"), 1, "paid before, in the network");
+            rig.shell.says(&format!("{order} --dir new-{export} --state fresh"), 1, "the ledger shows");
         }
     }
     for network in ["network", "new-rolled"] {

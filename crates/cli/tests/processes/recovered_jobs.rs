@@ -1,22 +1,22 @@
 //! P16 to P18, in networks that continue another.
 
 use crate::back_office::{PREPARE, RUN, till, with_archive};
+use crate::lost_tails::{export, rewrite_in_layout_5};
 use crate::recipes::{id_of, keygen, run};
-use crate::recovery::{ARCHIVE, TREASURY, await_archive};
+use crate::recovery::{ARCHIVE, await_archive};
 use crate::rig::{Rig, eventually};
 use crate::service::Service;
 use crate::shell::private_host;
-use fleet::Derived::{Merchant, Wallet};
+use fleet::Derived::{self, Merchant, Wallet};
 use protocol::ShardId;
-use serde_json::json;
+use serde_json::{Value, json};
 
-/// From the export `DIR-export`. It also gives the option that vouches for a new payout there.
-fn open(rig: &Rig, dir: &str) -> ([Service; 2], String) {
+/// From the export `DIR-export`.
+fn open(rig: &Rig, dir: &str) -> [Service; 2] {
     rig.shell.run(&format!("init --dir {dir} --balances {dir}-export --shards 1 --host {}", private_host()), 0);
     let services = ["up", "archive"].map(|it| Service::start(rig, &format!("{it} --dir {dir}")));
     eventually("its archive answers", || succeeds(rig, &format!("history m0 --dir {dir}")));
-    let opened = fleet::Network::open(rig.shell.path(dir)).unwrap().genesis().time;
-    (services, format!("--not-before {}", archive::calendar::show(opened)))
+    services
 }
 
 fn succeeds(rig: &Rig, line: &str) -> bool {
@@ -37,54 +37,138 @@ fn through_two_recoveries_old_jobs_go_on_and_pay_nothing_again() {
     let collect = format!("collect {mandate} --account w1 --signer office.key --to m0 --owed 100");
     run(&rig, &refund, 0);
     run(&rig, &collect, 0);
+    await_archive(&rig, "network/archive.sqlite", &[ShardId(0)]);
 
     let mut _running = None;
-    // The second network finishes the first hold, so the third has neither.
-    for (old, dir, paid) in [("network", "second", 256), ("second", "third", 0)] {
+    // The second network finishes the first hold, under keys. The other was spent with none, so its fate is not known.
+    for (old, dir, paid) in [("network", "second", 256), ("second", "third", 256)] {
         rig.shell.events(&format!("admin suspend --dir {old}"), 0);
         eventually("it is exported", || succeeds(&rig, &format!("export {dir}-export --dir {old}")));
-        let (services, not_before) = open(&rig, dir);
-        _running = Some(services);
+        _running = Some(open(&rig, dir));
         let says =
             |line: &str, code, phrase| rig.shell.says(&format!("{line} --dir {dir} --timeout 100"), code, phrase);
-        says(PREPARE, 1, "run that plan");
-        says(&format!("{PREPARE} {not_before}"), 1, "If you have its plan, run that");
-        says(&format!("{PREPARE}2 --recover"), 1, "cannot tell what the old one has paid");
+        [PREPARE, &format!("{PREPARE}2")].iter().for_each(|line| says(line, 1, "were prepared before"));
+        says(&format!("{PREPARE}2 --recover"), 1, "If you have its plan, run that");
         let ended = run(&rig, &format!("{RUN} --dir {dir}"), 6);
         let fates = json!([ended["paid"], ended["unpaid_lines"], ended["unknown_lines"]]);
         assert_eq!(fates, json!([paid, [], Vec::from_iter(paid + 1..=300)]));
-        says(&refund, 6, "cannot tell whether the network before it");
-        says(&refund, 6, "shortfalls.csv for a credit that the rider has kept");
+        says(&refund, 6, "--old-database");
+        let refund = format!("{refund} --old-database network/archive.sqlite");
+        says(&refund, 0, "and not again");
+        says(&refund.replace("--idempotency-key a", "--idempotency-key b"), 1, "250 was refunded already");
         says(&collect, 0, "collected 0");
         assert_eq!(run(&rig, &format!("balance w1 --dir {dir}"), 0)["balance"], 10_200);
-        says(&format!("{PREPARE}-{dir} --name {dir} {not_before}"), 0, "prepared");
+        says(&format!("{PREPARE}-{dir} --name {dir}"), 0, "prepared");
     }
 }
 
-#[test]
-fn the_lines_of_a_payout_that_was_lost_with_its_holds_are_paid_once() {
+/// From here on, only `lost.sqlite` gets the blocks of m0's shard. Gives a wallet of that shard, and one of the other.
+fn losing() -> (impl Sized, Rig, [Derived; 2]) {
     let rig = Rig::start(2);
-    let _whole = Service::start(&rig, "archive --database lost.sqlite");
+    let whole = Service::start(&rig, "archive --database lost.sqlite");
     let mut shares = Vec::from(["1/2", "2/2"].map(|share| Service::start(&rig, &format!("archive --share {share}"))));
     await_archive(&rig, "network/archive.sqlite", &[ShardId(0), ShardId(1)]);
     await_archive(&rig, "lost.sqlite", &[ShardId(0), ShardId(1)]);
     let home = rig.shard_of(Merchant(0));
     drop(shares.remove(home.0.into()));
-    let [near, far] =
+    let wallets =
         [true, false].map(|is_near| (0..).map(Wallet).find(|&it| (rig.shard_of(it) == home) == is_near).unwrap());
+    ((whole, shares), rig, wallets)
+}
+
+fn await_credits(rig: &Rig, payee: Derived) {
+    run(rig, &format!("balance {payee}"), 0);
+    await_archive(rig, "network/archive.sqlite", &[rig.shard_of(payee)]);
+}
+
+fn lose_a_payout() -> (impl Sized, Rig, [Derived; 2]) {
+    let (archives, rig, [near, far]) = losing();
     rig.shell.write("pay.csv", &format!("{near},100,wage\n{far},100,wage\n"));
     [PREPARE, RUN].iter().for_each(|line| drop(run(&rig, &format!("{line} --database lost.sqlite"), 0)));
-    // A read waits for the credit.
-    run(&rig, &format!("balance {far}"), 0);
-    await_archive(&rig, "network/archive.sqlite", &[rig.shard_of(far)]);
-    rig.shell.run(&format!("export new-export {ARCHIVE} --shortfalls-from {}", TREASURY.address()), 0);
-    let (_new, not_before) = open(&rig, "new");
+    await_credits(&rig, far);
+    (archives, rig, [near, far])
+}
+
+fn balances<const N: usize>(rig: &Rig, accounts: [Derived; N]) -> [Value; N] {
+    accounts.map(|it| run(rig, &format!("balance {it} --dir new"), 0)["balance"].clone())
+}
+
+#[test]
+fn the_lines_of_a_payout_that_was_lost_with_its_holds_are_paid_once() {
+    let (_archives, rig, [near, far]) = lose_a_payout();
+    export(&rig, &format!("new-export {ARCHIVE}"));
+    let _new = open(&rig, "new");
 
     let ended = run(&rig, &format!("{RUN} --dir new"), 6);
     assert_eq!(json!([ended["paid"], ended["unpaid_lines"], ended["unknown_lines"]]), json!([0, [1], [2]]));
     assert!(ended["reason"].as_str().unwrap().contains("has kept a credit of that amount"));
+    let prepare = format!("{PREPARE}2 --dir new --timeout 100");
+    rig.shell.says(&prepare, 6, "ridgeline reconcile");
+    run(&rig, "reconcile --owner m0 --dir new plan --nothing-else", 0);
+    rig.shell.says(&prepare, 1, "were prepared before");
     rig.shell.write("pay.csv", &format!("{near},100,wage\n"));
-    run(&rig, &format!("{PREPARE}2 --dir new {not_before}"), 0);
+    rig.shell.run(&prepare, 0);
     run(&rig, &format!("{RUN}2 --dir new"), 0);
-    assert_eq!([near, far].map(|it| run(&rig, &format!("balance {it} --dir new"), 0)["balance"].clone()), [10_100; 2]);
+    assert_eq!(balances(&rig, [near, far]), [10_100; 2]);
+}
+
+/// That layout counted the debits of a hold that it had lost, so a lost hold's lines may be paid.
+#[test]
+fn liens_do_not_make_an_export_of_layout_5_call_a_lost_holds_lines_unpaid() {
+    let (_archives, rig, _) = lose_a_payout();
+    export(&rig, &format!("old {ARCHIVE}"));
+    rewrite_in_layout_5(&rig, "old", &[]);
+    export(&rig, "new-export --from old");
+    let _new = open(&rig, "new");
+
+    let ended = run(&rig, &format!("{RUN} --dir new"), 6);
+    assert_eq!(json!([ended["unpaid_lines"], ended["unknown_lines"]]), json!([[], [1, 2]]));
+}
+
+/// Each lost payment is known by another means. The last was lost with its credit, and so is due.
+#[test]
+fn an_account_pays_nothing_under_a_key_until_it_is_reconciled_and_then_only_what_no_payee_has_kept() {
+    let (_archives, rig, [near, far]) = losing();
+    let orders = [
+        format!("top-up --from m0 --to {far} --amount 1 --idempotency-key folder"),
+        format!("pay --from m0 --to {far} --amount 10 --reference receipt --state elsewhere"),
+        format!("top-up --from m0 --to {far} --amount 100 --idempotency-key books --state elsewhere"),
+        format!("top-up --from m0 --to {near} --amount 1000 --idempotency-key due"),
+    ];
+    for (number, order) in orders.iter().enumerate() {
+        run(&rig, &format!("{order} --receipt {number}.json"), 0);
+    }
+    await_credits(&rig, far);
+    export(&rig, &format!("new-export {ARCHIVE}"));
+    let _new = open(&rig, "new");
+    let again = |code| {
+        let order = |it: &String| format!("{} --dir new --state fresh", it.replace(" --state elsewhere", ""));
+        Vec::from_iter(orders.iter().zip(code).map(|(it, code)| run(&rig, &order(it), code)))
+    };
+    assert!(again([1; 4]).iter().all(|it| it["code"] == "gap"));
+
+    let reconcile = "reconcile --owner m0 --dir new 1.json 3.json";
+    let open = run(&rig, reconcile, 6);
+    assert_eq!([&open["open"], &open["counted_as_paid"]].map(|it| it.as_array().unwrap().len()), [3, 2]);
+    again([0, 1, 1, 1]);
+    run(&rig, &format!("{reconcile} --paid books {far} 100 --nothing-else"), 0);
+    let outcomes = Vec::from_iter(again([0, 1, 0, 0]).iter().map(|it| json!([it["outcome"], it["first"].is_string()])));
+    assert_eq!(json!(outcomes), json!([["repeated", true], [null, true], ["repeated", true], ["paid", false]]));
+    assert_eq!(balances(&rig, [near, far]), [11_000, 10_111]);
+}
+
+#[test]
+fn a_fare_is_refunded_after_a_recovery_only_if_it_was_carried_over() {
+    let (_archive, rig) = with_archive(1);
+    let carried = id_of(&rig, "pay --from w0 --to m0 --amount 250");
+    await_archive(&rig, "network/archive.sqlite", &[ShardId(0)]);
+    rig.shell.run(&format!("export new-export {ARCHIVE}"), 0);
+    let lost = id_of(&rig, "pay --from w1 --to m0 --amount 250");
+    await_archive(&rig, "network/archive.sqlite", &[ShardId(0)]);
+    let _new = open(&rig, "new");
+    let rest =
+        "--signer m0 --amount 250 --idempotency-key a --dir new --old-database network/archive.sqlite --timeout 100";
+    rig.shell.says(&format!("refund {lost} {rest}"), 1, "not carried over");
+    rig.shell.says(&format!("refund {carried} {rest}"), 0, "refunded 250");
+    assert_eq!(balances(&rig, [Wallet(0), Wallet(1)]), [10_000; 2]);
 }

@@ -110,3 +110,43 @@ fn its_export_opens_a_network_and_is_a_base_and_neither_forgets_an_order() {
         shell.says(&verify, 0, "\ncarried over");
     }
 }
+
+/// I6, P17, P18. The folder `fresh` remembers nothing, and `none.sqlite` is no archive.
+#[test]
+fn after_the_upgrade_it_pays_no_order_refund_or_line_again_and_finishes_its_payout() {
+    let stored = Stored::on_the_next_day();
+    let (_services, shell) = (stored.resume(), &stored.shell);
+    let says = |line: &str, code, said: &str| shell.says(&format!("{line} --timeout {WAIT_S}"), code, said);
+    shell.events(&format!("admin upgrade --timeout {WAIT_S}"), 0);
+    for order in stored.orders() {
+        says(&format!("{order} --state fresh --database none.sqlite"), 1, "the ledger shows");
+        says(&format!("{order} --state books"), 1, "--resend");
+    }
+    let refund = |fare: &str, rest: &str, code, said| {
+        let fare = shell.json(&format!("verify receipts/{fare}.json --timeout {WAIT_S}"), 0)["id"].clone();
+        let till = format!("--account m0 --under {} --signer office.key", stored.text("till"));
+        says(&format!("refund {} {till} --amount {rest}", fare.as_str().unwrap()), code, said);
+    };
+    refund("split", "120 --idempotency-key case-1", 0, "and not again");
+    refund("order-0", "1 --idempotency-key new", 1, "250 was refunded already");
+    refund("order-4", "201 --idempotency-key new", 1, "50 was refunded already");
+    says(
+        &format!("refund {} --signer m0 --amount 1 --idempotency-key a", stored.text("returned")),
+        1,
+        "250 was refunded",
+    );
+    for name in ["bonus", "wages"] {
+        says(&format!("payout prepare {name}.csv --signer m2 --plan new.plan --database none.sqlite"), 6, "unknown");
+        says(&format!("payout prepare {name}.csv --signer m2 --plan new.plan"), 1, "were prepared before");
+    }
+    stored.run("payout run bonus.csv --signer m2 --plan bonus.plan");
+    stored.assert_has_its_balances();
+
+    let balance = |name: &str| stored.run(&format!("balance {name}"))["balance"].as_u64().unwrap();
+    let due =
+        Vec::from_iter(stored.each("wages_due").iter().map(|(to, due)| (to, balance(to) + due.as_u64().unwrap())));
+    (0..2).for_each(|_| drop(stored.run("payout run wages.csv --signer m2 --plan wages.plan")));
+    due.iter().for_each(|&(payee, due)| assert_eq!(balance(payee), due, "{payee}"));
+    refund("order-4", "200 --idempotency-key new", 0, "refunded 200");
+    stored.run("pay --from w0 --to m1 --amount 7 --reference new --database none.sqlite");
+}

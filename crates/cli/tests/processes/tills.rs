@@ -3,9 +3,15 @@
 use crate::back_office::{at_once, books, till, with_archive};
 use crate::recipes::{id_of, keygen, run};
 use crate::rig::Rig;
-use protocol::fixtures::expected_failure;
+use crate::service::Service;
 use std::thread;
 use std::time::{Duration, Instant};
+
+fn archives_by_shard(rig: &Rig) -> Vec<Service> {
+    let archives = [1, 2].map(|share| Service::start(rig, &format!("archive --share {share}/2")));
+    crate::recovery::await_archive(rig, "network/archive.sqlite", &[0, 1].map(protocol::ShardId));
+    archives.into()
+}
 
 #[test]
 fn a_fare_is_refunded_once_for_each_key_and_never_beyond_it_whichever_cards_are_used() {
@@ -17,32 +23,6 @@ fn a_fare_is_refunded_once_for_each_key_and_never_beyond_it_whichever_cards_are_
         assert_eq!((&books(&rig, rider)[0], ended), (&due.into(), codes));
     }
     assert_eq!(books(&rig, "m0")[1], 3);
-}
-
-#[test]
-fn a_refund_counts_what_a_gate_has_given_back() {
-    let (_archive, rig) = with_archive(1);
-    let (refund, fare) = (till(&rig, "till.key"), id_of(&rig, "pay --from w0 --to m0 --amount 250"));
-    run(&rig, &format!("pay --from m1 --to w0 --amount 200 --reference unused/{fare:.32}"), 0);
-    rig.shell.says(&format!("{} --timeout 100", refund(&fare, 51, "a")), 1, "200 was refunded already");
-    run(&rig, &refund(&fare, 50, "a"), 0);
-    assert_eq!(books(&rig, "w0")[0], 10_000);
-}
-
-#[test]
-fn a_refund_waits_until_the_archive_has_the_shard_of_a_gates_till() {
-    use fleet::Derived::{Merchant, Wallet};
-    let rig = Rig::start(2);
-    let (ours, mut archives) = (rig.shard_of(Merchant(0)), crate::forgotten::archives_by_shard(&rig));
-    // So the merchant's shard hears nothing of the return.
-    let rider = (0..).find(|&it| rig.shard_of(Wallet(it)) != ours).unwrap();
-    let (refund, fare) = (till(&rig, "till.key"), id_of(&rig, &format!("pay --from w{rider} --to m0 --amount 250")));
-    crate::recovery::await_archive(&rig, "network/archive.sqlite", &[0, 1].map(protocol::ShardId));
-    archives.remove(1 - usize::from(ours.0)).stop();
-    let gate = (rider + 1..).find(|&it| rig.shard_of(Wallet(it)) != ours).unwrap();
-    run(&rig, &format!("pay --from w{gate} --to w{rider} --amount 250 --reference unused/{fare:.32} --state gate"), 0);
-    rig.shell.json(&format!("{} --timeout 20", refund(&fare, 250, "a")), 6);
-    rig.shell.json(&format!("{} --trust-archive --timeout 20", refund(&fare, 1, "a")), 6);
 }
 
 #[test]
@@ -58,24 +38,24 @@ fn a_refund_within_one_shard_is_paid_while_another_is_down() {
 }
 
 /// The rider (0) or a neighbour (1), in the merchant's shard, gets a credit from a shard whose archive has stopped.
-fn after_a_credit_that_no_archive_has(payee: usize, reference: impl Fn(&str) -> String) -> (impl Sized, Rig, String) {
+fn after_a_credit_that_no_archive_has(payee: usize) -> (impl Sized, Rig, String) {
     use fleet::Derived::{Merchant, Wallet};
     let rig = Rig::start(2);
-    let (ours, mut archives) = (rig.shard_of(Merchant(0)), crate::forgotten::archives_by_shard(&rig));
+    let (ours, mut archives) = (rig.shard_of(Merchant(0)), archives_by_shard(&rig));
     let near = Vec::from_iter((0..).filter(|&it| rig.shard_of(Wallet(it)) == ours).take(2));
     let far = (0..).find(|&it| rig.shard_of(Wallet(it)) != ours).unwrap();
     let fare = id_of(&rig, &format!("pay --from w{} --to m0 --amount 250", near[0]));
     let refund = till(&rig, "till.key")(&fare, 250, "a");
     archives.remove(1 - usize::from(ours.0)).stop();
-    let (to, reference) = (near[payee], reference(&fare));
-    run(&rig, &format!("pay --from w{far} --to w{to} --amount 250 --reference {reference}"), 0);
+    let to = near[payee];
+    run(&rig, &format!("pay --from w{far} --to w{to} --amount 250"), 0);
     run(&rig, &format!("balance w{to}"), 0);
     (archives, rig, refund)
 }
 
 #[test]
 fn jobs_within_one_shard_wait_for_no_block_that_has_paid_a_stranger() {
-    let (_archive, rig, refund) = after_a_credit_that_no_archive_has(1, |_| "gift".into());
+    let (_archive, rig, refund) = after_a_credit_that_no_archive_has(1);
     run(&rig, &refund, 0);
     rig.shell.write("wages.csv", "m0,30,\n");
     run(&rig, "payout prepare wages.csv --signer m0 --plan plan", 0);
@@ -83,7 +63,7 @@ fn jobs_within_one_shard_wait_for_no_block_that_has_paid_a_stranger() {
 
 #[test]
 fn a_refund_waits_for_no_credit_that_is_older_than_its_fare() {
-    let (_archive, rig, _) = after_a_credit_that_no_archive_has(0, |_| "top-up".into());
+    let (_archive, rig, _) = after_a_credit_that_no_archive_has(0);
     let ours = rig.shard_of(fleet::Derived::Merchant(0));
     let rider = (0..).find(|&it| rig.shard_of(fleet::Derived::Wallet(it)) == ours).unwrap();
     let fare = id_of(&rig, &format!("pay --from w{rider} --to m0 --amount 100"));
@@ -91,17 +71,9 @@ fn a_refund_waits_for_no_credit_that_is_older_than_its_fare() {
 }
 
 #[test]
-fn a_refund_waits_for_the_block_that_has_paid_its_rider() {
-    let (_archive, rig, refund) = after_a_credit_that_no_archive_has(0, |fare| format!("unused/{fare:.32}"));
-    assert_eq!(rig.shell.json(&format!("{refund} --timeout 20"), 6)["code"], "behind");
-}
-
-#[test]
 fn a_refund_is_paid_though_no_archive_has_the_block_of_its_riders_top_up() {
-    let (_archive, rig, refund) = after_a_credit_that_no_archive_has(0, |_| "top-up".into());
-    let output = rig.shell.command(&format!("{refund} --timeout 20 --json")).output().unwrap();
-    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    expected_failure("counters-4", "behind", || assert!(output.status.success(), "{said}"));
+    let (_archive, rig, refund) = after_a_credit_that_no_archive_has(0);
+    run(&rig, &refund, 0);
 }
 
 #[test]
@@ -147,7 +119,7 @@ fn other_debits_under_its_card_do_not_hold_up_a_refund() {
     });
 }
 
-/// A refund lists its rider's movements, which would give a forged row away.
+/// They would give a forged row away.
 const HIDE_MOVEMENTS: &str = "DELETE FROM movements WHERE (shard, height, entry) IN (SELECT shard, height, entry FROM transfers WHERE reference = x'00')";
 
 #[test]
@@ -169,29 +141,11 @@ fn an_archive_that_hides_a_refund_or_a_payout_gets_neither_paid_again() {
     database.execute_batch("DELETE FROM ids WHERE shard >= 65536; VACUUM").unwrap();
     drop(database);
 
-    let _archive = crate::service::Service::start(&rig, "archive");
-    for job in [refund, format!("payout prepare {payout} second")] {
-        rig.shell.says(&format!("{job} --timeout 100"), 6, "that the ledger remembers");
-    }
+    let _archive = Service::start(&rig, "archive");
+    rig.shell.says(&format!("{refund} --timeout 100"), 0, "and not again");
+    let another = refund.replace("--idempotency-key a", "--idempotency-key b");
+    rig.shell.says(&format!("{another} --timeout 100"), 1, "250 was refunded already");
+    rig.shell.says(&format!("payout prepare {payout} second --timeout 100"), 1, "were prepared before");
+    run(&rig, &format!("payout run {payout} first"), 0);
     assert_eq!([&books(&rig, "w0")[0], &books(&rig, "m0")[1]], [10_000, 1]);
-}
-
-#[test]
-fn an_archive_that_postdates_a_fare_gets_no_forgotten_refund_paid_again() {
-    use fleet::Derived::Merchant;
-    let (archive, rig) = with_archive(1);
-    let refund = till(&rig, "till.key")(&id_of(&rig, "pay --from w0 --to m0 --amount 250"), 250, "a");
-    run(&rig, &refund, 0);
-    crate::forgotten::flood_with_refunds(&rig, Merchant(0));
-    run(&rig, "history m0", 0);
-    archive.stop();
-    let lies = "UPDATE transfers SET time = time + 86400000000 WHERE amount = 250 AND length(reference) = 0;
-        UPDATE transfers SET reference = x'00' WHERE length(reference) > 32; DELETE FROM ids WHERE shard >= 65536";
-    rusqlite::Connection::open(rig.shell.path("network/archive.sqlite"))
-        .unwrap()
-        .execute_batch(&format!("{lies}; {HIDE_MOVEMENTS}; VACUUM"))
-        .unwrap();
-
-    let _archive = crate::service::Service::start(&rig, "archive");
-    rig.shell.says(&format!("{refund} --timeout 100"), 6, "--trust-archive");
 }

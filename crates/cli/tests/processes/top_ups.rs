@@ -1,11 +1,13 @@
-//! Q6: whoever has seen a top-up as final is not declined for want of it.
+//! Q6, Q10: whoever has seen a top-up as final is not declined for want of it, nor is any card once it has landed.
 
 use crate::admin::{admin, start_planned};
 use crate::rig::{DEADLINE, Rig, SHARD, eventually, now, seats_of};
 use crate::service::{Service, gateway};
-use client::{Payment, ReadToken, Unknown};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use client::{Payment, ReadToken, Submission, Unknown};
 use fleet::Derived::{self, Merchant, Wallet};
-use protocol::{ShardId, Transfer};
+use protocol::{Idempotency, IdempotencyKey, Pay, ShardId, SignedOperation, Transfer, codec, fixtures};
+use serde_json::json;
 use std::time::Duration;
 
 const RIDERS_SHARD: ShardId = ShardId(1);
@@ -83,19 +85,76 @@ fn while_a_top_up_is_on_its_way_only_its_payees_fares_are_held_back() {
     assert_eq!(token.awaited_by(by_client.address()), None, "the next fare would wait again");
 }
 
+fn top_up(rig: &Rig, from: Derived, to: Derived, key: &str) -> SignedOperation {
+    let idempotency = Idempotency::new(IdempotencyKey::of_text(key));
+    let debit = fixtures::debit(None, &[(to.address(), 250)]);
+    rig.operation(from, &from.key(), Pay { idempotency, all: false, debit })
+}
+
+/// The two shards are never up together until the end. A card's fare carries no read token.
 #[test]
-fn a_cards_fare_is_not_declined_while_the_shard_of_its_final_top_up_is_down() {
+fn a_top_up_is_unknown_while_its_credit_is_stuck_and_can_be_spent_once_it_is_done() {
     let rig = Rig::start(2);
     let (treasury, mut riders) = cast(&rig);
-    let rider = riders.next().unwrap();
+    let [by_command, by_gateway, by_client] = [(); 3].map(|()| riders.next().unwrap());
+    let (_gateway, kiosk) = gateway(&rig, "--anonymous pay");
+    let line = format!("top-up --from {treasury} --to {by_command} --amount 250 --idempotency-key a");
+    let post = |wait_ms: u32| {
+        let bytes = BASE64_STANDARD.encode(codec::encode(&top_up(&rig, treasury, by_gateway, "b")));
+        kiosk.call("POST", &format!("/v1/top-ups?wait_ms={wait_ms}"), &json!({ "bytes": bytes }).to_string())
+    };
+    let call = |patience| {
+        rig.block_on(rig.client.top_up(top_up(&rig, treasury, by_client, "c"), &mut ReadToken::default(), patience))
+    };
+
     rig.kill(seats_of(RIDERS_SHARD));
-    assert_eq!(rig.pay(&[rig.fare(treasury, rider, 250)])[0].word(), "paid");
+    // The second round is of repeats, each signed anew.
+    for round in 0..2 {
+        let command = || rig.shell.json(&format!("{line} --timeout 2 --state {round}"), 6);
+        eventually("the command's is paid", || command()["code"] == "awaiting-credit");
+        eventually("the gateway's is paid", || {
+            let answer = post(2000);
+            assert_eq!(answer.kind(), (504, "unknown"));
+            answer.json["code"] == "awaiting-credit"
+        });
+        eventually("the client's is paid", || match call(Duration::from_secs(2)) {
+            Submission::Unknown(why) => why == Unknown::NotLanded,
+            ended => panic!("{ended:?}"),
+        });
+    }
     rig.kill(seats_of(SHARD));
     rig.restart(seats_of(RIDERS_SHARD));
     rig.wait_ready();
+    rig.shell.json(&format!("{line} --timeout 2"), 6);
 
-    let word = rig.pay(&[rig.fare(rider, treasury, DEAR)])[0].word();
-    protocol::fixtures::expected_failure("known-10", "it is declined", || assert!(word != "declined", "it is {word}"));
+    rig.restart(seats_of(SHARD));
+    assert_eq!(rig.shell.json(&format!("{line} --timeout 100"), 0)["outcome"], "repeated");
+    eventually("the gateway's has landed", || post(10_000).json["outcome"] == "repeated");
+    assert!(call(DEADLINE).first().is_some());
+    rig.kill(seats_of(SHARD));
+    for rider in [by_command, by_gateway, by_client] {
+        let words = [DEAR, 1].map(|amount| rig.pay(&[rig.fare(rider, treasury, amount)])[0].word());
+        assert_eq!(words, ["paid", "declined"]);
+    }
+}
+
+/// No stall of the paying shard matters any more, nor what a follower of the rider's has missed.
+#[test]
+fn a_card_can_spend_a_top_up_at_once_though_its_shard_then_stalls_and_a_follower_is_behind() {
+    let rig = Rig::start(2);
+    let (treasury, mut riders) = cast(&rig);
+    let (rider, follower) = (riders.next().unwrap(), rig.leader_first(RIDERS_SHARD)[3]);
+    assert_eq!(rig.pay(&[rig.fare(rider, treasury, 10_000)])[0].word(), "paid");
+    for round in 0..10 {
+        rig.validators.pause(follower).unwrap();
+        let signed = top_up(&rig, treasury, rider, &round.to_string());
+        assert_eq!(rig.block_on(rig.client.top_up(signed, &mut ReadToken::default(), DEADLINE)).word(), "paid");
+        seats_of(SHARD).for_each(|id| rig.validators.pause(id).unwrap());
+        let tap = rig.send(&[rig.fare(rider, treasury, 250)], DEADLINE);
+        rig.validators.resume(follower).unwrap();
+        assert_eq!(tap.finish()[0].word(), "paid", "round {round}");
+        seats_of(SHARD).for_each(|id| rig.validators.resume(id).unwrap());
+    }
 }
 
 #[test]
@@ -163,22 +222,19 @@ fn a_funded_payer_waits_for_no_strangers_top_up_though_the_access_key_only_pays(
     let is_let_in = || pay(&only_pays, ReadToken::default(), Duration::from_secs(3)).word() == "paid";
     eventually("the key is let in", is_let_in);
 
+    // Twenty have landed, one of them as a repeat, and twenty are stuck.
+    let (riders, mut token) = (Vec::from_iter(riders.take(40)), ReadToken::default());
+    let mut send = |rider: Derived, patience| {
+        rig.block_on(only_pays.top_up(top_up(&rig, treasury, rider, &rider.to_string()), &mut token, patience))
+    };
+    riders[..20].iter().for_each(|&rider| assert_eq!(send(rider, DEADLINE).word(), "paid"));
+    assert!(send(riders[0], DEADLINE).first().is_some());
     rig.kill(seats_of(RIDERS_SHARD));
-    let mut token = ReadToken::default();
-    for rider in riders.take(20) {
-        let top_up = rig.client.pay_after(rig.fare(treasury, rider, 250), &mut token, DEADLINE);
-        assert_eq!(rig.block_on(top_up).word(), "paid");
-    }
-    // As text, it no longer names every payee.
+    riders[20..].iter().for_each(|&rider| assert_eq!(send(rider, Duration::from_millis(300)).word(), "unknown"));
     let token: ReadToken = token.to_string().parse().unwrap();
     rig.kill(seats_of(SHARD));
     rig.restart(seats_of(RIDERS_SHARD));
     rig.wait_ready();
     eventually("the key is let in again", is_let_in);
-    assert_eq!(pay(&rig.client, token.clone(), DEADLINE).word(), "paid", "a key that reads does not wait");
-
-    let payment = pay(&only_pays, token, Duration::from_secs(3));
-    protocol::fixtures::expected_failure("ramps-6", "AwaitingCredit", || {
-        assert!(payment.word() == "paid", "it is {payment:?}")
-    });
+    assert_eq!(pay(&only_pays, token, DEADLINE).word(), "paid");
 }

@@ -450,10 +450,23 @@ fn a_new_leader_declines_a_fare_that_its_late_credit_does_not_cover() {
     assert!(word == "declined" && took < secs(3), "{word} after {took:?}");
 }
 
+/// Q10: what [`Client::top_up`](ridgeline_client::Client::top_up) waits for.
+fn has_landed(network: &mut Network, rider: u64) -> bool {
+    let awaited = network.gate.token.awaited_by(address(rider)).unwrap();
+    matches!(network.perform(Operation::Read(Subject::Account(address(rider)), awaited)), Done::Read(Ok(_)))
+}
+
 #[test]
-fn a_new_leader_waits_for_a_top_up_whose_shard_is_silent_for_a_moment() {
-    let (word, _) = tap_under_a_new_leader(1000, millis(450), |_| false);
-    fixtures::expected_failure("known-10", "it is declined", || assert!(word == "paid", "it is {word}"));
+fn a_top_up_that_has_landed_is_spent_under_a_new_leader_though_its_shard_is_silent() {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let rider = top_up(&mut network);
+    assert!(!has_landed(&mut network, rider));
+    network.meddle(|_, _, _| true);
+    assert!(has_landed(&mut network, rider));
+    let leader = network.committee(B).key(network.foremost(B).status().leadership.leader);
+    network.meddle(move |from, to, it| from != leader && to != leader && !matches!(it, PeerMessage::Relay(_)));
+    assert!(matches!(pay(&mut network, rider, RIDERS.start, 1000), Outcome::Paid(_)));
+    assert!(network.foremost(B).status().view_changes > 0);
 }
 
 /// The credit reaches only the leader, whose block reaches only its successor, and is dropped. It comes again after a second.
@@ -578,6 +591,12 @@ fn tap_beside_a_deaf_follower(misses_the_last_fare: bool) -> &'static str {
         _ => to != follower,
     });
     assert!(matches!(pay(&mut network, treasury, rider, 1000), Outcome::Paid(_)));
+    if misses_the_last_fare {
+        // Q10: such a follower ends the wait of Q9, so only a top-up that has landed is safe.
+        assert!(!has_landed(&mut network, rider));
+        network.meddle(move |_, to, _| to != follower);
+        assert!(has_landed(&mut network, rider));
+    }
     let (now, transfer) = (network.now(), fixtures::transfer(rider, treasury, 250, 0).transfer);
     let fare = Transfer { expiry: now.time + secs(30), ..transfer }.sign(&fixtures::wallet(rider));
     let op = network.gate.session.start(Operation::Pay(fare), secs(30), now);
@@ -588,8 +607,6 @@ fn tap_beside_a_deaf_follower(misses_the_last_fare: bool) -> &'static str {
 }
 
 #[test]
-fn a_follower_that_is_behind_does_not_end_a_fares_wait() {
-    assert_eq!(tap_beside_a_deaf_follower(false), "paid");
-    let word = tap_beside_a_deaf_follower(true);
-    fixtures::expected_failure("porters-3", "it is declined", || assert!(word == "paid", "it is {word}"));
+fn a_follower_that_is_behind_has_no_fare_declined_whose_top_up_is_done() {
+    assert_eq!([false, true].map(tap_beside_a_deaf_follower), ["paid"; 2]);
 }

@@ -4,9 +4,10 @@ use super::lines::sum;
 use super::{Origin, Payout, Plan, key_of_hold, reference_of};
 use crate::desk::Desk;
 use crate::{Authority, Error, Office, Spender, past};
+use client::ReadToken;
 use protocol::{
     Address, Amount, Authorize, AuthorizeOnce, DEPOSIT, Denial, Hash, Idempotency, MAX_AUTHORIZATIONS,
-    MAX_HOLDS_OF_A_CARD, OperationId, Outcome, Past, Position, Time,
+    MAX_HOLDS_OF_A_CARD, OperationId, Outcome, Past, Position, Rules, Time,
 };
 use std::time::Duration;
 
@@ -90,7 +91,19 @@ impl Office {
 impl Desk<'_> {
     async fn hold_once(&mut self, from: Spender<'_>, key: Idempotency, terms: Authorize) -> Result<Made, Error> {
         let (account, mut past) = (from.account, Past::Ask);
+        // I6: a hold of format 5 has left no fingerprint, whatever the rules were. An archive that is at hand may show it.
+        let mut found = match self.office.archive.genesis().rules() < Rules::KEYS {
+            true => match self.earlier_hold(account, &terms, false).await {
+                Err(Error::Archive(_) | Error::Gap(_)) => None,
+                found => found?,
+            },
+            false => None,
+        };
         let (id, made_at) = loop {
+            if let Some(hold) = found {
+                self.catch_up(account).await?;
+                break hold;
+            }
             let hold = AuthorizeOnce { idempotency: Idempotency { past, ..key }, terms: terms.clone() };
             let settlement = self.settle(account, from.key, hold).await?;
             let is_repeat = match (settlement.first(), settlement.outcome) {
@@ -101,18 +114,26 @@ impl Desk<'_> {
                 (_, Outcome::Denied(Denial::Forgotten)) if past == Past::Ask => false,
                 (_, failure) => return Err(Error::of_failure(failure)),
             };
-            // I6: it is from before rules 8, or may be. No archive of this network has what an earlier one did.
-            if self.office.archive.continued_at().is_some() {
-                return Err(if is_repeat { Error::SeenBefore } else { Error::Unreconciled });
+            // It is from before rules 8, or may be. No archive of this network has what an earlier one did.
+            if self.office.archive.continued_at().is_none() {
+                (found, past) = (self.earlier_hold(account, &terms, true).await?, Past::Checked);
             }
-            let reference = terms.reference.clone();
-            match self.ask(move |archive, token| past::earlier_hold(archive, account, &reference, token)).await? {
-                Some(hold) => break (hold.id, Some(hold.settlement.position)),
-                None if is_repeat => return Err(Error::SeenBefore),
-                None => past = Past::Checked,
+            match (found, is_repeat, past) {
+                (None, true, _) => return Err(Error::SeenBefore),
+                (None, false, Past::Ask) => return Err(Error::Unreconciled),
+                _ => {}
             }
         };
         self.require_unused(Authority { account, id, key: from.key }).await.map(|()| (id, made_at))
+    }
+
+    /// If it must be `whole`, it waits until the archive has all that the token has seen.
+    async fn earlier_hold(&self, account: Address, terms: &Authorize, whole: bool) -> Result<Option<Made>, Error> {
+        let (reference, none) = (terms.reference.clone(), ReadToken::default());
+        let found = self.ask(move |archive, token| {
+            past::earlier_hold(archive, account, &reference, if whole { token } else { &none })
+        });
+        Ok(found.await?.map(|hold| (hold.id, Some(hold.settlement.position))))
     }
 
     async fn require_unused(&mut self, Authority { account, id, key }: Authority<'_>) -> Result<(), Error> {
