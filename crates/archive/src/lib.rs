@@ -40,7 +40,7 @@ pub use query::{
 };
 pub use query::{Effective, Forward, Landed, Reach, Replay, Signed, Stretch, Unplaced, follows};
 pub use scribe::{IfMissing, Indexer};
-pub use sql::{Database, Location, MAX_READERS, MIN_PATIENCE, restore, within};
+pub use sql::{Database, Location, MAX_READERS, MIN_PATIENCE, restore, time_left, within};
 pub use watch::{Findings, Watch};
 
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

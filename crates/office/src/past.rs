@@ -40,6 +40,7 @@ pub fn walk<T>(
             return Ok(());
         }
         match (page.next, page.freshness.whole_since) {
+            (Some(_), _) if archive::time_left().is_zero() => return Err(archive::Error::no_answer().into()),
             (Some(next), _) => cursor = next,
             (None, Some(end)) if end > since => return Err(Error::Gap(end)),
             (None, _) => return Ok(()),
@@ -81,10 +82,15 @@ pub fn earlier_payment(
 ) -> Result<Option<ArchivedTransfer>, Error> {
     let Some(leg) = debit.paying_legs().next() else { return Ok(None) };
     let (order, mut found) = (IdempotencyKey::of_order(debit), None);
-    let list = |before| archive.search((account, Direction::Debit), &leg.reference, before, PAGE, token);
+    let search = |party, before| archive.search(party, &leg.reference, before, PAGE, token);
+    // A payer may have used one reference a million times. The payee's list is as good, unless a token must be waited for.
+    let is_short =
+        *token == ReadToken::default() && search((leg.payee, Direction::Credit), Cursor::END)?.next.is_none();
+    let party = if is_short { (leg.payee, Direction::Credit) } else { (account, Direction::Debit) };
+    let list = |before| search(party, before);
     walk(archive, start_of_keys(), list, |row| {
         let is_it = debit_of(&row).is_some_and(|it| IdempotencyKey::of_order(&it) == order);
-        found = (is_it && fare_of(&row).is_some()).then_some(row);
+        found = (is_it && row.transfer.payer == account && fare_of(&row).is_some()).then_some(row);
         found.is_none()
     })?;
     found.iter().try_for_each(|row| prove(archive, row).map(drop))?;

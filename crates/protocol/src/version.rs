@@ -101,7 +101,7 @@ pub const BACKUP_LAYOUT: u16 = 4;
 /// Of an export's folder.
 pub const EXPORT_LAYOUT: u16 = 8;
 /// Of a receipt that is saved as JSON.
-pub const RECEIPT_LAYOUT: u16 = 5;
+pub const RECEIPT_LAYOUT: u16 = 8;
 
 /// Of every kind of file. It and all later ones are read for ever.
 pub const FIRST_LAYOUT: u16 = 4;

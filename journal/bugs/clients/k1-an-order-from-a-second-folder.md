@@ -54,3 +54,10 @@ An independent tester of the clients showed the slow clock's window with a key t
 **Fourth fix, in the ledger.** [Rules 8](../../decisions/idempotency-keys.md) know a payment by a key that belongs to the account, so the command, the SDKs and a replaced card all meet the same row.
 wages-3 ends because a keyed payment enters no block before the switch, and two at once pay once after it. wages-5 ends because a signer can say that it has checked the past, whatever the hour.
 A payment without a key still looks like any fare: that is now a stated rule. The tests are in the chain's `keys.rs` and `key_upgrades.rs`, in place of the three expected failures.
+
+**In the command.** It [derives the key](../../decisions/paying-by-keys.md) from payees, amounts and reference, so `debit`, `card replace`, `debit`, `pay` costs 1,200 and not 3,600. `--not-before` is gone.
+The tests on real processes are in `idempotency_keys.rs` (`a_key_is_paid_once_…`, `one_reference_is_paid_once_…`) and `forgotten.rs` (wages-3: `under_rules_5_two_folders_…`; wages-5: `a_bucket_that_has_just_overflowed_…`).
+
+**Why the rest cannot be mended,** for a second reader. A payment with no key and a reference has the same bytes as a gate's fare with a reference. To stop a later payment of the same terms, the ledger would have to keep a row
+for every such fare, which a plain fare must not cost. It would also refuse the second of two honest fares that share a reference, such as a bus line's name. Only the sender knows which it means, and the key is how it says so.
+The command still searches an archive that is at hand, as before, so nobody has less protection than they had. The manual's rule is in [paying-once.md](../../../docs/paying-once.md#without-a-key).

@@ -94,3 +94,9 @@ So is the second of two at once, if a follower forwards it before it has seen th
 A review proposed to decline nobody while any shard is silent. That was weighed, and not built. It saves the riders whose top-ups were final in the last 0.7 s before their shard went down, and only from a decline: they still cannot ride.
 For the whole outage, in all 47 other shards, each empty card would be told to tap again, and no gate's probe would get a receipt. So no refused gate could return to service, and no till could give back.
 The expected failure is `top_ups::a_cards_fare_is_not_declined_while_the_shard_of_its_final_top_up_is_down`.
+
+## Ending
+
+The fault was in calling a top-up done too early. [`top-up`](../../decisions/paying-by-keys.md#top-ups) succeeds only once the rider's shard shows the credit, so no later fault of another shard can have the card declined.
+A plain transfer's credit can still be late, and the manual says not to use one as a top-up. Q9 stays for programs that do.
+The tests are `top_ups::a_top_up_is_unknown_while_its_credit_is_stuck_…` on real processes, and `a_top_up_that_has_landed_is_spent_under_a_new_leader_…` in `governed/top_ups.rs`. They replace the two expected failures.

@@ -8,3 +8,6 @@
 [The fix for a deposed leader](signals-4-a-deposed-leader-ends-the-wait.md) does not cover it. No fix has been tried.
 
 **Test.** The expected failure is `a_follower_that_is_behind_does_not_end_a_fares_wait`, in `governed/top_ups.rs`.
+
+**Ending.** A [top-up](known-10-declined-after-a-top-up.md#ending) is done only once it has landed, and its fare then has nothing to wait for. A follower that is behind still ends Q9's wait for a plain transfer's credit.
+The tests are `a_follower_that_is_behind_has_no_fare_declined_…` there, and `top_ups::a_card_can_spend_a_top_up_at_once_…` on real processes.

@@ -15,3 +15,6 @@
 | Put a filter of the unnamed payees in the mark's twelve unused bytes | It is full after a few dozen payees, and a list of top-ups may have thousands |
 
 **Test.** `a_funded_payer_waits_for_no_strangers_top_up_though_the_access_key_only_pays`, an expected failure. A key with `read` pays at once in it.
+
+**Ending.** `Client::top_up` puts a credit in the token only once it has landed, and marks it so. However many top-ups a kiosk makes, landed or stuck, its token then has no unnamed credit, and no fare waits. That test now makes its top-ups so, and passes.
+A token that has seen over 16 plain payments between shards still holds fares back as above. That is what the token promises for them, and it ends as `unknown`.

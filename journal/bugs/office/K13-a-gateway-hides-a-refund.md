@@ -44,3 +44,11 @@ Their tests are `tills::an_archive_that_postdates_…`, and "a gateway gets no p
 
 **Under rules 8** the ledger adds up a fare's refunds and keeps each payout's keys, so no list enters the decision. The SDK's test is "K13: a gateway that hides a refund…", and `office-upgraded.test.ts` has what was paid before.
 A plain payment is never known to be a refund. [What still rests on a gateway's word](../../decisions/keys-in-the-sdks.md#what-was-paid-before-rules-8) was all paid without a key.
+
+**Ending.** Under [rules 8](../../decisions/paying-by-keys.md) no list enters a refund or a payout of a network that began with them. The ledger sums a fare's refunds, and each hold and debit of a payout has a key.
+`tills::an_archive_that_hides_a_refund_or_a_payout_…` now gets the true answers from the ledger, where it used to get `unknown`. `--trust-archive` is gone.
+
+**Why the rest cannot be mended,** for a second reader. A refund that is sent as a plain transfer changes two balances and nothing else. So two histories, one with that refund and one with a gift of the same amount, end in the same state.
+No rule of the ledger and no proof of its state can tell them apart. A list can, but only all blocks since the fare prove a list whole. The ledger could take every payment whose reference is 64 hexadecimal digits for a refund,
+but it would not know the fare's price or payer, and a reference that is a hash is common. So the manual's rule is: refund with `refund`, never with `pay` or `debit`.
+What was sent so before rules 8 is still counted from the archive's list, on its word: `forgotten::every_kind_of_refund_from_before_the_upgrade_…`.

@@ -20,3 +20,7 @@ Rust also waited for credits from before the fare (booths-4): `a_refund_waits_fo
 
 **What stays.** A refund waits while its rider has a credit since the fare from a block that no archive has.
 The expected failure is `a_refund_is_paid_though_no_archive_has_the_block_of_its_riders_top_up`.
+
+**Ending.** [The ledger sums a fare's refunds](../../decisions/paying-by-keys.md), a gate's among them, so `refund` waits for no block of the rider's. That test now passes.
+In a network that began before rules 8, it still counts the `unused/` returns of format 5's tills, but only as far as the archive has them. Such a return is a plain transfer from any account, which [cannot be known](K13-a-gateway-hides-a-refund.md) otherwise.
+Waiting for it would keep this bug for ever in every upgraded network, for the sake of gates that are two releases old.

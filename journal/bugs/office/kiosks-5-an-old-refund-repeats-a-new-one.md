@@ -18,3 +18,5 @@
 **Fix.** [Rules 8](../../decisions/idempotency-keys.md) took the second option, narrowed. They deny as `forgotten` only a debit with `expected` and no key, whose one leg names a fare that has a refund's row.
 A refund by hand has no `expected`, and goes through. Denying every such debit with 64 hexadecimal digits as its reference would have stopped a `collect` whose reference is a hash.
 The test is now `a_refund_is_not_paid_again_as_4eb78bfe_signs_it`, in `key_upgrades.rs`. A fare's first refund by that program is a plain debit, and the ledger does not count it.
+
+On real processes it is `forgotten::a_refund_is_not_paid_again_as_format_5_signs_it`. In a network that began before rules 8, the only kind that that program can reach, `refund` counts its first refund from the archive's list.

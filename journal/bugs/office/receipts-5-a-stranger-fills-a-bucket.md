@@ -15,3 +15,5 @@ What is forgotten is then refused, and never paid twice. Orders in different ful
 
 **Ending.** [Rules 8](../../decisions/idempotency-keys.md) evict nothing. A stranger who fills a bucket's free rows makes its other accounts lock a unit for each new key, and that is all.
 The test is `a_stranger_who_fills_the_bucket_…` in the chain's `keys.rs`.
+
+On real processes: `forgotten::no_number_of_later_orders_…`, and `a_strangers_orders_in_the_bucket_…`.

@@ -9,7 +9,6 @@ From independent testers, and from reading while other bugs were mended. Each wa
 | The model | It has one process for each key, so R10 is only tested. Two would change its state, and every clause about a validator's own signatures |
 | Validators | Each seen once: with two dead, a follower that is 400 ms away caused 11 changes of leader; so did a move over uplinks of 2 Mbit/s, 13 times. `cancel-moves` is refused while the new owner is stalled |
 | Archive | A backup that was taken just after `ANALYZE`, and is put back by `.restore`, may be refused as damaged. `restore-archive` should take it |
-| Operators | Seen, and not traced: a second `admin rescue` just after the first seems to use four more standbys. For a moment after `admin upgrade`, orders get `gap` |
+| Operators | Seen, and not traced: a second `admin rescue` just after the first seems to use four more standbys. |
 | Tills | A return that was signed under rules 5 has no number, and may cross a refund just as `admin upgrade` ends |
-| Orders and refunds | `pay` and Rust's `refund` ask the archive how far it is, and for its rows, in separate questions, which a lagging replica may answer apart. SQLite's search seems not to keep its deadline. The `lookup` and `--resend` that `pay` prints leave out `--database` |
 | Console | `keepAsking` catches no errors |

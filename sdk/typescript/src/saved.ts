@@ -10,7 +10,7 @@ import { countNames, formatExactly, parseExactly } from "./json.js";
 import type { Action } from "./operation.js";
 import { type AnyReceipt, anchoredHeader, legsOf, OperationReceipt, Receipt, settlementOf } from "./receipt.js";
 
-const VERSIONS = ["4", "5"];
+const VERSIONS = ["4", "5", "8"];
 /** Enough for about twelve changes of keys. Older ones are left out. */
 const MAX_INTRODUCTION_BYTES = 16 << 10;
 
@@ -84,8 +84,16 @@ export function formatReceipt(receipt: AnyReceipt, committees: Committees): stri
     "transfer" in receipt
       ? encode(TransferProof, { receipt, introductions })
       : encode(OperationProof, { receipt, introductions });
-  const [version, summary] = [showsBalance(receipt) ? 4 : 5, summaryOf(receipt)];
+  const [version, summary] = [versionOf(receipt), summaryOf(receipt)];
   return `${formatExactly({ version, summary, proof: base64.encode(proof), needs_epoch: path[lastLeftOut]?.epoch })}\n`;
+}
+
+/** The oldest whose readers can read it. An older one then asks for a newer build, and does not call it damaged. */
+function versionOf(receipt: AnyReceipt): number {
+  if ("transfer" in receipt) return showsBalance(receipt) ? 4 : 5;
+  const { action } = receipt.operation;
+  const isKeyed = ("idempotency" in action && action.idempotency) || ("refund" in action && action.refund);
+  return isKeyed || "entries" in action ? 8 : 5;
 }
 
 /** From a receipt file, or a receipt's bare bytes. Throws `Invalid` if it is neither, or if its summary was altered. */

@@ -21,7 +21,8 @@ pub fn within<T>(patience: Duration, work: impl FnOnce() -> T) -> T {
     result
 }
 
-pub(crate) fn time_left() -> Duration {
+/// Within [`within`]. A question of many steps looks at it between them, since SQLite never has to wait.
+pub fn time_left() -> Duration {
     DEADLINE.get().map_or(PATIENCE, |deadline| deadline.saturating_duration_since(Instant::now()))
 }
 

@@ -6,8 +6,7 @@ mod postgres;
 mod sqlite;
 mod value;
 
-pub(crate) use deadline::time_left;
-pub use deadline::{MIN_PATIENCE, within};
+pub use deadline::{MIN_PATIENCE, time_left, within};
 pub(crate) use migrations::{Format, format_of};
 pub use sqlite::restore;
 pub(crate) use value::{Row, Value, values};

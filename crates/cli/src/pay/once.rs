@@ -113,7 +113,7 @@ impl Sender<'_> {
             return Ok(code);
         }
         // No archive of this network has what an earlier one paid.
-        let searched = gate.genesis().is_first().then(|| gate.token()).transpose()?;
+        let searched = gate.genesis().continues.is_empty().then(|| gate.token()).transpose()?;
         let why = match searched.and_then(|token| self.search(order, &token, gate.patience)) {
             Some(Ok(Some(row))) => return self.archived_repeat(&plain, &row),
             Some(Ok(None)) => match self.send_once(order, Past::Checked, copy)? {

@@ -58,7 +58,8 @@ impl Sender<'_> {
 
     /// The exit code of `declined` would tell a script that the order is unpaid.
     pub(super) fn in_doubt(&self, more: &str) -> Code {
-        let archive = if self.gate.genesis().is_first() { "name a whole archive with --database, or " } else { "" };
+        let archive =
+            if self.gate.genesis().continues.is_empty() { "name a whole archive with --database, or " } else { "" };
         let text = format!(
             "this may have been paid before, and the ledger cannot tell.{more} This run has paid nothing.\nTo go on, \
              {archive}have the account's owner run `ridgeline reconcile`"

@@ -3,7 +3,7 @@
 use crate::back_office::{PREPARE, RUN, at_once, books, till, with_archive};
 use crate::recipes::{id_of, run};
 use crate::recovery::await_archive;
-use crate::rig::{DEADLINE, Rig, SHARD, now};
+use crate::rig::{DEADLINE, Rig, SHARD, eventually, now};
 use crate::service::Service;
 use fleet::Derived::{Merchant, Wallet};
 use futures_util::future::join_all;
@@ -152,8 +152,8 @@ fn a_strangers_orders_in_the_bucket_stop_no_order_refund_or_payout() {
 fn the_next_order_is_taken_as_soon_as_the_upgrade_is_done_and_no_old_one_with_no_archive() {
     let rig = at(Rules::V7);
     old_orders(&rig);
-    let keyed = "debit --signer w0 --to m0=250 --reference early";
-    assert_eq!(run(&rig, keyed, 6)["code"], "needs-upgrade");
+    let keyed = "debit --signer w0 --to m0=250 --idempotency-key early";
+    eventually("it is refused", || rig.shell.json(&format!("{keyed} --timeout 2"), 6)["code"] == "needs-upgrade");
     upgrade(&rig);
     order(&rig, "new", 0, "paid");
     order(&rig, "old", 1, "the ledger shows");

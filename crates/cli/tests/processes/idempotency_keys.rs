@@ -103,6 +103,7 @@ fn an_order_with_a_reference_is_still_a_transfer_and_a_repeat_saves_the_first_re
     let first = id_of(&rig, keyed);
     run(&rig, &format!("{keyed} --state other --receipt b.json"), 0);
     assert_eq!(id_of(&rig, "verify b.json"), first);
+    assert!(rig.shell.read("b.json").contains("\"version\": 8"), "an older build would call it a forgery");
 }
 
 #[test]

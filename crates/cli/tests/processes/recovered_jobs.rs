@@ -89,8 +89,9 @@ fn lose_a_payout() -> (impl Sized, Rig, [Derived; 2]) {
     (archives, rig, [near, far])
 }
 
-fn balances<const N: usize>(rig: &Rig, accounts: [Derived; N]) -> [Value; N] {
-    accounts.map(|it| run(rig, &format!("balance {it} --dir new"), 0)["balance"].clone())
+/// As the folder `state` sees them.
+fn balances<const N: usize>(rig: &Rig, state: &str, accounts: [Derived; N]) -> [Value; N] {
+    accounts.map(|it| run(rig, &format!("balance {it} --dir new --state {state}"), 0)["balance"].clone())
 }
 
 #[test]
@@ -109,7 +110,7 @@ fn the_lines_of_a_payout_that_was_lost_with_its_holds_are_paid_once() {
     rig.shell.write("pay.csv", &format!("{near},100,wage\n"));
     rig.shell.run(&prepare, 0);
     run(&rig, &format!("{RUN}2 --dir new"), 0);
-    assert_eq!(balances(&rig, [near, far]), [10_100; 2]);
+    assert_eq!(balances(&rig, "new/client", [near, far]), [10_100; 2]);
 }
 
 /// That layout counted the debits of a hold that it had lost, so a lost hold's lines may be paid.
@@ -154,7 +155,7 @@ fn an_account_pays_nothing_under_a_key_until_it_is_reconciled_and_then_only_what
     run(&rig, &format!("{reconcile} --paid books {far} 100 --nothing-else"), 0);
     let outcomes = Vec::from_iter(again([0, 1, 0, 0]).iter().map(|it| json!([it["outcome"], it["first"].is_string()])));
     assert_eq!(json!(outcomes), json!([["repeated", true], [null, true], ["repeated", true], ["paid", false]]));
-    assert_eq!(balances(&rig, [near, far]), [11_000, 10_111]);
+    assert_eq!(balances(&rig, "fresh", [near, far]), [11_000, 10_111]);
 }
 
 #[test]
@@ -170,5 +171,5 @@ fn a_fare_is_refunded_after_a_recovery_only_if_it_was_carried_over() {
         "--signer m0 --amount 250 --idempotency-key a --dir new --old-database network/archive.sqlite --timeout 100";
     rig.shell.says(&format!("refund {lost} {rest}"), 1, "not carried over");
     rig.shell.says(&format!("refund {carried} {rest}"), 0, "refunded 250");
-    assert_eq!(balances(&rig, [Wallet(0), Wallet(1)]), [10_000; 2]);
+    assert_eq!(balances(&rig, "new/client", [Wallet(0), Wallet(1)]), [10_000; 2]);
 }

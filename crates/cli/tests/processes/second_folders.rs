@@ -50,3 +50,22 @@ fn the_wait_for_a_stopped_archive_is_not_taken_from_a_transfers_life() {
     let sent: SignedTransfer = codec::decode(&hex::decode(saved["signed"].as_str().unwrap()).unwrap()).unwrap();
     assert!(sent.transfer.expiry >= began + Duration::from_secs(102));
 }
+
+#[test]
+fn an_order_does_not_read_all_that_its_payer_has_sent_to_others_with_that_reference() {
+    let (archive, rig) = archived();
+    rig.shell.run(&format!("{PAY} --allow-duplicate --state first"), 0);
+    let wage = |amount: u64| {
+        Transfer { reference: "wages".parse().unwrap(), ..rig.transfer(Wallet(0), Wallet(0), amount) }
+            .sign(&Wallet(0).key())
+    };
+    for first in (1..2100).step_by(50) {
+        assert!(rig.pay(&Vec::from_iter((first..first + 50).map(wage))).iter().all(|it| it.word() == "paid"));
+    }
+    await_archive(&rig, DATABASE, &[SHARD]);
+    archive.stop();
+    // A search that came as far as this row would fail.
+    let damage = "UPDATE transfers SET amount = 9999 WHERE amount = 60; VACUUM";
+    rusqlite::Connection::open(rig.shell.path(DATABASE)).unwrap().execute_batch(damage).unwrap();
+    rig.shell.says(PAY, 1, "the archive shows");
+}

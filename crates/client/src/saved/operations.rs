@@ -129,7 +129,7 @@ impl AnyReceipt for OperationReceipt {
     }
 
     fn rules(&self) -> Rules {
-        Rules::V5
+        self.operation.action.rules()
     }
 
     fn verified(self, committees: &Committees) -> Result<Verified<Self>, Invalid> {

@@ -63,7 +63,8 @@ pub async fn balance(
         let (attestation, claim) = (Attestation { bytes: Bytes::of(&read.balance) }, &read.balance.claim);
         ([claim.balance, claim.available()], claim.authorizations.clone(), read.reading, Some(attestation))
     };
-    let authorizations = records.iter().map(|it| Authorization::new(it, reading.at.header.time)).collect();
+    let open = records.iter().filter(|it| !it.is_key_deposit());
+    let authorizations = open.map(|it| Authorization::new(it, reading.at.header.time)).collect();
     let ([balance, available], reading) = (amounts.map(|it| it.0.into()), (&reading).into());
     let read_token = gateway.token_text(token).await;
     Ok(Json(Balance { address, balance, available, authorizations, reading, attestation, read_token }))
