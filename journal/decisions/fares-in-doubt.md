@@ -26,3 +26,7 @@ Signed denials would reduce that loss without one gateway being trusted. They co
 
 **One place.** `client::gate` and `@ridgeline/sdk/gate` now hold the rules and the folder, whose layout is unchanged but for `honoured/`. A tap holds the folder from start to end,
 and a late answer only while it is recorded. The console's page keeps its own store of one fare in IndexedDB, which tabs share.
+
+## Replaced
+
+Gates no longer honour fares. The table above lacks the option that won: sign anew, and have the first fare refunded if it was paid. See [open-or-reverse.md](open-or-reverse.md).

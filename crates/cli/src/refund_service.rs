@@ -20,7 +20,7 @@ const LEEWAY: Duration = Duration::from_secs(10);
 const EXAMPLES: &str = "\
 Examples:
   ridgeline refund-service --till m0                             a demo, on this machine only
-  ridgeline refund-service --account MERCHANT --under CARD --till till.key --archive network/archive.sqlite \\
+  ridgeline refund-service --account MERCHANT --under CARD --till till.key \\
     --listen 0.0.0.0:8443 --tls-cert cert.pem --tls-key key.pem";
 
 /// Refund the fares that a merchant's gates report as unused, until SIGTERM or Ctrl-C

@@ -25,3 +25,8 @@ The tests are `a_card_whose_fare_was_lost_in_a_long_outage_pays_for_its_next_rid
 `honours_a_day` chooses between those, and nothing can avoid both. The proof is also late by the length of a stall of the shard itself, and cannot be had where too few validators have tombstones.
 
 The expected failure is `no_ride_is_given_away_while_a_long_outage_lasts` in `example_gate.rs`.
+
+## The ending
+
+Mended. "Nothing can avoid both" was wrong: the gate can sign anew in both worlds, and [have the first fare refunded](../../decisions/open-or-reverse.md) if it was paid. No fare is honoured, and no card is barred.
+The test is `example_gate::no_ride_is_given_away_while_a_long_outage_lasts_and_no_card_is_barred_after_it`.

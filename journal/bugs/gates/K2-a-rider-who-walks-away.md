@@ -34,3 +34,8 @@ It also takes [a proof that the fare was paid](receipts-6-paid-unseen.md).
 
 **Test.** In `crates/client/tests/cases.json`, the rides with a `till`, and "with no setting, a gate gives back…". In `crates/cli/tests/processes/client_gates.rs`, `a_rider_who_walks_to_another_gate_after_unknown_pays_once`.
 The same story without a till is an expected failure beside it.
+
+## The ending
+
+Mended. "No default can mend it" assumed that the key must be on the gate. A gate now [reports the fare to its merchant's service](../../decisions/open-or-reverse.md), and does not start without that or a till.
+The test is `refund_service::a_rider_who_walks_away_from_a_gate_without_a_key_pays_once`.

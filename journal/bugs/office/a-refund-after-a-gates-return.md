@@ -50,3 +50,10 @@ A till's type has changed in both libraries. A refund to a rider whose shard is 
 
 **Tests.** In `tills.rs`: `a_fare_is_refunded_or_given_back_whichever_comes_first`, and `a_refund_within_one_shard_is_paid_while_another_is_down`, which was an expected failure. In `cases.json`: "a fare that has been refunded is not given back…".
 The expected failure is `a_fare_that_was_refunded_by_hand_is_not_given_back`.
+
+## The ending
+
+The ledger keeps a fare's refunds within it, and [a gate owes no ride](../../decisions/open-or-reverse.md). So booths-7 is mended, and refunds-x1 for whatever is sent with `refund`.
+Their tests are `a_refund_whose_answers_are_lost_is_paid_once_and_leaves_no_ride` and `an_office_and_a_gate_refund_a_fare_once_between_them`, in `unused_fares.rs`. `stored_gates.rs` has the folders of earlier gates.
+
+What stays is a rule of the manual: a plain transfer is not a refund, whatever its reference says. Only for what an earlier release owed are such transfers looked up in the archive.

@@ -32,15 +32,19 @@ test(`no rider pays for more than the rides that opened, and a kill gives at mos
   const station = await openStation(network, "--shards 2 --archive");
   network.start("archive");
   const startService = () => station.startService("--archive network/archive.sqlite");
-  let [service, isCalm] = [await startService(), false];
+  let [service, isCalm, isOver] = [await startService(), false, false];
   const opened = Array.from({ length: RIDERS }, () => ({ [CHEAP]: 0, [DEAR]: 0 }) as Record<number, number>);
   const seen = { kills: 0, refunded: 0, byOffice: 0 };
 
-  /** The first report of each fare goes to the office instead, which then races the gate's next. */
+  /** The reports of a paid fare are lost until the office begins to refund it too, so that the two race. */
   const [complaints, heard] = [[] as string[], new Set<string>()];
-  function isNewComplaint(report: string): boolean {
+  function awaitsOffice(report: string): boolean {
     const id = idOf(fareIn(report));
-    return !heard.has(id) && Boolean(heard.add(id) && complaints.push(id));
+    if (JSON.parse(report).receipt && !heard.has(id)) {
+      heard.add(id);
+      complaints.push(id);
+    }
+    return complaints.includes(id);
   }
 
   async function barrier(name: string, [program = "", ...args]: string[]) {
@@ -48,7 +52,7 @@ test(`no rider pays for more than the rides that opened, and a kill gives at mos
     let link: (typeof LINKS)[number] = "sound";
     const through = (url: () => string) =>
       proxy(context, async (request, sent) => {
-        if (request.url === "/v1/unused-fares" && !isCalm && isNewComplaint(sent)) return LOST;
+        if (request.url === "/v1/unused-fares" && awaitsOffice(sent)) return LOST;
         const now = isCalm ? "sound" : link === "is flaky" ? flakes.pick(LINKS) : link;
         const passed = now === "loses requests" ? LOST : await passOn(url(), request, sent);
         return now === "loses answers" ? LOST : passed;
@@ -113,25 +117,28 @@ test(`no rider pays for more than the rides that opened, and a kill gives at mos
   async function office(): Promise<void> {
     const { roll, pick } = dice("office");
     const by = `--account m0 --under ${station.till.authorization} --signer w${TILL} --timeout 5`;
-    for (let key = 0; !isCalm; key++, await sleep(100)) {
+    for (let key = 0; !isOver; key++, await sleep(100)) {
       const fare = complaints.shift();
       if (!fare) continue;
       const { child } = network.start(
-        `refund ${fare} ${by} --amount ${pick([CHEAP, 40, DEAR])} --idempotency-key ${key}`,
+        `refund ${fare} ${by} --amount ${pick([CHEAP, CHEAP, 40, DEAR])} --idempotency-key ${key}`,
       );
       const ended = once(child, "close");
       if (roll() < 0.2) await sleep(100 * roll()).then(() => child.kill("SIGKILL"));
       seen.byOffice += Number((await ended)[0] === 0);
-      if (roll() < 0.1) service = await service.process.stop("SIGKILL").then(startService);
+      if (roll() < 0.1 && !isCalm) service = await service.process.stop("SIGKILL").then(startService);
     }
   }
 
   const refunding = office();
-  await Promise.all([crowd("one crowd"), crowd("another")]).finally(() => {
+  try {
+    await Promise.all([crowd("one crowd"), crowd("another")]);
     isCalm = true;
-  });
-  await refunding;
-  await eventually("the gates have no fare left", () => faresLeft("unsettled", "unused").length === 0);
+    await eventually("the gates have no fare left", () => faresLeft("unsettled", "unused").length === 0);
+  } finally {
+    isOver = true;
+    await refunding;
+  }
   // A refund is a credit from the merchant's shard, so the riders' balances must include all that it has sent.
   await network.run("pay --from m0 --to m1 --amount 1 --receipt last.json --timeout 100");
   await station.client.verify(await readFile(join(network.folder, "last.json")), PATIENT);
