@@ -76,6 +76,12 @@ test("refunds and a half-paid plan of rules 7 are counted, whatever a gateway hi
   // By hand, or by a program of rules 5, which leaves the ledger nothing to remember.
   await payBack(shop, 30n, {});
   await assert.rejects(refund(office, "d", 11n), /of which 240 was refunded/);
+  let lists = 0;
+  const lagging = officeWith({
+    fetch: (asked, request) =>
+      (String(asked).includes("reference=") && lists++ === 0 ? hiding(1) : fetch)(asked, request),
+  });
+  await assert.rejects(refund(lagging, "d", 11n), /of which 240 was refunded/);
   await refund(office, "d", 10n);
   assert.equal(await balance(payer), 10_000n);
 

@@ -15,6 +15,7 @@ import { accountOf, idOf, type SignedOperation } from "../operation.js";
 import { type AnyReceipt, settlementOf } from "../receipt.js";
 import type { Denial, Denied } from "../settlement.js";
 import type { Authority, Intent } from "../signing.js";
+import { millisOf } from "../transfer.js";
 import type { OperationSigner } from "../wallet.js";
 
 const PAUSE_MS = 100;
@@ -104,6 +105,17 @@ export class Desk {
   async read(account: Address): Promise<Proven> {
     const balance = await this.client.balance(account, this.patience);
     return { ...balance, account: parseAddress(account), time: balance.reading.at.header.time };
+  }
+
+  /** One that is dated after this call began, so it has all that was final by then. */
+  async readAnew(account: Address): Promise<Proven> {
+    for (const [began, waitOut] = [Date.now(), this.waiter()]; ; ) {
+      const proven = await this.read(account);
+      if (millisOf(proven.time) >= began) return proven;
+      await waitOut(
+        new Unknown("stale", "the account's shard has made no new block, or this machine's clock is ahead"),
+      );
+    }
   }
 
   /** Null unless a proven reading shows it open. It is as old as that. */

@@ -20,12 +20,9 @@ export interface OlderRefund {
   tag: Hex;
 }
 
-/** The merchant's own, each proven. */
-export async function olderRefunds(desk: Desk, merchant: Address, fare: AnyReceipt): Promise<OlderRefund[]> {
-  // The list then reaches as far as this reading.
-  await desk.read(merchant);
-  return paidBack(desk, fare, idOf(fare), merchant);
-}
+/** The merchant's own, each proven. The list reaches as far as the client's read token. */
+export const olderRefunds = (desk: Desk, merchant: Address, fare: AnyReceipt): Promise<OlderRefund[]> =>
+  paidBack(desk, fare, idOf(fare), merchant);
 
 /** What gates of rules 4 and 5 gave back, from any account. A token for one account shows only the merchant's. */
 export async function olderReturns(desk: Desk, merchant: Address, fare: AnyReceipt): Promise<OlderRefund[]> {

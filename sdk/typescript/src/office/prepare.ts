@@ -7,7 +7,6 @@ import { Unknown } from "../errors.js";
 import { parseId } from "../hash.js";
 import { operationId, sumOf } from "../operation.js";
 import type { Authority } from "../signing.js";
-import { millisOf } from "../transfer.js";
 import type { OperationSigner } from "../wallet.js";
 import { type Desk, hidden, type Proven, requireKey, Stopped } from "./desk.js";
 import type { Part, Payout, Plan } from "./plan.js";
@@ -86,24 +85,15 @@ export async function recoverPlan(desk: Desk, payout: Payout, source: Source): P
 
 /** So that a payout which cannot be prepared whole locks nothing. */
 async function requireRoom(desk: Desk, { parts }: Payout, funding: Funding): Promise<void> {
-  const [{ account }, began, waitOut] = [holderOf(funding), Date.now(), desk.waiter()];
-  for (;;) {
-    const proven = await desk.read(account);
-    const lack = lackOfRoom(proven, parts, funding);
-    if (!lack) return;
-    if (millisOf(proven.time) < began) {
-      await waitOut(lack);
-      continue;
-    }
-    // The money may be gone because this payout has it, or has paid it. With no archive, only an open hold hints at that.
-    const [first, key] = [parts[0] as Part, holderOf(funding).signer.address];
-    const isAlike = proven.authorizations.some((it) => it.reserve && it.key === key && it.limit === first.amount);
-    const made = archivedHold(desk, account, first).catch((it) =>
-      it instanceof Unknown ? isAlike : Promise.reject(it),
-    );
-    if (await made) return;
-    throw lack;
-  }
+  const { account, signer } = holderOf(funding);
+  if (!lackOfRoom(await desk.read(account), parts, funding)) return;
+  const proven = await desk.readAnew(account);
+  const [lack, first] = [lackOfRoom(proven, parts, funding), parts[0] as Part];
+  if (!lack) return;
+  // The money may be gone because this payout has it, or has paid it. With no archive, only an open hold hints at that.
+  const isAlike = proven.authorizations.some((it) => it.key === signer.address && it.limit === first.amount);
+  const made = archivedHold(desk, account, first).catch((it) => (it instanceof Unknown ? isAlike : Promise.reject(it)));
+  if (!(await made)) throw lack;
 }
 
 function lackOfRoom(

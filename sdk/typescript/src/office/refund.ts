@@ -70,12 +70,13 @@ async function afterOlderRefunds(
   { amount, idempotencyKey }: RefundOrder,
   send: (earlier?: EarlierRefunds) => Promise<Ruling>,
 ): Promise<Ruling> {
-  let older = await olderRefunds(desk, merchant, fare);
-  if (older.length === 0) {
+  await desk.read(merchant);
+  if ((await olderRefunds(desk, merchant, fare)).length === 0) {
     const ruling = await send();
     if (ruling.failure !== "forgotten") return ruling;
-    older = await olderRefunds(desk, merchant, fare);
-  }
+  } else await desk.readAnew(merchant);
+  // The ledger takes a list for whole, so this one must reach that denial or that reading.
+  const older = await olderRefunds(desk, merchant, fare);
   const [id, same] = [idOf(fare), older.find((it) => it.tag === keyOfText(idempotencyKey).slice(20))];
   if (same) return same.amount === amount ? { id, failure: "repeated", first: same.id } : { id, failure: "key-reused" };
 
