@@ -9,7 +9,7 @@ use fleet::Derived::{Merchant, Wallet};
 use futures_util::future::join_all;
 use protocol::{
     AccountAction, AccountOperation, Address, Amount, Authorize, Debit, Hour, IdempotencyKey, Leg, OperationId, Rules,
-    SecretKey, Serial, Transfer, fixtures, once_only,
+    SecretKey, Serial, ShardId, Transfer, fixtures, once_only,
 };
 use serde_json::json;
 use std::time::Duration;
@@ -242,13 +242,38 @@ fn every_kind_of_refund_from_before_the_upgrade_counts_against_its_fare_even_if_
 
 #[test]
 fn an_archive_that_lacks_a_refund_from_before_the_upgrade_gets_it_not_paid_again() {
-    let rig = at(Rules::V7);
-    let (refund, fare) = (till(&rig, "till.key"), old_order(&rig, "fare"));
-    archive_apart(&rig).stop();
-    old_refund(&rig, &fare, 250, "a");
+    for is_forgotten in [false, true] {
+        let rig = at(Rules::V7);
+        let (refund, fare) = (till(&rig, "till.key"), old_order(&rig, "fare"));
+        archive_apart(&rig).stop();
+        old_refund(&rig, &fare, 250, "a");
+        if is_forgotten {
+            flood_with_refunds(&rig);
+        }
+        upgrade(&rig);
+        rig.shell.json(&format!("{} {APART} --state other --timeout 10", refund(&fare, 250, "a")), 6);
+        assert_eq!(paid_by_w0(&rig), 0);
+    }
+}
+
+#[test]
+fn an_order_of_an_upgraded_network_needs_the_archive_of_its_own_shard_only() {
+    let rig = Rig::opening_with(Rules::V5, |it| (it.shards, it.standbys) = (2, 7));
+    rig.validators.start_all(&|_| ()).unwrap();
+    rig.wait_ready();
+    let mut archives = Vec::from([1, 2].map(|share| Service::start(&rig, &format!("archive --share {share}/2"))));
+    await_archive(&rig, "network/archive.sqlite", &[0, 1].map(ShardId));
+    archives.remove(1 - usize::from(rig.shard_of(Wallet(0)).0)).stop();
     upgrade(&rig);
-    rig.shell.json(&format!("{} {APART} --state other --timeout 10", refund(&fare, 250, "a")), 6);
-    assert_eq!(paid_by_w0(&rig), 0);
+    order(&rig, "first", 0, "paid");
+
+    // Nor does it wait for a shard that is being added, and has no block.
+    rig.kill((0..3).map(fleet::ValidatorId::Standby));
+    rig.shell.run("admin add-shard --no-wait --timeout 100", 0);
+    let database = rig.shell.path("network/archive.sqlite").display().to_string().parse().unwrap();
+    let archive = archive::Archive::new(database, rig.network.genesis().clone());
+    eventually("the archive has heard of it", || archive.progress().is_ok_and(|all| all.len() == 3));
+    order(&rig, "second", 0, "paid");
 }
 
 /// It sent a debit with `expected`, and the hash of its key as the nonce.

@@ -34,7 +34,7 @@ fn its_cards_holds_and_jobs_go_on_where_they_were_and_it_has_all_its_money_and_h
         format!("refund {split} --account m0 --under {till} --signer office.key --amount 120 --timeout {WAIT_S}");
     stored.shell.events(&format!("admin upgrade --timeout {WAIT_S}"), 0);
     stored.shell.says(&format!("{refund} --idempotency-key case-1"), 0, "and not again");
-    stored.shell.says(&format!("{refund} --idempotency-key case-2"), 3, "90 days");
+    stored.shell.says(&format!("{refund} --idempotency-key case-2"), 1, "120 was refunded already");
     run("payout run wages.csv --signer m2 --plan wages.plan", 0);
     let balances = ["w0", "w1", "w3", "w4"].map(|name| run(&format!("balance {name}"), 0)["balance"].clone());
     assert_eq!(balances, [10_000 - 250 - 300 + 120 - 7 - 900, 10_000 - 750, 11_200, 13_400]);
