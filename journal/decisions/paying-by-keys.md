@@ -33,7 +33,10 @@ A list can only lower what is refunded. `payout prepare` likewise looks for an u
 
 **A wrong guess.** The search was first allowed only where `Genesis::is_first`. That is false for every genesis of version 5, so such networks could pay no order after their upgrade. `forgotten::under_rules_5_…` found it.
 
-**Another.** A hold's key was first made from the payout's whole hash. An archived hold bears only 48 digits of it, so `reconcile` could not have written that key, and an old payout could have been prepared again. The key is now that of the hold's reference.
+**A double refund,** found by reading and then by `forgotten::an_archive_that_lacks_a_refund_…`. The first list was sent as it was, but a list switches off the ledger's own doubt. A lagging archive's empty one then had a forgotten refund paid again.
+Now an empty first list is not sent, and any other is made again after a fresh reading.
+
+**Another wrong guess.** A hold's key was first made from the payout's whole hash. An archived hold bears only 48 digits of it, so `reconcile` could not have written that key, and an old payout could have been prepared again. The key is now that of the hold's reference.
 
 ## Payouts
 

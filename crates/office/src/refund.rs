@@ -3,7 +3,9 @@
 use crate::desk::Desk;
 use crate::{Error, Office, Spender, past};
 use archive::{Absence, ArchivedTransfer, Witnesses};
-use protocol::{Address, Amount, Denial, Fare, IdempotencyKey, OperationId, Outcome, Refund, Rules, TransferId};
+use protocol::{
+    Address, Amount, Denial, Fare, IdempotencyKey, OperationId, Outcome, Refund, Rules, Transfer, TransferId,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct Refunded {
@@ -54,21 +56,26 @@ impl Office {
             return Err(Error::NotItsPayee(by.account));
         }
         let mut refund = Refund::new(fare, amount, IdempotencyKey::of_text(idempotency_key), by.under);
-        // The first list may be older than the last refund that the ledger has. The second reaches its denial.
-        for _ in 0..2 {
+        if before.is_some() {
+            desk.read(by.account).await?;
+        }
+        // The ledger takes a list for all of the past. So only one that reaches a denial or a fresh reading is sent.
+        for is_fresh in [false, true, true] {
             if let Some(before) = &before {
                 let (merchant, fare) = (by.account, refund.fare.clone());
                 let listing = desk.ask(move |archive, token| past::earlier_refunds(archive, merchant, &fare, token));
                 let earlier = [&before[..], &listing.await?].concat();
-                // Those refunds bear the end of their key in their nonce.
-                if let Some(same) = earlier.iter().find(|it| it.transfer.nonce[10..] == refund.key.0[10..]) {
-                    if same.transfer.amount != amount {
-                        return Err(Error::KeyReused);
-                    }
+                if !is_fresh && !earlier.is_empty() {
                     desk.catch_up(by.account).await?;
-                    return Ok(Refunded { id: same.id(), payee, amount, is_new: false });
+                    continue;
                 }
-                refund.earlier = Some(past::earlier_of(&earlier));
+                // Those refunds bear the end of their key in their nonce.
+                let has_key = |it: &Transfer| it.payer == by.account && it.nonce[10..] == refund.key.0[10..];
+                if let Some(same) = earlier.iter().find(|it| has_key(&it.transfer)) {
+                    let refunded = Refunded { id: same.id(), payee, amount, is_new: false };
+                    return if same.transfer.amount == amount { Ok(refunded) } else { Err(Error::KeyReused) };
+                }
+                refund.earlier = is_fresh.then(|| past::earlier_of(&earlier));
             }
             let settlement = desk.settle(by.account, by.key, refund.clone()).await?;
             if let Some(id) = settlement.first() {

@@ -113,7 +113,10 @@ pub async fn top_up(
     if !matches!(&signed, Transaction::Operation(it) if matches!(it.operation.action, AccountAction::Pay(_))) {
         return Err(Problem::malformed("bytes", "a top-up is a debit with an idempotency key"));
     }
-    let signature = *signed.signature();
+    let (signature, shard, id) = (*signed.signature(), gateway.payers.shard_of(&signed), signed.id());
+    // M7: the wait for the credit counts against the caller's share too.
+    let turn = gateway.fares.admit(caller.holder.clone(), shard, id);
+    let _turn = turn.ok_or_else(|| Problem::from(Unknown::Overloaded).with_outcome(Outcome::Unknown))?;
     let ending = execute(&gateway, &caller, signed, &mut token, patience).await;
     if let Ending::Operation(receipt) = &ending {
         let landing = gateway.reader.await_landing(receipt, &mut token, fresh::time_left(began, patience));
