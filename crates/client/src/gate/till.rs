@@ -48,7 +48,8 @@ impl Till {
         }
         // Only an old fare can have had a refund of which the ledger knows nothing.
         let earlier = if amount.is_some() || !is_ours { ledger.earlier_refunds(merchant, &body).await? } else { None };
-        self.refund(ledger, network, merchant, &body, *amount, earlier).await
+        // An empty list would only keep the ledger from saying that it has forgotten a refund.
+        self.refund(ledger, network, merchant, &body, *amount, earlier.filter(|it| it.sum > Amount::ZERO)).await
     }
 
     /// Brings the sum of the fare's refunds up to its price, or to `part` of that.
