@@ -221,8 +221,8 @@ fn give_back_settles_a_fare_whose_outcome_only_the_archive_knows() {
 
 #[test]
 fn after_a_recovery_only_the_fares_that_were_carried_over_are_refunded() {
-    let rig = Rig::start(1);
-    let (shell, _archive) = (&rig.shell, Service::start(&rig, "archive"));
+    let (_archive, rig) = with_archive(1);
+    let shell = &rig.shell;
     let refunded = [0, 1].map(|wallet| paid_unseen(&rig, wallet))[1].transfer.id();
     run(&rig, &format!("refund {refunded} --account m0 --signer m0 --amount 100 --idempotency-key a"), 0);
     await_archive(&rig, "network/archive.sqlite", &[SHARD]);
