@@ -1,6 +1,8 @@
 //! D2 to D7, by seed: traffic of every kind, moves and retirements, and a different lost tail of each shard and source.
 //! After the runbook every job is run again, and each order is paid once, or is listed with who owes it.
 
+mod keys;
+
 use crate::admin::{self, admin};
 use crate::lost_tails::{Row, balances, open_anew, reconcile, rows, share};
 use crate::recipes::run;
@@ -25,7 +27,13 @@ enum Kind {
     Mandate,
     Hold,
     Payout,
+    Keyed,
+    KeyedCard,
+    Referenced,
+    Refunded,
 }
+
+const KINDS: &[Kind] = &[Kind::Transfer, Kind::Card, Kind::Mandate, Kind::Hold, Kind::Payout];
 
 /// No other order touches its accounts, and only its payer opens with money.
 #[derive(Debug)]
@@ -54,8 +62,8 @@ struct Step {
 type Leg = (Derived, Derived, i64);
 
 impl Order {
-    fn draw(number: u64, random: &mut fastrand::Rng) -> Self {
-        let kind = [Kind::Transfer, Kind::Card, Kind::Mandate, Kind::Hold, Kind::Payout][number as usize % 5];
+    fn draw(number: u64, kinds: &[Kind], random: &mut fastrand::Rng) -> Self {
+        let kind = kinds[number as usize % kinds.len()];
         let (payer, mut payees) = (Wallet(number), [0, 1, 2].map(|it| Wallet(WALLETS + 3 * number + it)));
         payees.sort_by_key(|it| it.address());
         let ([a, b, c], [x, y]) = (payees, [(); 2].map(|()| random.i64(1..100)));
@@ -92,8 +100,9 @@ impl Order {
                 ),
                 (format!("payout run {payout}"), vec![(payer, b, 64 * y)]),
             ],
+            _ => keys::steps(kind, payer, a, x),
         };
-        if random.bool() {
+        if KINDS.contains(&kind) && random.bool() {
             let all = steps.iter().flat_map(|it| &it.1).filter(|leg| leg.1 == a).map(|leg| leg.2).sum();
             steps.push((format!("pay --from {a} --to {c} --amount {all} RECEIPT"), vec![(a, c, all)]));
         }
@@ -224,10 +233,10 @@ fn sum(debts: &[Row], kinds: &[&str], party: &str, account: Derived) -> i64 {
     named.map(|it| it["amount"].parse::<i64>().unwrap()).sum()
 }
 
-fn survive(seed: u64) {
+fn survive(seed: u64, kinds: &[Kind]) {
     let random = &mut fastrand::Rng::with_seed(seed);
     let rig = &admin::start_tuned(SHARDS, 0, |tuning| tuning.validator.snapshot_every_bytes = 50_000);
-    let mut orders = Vec::from_iter((0..ORDERS).map(|number| Order::draw(number, random)));
+    let mut orders = Vec::from_iter((0..ORDERS).map(|number| Order::draw(number, kinds, random)));
     let remains = live(rig, &mut orders, random);
 
     let has_archive = remains.nightly.is_none() || random.u8(..4) > 0;
@@ -274,6 +283,10 @@ fn survive(seed: u64) {
         rig.shell.says(&line, if is_proven(step.shard, step.at) && !is_undone { 0 } else { 10 }, "carried over");
     }
     for order in &orders {
+        if keys::KINDS.contains(&order.kind) {
+            keys::send_again(rig, order, is_proven);
+            continue;
+        }
         let is_open = run(rig, &format!("authorizations {} --dir new", order.payer), 0).to_string().contains(&order.id);
         let own = Vec::from_iter(order.steps.iter().filter(|it| it.legs.iter().all(|leg| leg.0 == order.payer)));
         let [is_made, is_ended] = [own[0], own[own.len() - 1]].map(|it| is_proven(it.shard, it.at));
@@ -314,10 +327,10 @@ fn first_seed() -> u64 {
 
 #[test]
 fn each_order_is_paid_once_or_listed_in_the_first_seeds() {
-    (0..3).for_each(|it| survive(first_seed() + it));
+    (0..3).for_each(|it| survive(first_seed() + it, KINDS));
 }
 
 #[test]
 fn each_order_is_paid_once_or_listed_in_the_next_seeds() {
-    (3..6).for_each(|it| survive(first_seed() + it));
+    (3..6).for_each(|it| survive(first_seed() + it, KINDS));
 }

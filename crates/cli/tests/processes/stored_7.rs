@@ -74,6 +74,62 @@ fn it_finishes_its_move_and_has_all_its_money_and_history() {
     stored.read_the_history(DATABASE, &fare);
 }
 
+/// I6. The network is restarted and its accounts are moved first, so logs of both rules are replayed, and fingerprints travel.
+#[test]
+fn after_an_upgrade_nothing_is_paid_or_refunded_again_and_its_plan_settles() {
+    let stored = Stored::on_the_next_day();
+    let (shell, services) = (&stored.shell, stored.resume());
+    let says = |line: &str, code, said: &str| shell.says(&format!("{line} --timeout {WAIT_S}"), code, said);
+    let balance = |name: &str| stored.run(&format!("balance {name}"))["balance"].as_u64().unwrap();
+    let refund = |fare: &str, amount: u64, key: &str| {
+        let (fare, till) =
+            (stored.each("receipts").get(fare).map_or(fare, |it| it["id"].as_str().unwrap()), stored.text("till"));
+        format!(
+            "refund {fare} --account m0 --under {till} --signer office.key --amount {amount} --idempotency-key {key}"
+        )
+    };
+    shell.events(&format!("admin upgrade --timeout {WAIT_S}"), 0);
+    drop(services);
+    let _services = stored.resume();
+    shell.events(&format!("admin move --from 1 --to 0 --percent 100 --timeout {WAIT_S}"), 0);
+
+    // The folder is new and there is no archive, so only the ledger can refuse. The card's order is not its owner's to pay either.
+    let by_owner = "pay --from w9 --to m0 --amount 1200 --reference invoice".to_owned();
+    for order in stored.orders().into_iter().chain([by_owner]) {
+        says(&format!("{order} --state fresh --database none.sqlite"), 1, "the ledger shows");
+    }
+    stored.orders().iter().for_each(|order| says(&format!("{order} --state books"), 1, "--resend"));
+    for (fare, amount, key) in [("split", 120, "case-1"), ("order-0", 150, "case-3"), ("order-4", 50, "case-4")] {
+        says(&refund(fare, amount, key), 0, "and not again");
+    }
+    for (fare, amount, sum) in
+        [("split", 81, 120), ("order-0", 1, 250), ("order-4", 201, 50), (stored.text("returned"), 1, 250)]
+    {
+        says(&refund(fare, amount, "new"), 1, &format!("{sum} was refunded already"));
+    }
+    stored.run("payout run bonus.csv --signer m2 --plan bonus.plan");
+    for name in ["bonus", "wages"] {
+        let prepare = format!("payout prepare {name}.csv --signer m2 --plan again.plan");
+        says(&format!("{prepare} --database none.sqlite"), 6, "unknown");
+        says(&prepare, 1, "were prepared before");
+    }
+    stored.assert_has_its_balances();
+
+    let due = stored.each("wages_due").iter().map(|(payee, due)| (payee, balance(payee) + due.as_u64().unwrap()));
+    let (due, unsettled) = (Vec::from_iter(due), format!("{} --timeout {WAIT_S}", stored.text("unsettled")));
+    for _ in 0..2 {
+        stored.run("payout run wages.csv --signer m2 --plan wages.plan");
+        stored.run(&refund("split", 80, "rest"));
+        due.iter().for_each(|(payee, due)| assert_eq!(balance(payee), *due, "{payee}"));
+        assert_eq!(balance("w8"), 10_000 - 50);
+    }
+    // The order that never ran is still guarded by its folder, and another pays it once.
+    shell.says(&unsettled, 1, "--resend");
+    assert_eq!(shell.json(&unsettled.replace("books", "fresh"), 0)["balance"], 10_000 - 5);
+    stored.run("pay --from w0 --to m1 --amount 7 --reference new --database none.sqlite");
+    assert_eq!(stored.run("audit")["outcome"], "balanced");
+}
+
 /// D4, D8.
 #[test]
 fn its_export_opens_a_network_and_is_a_base_and_neither_forgets_an_order() {
@@ -109,44 +165,4 @@ fn its_export_opens_a_network_and_is_a_base_and_neither_forgets_an_order() {
         let verify = format!("verify receipts/order-0.json --dir of-{export} --database {DATABASE}");
         shell.says(&verify, 0, "\ncarried over");
     }
-}
-
-/// I6, P17, P18. The folder `fresh` remembers nothing, and `none.sqlite` is no archive.
-#[test]
-fn after_the_upgrade_it_pays_no_order_refund_or_line_again_and_finishes_its_payout() {
-    let stored = Stored::on_the_next_day();
-    let (_services, shell) = (stored.resume(), &stored.shell);
-    let says = |line: &str, code, said: &str| shell.says(&format!("{line} --timeout {WAIT_S}"), code, said);
-    shell.events(&format!("admin upgrade --timeout {WAIT_S}"), 0);
-    for order in stored.orders() {
-        says(&format!("{order} --state fresh --database none.sqlite"), 1, "the ledger shows");
-        says(&format!("{order} --state books"), 1, "--resend");
-    }
-    let refund = |fare: &str, rest: &str, code, said| {
-        let fare = shell.json(&format!("verify receipts/{fare}.json --timeout {WAIT_S}"), 0)["id"].clone();
-        let till = format!("--account m0 --under {} --signer office.key", stored.text("till"));
-        says(&format!("refund {} {till} --amount {rest}", fare.as_str().unwrap()), code, said);
-    };
-    refund("split", "120 --idempotency-key case-1", 0, "and not again");
-    refund("order-0", "1 --idempotency-key new", 1, "250 was refunded already");
-    refund("order-4", "201 --idempotency-key new", 1, "50 was refunded already");
-    says(
-        &format!("refund {} --signer m0 --amount 1 --idempotency-key a", stored.text("returned")),
-        1,
-        "250 was refunded",
-    );
-    for name in ["bonus", "wages"] {
-        says(&format!("payout prepare {name}.csv --signer m2 --plan new.plan --database none.sqlite"), 6, "unknown");
-        says(&format!("payout prepare {name}.csv --signer m2 --plan new.plan"), 1, "were prepared before");
-    }
-    stored.run("payout run bonus.csv --signer m2 --plan bonus.plan");
-    stored.assert_has_its_balances();
-
-    let balance = |name: &str| stored.run(&format!("balance {name}"))["balance"].as_u64().unwrap();
-    let due =
-        Vec::from_iter(stored.each("wages_due").iter().map(|(to, due)| (to, balance(to) + due.as_u64().unwrap())));
-    (0..2).for_each(|_| drop(stored.run("payout run wages.csv --signer m2 --plan wages.plan")));
-    due.iter().for_each(|&(payee, due)| assert_eq!(balance(payee), due, "{payee}"));
-    refund("order-4", "200 --idempotency-key new", 0, "refunded 200");
-    stored.run("pay --from w0 --to m1 --amount 7 --reference new --database none.sqlite");
 }
