@@ -14,7 +14,7 @@ ZERO = bytes(32)
 PAID, DECLINED, EXPIRED = "paid", "declined", "expired"
 DONE, DENIED = "done", "denied"
 DENIALS = "not-authorized not-permitted lapsed wrong-payees unexpected-total over-limit too-many not-overdue".split()
-DENIALS += ["repeated", "forgotten"]
+DENIALS += "repeated forgotten repeated key-reused exceeds-fare too-old too-many-keys gap".split()
 
 
 class Refused(Exception):
@@ -55,11 +55,15 @@ Committee = namedtuple("Committee", "network shard epoch keys seated_by raw")
 Proof = namedtuple("Proof", "len start outside")
 Route = namedtuple("Route", "shard position generation")
 Settlement = namedtuple(
-    "Settlement", "id expiry shard height index outcome route balance bucket generation raw seal denial", defaults=[None]
+    "Settlement",
+    "id expiry shard height index outcome route balance bucket generation raw seal denial detail",
+    defaults=[None, None],
 )
 Operation = namedtuple("Operation", "network account signer nonce expiry action id")
-Authorize = namedtuple("Authorize", "card key payees limit period_s until reserve reference")
-Debit = namedtuple("Debit", "authorization expected close legs")
+Authorize = namedtuple("Authorize", "card key payees limit period_s until reserve reference once", defaults=[None])
+Debit = namedtuple("Debit", "authorization expected close legs once is_all fare", defaults=[None, False, None])
+Idempotency = namedtuple("Idempotency", "key days past")
+Import = namedtuple("Import", "entries is_complete")
 Leg = namedtuple("Leg", "payee amount reference")
 Close = namedtuple("Close", "authorization")
 OperationReceipt = namedtuple("OperationReceipt", "operation settlements certified ancestor")
@@ -141,19 +145,36 @@ class Decoder:
         fixed = self.fields("16s32s32sQ16s")
         return Transfer(*fixed, self.reference(), self.number(8), digest(32, self.since(start)))
 
-    def action(self):
-        kind = self.number(1, 3)
-        if kind == 0:
-            parties = self.option(self.hash), self.hash(), self.short_list(self.hash, 8)
-            return Authorize(*parties, *self.fields("QIQ"), self.flag(), self.reference())
-        if kind == 1:
-            terms = self.option(self.hash), self.option(lambda: self.number(8)), self.flag()
-            return Debit(*terms, self.short_list(lambda: Leg(*self.fields("32sQ"), self.reference()), 8))
-        return Close(self.hash())
+    def authorize(self):
+        parties = self.option(self.hash), self.hash(), self.short_list(self.hash, 8)
+        return Authorize(*parties, *self.fields("QIQ"), self.flag(), self.reference())
 
-    def operation(self):
+    def debit(self):
+        terms = self.option(self.hash), self.option(lambda: self.number(8)), self.flag()
+        return Debit(*terms, self.short_list(lambda: Leg(*self.fields("32sQ"), self.reference()), 8))
+
+    def imported(self):
+        """Its days."""
+        self.take(32) if self.number(1, 2) == 0 else (self.take(30), self.flag())
+        return self.fields("32sH")[1]
+
+    def action(self, kinds):
+        require((kind := self.number(1)) in kinds, "Malformed")
+        if kind in (3, 4):
+            once = Idempotency(*self.fields("16sH"), self.number(1, 3))
+            more = {"is_all": self.flag()} if kind == 3 else {}
+            return (self.debit() if kind == 3 else self.authorize())._replace(once=once, **more)
+        if kind == 5:
+            self.take(16), self.option(lambda: self.take(10))
+            fare = self.operation(kinds=(1, 3)) if self.number(1, 2) else self.transfer()
+            return self.debit()._replace(fare=fare)
+        if kind == 6:
+            return Import(self.short_list(self.imported, 16), self.flag())
+        return (self.authorize, self.debit, lambda: Close(self.hash()))[kind]()
+
+    def operation(self, kinds=range(7)):
         start = self.at
-        return Operation(*self.fields("16s32s32s16sQ"), self.action(), digest(43, self.since(start)))
+        return Operation(*self.fields("16s32s32s16sQ"), self.action(kinds), digest(43, self.since(start)))
 
     def signed_operation(self):
         return self.operation(), self.take(64)
@@ -202,12 +223,14 @@ class Decoder:
         fixed = self.fields("32sQHQI")
         kind = self.number(1, 11)
         is_sealed, outcome, route = 3 <= kind < 6, ((PAID, DECLINED, EXPIRED) * 3 + (DONE, DENIED))[kind], None
-        denial = DENIALS[self.number(1, len(DENIALS))] if outcome == DENIED else None
+        reason = self.number(1, len(DENIALS)) if outcome == DENIED else None
+        denial = None if reason is None else DENIALS[reason]
+        detail = self.hash().hex() if reason == 10 else self.number(8) if reason == 12 else None
         if outcome == PAID:
             route = Route(self.number(2), self.option(lambda: self.number(8)), self.number(4))
         seal = (self.take(16), self.number(8)) if is_sealed else None
         rest = None if kind >= 3 else self.number(8), self.number(2, 16384), self.number(4)
-        return Settlement(*fixed, outcome, route, *rest, self.since(start), seal, denial)
+        return Settlement(*fixed, outcome, route, *rest, self.since(start), seal, denial, detail)
 
     def receipt(self):
         first = self.transfer(), self.settlement(), self.proof(), self.final_header()

@@ -27,6 +27,15 @@ def cases():
         yield case["address"], (address(key), bucket_of(key)) == (case["address"], case["bucket"])
     for key in vectors["small_order_keys"]:
         yield key, is_weak(bytes.fromhex(key))
+    keyed = vectors["format_8"]
+    for name, case in keyed["operations"].items():
+        operation = decode("operation", bytes.fromhex(case["bytes"]))
+        verifier = Verifier({"network": operation.network.hex(), "directory": {"committees": []}})
+        verifier.operation(operation, bytes.fromhex(case["signature"]))
+        yield name, operation.id.hex() == case["hash"]
+    details = {"repeat_of_pay": keyed["operations"]["pay"]["hash"], "exceeds_fare_130": 130}
+    for name, encoded in keyed["settlements"].items():
+        yield name, decode("settlement", bytes.fromhex(encoded)).detail == details.get(name)
     verdicts = json.loads((CRATES / "client/tests/verdicts.json").read_text())
     for case in verdicts["signatures"]:
         good = signature_is_good(*(bytes.fromhex(case[field]) for field in ("key", "message", "signature")))

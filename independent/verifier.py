@@ -13,8 +13,10 @@ from formats import (
     Authorize,
     Committee,
     Debit,
+    Import,
     Receipt,
     Succession,
+    Transfer,
     digest,
     encode_list,
     is_usable,
@@ -89,6 +91,13 @@ def by_leg(receipt):
     return [Receipt(leg, *it, receipt.certified, receipt.ancestor) for leg, it in zip(legs, receipt.settlements)]
 
 
+def pays_back(refund):
+    fare = refund.action.fare
+    payer, legs = (fare.payer, [fare]) if isinstance(fare, Transfer) else (fare.account, fare.action.legs)
+    is_its_fare = any(leg.payee == refund.account and leg.amount for leg in legs)
+    return is_its_fare and [(leg.payee, leg.reference) for leg in refund.action.legs] == [(payer, fare.id.hex())]
+
+
 def row_of(table, shard, missing):
     slot = (shard + 1) % 65536
     return table[slot] if slot < len(table) else missing
@@ -125,12 +134,17 @@ class Verifier:
         if isinstance(action, Debit):
             total, keys = sum(leg.amount for leg in action.legs), [leg.payee for leg in action.legs]
             require(total < 2**64, "Overflow")
-            require(total > 0, "ZeroAmount")
+            require(total > 0 or action.is_all, "ZeroAmount")
+            require(len(action.legs) == 1 or not action.is_all, "BadTerms")
+            require(not action.fare or pays_back(operation), "BadTerms")
             require(action.authorization or (action.expected is None and not action.close), "BadTerms")
         elif isinstance(action, Authorize):
             keys = action.key, *action.payees
             require(action.limit > 0, "ZeroAmount")
             require(not (action.reserve and action.period_s), "BadTerms")
+        elif isinstance(action, Import):
+            require((action.entries or action.is_complete) and all(1 <= it <= 400 for it in action.entries), "BadTerms")
+        require(not getattr(action, "once", None) or 1 <= action.once.days <= 400, "BadTerms")
         require(not is_weak(operation.account) and not is_weak(operation.signer), "WeakKey")
         require(all(map(is_usable, keys)), "WeakKey")
         require(signature_is_good(operation.signer, operation.id, signature), "BadSignature")

@@ -146,10 +146,10 @@ class Network:
     def note(self, what, **fields):
         self.rows.append({"what": what, "at": time.time(), **fields})
 
-    def run(self, line, limit=200, code=None):
+    def run(self, line, limit=200, code=None, program=None):
         """A command's exit code, and the last object that it printed."""
         asked = time.time()
-        command, pipe = [self.program, *line.split(), "--json"], subprocess.PIPE
+        command, pipe = [program or self.program, *line.split(), "--json"], subprocess.PIPE
         with subprocess.Popen(command, cwd=self.folder, env=self.env, stdout=pipe, stderr=pipe) as child:
             try:
                 out = output_of(child, limit, line.startswith("admin"))

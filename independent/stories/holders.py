@@ -90,6 +90,7 @@ class Holder(Client):
         return {
             "of": first.id.hex(),
             "settled": [first.denial or first.outcome, first.shard, first.height, first.index, first.balance],
+            "detail": first.detail,
             "generation": first.generation,
             "block": [header.shard, header.height, header.hash.hex()[:16]],
             "kind": certificate.kind,

@@ -8,7 +8,7 @@ import random
 import re
 import time
 
-from once import check_orders
+from once import check_once
 from replay import STATUS, legs_of, replay
 from riders import Client
 from telling import Unfit, wait_for
@@ -117,7 +117,7 @@ def violations(rows):
             if [item[0] for item in row["items"][:1]] < newest:
                 found["P59 history leaves out what its client has seen"].append(row)
 
-    found.update(replay(rows) | check_orders(rows))
+    found.update(replay(rows) | check_once(rows))
     found["P99 a receipt or a reading does not verify"] = of["unverified"]
     for row in of["closing"]:
         if None in row["balances"].values():

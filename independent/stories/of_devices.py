@@ -1,4 +1,4 @@
-"""Stories of who may use a gateway, and of a gate that cannot settle its fares."""
+"""Stories of who may use a gateway."""
 
 import base64
 import contextlib
@@ -12,10 +12,9 @@ import time
 from harness import RIDGELINE, Network, Process, kill_at_once
 from holders import SIGNERS, Holder, authorize, close, debit, in_seconds
 from of_office import gains_other_than
-from of_operating import GATE
 from of_riders import GUARDED, ask
 from riders import BASE_PORT, Client
-from telling import Unfit, story, until, wait_for
+from telling import story, until, wait_for
 from wire import KEYS, Account
 
 
@@ -141,49 +140,3 @@ def riders_jwts(network: Network) -> tuple[bool, str]:
     time.sleep(max(0, lapses / 1e6 + 10 - time.time()))
     cases["a lapsed card"] = reads(lapsing) - {401, 403}, set()
     return compare(cases | {"gains": (gains_other_than(network, {"w100": -17, "w101": 17}), {})})
-
-
-@story
-def rides_in_doubt(network: Network) -> tuple[bool, str]:
-    """Fares stay unsettled past their grace. A gate honours as many as it may, once each. A refused one, none."""
-    if not GATE.exists():
-        raise Unfit("the SDK is not built: run `make console`")
-    network.start(1, archive=True)
-    token = network.must("token add gate --scope pay")["token"]
-    # The gateway that runs already has two seconds to see the token.
-    time.sleep(2.5)
-    guard(network)
-
-    def gate(name: str, port: int, bearer: str, honours: int) -> Process:
-        command = ["env", f"RIDGELINE_TOKEN={bearer}", f"RIDGELINE_HONOURS_A_DAY={honours}", "node", GATE]
-        command += [f"http://{network.host}:{port}", "network/genesis.json", name, KEYS["w119"].address]
-        network.others.append(started := Process(network, name, command).start())
-        return started
-
-    def tap(at: Process, card: int) -> str:
-        def told() -> list[str]:
-            return [line for line in at.said().splitlines() if line.startswith(("open", "closed"))]
-
-        before = len(told())
-        at.child.stdin.write(f"{card} 10\n".encode())
-        at.child.stdin.flush()
-        said = until("the gate answers", lambda: told()[before:])[0]
-        network.note("tap", gate=at.name, card=card, said=said)
-        return said.removeprefix("closed: ").split()[0].rstrip(",")
-
-    lenient, strict = gate("lenient", BASE_PORT + 900, token, 2), gate("strict", BASE_PORT + 900, token, 0)
-    refused = gate("refused", GUARDED, "rlt_unknown", 2)
-    cases = {"before": ([tap(lenient, 90), tap(strict, 90)], ["open"] * 2), "refused": (tap(refused, 104), "out")}
-    network.gateways[0].kill()
-    taps = (lenient, 100), (lenient, 101), (lenient, 102), (strict, 103)
-    cases["in the outage"] = [tap(*it) for it in (*taps, taps[0])], ["unknown"] * 5
-    time.sleep(92)
-    cases["past the grace"] = [tap(*it) for it in taps], ["open", "open", "barred", "barred"]
-    cases["refused, past the grace"] = tap(refused, 104) == "open", False
-    lenient.kill()
-    lenient.start()
-    cases["after a restart"] = [tap(lenient, 102), tap(lenient, 100)], ["barred", "unknown"]
-    network.gateways[0].start()
-    cases["after the outage"] = [wait_for(lambda: tap(lenient, 100) == "open", 20), tap(lenient, 101)], [True, "open"]
-    due = {"w90": -20, "w100": -10, "w101": -10, "w119": 40}
-    return compare(cases | {"gains": (gains_other_than(network, due), {})})

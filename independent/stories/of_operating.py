@@ -257,11 +257,8 @@ def old_age(network):
     return judge(network, {"P77 it grows with age": grown}, f"sizes went from {young} to {old}")
 
 
-@story
-def roll(network):
-    """`roll` restarts every validator under load. Then one is given a genesis of another format version."""
-    network.start(2, 2, archive=True)
-    network.load(12, 0.05)
+def restart_in_turn(network):
+    """Plays the supervisor for `ridgeline roll`. Returns what that has broken."""
     asked, unsafe, restarted = pathlib.Path(network.folder, "asked"), [], []
     asked.mkdir()
     command = f"touch {asked}/$NAME; while [ -e {asked}/$NAME ]; do sleep 0.05; done"
@@ -282,13 +279,22 @@ def roll(network):
     broken = {"P70 a restart while its shard is not whole": unsafe}
     if rolling.child.returncode or sorted(restarted) != sorted(network.validators):
         broken["P70 not each is restarted once"] = [[rolling.child.returncode, restarted]]
+    return broken
+
+
+@story
+def roll(network):
+    """`roll` restarts every validator under load. Then one is given a genesis of another format version."""
+    network.start(2, 2, archive=True)
+    network.load(12, 0.05)
+    broken = restart_in_turn(network)
     other = pathlib.Path(network.folder, "other")
     other.mkdir()
     genesis = pathlib.Path(network.folder, "network", "genesis.json").read_text()
     (other / "genesis.json").write_text(re.sub(r'("(format_)?version": *)\d+', r"\g<1>1", genesis, count=1))
     if "format version 1" not in json.dumps(answer := network.run("status --dir other")):
         broken["P70 another version is not refused"] = [answer]
-    return judge(network, broken, f"{len(restarted)} were restarted")
+    return judge(network, broken, f"{len(network.validators)} were to be restarted")
 
 
 @story

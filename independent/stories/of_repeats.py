@@ -1,25 +1,24 @@
-"""Stories of rules 6 and 7: orders that run once, proofs that a fare never ran, and top-ups of cards."""
+"""Stories of orders that run once, proofs that a fare never ran, and top-ups of cards."""
 
 import concurrent.futures
-import struct
 import time
 
 from harness import Network, kill_at_once
-from holders import Holder, Holders, debit
+from holders import Holders
 from of_operating import judge
-from repeaters import PROOFS, Doubter, Orderer, serial
+from repeaters import PROOFS, Doubter, Orderer
 from riders import Client
 from telling import Unfit, story, until, wait_for
 from wire import KEYS
 
-REMEMBERED = 2048
+ORDERS, FREE = 2100, 1024
 
 
 @story
-def full_bucket(network: Network) -> tuple[bool, str]:
-    """A bucket remembers its last 2,048 orders, through a move and a power cut, and refuses older ones by date."""
+def many_keys(network: Network) -> tuple[bool, str]:
+    """An account keeps all of 2,100 orders through a move and a power cut. Each beyond 1,024 locks a unit."""
     network.start(2, archive=True, snapshot_every_bytes=300_000)
-    orderer, holder = Orderer(network, "orderer"), Holder(network, "holder")
+    orderer = Orderer(network, "orderer")
 
     def order(number: int) -> dict:
         client = Orderer(network, None)
@@ -28,32 +27,22 @@ def full_bucket(network: Network) -> tuple[bool, str]:
 
     def others(outcome: str) -> list[dict]:
         with concurrent.futures.ThreadPoolExecutor(16) as pool:
-            return [row for row in pool.map(order, range(1, REMEMBERED + 1)) if row["settled"][0] != outcome]
+            return [row for row in pool.map(order, range(ORDERS)) if row["settled"][0] != outcome]
 
-    def dated(reference: str, since: float, outcome: str) -> list[dict]:
-        fare = orderer.sign("m0", "w0", 1, 110, reference, b"once:since" + struct.pack("<I2x", int(since)))
-        row = until("an order has an outcome", lambda: orderer.settle(fare))
-        return [row] * (row["settled"][0] != outcome)
-
-    first, unpaid = order(0), others("paid")
-    network.note("crowded-out", id=first["id"])
-    network.must(f"admin place {KEYS['m0'].address} --to {1 - first['settled'][1]}")
+    unpaid = others("paid")
+    network.must(f"admin place {KEYS['m0'].address} --to {1 - order(0)['settled'][1]}")
     kill_at_once(everyone := list(network.validators.values()))
     for validator in everyone:
         validator.lose_memory()
         validator.start()
-    until("the account is read again", lambda: network.is_whole() and orderer.read("m0")["status"] == 200)
-    not_refused = others("repeated")
-    refund = holder.sign_operation("m0", KEYS["m0"], debit(None, [("w1", 1)]), nonce=serial(0, 0))
-    refunded = until("a debit has an outcome", lambda: holder.settle(refund))
+    until("every validator is ready", network.is_whole)
+    read = until("the account is read again", lambda: (row := orderer.read("m0"))["status"] == 200 and row)
     broken = {
-        "M10 a new order is not paid": unpaid,
-        "M10 one of the last 2,048 orders is not refused": not_refused,
-        "M10 a dated order runs again once it is forgotten": dated("order 0", first["asked"] - 1, "repeated"),
-        "M10 an order of a later date is refused": dated("later", time.time(), "paid"),
-        "M10 orders crowd a refund out": [refunded] * (refunded["status"] != 200),
+        "I1 a new order is not paid": unpaid,
+        "I5 an order is not refused": others("repeated"),
+        "I3 the deposit is wrong": [read] * (read["balance"] - read["available"] != ORDERS - FREE),
     }
-    return judge(network, broken, f"{REMEMBERED} orders were signed again; the one before is {order(0)['settled'][0]}")
+    return judge(network, broken, f"{ORDERS} orders were signed again")
 
 
 @story

@@ -1,44 +1,88 @@
-"""What runs once (M10), by docs/system.md and docs/formats.md. The record must fill no bucket's memory."""
+"""Idempotency keys and refunds (I1, I4), and the old nonces that stand for them (M10), by docs/system.md."""
 
 import collections
 
 PROBE = 65_535  # the number that is always denied
-Series = tuple | None
+Subject = tuple[tuple, tuple]  # what a row is filed under within its account, and what a repeat must have too
+STRANGER = {"not-authorized", "not-permitted", "wrong-payees"}
+UNUSED = "00" * 16  # the gates' key
 
 
-def series_of(signed: dict) -> tuple[Series, int]:
-    """Within its account, and its number there. An order is a series of one."""
-    nonce, action = bytes.fromhex(signed.get("nonce", "")), signed.get("action")
-    if nonce.startswith(b"once:") and action is None:
-        return ("transfer", signed["payee"], signed["amount"], signed["reference"]), 0
-    if nonce.startswith(b"once:") and action == "debit":
-        terms = (signed[it] for it in ("signer", "under", "expected", "close"))
-        return ("debit", *terms, *map(tuple, signed["legs"])), 0
-    if not nonce.startswith(b"next:") or action not in ("debit", "authorize"):
-        return None, 0
-    # Our authorizations have no reference, and that of a leg follows from its payee.
-    number = int.from_bytes(nonce[8:10], "little")
-    if action == "authorize":
-        return ("authorize",), number
-    return ("payees", signed["payees"]) if signed["expected"] is None else ("expected", signed["under"]), number
+def number_of(signed: dict) -> int | None:
+    nonce = bytes.fromhex(signed.get("nonce", ""))
+    return int.from_bytes(nonce[8:10], "little") if nonce.startswith(b"next:") else None
 
 
-def check_orders(rows: list[dict]) -> dict[str, list]:
-    """Of transfers. It goes by the feeds, since a client may never have learned that its order was paid."""
-    found, paid = collections.defaultdict(list), collections.defaultdict(list)
-    signed = (row for row in rows if row["what"] == "signed" and "action" not in row)
-    orders = {row["id"]: (row["payer"], series) for row in signed if (series := series_of(row)[0])}
+def subject_of(signed: dict) -> Subject | None:
+    """The reference of one of our legs follows from its payee, and is that of no transfer."""
+    is_order = signed.get("nonce", "").startswith(b"once:".hex())
+    if "action" not in signed:
+        return (("transfer", signed["payee"], signed["amount"], signed["reference"]), ()) if is_order else None
+    legs = tuple((payee, amount) for payee, amount in signed.get("legs", ()) if amount)
+    if "fare" in signed:
+        return ("refund", signed["fare"], (signed.get("key") or signed["nonce"])[-12:]), legs
+    if "key" in signed and (it := signed.get("terms")):
+        terms = None if it["reserve"] else it["key"], it["payees"], it["limit"], it["period_s"], it["reserve"]
+        return ("key", signed["key"]), terms
+    if "key" in signed:
+        return ("key", signed["key"]), ("all", signed["legs"][0][0]) if signed["all"] else legs
+    return (("debit", legs, signed["close"] and signed["under"]), ()) if is_order and legs else None
+
+
+class Rows:
+    """One account's successes. None lapses within a run."""
+
+    def __init__(self) -> None:
+        self.firsts: dict[tuple, dict] = {}
+        self.refunds: dict[str, list[dict]] = collections.defaultdict(list)
+
+    def note(self, paid: dict) -> None:
+        if subject := subject_of(paid):
+            self.firsts[subject[0]] = paid
+        if "fare" in paid:
+            self.refunds[paid["fare"]].append(paid)
+
+    def denial(self, signed: dict, is_stranger: bool) -> tuple[str, str | int | None] | None:
+        """What comes before every other reason, with the first id or the sum that its receipt must show."""
+        subject, number = subject_of(signed), number_of(signed)
+        if number == PROBE:
+            return "repeated", None
+        if not subject:
+            return None
+        refunds = self.refunds[signed["fare"]] if "fare" in signed else []
+        if number is not None:
+            why = "forgotten" if number else "repeated" if refunds else None
+            return (why, None) if why and not is_stranger else None
+        returns = (it for it in refunds if signed["key"] == UNUSED and number_of(it) == 0)
+        first = self.firsts.get(subject[0]) or next(returns, None)
+        if first and (not is_stranger or first["signer"] == signed["signer"]):
+            is_same = subject[1] == (subject_of(first) or subject)[1]
+            return ("repeated", "key" in signed and first["id"] or None) if is_same else ("key-reused", None)
+        refunded = sum(it["legs"][0][1] for it in refunds)
+        if "fare" in signed and not is_stranger and refunded + signed["legs"][0][1] > signed["share"]:
+            return "exceeds-fare", refunded
+        return None
+
+
+def check_once(rows: list[dict]) -> dict[str, list]:
+    """It goes by the feeds, since a client may never have learned that it was paid."""
+    found, paid = collections.defaultdict(list), collections.defaultdict(dict)
+    signed = {row["id"]: row for row in rows if row["what"] == "signed"}
+    scopes = {id: (row["payer"], subject[0]) for id, row in signed.items() if (subject := subject_of(row))}
     feeds = {row["account"]: row["items"] for row in rows if row["what"] == "whole-feed"}
-    forgotten = {orders[row["id"]] for row in rows if row["what"] == "crowded-out"}
-    for place, kind, _, _, id in (item for items in feeds.values() for item in items):
-        if kind == "debit" and id in orders:
-            paid[orders[id]].append(place[:2])
-    found["M10 an order is paid twice"] = [it for it in paid.items() if len(it[1]) > 1 + (it[0] in forgotten)]
+    refunded: collections.Counter[tuple] = collections.Counter()
+    for place, kind, amount, _, id in (item for items in feeds.values() for item in items):
+        if kind == "debit" and id in scopes:
+            paid[scopes[id]][id] = place[:2]
+            if "fare" in signed[id]:
+                refunded[signed[id]["payer"], signed[id]["fare"], signed[id]["share"]] += amount
+    found["I1 a key or an order is paid twice"] = [it for it in paid.items() if len(it[1]) > 1]
+    found["I4 a fare's refunds pass it"] = [it for it in refunded.items() if it[1] > it[0][2]]
     for row in rows:
-        if "settled" in row and (order := orders.get(row["id"])) and order[0] in feeds:
+        if "settled" in row and (order := scopes.get(row["id"])) and order[1][0] == "transfer" and order[0] in feeds:
             outcome, block = row["settled"][0], [row["generation"], row["settled"][2]]
-            if outcome == "repeated" and not any(it <= block for it in paid[order]):
+            if outcome == "repeated" and not any(it <= block for it in paid[order].values()):
                 found["M10 an order is said to be paid, and is not"].append(row)
-            if outcome == "declined" and any(it < block for it in paid[order]):
+            if outcome == "declined" and any(it < block for it in paid[order].values()):
                 found["M10 an order that is paid is declined as if it were not"].append(row)
     return found

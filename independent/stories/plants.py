@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from judge import violations
-from once import series_of
+from once import subject_of
 from replay import legs_of
 from telling import Unfit
 
@@ -67,20 +67,27 @@ def plants(rows: list[dict]) -> Iterator[tuple[str, str, list[dict]]]:
     archived = first(lambda it: it["what"] == "archived-authorization")
     yield "an archived total is wrong", "P106", changed(archived, total=archived["total"] + 1)
 
-    again = first(lambda it: ended(it, "repeated"))
-    yield "a random nonce is denied as repeated", RULES, changed(again, nonce="00" * 16)
-    yield "a repeat gets another denial", RULES, answered(again, "lapsed", None)
-    numbered = [it for it in signed.values() if ended(it, "done") and series_of(it)[0]]
-    later = first(lambda it: ended(it, "done") and any(is_before(other, it) for other in numbered))
-    yield "a number is used twice", RULES, changed(later, nonce=b"next:".ljust(16, b"\0").hex())
+    named = {row["id"] for row in rows if isinstance(row.get("detail"), str) and "settled" in row}
+    again = first(lambda it: ended(it, "repeated") and it["id"] in named and "fare" not in it)
+    yield "a new key is denied as repeated", RULES, changed(again, key="ff" * 16)
+    yield "a repeat gets another denial", RULES, answered(again, "key-reused", None)
+    naming = [it | {"detail": "00" * 32} if "settled" in it and it["id"] == again["id"] else it for it in rows]
+    yield "a repeat names another payment", "I1, I4 a denial names", naming
+    keyed = first(lambda it: ended(it, "paid") and "key" in it and "fare" not in it and it["payer"][0] == "m")
+    plain = first(lambda it: ended(it, "paid") and it["payer"] == keyed["payer"] and not subject_of(it))
+    yield "a key is paid twice", "I1 a key", changed(plain, key=keyed["key"], all=False)
+    back = first(lambda it: ended(it, "paid") and "fare" in it and "key" in it)
+    yield "a refund passes its fare", "I4", changed(back, share=back["legs"][0][1] - 1)
+    excess = first(lambda it: ended(it, "exceeds-fare"))
+    yield "a refund within its fare is denied", RULES, changed(excess, share=2**40)
     fares = {row["id"]: row for row in rows if row["what"] == "signed" and "action" not in row}
 
     def paid(row: dict) -> dict:
         return fares[row["id"]] if row["what"] == "pay" and row["status"] == 200 else {}
 
-    order = paid(first(lambda it: paid(it) and series_of(paid(it))[0] and paid(it)["payer"][0] == "m"))
+    order = paid(first(lambda it: paid(it) and subject_of(paid(it)) and paid(it)["payer"][0] == "m"))
     other = paid(first(lambda it: paid(it).get("payer") == order["payer"] and it["id"] != order["id"]))
-    yield "an order is paid twice", "M10 an order is paid twice", changed(other, **order | {"id": other["id"]})
+    yield "an order is paid twice", "I1 a key or an order", changed(other, **order | {"id": other["id"]})
     refused = first(lambda it: it["what"] == "pay" and it.get("settled", [None])[0] == "repeated")
     yield "another order is refused", "M10 an order is said", changed(fares[refused["id"]], reference="another")
     declined = {"settled": ["declined", *refused["settled"][1:4], 0], "generation": 2**30}
@@ -89,12 +96,6 @@ def plants(rows: list[dict]) -> Iterator[tuple[str, str, list[dict]]]:
     absence = first(lambda it: it["what"] == "absence")
     yield "a paid fare is absent", "M9", changed(absence, id=order["id"], status=200)
     yield "a refused fare is proven paid", "M9 a proof", changed(absence, what="payment", id=refused["id"], status=200)
-
-
-def is_before(one: dict, other: dict) -> bool:
-    """In the same series."""
-    (series, number), (others, higher) = series_of(one), series_of(other)
-    return (one["payer"], series) == (other["payer"], others) and number < higher
 
 
 def require_that_plants_are_noticed(rows: list[dict]) -> int:

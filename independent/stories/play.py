@@ -26,6 +26,7 @@ import time
 import of_changes  # noqa: F401
 import of_devices  # noqa: F401
 import of_disks  # noqa: F401
+import of_gates  # noqa: F401
 import of_gateways  # noqa: F401
 import of_history  # noqa: F401
 import of_maintenance  # noqa: F401
@@ -38,6 +39,7 @@ import of_recovery  # noqa: F401
 import of_repeats  # noqa: F401
 import of_restores  # noqa: F401
 import of_riders  # noqa: F401
+import of_rolling
 import of_seats  # noqa: F401
 import of_upgrades
 import storms  # noqa: F401
@@ -88,8 +90,9 @@ def main():
         "--keep", metavar="FOLDER", help="keep each story's record and logs there, and its disks if it fails"
     )
     parser.add_argument(
-        "--old-program", metavar="FILE", type=os.path.abspath, help="a `ridgeline` of format 4, to upgrade from"
+        "--old-program", metavar="FILE", type=os.path.abspath, help="the last release's `ridgeline`, to upgrade from"
     )
+    parser.add_argument("--old-sdk", metavar="FOLDER", type=os.path.abspath, help="its sdk/typescript, built")
     parser.add_argument("--check", metavar="RECORD", help="only check a kept record.jsonl of a storm again")
     options = parser.parse_args()
     if options.check:
@@ -105,7 +108,7 @@ def main():
         parser.error(f"no such story: {', '.join(unknown)}")
     names = options.stories or list(STORIES)
     if not options.stories and not options.old_program:
-        names = [name for name in names if STORIES[name].__module__ != of_upgrades.__name__]
+        names = [name for name in names if STORIES[name].__module__ not in (of_upgrades.__name__, of_rolling.__name__)]
         print("NOT PLAYED, for want of --old-program:", *(name for name in STORIES if name not in names), flush=True)
     if len(names) == 1:
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
@@ -116,6 +119,7 @@ def main():
             options.keep
         )
         more += ["--old-program", options.old_program] * bool(options.old_program)
+        more += ["--old-sdk", options.old_sdk] * bool(options.old_sdk)
         return subprocess.run(
             [sys.executable, __file__, name, *more], preexec_fn=lambda: Process.PRCTL(1, signal.SIGTERM)
         ).returncode

@@ -1,29 +1,18 @@
 """Clients that sign the same thing again and again (M10), and one that asks for absences (M9)."""
 
 import base64
-import os
-import struct
 import time
 
 from harness import Network
-from holders import Action, Holder, Holders
-from once import PROBE, series_of
+from holders import Holder, Holders
+from keyers import Keyer, Office, once_only
 from riders import Client, timestamp
-from wire import ACCOUNTS, KEYS, WALLETS, Account
+from wire import ACCOUNTS, KEYS, WALLETS
 
 PAYERS = ACCOUNTS[6:12] + ACCOUNTS[WALLETS:]
-MOST = 1000  # of orders, and of series: together fewer than one bucket remembers
-NEVER_FORGOTTEN = 0xFFFFFF
+MOST = 1000  # orders
 PROOFS = "absence", "payment"
 Order = tuple[str, str, int, str]  # payer, payee, amount and reference
-
-
-def once_only() -> bytes:
-    return b"once:" + os.urandom(11)
-
-
-def serial(number: int, since: int) -> bytes:
-    return b"next:" + since.to_bytes(3, "little") + struct.pack("<H", number) + os.urandom(6)
 
 
 class Orderer(Client):
@@ -50,29 +39,6 @@ class Orderer(Client):
             fare = self.sign(*order[:3], lasts, order[3]) if is_plain else self.sign_order(order, lasts)
             for _ in range(rng.choice((1, 1, 1, 2))):
                 self.send(fare, rng.choice((1500,) * 4 + (1,)))
-
-
-class Numberer(Holder):
-    """Its operations have numbers, or run once only, also where that means nothing. It signs many a second time."""
-
-    def __init__(self, network: Network, name: str, numbers: dict[tuple, int]) -> None:
-        super().__init__(network, name)
-        self.numbers = numbers
-        self.earlier: list[tuple[str, Account, Action, bytes]] = []
-
-    def sign_operation(self, account: str, signer: Account, action: Action, lasts: float = 110) -> dict:
-        rng = self.rng
-        if self.earlier and (rng.random() < 0.4 or len(self.numbers) >= MOST):
-            account, signer, action, nonce = rng.choice(self.earlier[-rng.choice((1, 10, MOST)) :])
-            return super().sign_operation(account, signer, action, lasts, nonce[:10] + os.urandom(6))
-        is_once = rng.random() < 0.3
-        like = {"nonce": (once_only() if is_once else serial(0, 0)).hex(), "signer": signer.key.hex(), **action[1]}
-        series = account, series_of(like)[0]
-        self.numbers[series] = number = max(0, self.numbers.get(series, 0) + rng.choice((-1, 0, 1, 1, 1, 2)))
-        number = PROBE if series[1] and rng.random() < 0.03 else number
-        nonce = once_only() if is_once else serial(number, rng.choice((0, NEVER_FORGOTTEN)))
-        self.earlier.append((account, signer, action, nonce))
-        return super().sign_operation(account, signer, action, lasts, nonce)
 
 
 class Doubter(Holder):
@@ -104,10 +70,10 @@ class Doubter(Holder):
 
 def start_repeaters(network: Network, holders: Holders) -> None:
     orders: list[Order] = []
-    numbers: dict[tuple, int] = {}
+    office = Office()
     for n in range(3):
         network.spawn(Orderer(network, f"orderer-{n}", network.options.seed).repeat, orders)
-        holders.clients.append(numberer := Numberer(network, f"numberer-{n}", numbers))
-        network.spawn(numberer.travel, holders.made)
+        holders.clients.append(keyer := Keyer(network, f"keyer-{n}", office))
+        network.spawn(keyer.travel, holders.made)
     holders.clients.append(doubter := Doubter(network, "doubter"))
     network.spawn(doubter.doubt)

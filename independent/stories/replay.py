@@ -3,10 +3,11 @@
 import bisect
 import collections
 
-from once import PROBE, series_of
+from once import STRANGER, Rows, subject_of
 from wire import KEYS, OPENING
 
 DEPOSIT, LONGEST_HOLD_US = 5, 48 * 3600 * 10**6
+KEY_DEPOSIT = "ff" * 32
 STATUS = {"paid": 200, "done": 200, "expired": 410}  # any other outcome has 402
 Records = dict[str, dict]  # the open authorizations by id, oldest first
 Findings = dict[str, list]
@@ -85,7 +86,7 @@ def allowed(records: Records, signed: dict, time: int, balance: int) -> dict[str
     available = balance - locked(records)
     if "action" not in signed:
         outcomes = ["paid" if signed["amount"] <= available else "declined", "expired"]
-        return dict.fromkeys(outcomes + ["repeated"] * bool(series_of(signed)[0]), records)  # see `check_orders`
+        return dict.fromkeys(outcomes + ["repeated"] * bool(subject_of(signed)), records)  # see `check_once`
     is_owner = signed["signer"] == KEYS[signed["payer"]].key.hex()
     if time > signed["expiry"]:
         return {"expired": records}
@@ -101,7 +102,7 @@ class Books:
 
     def __init__(self, name: str, feed: list[list], found: Findings) -> None:
         self.name, self.found = name, found
-        self.numbers: dict[tuple, int] = {}  # the highest that has succeeded in each series
+        self.rows = Rows()
         self.blocks = [tuple(item[0][:2]) for item in feed]
         self.balances = [OPENING[name[0]], *(item[3] for item in feed)]
         self.first_debit = {item[4]: at for at, item in reversed(list(enumerate(feed))) if item[1] == "debit"}
@@ -118,18 +119,13 @@ class Books:
             return [self.balances[self.first_debit[id]]]
         return self.balances[bisect.bisect_left(self.blocks, block) : bisect.bisect_right(self.blocks, block) + 1]
 
+    def denial(self, signed: dict, otherwise: dict[str, Records]) -> tuple | None:
+        is_heard = "action" in signed and "expired" not in otherwise
+        return self.rows.denial(signed, bool(STRANGER & set(otherwise))) if is_heard else None
+
     def allowed(self, signed: dict, time: int, balance: int) -> dict[str, Records]:
-        """M10 comes before every other reason."""
-        records, (series, number) = self.states[-1], series_of(signed)
-        otherwise = allowed(records, signed, time, balance)
-        if not series or "action" not in signed or "expired" in otherwise:
-            return otherwise
-        if number == PROBE:
-            return {"repeated": records}
-        is_stranger = {"not-authorized", "not-permitted", "wrong-payees"} & set(otherwise)
-        if is_stranger and series[0] not in ("expected", "debit"):
-            return otherwise
-        return {"repeated": records} if number <= self.numbers.get(series, -1) else otherwise
+        otherwise = allowed(self.states[-1], signed, time, balance)
+        return {denial[0]: self.states[-1]} if (denial := self.denial(signed, otherwise)) else otherwise
 
     def execute(self, signed: dict, row: dict) -> None:
         outcome, _, height, _, shown = row["settled"]
@@ -140,13 +136,16 @@ class Books:
             self.found["P100 to P103 an outcome is against the rules"].append([outcome, due, signed, row, records])
             return
         if "action" in signed:
+            denial = self.denial(signed, allowed(records, signed, row.get("time", 0), fitting[0]))
+            if row["detail"] != (denial and denial[1]):
+                self.found["I1, I4 a denial names another payment or sum"].append([denial, signed, row])
             may_show = outcome in ("paid", "declined") and (not signed["under"] or is_card(records[signed["under"]]))
             spent = sum(amount for payee, amount in legs_of(signed) if payee != self.name) * (outcome == "paid")
             if shown not in ([balance - spent for balance in fitting] if may_show else [None]):
                 self.found["P105 a receipt shows the wrong balance"].append([fitting, signed, row])
             self.totals[signed["under"]] += sum(amount for _, amount in legs_of(signed)) * (outcome == "paid")
             if outcome in ("paid", "done"):
-                self.numbers.update([series_of(signed)])
+                self.rows.note(signed)
             self.changed_in.append(block)
             self.states.append(cases[fitting[0]][outcome])
 
@@ -157,8 +156,9 @@ class Books:
 
     def check_reading(self, row: dict) -> None:
         due = self.records_after((row["generation"], row["block"][1]))
-        shown = [it | {"period": it["period"] * bool(it["used"])} for it in row["records"]]
-        if shown != list(due.values()) or row["available"] != row["balance"] - locked(due):
+        deposit = {it["id"]: it for it in row["records"] if it["id"] == KEY_DEPOSIT}  # `many-keys` checks its size
+        shown = [it | {"period": it["period"] * bool(it["used"])} for it in row["records"] if it["id"] not in deposit]
+        if shown != list(due.values()) or row["available"] != row["balance"] - locked(due | deposit):
             self.found["P104 a reading has the wrong records"].append([row, due])
 
     def check_archived(self, row: dict) -> None:
