@@ -59,8 +59,6 @@ impl Rules {
     pub const FILLING_WAITS: Self = Self::V6;
     /// V4: each change of rights makes a new directory.
     pub const DATED_RIGHTS: Self = Self::V6;
-    /// N3: archives report to each other through governance.
-    pub const ARCHIVE_REPORTS: Self = Self::V6;
     /// N3: a drain waits for archives that are not listed yet.
     pub const AWAITED_ARCHIVES: Self = Self::V6;
     /// G3: two names of a site need not be spelt alike.

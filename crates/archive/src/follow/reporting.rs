@@ -6,12 +6,11 @@ use crate::sql::{Durability, values};
 use crate::{Error, calendar, lock};
 use protocol::archives::{self, Fault};
 use protocol::wire::ArchiveReport;
-use protocol::{Hash, PublicKey, Rules, SecretKey, Time};
+use protocol::{Hash, PublicKey, SecretKey, Time};
 use std::time::{Duration, Instant};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(3);
-const UPGRADE_INTERVAL: Duration = Duration::from_secs(10);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 /// The row stays, since a table that has become empty is taken for a failed restore.
 const WITHDRAW: &str = "UPDATE signers SET signer = place WHERE place = $1 AND signer = $2";
@@ -21,7 +20,6 @@ const UNHEARD: &str = "it has yet to hear that another listed archive lies apart
 pub(super) struct Reporter<'a> {
     shared: &'a Shared,
     key: &'a SecretKey,
-    rules: Rules,
     database: Option<Reported>,
 }
 
@@ -44,7 +42,7 @@ enum Verdict {
 
 impl<'a> Reporter<'a> {
     pub fn new(shared: &'a Shared, key: &'a SecretKey) -> Self {
-        Self { shared, key, rules: shared.genesis.rules(), database: None }
+        Self { shared, key, database: None }
     }
 
     /// Until it is told to stop, or finds that its key was in use already.
@@ -69,27 +67,18 @@ impl<'a> Reporter<'a> {
                 complained_at = Instant::now();
                 tracing::warn!("this archive signs for no block, so validators keep them all: {why}");
             }
-            stop.sleep(if self.rules < Rules::ARCHIVE_REPORTS && *lock(&findings.may_sign) {
-                UPGRADE_INTERVAL
-            } else {
-                INTERVAL
-            });
+            stop.sleep(INTERVAL);
         }
         Ok(())
     }
 
     fn judge(&mut self) -> Result<Verdict, Error> {
         let Shared { settings, genesis, database, client, runtime } = self.shared;
-        if self.rules < Rules::ARCHIVE_REPORTS {
-            let Ok(governed) = runtime.block_on(client.governance(PATIENCE)) else { return Ok(Verdict::Unknown) };
-            self.rules = governed.state.rules();
-        }
         let Ok(directory) = runtime.block_on(client.governances_directory()) else { return Ok(Verdict::Unknown) };
         let archive = self.key.public();
-        if self.rules < Rules::ARCHIVE_REPORTS || !directory.archives.contains(&archive) {
+        if !directory.archives.contains(&archive) {
             let is_informed = runtime.block_on(client.has_heard_governance());
-            let verdict = if self.rules < Rules::ARCHIVE_REPORTS { Verdict::Clear } else { Verdict::Unlisted };
-            return Ok(if is_informed { verdict } else { Verdict::Unknown });
+            return Ok(if is_informed { Verdict::Unlisted } else { Verdict::Unknown });
         }
         let (storage, time) = (database.with(|sql| storage::locate(sql, settings, &directory))?, calendar::now());
         self.database.take_if(|known| known.database != storage.database);

@@ -124,23 +124,6 @@ impl Archive {
         })
     }
 
-    /// Fails as behind until it has the account as far as the token, and the transfers behind its latest credits `since`.
-    pub fn require_payers(&self, address: Address, since: Time, token: &ReadToken) -> Result<(), Error> {
-        const LATEST: u32 = 1000;
-        self.account(address, |account| {
-            account.require_owners(token)?;
-            account.movements(Walk::Before(Cursor::END), LATEST)?.iter().try_for_each(|it| match it.origin {
-                Origin::Awaited(shard) => account.coverage.of(shard).require(it.time() < since),
-                _ => Ok(()),
-            })
-        })
-    }
-
-    /// Of the shards that have had this account. Others may be further behind.
-    pub fn freshness_of(&self, address: Address) -> Result<Freshness, Error> {
-        self.account(address, |it| Ok(it.freshness()))
-    }
-
     pub(super) fn account<T>(
         &self,
         address: Address,

@@ -144,6 +144,19 @@ fn refunds_from_before_the_switch_count_and_an_archive_cannot_hide_one() {
 }
 
 #[test]
+fn older_refunds_that_are_both_listed_and_imported_count_once_and_those_that_are_only_imported_count_too() {
+    let mut a = open(A);
+    for (number, count, imported) in [(0, 0, 1), (1, 1, 2)] {
+        let fare_id = *fare(number).id().0.first_chunk().unwrap();
+        let subject = |it| RowSubject::Refund { fare: fare_id, key: [it; 6], amount: Amount(100), is_numbered: true };
+        let entries = (1..=imported).map(|it| Imported { subject: subject(it), first: TransferId([it; 32]), days: 1 });
+        assert_eq!(a.says(RIDER, Import { entries: entries.collect(), is_complete: false }), "done");
+        let more = listing(count, 100, refund(&fare(number), 151, "late", None));
+        assert_eq!(a.send(RIDER, more).outcome, exceeds(100 * u64::from(imported)));
+    }
+}
+
+#[test]
 fn a_fare_whose_refunds_may_be_forgotten_needs_a_listing_and_a_later_fare_does_not() {
     let mut all = opening_with(Rules::V7);
     flood_with(&mut all.a, Fingerprints::MAX + 1, Serial { since: Hour::NEVER, number: 0, tag: [0; 6] }.nonce());

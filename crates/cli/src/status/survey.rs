@@ -7,7 +7,7 @@ use client::{Client, fresh};
 use fleet::Network;
 use governance::Governance;
 use protocol::wire::Status;
-use protocol::{BuildId, Condition, Member, NetworkId, PublicKey, Rules, Seat, ShardId, Time};
+use protocol::{BuildId, Condition, Member, NetworkId, PublicKey, Seat, ShardId, Time};
 use serde::Serialize;
 use std::time::{Duration, SystemTime};
 
@@ -109,7 +109,7 @@ impl Survey {
         let seats = committees.iter().flat_map(|committee| Seat::all().map(|seat| (committee.shard(), seat)));
         let asked_at = Time::from(SystemTime::now());
         let reports = async {
-            state.as_ref().filter(|it| it.rules() >= Rules::ARCHIVE_REPORTS)?;
+            state.as_ref()?;
             client.archive_reports(network.genesis().network, None, patience).await
         };
         let (statuses, reports) = tokio::join!(client.statuses(seats, patience), reports);

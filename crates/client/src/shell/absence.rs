@@ -5,7 +5,7 @@ use crate::{Client, Question, Unknown};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use protocol::wire::{Refusal, Reply};
 use protocol::{
-    AbsenceClaim, AttestedAbsence, AttestedPayment, Check, Directory, FAULTS, Fate, QUORUM, Rules, Seat, Signature,
+    AbsenceClaim, AttestedAbsence, AttestedPayment, Check, Directory, FAULTS, Fate, QUORUM, Seat, Signature,
     Transaction, Verified, Verifier, Zip215,
 };
 use std::sync::Arc;
@@ -18,7 +18,6 @@ const REREAD_AFTER: Duration = Duration::from_secs(5);
 /// What governance has last said.
 pub(super) struct Heard {
     at: Instant,
-    rules: Rules,
     directory: Arc<Directory>,
 }
 
@@ -60,11 +59,10 @@ impl Client {
             Some(heard) if heard.at.elapsed() < REREAD_AFTER => heard,
             _ => {
                 let state = self.governance(patience).await?.state;
-                latest.insert(Heard { at: Instant::now(), rules: state.rules(), directory: state.directory().clone() })
+                latest.insert(Heard { at: Instant::now(), directory: state.directory().clone() })
             }
         };
-        // U6: a validator of the last release would close the link.
-        if heard.rules < Rules::V6 { Err(Unknown::Refused(Refusal::PastGrace)) } else { Ok(heard.directory.clone()) }
+        Ok(heard.directory.clone())
     }
 
     /// Asks all seven at once, so that two which are silent or lie cost no time.

@@ -8,7 +8,7 @@ use protocol::{Directory, NetworkId, QUORUM, Seat, ShardId, Verifier, Zip215};
 use std::time::Duration;
 
 impl Client {
-    /// Hands in `ours`, and returns all whose signatures are good. None unless five validators answer. Only under rules 6.
+    /// Hands in `ours`, and returns all whose signatures are good. None unless five validators answer.
     pub async fn archive_reports(
         &self,
         network: NetworkId,

@@ -78,28 +78,7 @@ impl Client {
                 _ => return Ok(patience),
             },
         };
-        self.await_funds(signed.account(), amount.map(|it| (signed.id(), it)), signed.expiry(), token, patience).await
-    }
-
-    /// The same for whatever spends from `payer`, and has this expiry.
-    pub async fn await_credits_to(
-        &self,
-        payer: Address,
-        expiry: Time,
-        token: &mut ReadToken,
-        patience: Duration,
-    ) -> Result<Duration, Unknown> {
-        self.await_funds(payer, None, expiry, token, patience).await
-    }
-
-    async fn await_funds(
-        &self,
-        payer: Address,
-        offer: Option<(TransferId, Amount)>,
-        expiry: Time,
-        token: &mut ReadToken,
-        patience: Duration,
-    ) -> Result<Duration, Unknown> {
+        let (payer, offer, expiry) = (signed.account(), amount.map(|it| (signed.id(), it)), signed.expiry());
         let now = Time::from(SystemTime::now());
         let (own, has_unnamed) = (token.awaited_by(payer), token.has_unnamed_credits(now));
         // An expired transfer is sent at once: its shard can say what became of it only until its grace ends.

@@ -3,7 +3,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
 
 /// N3: what one process of an archive says of its copy of the history. Governance's validators pass it on to the other
-/// archives, and to operators. Only under rules 6.
+/// archives, and to operators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ArchiveReport {
     pub archive: PublicKey,

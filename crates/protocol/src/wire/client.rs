@@ -86,13 +86,13 @@ pub enum Request {
         ticket: u64,
         command: Box<SignedCommand>,
     },
-    /// N3, to governance, under rules 6: the archives' reports. An archive hands in its own, which is refused as invalid
+    /// N3, to governance: the archives' reports. An archive hands in its own, which is refused as invalid
     /// unless it is listed, and as gone unless it is recent.
     ArchiveReports {
         ticket: u64,
         own: Option<Box<SignedArchiveReport>>,
     },
-    /// M9, from rules 6: sign this, or else that it was paid. Refused as behind until its expiry is closed, and as gone if
+    /// M9: sign this, or else that it was paid. Refused as behind until its expiry is closed, and as gone if
     /// neither is certain.
     AttestAbsence {
         ticket: u64,
