@@ -74,6 +74,7 @@ But the fingerprints already answer for nearly every account, and they know when
 - An account with up to 2,048 orders in a network of `054f3004` needs nothing. Any other gets `forgotten`, and its signer looks that one order up and says so. The past no longer changes, so that answer cannot race with anything.
 - A refund states the number and the sum of its fare's earlier ones. The frozen series has the number, so an archive that hides one is still caught.
   A complete import first waived that too. But an owner who only reconciles after a recovery would then have had those fares refunded again.
+  An older refund may also have a row, from a till or an import. We first skipped such rows if the list had a number, and added them otherwise. That counted an imported refund by hand twice, and missed an imported one that a recovery had lost. Now the greater of the two sums counts.
 - No time of the switch is kept. A key reaches back only as far as its days, so `forgotten` ends by itself.
 
 **Older programs.** We meant to deny every old nonce. But an old `pay` reads a refused transfer as "paid before", which would have been a wrong answer. So such a transfer is now a keyed payment, with the key that the new command derives.

@@ -191,8 +191,12 @@ impl Execution<'_> {
         if listed.is_none() {
             self.judge_past(account, series)?;
         }
-        let unlisted = earlier.iter().map(|row| terms(row)).filter(|&(.., is_numbered)| !is_numbered || count == 0);
-        let refunded = Amount(unlisted.fold(listed_sum.0, |sum, (_, amount, _)| sum.saturating_add(amount.0)));
+        let sum_of = |numbered: bool| {
+            let rows = earlier.iter().map(|row| terms(row)).filter(|&(.., is_numbered)| is_numbered == numbered);
+            rows.fold(0, |sum, (_, amount, _)| amount.0.saturating_add(sum))
+        };
+        // The list and the numbered rows are two accounts of the same older refunds.
+        let refunded = Amount(sum_of(false).saturating_add(sum_of(true).max(listed_sum.0)));
         let fits = refunded.checked_add(amount).is_some_and(|sum| sum <= fare.share_of(*account.address()));
         deny_if(!fits, Denial::ExceedsFare(refunded))
     }

@@ -47,7 +47,7 @@ pub enum RowSubject {
         /// The end of the key, which is all that a [`Serial`] has room for.
         key: [u8; 6],
         amount: Amount,
-        /// I6: it was sent as number 0 of its fare's series.
+        /// I6: it was no [`Refund`], and so may also be among those that a later one lists.
         is_numbered: bool,
     },
     /// I7: the owner has said that the account's rows have all its past.

@@ -197,8 +197,10 @@ impl Hearing<'_> {
             return Ok(());
         }
         let (count, listed_sum) = listed.map_or((0, 0), |it| (it.count, it.sum.0));
-        let unlisted = rows.iter().map(|row| refund_in(row)).filter(|&(.., is_numbered)| !is_numbered || count == 0);
-        let refunded = unlisted.fold(listed_sum, |sum, (_, _, amount, _)| sum.saturating_add(amount.0));
+        let amounts =
+            |numbered| rows.iter().map(|row| refund_in(row)).filter(move |it| it.3 == numbered).map(|it| it.2.0);
+        let older = amounts(true).fold(0, u64::saturating_add).max(listed_sum);
+        let refunded = amounts(false).fold(older, u64::saturating_add);
         let since = fare.expiry() - MAX_LIFETIME - Duration::from_secs(300);
         Ok(first_of([
             (fare.expiry() > self.latest_time() + DAY, NotPermitted),
