@@ -7,7 +7,7 @@ use client::{Client, fresh};
 use fleet::Network;
 use governance::Governance;
 use protocol::wire::Status;
-use protocol::{BuildId, Condition, Member, NetworkId, PublicKey, Seat, ShardId, Time};
+use protocol::{BuildId, Condition, Member, NetworkId, PublicKey, Rules, Seat, ShardId, Time};
 use serde::Serialize;
 use std::time::{Duration, SystemTime};
 

@@ -78,7 +78,17 @@ impl Client {
                 _ => return Ok(patience),
             },
         };
-        let (payer, offer, expiry) = (signed.account(), amount.map(|it| (signed.id(), it)), signed.expiry());
+        self.await_funds(signed.account(), amount.map(|it| (signed.id(), it)), signed.expiry(), token, patience).await
+    }
+
+    async fn await_funds(
+        &self,
+        payer: Address,
+        offer: Option<(TransferId, Amount)>,
+        expiry: Time,
+        token: &mut ReadToken,
+        patience: Duration,
+    ) -> Result<Duration, Unknown> {
         let now = Time::from(SystemTime::now());
         let (own, has_unnamed) = (token.awaited_by(payer), token.has_unnamed_credits(now));
         // An expired transfer is sent at once: its shard can say what became of it only until its grace ends.
