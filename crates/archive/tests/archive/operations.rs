@@ -194,9 +194,17 @@ fn keyed_payments_refunds_and_their_denials_read_the_same_from_rows_and_from_fil
         let (held, key) = (hold(&mut world, rider, DAY, "a"), IdempotencyKey::of_text("17"));
         let debit = debit(None, false, &[(bus, 250, "a")]).debit().unwrap().clone();
         let pay = AccountAction::from(Pay { idempotency: Idempotency::new(key), all: false, debit });
+        let assert_format = |books: &Books, format| {
+            let check = format!("CREATE TABLE found (format BIGINT CHECK (format = {format}))");
+            books.execute(&format!("{check}; INSERT INTO found SELECT format FROM archive; DROP TABLE found"));
+        };
+        books.catch_up(&world, SHARDS);
+        assert_format(&books, 10);
         let [paid, repeat] = [0, 1].map(|_| operate(&mut world, rider, rider, pay.clone()));
         world.deliver();
         books.catch_up(&world, SHARDS);
+        drop(ridgeline_archive::Database::for_writing(books.location.clone(), world.genesis.network).unwrap());
+        assert_format(&books, 11);
         let look = |books: &Books, id| books.archive.operation(id, Absence::Expired(Time(0)), &none).unwrap().unwrap();
         let fare = Fare::Operation(look(&books, paid).operation);
         let [refund, excess] = [(100, key), (151, IdempotencyKey::UNUSED)].map(|(amount, key)| {

@@ -35,12 +35,20 @@ impl Format {
     pub const PARTITIONS: Self = Self(8);
     pub const FILES: Self = Self(9);
     pub const OPENING_AUTHORIZATIONS: Self = Self(10);
+    /// It has no step. A database gets it with its first operation of rules 8, which an older build would take for damage.
+    /// Until then that build can take over again (U6).
+    const KEYS: Self = Self(11);
     const OLDEST: Self = STEPS[0].0;
     pub(super) const NEWEST: Self = STEPS[STEPS.len() - 1].0;
 
     pub fn of(sql: &mut dyn Connection) -> Result<Self, Error> {
         // Only this column is sure to be there in every format.
         Ok(Self(sql.query("SELECT format FROM archive", &[])?.pop().ok_or_else(unnamed)?.number()?))
+    }
+
+    /// In the transaction that writes such an operation.
+    pub fn raise_for_keys(sql: &mut dyn Connection) -> Result<(), Error> {
+        sql.query("UPDATE archive SET format = $1 WHERE format < $1", &values![Self::KEYS.0]).map(drop)
     }
 
     /// Those that keep some rows once they have had any, in the order in which they were made.
@@ -124,8 +132,8 @@ pub(super) fn require_usable(sql: &mut dyn Connection, network: NetworkId) -> Re
 /// Refuses another network's database, and a format that this build does not know.
 pub(crate) fn format_of(sql: &mut dyn Connection, expected: NetworkId) -> Result<Format, Error> {
     let format = Format::of(sql)?;
-    if !(Format::OLDEST..=Format::NEWEST).contains(&format) {
-        let (found, oldest, newest) = (format.0, Format::OLDEST.0, Format::NEWEST.0);
+    if !(Format::OLDEST..=Format::KEYS).contains(&format) {
+        let (found, oldest, newest) = (format.0, Format::OLDEST.0, Format::KEYS.0);
         return Err(Error::Unfit(format!(
             "it has format {found}, and this build reads formats {oldest} to {newest}. Nothing was changed: use the \
              build that wrote it"
