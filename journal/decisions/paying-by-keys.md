@@ -14,7 +14,7 @@ The command worked out "was this paid?" from a folder, an archive, an export and
 | **A transfer with the old `once:since` nonce, from which the ledger derives the key** | chosen. A success is as it always was |
 
 A transfer's receipt has no room for a reason or for the first payment's id. So a refused one is sent again as a keyed debit, which has both. That debit is a real attempt: if the obstacle has gone meanwhile, it pays.
-A repeat costs one more round trip, and a success none.
+A repeat costs one more round trip, and a success none. `debit --reference` was at first always keyed. A tester found that the old recipes then stopped between the roll and the upgrade, and older verifiers could not read the receipt. It now goes as `pay` does.
 
 A repeat of a key that the caller chose exits with 0, since it can only mean the same payment. A repeat of a reference exits with 1, as before. Its own receipt is never saved in place of the first's:
 the ledger compares payees and amounts and not references, so such a receipt could be shown as the payment of another invoice.
@@ -60,3 +60,6 @@ Nothing could be deleted. Q6 is what a read token promises. Without Q9, 45 of 60
 
 A kept credit does not name its payer. `reconcile` counts a lost payment as paid if any kept credit has its payee and amount, and prints it. So of two equal lost payments, both may be counted: that pays too little, and visibly.
 Matching by a receipt's place in its stream would be exact, but a folder keeps no receipts. It never takes a match as proof that a credit is accounted for, so any kept credit needs the owner's `--nothing-else`.
+
+A tester had a lost refund paid twice: `refund` saves no file, and `--paid` wrote only a payment's key. So there is `--refunded`, and `--paid` takes a reference too.
+The same tester found that a split payment with one kept leg hid its other leg. A key has one row, so that leg is listed, to be paid under a new key.

@@ -76,7 +76,12 @@ impl<'a> Desk<'a> {
                 ("unknown", Code::Unknown, "\nName a whole archive with --database.")
             }
             Error::Unreconciled => ("unknown", Code::Unknown, "\nHave the account's owner run `ridgeline reconcile`."),
-            Error::MayBeOldFare(_) => ("unknown", Code::Unknown, "\nName that network's archive with --old-database."),
+            Error::MayBeOldFare(_) => (
+                "unknown",
+                Code::Unknown,
+                "\nName an archive of that network which has the fare, with --old-database. If none has it, it was lost with \
+                 the last blocks, and its payer still has the money.",
+            ),
             Error::Unknown(_) | Error::Archive(_) | Error::Expired => {
                 ("unknown", Code::Unknown, "\nIt is safe to run this again.")
             }

@@ -6,14 +6,14 @@ use crate::pay::earlier_network::Earlier;
 use crate::pay::{units, unsettled};
 use crate::saving::parse;
 use crate::terminal::{Code, Terminal, grouped};
-use anyhow::{Context, Error, Result, bail, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use archive::{Archive, ArchivedTransfer, Direction, Location, calendar, patiently};
 use client::{ErrorCode, ReadToken};
 use office::past;
 use office::payout::Plan;
 use protocol::{
     Address, Amount, Day, Debit, Fare, Idempotency, IdempotencyKey, Imported, Leg, OperationId, Refund, RowSubject,
-    Rules, Terms, Time, TransferId, Unsigned,
+    Rules, Terms, Time, TransferId, Unsigned, gist,
 };
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +29,8 @@ Exit codes: 0 the account is reconciled, 6 something cannot be ruled out, or no 
 
 /// So many kept credits are named. The export's shortfalls.csv has them all.
 const MOST_SHOWN: usize = 20;
+/// Of a payment that its owner has only named.
+const UNKNOWN_ID: TransferId = TransferId([0; 32]);
 
 /// Tell the ledger what an account has paid before an upgrade or a recovery, so that it no longer answers `gap`
 ///
@@ -43,9 +45,12 @@ pub struct Args {
     owner: Signer,
     /// Receipts, saved payments and payout plans from before a recovery. Each plan's lines can then not be prepared again
     files: Vec<PathBuf>,
-    /// A payment that you know to be paid, and have no file of. Give it once for each
-    #[arg(long, num_args = 3, value_names = ["IDEMPOTENCY_KEY", "ADDRESS", "UNITS"])]
+    /// A payment whose payee has kept the money, by its idempotency key or else its reference. Give it once for each
+    #[arg(long, num_args = 3, value_names = ["KEY", "ADDRESS", "UNITS"])]
     paid: Vec<String>,
+    /// The same for a refund, by its fare's id and its idempotency key
+    #[arg(long, num_args = 3, value_names = ["FARE", "KEY", "UNITS"])]
+    refunded: Vec<String>,
     /// An archive of a network that this one continues. Give it once for each
     #[arg(long, value_name = "DATABASE")]
     old_database: Vec<Location>,
@@ -61,8 +66,10 @@ struct Findings {
     entries: Vec<Imported>,
     /// D5: the credits whose payees have them, though their debits are lost.
     kept: Vec<(Address, Amount)>,
-    /// The payments that may have sent those.
-    advanced: BTreeMap<TransferId, Leg>,
+    /// The payments that may have sent those, each with its legs.
+    advanced: BTreeMap<TransferId, Vec<Leg>>,
+    /// Those that the owner has named with `--paid`.
+    named: Vec<(Address, Amount)>,
     /// What may hide a payment.
     open: Vec<String>,
 }
@@ -77,9 +84,12 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     found.kept = networks.iter().flat_map(Earlier::kept_credits).collect();
     for paid in args.paid.chunks(3) {
         let payee = paid[1].parse::<Account>().map_err(Error::msg)?.payee(gate.genesis())?;
-        let legs = vec![Leg { payee, amount: units(&paid[2]).map_err(Error::msg)?, reference: Default::default() }];
-        let terms = Terms::of_debit(&Debit { authorization: None, expected: None, close: false, legs });
-        found.write(RowSubject::payment(IdempotencyKey::of_text(&paid[0]), terms), TransferId([0; 32]), Time::NEVER);
+        found.add_named(&paid[0], payee, units(&paid[2]).map_err(Error::msg)?);
+    }
+    for refund in args.refunded.chunks(3) {
+        let fare = refund[0].parse().map_err(|_| anyhow!("`{}` is not the id of a fare", gist(&refund[0])))?;
+        let (key, amount) = (IdempotencyKey::of_text(&refund[1]), units(&refund[2]).map_err(Error::msg)?);
+        found.write(RowSubject::refund(fare, key, amount), UNKNOWN_ID, Time::NEVER);
     }
     for path in &args.files {
         found.read_file(path, account).with_context(|| format!("cannot use {}", path.display()))?;
@@ -110,12 +120,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             found.open.push(format!("the export of {network} does not list all that it leaves out"));
         }
     }
-    let credits = found.kept.iter().take(MOST_SHOWN);
-    found
-        .open
-        .extend(credits.map(|(payee, amount)| format!("{payee} has kept a credit of {amount} whose debit is lost")));
-    let unshown = found.kept.len().saturating_sub(MOST_SHOWN);
-    found.open.extend((unshown > 0).then(|| format!("the export's shortfalls.csv has {unshown} more such credits")));
+    found.open_kept_credits();
 
     let is_complete = found.open.is_empty() || args.nothing_else;
     desk.run(
@@ -157,10 +162,43 @@ impl Findings {
     /// A credit does not name its payer, so every payment that may be behind a kept one counts as paid.
     fn add_if_kept(&mut self, body: Unsigned) {
         let Some((id, _, debit)) = parts_of(body) else { return };
-        if let Some(leg) = debit.paying_legs().find(|leg| self.kept.contains(&(leg.payee, leg.amount))) {
-            self.advanced.insert(id, leg.clone());
+        if debit.paying_legs().any(|leg| self.is_kept(leg)) {
+            self.advanced.insert(id, debit.paying_legs().cloned().collect());
             self.add(body, Time::NEVER);
         }
+    }
+
+    fn is_kept(&self, leg: &Leg) -> bool {
+        self.kept.contains(&(leg.payee, leg.amount))
+    }
+
+    fn add_named(&mut self, name: &str, payee: Address, amount: Amount) {
+        let reference = name.parse().ok();
+        let legs = vec![Leg { payee, amount, reference: reference.clone().unwrap_or_default() }];
+        let debit = Debit { authorization: None, expected: None, close: false, legs };
+        for key in
+            [IdempotencyKey::of_text(name)].into_iter().chain(reference.map(|_| IdempotencyKey::of_order(&debit)))
+        {
+            self.write(RowSubject::payment(key, Terms::of_debit(&debit)), UNKNOWN_ID, Time::NEVER);
+        }
+        self.named.push((payee, amount));
+    }
+
+    /// A match by payee and amount does not prove whose a credit is, so even those that have one need the owner's word.
+    fn open_kept_credits(&mut self) {
+        let mut rest = self.kept.clone();
+        let legs = self.advanced.values().flatten().map(|leg| (leg.payee, leg.amount));
+        for credit in legs.chain(self.named.iter().copied()) {
+            rest.iter().position(|it| *it == credit).map(|at| rest.remove(at));
+        }
+        let (matched, unshown) = (self.kept.len() - rest.len(), rest.len().saturating_sub(MOST_SHOWN));
+        let shown = rest.iter().take(MOST_SHOWN);
+        self.open
+            .extend(shown.map(|(payee, amount)| format!("{payee} has kept a credit of {amount} whose debit is lost")));
+        self.open.extend((unshown > 0).then(|| format!("the export's shortfalls.csv has {unshown} more such credits")));
+        self.open.extend(
+            (matched > 0).then(|| format!("{matched} kept credits match payments of yours, by payee and amount alone")),
+        );
     }
 
     fn read_file(&mut self, path: &Path, account: Address) -> Result<()> {
@@ -228,20 +266,30 @@ impl Findings {
     fn show(&self, is_complete: bool, terminal: &Terminal) -> Result<Code> {
         let (outcome, count) = (if is_complete { "reconciled" } else { "unknown" }, self.entries.len() as u64);
         let mut text = format!("{outcome}: the ledger has the {} keys that were found", grouped(count));
-        for (id, Leg { payee, amount, .. }) in &self.advanced {
-            text += &format!("\n  {id} counts as paid, since {payee} has kept a credit of {amount}");
+        let mut unpaid = Vec::new();
+        for (id, legs) in &self.advanced {
+            text += &format!("\n  {id} counts as paid:");
+            for leg @ Leg { payee, amount, .. } in legs {
+                if self.is_kept(leg) {
+                    text += &format!("\n    {payee} has kept a credit of {amount}");
+                } else {
+                    text += &format!("\n    {payee} has NOT kept its {amount}. Pay that under a new key");
+                    unpaid.push(json!({ "id": id, "payee": payee, "amount": amount }));
+                }
+            }
         }
         let mut json = json!({
             "outcome": outcome,
             "keys": count,
             "counted_as_paid": Vec::from_iter(self.advanced.keys()),
+            "unpaid_legs": unpaid,
             "open": self.open,
         });
         if !is_complete {
             json["code"] = json!(ErrorCode::Gap);
             text += "\nThe account is not reconciled yet, since these are open:";
             text.extend(self.open.iter().map(|it| format!("\n  {it}")));
-            text += "\nCheck them against your books. Add a file or --paid for each payment of yours, and then --nothing-else.";
+            text += "\nCheck them against your books. For each that is yours, add a file, --paid or --refunded. Then add --nothing-else.";
         }
         terminal.answer(json, text).map(|done| if is_complete { done } else { Code::Unknown })
     }

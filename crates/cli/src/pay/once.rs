@@ -52,35 +52,23 @@ pub struct Order<'a> {
 }
 
 impl Order<'_> {
-    fn operation(&self, action: impl Into<AccountAction>) -> Transaction {
-        let operation = client::new_operation(self.network, self.account, self.key.public(), action.into());
-        AccountOperation { expiry: calendar::now() + self.lifetime, ..operation }.sign(self.key).into()
+    fn operation(&self, action: impl Into<AccountAction>, nonce: [u8; 16]) -> Transaction {
+        let (network, account, signer, action) = (self.network, self.account, self.key.public(), action.into());
+        let expiry = calendar::now() + self.lifetime;
+        AccountOperation { network, account, signer, nonce, expiry, action }.sign(self.key).into()
     }
 
-    fn transfer(&self, nonce: [u8; 16]) -> Transaction {
+    fn plain(&self, nonce: [u8; 16]) -> Transaction {
+        if !self.is_transfer {
+            return self.operation(self.debit.clone(), nonce);
+        }
         let (Leg { payee, amount, reference }, expiry) = (self.debit.legs[0].clone(), calendar::now() + self.lifetime);
         let transfer = Transfer { network: self.network, payer: self.account, payee, amount, nonce, reference, expiry };
         transfer.sign(self.key).into()
     }
 
-    fn plain(&self) -> Transaction {
-        if self.is_transfer { self.transfer(random_nonce()) } else { self.operation(self.debit.clone()) }
-    }
-
     fn keyed(&self, idempotency: Idempotency) -> Transaction {
-        self.operation(Pay { idempotency, all: false, debit: self.debit.clone() })
-    }
-
-    fn debit_once(&self, past: Past) -> Transaction {
-        self.keyed(Idempotency { past, ..Idempotency::new(IdempotencyKey::of_order(&self.debit)) })
-    }
-
-    /// The ledger derives the same key from it.
-    fn transfer_once(&self, past: Past) -> Transaction {
-        self.transfer(match past {
-            Past::Ask => protocol::once_since(Second::of(past::start_of_keys()), random_nonce()),
-            _ => protocol::once_only(random_nonce()),
-        })
+        self.operation(Pay { idempotency, all: false, debit: self.debit.clone() }, random_nonce())
     }
 }
 
@@ -89,11 +77,13 @@ impl Sender<'_> {
         if let Some(chosen) = order.chosen {
             return self.send_new(order.keyed(chosen), copy, true);
         }
-        let (plain, gate) = (order.plain(), self.gate);
+        let (plain, gate) = (order.plain(random_nonce()), self.gate);
         let has_reference = order.debit.legs.iter().any(|leg| !leg.reference.as_str().is_empty());
         if may_duplicate || !has_reference || plain.verify(order.network, &Zip215).is_err() {
             return self.send_new(plain, copy, may_duplicate);
         }
+        // A capture, or a debit with `expected`, is denied by its authorization once it has been paid.
+        let past = if order.debit.close || order.debit.expected.is_some() { Past::Checked } else { Past::Ask };
         earlier_network::forget_if_lost(&plain, gate, self.terminal)?;
         if unsettled::earlier(gate, &plain, self.terminal)?.is_none() && unsettled::success_of(gate, &plain)?.is_none()
         {
@@ -103,12 +93,11 @@ impl Sender<'_> {
                 Some(Err(why)) => self.terminal.warn(format!("cannot search the archive for this order: {why}")),
                 _ => {}
             }
-            if order.is_transfer && !self.heeds_nonces()? {
+            // Rules from before 7 would pay it whatever its nonce asks.
+            if past == Past::Ask && !self.require_rules(Rules::V7, "an order with a --reference was not sent")? {
                 return Ok(Code::Failed);
             }
         }
-        // A capture, or a debit with `expected`, is denied by its authorization once it has been paid.
-        let past = if order.debit.close || order.debit.expected.is_some() { Past::Checked } else { Past::Ask };
         if let Some(code) = self.send_once(order, past, copy)? {
             return Ok(code);
         }
@@ -134,12 +123,19 @@ impl Sender<'_> {
             copy.filter(|_| ended.is_none()).map(std::fs::remove_file).transpose()?;
             Ok(ended)
         };
-        if !order.is_transfer {
-            return attempt(order.debit_once(past), false);
+        // The ledger derives the key from such a nonce, and the receipt is that of a plain payment.
+        let nonce = match past {
+            Past::Ask => protocol::once_since(Second::of(past::start_of_keys()), random_nonce()),
+            _ => protocol::once_only(random_nonce()),
+        };
+        if let Some(code) = attempt(order.plain(nonce), false)? {
+            return Ok(Some(code));
         }
-        // A transfer's receipt has no room to say why it was refused, or which payment came first. That of a debit has.
-        attempt(order.transfer_once(past), false)?
-            .map_or_else(|| attempt(order.debit_once(past), true), |it| Ok(Some(it)))
+        // That receipt does not say why it was refused, or which payment came first. That of a keyed debit does.
+        if !self.require_rules(Rules::KEYS, "this order was paid before, or may have been, and is not paid again")? {
+            return Ok(Some(Code::Failed));
+        }
+        attempt(order.keyed(Idempotency { past, ..Idempotency::new(IdempotencyKey::of_order(&order.debit)) }), true)
     }
 
     /// None if there is no archive.
@@ -161,13 +157,13 @@ impl Sender<'_> {
         Ok(self.paid_before("archive", order.account(), Some(row.id())))
     }
 
-    /// Rules from before 7 would pay a transfer whatever its nonce asks. If they may still hold, it says so.
-    fn heeds_nonces(&self) -> Result<bool> {
-        if self.gate.genesis().rules() >= Rules::V7 {
+    /// If some shard may lack these rules, it says so, after the `consequence`.
+    fn require_rules(&self, rules: Rules, consequence: &str) -> Result<bool> {
+        if self.gate.genesis().rules() >= rules {
             return Ok(true);
         }
         let patience = self.gate.patience;
-        let is_upgraded = |it: &governance::Governance| it.rules() >= Rules::V7 && it.upgrade_under_way().is_none();
+        let is_upgraded = |it: &governance::Governance| it.rules() >= rules && it.upgrade_under_way().is_none();
         let asked = self.gate.connected(async |client| {
             let state = match client.governance(patience).await {
                 Ok(known) if is_upgraded(&known.state) => return Ok(true),
@@ -181,12 +177,10 @@ impl Sender<'_> {
         })?;
         let (code, why) = match asked {
             Ok(true) => return Ok(true),
-            Ok(false) => {
-                (ErrorCode::NeedsUpgrade, "an order with a --reference needs `ridgeline admin upgrade`".into())
-            }
+            Ok(false) => (ErrorCode::NeedsUpgrade, "the network needs `ridgeline admin upgrade`".into()),
             Err(unknown) => unknown,
         };
-        self.terminal.error(code, &format!("the order was not sent: {why}"));
+        self.terminal.error(code, &format!("{consequence}: {why}"));
         Ok(false)
     }
 }

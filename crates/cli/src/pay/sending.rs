@@ -308,6 +308,7 @@ impl Sending<'_> {
         let settlement = R::settled(receipt);
         let ended = match (settlement.outcome, settlement.first()) {
             (_, Some(first)) if self.has_chosen_key() => Some(self.by.repeated(first)),
+            (Outcome::Denied(Denial::Repeated), _) if self.signed.once().is_some() => None,
             (Outcome::Denied(why), first) if why.is_repeat() => {
                 Some(self.by.paid_before("ledger", self.signed.account(), first))
             }

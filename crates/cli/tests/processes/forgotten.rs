@@ -152,13 +152,15 @@ fn a_strangers_orders_in_the_bucket_stop_no_order_refund_or_payout() {
 fn the_next_order_is_taken_as_soon_as_the_upgrade_is_done_and_no_old_one_with_no_archive() {
     let rig = at(Rules::V7);
     old_orders(&rig);
+    order(&rig, "early", 0, "paid");
+    order(&rig, "early", 1, "paid before");
     let keyed = "debit --signer w0 --to m0=250 --idempotency-key early";
     eventually("it is refused", || rig.shell.json(&format!("{keyed} --timeout 2"), 6)["code"] == "needs-upgrade");
     upgrade(&rig);
     order(&rig, "new", 0, "paid");
-    order(&rig, "old", 1, "the ledger shows");
+    ["old", "early"].iter().for_each(|it| order(&rig, it, 1, "the ledger shows"));
     run(&rig, keyed, 0);
-    assert_eq!(paid_by_w0(&rig), 5 * 250);
+    assert_eq!(paid_by_w0(&rig), 7 * 250);
 }
 
 /// Rules 6 kept only the hour in which a bucket had overflowed.

@@ -62,18 +62,20 @@ fn through_two_recoveries_old_jobs_go_on_and_pay_nothing_again() {
     }
 }
 
-/// From here on, only `lost.sqlite` gets the blocks of m0's shard. Gives a wallet of that shard, and one of the other.
-fn losing() -> (impl Sized, Rig, [Derived; 2]) {
+/// After `before`, only `lost.sqlite` gets the blocks of m0's shard. Gives a wallet of that shard, and one of the other.
+fn losing_after(before: impl FnOnce(&Rig, Derived)) -> (Vec<Service>, Rig, [Derived; 2]) {
     let rig = Rig::start(2);
-    let whole = Service::start(&rig, "archive --database lost.sqlite");
-    let mut shares = Vec::from(["1/2", "2/2"].map(|share| Service::start(&rig, &format!("archive --share {share}"))));
-    await_archive(&rig, "network/archive.sqlite", &[ShardId(0), ShardId(1)]);
-    await_archive(&rig, "lost.sqlite", &[ShardId(0), ShardId(1)]);
+    let lines = ["--share 1/2", "--share 2/2", "--database lost.sqlite"];
+    let mut archives = Vec::from(lines.map(|it| Service::start(&rig, &format!("archive {it}"))));
     let home = rig.shard_of(Merchant(0));
-    drop(shares.remove(home.0.into()));
     let wallets =
         [true, false].map(|is_near| (0..).map(Wallet).find(|&it| (rig.shard_of(it) == home) == is_near).unwrap());
-    ((whole, shares), rig, wallets)
+    before(&rig, wallets[1]);
+    run(&rig, "balance m0", 0);
+    await_archive(&rig, "network/archive.sqlite", &[ShardId(0), ShardId(1)]);
+    await_archive(&rig, "lost.sqlite", &[ShardId(0), ShardId(1)]);
+    drop(archives.remove(home.0.into()));
+    (archives, rig, wallets)
 }
 
 fn await_credits(rig: &Rig, payee: Derived) {
@@ -82,7 +84,7 @@ fn await_credits(rig: &Rig, payee: Derived) {
 }
 
 fn lose_a_payout() -> (impl Sized, Rig, [Derived; 2]) {
-    let (archives, rig, [near, far]) = losing();
+    let (archives, rig, [near, far]) = losing_after(|_, _| ());
     rig.shell.write("pay.csv", &format!("{near},100,wage\n{far},100,wage\n"));
     [PREPARE, RUN].iter().for_each(|line| drop(run(&rig, &format!("{line} --database lost.sqlite"), 0)));
     await_credits(&rig, far);
@@ -129,7 +131,7 @@ fn liens_do_not_make_an_export_of_layout_5_call_a_lost_holds_lines_unpaid() {
 /// Each lost payment is known by another means. The last was lost with its credit, and so is due.
 #[test]
 fn an_account_pays_nothing_under_a_key_until_it_is_reconciled_and_then_only_what_no_payee_has_kept() {
-    let (_archives, rig, [near, far]) = losing();
+    let (_archives, rig, [near, far]) = losing_after(|_, _| ());
     let orders = [
         format!("top-up --from m0 --to {far} --amount 1 --idempotency-key folder"),
         format!("pay --from m0 --to {far} --amount 10 --reference receipt --state elsewhere"),
@@ -150,7 +152,7 @@ fn an_account_pays_nothing_under_a_key_until_it_is_reconciled_and_then_only_what
 
     let reconcile = "reconcile --owner m0 --dir new 1.json 3.json";
     let open = run(&rig, reconcile, 6);
-    assert_eq!([&open["open"], &open["counted_as_paid"]].map(|it| it.as_array().unwrap().len()), [3, 2]);
+    assert_eq!([&open["open"], &open["counted_as_paid"]].map(|it| it.as_array().unwrap().len()), [2, 2]);
     again([0, 1, 1, 1]);
     run(&rig, &format!("{reconcile} --paid books {far} 100 --nothing-else"), 0);
     let outcomes = Vec::from_iter(again([0, 1, 0, 0]).iter().map(|it| json!([it["outcome"], it["first"].is_string()])));
@@ -172,4 +174,28 @@ fn a_fare_is_refunded_after_a_recovery_only_if_it_was_carried_over() {
     rig.shell.says(&format!("refund {lost} {rest}"), 1, "not carried over");
     rig.shell.says(&format!("refund {carried} {rest}"), 0, "refunded 250");
     assert_eq!(balances(&rig, "new/client", [Wallet(0), Wallet(1)]), [10_000; 2]);
+}
+
+#[test]
+fn a_lost_refund_or_order_is_named_from_the_books_and_a_split_payment_shows_the_leg_that_is_due() {
+    let mut fare = String::new();
+    let (_archives, rig, [near, far]) =
+        losing_after(|rig, far| fare = id_of(rig, &format!("pay --from {far} --to m0 --amount 250")));
+    let refund = format!("refund {fare} --signer m0 --amount 250 --idempotency-key r");
+    let order = format!("pay --from m0 --to {far} --amount 10 --reference invoice");
+    run(&rig, &format!("{refund} --database lost.sqlite"), 0);
+    run(&rig, &format!("{order} --state elsewhere"), 0);
+    let split = id_of(&rig, &format!("debit --signer m0 --to {far}=3 --to {near}=4 --idempotency-key split"));
+    await_credits(&rig, far);
+    export(&rig, &format!("new-export {ARCHIVE}"));
+    let _new = open(&rig, "new");
+
+    let named = format!("--refunded {fare} r 250 --paid invoice {far} 10");
+    let ended = run(&rig, &format!("reconcile --owner m0 --dir new {named} --nothing-else"), 0);
+    assert_eq!(ended["unpaid_legs"], json!([{ "id": split, "payee": near.address(), "amount": 4 }]));
+    let refund = format!("{refund} --dir new --old-database network/archive.sqlite --timeout 100");
+    rig.shell.says(&refund, 0, "and not again");
+    rig.shell.says(&refund.replace("key r", "key s"), 1, "250 was refunded already");
+    rig.shell.says(&format!("{order} --dir new --timeout 100"), 1, "the ledger shows");
+    assert_eq!(balances(&rig, "new/client", [near, far]), [10_000, 10_013]);
 }
