@@ -94,6 +94,24 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [typescript-verifier.md](typescript-verifier.md) | a second verifier, and how to know that it agrees |
 | [console.md](console.md) | where the web console's files and figures come from |
 
+| Paying once | |
+|---|---|
+| [idempotency-keys.md](idempotency-keys.md) | keys and refunds in the ledger, and who pays for their rows |
+| [paying-by-keys.md](paying-by-keys.md), [keys-in-the-sdks.md](keys-in-the-sdks.md) | how the command, the back office and the SDKs use them |
+| [keys-after-a-recovery.md](keys-after-a-recovery.md) | what an export carries of keys and refunds |
+| [open-or-reverse.md](open-or-reverse.md) | a gate opens on a receipt, or the fare is refunded |
+| [credits-in-files.md](credits-in-files.md) | history files keep a credit's place, so that an export guesses nothing |
+| [control-totals.md](control-totals.md) | a control total, in place of guesses at what a cell looks like |
+| [checked-successes.md](checked-successes.md) | exit code 0 means that it was checked |
+
+| The edge | |
+|---|---|
+| [a-full-gateway.md](a-full-gateway.md) | who loses a place at a full gateway |
+| [storms-of-handshakes.md](storms-of-handshakes.md) | storms of TLS handshakes |
+| [a-full-access-key.md](a-full-access-key.md) | an access key with too many holders |
+| [stops-renewals-and-proxies.md](stops-renewals-and-proxies.md) | stops, renewals, readiness and proxies |
+| [the-whole-path.md](the-whole-path.md) | gates on HTTPS, lost gateways and archives in the lab, and what they first showed |
+
 | Testing | |
 |---|---|
 | [simulator.md](simulator.md) | how we know that the simulator can see a fault; why it missed two critical bugs, and what finds them now |

@@ -23,3 +23,4 @@ Runs, in full and with their failures. Today's figures are in [the benchmarks](.
 | [national-fleet.md](national-fleet.md) | 21 servers in four sites, with 300,000,000 wallets: whether the rate grows with the machines |
 | [final.md](final.md) | `abb4ee88` in turn with `6ab2237` and CometBFT: the runs behind the benchmarks |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | `9c9380be` in turn with `4eb78bfe`: what the fixes cost a fare |
+| [cost-of-rules-8.md](cost-of-rules-8.md) | whether idempotency keys cost a plain fare anything |
