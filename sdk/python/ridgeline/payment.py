@@ -12,6 +12,7 @@ DOUBTS = {
     "gap": "a recovery may have lost this payment's key; the account's owner must run `ridgeline reconcile`",
     "forgotten": "this fare may have had refunds before rules 8, which only `ridgeline refund` counts",
 }
+DECLINED_WITH_KEY = "too little is available; a new idempotency key may need up to 5 units more, as its deposit"
 
 
 @dataclass(frozen=True)
@@ -41,5 +42,7 @@ def settled(signed: Signed, receipt: Receipt) -> Payment:
         return Payment(signed, "repeated", receipt)
     if receipt.denial in DOUBTS:
         return Payment(signed, "unknown", receipt, "gap", DOUBTS[receipt.denial])
+    if receipt.outcome == "declined" and signed._has_key():
+        return Payment(signed, "declined", receipt, "declined", DECLINED_WITH_KEY)
     code = None if receipt.outcome in ("paid", "done") else receipt.outcome
     return Payment(signed, receipt.outcome, receipt, code, receipt.denial)

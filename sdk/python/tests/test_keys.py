@@ -53,7 +53,7 @@ class Keys(unittest.TestCase):
         line = f"pay --from w0 --to m0 --amount 1200 --timeout {PATIENCE} --idempotency-key"
         self.assertIn(paid.signed.id, str(run(f"{line} é-17")))
         self.assertEqual(run(f"{line} 18")["id"], pay(owner, "18").first)
-        client.pay(client.sign(owner, shop.address, 10**6))
+        self.assertIn("deposit", client.pay(client.sign(owner, shop.address, 10**6, idempotency_key="19")).detail)
         self.assertEqual(client.balance(owner.address).balance, 7600)
 
     def test_a_cash_out_empties_an_account_and_its_retry_is_a_repeat(self):
