@@ -43,7 +43,7 @@ Their tests are `tills::an_archive_that_postdates_…`, and "a gateway gets no p
   The test is the SDK's "a payout whose card is closed half-way…".
 
 **Under rules 8** the ledger adds up a fare's refunds and keeps each payout's keys, so no list enters the decision. The SDK's test is "K13: a gateway that hides a refund…", and `office-upgraded.test.ts` has what was paid before.
-A plain payment is never known to be a refund. [What still rests on a gateway's word](../../decisions/keys-in-the-sdks.md#what-was-paid-before-rules-8) was all paid without a key.
+A plain payment is never known to be a refund. [What still rests on a gateway's word](../../decisions/keys-in-the-sdks.md#what-was-paid-before-rules-8) was all paid without a key. Its expected failure is the last of those tests.
 
 **Ending.** Under [rules 8](../../decisions/paying-by-keys.md) no list enters a refund or a payout of a network that began with them. The ledger sums a fare's refunds, and each hold and debit of a payout has a key.
 `tills::an_archive_that_hides_a_refund_or_a_payout_…` now gets the true answers from the ledger, where it used to get `unknown`. `--trust-archive` is gone.

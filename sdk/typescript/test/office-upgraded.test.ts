@@ -120,3 +120,12 @@ test("of a network that began before rules 6, only one's own gateway is believed
   await assert.rejects(office.preparePayout(lines, funding), { reason: "gap" });
   assert.deepEqual(await office.runPayout(lines, await own.preparePayout(lines, funding), shop), []);
 });
+
+test("expected to fail (K13): a gateway that hides a refund by hand from before rules 8 gets none paid again", async (context) => {
+  const { shop, payer, balance, payBack, officeWith, refund, upgrade } = await before(7, context);
+  await payBack(shop, 250n, {});
+  await upgrade();
+  await refund(officeWith({ fetch: hiding(9) }), "a", 250n).catch((error) => assert.ok(error instanceof sdk.Unknown));
+  const mended = "K13 no longer shows: make this an ordinary test, and take it off docs/known-issues.md";
+  assert.equal(await balance(payer), 10_250n, mended);
+});
