@@ -85,6 +85,14 @@ A fare of 3 was refunded 6. Now a return is also dated by its own expiry.
 **What stays.** An order that a card paid before the upgrade is not recognised once that card is closed, since its fingerprint covers the card. Only an archive knows it.
 Money that is paid back without a `Refund` is not counted. Counting it would take a look-up for every plain transfer, and the ledger would still not know the price.
 
+## After a recovery
+
+A credit does not name its payer, so an export knows only the shard of a lost debit. The gap is therefore of whole buckets. A list of accounts would miss one that was paid, and paid on, within the lost blocks.
+So accounts that are made later have the gap too: the ledger cannot tell them from those.
+
+At first every keyed payment had it. A test on real processes then lost fares: no rider's hold could be captured with a reference until that rider had reconciled, so the holds lapsed.
+Such a debit, with `close` or `expected` under a hold or a mandate, is one that the export undoes so that it can be sent again. It now has no gap. A card's debits are not undone, and keep it.
+
 ## Measured
 
 On one core of a busy AMD EPYC, in the `dev` profile, on 2027-01-10.

@@ -4,8 +4,9 @@ use crate::Chain;
 use crate::execution::Execution;
 use ledger::{Account, Allowed, NotAllowed};
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Authorization, Backing, Day, Debit, Denial, IdempotencyKey, Once,
-    Past, PayerBalance, Refund, Row, RowSubject, Rules, Second, Time, Transfer, TransferId, Unsigned, since_of,
+    AccountAction, AccountOperation, Address, Amount, Authorization, AuthorizationKind, Backing, Day, Debit, Denial,
+    IdempotencyKey, Once, Past, PayerBalance, Refund, Row, RowSubject, Rules, Second, Time, Transfer, TransferId,
+    Unsigned, since_of,
 };
 use std::time::Duration;
 
@@ -60,6 +61,14 @@ impl Case<'_> {
     /// Anyone may repay a lien, but that gives no right to the account's keys.
     fn is_under_lien(&self) -> bool {
         self.records.iter().any(|it| it.is_lien() && Some(it.id) == self.operation.authorization())
+    }
+
+    /// I8: a hold or a mandate lets such a debit through only once, and an export undoes the credit of one that it loses (D5).
+    /// Its signer could not wait for each rider to reconcile.
+    fn is_of_job(&self) -> bool {
+        let named = self.records.iter().find(|it| Some(it.id) == self.operation.authorization());
+        self.operation.action.debit().is_some_and(|it| it.close || it.expected.is_some())
+            && named.is_some_and(|it| it.kind() != AuthorizationKind::Card)
     }
 
     pub fn is_of_stranger(&self) -> bool {
@@ -160,7 +169,9 @@ impl Execution<'_> {
         if case.is_of_stranger() {
             return Ok(());
         }
-        self.judge_gap(account)?;
+        if !case.is_of_job() {
+            self.judge_gap(account)?;
+        }
         forms.first().map_or(Ok(()), |&own| self.judge_past(account, Once { since, ..own }))
     }
 

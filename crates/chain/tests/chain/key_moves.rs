@@ -202,6 +202,21 @@ fn an_account_that_may_have_lost_a_debit_pays_nothing_under_a_key_until_its_owne
 }
 
 #[test]
+fn a_back_office_captures_and_collects_in_a_gap_without_its_riders() {
+    let mut a = recovered(&open(A), &[address(RIDER).bucket()]).0.a;
+    let [card, mandate, hold] = [card(50), mandate(50, &[BUS]), hold(None, 50)].map(|it| a.authorize(RIDER, it));
+    let part = |under| debit(under, &[(BUS, 1)]);
+    let expecting = |under| Debit { expected: Some(Amount::ZERO), ..part(under) };
+    for (signer, debit) in [(CARD, expecting(card)), (OFFICE, part(mandate)), (OFFICE, part(hold))] {
+        assert_eq!(a.says(signer, keyed("any", debit)), "gap");
+    }
+    for (key, debit) in [("1", expecting(mandate)), ("2", expecting(hold)), ("3", Debit { close: true, ..part(hold) })]
+    {
+        assert_eq!([0, 1].map(|_| a.says(OFFICE, keyed(key, debit.clone()))), ["paid", "repeated"]);
+    }
+}
+
+#[test]
 fn whoever_repays_a_lien_writes_no_row() {
     let lien = Authorization::lien(TransferId([9; 32]), address(BUS), Amount(50));
     let records = vec![(address(RIDER), vec![lien])];

@@ -183,7 +183,13 @@ impl Hearing<'_> {
         };
         let has_a_past = idempotency.is_none_or(|it| it.past != Past::None);
         let was_paid = has_a_past && debit.is_some_and(|it| self.past.has_order(new.account, it));
-        Ok(first_of([(was_paid, Repeated), (self.has_gap(), Gap), (self.lacks_the_past(since), Forgotten)])?)
+        let is_of_job = debit.is_some_and(|it| it.close || it.expected.is_some())
+            && self.case.named().is_some_and(|it| it.reserve || it.payees.is_some());
+        Ok(first_of([
+            (was_paid, Repeated),
+            (self.has_gap() && !is_of_job, Gap),
+            (self.lacks_the_past(since), Forgotten),
+        ])?)
     }
 
     fn judge_refund(&self, refund: &Refund, new: &Row) -> Result<(), Refusal> {
