@@ -283,7 +283,6 @@ fn operations_after_lost_ones_keep_their_records_and_a_card_that_a_backup_shows_
     assert!(listed.contains(&format!("debit-lost 500 {from} {to_bus}")), "{listed:?}");
     assert!(listed.contains(&format!("credit-undone 10 {from} {to_worker}")), "{listed:?}");
     let _new = open_anew(&rig, "last", "new");
-    reconcile(&rig, payer);
     jobs.iter().for_each(|job| drop(shell.command(&format!("{job} --dir new --timeout 100")).output().unwrap()));
     let balance = |account| run(&rig, &format!("balance {account} --dir new"), 0)["balance"].clone();
     assert_eq!([payer, bus, worker].map(balance), [8_530, 750, 720]);
@@ -309,8 +308,6 @@ fn a_wage_that_was_spent_before_its_debit_was_lost_repays_the_bearer_and_only_on
 
     let _new = open_anew(&rig, "last", "new");
     let balance = |account| run(&rig, &format!("balance {account} --dir new"), 0)["balance"].clone();
-    assert_eq!(run(&rig, &format!("payout run {first} --dir new"), 6)["code"], "gap");
-    bosses.into_iter().for_each(|boss| reconcile(&rig, boss));
     for (payout, wages) in [(&first, 1200), (&first, 1200), (&second, 2400)] {
         run(&rig, &format!("payout run {payout} --dir new"), 0);
         assert_eq!([bosses[0], worker, savings, TREASURY].map(balance), [8_800, wages - 700, 700, 10_000]);
@@ -368,7 +365,6 @@ fn a_wage_that_was_spent_before_its_debit_was_lost_is_not_paid_again_by_the_libr
     export(&rig, &format!("last {ARCHIVE}"));
 
     let _new = open_anew(&rig, "last", "new");
-    reconcile(&rig, boss);
     let new = fleet::Network::open(rig.shell.path("new")).unwrap();
     let (genesis, database) = (new.genesis(), archive::Location::Sqlite(rig.shell.path("new/archive.sqlite")));
     let payout = office::payout::Payout::read(wages.as_bytes(), |_| Ok(worker.address())).unwrap().0;
