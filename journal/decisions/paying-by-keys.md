@@ -58,7 +58,8 @@ Nothing could be deleted. Q6 is what a read token promises. Without Q9, 45 of 60
 
 ## After a recovery
 
-A kept credit does not name its payer. `reconcile` counts a lost payment as paid if any kept credit has its payee and amount, and prints it. So of two equal lost payments, both may be counted: that pays too little, and visibly.
+A kept credit does not name its payer. `reconcile` lets each stand for one lost payment of its payee and amount. At first it counted every payment that matched, and a tester lost one of two equal top-ups.
+But a folder does not know which of its payments the export counts, and a counted one must use up no credit. The old archive or a receipt tells. Without those it says so, and counts them all only on the owner's word. It writes nothing before that, since a row cannot be taken back.
 Matching by a receipt's place in its stream would be exact, but a folder keeps no receipts. It never takes a match as proof that a credit is accounted for, so any kept credit needs the owner's `--nothing-else`.
 
 A tester had a lost refund paid twice: `refund` saves no file, and `--paid` wrote only a payment's key. So there is `--refunded`, and `--paid` takes a reference too.

@@ -15,7 +15,7 @@ use fleet::{Claims, Cut, DEBTS_FILE, Debt, Network};
 use protocol::version::{self, RECEIPT_LAYOUT};
 use protocol::{
     Anchor, Committees, CreditRoute, Directory, Fare, Header, HistoryRoot, Invalid, OperationReceipt, Outcome, Receipt,
-    ShardId, Time, Verified, Zip215, codec,
+    Settlement, ShardId, Time, Verified, Zip215, codec,
 };
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -101,16 +101,18 @@ fn is_of_operation(bytes: &[u8]) -> bool {
 }
 
 /// What a receipt says was paid. Nothing is verified, so it serves only where its holder's word would.
-pub fn unverified_payment(bytes: &[u8]) -> Option<Fare> {
+pub fn unverified_payment(bytes: &[u8]) -> Option<(Fare, Settlement)> {
     fn read<R: Described>(bytes: &[u8]) -> Option<R> {
         codec::decode(bytes).ok().or_else(|| crate::saving::parse::<SavedReceipt<R>>(bytes).ok()?.unverified().ok())
     }
-    if is_of_operation(bytes) {
-        let is_paid = |it: &OperationReceipt| it.settlements.first().is_some_and(|(it, _)| it.outcome.is_success());
-        read(bytes).filter(is_paid).map(|it| Fare::Operation(it.operation))
+    let payment = if is_of_operation(bytes) {
+        let OperationReceipt { operation, settlements, .. } = read(bytes)?;
+        (Fare::Operation(operation), settlements.first()?.0)
     } else {
-        read(bytes).filter(|it: &Receipt| it.settlement.outcome.is_success()).map(|it| Fare::Transfer(it.transfer))
-    }
+        let Receipt { transfer, settlement, .. } = read(bytes)?;
+        (Fare::Transfer(transfer), settlement)
+    };
+    payment.1.outcome.is_success().then_some(payment)
 }
 
 fn check<R: Described>(bytes: Vec<u8>, network: Network, args: Args, terminal: &Terminal) -> Result<Code> {

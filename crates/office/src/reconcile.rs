@@ -8,9 +8,9 @@ use protocol::{Address, Import, Imported, SecretKey};
 const AT_ONCE: usize = 32;
 
 impl Office {
-    /// Writes the rows that the owner's account lacks of these, and moves no money. If they are `is_complete`, the ledger no
-    /// longer doubts the account's past.
-    pub async fn import(&mut self, owner: &SecretKey, entries: &[Imported], is_complete: bool) -> Result<(), Error> {
+    /// Writes the rows that the owner's account lacks of these, and moves no money. The ledger then no longer
+    /// doubts the account's past.
+    pub async fn import(&mut self, owner: &SecretKey, entries: &[Imported]) -> Result<(), Error> {
         let send = async |mut office: Office, import: Import| {
             let mut desk = Desk::without_deadline(&mut office);
             let outcome = desk.settle(Address(owner.public()), owner, import).await?.outcome;
@@ -19,9 +19,7 @@ impl Office {
         let batches = entries.chunks(Import::MAX_ENTRIES).map(|it| Import { entries: it.to_vec(), is_complete: false });
         let sending = stream::iter(batches).map(|it| send(self.clone(), it)).buffer_unordered(AT_ONCE);
         sending.try_for_each(async |_| Ok(())).await?;
-        if is_complete {
-            self.token = send(self.clone(), Import { entries: Vec::new(), is_complete }).await?;
-        }
+        self.token = send(self.clone(), Import { entries: Vec::new(), is_complete: true }).await?;
         Ok(())
     }
 }

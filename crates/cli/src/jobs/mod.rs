@@ -1,5 +1,6 @@
 //! `ridgeline collect` and `holds release`, and what they share with the back office's other jobs. Each is safe to run again from any machine.
 
+mod findings;
 mod payout;
 pub mod reconcile;
 mod refund;

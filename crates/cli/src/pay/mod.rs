@@ -10,6 +10,7 @@ pub mod unsettled;
 
 pub use earlier_network::inherit_orders;
 pub use once::{Keying, Order};
+pub use repeats::UNKNOWN_ID;
 pub use sending::{Sender, Shown};
 
 use crate::accounts::{Account, Signer};

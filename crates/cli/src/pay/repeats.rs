@@ -11,9 +11,17 @@ use protocol::{Address, TransferId};
 use serde_json::json;
 use std::path::Path;
 
+/// I7: what a repeat names if the owner has written its key from the books.
+pub const UNKNOWN_ID: TransferId = TransferId([0; 32]);
+
 impl Sender<'_> {
     /// For a key that its caller chose, which can only be meant as the same payment.
     pub(super) fn repeated(&self, first: TransferId) -> Code {
+        if first == UNKNOWN_ID {
+            let text = "repeated: the account's owner has reconciled this idempotency key as paid. There is no receipt";
+            self.terminal.result(json!({ "outcome": "repeated", "id": null, "first": null }), text);
+            return Code::Done;
+        }
         if let Some(path) = &self.receipt_file
             && let Err(why) = self.save_receipt_of(first, path)
         {
@@ -40,6 +48,7 @@ impl Sender<'_> {
 
     /// For an order that is known by its reference. It may be meant as a new payment, and exit code 0 would say that one was made.
     pub(super) fn paid_before(&self, witness: &str, account: Address, first: Option<TransferId>) -> Code {
+        let first = first.filter(|&it| it != UNKNOWN_ID);
         let (by, search) = match first {
             Some(first) => (format!(", by {first}"), self.lookup_command(first)),
             None => (String::new(), format!("ridgeline history {account} {}", self.options())),

@@ -130,3 +130,13 @@ fn a_decline_does_not_say_that_the_balance_is_too_low_when_a_deposit_is_the_caus
         assert!(said.contains("Deposits and holds") && !said.contains("less than"), "{said}");
     }
 }
+
+#[test]
+fn a_payout_whose_hold_is_untouched_is_not_called_paid_for_a_repeat_of_its_key() {
+    let rig = Rig::start(1);
+    rig.shell.write("pay.csv", "w1,5,wage\n");
+    let key = format!("payout {}/0/0", run(&rig, PREPARE, 0)["hash"].as_str().unwrap());
+    let pay = "pay --from m0 --to w1 --amount 5 --timeout 100 --idempotency-key";
+    assert!(rig.shell.command(pay).arg(key).output().unwrap().status.success());
+    assert_eq!(run(&rig, RUN, 3)["unknown_lines"], json!([1]));
+}

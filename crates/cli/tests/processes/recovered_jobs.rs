@@ -153,10 +153,10 @@ fn an_account_pays_nothing_under_a_key_until_it_is_reconciled_and_then_only_what
     let reconcile = "reconcile --owner m0 --dir new 1.json 3.json";
     let open = run(&rig, reconcile, 6);
     assert_eq!([&open["open"], &open["counted_as_paid"]].map(|it| it.as_array().unwrap().len()), [2, 2]);
-    again([0, 1, 1, 1]);
+    again([1; 4]);
     run(&rig, &format!("{reconcile} --paid books {far} 100 --nothing-else"), 0);
     let outcomes = Vec::from_iter(again([0, 1, 0, 0]).iter().map(|it| json!([it["outcome"], it["first"].is_string()])));
-    assert_eq!(json!(outcomes), json!([["repeated", true], [null, true], ["repeated", true], ["paid", false]]));
+    assert_eq!(json!(outcomes), json!([["repeated", true], [null, true], ["repeated", false], ["paid", false]]));
     assert_eq!(balances(&rig, "fresh", [near, far]), [11_000, 10_111]);
 }
 
@@ -198,4 +198,22 @@ fn a_lost_refund_or_order_is_named_from_the_books_and_a_split_payment_shows_the_
     rig.shell.says(&refund.replace("key r", "key s"), 1, "250 was refunded already");
     rig.shell.says(&format!("{order} --dir new --timeout 100"), 1, "the ledger shows");
     assert_eq!(balances(&rig, "new/client", [near, far]), [10_000, 10_013]);
+}
+
+/// Three top-ups are alike. The first is counted, the second's credit is kept, and the third is lost with its credit.
+#[test]
+fn a_kept_credit_stands_for_one_lost_payment_and_for_none_that_is_counted() {
+    let top_up = |to: Derived, key: &str| format!("top-up --from m0 --to {to} --amount 2000 --idempotency-key {key}");
+    let (mut archives, rig, [_, far]) = losing_after(|rig, far| drop(run(rig, &top_up(far, "a"), 0)));
+    run(&rig, &top_up(far, "b"), 0);
+    await_credits(&rig, far);
+    archives.clear();
+    run(&rig, &top_up(far, "c"), 0);
+    export(&rig, &format!("new-export {ARCHIVE}"));
+    let _new = open(&rig, "new");
+
+    rig.shell.says("reconcile --owner m0 --dir new", 6, "Name the old archive");
+    run(&rig, "reconcile --owner m0 --dir new --old-database network/archive.sqlite --nothing-else", 0);
+    ["a", "b", "c"].iter().for_each(|key| drop(run(&rig, &format!("{} --dir new", top_up(far, key)), 0)));
+    assert_eq!(balances(&rig, "new/client", [far]), [16_000]);
 }
