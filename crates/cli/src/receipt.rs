@@ -10,8 +10,7 @@ use protocol::{
 use serde::Serialize;
 
 /// P14: a receipt shows the balance, which may be enough.
-const LOCKED: &str =
-    "\nDeposits and holds are in the balance, but are not available. `ridgeline authorizations` lists them.";
+const LOCKED: &str = "\nDeposits and holds are in the balance, but are not available. `ridgeline authorizations` lists them.\nA payment with an idempotency key or a reference may need up to 5 more, as the deposit of its key.";
 
 /// What `verify` went by, to judge whether the receipt's keys still sit.
 #[derive(Clone, Copy)]

@@ -158,19 +158,20 @@ impl<'a> Findings<'a> {
     /// be counted uses none up, or the lost one would be paid again.
     pub fn match_kept_credits(&mut self, knows_all_counted: bool) -> Vec<Advanced> {
         let take = |from: &mut Vec<Credit>, credit| from.iter().position(|it| *it == credit).map(|at| from.remove(at));
-        let (mut free, mut unmatched, mut advanced) = (self.kept.clone(), self.kept.clone(), Vec::new());
+        let (mut unmatched, mut advanced) = (self.kept.clone(), Vec::new());
         for (id, Candidate { legs, subjects, is_counted }) in std::mem::take(&mut self.candidates) {
             if is_counted == Some(true) || subjects.is_empty() {
                 continue;
             }
             let is_lost = is_counted.is_some() || knows_all_counted;
+            if !is_lost {
+                self.open.push(format!(
+                    "{id} is like a kept credit, and may be counted or lost. Name the old archive to tell"
+                ));
+            }
             let legs = Vec::from_iter(legs.into_iter().map(|leg| {
                 let credit = (leg.payee, leg.amount);
-                if take(&mut unmatched, credit).is_none() && !is_lost && self.kept.contains(&credit) {
-                    self.open
-                        .push(format!("{id} may share its kept credit with another. Name the old archive to tell"));
-                }
-                (leg, if is_lost { take(&mut free, credit).is_some() } else { self.kept.contains(&credit) })
+                (leg, if is_lost { take(&mut unmatched, credit).is_some() } else { self.kept.contains(&credit) })
             }));
             if legs.iter().any(|&(_, is_kept)| is_kept) {
                 subjects.into_iter().for_each(|subject| self.write(subject, id, Time::NEVER));

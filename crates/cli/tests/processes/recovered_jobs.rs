@@ -152,7 +152,7 @@ fn an_account_pays_nothing_under_a_key_until_it_is_reconciled_and_then_only_what
 
     let reconcile = "reconcile --owner m0 --dir new 1.json 3.json";
     let open = run(&rig, reconcile, 6);
-    assert_eq!([&open["open"], &open["counted_as_paid"]].map(|it| it.as_array().unwrap().len()), [2, 2]);
+    assert_eq!([&open["open"], &open["counted_as_paid"]].map(|it| it.as_array().unwrap().len()), [4, 2]);
     again([1; 4]);
     run(&rig, &format!("{reconcile} --paid books {far} 100 --nothing-else"), 0);
     let outcomes = Vec::from_iter(again([0, 1, 0, 0]).iter().map(|it| json!([it["outcome"], it["first"].is_string()])));
@@ -212,7 +212,9 @@ fn a_kept_credit_stands_for_one_lost_payment_and_for_none_that_is_counted() {
     export(&rig, &format!("new-export {ARCHIVE}"));
     let _new = open(&rig, "new");
 
-    rig.shell.says("reconcile --owner m0 --dir new", 6, "Name the old archive");
+    for phrase in ["Name the old archive", "has kept a credit of 2000 whose debit is lost"] {
+        rig.shell.says("reconcile --owner m0 --dir new", 6, phrase);
+    }
     run(&rig, "reconcile --owner m0 --dir new --old-database network/archive.sqlite --nothing-else", 0);
     ["a", "b", "c"].iter().for_each(|key| drop(run(&rig, &format!("{} --dir new", top_up(far, key)), 0)));
     assert_eq!(balances(&rig, "new/client", [far]), [16_000]);
