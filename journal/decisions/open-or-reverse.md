@@ -67,6 +67,8 @@ Both gates of `054f3004` were run on an upgraded network. They took fares. Their
 
 - **The size.** The plan was that 1,200 of the gates' 1,807 lines of code would go. They now have 1,422, and the service added 259 to the command and the gateway. The rules of a tap shrank to 25 lines.
   But each library needs its folder, its retries, a client of the service and still a till, and the plan had counted none of those.
+- **A receipt was taken for a rider.** A test that delayed the fare's sync by 12 s showed K2 again: the rider had left and paid elsewhere, and the first gate opened for nobody. A tap's patience bounded only the request.
+  A receipt now opens only within 5 s of the card's signing, by the steady clock. In TypeScript that is 4 s beyond `patienceMs`.
 - **The receipt's copy.** It is now written after the barrier opens, so a kill just then loses it. A test that counted receipts found that out. The archive has them all.
 - **The console** seemed to need only new words. Its "paid: tap again" rested on the resending in the background, and it learnt of a ride in another tab from the fare's receipt. A receipt no longer means a ride, so it notes how each fare ended.
 - **A fare that was never sent** is not always provable. Validators that have restarted sign no absence of an old expiry, and the word of this network's archive is not taken. Such a file is asked after every 30 s until someone deletes it. It costs nobody anything.
@@ -76,3 +78,6 @@ Both gates of `054f3004` were run on an upgraded network. They took fares. Their
 - A rider is one fare short from the tap until its refund: 30 s, or as long as that gate or the service is cut off. A gate whose disk is lost takes its unused fares with it.
 - A refund that is sent as a plain transfer is not known to be one. The ledger cannot tell it from any other payment to that rider, and a search of the archive would race with it. The manual says to use `refund`.
 - Whoever steals a gate can have the fares refunded whose signed bytes it sees from then on, until its credential is revoked. The money goes only to those who paid.
+  It can also use up the limit of the service's card with fares of its own, and honest refunds then wait for the next day.
+- An office's refund within a fare's 30 s does not stop its ride. `refund` could wait for the expiry, but every refund at a counter would then take up to two minutes.
+- A refunded fare still counts against the limit of the rider's card.

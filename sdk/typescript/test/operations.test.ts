@@ -203,6 +203,20 @@ test("a card that takes 91 s to sign gets no ride for that", async () => {
   assert.deepEqual([await tap(key, 250n), world.opened], ["unknown", []]);
 });
 
+test("a receipt that comes after its rider has left opens nothing, until the card taps again", async () => {
+  const { tap, ride, world } = gateIn("paused");
+  world.fetch = async (...request) => {
+    const answer = await fetch(...request);
+    const body = await answer.text();
+    // The whole process stands still, as it does in a slow sync.
+    if (request[1]?.body) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 5_500);
+    return new Response(body, { status: answer.status });
+  };
+  assert.deepEqual([await tap(rider(27), 250n), world.opened], ["unknown", []]);
+  world.fetch = fetch;
+  assert.deepEqual([await ride(rider(27), 250n), await balance(rider(27))], ["paid", 9_750n]);
+});
+
 test("a signature in upper case opens the barrier at once", async () => {
   const { tap } = gateIn("upper", PATIENT);
   assert.equal(await tap({ address: rider(21).address, sign: (it) => rider(21).sign(it).toUpperCase() }, 250n), "paid");

@@ -228,7 +228,7 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
       if (charge === "paid" || charge === "honoured") return;
       const [answer, { id, pending }] = [gate.answers.get(address), await gate.latestOf(address)];
       if (pending !== undefined) told.unknown = id;
-      if (answer && "receipt" in answer) {
+      if (answer && "receipt" in answer && charge !== "unknown") {
         told.ended.set(address, id);
         await gate.noteEnd(id, charge);
       }

@@ -10,7 +10,7 @@ use crate::service::Service;
 use crate::shell::private_host;
 use client::gate::{Backlog, Charge, Gate, Ledger, Verdict, is_past_grace};
 use fleet::Derived::{Merchant, Wallet};
-use protocol::{Amount, SignedTransfer, Transaction, Transfer};
+use protocol::{Amount, SignedTransfer, Time, Transaction, Transfer};
 use serde_json::json;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -102,28 +102,41 @@ fn an_office_and_a_gate_refund_a_fare_once_between_them() {
 }
 
 #[test]
-fn a_fare_that_expires_during_its_tap_opens_the_barrier_and_is_not_reported() {
+fn a_fare_that_expires_during_its_tap_has_its_ride_or_its_refund_and_never_both() {
     let rig = Rig::start(1);
-    let lasting = Transfer { expiry: now() + Duration::from_secs(20), ..rig.transfer(Wallet(0), Merchant(0), 250) };
-    let fare = lasting.sign(&Wallet(0).key());
-    assert_eq!(rig.pay(std::slice::from_ref(&fare))[0].word(), "paid");
-    leave(&rig, 0, &fare);
-    let (asked, end) = (RefCell::new(Vec::new()), fare.transfer.expiry + Duration::from_secs(3));
+    let expiry = paid_unseen(&rig, 0).transfer.expiry;
+    let until = |time: Time| tokio::time::sleep(time.since(now()));
+    let is_first = Cell::new(true);
     let slow = Answering(async |it: &Transaction| {
-        let is_first = asked.borrow().is_empty();
-        asked.borrow_mut().push(it.id());
-        tokio::time::sleep(if is_first { end.since(now()) } else { Duration::ZERO }).await;
+        until(if is_first.take() { expiry + Duration::from_secs(1) } else { now() }).await;
         Ledger::ask(&rig.client, it).await
     });
     let gate = gate_over(&rig, slow);
     let tap = gate.tap(Wallet(0).address(), Amount(250), |it| Ok(it.sign(&Wallet(0).key())), || Ok(()));
     let round = async {
-        tokio::time::sleep((fare.transfer.expiry + Duration::from_secs(1)).since(now())).await;
-        gate.ask_after_unsettled(|_, charge| panic!("it is {charge}")).await
+        until(expiry + Duration::from_millis(100)).await;
+        gate.ask_after_unsettled(|_, _| ()).await
     };
     let (tapped, _) = rig.block_on(async { tokio::join!(tap, round) });
-    assert_eq!((tapped.unwrap(), asked.take()), (Charge::Paid, vec![fare.transfer.id()]));
-    assert_eq!((gate.backlog().unwrap(), debited(&rig, 0)), (Backlog::default(), 250));
+    let due = if tapped.unwrap() == Charge::Paid { 250 } else { 0 };
+    report_all(&rig, &gate);
+    assert_eq!(debited(&rig, 0), due);
+}
+
+#[test]
+fn a_receipt_that_comes_after_its_rider_has_left_opens_nothing_and_is_refunded() {
+    let rig = Rig::start(1);
+    let is_first = Cell::new(true);
+    let slow = Answering(async |it: &Transaction| {
+        tokio::time::sleep(Duration::from_secs(if is_first.take() { 6 } else { 0 })).await;
+        Ledger::ask(&rig.client, it).await
+    });
+    rig.pay(&[rig.fare(Wallet(1), Merchant(1), 1)]);
+    let gate = gate_over(&rig, slow);
+    let tap = gate.tap(Wallet(0).address(), Amount(250), |it| Ok(it.sign(&Wallet(0).key())), || panic!("it opened"));
+    assert_eq!(rig.block_on(tap).unwrap(), Charge::Unknown);
+    report_all(&rig, &gate);
+    assert_eq!(debited(&rig, 0), 0);
 }
 
 #[test]

@@ -28,10 +28,13 @@ use protocol::{
 use reports::Retries;
 use std::io::{self, ErrorKind::InvalidInput};
 use std::path::Path;
+use std::time::{Duration, Instant};
 use tokio::sync::Mutex;
 
 /// Rule 3: the expiry of a fare that only shows who has the card's key. No shard can execute it.
 const LONG_EXPIRED: Time = Time(0);
+/// Rule 2: so long after the card has signed, its rider may have left.
+const RIDER_WAITS: Duration = Duration::from_secs(5);
 
 /// A restart needs no code of its own. Its calls wait for the disk on the caller's thread.
 pub struct Gate<L> {
@@ -122,6 +125,7 @@ impl<L: Ledger> Gate<L> {
         if !is_well_signed(&signed) {
             return Ok(Charge::Invalid);
         }
+        let (is_new, signed_at) = (earlier.is_none(), Instant::now());
         let (file, fare) = match earlier {
             Some(earlier) => earlier,
             None => (self.folder.keep(&signed)?, signed),
@@ -131,12 +135,20 @@ impl<L: Ledger> Gate<L> {
         if matches!(charge, Charge::Unknown | Charge::Refused) {
             return Ok(charge);
         }
+        if signed_at.elapsed() > RIDER_WAITS {
+            tracing::warn!("the receipt of {} came after {:?}, too late for its rider", fare.id(), signed_at.elapsed());
+            return Ok(Charge::Unknown);
+        }
         // Rule 2: in this order, a kill may give a ride away, and never keeps a fare that had none.
         if charge == Charge::Paid {
             open(fare.id())?;
         }
         self.folder.forget(&file)?;
         verdict.receipt_file().iter().for_each(|receipt| self.folder.keep_receipt(fare.id(), receipt));
+        if charge == Charge::Expired && is_new {
+            tracing::warn!("a new fare has expired at once, so this gate's clock is behind");
+            return Ok(Charge::Refused);
+        }
         Ok(charge)
     }
 }

@@ -20,6 +20,8 @@ import { Till } from "./till.js";
 
 /** Rule 3: the expiry of a fare that only shows who has the card's key. It is in 1970, so no shard can execute it. */
 const LONG_EXPIRED_MS = 86_400_000;
+/** Rule 2: so long after the card has signed and the gate's patience is over, its rider may have left. */
+const RIDER_WAITS_MS = 4_000;
 
 /** A fare gate on any store. A restart needs no code of its own. */
 export class BaseGate {
@@ -72,16 +74,23 @@ export class BaseGate {
       const lifetimeMs = earlier && LONG_EXPIRED_MS - terms.now();
       const signed = await signFare(client, terms, payer, { amount: price, lifetimeMs });
       if (!isWellSigned(signed)) return "invalid";
+      const signedAt = performance.now();
       const { path, fare } = earlier ?? (await this.#state.keep(signed));
       const answer = await this.ask(fare);
       const charge = chargeOf(answer);
       if (charge === "unknown" || charge === "refused") return charge;
+      if (performance.now() - signedAt > terms.patienceMs + RIDER_WAITS_MS) {
+        terms.warn(`the receipt of ${idOf(fare)} came too late for its rider`);
+        return "unknown";
+      }
       // Rule 2: in this order, a kill may give a ride away, and never keeps a fare that had none.
       if (charge === "paid" && "receipt" in answer) await open(idOf(fare), answer.receipt);
       await this.store.remove(path);
       if ("receipt" in answer) await this.#state.keepReceipt(idOf(fare), client.save(answer.receipt));
       await this.#keepCheckpoint();
-      return charge;
+      if (charge !== "expired" || earlier) return charge;
+      terms.warn("a new fare has expired at once, so this gate's clock is behind");
+      return "refused";
     });
   }
 
