@@ -50,10 +50,11 @@ def unused_fares(network: Network) -> tuple[bool, str]:
         raise Unfit("the SDK is not built: run `make console`")
     network.start(2, archive=True)
     shop = KEYS["w119"].address
-    token = network.must(f"token add gate --scope pay,refund:{shop}")["token"]
+    token = network.must("token add gate --scope pay")["token"]
+    for_refunds = network.must(f"token add gate-refunds --scope refund:{shop}")["token"]
     command = [RIDGELINE, "refund-service", "--till", "w119", "--listen", f"{network.host}:{REFUNDS}"]
     network.others.append(service := Process(network, "refunds", [*command, "--archive", "network/archive.sqlite"]))
-    env = {"RIDGELINE_TOKEN": token, "RIDGELINE_REFUNDS": f"http://{network.host}:{REFUNDS}"}
+    env = {"RIDGELINE_TOKEN": token, "RIDGELINE_REFUNDS_TOKEN": for_refunds, "RIDGELINE_REFUNDS": f"http://{network.host}:{REFUNDS}"}
     first, second = (Barrier(network, name, GATE, "w119", **env) for name in ("first", "second"))
     for gate in first, second:
         until("the gate opens", lambda gate=gate: gate.tap(90, 10) == "open")

@@ -23,7 +23,7 @@ Options without figures were judged on paper.
 |---|---|---|
 | Who signs the refund? | One stateless service of the merchant's | A till on each gate stays as an option, since the manual of `054f3004` shows it. A refund that needs no key would let anyone who knows a fare undo it |
 | What is the service? | A gateway with one more route | A server of its own would need its own TLS, credentials, limits, stop and probes. The cost is that the process with the key serves a gateway's routes too. The key stays in a closure of the command's, outside the gateway's crate |
-| Who may report? | A new scope, `refund:MERCHANT` | `pay` was the first plan. But a rider knows the bytes that the card signed, and any other merchant's gate has `pay`: either could have a ride refunded. A credential that is bound to the payee fails for the same reason if an app has one. The cost is that gates need new tokens |
+| Who may report? | A second token, with a new scope, `refund:MERCHANT` | `pay` was the first plan. But a rider knows the bytes that the card signed, and any other merchant's gate has `pay`: either could have a ride refunded. A credential that is bound to the payee fails for the same reason if an app has one. The cost is that each gate has two |
 | Who finds out whether it was paid? | The gate first, and it keeps the proof. The service verifies that, or asks for itself | With the service alone the gate would be about 40 lines shorter. But validators forget a fare, so a service that is down for an hour would need an archive. And old folders have receipts that nobody else may have |
 | Does the gate verify the refund? | No. It takes the service's word, if the answer names the fare and one of six outcomes | The service is the merchant's, who could as well delete the folder. A receipt would also show the merchant's balance to every gate. A gateway's word is never taken, and a till verifies its own receipts |
 | Is a live fare sent again in the background? | No, only at its card's tap | It used to be. That charges a rider who has left, for a fare that never arrived, and adds load to a slow shard. Once it has expired, sending it can only fetch its receipt. This alone removed withdrawn fares and probes |
@@ -67,6 +67,9 @@ Both gates of `054f3004` were run on an upgraded network. They took fares. Their
 
 - **The size.** The plan was that 1,200 of the gates' 1,807 lines of code would go. They now have 1,422, and the service added 259 to the command and the gateway. The rules of a tap shrank to 25 lines.
   But each library needs its folder, its retries, a client of the service and still a till, and the plan had counted none of those.
+- **One token for both.** At first a gate's token had `pay` and `refund:`. But a gateway sees that token, and every fare. A proxy that replayed what it had seen got three rides of three refunded.
+  The service now refuses a token that may pay, and a gate does not start with the same for both.
+- **The fault test** first compared all free rides with all kills, 4 with 28, which would have hidden a bug that gave 24 away. It now allows a free ride only where that very ride's gate was killed before its next answer.
 - **A receipt was taken for a rider.** A test that delayed the fare's sync by 12 s showed K2 again: the rider had left and paid elsewhere, and the first gate opened for nobody. A tap's patience bounded only the request.
   A receipt now opens only within 5 s of the card's signing, by the steady clock. In TypeScript that is 4 s beyond `patienceMs`.
 - **The receipt's copy.** It is now written after the barrier opens, so a kill just then loses it. A test that counted receipts found that out. The archive has them all.

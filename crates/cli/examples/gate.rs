@@ -1,7 +1,7 @@
 //! A fare gate, in full. It trusts the genesis and nothing else: not the gateway, and not any one validator.
 //!
 //! ```text
-//! export RIDGELINE_TOKEN=rlt_… RIDGELINE_REFUNDS=http://127.0.0.1:8090
+//! export RIDGELINE_TOKEN=rlt_… RIDGELINE_REFUNDS=http://127.0.0.1:8090 RIDGELINE_REFUNDS_TOKEN=rlt_…
 //! echo "0 250" | cargo run --example gate -- http://127.0.0.1:8080 network/genesis.json gate-state toll1…
 //! ```
 //!
@@ -9,8 +9,8 @@
 //! rules of docs/gates.md are in `client::gate`. This file reaches a gateway for it, and verifies the answers. It adds
 //! `directory` to the gate's folder, so that it can start while governance is down.
 //!
-//! `RIDGELINE_REFUNDS` is the merchant's `ridgeline refund-service`. In its place, `RIDGELINE_TILL` has the gate sign refunds
-//! itself. That is a demo wallet's number, a colon, and the id of the merchant's card for that key.
+//! `RIDGELINE_REFUNDS` is the merchant's `ridgeline refund-service`, with a token of its own. In their place, `RIDGELINE_TILL`
+//! has the gate sign refunds itself. That is a demo wallet's number, a colon, and the id of the merchant's card for that key.
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
@@ -90,7 +90,11 @@ fn main() -> Result<()> {
     };
     let mut options = GateOptions::new(genesis.network, merchant.parse()?);
     options.reference = "gate-17".parse().map_err(anyhow::Error::msg)?;
-    options.refunds = setting("RIDGELINE_REFUNDS").map(|url| RefundService::new(&url, &gateways.token)).transpose()?;
+    if let Some(url) = setting("RIDGELINE_REFUNDS") {
+        let token = setting("RIDGELINE_REFUNDS_TOKEN").filter(|it| it.trim() != gateways.token.trim());
+        let token = token.context("set RIDGELINE_REFUNDS_TOKEN to a token for the refund service alone")?;
+        options.refunds = Some(RefundService::new(&url, &token)?);
+    }
     if let Some(till) = setting("RIDGELINE_TILL") {
         let (wallet, card) = till.split_once(':').context("RIDGELINE_TILL must be WALLET:CARD")?;
         let under = Some(card.parse().map_err(anyhow::Error::msg)?);

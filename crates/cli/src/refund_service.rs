@@ -25,8 +25,8 @@ Examples:
 
 /// Refund the fares that a merchant's gates report as unused, until SIGTERM or Ctrl-C
 ///
-/// It holds the key, so that no gate does. A gate needs a token or a credential with the scope refund:MERCHANT. The service
-/// refunds only a fare that is proven paid to the merchant, and only to the account that paid it. It keeps no state, so you
+/// It holds the key, so that no gate does. A gate needs a second token or credential for it, with the scope refund:MERCHANT
+/// alone. The service refunds only a fare that is proven paid to the merchant, and only to the account that paid it. It keeps no state, so you
 /// can run several. In all else it is a gateway.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES, mut_arg("listen", |it| it.default_value("127.0.0.1:8090")))]

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 
 const EXAMPLES: &str = "\
 Scopes:
-  pay                                submit signed transfers, and look one up by its id
-  refund:ADDRESS, refund:all         report that merchant's fares as unused. A gate needs this and pay, and no more
+  pay                                submit signed transfers, and look one up by its id. A gate needs no more
+  refund:ADDRESS, refund:all         report that merchant's fares as unused. A gate has a second token for this alone
   balance:ADDRESS, balance:all       read balances
   history:ADDRESS, history:all       history, receipts, the feed and statements
   operate                            the operators' pages

@@ -104,6 +104,10 @@ impl Access {
         Self { riders: Some(Riders::new(network)), ..self }
     }
 
+    pub(crate) fn lets_anyone(&self, scope: Scope) -> bool {
+        self.anonymous.has(scope)
+    }
+
     pub fn admits_nobody(&self) -> bool {
         self.riders.is_none()
             && self.anonymous.scopes.is_empty()

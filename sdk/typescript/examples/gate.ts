@@ -1,13 +1,13 @@
 // A fare gate, in full. It trusts the genesis and nothing else: not the gateway, and not any one validator.
 //
-//     export RIDGELINE_TOKEN=rlt_… RIDGELINE_REFUNDS=http://127.0.0.1:8090
+//     export RIDGELINE_TOKEN=rlt_… RIDGELINE_REFUNDS=http://127.0.0.1:8090 RIDGELINE_REFUNDS_TOKEN=rlt_…
 //     echo "0 250" | node dist/examples/gate.js http://127.0.0.1:8080 genesis.json gate-state toll1…
 //
 // Each line of input is a tap: a demo wallet's number, and the fare. Each line of output is what the gate does. The
 // rules of docs/gates.md are in the SDK's `Gate`.
 //
-// RIDGELINE_REFUNDS is the merchant's `ridgeline refund-service`. In its place, RIDGELINE_TILL has the gate sign refunds
-// itself. That is a demo wallet's number, a colon, and the id of the merchant's card for that key.
+// RIDGELINE_REFUNDS is the merchant's `ridgeline refund-service`, with a token of its own. In their place, RIDGELINE_TILL
+// has the gate sign refunds itself. That is a demo wallet's number, a colon, and the id of the merchant's card for that key.
 
 import fs from "node:fs";
 import { createInterface } from "node:readline";
@@ -27,15 +27,18 @@ if (!url || !genesisFile || !folder || !merchant || !bearer) {
   console.error("usage: RIDGELINE_TOKEN=… gate GATEWAY_URL GENESIS_FILE STATE_FOLDER MERCHANT_ADDRESS");
   process.exit(2);
 }
-const { RIDGELINE_REFUNDS: refunds, RIDGELINE_TILL: till } = process.env;
-if (!refunds && !till) {
-  console.error("set RIDGELINE_REFUNDS to the URL of the merchant's `ridgeline refund-service`");
+const { RIDGELINE_REFUNDS: refunds, RIDGELINE_REFUNDS_TOKEN: refundsBearer, RIDGELINE_TILL: till } = process.env;
+if (!(refunds && refundsBearer) && !till) {
+  console.error(
+    "set RIDGELINE_REFUNDS to the URL of the merchant's `ridgeline refund-service`, and RIDGELINE_REFUNDS_TOKEN",
+  );
   process.exit(2);
 }
 const genesis = genesisFromJson(fs.readFileSync(genesisFile, "utf8"));
 const gate = new Gate(genesis, {
   gateways: url,
   refunds: refunds || undefined,
+  refundsBearer,
   till: till ? tillOf(merchant, till) : undefined,
   bearer,
   folder,

@@ -127,7 +127,7 @@ async function play(context: TestContext, program: string[], { absences = "true"
   // A fare fits in one block of the disk, and its receipt does not.
   const start = (blocks = "unlimited", clock_s = 0) =>
     network.spawn("sh", ["-c", `trap "" XFSZ; ulimit -f ${blocks}; exec "$0" "$@" ${logFor(blocks)}`, ...command], {
-      RIDGELINE_TOKEN: station.token,
+      ...station.tokens,
       ...(ride.till ? { RIDGELINE_TILL: `${TILL}:${till.authorization}` } : { RIDGELINE_REFUNDS: refunds }),
       ...(clock_s && { LD_PRELOAD: join(network.folder, "clock.so"), STORED_SKEW_S: `${clock_s}` }),
     });
@@ -203,7 +203,7 @@ function oneRider({ name, refusal }: { name: string; refusal: boolean }): Ride {
 
 const startAlone = (on: Network, [program = "", ...args]: string[], url: string, state: string, refunds: string) =>
   on.spawn(program, [...args, url, "network/genesis.json", state, station.merchant], {
-    RIDGELINE_TOKEN: station.token,
+    ...station.tokens,
     RIDGELINE_REFUNDS: refunds,
   });
 
@@ -292,6 +292,8 @@ describe("the SDK's gate", { concurrency: true }, () => {
   test("does not start without a way to refund", (context) => {
     assert.throws(() => open(context, {}), /refund-service/);
     assert.throws(() => open(context, { refunds: "127.0.0.1:8090" }), /http or https/);
+    for (const refundsBearer of [undefined, station.token])
+      assert.throws(() => open(context, { refunds: service, refundsBearer }), /service alone/);
   });
 
   for (const by of ["refunds", "till"]) {
@@ -300,7 +302,10 @@ describe("the SDK's gate", { concurrency: true }, () => {
       const issue = await client.signOperation(owner, { kind: "card", key: key.address, limit: 5_000n });
       assert.equal((await client.submit(issue, PATIENT)).outcome, "done");
       const hold = { key: till.signer.address, lastsMs: 3_600_000 };
-      const gate = open(context, { hold, ...(by === "till" ? { till } : { refunds: service }) });
+      const gate = open(context, {
+        hold,
+        ...(by === "till" ? { till } : { refunds: service, refundsBearer: station.refundsBearer }),
+      });
       await assert.rejects(gate.tap(sdk.authorityOf(issue, key), 900n, jam), /jammed/);
       await eventually("it is released", async () => {
         for await (const { charge } of gate.askAfterUnsettled()) return charge === "released";

@@ -33,7 +33,8 @@ test(`no rider pays for more than the rides that opened, and a kill gives at mos
   network.start("archive");
   const startService = () => station.startService("--archive network/archive.sqlite");
   let [service, isCalm, isOver] = [await startService(), false, false];
-  const opened = Array.from({ length: RIDERS }, () => ({ [CHEAP]: 0, [DEAR]: 0 }) as Record<number, number>);
+  /** By rider and price: the rides that opened, and those whose gate was killed before it had answered another tap. */
+  const [opened, mayBeFree] = [[] as string[], [] as string[]];
   const seen = { kills: 0, refunded: 0, byOffice: 0 };
 
   /** The reports of a paid fare are lost until the office begins to refund it too, so that the two race. */
@@ -58,7 +59,8 @@ test(`no rider pays for more than the rides that opened, and a kill gives at mos
         return now === "loses answers" ? LOST : passed;
       });
     const line = [...args, await through(() => station.url), "network/genesis.json", name, station.merchant];
-    const settings = { RIDGELINE_TOKEN: station.token, RIDGELINE_REFUNDS: await through(() => service.url) };
+    const settings = { ...station.tokens, RIDGELINE_REFUNDS: await through(() => service.url) };
+    let lastRide: string | undefined;
     let hear = (_: string) => {};
     const start = () => {
       const { child } = network.spawn(program, line, settings);
@@ -79,6 +81,8 @@ test(`no rider pays for more than the rides that opened, and a kill gives at mos
       const answered = new Promise<void>((done) => {
         hear = (said) => {
           isOpen = said === "open";
+          lastRide = isOpen ? `${rider} ${price}` : undefined;
+          if (lastRide) opened.push(lastRide);
           if (isOpen && kill) gate.child.kill("SIGKILL");
           done();
         };
@@ -89,10 +93,9 @@ test(`no rider pays for more than the rides that opened, and a kill gives at mos
       if (kill) {
         gate.child.kill("SIGKILL");
         await gate.ended;
-        [gate, seen.kills] = [start(), seen.kills + 1];
+        if (lastRide) mayBeFree.push(lastRide);
+        [gate, lastRide, seen.kills] = [start(), undefined, seen.kills + 1];
       }
-      const rides = opened[rider] as Record<number, number>;
-      rides[price] = (rides[price] as number) + Number(isOpen);
       return isOpen;
     };
     return (rider: number, price: number) => {
@@ -145,13 +148,20 @@ test(`no rider pays for more than the rides that opened, and a kill gives at mos
   await station.client.balance(station.merchant, PATIENT);
 
   let free = 0;
-  for (const [rider, rides] of opened.entries()) {
-    const paid = await station.debited(rider);
-    const unpaid = [(rides[DEAR] as number) - Math.floor(paid / DEAR), (rides[CHEAP] as number) - (paid % DEAR)];
-    assert.ok(paid >= 0 && unpaid.every((it) => it >= 0), `rider ${rider} paid ${paid} for ${JSON.stringify(rides)}`);
-    free += unpaid.reduce((sum, it) => sum + it);
+  for (let rider = 0; rider < RIDERS; rider++) {
+    const sum = await station.debited(rider);
+    for (const price of [CHEAP, DEAR]) {
+      const count = (all: string[]) => all.filter((it) => it === `${rider} ${price}`).length;
+      const [paid, rides, kills] = [
+        price === DEAR ? Math.floor(sum / DEAR) : sum % DEAR,
+        count(opened),
+        count(mayBeFree),
+      ];
+      const story = `rider ${rider} paid ${sum}, with ${rides} rides of ${price}, and ${kills} kills just after one`;
+      assert.ok(paid <= rides && rides - paid <= kills, story);
+      free += rides - paid;
+    }
   }
-  context.diagnostic(JSON.stringify({ ...seen, free, opened: opened.flatMap(Object.values).reduce((a, b) => a + b) }));
-  assert.ok(free <= seen.kills, `${free} rides were free, after ${seen.kills} kills`);
+  context.diagnostic(JSON.stringify({ ...seen, free, opened: opened.length }));
   assert.ok(seen.kills > 0 && seen.refunded > 0);
 });

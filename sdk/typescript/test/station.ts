@@ -72,7 +72,9 @@ export async function openStation(network: Network, shape: string) {
     sdk.Wallet.demo(genesis, "merchant", 0),
     (it: number) => sdk.Wallet.demo(genesis, "wallet", it),
   ];
-  const token = await network.token("gate", `pay,refund:${merchant.address}`);
+  const token = await network.token("gate", "pay");
+  const refundsBearer = await network.token("gate-refunds", `refund:${merchant.address}`);
+  const tokens = { RIDGELINE_TOKEN: token, RIDGELINE_REFUNDS_TOKEN: refundsBearer };
   const bearer = await network.token("test", "pay,balance:all");
   await network.up();
   const { url } = await network.gateway("--dir network");
@@ -89,7 +91,7 @@ export async function openStation(network: Network, shape: string) {
   };
   const debited = async (number: number) =>
     10_000 - Number((await client.balance(wallet(number).address, PATIENT)).balance);
-  return { url, token, client, merchant: merchant.address, wallet, till, startService, debited };
+  return { url, token, refundsBearer, tokens, client, merchant: merchant.address, wallet, till, startService, debited };
 }
 
 export type Station = Awaited<ReturnType<typeof openStation>>;

@@ -34,7 +34,7 @@ const TICK: Duration = Duration::from_millis(200);
 const LEFT_ALONE_AFTER: Duration = Duration::from_secs(30 * 60);
 const PHASE: Duration = Duration::from_secs(4);
 const USUAL_DIR: &str = "network";
-const TOKEN_NAME: &str = "ridgeline-demo";
+const TOKEN_NAMES: [&str; 2] = ["ridgeline-demo", "ridgeline-demo-refunds"];
 /// The demo's gateway is its refund service too.
 const MERCHANT: Derived = Derived::Merchant(0);
 /// Neither the riders nor the console's gates spend from these wallets.
@@ -100,7 +100,7 @@ fn run_in(dir: &Path, pages: Pages, args: &Args, terminal: &Terminal) -> Result<
     let archive = network.archives()?.into_iter().next().map(|first| {
         Archive::new(Location::Sqlite(first.database), genesis.clone()).with_openings(|shard| network.opening(shard))
     });
-    let (access, token) = admit(&network)?;
+    let (access, tokens) = admit(&network)?;
     supervisor.wait_ready(READY_PATIENCE, &terminal.fleet_progress())?;
 
     serve(async |stop| {
@@ -114,7 +114,7 @@ fn run_in(dir: &Path, pages: Pages, args: &Args, terminal: &Terminal) -> Result<
         let gateway = Gateway::new(connector, access, archive, NonZeroUsize::MIN)?.with_pages(pages);
         let gateway = gateway.with_refunds(refunds(ledger, till, MERCHANT.address()));
         let riders = Riders::start(&genesis, &url, args.rate)?;
-        announce(args, has_console, &network, &url, &token, terminal);
+        announce(args, has_console, &network, &url, &tokens, terminal);
 
         let mut mishaps = Mishaps::new(&supervisor, client, terminal);
         let mut ended = Ok(());
@@ -138,17 +138,19 @@ fn run_in(dir: &Path, pages: Pages, args: &Args, terminal: &Terminal) -> Result<
     Ok(Code::Done)
 }
 
-/// Anyone may pay, read balances and operate. History and refunds take the token, which replaces that of the last demo.
-fn admit(network: &Network) -> Result<(Access, String)> {
+/// Anyone may pay, read balances and operate. History takes one token, and refunds another. They replace those of the last demo.
+fn admit(network: &Network) -> Result<(Access, [String; 2])> {
     let file = network.dir().join("tokens.json");
     let anonymous = vec![Scope::Pay, Scope::Balance(None), Scope::Operate];
-    let token = Tokens::edit(&file, |tokens| {
-        tokens.remove(TOKEN_NAME);
-        tokens
-            .add(TOKEN_NAME, [&anonymous[..], &[Scope::History(None), Scope::Refund(None)]].concat())
-            .expect("the name is free")
-    })?;
-    Ok((Access::new(file, anonymous)?, token))
+    let replace = |name: &str, scopes| {
+        Tokens::edit(&file, |tokens| {
+            tokens.remove(name);
+            tokens.add(name, scopes).expect("the name is free")
+        })
+    };
+    let reading = [&anonymous[..], &[Scope::History(None)]].concat();
+    let tokens = [replace(TOKEN_NAMES[0], reading)?, replace(TOKEN_NAMES[1], vec![Scope::Refund(None)])?];
+    Ok((Access::new(file, anonymous)?, tokens))
 }
 
 fn listen(port: u16) -> std::io::Result<Listener> {
@@ -156,7 +158,8 @@ fn listen(port: u16) -> std::io::Result<Listener> {
     bind(port).or_else(|error| if error.kind() == ErrorKind::AddrInUse { bind(0) } else { Err(error) })
 }
 
-fn announce(args: &Args, has_console: bool, network: &Network, url: &str, token: &str, terminal: &Terminal) {
+fn announce(args: &Args, has_console: bool, network: &Network, url: &str, tokens: &[String; 2], terminal: &Terminal) {
+    let [token, refunds_token] = tokens;
     let genesis = gateway::genesis_hash(network.genesis());
     let link = format!("{url}/?genesis={genesis}");
     let place = if has_console { format!("The console is at {link}") } else { NO_CONSOLE.into() };
@@ -165,7 +168,7 @@ fn announce(args: &Args, has_console: bool, network: &Network, url: &str, token:
         format!("  folder   {} (give other commands this --dir)", input::shell_word(network.dir())),
         format!("  genesis  {genesis}"),
         format!("  token    {token}"),
-        format!("  refunds  {url}, for gates of {MERCHANT}"),
+        format!("  refunds  {url}, for gates of {MERCHANT}, with the token {refunds_token}"),
     ];
     lines.extend(ACCOUNTS.map(|it| {
         format!("  {:8} {}, which opened with {}", it.to_string(), it.address(), grouped(it.opening_balance().0))
@@ -176,6 +179,7 @@ fn announce(args: &Args, has_console: bool, network: &Network, url: &str, token:
         "event": "ready",
         "url": url,
         "refunds": url,
+        "refunds_token": refunds_token,
         "console": link,
         "dir": network.dir().display().to_string(),
         "genesis": genesis,

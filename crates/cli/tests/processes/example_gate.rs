@@ -32,7 +32,7 @@ impl Gate {
         let mut command = Command::new(program);
         command.args([url, "network/genesis.json", "gate", &Merchant(0).address().to_string()]);
         command.current_dir(rig.shell.path("")).env_clear().env("RIDGELINE_TOKEN", token).stdin(Stdio::piped());
-        command.env("RIDGELINE_REFUNDS", NOWHERE);
+        command.env("RIDGELINE_REFUNDS", NOWHERE).env("RIDGELINE_REFUNDS_TOKEN", "another");
         command
     }
 
@@ -104,10 +104,12 @@ pub fn never_sent(rig: &Rig, wallet: u64) -> SignedTransfer {
 }
 
 #[test]
-fn it_does_not_start_without_a_way_to_refund() {
+fn it_does_not_start_without_a_way_to_refund_or_with_one_token_for_both() {
     let rig = Rig::stopped(1, |_| ());
     let ended = Gate::command(&rig, NOWHERE, "any").env_remove("RIDGELINE_REFUNDS").output().unwrap();
     assert!(!ended.status.success() && String::from_utf8_lossy(&ended.stderr).contains("refund-service"));
+    let ended = Gate::command(&rig, NOWHERE, "any").env("RIDGELINE_REFUNDS_TOKEN", "any").output().unwrap();
+    assert!(!ended.status.success() && String::from_utf8_lossy(&ended.stderr).contains("service alone"));
 }
 
 #[test]

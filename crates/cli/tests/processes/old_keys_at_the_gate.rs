@@ -110,7 +110,7 @@ fn start_gate(folder: &Path, url: &str) -> service::Service {
     let mut command = Command::new(program);
     command.args([url, "genesis.json", "gate", &fixtures::address(9).to_string()]);
     command.current_dir(folder).env_clear().env("RIDGELINE_TOKEN", "any").stdin(Stdio::piped());
-    command.env("RIDGELINE_REFUNDS", crate::example_gate::NOWHERE);
+    command.env("RIDGELINE_REFUNDS", crate::example_gate::NOWHERE).env("RIDGELINE_REFUNDS_TOKEN", "another");
     service::Service::spawn(&mut command)
 }
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 /// For m0. Its caller has a gate's token.
 fn start(rig: &Rig, options: &str) -> (Service, Caller, GateOptions) {
-    let token = add_token(rig, "gate", &format!("pay,refund:{}", Merchant(0).address()));
+    let token = add_token(rig, "gate", &format!("refund:{}", Merchant(0).address()));
     let service = Service::start(rig, &format!("refund-service --listen 127.0.0.1:0 {options}"));
     let caller = Caller::of(&service).bearing(&token);
     let refunds = Some(RefundService::new(&caller.url, &token).unwrap());
@@ -69,7 +69,11 @@ fn a_rider_who_walks_away_from_a_gate_without_a_key_pays_once() {
 #[test]
 fn it_refunds_only_for_the_merchants_gates_only_what_is_proven_paid_and_only_once() {
     let (rig, monitor) = (Rig::start(1), format!("{}:9100", private_host()));
-    let others = [("payer", "pay".into()), ("rival", format!("pay,refund:{}", Merchant(1).address()))];
+    let others = [
+        ("payer", "pay".into()),
+        ("rival", format!("refund:{}", Merchant(1).address())),
+        ("shown-to-gateways", "pay,refund:all".into()),
+    ];
     let others = others.map(|(name, scopes)| add_token(&rig, name, &scopes));
     let (_service, gate, _) = start(&rig, &format!("--till m0 --monitor {monitor}"));
     let paid = paid_fare(&rig, 0, 0);

@@ -14,7 +14,7 @@ fn what_they_owe_is_refunded_once_whatever_their_tills_and_the_office_have_given
     let run = |line: &str| shell.json(&format!("{line} --timeout {WAIT_S}"), 0);
     shell.run(&format!("admin upgrade --timeout {WAIT_S}"), 0);
     let merchant = Merchant(0).address().to_string();
-    let token = shell.json(&format!("token add new --scope pay,refund:{merchant}"), 0)["token"].clone();
+    let token = shell.json(&format!("token add new --scope refund:{merchant}"), 0)["token"].clone();
     let till = format!("--account m0 --under {} --till w23", stored.text("till"));
     let service = stored.start(&format!("refund-service {till} --listen 127.0.0.1:0 --archive network/archive.sqlite"));
     let url = Caller::of(&service).url;
@@ -23,7 +23,8 @@ fn what_they_owe_is_refunded_once_whatever_their_tills_and_the_office_have_given
     assert!(copying.unwrap().success());
     let mut gate = Command::new(Path::new(BINARY).with_file_name("examples/gate"));
     gate.args([&url, "network/genesis.json", "Rust", &merchant]).current_dir(shell.path("")).stdin(Stdio::piped());
-    gate.envs(shell.env.clone()).env("RIDGELINE_TOKEN", token.as_str().unwrap()).env("RIDGELINE_REFUNDS", &url);
+    gate.envs(shell.env.clone()).env("RIDGELINE_TOKEN", shell.read("gate.token"));
+    gate.env("RIDGELINE_REFUNDS", &url).env("RIDGELINE_REFUNDS_TOKEN", token.as_str().unwrap());
     let gate = Service::spawn(&mut gate);
     let assert_all_have_paid_for_their_rides = |writer| {
         for (wallet, ridden) in stored.each(writer) {

@@ -21,7 +21,7 @@ pub struct RefundService {
 }
 
 impl RefundService {
-    /// `bearer` is the gate's token or credential, with the scope `refund:MERCHANT`. It sends nothing yet.
+    /// `bearer` is a token or a credential with the scope `refund:MERCHANT`, which no gateway may see. It sends nothing yet.
     pub fn new(url: &str, bearer: &str) -> io::Result<Self> {
         let is_http = |it: &Uri| matches!(it.scheme_str(), Some("http" | "https"));
         let path = format!("{}/v1/unused-fares", url.trim().trim_end_matches('/')).parse().ok().filter(is_http);

@@ -84,7 +84,7 @@ pub struct SettledFare {
 
 /// Report a fare that had no ride, to have it refunded
 ///
-/// Only `ridgeline refund-service` serves this. Send it again, until the answer is 200. Scope: the merchant's `refund`.
+/// Only `ridgeline refund-service` serves this. Send it again, until the answer is 200. Scope: the merchant's `refund`, without `pay`.
 #[utoipa::path(post, path = "/v1/unused-fares", tag = "pay", security(("token" = [])), request_body = UnusedFare,
     responses(
         (status = 200, description = "It has cost its rider nothing", body = SettledFare),
@@ -101,6 +101,11 @@ pub async fn report(
     const NO_SERVICE: &str = "this is a gateway. Report unused fares to the merchant's `ridgeline refund-service`";
     let refunds = gateway.refunds.as_ref().ok_or_else(|| Problem::new(Kind::NoSuchRoute, NO_SERVICE))?;
     caller.require(Scope::Refund(Some(refunds.merchant))).inspect_err(|_| refunds.count("stuck"))?;
+    // Gateways see a token that may pay, and every fare. With that token they could have each ride refunded.
+    if caller.may(Scope::Pay) && !gateway.access.lets_anyone(Scope::Pay) {
+        refunds.count("stuck");
+        return Err(Problem::new(Kind::Forbidden, "report with a token of its own, which lacks the scope pay"));
+    }
     let fare = BASE64.decode(&unused.bytes.0).ok().and_then(|bytes| decode(&bytes));
     let fare = fare.ok_or_else(|| Problem::malformed("bytes", "it is not a well-signed fare, in base64"))?;
     let attested =

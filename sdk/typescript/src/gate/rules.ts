@@ -40,7 +40,7 @@ export class BaseGate {
     if (hold) [hold.key, ...(hold.otherPayees ?? [])].forEach(parseAddress);
     this.#terms = { ...terms, merchant: parseAddress(terms.merchant), patienceMs, warn, now };
     this.#state = new GateState(store, warn);
-    const service = typeof refunds === "string" ? refundService(refunds, client.genesis.network, terms) : refunds;
+    const service = typeof refunds === "string" ? refundService(refunds, terms) : refunds;
     const reverse = till ? new Till(client, till, this.#terms).reverse : service;
     if (!reverse || (till && service)) {
       throw new TypeError("a gate needs either `refunds`, the merchant's `ridgeline refund-service`, or a `till`");

@@ -1,7 +1,6 @@
 // A gate's way to its merchant's `ridgeline refund-service`.
 
 import { base64 } from "@scure/base";
-import type { Hex } from "../borsh.js";
 import { encodeTransaction, idOf } from "../transaction.js";
 import { costsNothing, Setback } from "./charge.js";
 import type { Refunds } from "./reports.js";
@@ -10,12 +9,14 @@ import type { GateTerms } from "./terms.js";
 const PATIENCE_MS = 10_000;
 
 /** The gate takes its word, since it is the merchant's own, and has the key that would sign any proof. */
-export function refundService(url: string, network: Hex, { bearer, fetch: given }: GateTerms): Refunds {
+export function refundService(url: string, { bearer, refundsBearer, fetch: given }: GateTerms): Refunds {
   if (!/^https?:\/\//i.test(url.trim())) throw new TypeError(`\`refunds\` must begin with http or https: ${url}`);
+  if (!refundsBearer || refundsBearer === bearer) {
+    throw new TypeError("`refundsBearer` must be a token or a credential for the refund service alone");
+  }
+  const headers = { "content-type": "application/json", authorization: `Bearer ${refundsBearer.trim()}` };
   const path = new URL(`${url.trim().replace(/\/+$/, "")}/v1/unused-fares`);
   return async ({ fare, amount, receipt, attested }) => {
-    const token = typeof bearer === "function" ? bearer(network) : bearer;
-    const headers = { "content-type": "application/json", ...(token && { authorization: `Bearer ${token.trim()}` }) };
     const bytes = base64.encode(encodeTransaction(fare));
     const body = JSON.stringify({
       bytes,

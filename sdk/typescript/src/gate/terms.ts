@@ -26,9 +26,11 @@ export interface GateTerms extends Pick<GatewayOptions, "bearer" | "fetch"> {
   };
   /**
    * Rule 4: the URL of the merchant's `ridgeline refund-service`, or a function that does its work. A gate needs this or a
-   * `till`. Its `bearer` needs the scope `refund:MERCHANT`.
+   * `till`.
    */
   refunds?: string | Refunds;
+  /** For that URL alone, with the scope `refund:MERCHANT`. A gateway that saw it could have every ride refunded. */
+  refundsBearer?: string;
   /** A card or a hold of the merchant's, or its own key, to sign those refunds with. Whoever steals the gate can spend it. */
   till?: Authority | OperationSigner;
   /** How long a rider is kept waiting for one fare: 1 s unless given. */
