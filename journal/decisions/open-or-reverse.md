@@ -74,7 +74,8 @@ Both gates of `054f3004` were run on an upgraded network. They took fares. Their
   A receipt now opens only within 5 s of the card's signing, by the steady clock. In TypeScript that is 4 s beyond `patienceMs`.
 - **The receipt's copy.** It is now written after the barrier opens, so a kill just then loses it. A test that counted receipts found that out. The archive has them all.
 - **The console** seemed to need only new words. Its "paid: tap again" rested on the resending in the background, and it learnt of a ride in another tab from the fare's receipt. A receipt no longer means a ride, so it notes how each fare ended.
-- **A fare that was never sent** is not always provable. Validators that have restarted sign no absence of an old expiry, and the word of this network's archive is not taken. Such a file is asked after every 30 s until someone deletes it. It costs nobody anything.
+- **A fare that was never sent** is not always provable. Validators that have restarted sign no absence of an old expiry, and the word of this network's archive is not taken. Such a file is asked after every 30 s until someone deletes it.
+  A paid fare looks the same without an archive, and at first nothing told the operator. After five minutes it now counts as `stuck`.
 
 ## What stays
 

@@ -61,7 +61,8 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             };
             timeout_at(deadline, gate.give_back_all(note)).await.unwrap_or(Ok(()))?;
             let left = gate.backlog()?;
-            let stuck = setbacks.values().filter(|it| it.is_lasting()).count();
+            // A proof may yet come, as from validators that have just started.
+            let stuck = setbacks.values().filter(|it| it.is_lasting() && **it != Setback::LongUnproven).count();
             if left.unsettled + left.unused == stuck || Instant::now() >= deadline {
                 return anyhow::Ok(left);
             }

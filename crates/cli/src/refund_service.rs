@@ -1,18 +1,19 @@
 //! `ridgeline refund-service`.
 
+use crate::connection::connected;
 use crate::terminal::{Code, Terminal};
 use crate::till::{TillArgs, WithArchive};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use archive::Archive;
 use client::gate::{Charge, Report, Setback, Settled, Till, paid_to};
-use client::{AnyReceipt, Client, Options, SavedReceipt, fresh};
+use client::{AnyReceipt, Client, Options, ReadToken, SavedReceipt, fresh};
 use fleet::Network;
 use gateway::Refunds;
 use protocol::{Address, Amount, OperationReceipt, Outcome, Receipt, Transaction, Zip215};
 use serde::Deserialize;
 use serde_json::Value;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Keys that left so lately may pass as present, as they do at a gate.
@@ -41,6 +42,7 @@ pub struct Args {
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open(&args.gateway.network.dir)?;
     let (till, merchant) = args.till.open(network.genesis())?;
+    require_card(&network, &till, merchant)?;
     let archive = args.gateway.archive.clone().map(|it| Archive::new(it, network.genesis().clone()));
     crate::gateway::run_with(args.gateway, terminal, |gateway| {
         let client = network.connector()?.connect(Options::default());
@@ -50,6 +52,28 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             merchant,
         )))
     })
+}
+
+/// It starts while the network is down, but not with a card that could never refund.
+fn require_card(network: &Network, till: &Till, merchant: Address) -> Result<()> {
+    let Some(card) = till.under else { return Ok(()) };
+    let is_open = connected(network, Options::default(), async |client| {
+        // A validator may not have heard yet of a card that has just been issued.
+        let (mut token, deadline) = (ReadToken::default(), Instant::now() + PATIENCE);
+        loop {
+            let read = client.balance(merchant, &mut token, PATIENCE).await.ok()?;
+            let is_open = read.authorizations().iter().any(|it| it.id == card && it.key == till.key.public());
+            if is_open || Instant::now() > deadline {
+                return Some(is_open);
+            }
+            tokio::time::sleep(PATIENCE / 10).await;
+        }
+    })?;
+    ensure!(
+        is_open != Some(false),
+        "{merchant} has no open card {card} for the key of --till. See `ridgeline authorizations`"
+    );
+    Ok(())
 }
 
 pub fn refunds(ledger: WithArchive, till: Till, merchant: Address) -> Refunds {

@@ -49,7 +49,8 @@ type Step =
   | Kept
   | { service: Service }
   | { pays_elsewhere: number; price: number }
-  | { asks_twice: string }
+  /** In this order. The last shows that an attempt has ended, and that the gate has kept its fare. */
+  | { asks: string[] }
   | { until_left: number }
   | { restart: true; disk_is_full?: boolean | "to the last byte"; clock_s?: number };
 type Ride = { absences?: string; payments?: string; till?: true; steps: Step[]; charged: number[] };
@@ -179,9 +180,10 @@ async function play(context: TestContext, program: string[], { absences = "true"
     else if ("keeps" in step) await keep(step);
     else if ("service" in step) serviceIs = step.service;
     else if ("pays_elsewhere" in step) await pay(step.pays_elsewhere, step.price);
-    else if ("asks_twice" in step) {
+    else if ("asks" in step) {
       asked = [];
-      await eventually("it asks again", () => asked.filter((it) => it.includes(step.asks_twice)).length >= 2);
+      const inOrder = RegExp(step.asks.join("[^]*"));
+      await eventually("it asks again", () => inOrder.test(asked.join()));
     } else if ("until_left" in step) {
       const isLeft = () => faresIn(state, "owed", "unsettled").length === 0 && faresIn(state, "unused").length;
       await eventually(`${step.until_left} fares are left`, () => isLeft() === step.until_left);

@@ -48,6 +48,8 @@ fn receipt_of(rig: &Rig, fare: &SignedTransfer) -> Value {
 fn a_rider_who_walks_away_from_a_gate_without_a_key_pays_once() {
     let rig = Rig::start(1);
     let card = id_of(&rig, &format!("card issue --owner m0 --key {} --limit 9000", keygen(&rig, "till.key")));
+    let wrong = format!("refund-service --listen 127.0.0.1:0 --account m0 --under {card} --till w2");
+    rig.shell.says(&wrong, 1, "has no open card");
     let (_service, _, options) = start(&rig, &format!("--account m0 --under {card} --till till.key"));
     let open = |folder| {
         let options =

@@ -255,3 +255,13 @@ fn after_a_recovery_only_the_fares_that_were_carried_over_are_refunded() {
         assert_eq!(run(&rig, &format!("balance w{wallet} --dir new"), 0)["balance"], 10_000, "w{wallet}");
     }
 }
+
+#[test]
+fn a_fare_that_nothing_has_proven_for_minutes_needs_the_operator() {
+    let rig = Rig::stopped(1, |_| ());
+    drop(gate_over(&rig, rig.client.clone()));
+    let old = Transfer { expiry: now() - Duration::from_secs(400), ..rig.transfer(Wallet(0), Merchant(0), 250) };
+    leave(&rig, 0, &old.sign(&Wallet(0).key()));
+    let ended = rig.shell.json("give-back gate --till m0 --timeout 15", 3);
+    assert!(ended["setbacks"].to_string().contains("ridgeline lookup"), "{ended}");
+}

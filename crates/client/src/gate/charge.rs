@@ -69,8 +69,13 @@ impl From<Charge> for Settled {
 pub enum Setback {
     #[error("its file is damaged. Look up the id or the card in its name, `refund` what was paid, and delete the file")]
     Damaged,
-    #[error("nothing proves yet whether it was paid. If that lasts, it takes an archive")]
+    #[error("nothing proves yet whether it was paid")]
     Unproven,
+    #[error(
+        "the validators have not shown whether it was paid. If they are up, run `ridgeline lookup` for its id on an archive, \
+         `refund` it if it was paid, and delete its file"
+    )]
+    LongUnproven,
     #[error("its refund has no receipt yet")]
     Unknown,
     #[error("the network refuses its refund. Run `ridgeline admin upgrade`, and check the clock and the access")]

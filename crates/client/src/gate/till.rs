@@ -8,6 +8,10 @@ use protocol::{
     Outcome, Refund, SecretKey, Time, Transaction,
 };
 use std::io::{self, ErrorKind::InvalidInput};
+use std::time::Duration;
+
+/// Validators that have proven nothing of a fare so long after its expiry have probably lost their trace of it.
+const PROOF_PATIENCE: Duration = Duration::from_secs(300);
 
 /// What may debit the merchant's account, to refund fares. Its key also releases the holds that name it.
 pub struct Till {
@@ -41,7 +45,11 @@ impl Till {
         }
         let (body, is_ours) = (Fare::of(fare).ok_or(Setback::OtherMerchant(merchant))?, fare.network() == network);
         if is_ours && !is_paid {
-            return Err(Setback::Unproven);
+            return Err(if now().since(fare.expiry()) > PROOF_PATIENCE {
+                Setback::LongUnproven
+            } else {
+                Setback::Unproven
+            });
         }
         if !is_ours && !ledger.was_carried_over(merchant, &body).await? {
             return Ok(Charge::NeverExecuted.into());

@@ -128,7 +128,7 @@ export class BaseGate {
     } catch (error) {
       if (!(error instanceof Unknown)) throw error;
       this.#terms.warn(`this gate has not heard governance yet: ${error.message}`);
-      return isTurnedAway(error) ? "refused" : "unknown";
+      return isTurnedAway(error) || error.code === "wrong-clock" ? "refused" : "unknown";
     }
   }
 

@@ -40,7 +40,7 @@ export class Till {
     if (headOf(fare).network !== this.client.genesis.network) {
       throw new Setback("it is of another network. If this one continues that, run `give-back --old-database`");
     }
-    if (!isPaid) throw new Setback("nothing proves yet whether it was paid. If that lasts, it takes an archive");
+    if (!isPaid) throw new Setback("nothing proves yet whether it was paid. If that lasts, run `ridgeline give-back`");
     return this.#refund(fare, amount !== undefined && amount < price ? amount : undefined);
   };
 
