@@ -33,7 +33,7 @@ WEAKENINGS = {
         "sum <= fare.share_of(*account.address())",
         "sum.0 - 1 <= fare.share_of(*account.address()).0",
     ),
-    "an old till's return is not counted": (KEYS, "!is_numbered || count == 0", "!is_numbered"),
+    "an old till's return is not counted": (KEYS, "sum_of(true).max(listed_sum.0)", "listed_sum.0"),
     "an old till may return a refunded fare": (KEYS, "!earlier.is_empty()", "false"),
     "rows are swept by block time": (KEYS, "self.state.horizon.elapsed_until(self.time)", "self.time"),
     "a key is dated by block time": (KEYS, "self.time.max(self.state.horizon.clock.time())", "self.time"),

@@ -74,6 +74,7 @@ impl Workload {
             let (op, amount) = match rng.u8(..8) {
                 0..3 => (Op::Reorder, price),
                 3 => (Op::Reorder, price + 1),
+                4 => (Op::Refund, price + 1),
                 _ => (Op::Refund, price / rng.u64(1..=4)),
             };
             *row = Row { op, amount: Amount(amount), from: order.from, to: order.to, ..*row };
