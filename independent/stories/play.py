@@ -103,7 +103,7 @@ def main():
         )
         return int(bool(found))
     if options.list:
-        return print("\n".join(f"{name:28}{' '.join(it.__doc__.split())}" for name, it in STORIES.items()))
+        return print("\n".join(f"{name:28} {' '.join(it.__doc__.split())}" for name, it in STORIES.items()))
     if unknown := set(options.stories) - set(STORIES):
         parser.error(f"no such story: {', '.join(unknown)}")
     names = options.stories or list(STORIES)

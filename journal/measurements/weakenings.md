@@ -55,3 +55,30 @@ weaken a running validator. `cargo-mutants` flips operators blindly, and would n
 
 **A wrong guess.** We expected "new view from 4 reports" to be impossible to write, since the type is an array of five.
 It is one line: stop checking that the five are from different validators.
+
+## Keys and refunds
+
+`model/weaken_keys.py` lists 16 weakenings of rules 8. For this run all were put into one `dev` build behind an environment variable, in place of a build for each, so the script's own loop has not been run.
+The seeds are the ordinary ones from 300,000,000 on, three at a time, and this is the first that failed.
+
+| Weakening | Seed, less 300,000,000 | Invariant | `ridgeline-lab run --keys` | The independent `storm` |
+|---|---|---|---|---|
+| a key belongs to its signer | 1 | `receipts` | failed | failed: a key is paid twice |
+| a stranger learns of keys | 1 | `receipts` | | |
+| other terms are a repeat | 0 | `receipts` | | |
+| a repeat names itself | 1 | `receipts` | failed | failed: it names another payment |
+| refunds may pass the fare by a unit | 1 | `money` | **passed**, and then failed | failed: a fare's refunds pass it |
+| an old till's return is not counted | 4 | `receipts` | | |
+| an old till may return a refunded fare | 1 | `money` | | |
+| rows are swept by block time | 5 | `money` | | |
+| a key is dated by block time | 68 | `money` | | |
+| a swept fare is refunded again | 300 | `receipts` | | |
+| a swept fare is returned again | 787, played alone | `money` | | |
+| a departing bucket is swept | 23 | `money` | | |
+| orders of rules 7 are forgotten | 11 | `money` | | |
+| a gap is ignored | 4 | `receipts` | | |
+| a move loses a row | 1 | `money` | failed | |
+| a move does not say what is swept | 12 | `money` | | |
+
+An empty cell was not tried. The lab's load missed one, since no refund of its 3,000 rows passed a fare by exactly a unit. It now sends such refunds.
+"A swept fare is returned again" is the fault that seed found in the real ledger. The sum of an old till's returns was rewritten after this run, and its weakening with it.
