@@ -82,6 +82,8 @@ An old till sends a plain debit after any answer to its probe but `repeated`. So
 Such a return has no fare, so we dated it by its nonce alone. But a till leaves a young fare's return undated, and the simulator (seed 300000787) had one run after its fare's row was swept and the clocks had gone back.
 A fare of 3 was refunded 6. Now a return is also dated by its own expiry.
 
+The derived key first left out `expected`. Two fares of 250 under one mandate, with one reference and different totals, were then one order, and the second was lost. Now such a debit's key has its authorization and that total.
+
 **What stays.** An order that a card paid before the upgrade is not recognised once that card is closed, since its fingerprint covers the card. Only an archive knows it.
 Money that is paid back without a `Refund` is not counted. Counting it would take a look-up for every plain transfer, and the ledger would still not know the price.
 

@@ -182,7 +182,9 @@ pub enum Denial {
     ExceedsFare(Amount),
     #[error("a fare can be refunded for 90 days, and these have passed")]
     TooOld,
-    #[error("the account, the card or the fare has as many idempotency keys as it may; wait until some have lapsed")]
+    #[error(
+        "the account, the card or the fare has as many idempotency keys as it may. A fare has at most 256 refunds; other keys make room as they lapse"
+    )]
     TooManyKeys,
     #[error("a recovery may have lost this account's idempotency keys, and its owner has not reconciled them")]
     Gap,

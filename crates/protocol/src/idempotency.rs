@@ -30,10 +30,15 @@ impl IdempotencyKey {
         Self(start_of(&Sha256::digest(text)))
     }
 
-    /// For a payment that is known only by its payees, amounts and references. Each hold has a capture of its own.
+    /// For a payment that is known only by its payees, amounts and references. Each hold has a capture of its own, and each total of an
+    /// authorization a debit that expects it.
     pub fn of_order(debit: &Debit) -> Self {
-        let order = (Vec::from_iter(debit.paying_legs()), debit.authorization.filter(|_| debit.close));
-        Self(start_of(&Hash::of(Domain::OrderKey, &order).0))
+        let legs = Vec::from_iter(debit.paying_legs());
+        let hash = match debit.expected {
+            Some(total) => Hash::of(Domain::OrderKey, &(legs, debit.authorization, total)),
+            None => Hash::of(Domain::OrderKey, &(legs, debit.authorization.filter(|_| debit.close))),
+        };
+        Self(start_of(&hash.0))
     }
 }
 

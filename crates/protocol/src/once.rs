@@ -227,9 +227,9 @@ impl AccountOperation {
             return Vec::from_iter(holds.map(once));
         };
         let mut forms = vec![order_of(account, &[0; 16], &(1u8, account, signer, debit))];
-        if !debit.close {
+        if !debit.close && debit.expected.is_none() {
             for (key, authorization) in records.iter().map(|it| (it.key, Some(it.id))).chain([(account.0, None)]) {
-                let debit = Debit { authorization, expected: None, ..debit.clone() };
+                let debit = Debit { authorization, ..debit.clone() };
                 forms.push(order_of(account, &[0; 16], &(1u8, account, key, debit)));
             }
             if let [leg] = &debit.legs[..] {

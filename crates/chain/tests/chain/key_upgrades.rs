@@ -75,6 +75,20 @@ fn the_order_of_an_older_command_and_the_same_with_a_key_exclude_each_other() {
     assert_eq!((a.fingerprints().count(), a.kept()), (0, 3));
 }
 
+#[test]
+fn debits_that_differ_only_in_the_total_that_they_expect_are_two_orders() {
+    let mut all = opening_with(Rules::V7);
+    assert_eq!(order(&mut all.a, 200, 0), "paid");
+    upgrade(&mut all, Rules::V8);
+    let a = &mut all.a;
+    let [first, second] = [0, 1].map(|_| a.authorize(RIDER, mandate(900, &[BUS])));
+    let orders = [(first, 0), (first, 200), (second, 0), (first, 200)];
+    let ends = orders.map(|(under, total)| {
+        a.says(OFFICE, derived(Past::Checked, Debit { expected: Some(Amount(total)), ..debit(under, &[(BUS, 200)]) }))
+    });
+    assert_eq!(ends, ["paid", "paid", "paid", "repeated"]);
+}
+
 /// wages-5, and receipts-5 for what is paid from the switch on.
 #[test]
 fn where_the_fingerprints_may_lack_an_order_its_signer_or_its_owner_answers_for_the_past() {

@@ -230,6 +230,16 @@ fn a_key_lasts_for_its_days_and_clocks_that_jump_and_return_sweep_nothing() {
 }
 
 #[test]
+fn a_key_outlasts_clocks_that_are_days_ahead_for_over_a_quarter_of_an_hour() {
+    let (mut a, pay) = (open(A), kept_for(7, "top-up", debit(None, &[(BUS, 1)])));
+    assert_eq!(a.says(RIDER, pay.clone()), "paid");
+    a.live_until(seconds(9 * DAY));
+    a.commit_at(seconds(7200), []);
+    let again = a.says(RIDER, pay);
+    fixtures::expected_failure("clocks-x9", "it is paid", || assert!(again == "repeated", "it is {again}"));
+}
+
+#[test]
 fn clocks_that_are_behind_do_not_shorten_a_key_s_life() {
     let mut a = open(A);
     a.live_until(seconds(30 * DAY));

@@ -29,6 +29,10 @@ fn paying(debit: &Debit) -> impl Iterator<Item = &Leg> {
 }
 
 pub fn order_key(debit: &Debit) -> IdempotencyKey {
+    if let Some(total) = debit.expected {
+        let order = (Vec::from_iter(paying(debit)), debit.authorization, total);
+        return IdempotencyKey(start(&Hash::of(Domain::OrderKey, &order).0));
+    }
     let hold = if debit.close { debit.authorization } else { None };
     IdempotencyKey(start(&Hash::of(Domain::OrderKey, &(Vec::from_iter(paying(debit)), hold)).0))
 }

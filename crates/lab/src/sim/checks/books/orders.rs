@@ -20,7 +20,7 @@ enum Series {
 impl Fingerprints for Orders {
     fn has_order(&self, account: Address, debit: &Debit) -> bool {
         let is_paid = |leg: &protocol::Leg| self.has(account, Series::Order(leg.payee, leg.amount), 0);
-        matches!(&debit.legs[..], [leg] if !debit.close && leg.reference.as_str().is_empty() && is_paid(leg))
+        matches!(&debit.legs[..], [leg] if !debit.close && debit.expected.is_none() && leg.reference.as_str().is_empty() && is_paid(leg))
     }
 
     fn has_refund(&self, account: Address, fare: [u8; 16], number: u16) -> bool {
