@@ -31,8 +31,8 @@ pub struct Findings<'a> {
     kept: Vec<Credit>,
     /// The payments that may have sent those.
     candidates: BTreeMap<TransferId, Candidate>,
-    /// Those that the owner has named.
-    named: Vec<Credit>,
+    /// Those that the owner has named, with the rows that each may have had.
+    named: Vec<(Credit, Vec<RowSubject>)>,
 }
 
 struct Candidate {
@@ -69,12 +69,11 @@ impl<'a> Findings<'a> {
         let reference = name.parse().ok();
         let legs = vec![Leg { payee, amount, reference: reference.clone().unwrap_or_default() }];
         let debit = Debit { authorization: None, expected: None, close: false, legs };
-        for key in
-            reference.map(|_| IdempotencyKey::of_order(&debit)).into_iter().chain([IdempotencyKey::of_text(name)])
-        {
-            self.write(RowSubject::payment(key, Terms::of_debit(&debit)), UNKNOWN_ID, Time::NEVER);
-        }
-        self.named.push((payee, amount));
+        let keys =
+            reference.map(|_| IdempotencyKey::of_order(&debit)).into_iter().chain([IdempotencyKey::of_text(name)]);
+        let subjects = Vec::from_iter(keys.map(|key| RowSubject::payment(key, Terms::of_debit(&debit))));
+        subjects.iter().for_each(|&subject| self.write(subject, UNKNOWN_ID, Time::NEVER));
+        self.named.push(((payee, amount), subjects));
     }
 
     pub fn add_refund(&mut self, fare: TransferId, key: &str, amount: Amount) {
@@ -159,8 +158,12 @@ impl<'a> Findings<'a> {
     pub fn match_kept_credits(&mut self, knows_all_counted: bool) -> Vec<Advanced> {
         let take = |from: &mut Vec<Credit>, credit| from.iter().position(|it| *it == credit).map(|at| from.remove(at));
         let (mut unmatched, mut advanced) = (self.kept.clone(), Vec::new());
+        for &(credit, _) in &self.named {
+            take(&mut unmatched, credit);
+        }
         for (id, Candidate { legs, subjects, is_counted }) in std::mem::take(&mut self.candidates) {
-            if is_counted == Some(true) || subjects.is_empty() {
+            let is_named = self.named.iter().flat_map(|(_, named)| named).any(|it| subjects.contains(it));
+            if is_counted == Some(true) || subjects.is_empty() || is_named {
                 continue;
             }
             let is_lost = is_counted.is_some() || knows_all_counted;
@@ -177,9 +180,6 @@ impl<'a> Findings<'a> {
                 subjects.into_iter().for_each(|subject| self.write(subject, id, Time::NEVER));
                 advanced.push(Advanced { id, legs });
             }
-        }
-        for &credit in &self.named {
-            take(&mut unmatched, credit);
         }
         let (matched, unshown) = (self.kept.len() - unmatched.len(), unmatched.len().saturating_sub(MOST_SHOWN));
         let shown = unmatched.iter().take(MOST_SHOWN);

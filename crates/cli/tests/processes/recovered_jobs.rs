@@ -215,7 +215,12 @@ fn a_kept_credit_stands_for_one_lost_payment_and_for_none_that_is_counted() {
     for phrase in ["Name the old archive", "has kept a credit of 2000 whose debit is lost"] {
         rig.shell.says("reconcile --owner m0 --dir new", 6, phrase);
     }
-    run(&rig, "reconcile --owner m0 --dir new --old-database network/archive.sqlite --nothing-else", 0);
+    let reconcile = "reconcile --owner m0 --dir new --old-database network/archive.sqlite";
+    for key in ["b", "c"] {
+        let named = run(&rig, &format!("{reconcile} --paid {key} {far} 2000"), 6);
+        assert_eq!(named["counted_as_paid"], json!([]), "the one credit is that of the payment which is named");
+    }
+    run(&rig, &format!("{reconcile} --nothing-else"), 0);
     ["a", "b", "c"].iter().for_each(|key| drop(run(&rig, &format!("{} --dir new", top_up(far, key)), 0)));
     assert_eq!(balances(&rig, "new/client", [far]), [16_000]);
 }
