@@ -1,14 +1,18 @@
-"""The settings in deploy/proxies, with the real programs before two real gateways that are restarted under load."""
+"""The settings in deploy/proxies, with the real programs before two real gateways that restart and hang under load."""
 
 import base64
 import json
+import os
 import random
+import signal
+import socket
 import ssl
 import subprocess
+import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection, HTTPSConnection
 from pathlib import Path
 
@@ -94,6 +98,11 @@ class Site:
                     eventually("a fare is paid", lambda: any(it.done() for it in gates) or paid.acquire(timeout=1))
 
             try:
+                self.fare = self.sign_fare()
+                let_riders_pass()
+                # Each fare that goes to the hung one stops a gate.
+                with self.hung(self.hosts[0]):
+                    let_riders_pass()
                 for host in self.hosts:
                     self.fare = self.sign_fare()
                     let_riders_pass()
@@ -106,6 +115,30 @@ class Site:
                 is_over.set()
             for gate in gates:
                 gate.result()
+
+        with self.hung(*self.hosts):
+            with closing(self.connect()) as connection, suppress(TimeoutError):
+                connection.request("POST", "/v1/transfers", self.fare, {"Read-Token": "none"})
+                connection.sock.settimeout(1)
+                connection.getresponse()
+            eventually("the proxy drops the fare of a gate that has left", lambda: not self.has_gates())
+
+    @contextmanager
+    def hung(self, *hosts: str) -> Iterator[None]:
+        for host in hosts:
+            self.gateways[host].send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, self.gateways[host].pid, os.WSTOPPED)
+        try:
+            yield
+        finally:
+            for host in hosts:
+                self.gateways[host].send_signal(signal.SIGCONT)
+
+    def has_gates(self) -> bool:
+        """Whether the proxy holds a caller's socket, which is then ESTABLISHED or in CLOSE_WAIT."""
+        local = f"{int.from_bytes(socket.inet_aton(self.front), sys.byteorder):08X}:{8443:04X}"
+        sockets = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+        return any(it[1] == local and it[3] in ("01", "08") for it in sockets)
 
 
 def nginx(stage: Stage, home: Path) -> None:
