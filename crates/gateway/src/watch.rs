@@ -120,6 +120,9 @@ impl Subject for Watch {
             }
             self.had_all_lists.store(true, Relaxed);
         }
+        if let Some(shard) = run_on(&self.threads[0], shard_without_room(self.clients.clone()))? {
+            return Err(format!("shard {shard} refuses its links for fares, since its access key has too many"));
+        }
         let likely = ShardId(self.last_answered.load(Relaxed));
         let answered = run_on(&self.threads[0], any_that_answers(self.clients.clone(), likely))?;
         self.last_answered.store(answered.ok_or("no shard gives it a fresh, proven answer")?.0, Relaxed);
@@ -156,6 +159,12 @@ pub(crate) async fn watch_refused_links(clients: Vec<Client>, counters: Arc<Coun
                 .warn(format_args!("validators refuse {refused} links, since its access key has too many. {advice}"));
         }
     }
+}
+
+/// Unlike a stall, that is this gateway's own trouble, and those that have their links take the fares.
+async fn shard_without_room(clients: Vec<Client>) -> Option<ShardId> {
+    let (_reader, payers) = clients.split_last()?;
+    join_all(payers.iter().map(Client::shard_without_room)).await.into_iter().flatten().next()
 }
 
 /// Fares have links of their own, so those must work too.

@@ -133,6 +133,32 @@ fn a_gateway_too_many_for_its_access_key_says_so_and_gets_in_when_there_is_room(
 }
 
 #[test]
+fn a_gateway_is_not_ready_while_one_shard_has_no_room_for_its_fares() {
+    let _sockets = take_the_sockets();
+    let (rig, full) = (start(2, 0), protocol::ShardId(1));
+    // The gateway starts from this command's checkpoint, and so needs no room in governance.
+    rig.shell.json("balance w0 --timeout 100", 0);
+    let others = Vec::from_iter((0..68).map(|_| rig.another_client()));
+    let seats = others.iter().flat_map(|client| protocol::Seat::all().map(move |seat| (client, seat)));
+    rig.block_on(async {
+        let mut asking = tokio::task::JoinSet::new();
+        for (client, seat) in seats.map(|(client, seat)| (client.clone(), seat)) {
+            asking.spawn(async move { client.ask(full, seat, client::Question::Status, DEADLINE).await.is_ok() });
+        }
+        for _ in 0..60 * protocol::SEATS {
+            assert!(asking.join_next().await.unwrap().unwrap());
+        }
+    });
+    eventually("that shard is full", || others.iter().any(|it| rig.block_on(it.shard_without_room()) == Some(full)));
+    let (_service, _) = logging_gateway(&rig, 1024);
+    eventually("it says why", || monitored(&rig, "/ready").contains("shard 1 refuses its links for fares"));
+    assert!(monitored(&rig, "/ready").starts_with("HTTP/1.1 503"));
+
+    drop(others);
+    eventually("it is ready", || monitored(&rig, "/ready").starts_with("HTTP/1.1 200"));
+}
+
+#[test]
 fn few_unfinished_long_requests_are_kept() {
     let _sockets = take_the_sockets();
     let rig = Rig::stopped(1, |_| ());

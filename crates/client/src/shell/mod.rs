@@ -305,6 +305,11 @@ impl Client {
         self.visit(|driver| driver.refused_links()).await.unwrap_or(0)
     }
 
+    /// A ledger shard that turns it away for that reason.
+    pub async fn shard_without_room(&self) -> Option<ShardId> {
+        self.visit(|driver| driver.shard_without_room()).await.ok()?
+    }
+
     /// Whether that shard turns its access key away, or governance does before it has been heard.
     pub(crate) async fn is_key_refused(&self, shard: ShardId) -> bool {
         let judge = move |driver: &mut Driver| {
