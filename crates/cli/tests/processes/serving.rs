@@ -19,8 +19,13 @@ const REQUESTS: [&str; 2] =
 
 /// Writes `cert.pem` and `key.pem`, and returns a client that trusts that certificate alone.
 pub fn certify(rig: &Rig, last_year: i32) -> ureq::Agent {
+    certify_from(rig, 2000, last_year)
+}
+
+fn certify_from(rig: &Rig, first_year: i32, last_year: i32) -> ureq::Agent {
     let (key, mut params) =
         (rcgen::KeyPair::generate().unwrap(), rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap());
+    params.not_before = rcgen::date_time_ymd(first_year, 1, 1);
     params.not_after = rcgen::date_time_ymd(last_year, 1, 1);
     let certificate = params.self_signed(&key).unwrap();
     rig.shell.write("cert.pem", &certificate.pem());
@@ -70,6 +75,10 @@ fn a_renewed_certificate_is_served_without_a_restart_and_an_expired_one_is_not_r
     let before = failures();
     rig.shell.write("key.pem", &rcgen::KeyPair::generate().unwrap().serialize_pem());
     eventually("the odd pair is seen", || failures() > before + 1.0);
+    assert!(is_served(&ureq::Agent::new_with_config(first.config().clone())));
+    certify_from(&rig, 2999, 3002);
+    let before = failures();
+    eventually("one whose time has not come is seen", || failures() > before + 1.0);
     assert!(is_served(&ureq::Agent::new_with_config(first.config().clone())));
     let second = certify(&rig, 3001);
     eventually("the second renewal is served", || is_served(&second));

@@ -1,11 +1,13 @@
 //! The server's certificate, which it takes up anew when its files change.
 
 use monitor::{Sheet, Trouble};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, UNIX_EPOCH};
 use tokio::task::spawn_blocking;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
@@ -20,14 +22,14 @@ struct Files {
     paths: [PathBuf; 2],
     in_use: Mutex<Loaded>,
     unusable: Trouble,
-    expired: Trouble,
+    untimely: Trouble,
 }
 
 struct Loaded {
     texts: [String; 2],
     config: Arc<ServerConfig>,
     /// Since the Unix epoch.
-    expiry: Duration,
+    validity: Range<Duration>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -41,6 +43,13 @@ fn bad(path: &Path, why: impl ToString) -> BadTls {
     BadTls { path: path.into(), why: why.to_string() }
 }
 
+fn bad_pem(path: &Path, why: pem::Error) -> BadTls {
+    match why {
+        pem::Error::MissingSectionEnd { .. } => bad(path, "it is cut short, or still being written"),
+        why => bad(path, why),
+    }
+}
+
 fn read(paths: &[PathBuf; 2]) -> Result<[String; 2], BadTls> {
     let [certificates, key] = paths.each_ref().map(|path| input::read_text(path).map_err(|why| bad(path, why)));
     Ok([certificates?, key?])
@@ -50,8 +59,8 @@ impl Loaded {
     /// It refuses a key that is not the certificate's, as when only one of the two files has been replaced.
     fn parse([certificates, key]: &[PathBuf; 2], texts: [String; 2]) -> Result<Self, BadTls> {
         let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(texts[0].as_bytes()).collect();
-        let chain = chain.map_err(|why| bad(certificates, why))?;
-        let key = PrivateKeyDer::from_pem_slice(texts[1].as_bytes()).map_err(|why| bad(key, why))?;
+        let chain = chain.map_err(|why| bad_pem(certificates, why))?;
+        let key = PrivateKeyDer::from_pem_slice(texts[1].as_bytes()).map_err(|why| bad_pem(key, why))?;
         let own = chain.first().ok_or_else(|| bad(certificates, "it holds no certificate"))?;
         let own = Certificate::from_der(own).map_err(|why| bad(certificates, why))?;
         let mut config = ServerConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()))
@@ -59,11 +68,18 @@ impl Loaded {
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
             .map_err(|why| bad(certificates, why))?;
         config.alpn_protocols = vec![b"http/1.1".into()];
-        Ok(Self { texts, config: config.into(), expiry: own.tbs_certificate.validity.not_after.to_unix_duration() })
+        let validity = own.tbs_certificate.validity;
+        let validity = validity.not_before.to_unix_duration()..validity.not_after.to_unix_duration();
+        Ok(Self { texts, config: config.into(), validity })
     }
 
-    fn has_expired(&self) -> bool {
-        (UNIX_EPOCH + self.expiry).elapsed().is_ok()
+    /// Callers refuse it outside its dates.
+    fn check_dates(&self) -> Result<(), &'static str> {
+        match UNIX_EPOCH.elapsed().unwrap_or_default() {
+            now if now < self.validity.start => Err("is not valid yet"),
+            now if now >= self.validity.end => Err("has expired"),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -72,7 +88,7 @@ impl Tls {
     pub fn load(certificates: &Path, key: &Path) -> Result<Self, BadTls> {
         let paths = [certificates, key].map(PathBuf::from);
         let in_use = Loaded::parse(&paths, read(&paths)?)?.into();
-        Ok(Self(Arc::new(Files { paths, in_use, unusable: Trouble::new(), expired: Trouble::new() })))
+        Ok(Self(Arc::new(Files { paths, in_use, unusable: Trouble::new(), untimely: Trouble::new() })))
     }
 
     fn in_use(&self) -> MutexGuard<'_, Loaded> {
@@ -91,7 +107,7 @@ impl Tls {
                 self.0.unusable.warn(format_args!("{why}. It serves the earlier certificate"));
             }
             if let Err(why) = self.check() {
-                self.0.expired.warn(why);
+                self.0.untimely.warn(why);
             }
             tokio::time::sleep(RENEWAL_INTERVAL).await;
         }
@@ -101,9 +117,7 @@ impl Tls {
         let (paths, texts) = (&self.0.paths, read(&self.0.paths)?);
         if texts != self.in_use().texts {
             let renewed = Loaded::parse(paths, texts)?;
-            if renewed.has_expired() {
-                return Err(bad(&paths[0], "it has expired"));
-            }
+            renewed.check_dates().map_err(|why| bad(&paths[0], format!("it {why}")))?;
             *self.in_use() = renewed;
             tracing::info!("it serves the new certificate in {}", paths[0].display());
         }
@@ -111,14 +125,12 @@ impl Tls {
     }
 
     pub(super) fn check(&self) -> Result<(), String> {
-        if self.in_use().has_expired() {
-            return Err(format!("its certificate has expired; put a new one in {}", self.0.paths[0].display()));
-        }
-        Ok(())
+        let path = self.0.paths[0].display();
+        self.in_use().check_dates().map_err(|why| format!("its certificate {why}; put a new one in {path}"))
     }
 
     pub(super) fn metrics(&self, sheet: &mut Sheet) {
-        let expiry = self.in_use().expiry.as_secs_f64();
+        let expiry = self.in_use().validity.end.as_secs_f64();
         sheet.gauge("ridgeline_gateway_certificate_expiry_seconds", "When the one that it serves expires", expiry);
         let (help, failures) = ("Times that it could not use its certificate's files", self.0.unusable.count());
         sheet.counter("ridgeline_gateway_certificate_failures_total", help, failures as f64);
