@@ -79,7 +79,7 @@ struct GenesisArgs {
     #[arg(long, value_name = "FILE", required_unless_present = "wallets")]
     balances: Option<PathBuf>,
     /// The sum of those balances, from your own books. A file with commas needs it if a digit follows a balance's comma
-    #[arg(long, value_name = "AMOUNT", requires = "balances")]
+    #[arg(long, value_name = "AMOUNT", requires = "balances", value_parser = input::whole_number)]
     total: Option<u64>,
     /// For a rehearsal: demo wallets, whose keys anyone can work out
     #[arg(long, value_name = "N", conflicts_with = "balances")]

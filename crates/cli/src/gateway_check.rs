@@ -38,6 +38,8 @@ struct Patience {
 
 /// The latest version of a file, whose checksum a gateway shows as the value of one series.
 pub struct Version<'a> {
+    /// The one whose verb `check` asks for it.
+    pub command: &'static str,
     pub name: String,
     pub series: String,
     /// Reads it anew, since a gateway may skip to somebody else's later edit.
@@ -49,8 +51,11 @@ impl Check {
     pub fn report(self, version: &Version, mut fields: Value, text: &str, terminal: &Terminal) -> Code {
         if self.check.is_empty() {
             (fields["outcome"], fields["gateways"]) = ("unknown".into(), "unknown".into());
-            let doubt = "unknown: no gateway has confirmed it. Name them in --check, or to the verb `check` once they \
-                         have the file.";
+            let doubt = format!(
+                "unknown: no gateway has confirmed it. Once they have the file, run `ridgeline {} check HOST:PORT…` \
+                 with their --monitor addresses.",
+                version.command
+            );
             terminal.result(fields, format!("{text}\n{doubt}"));
             return Code::Unknown;
         }

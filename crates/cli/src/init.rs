@@ -38,7 +38,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE", conflicts_with_all = ["wallets", "merchants", "fit"])]
     balances: Option<PathBuf>,
     /// The sum of those balances, from your own books. A file with commas needs it if a digit follows a balance's comma
-    #[arg(long, value_name = "AMOUNT", requires = "balances")]
+    #[arg(long, value_name = "AMOUNT", requires = "balances", value_parser = input::whole_number)]
     total: Option<u64>,
     /// Demo wallets, with 10,000 units each
     #[arg(long, value_name = "N", default_value_t = 10_000)]

@@ -137,5 +137,5 @@ fn version<'a>(path: &'a Path, removed: Option<&'a Token>) -> Result<Version<'a>
         ensure!(!removed.is_some_and(|it| tokens.has(it)), "the token is back in {}. Remove it again", path.display());
         Ok(tokens.checksum().into())
     });
-    Ok(Version { name, series: "ridgeline_gateway_tokens_checksum".into(), checksum })
+    Ok(Version { command: "token", name, series: "ridgeline_gateway_tokens_checksum".into(), checksum })
 }

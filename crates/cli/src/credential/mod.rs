@@ -130,7 +130,7 @@ fn version(folder: &Folder) -> Result<Version<'_>> {
         );
         Ok(latest.checksum().into())
     });
-    Ok(Version { name, series, checksum })
+    Ok(Version { command: "credential", name, series, checksum })
 }
 
 fn new_issuer(args: NewIssuer, folder: PathBuf, terminal: &Terminal) -> Result<()> {
@@ -179,7 +179,7 @@ fn revoke(args: Revoke, folder: &Folder, terminal: &Terminal) -> Result<Code> {
     let (revoked, number) = folder.revoke(&names, &args.from_list, unrecorded_s).context("nothing was revoked")?;
     let (list, url) = (folder.list_file(), &folder.issuer.revocations);
     let text = format!(
-        "list {number} revokes {} more: {}\nGateways refuse them within 15 s of when {url} serves it.",
+        "list {number} revokes {} more. Now publish {} at {url}: gateways refuse them within 15 s of that.",
         grouped(revoked),
         list.display()
     );

@@ -62,7 +62,7 @@ struct Prepare {
     #[arg(long, value_name = "TEXT", visible_alias = "idempotency-key", default_value = "", hide_default_value = true)]
     name: String,
     /// The sum of the amounts, from your own books. A file with commas needs it if a digit follows an amount's comma
-    #[arg(long, value_name = "AMOUNT")]
+    #[arg(long, value_name = "AMOUNT", value_parser = input::whole_number)]
     total: Option<u64>,
     /// After this, anyone may release the money of the lines that are still unpaid
     #[arg(long, value_name = "TIME", value_parser = span, default_value = "24h")]

@@ -238,6 +238,43 @@ fn an_archive_that_comes_too_late_records_a_gap_only_when_told_to() {
     rig.shell.json(&format!("lookup {} --timeout 100", later["id"].as_str().unwrap()), 0);
 }
 
+#[test]
+fn a_list_that_reaches_a_gap_or_that_is_behind_is_printed_and_is_no_success() {
+    let rig = Rig::tuned(1, short_log);
+    eventually("the first block is gone", || {
+        drop(rig.pay(&rig.fares(200)));
+        seats_of(SHARD).all(|id| !has_first_block(&rig, id))
+    });
+    let archive = Service::start(&rig, "archive --accept-gaps");
+    for amount in 1..=3 {
+        rig.shell.json(&format!("pay --from w0 --to m0 --amount {amount} --timeout 100"), 0);
+    }
+    let newest = rig.shell.json("history m0 --limit 2 --timeout 100", 0);
+    let cursor = newest["items"][1]["cursor"].as_str().unwrap();
+    let (_gateway, api) = gateway(&rig, "--anonymous history:all --archive network/archive.sqlite");
+    let sources = [String::new(), format!("--gateway {}", api.url)];
+    for source in &sources {
+        let ask = |question: &str, code| rig.shell.json(&format!("{question} {source} --timeout 100"), code);
+        assert_eq!(ask(&format!("feed m0 --count 1 --cursor {cursor}"), 0)["amount"], 3);
+        assert!(ask("feed m0 --count 1", 6)["cursor"].is_string());
+        assert!(ask("history m0 --reference lost", 6)["whole_since"].is_string());
+        let first_day = archive::calendar::show(rig.network.genesis().time);
+        for command in ["statement", "totals"] {
+            assert_eq!(ask(&format!("{command} m0 {first_day:.10}"), 6)["problem"], "gap");
+        }
+    }
+
+    archive.stop();
+    for source in &sources {
+        let history = format!("history m0 --limit 1 --state fresh --timeout 1 {source}");
+        eventually("it is behind", || {
+            let listed = rig.shell.command(&format!("{history} --json")).output().unwrap();
+            serde_json::from_slice::<Value>(&listed.stdout).is_ok_and(|it| it["behind"] == true)
+        });
+        assert_eq!(rig.shell.json(&history, 6)["items"][0]["amount"], 3);
+    }
+}
+
 /// The archive has signed for some blocks, and lost its database. Returns a later fare, whose block the validators keep.
 fn lose_the_database(shards: usize, standbys: usize) -> (Rig, TransferId) {
     let key = SecretKey::derived("archive", 0);

@@ -39,6 +39,7 @@ fn every_row_of_opening_balances_is_read_or_the_file_is_refused() {
     shell.write("saved.csv", &format!("address,balance,opened\n{a},1000,2027-01-04\n{b},2,500\n"));
     shell.refuses("init --balances saved.csv --ignore-size", 1, "may be one number or two");
     shell.refuses("init --balances saved.csv --ignore-size --total 3500", 1, "add up to 1002, and --total is 3500");
+    shell.says("init --balances saved.csv --ignore-size --total 1,002", 2, "Write it in plain digits");
     shell.json("init --balances saved.csv --ignore-size --total 1002", 0);
 }
 
@@ -138,6 +139,10 @@ fn devices_that_were_sorted_above_their_heading_are_revoked_too() {
 
     shell.write("unknown.csv", "bus-8,north\ndevice,where\ngate-9,south\n");
     assert_eq!(shell.json("credential revoke --from-file unknown.csv --unrecorded", 6)["revoked"], 2);
+    for step in ["Now publish issuer/public/revoked.jwt at https://metro.example/", "`ridgeline credential check HOST"]
+    {
+        shell.says("credential revoke gate-1", 6, step);
+    }
     shell.write("unknown.csv", "bus-7,north\ndevice,where\ngate-1,south\n");
     shell.says("credential revoke --from-file unknown.csv", 1, "bus-7");
     shell.write("joined.csv", "device,where\ngate-2,south\nbus-6;north\n");
