@@ -13,6 +13,7 @@ use parquet::schema::types::Type;
 use protocol::fixtures::address;
 use protocol::{Address, Amount, ShardId, codec};
 use rayon::prelude::*;
+use ridgeline_archive::fixtures::Postgres;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -72,6 +73,10 @@ impl Twins {
 
     pub fn catch_up(&mut self, world: &World, shards: &[ShardId]) {
         [&mut self.plain, &mut self.filed].into_iter().for_each(|it| it.catch_up(world, shards.iter().copied()));
+    }
+
+    fn filing_from(server: &Postgres, world: &World) -> Self {
+        Self { filed: Books::at(server.location(), world), ..Self::of(world) }
     }
 
     /// No gap ends in the middle of some moves, nor where the archive is.
@@ -147,8 +152,12 @@ const SHOPS: std::ops::Range<u64> = WALLETS..WALLETS + 3;
 
 impl Story {
     fn of(seed: u64, has_moves: bool) -> Self {
+        Self::with_first(Twins::of, seed, has_moves)
+    }
+
+    fn with_first(first: impl Fn(&World) -> Twins, seed: u64, has_moves: bool) -> Self {
         let (mut rng, mut world) = (Rng::with_seed(seed), World::new());
-        let (site, mut archives) = (Site::of(&world), [Twins::of(&world), Twins::of(&world)]);
+        let (site, mut archives) = (Site::of(&world), [first(&world), Twins::of(&world)]);
         let (base_step, mut base, mut whole) = (rng.usize(..30), None, Books::in_sqlite(&world));
         for step in 0..60 {
             let (shard, twins) = (SHARDS[rng.usize(..3)], &mut archives[rng.usize(..2)]);
@@ -201,6 +210,47 @@ fn exports_with_and_without_history_files_are_equal() {
         kept
     });
     assert!(kept.sum::<usize>() > 100, "the gaps must hide some debits");
+}
+
+#[test]
+fn exports_from_postgres_with_history_files_equal_those_from_sqlite_without() {
+    let kept = (0..4).into_par_iter().map(|seed| {
+        let server = Postgres::start();
+        let story = Story::with_first(|world| Twins::filing_from(&server, world), seed, seed % 2 == 1);
+        let compare = |(case, [plain, filed]): (String, [Export; 2])| {
+            assert_eq!(
+                (&filed.balances, &filed.claims.debts),
+                (&plain.balances, &plain.claims.debts),
+                "{seed}, {case}"
+            );
+            debts_of(&filed, DebtKind::CreditWithoutDebit).len()
+        };
+        story.exports().map(compare).sum::<usize>()
+    });
+    assert!(kept.sum::<usize>() > 10, "the gaps must hide some debits");
+}
+
+/// The fare's block is counted. Its payee moves while it is on its way, and the block that sends it on is in a gap.
+#[test]
+fn a_credit_that_a_gap_sent_on_and_that_only_a_history_file_shows_counts_once() {
+    let mut world = World::new();
+    let ([a, b, c], [rider, shop, _]) = (SHARDS, SHARDS.map(|it| world.wallet_in(it)));
+    let (site, mut archive) = (Site::of(&world), Twins::of(&world));
+    world.deliver();
+    world.pay(rider, shop, FARE, "");
+    assert!(world.order_move(shop, c));
+    world.deliver_only(|from, to| (from, to) != (a, b));
+    assert_eq!((world.holder(shop), world.balance(shop).0), (Some(c), OPENING));
+    archive.catch_up(&world, &SHARDS);
+    world.deliver_until(|_, _| true, |directory| directory.shard_of(&address(shop)) == c);
+    (0..3).for_each(|_| world.deliver());
+    [&mut archive.plain, &mut archive.filed].into_iter().for_each(|it| it.skip(&world, b).unwrap());
+    archive.file(&mut world);
+    assert!(!files::files(&archive.folder, "credits").is_empty());
+    for books in [&archive.plain, &archive.filed] {
+        let export = site.last(None, &[books]);
+        assert_eq!((balance(&export, shop), debts_of(&export, DebtKind::CreditSentOn).len()), (OPENING + FARE, 1));
+    }
 }
 
 /// B's gap is filled by the second archive, and C's is not. One fare lands before the base. The next is paid just after it,
