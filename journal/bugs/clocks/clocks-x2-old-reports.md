@@ -166,3 +166,9 @@ What two faults leave is what any network leaves: a report may take as long as i
 
 `two_wrong_clocks_make_no_decision_late`, in `client/tests/misled/challenges.rs`, suspends two of governance with their clocks, the leader or not, holds every answer for that minute, and then gives it to all seven.
 No validator is called dead. The same story with seven wrong clocks calls it dead, so the test can fail. Its first version suspended governance before the challenge had left, and that control showed that it proved nothing.
+
+**A second reader** agrees, with two corrections. L6 does not judge a carried-over block by the clock, so five votes are not always given in time. But such a block had three votes when it was new (S5),
+and with two faults one of those was an honest voter's with a right clock. So its answers were fresh when it was made, and the bound holds.
+
+And the bound is on a block's *contents*, not on when it becomes final. If governance is cut off or paused between the votes and the certificate, a decision that was right at its block's time takes effect
+as late as that outage ends, with no wrong clock at all. That is true of every entry. It moves no money, and the seating is called off as above. This was reasoned, and not run.
