@@ -115,6 +115,20 @@ test("a hold that had no ride is released, and is not said to have had one", NEE
   await shows({ Held: "0", Balance: "10,000" });
 });
 
+test("a hold that had no ride cannot be tapped out while it waits for its release", NEEDS_CHROMIUM, async (context) => {
+  const { page, once, shows } = await journeyPage(context);
+  await page.route("**/v1/operations?*", (route) => route.fetch().then(() => route.abort()));
+  assert.equal(await once("Tap in"), "Closed: unknown");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.route("**/v1/operations?*", (route) => route.abort());
+  await page.getByText("Too late for a ride").waitFor();
+  await page.reload();
+  await shows({ Held: "900" });
+  assert.ok(await page.getByRole("button", { name: "Tap out" }).isDisabled());
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await shows({ Held: "0", Balance: "10,000" });
+});
+
 test("a tap out that a stall and a reload interrupt is shown as it ends", NEEDS_CHROMIUM, async (context) => {
   const { page, once, press, shows, signalThree } = await journeyPage(context);
   assert.equal(await press("Tap in"), "Open: tapped in");

@@ -45,7 +45,11 @@ async function look(station: Pick<Station, "client" | "kept">, { owner, office, 
   const isLost = lostSeed && lostId && authorization !== card?.authorization;
   const lost = isLost ? { account: owner.address, authorization, signer: new sdk.Wallet(lostSeed) } : undefined;
   const isPending = !!card && (await gate.pendingPrice(card.signer.address)) !== undefined;
-  return { read, seed, card, lost, hold: openFor(office), isPending };
+  const hold = openFor(office);
+  // Rule 2: the gate forgets a hold once it has opened for it. In this order, none is missed as it expires.
+  const kept = [...(await station.kept.list("unsettled")), ...(await station.kept.list("unused"))];
+  const hasEntered = !!hold && !kept.some((path) => path.endsWith(hold.authorization));
+  return { read, seed, card, lost, hold, isPending, hasEntered };
 }
 
 type Sight = Awaited<ReturnType<typeof look>>;
@@ -73,7 +77,7 @@ export function Journey({ isInView, ...station }: Station & { isInView: boolean 
   );
   useEffect(() => void refresh().catch(setSight), [refresh]);
   const seen = sight instanceof Error ? undefined : sight;
-  const { card, lost, hold, isPending } = seen ?? {};
+  const { card, lost, hold, isPending, hasEntered } = seen ?? {};
   const barrier = useBarrier(station, cast.gate, refresh, card?.signer.address);
   const tapOut = useTapOut(station, barrier, refresh);
   // Another tab or browser may change the account, and so may a step whose receipt never came.
@@ -119,7 +123,7 @@ export function Journey({ isInView, ...station }: Station & { isInView: boolean 
         >
           Tap in
         </button>
-        <button type="button" class="reader" {...acts(leaving ?? (!isPending && hold), (it) => tapOut(it, fare))}>
+        <button type="button" class="reader" {...acts(leaving ?? (hasEntered && hold), (it) => tapOut(it, fare))}>
           Tap out
         </button>
       </div>
@@ -142,13 +146,14 @@ export function Journey({ isInView, ...station }: Station & { isInView: boolean 
   );
 }
 
-function Account({ read: { balance, available, reading }, card, hold }: Sight) {
+function Account({ read: { balance, available, reading }, card, hold, hasEntered }: Sight) {
   const { time } = reading.at.header;
+  const heldFor = hasEntered ? "until the exit" : "it has had no ride";
   return (
     <table aria-label="Account">
       <tbody>
         <Row name="Balance" note={provenBy(reading.at.header)} amount={grouped(balance)} />
-        <Row name="Held" note={hold ? "until the exit" : ""} amount={grouped(hold?.record.limit ?? 0)} />
+        <Row name="Held" note={hold ? heldFor : ""} amount={grouped(hold?.record.limit ?? 0)} />
         <Row name="Available" note="less holds and deposits" amount={grouped(available)} />
         <Row
           name="The card's limit"
