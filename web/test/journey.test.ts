@@ -169,7 +169,8 @@ test("a failure of the browser's storage is shown, and stops no asking", NEEDS_C
   await page.route("**/v1/operations?*", (route) => route.fulfill({ status: 504, json: {} }));
   assert.equal(await once("Tap in"), "Closed: unknown");
   // It lasts until the list of unsettled fares has been refused twice, which a loop that had died would never do.
-  await page.evaluate(`{
+  // It begins with the click, since a page that cannot read its card has no button on.
+  await page.evaluate(`addEventListener("click", () => {
     const [{ get, getAllKeys }, fail] = [IDBObjectStore.prototype, () => { throw new Error("no disk"); }];
     window.lists = 0;
     Object.assign(IDBObjectStore.prototype, {
@@ -177,7 +178,7 @@ test("a failure of the browser's storage is shown, and stops no asking", NEEDS_C
       getAllKeys() { window.lists++; fail(); },
     });
     window.mend = () => Object.assign(IDBObjectStore.prototype, { get, getAllKeys });
-  }`);
+  }, { capture: true, once: true })`);
   assert.equal(await once("Tap in"), "Unknown");
   await page.getByText(/This step broke off.*no disk/).waitFor();
   await eventually("it has asked twice", async () => Number(await page.evaluate("window.lists")) >= 2);
