@@ -14,7 +14,7 @@ Eight scripts put `054f3004` behind haproxy and nginx, under a kubelet's probes,
 | A log that was not read stopped the process | a thread writes it, from 1 MB of queue; the rest is dropped and counted | polling the descriptor does not cover a stuck disk. Waiting briefly for each line would put a thread switch in a validator's loop |
 | Node.js dropped a connection after 4 s | `Keep-Alive: timeout=120` | a hint as long as the idle timeout: routers forget idle connections, and tell nobody |
 | Balancers keep idle connections for up to an hour | `--idle-timeout`, and 3,900 s with `--plain-http` | 3,900 s for all would keep the connections of gates that are gone |
-| A token of 4,000 characters overflowed nginx's 4 KB for a head | shorten at 3,500 | |
+| A token of 4,000 characters overflowed nginx's 4 KB for a head | shorten at 3,600 | 3,500 was too few: with 96 shards, one of them down, a token could not get so short, and its test hung |
 
 The price of the log's thread is that a process that is killed may lose its last lines. One that ends or panics waits up to 2 s for them.
 The price of the rule on lists is that no new gateway becomes ready while one issuer's server is down. A rollout then stalls, with the old gateways serving.

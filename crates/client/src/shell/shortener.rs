@@ -34,7 +34,7 @@ struct Latest {
 }
 
 impl TokenShortener {
-    /// Brings the token's text under 3,500 characters, and it demands no less afterwards. A short one costs nothing. One that has seen
+    /// Brings the token's text under 3,600 characters, and it demands no less afterwards. A short one costs nothing. One that has seen
     /// many credits which do not land within a second stays longer.
     pub async fn shorten(&self, token: &mut ReadToken, client: &Client) {
         let read = |shard| async move {
@@ -105,7 +105,7 @@ mod tests {
             observe(&mut short, slot, at(height.get()));
             let read = |shard| ready((slot > 20 || !is_down(shard)).then(|| at(height.get())));
             TokenShortener::default().shorten_by(&mut short, read).await;
-            assert!(short.to_string().len() < 3500);
+            assert!(short.to_string().len() < 3600);
 
             for shard in (0..SLOTS).map(ShardId::from_slot) {
                 let (long, short) = (long.floor(shard), short.floor(shard));

@@ -17,8 +17,8 @@ use std::time::Duration;
 /// Of a token that remembers no credit, and of one that does.
 const PREFIX: &str = "seen1.";
 const PREFIX_WITH_CREDITS: &str = "seen2.";
-/// Q8: so many make a text of under 3,500 characters, which leaves room for the other headers in nginx's 4 KB.
-const SHORT_BYTES: usize = 2_610;
+/// Q8: so many make a text of under 3,600 characters, which leaves room for the other headers in nginx's 4 KB.
+const SHORT_BYTES: usize = 2_690;
 /// Q6: a credit whose payee is not known costs every fare a read, so it counts only for this long.
 const UNNAMED_FOR: Duration = Duration::from_secs(600);
 
