@@ -126,15 +126,16 @@ fn an_export_whose_bucket_is_full_may_have_forgotten_orders_whatever_it_says() {
 }
 
 #[test]
-fn a_credit_without_its_place_is_laid_to_no_shard_if_several_have_lost_blocks() {
-    for (lost, from_shard) in [(&[1][..], "1"), (&[0, 1], "")] {
-        let of = |shard, kind| Debt { shard: Some(ShardId(shard)), ..Debt::new(kind, Amount(7)) };
-        let credit = Debt { payee: Some(Derived::Wallet(0).address()), ..of(1, DebtKind::CreditWithoutDebit) };
-        let debts = lost.iter().map(|&it| of(it, DebtKind::BlocksLost)).chain([credit]).collect();
+fn a_credit_without_its_place_is_laid_to_no_shard_and_is_no_shortfall() {
+    for lost in [&[1][..], &[0, 1]] {
+        let loss = |&shard| Debt { shard: Some(ShardId(shard)), ..Debt::new(DebtKind::BlocksLost, Amount::ZERO) };
+        let credit =
+            Debt { payee: Some(Derived::Wallet(0).address()), ..Debt::new(DebtKind::CreditUnplaced, Amount(7)) };
+        let debts = lost.iter().map(loss).chain([credit]).collect();
         let (_, folder) = stored_export(Claims { debts, ..Claims::default() });
-        for (table, column) in [("debts.csv", 6), ("shortfalls.csv", 3)] {
-            let text = fs::read_to_string(folder.path().join(table)).unwrap();
-            assert_eq!(text.lines().last().unwrap().split(',').nth(column), Some(from_shard), "{table}");
-        }
+        let text = fs::read_to_string(folder.path().join("debts.csv")).unwrap();
+        let row = Vec::from_iter(text.lines().last().unwrap().split(','));
+        assert!(row.contains(&"credit-unplaced") && row[6].is_empty(), "{text}");
+        assert!(!folder.path().join("shortfalls.csv").exists());
     }
 }
