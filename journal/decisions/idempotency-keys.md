@@ -83,6 +83,7 @@ Such a return has no fare, so we dated it by its nonce alone. But a till leaves 
 A fare of 3 was refunded 6. Now a return is also dated by its own expiry.
 
 The derived key first left out `expected`. Two fares of 250 under one mandate, with one reference and different totals, were then one order, and the second was lost. Now such a debit's key has its authorization and that total.
+That fix made such a debit skip the plain order's fingerprint, even if its caller gave it the plain order's key. Eight of 1,184 seeds then paid a key from before the upgrade again, after 80 had passed. Now the past follows the key.
 
 **What stays.** An order that a card paid before the upgrade is not recognised once that card is closed, since its fingerprint covers the card. Only an archive knows it.
 Money that is paid back without a `Refund` is not counted. Counting it would take a look-up for every plain transfer, and the ledger would still not know the price.

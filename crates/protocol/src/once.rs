@@ -1,8 +1,8 @@
 //! M10: what runs once however often it is signed. Its nonce asks for that, and its bucket keeps its fingerprint.
 
 use crate::{
-    AccountAction, AccountOperation, Address, Authorization, Debit, Domain, Hash, MAX_LIFETIME, Reference, Refund,
-    Time, Transaction, Transfer, TransferId,
+    AccountAction, AccountOperation, Address, Authorization, Debit, Domain, Hash, IdempotencyKey, MAX_LIFETIME,
+    Reference, Refund, Time, Transaction, Transfer, TransferId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
@@ -227,9 +227,11 @@ impl AccountOperation {
             return Vec::from_iter(holds.map(once));
         };
         let mut forms = vec![order_of(account, &[0; 16], &(1u8, account, signer, debit))];
-        if !debit.close && debit.expected.is_none() {
+        // It is the order that any signer could have paid, if it has that order's key.
+        let plain = Debit { close: false, expected: None, ..debit.clone() };
+        if plain == *debit || action.idempotency().is_some_and(|it| it.key == IdempotencyKey::of_order(&plain)) {
             for (key, authorization) in records.iter().map(|it| (it.key, Some(it.id))).chain([(account.0, None)]) {
-                let debit = Debit { authorization, ..debit.clone() };
+                let debit = Debit { authorization, ..plain.clone() };
                 forms.push(order_of(account, &[0; 16], &(1u8, account, key, debit)));
             }
             if let [leg] = &debit.legs[..] {

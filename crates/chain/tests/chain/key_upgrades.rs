@@ -87,6 +87,12 @@ fn debits_that_differ_only_in_the_total_that_they_expect_are_two_orders() {
         a.says(OFFICE, derived(Past::Checked, Debit { expected: Some(Amount(total)), ..debit(under, &[(BUS, 200)]) }))
     });
     assert_eq!(ends, ["paid", "paid", "paid", "repeated"]);
+
+    let (old, hold) = (derived(Past::Checked, debit(None, &[(BUS, 200)])), a.authorize(RIDER, hold(None, 100)));
+    let expecting = Debit { authorization: Some(second), expected: Some(Amount(200)), ..old.debit.clone() };
+    for debit in [expecting, Debit { authorization: Some(hold), close: true, ..old.debit.clone() }] {
+        assert_eq!(a.says(OFFICE, Pay { debit, ..old.clone() }), "repeated", "it has the key of the old order");
+    }
 }
 
 /// wages-5, and receipts-5 for what is paid from the switch on.

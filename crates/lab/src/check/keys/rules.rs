@@ -182,7 +182,10 @@ impl Hearing<'_> {
             None => since_of(&operation.nonce),
         };
         let has_a_past = idempotency.is_none_or(|it| it.past != Past::None);
-        let was_paid = has_a_past && debit.is_some_and(|it| self.past.has_order(new.account, it));
+        let plain = debit.map(|it| protocol::Debit { close: false, expected: None, ..it.clone() });
+        let order =
+            plain.as_ref().filter(|it| idempotency.is_some_and(|own| own.key == super::order_key(it))).or(debit);
+        let was_paid = has_a_past && order.is_some_and(|it| self.past.has_order(new.account, it));
         let is_of_job = debit.is_some_and(|it| it.close || it.expected.is_some())
             && self.case.named().is_some_and(|it| it.reserve || it.payees.is_some());
         Ok(first_of([
