@@ -109,7 +109,8 @@ export class Trust {
 
   /** An old directory hides a change of keys, and a shard's old keys can sign a header of any date. */
   async hearGovernance(gateway: Gateway): Promise<void> {
-    await this.gateways.askAll(gateway.patience, (each) => this.#hear(each));
+    // The attempt's own gateway must learn of a `Retry-After`.
+    await this.gateways.askAll(gateway.patience, (each) => this.#hear(each.url === gateway.url ? gateway : each));
   }
 
   async #hear(gateway: Gateway): Promise<void> {

@@ -49,3 +49,12 @@ test("a gateway is left alone for as long as it asks, and another is asked meanw
   assert.equal((await client.pay(FARE, PATIENT)).outcome, "paid");
   assert.equal(calls.map((it) => it.host).join(""), "abbb");
 });
+
+test("so is one that a client asks for its first directory", async () => {
+  const { client, calls } = stage(() => later(3600), { trustGenesis: false });
+  assert.equal((await client.pay(FARE, { patienceMs: 2_000 })).outcome, "unknown");
+  assert.deepEqual(
+    calls.map((it) => it.path),
+    ["/v1/directory"],
+  );
+});
