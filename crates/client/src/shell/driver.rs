@@ -105,7 +105,7 @@ impl Driver {
     /// One validator may lie, so it takes the word of three.
     pub fn shard_without_room(&self) -> Option<ShardId> {
         let is_full = |member: &&Member| self.wanted.get(&member.key).is_some_and(|it| it.is_full);
-        let mut committees = self.session.directory().sitting().filter(|it| it.shard() != ShardId::GOVERNANCE);
+        let mut committees = self.session.directory().sitting();
         committees.find(|it| it.members.iter().filter(is_full).count() >= WEAK_QUORUM).map(|it| it.shard())
     }
 
