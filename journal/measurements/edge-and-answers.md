@@ -84,5 +84,7 @@ Not tried: `roll`, a storm of thousands of gates, a host that vanishes without c
 | `drawn_files.rs`, `saved_files.rs` | As strict. The total is given only where the command would demand it |
 | K32, K33, hangars-5, the sixes of `revoke` and `remove`, `a_list_is_given_while_…` | Stricter |
 | `flooding_with`, `a_stolen_token_turns_out_only_itself`, `a_stolen_gate_has_few_copies…`, the shortener | As strict, or stricter. The flood's bound is now asserted at once, and has a floor too |
+| The shortener's bound, from 3,500 characters to 3,600 | Right. Its test could not end at 3,500, the docs follow, and the bound of `054f3004` was 4,000 |
+| `a_credit_without_its_place_is_laid_to_no_shard_…`, in `fleet` | As strict for what this build finds, and it adds that such a credit is no shortfall. By reading: a row that a base of `054f3004` had guessed now shows that guess as its `from_shard`, where it was empty if several shards had lost blocks. No test has such a base |
 
 The argument that [clocks-x2](../bugs/clocks/clocks-x2-old-reports.md#it-takes-three-faults-in-governance) takes more than two faults holds. Its page has two corrections.
