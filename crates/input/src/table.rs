@@ -237,10 +237,9 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
         }
         for &place in self.numbers.iter().filter(|_| row.separator == b',') {
             let (high, low) = (row.cell(place), row.cell(place + 1));
-            let is_digit = |it: char| it.is_ascii_digit();
             if self.doubt.is_none()
-                && high.ends_with(is_digit)
-                && low.starts_with(is_digit)
+                && high.ends_with(char::is_numeric)
+                && low.starts_with(char::is_numeric)
                 && !row.is_parted_by_a_quote(place)
             {
                 self.doubt =

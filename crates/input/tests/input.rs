@@ -143,7 +143,7 @@ fn a_digit_after_an_amounts_comma_is_doubted_whatever_follows_and_whatever_other
     let others = ["", "toll1b,500", "toll1b,500,Kiosk", "toll1b,3,400 kr.", "toll1b,500,1042"];
     let amounts = "1,000 1,500, 12,5 12,50¥ 1,200EUR 1,200.50_kr 1,200:- 1,200:50 1,200/8h 1,200/4_weeks 1,200.-/40h \
         1,200_(week_3) 1,200x40h 2,500x3days 12,50/8h 1,200/8 1,200EUR40H 2,500X3DAYS 1,20,000 2,101/2027_rent 250,785f3ec7 \
-        1,200_kr 1,200_kronor 1,200_kr. 1,200_EUR, 1,200¥ 12,50_zł 1,200per8h";
+        1,200_kr 1,200_kronor 1,200_kr. 1,200_EUR, 1,200¥ 12,50_zł 1,200per8h 1,２００ 1,٢٠٠";
     for (amount, other) in others.into_iter().flat_map(|other| amounts.split(' ').map(move |it| (it, other))) {
         let file = format!("address,balance,name,note\ntoll1a,{}\n{other}\n", amount.replace('_', " "));
         let last = rows(file.as_bytes()).pop().unwrap();
