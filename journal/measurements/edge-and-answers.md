@@ -88,3 +88,5 @@ Not tried: `roll`, a storm of thousands of gates, a host that vanishes without c
 | `a_credit_without_its_place_is_laid_to_no_shard_…`, in `fleet` | As strict for what this build finds, and it adds that such a credit is no shortfall. By reading: a row that a base of `054f3004` had guessed now shows that guess as its `from_shard`, where it was empty if several shards had lost blocks. No test has such a base |
 
 The argument that [clocks-x2](../bugs/clocks/clocks-x2-old-reports.md#it-takes-three-faults-in-governance) takes more than two faults holds. Its page has two corrections.
+
+Two of these were mended afterwards. A digit of any script now makes an amount doubtful. And a sender that an export of layout 7 had guessed is left blank again, with its old test put back.

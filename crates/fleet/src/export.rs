@@ -342,12 +342,15 @@ impl Export {
         let line =
             |text: &mut String, (address, balance): &(Address, Amount)| writeln!(text, "{address},{}", balance.0);
         write_table(&folder.join(BALANCES_FILE), "address,balance", &self.balances, line, &meter)?;
+        // A base export of layout 7 could only guess from which shard's gap such a credit came.
+        let has_one_loser = debts.iter().filter(|it| it.kind == DebtKind::BlocksLost).count() <= 1;
+        let shown = |it: &Debt| Debt { shard: it.shard.filter(|_| has_one_loser || !it.is_unplaced()), ..it.clone() };
         if !debts.is_empty() {
-            let line = |text: &mut String, it: &Debt| it.write_row(*bearer, text);
+            let line = |text: &mut String, it: &Debt| shown(it).write_row(*bearer, text);
             write_table(&folder.join(DEBTS_FILE), Debt::HEADER, debts, line, &meter)?;
         }
         if !shortfalls.is_empty() {
-            let line = |text: &mut String, it: &&Debt| it.write_shortfall(text);
+            let line = |text: &mut String, it: &&Debt| shown(it).write_shortfall(text);
             write_table(&folder.join(SHORTFALLS_FILE), Debt::SHORTFALLS_HEADER, &shortfalls, line, &meter)?;
         }
         self.cut.write(&folder.join(CUT_FILE))

@@ -139,3 +139,18 @@ fn a_credit_without_its_place_is_laid_to_no_shard_and_is_no_shortfall() {
         assert!(!folder.path().join("shortfalls.csv").exists());
     }
 }
+
+/// As a base export of layout 7 lists it.
+#[test]
+fn a_credit_without_its_place_is_laid_to_no_shard_if_several_have_lost_blocks() {
+    for (lost, from_shard) in [(&[1][..], "1"), (&[0, 1], "")] {
+        let of = |shard, kind| Debt { shard: Some(ShardId(shard)), ..Debt::new(kind, Amount(7)) };
+        let credit = Debt { payee: Some(Derived::Wallet(0).address()), ..of(1, DebtKind::CreditWithoutDebit) };
+        let debts = lost.iter().map(|&it| of(it, DebtKind::BlocksLost)).chain([credit]).collect();
+        let (_, folder) = stored_export(Claims { debts, ..Claims::default() });
+        for (table, column) in [("debts.csv", 6), ("shortfalls.csv", 3)] {
+            let text = fs::read_to_string(folder.path().join(table)).unwrap();
+            assert_eq!(text.lines().last().unwrap().split(',').nth(column), Some(from_shard), "{table}");
+        }
+    }
+}
