@@ -206,6 +206,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A leap of block time left governance without a spare standby (clocks-x6)](clocks/clocks-x6-a-leap-left-no-spare-standby.md)
 - [Leaps of the clocks gave governance's liars the longest timeout (clocks-x7)](clocks/clocks-x7-leaps-lengthened-the-timeout.md)
 - [Wrong clocks in governance can keep a dead seat empty (clocks-x8)](clocks/clocks-x8-answers-that-seem-early.md)
+- [Idempotency keys lapse early, if three clocks are days ahead (clocks-x9)](clocks/clocks-x9-keys-lapse-early.md)
 - [Each jump of the clocks frees another period's limit (K30)](clocks/K30-a-jump-frees-a-limit.md)
 - [A dead validator was said to be back (vaults-3)](clocks/vaults-3-a-dead-validator-was-said-to-be-back.md)
 

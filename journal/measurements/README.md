@@ -24,3 +24,6 @@ Runs, in full and with their failures. Today's figures are in [the benchmarks](.
 | [final.md](final.md) | `abb4ee88` in turn with `6ab2237` and CometBFT: the runs behind the benchmarks |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | `9c9380be` in turn with `4eb78bfe`: what the fixes cost a fare |
 | [cost-of-rules-8.md](cost-of-rules-8.md) | whether idempotency keys cost a plain fare anything |
+| [paying-twice.md](paying-twice.md) | an independent try at being paid twice, under rules 8 |
+| [gates-under-faults.md](gates-under-faults.md) | an independent test of both gates, the refund service and the console |
+| [edge-and-answers.md](edge-and-answers.md) | an independent test of proxies, exit codes, tables and exports |
