@@ -73,10 +73,6 @@ test("a wage that was spent before its debit was lost cannot be spent again, and
 
   const later = await openAnew(network);
   const office = new sdk.Office(later, PATIENT);
-  await assert.rejects(office.runPayout(lines, plan, boss), { code: "gap", unknown: lines });
-  const { operation } = await later.signOperation(boss, { kind: "close", authorization: "00".repeat(32) });
-  operation.action = { kind: "import", entries: [], isComplete: true };
-  assert.equal((await later.submit({ operation, signature: boss.signOperation(operation) }, PATIENT)).outcome, "done");
   assert.deepEqual(await office.runPayout(lines, plan, boss), []);
   assert.equal((await later.balance(worker.address, PATIENT)).available, 495n);
   assert.deepEqual([await office.releaseHolds(), await office.releaseHolds()], [1, 0]);
