@@ -80,7 +80,8 @@ Both gates of `054f3004` were run on an upgraded network. They took fares. Their
 ## What stays
 
 - A rider is one fare short from the tap until its refund: 30 s, or as long as that gate or the service is cut off. A gate whose disk is lost takes its unused fares with it.
-- A refund that is sent as a plain transfer is not known to be one. The ledger cannot tell it from any other payment to that rider, and a search of the archive would race with it. The manual says to use `refund`.
+- A refund that is sent as a plain transfer is not known to be one. One that bears the fare's id could be told, as `054f3004` did by its archive. But in the ledger that would cost every plain fare a look-up, and a search of the archive races with the transfer. The manual says to use `refund`.
+  For what an old folder owes, the archive is searched. At first a service without one went ahead, and a fare that had been paid back by hand was refunded again. Such fares now wait for an archive.
 - Whoever steals a gate can have the fares refunded whose signed bytes it sees from then on, until its credential is revoked. The money goes only to those who paid.
   It can also use up the limit of the service's card with fares of its own, and honest refunds then wait for the next day.
 - An office's refund within a fare's 30 s does not stop its ride. `refund` could wait for the expiry, but every refund at a counter would then take up to two minutes.

@@ -104,7 +104,8 @@ impl Ledger for WithArchive {
         let refunds = if fare.network() != self.network.genesis().network {
             self.ask_old_archive(fare, move |earlier, archive, fare| earlier.refunds_of(archive, merchant, &fare))
                 .await?
-        } else if let Some(archive) = self.archive.clone().filter(|it| it.genesis().rules() < Rules::KEYS) {
+        } else if self.network.genesis().rules() < Rules::KEYS {
+            let archive = self.archive.clone().ok_or(Setback::NeedsArchive)?;
             // The list must reach the present.
             let (mut token, fare) = (ReadToken::default(), fare.clone());
             self.client.balance(merchant, &mut token, ARCHIVE_PATIENCE).await.map_err(|_| Setback::Unknown)?;

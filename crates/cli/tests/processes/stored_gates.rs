@@ -1,9 +1,14 @@
 //! N4, for gates' folders. `tests/stored/make_gates_7.py` says what happened to these. Mend the build, and never them.
 
+use crate::example_gate::fares_in;
+use crate::rig::eventually;
 use crate::service::{Caller, Service};
 use crate::shell::BINARY;
 use crate::stored::{Stored, WAIT_S};
+use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use fleet::Derived::Merchant;
+use serde_json::{Value, json};
+use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -18,6 +23,20 @@ fn what_they_owe_is_refunded_once_whatever_their_tills_and_the_office_have_given
     let till = format!("--account m0 --under {} --till w23", stored.text("till"));
     let service = stored.start(&format!("refund-service {till} --listen 127.0.0.1:0 --archive network/archive.sqlite"));
     let url = Caller::of(&service).url;
+
+    // Without an archive, nothing shows whether an owed fare was paid back by a plain transfer.
+    let without = stored.start(&format!("refund-service {till} --listen 127.0.0.1:0"));
+    let (blind, owed) = (Caller::of(&without).bearing(token.as_str().unwrap()), fares_in(&shell.path("Rust/owed")));
+    for file in &owed {
+        let name = Vec::from_iter(file.file_name().unwrap().to_str().unwrap().split('-'));
+        let receipt: Value = serde_json::from_str(&shell.read(&format!("Rust/receipts/{}", name[2]))).unwrap();
+        let report = json!({ "bytes": BASE64.encode(fs::read(file).unwrap()), "amount": name[1], "receipt": receipt });
+        eventually("it asks for an archive", || {
+            let answer = blind.call("POST", "/v1/unused-fares", &report.to_string());
+            assert_ne!(answer.status, 200);
+            answer.text.contains("Only an archive can tell")
+        });
+    }
 
     let copying = Command::new("cp").args(["-r", "Rust", "copy"]).current_dir(shell.path("")).status();
     assert!(copying.unwrap().success());
@@ -41,7 +60,7 @@ fn what_they_owe_is_refunded_once_whatever_their_tills_and_the_office_have_given
     let give_back = |folder| shell.json(&format!("give-back {folder} {till} --timeout {}", 3 * WAIT_S), 0);
     assert_eq!(give_back("TypeScript")["given"].as_array().unwrap().len(), 4);
     for folder in ["Rust", "copy"] {
-        assert_eq!(give_back(folder)["given"], serde_json::json!([]));
+        assert_eq!(give_back(folder)["given"], json!([]));
     }
     run("pay --from m1 --to m2 --amount 2");
     ["Rust", "TypeScript"].into_iter().for_each(assert_all_have_paid_for_their_rides);

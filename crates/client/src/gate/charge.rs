@@ -84,7 +84,9 @@ pub enum Setback {
     Declined,
     #[error("its refund is denied: {0}")]
     Denied(Denial),
-    #[error("it may have been refunded before the upgrade. Only an archive can tell: name one")]
+    #[error(
+        "it may have been refunded before the upgrade. Only an archive can tell: give the refund service or `give-back` one"
+    )]
     NeedsArchive,
     #[error("the archive cannot tell what became of it: {0}")]
     Archive(String),

@@ -35,13 +35,14 @@ pub trait Ledger {
         async { None }
     }
 
-    /// I6: what a fare was refunded before the ledger kept count of that. None without an archive.
+    /// I6: what a fare was refunded before the ledger kept count of that. It takes an archive. None if there
+    /// was no such time.
     fn earlier_refunds(
         &self,
         _merchant: Address,
         _fare: &Fare,
     ) -> impl Future<Output = Result<Option<EarlierRefunds>, Setback>> {
-        async { Ok(None) }
+        async { Err(Setback::NeedsArchive) }
     }
 
     /// D7: whether a fare of the network before a recovery has cost its rider anything here. It takes that network's archive.

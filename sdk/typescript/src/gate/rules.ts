@@ -16,7 +16,7 @@ import { chargeOf, Reporter, send } from "./reports.js";
 import { refundService } from "./service.js";
 import { GateState, type GateStore } from "./state.js";
 import { type FullTerms, type GateTerms, isSameRide, MAX_HOLD_MS, type Payer, pinned, signFare } from "./terms.js";
-import { Till } from "./till.js";
+import { Till, withoutArchive } from "./till.js";
 
 /** Rule 3: the expiry of a fare that only shows who has the card's key. It is in 1970, so no shard can execute it. */
 const LONG_EXPIRED_MS = 86_400_000;
@@ -41,7 +41,7 @@ export class BaseGate {
     this.#terms = { ...terms, merchant: parseAddress(terms.merchant), patienceMs, warn, now };
     this.#state = new GateState(store, warn);
     const service = typeof refunds === "string" ? refundService(refunds, terms) : refunds;
-    const reverse = till ? new Till(client, till, this.#terms).reverse : service;
+    const reverse = till ? withoutArchive(new Till(client, till, this.#terms).reverse) : service;
     if (!reverse || (till && service)) {
       throw new TypeError("a gate needs either `refunds`, the merchant's `ridgeline refund-service`, or a `till`");
     }

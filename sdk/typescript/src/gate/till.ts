@@ -15,6 +15,13 @@ import type { Refunds } from "./reports.js";
 import type { GateTerms } from "./terms.js";
 
 const REST = "the rest of an unused fare";
+const NEEDS_ARCHIVE = "it may have been refunded before the upgrade. Run `ridgeline give-back` with an archive";
+
+/** What an earlier release owed may have been paid back by a plain transfer, which only an archive would show. */
+export const withoutArchive =
+  (reverse: Refunds): Refunds =>
+  (report) =>
+    report.amount === undefined || holdOf(report.fare) ? reverse(report) : Promise.reject(new Setback(NEEDS_ARCHIVE));
 
 /** What may debit the merchant's account, to refund fares. Its key also releases the holds that name it. */
 export class Till {
@@ -59,7 +66,7 @@ export class Till {
       else if (denial === "key-reused") return "refunded";
       else if (denial === "exceeds-fare" && sum > refunded) refunded = sum;
       else if (denial !== "forgotten") throw new Setback(`its refund is denied: ${denial}`);
-      else throw new Setback("it may have been refunded before the upgrade. Run `ridgeline give-back` with an archive");
+      else throw new Setback(NEEDS_ARCHIVE);
     }
   }
 
