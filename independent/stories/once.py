@@ -26,7 +26,10 @@ def subject_of(signed: dict) -> Subject | None:
         return ("key", signed["key"]), terms
     if "key" in signed:
         return ("key", signed["key"]), ("all", signed["legs"][0][0]) if signed["all"] else legs
-    return (("debit", legs, signed["close"] and signed["under"]), ()) if is_order and legs else None
+    if not is_order or not legs:
+        return None
+    is_of_its_record = signed["close"] or signed["expected"] is not None
+    return ("debit", legs, is_of_its_record and signed["under"], signed["expected"]), ()
 
 
 class Rows:
