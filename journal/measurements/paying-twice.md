@@ -10,14 +10,15 @@ All ran as real processes of the `dev` profile, in networks of one or two shards
 Each round offered the same work through the command, TypeScript and Python at once: an invoice with a key, a top-up that its rider spends at once, four refunds of 100 of a fare of 250 from two tills and the owner,
 an order by reference as `pay` and as `debit`, and a payout of 300 lines from three callers. Each command had a new `--state` folder, and about half were sent a signal at a random instant. Everything was then run to its end.
 
-Meanwhile, every few seconds: a shard paused for 4 s, a gateway paused or killed, two or all seven validators killed, the payer's bucket moved, or a seat replaced. The second run also moved half of a shard.
+Meanwhile, every few seconds: a shard paused for 4 s, a gateway paused or killed, two or all seven validators killed, the payer's bucket moved, or a seat replaced. The later runs also moved half of a shard.
 
 | Build | Rounds | Faults | Commands ended by SIGKILL | Wrong balances | Two ids, or two callers told `paid` | Declined after a top-up |
 |---|---|---|---|---|---|---|
 | `4b7dcc24` | 70 | 41 | 124 | 0 | 0 | 0 |
 | `94ecda39` | 93 | 47 | 93 | 0 | 0 | 0 |
+| `7b6d862a`, the last | 23 | 20 | 36 | 0 | 0 | 0 |
 
-Node.js starts slowly, so TypeScript mostly came second: it made none of the invoices, and 7 of the refunds. Two replacements of each run were refused, since the standbys were used up.
+Node.js starts slowly, so TypeScript mostly came second. In the first two runs it made none of the invoices, and 7 of the refunds. Two replacements in each of those were refused, since the standbys were used up.
 
 ## What was found
 
