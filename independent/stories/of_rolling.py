@@ -107,7 +107,8 @@ def succeeds(code: int | None, _: dict) -> bool:
 
 
 def stops_with_a_code(code: int | None, answer: dict) -> bool:
-    return code == 6 and answer.get("code") == "gap"
+    """In either of the two ways that docs/runbooks.md gives."""
+    return code == 6 and (answer.get("code") == "gap" or "has format 11" in answer.get("reason", ""))
 
 
 def roll(network: Network) -> list:
