@@ -672,4 +672,5 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [On an overloaded machine, those served wait over 200 ms (timed-3)](tests/timed-3-waits-on-an-overloaded-machine.md)
 - [Leads that nobody has followed yet](tests/leads.md)
 - [A review of the tests and promises that changed since 4eb78bfe](tests/review-of-changed-tests.md)
+- [A second reading of the tests that were replaced for rules 8](tests/replaced-for-rules-8.md)
 - [Three runs with moves failed together on a starved machine (tests-x-moves)](tests/tests-x-three-moves-on-a-starved-machine.md)
