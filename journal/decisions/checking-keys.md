@@ -14,8 +14,11 @@ The simulator's books foresee every balance and every parcel. Once rows exist, t
 We built the first two. `check/keys/rules.rs` foresees every answer and row. `promises.rs` has about 100 lines, and knows nothing of rows, shards or sweeping: one success for each key until some block has shown a later day,
 a repeat names that success, and a fare's refunds stay within it for ever. The simulator and the checker of real runs share both.
 
-**Each earned its place.** The first caught [16 weakenings of 16](../measurements/weakenings.md#keys-and-refunds), most within five seeds. But it agreed with the ledger on the one real fault, since it had copied that.
+**Each earned its place.** The first caught [16 weakenings of 16](../measurements/weakenings.md#keys-and-refunds), most within five seeds. But it agreed with the ledger on the first real fault, since it had copied that.
 The second found it in seed 300000787: an older till's undated return ran after its fare's row was swept and all clocks had gone back, and a fare of 3 was refunded 6.
+
+It found a second fault that the first had copied too, four minutes after a late change to the key of a debit with `expected`. A payment under the plain order's key that also had `expected` no longer looked at that order's fingerprint, so what was paid under rules 7 was paid again.
+That failed 29 seeds of 4,343. The 120 that were played with the change had passed.
 
 ## Reaching a sweep in a storm of seconds
 

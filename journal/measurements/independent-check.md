@@ -2,6 +2,29 @@
 
 What [the check](../../independent/README.md) found apart from [its last whole results](../../independent/results.md), and every change to it. The newest come first.
 
+## Rules 8
+
+**Seed 14101, with liars, which had been cut off, passed** on `461adb01`, in the `measure` profile, beside a campaign of the simulator: 187,963 requests to pay, 108,599 paid, 63,308 readings, 67 faults and 14 jumps of clocks.
+It noticed 76 plants, and 8 audits balanced. `run.py` sends plain fares only. The verifier agrees with 296 test vectors.
+
+| Stories | Build | Seed | Verdict |
+|---|---|---|---|
+| `storm-with-liars`, for 90 s | `2bab294b` | 17005 | passed: 70 faults, 449 repeats, 97 reused keys, 139 refunds beyond their fares denied, 32 plants noticed |
+| `unused-fares` | `461adb01` | 17005 | passed |
+| 74 stories, among them two storms | `f42744f1`, `dev` | 17004 | 71 passed, and 2 failed as expected. `unused-fares` failed: no fare was refunded. Its script and gate had been updated under it to a second token, and its service had not. That is the likely cause, and was not confirmed |
+| `refunded-once`, `paid-out-once`, `collected-once`, `killed-pay`, `killed-plain-pay`, `killed-gate` | `08bc129b`, `dev` | 17002 | passed |
+| `storm` for 60 s, `many-keys`, `going-back`, `upgrade-in-a-storm` | earlier, `dev` | 17001 | passed |
+| `rolled-upgrade` | | | [has its own page](rolled-upgrade.md) |
+
+Not played: `storm-with-cuts`, `storm-with-reboots`, `storm-far-apart`, both hails, and the even seeds of `run.py`. So this was no whole check of the list, and `results.md` stays as it was.
+P126 to P135 are new. No story judges P132, the rescue in P128, or a whole balance in P129.
+
+**What changed in the check.** Its keys and refunds were written after reading the ledger's code. Nobody else has checked these changes yet.
+
+- Storms send keyed payments, refunds and older tills' returns in place of numbered operations, which rules 8 refuse. Three plants went, and six came.
+- `many-keys` replaces `full-bucket`, and `unused-fares` replaces `rides-in-doubt`, since eviction and honoured rides are gone. The case of a gate with a refused token went with it.
+- `upgrade-in-a-storm` and `going-back` start from `054f3004`. They tell the rules by whether a key is taken, and no longer judge that a shard's rules never go back.
+
 ## Rules 7
 
 On `fb95a772`, with seed 16101, 86 stories passed and two failed as expected. An independent tester of the core ran seed 9101 of `run.py` with `--one-way-ms 10`, which passed, and storms of its own.

@@ -1,0 +1,33 @@
+# A network of 054f3004, rolled and upgraded under load
+
+    python3 independent/stories/play.py rolled-upgrade --old-program old/target/release/ridgeline --old-sdk old/sdk/typescript
+
+That release makes two shards with an archive and two gateways, and twelve riders pay throughout. Two of its TypeScript gates take taps, one with a till. Its command pays an order a second.
+Before the roll it has refunded part of a fare, and its payout of 320 lines is killed after a third. Four times, a rider is turned away at each gate while the gateway is paused, and does not come back.
+The story then follows the runbook. Its Rust gate is not in it.
+
+On `2bab294b`, in the `measure` profile, on a busy machine, with seed 17005:
+
+| | |
+|---|---|
+| The roll | 23 validators in 42 s |
+| `admin upgrade` | 0.05 s. The next `pay --reference` and `pay --idempotency-key` were taken, in each shard |
+| The load | 9,615 fares paid. The judge found none lost or doubled |
+| Old gates | 511 rides, 148 of them after the upgrade. The old till returned its four fares, one of them paid after the upgrade. The new gate refunded the four of the gate without a till, from its folder |
+| Old orders | 109, none refused during the roll or after it. From a new folder, the new command paid none again |
+| The old `payout run` | exit code 6, `gap`, and nothing paid. The new one settled the plan, and paid nothing when run again |
+| The old `refund` | exit code 6, and nothing paid. Its code is `archive-down`, with "it has format 11 … use the build that wrote it" |
+| Balances | all 30 wallets of the gates and the office were exact |
+
+## Every run
+
+| Build | Seed | Verdict |
+|---|---|---|
+| before `08bc129b`, twice | 17001 | the story's own error: it paid from a wallet whose balance it then waited for |
+| the same | 17001 | failed: it expected exit code 1 with `gap`, and that release exits with 6. No money was wrong |
+| `08bc129b` | 17002 | passed |
+| `2bab294b` | 17005 | failed: the old `refund` no longer said `gap`, since the archive now takes format 11. No money was wrong. The runbook names both answers, and the story now takes either |
+| `2bab294b` | 17005 | **could not be played, and the cause is unknown:** the two fares of one walk-away were not both paid within 25 s. No record was kept, and tests of recoveries ran beside it |
+| `2bab294b` | 17005 | played again to keep a record of that. It passed, and is the run above |
+
+The word `archive-down` is misleading there, and only the old program could change it.
