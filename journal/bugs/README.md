@@ -281,6 +281,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A filled gap hides all filed credits of another shard's gap (porters-2)](export/porters-2-a-filled-gap-hides-anothers-credits.md)
 - [A credit that a move sent on was counted twice, or missed (K8)](export/K8-credits-that-were-sent-on.md)
 - [Debits that followed a lost one were made again (K9)](export/K9-debits-after-a-lost-one.md)
+- [A capture in a gap can bear the key of a lost payment (keys-1)](export/keys-1-a-capture-in-a-gap.md)
 - [A closed card was open again, though a source showed its close (K10)](export/K10-a-closed-card.md)
 - [No old receipt could be checked if a backup was ahead of the archive (ops-1)](export/ops-1-receipts-beyond-the-archive.md)
 - [An export gave up fares that its backups held (ops-2)](export/ops-2-blocks-below-the-snapshot.md)

@@ -217,6 +217,15 @@ fn a_back_office_captures_and_collects_in_a_gap_without_its_riders() {
 }
 
 #[test]
+fn a_capture_in_a_gap_does_not_pay_the_key_of_a_lost_payment() {
+    let mut a = recovered(&open(A), &[address(RIDER).bucket()]).0.a;
+    let hold = a.authorize(RIDER, hold(None, 50));
+    assert_eq!(a.says(RIDER, invoice("lost", 2)), "gap");
+    let outcome = a.says(OFFICE, keyed("lost", Debit { close: true, ..debit(hold, &[(BUS, 2)]) }));
+    fixtures::expected_failure("keys-1", "paid again", || assert_ne!(outcome, "paid", "the key is paid again"));
+}
+
+#[test]
 fn whoever_repays_a_lien_writes_no_row() {
     let lien = Authorization::lien(TransferId([9; 32]), address(BUS), Amount(50));
     let records = vec![(address(RIDER), vec![lien])];
