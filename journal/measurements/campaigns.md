@@ -106,3 +106,29 @@ These seeds also send orders that run once.
 **The aim on `e5c76a5a` was 100,000 seeds, and only 23,000 were played.** They shared 32 cores with the other closing checks for 47 minutes. Go on from 252023000.
 
 On that commit each of the eleven fuzz targets ran for 60 s, and found nothing. `liars`, `government` and `signatures` made only 311, 349 and 752 runs, since the machine was full. The gateway's fuzzer passed 4,166 cases.
+
+## With rules 8
+
+These seeds also send keys and refunds ([how they are checked](../decisions/checking-keys.md)).
+
+| Commit | Seeds | Verdict |
+|---|---|---|
+| `201dfbf4` | 300000000..300001700; the first 500 just before it | 300000787 failed: a fare was refunded twice. The ledger was mended |
+| `50662c95` | 8,722 from 301000000 | passed. They were stopped, since the rules had changed |
+| `461adb01` | 4,343 from 303000000 | 29 failed, such as 303000043: a key that was paid under rules 7 succeeded again. The ledger was mended |
+| `2bab294b`, the final rules | 303000000..303020000 | **19,998 passed, and 2 failed `recovery`.** None broke an invariant of safety |
+
+The last took 38 minutes on 24 threads of a busy machine, at 1.7 CPU-seconds a seed in the `measure` profile. It had 466,300 faults and 15.6 million transfers.
+2,136 seeds repeated a key at a new owner, 370 after a rescue, and 1,622 repeated an order across the upgrade. 2,888 paid a lapsed key again.
+
+**The two failures are open.** In both, the account with over 1,024 rows was still moving 60 s after the storm, in steps of 700 bytes. That is 7 rows a batch, and two batches wait for an acknowledgement.
+
+| Seed | Beside it | Parcels of rows, to the end | The same seed on `054f3004`, which sends no keys |
+|---|---|---|---|
+| 303006184 | 40 ms one way, and a rescue, a drain and a refill first | 3.6 a second | passed, in 33 s |
+| 303010753 | twins lead the old owner | 1 a second | passed, in 3 s |
+
+Neither move was stuck, but we did not play them on until they ended. In the second, the pace is near that of slices, which is 700 ms. So we think that the acknowledgements set it, and have not shown that.
+The default step is 400,000 bytes, or 4,444 rows a batch. At that seed's pace a million rows would take four minutes, during which the old owner serves the account.
+
+Either rows should go ahead in a wider window, or the mix should give such seeds a larger step, as it does those with large bursts. The seeds, the mix and the limit are unchanged.
