@@ -117,6 +117,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [simulator.md](simulator.md) | how we know that the simulator can see a fault; why it missed two critical bugs, and what finds them now |
 | [crash-points.md](crash-points.md) | a crash at every durable write, and the planted faults that it catches |
 | [checker.md](checker.md) | a checker that shares nothing with the ledger |
+| [checking-keys.md](checking-keys.md) | checking keys and refunds from outside the ledger |
 | [load.md](load.md) | offering 60,000 fares a second from the machine that serves them |
 | [hostile-input.md](hostile-input.md) | fuzzing, the model of epochs, and sieges |
 | [fast-tests.md](fast-tests.md) | where the tests' time goes, how they share a machine, and a profile for measuring |

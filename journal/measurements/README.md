@@ -27,3 +27,4 @@ Runs, in full and with their failures. Today's figures are in [the benchmarks](.
 | [paying-twice.md](paying-twice.md) | an independent try at being paid twice, under rules 8 |
 | [gates-under-faults.md](gates-under-faults.md) | an independent test of both gates, the refund service and the console |
 | [edge-and-answers.md](edge-and-answers.md) | an independent test of proxies, exit codes, tables and exports |
+| [rolled-upgrade.md](rolled-upgrade.md) | a network of `054f3004`, rolled and upgraded under load |
