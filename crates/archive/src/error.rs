@@ -48,6 +48,12 @@ pub enum Error {
     Damaged(String),
     #[error("cannot use the archive's file {}: {why}. If it is damaged or lost, put it back from a backup", path.display())]
     File { path: std::path::PathBuf, why: String },
+    /// A disk or a store, which may do better at the next try.
+    #[error("the archive's storage has failed: {0}")]
+    Storage(String),
+    /// It was restored from a backup, or is another archive's.
+    #[error("the archive's record no longer has what was read from it")]
+    Replaced,
     /// It was restored from a backup, or replaced by a replica that lags.
     #[error("the database no longer has all of shard {0} that was written to it")]
     Rewound(ShardId),

@@ -20,6 +20,7 @@ mod listings;
 mod partitions;
 mod progress;
 mod query;
+pub mod record;
 mod scribe;
 mod seal;
 mod sql;

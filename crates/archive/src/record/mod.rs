@@ -1,0 +1,60 @@
+//! N3: the record, which is an archive's lasting copy of the history. All else is derived from it.
+//!
+//! It is one log of [`Frame`]s for all shards, cut into numbered segments. One [`Writer`] appends to the open segment,
+//! and seals it. A sealed segment never changes. Beside the segments lie snapshots, from which execution can begin.
+//! `docs/formats.md` has the layout.
+
+mod entry;
+mod files;
+mod frame;
+mod reader;
+mod scrubbing;
+mod snapshots;
+mod store;
+mod writer;
+
+pub use entry::{Entry, Tip, Tips, execute};
+pub use frame::{Frame, Position};
+pub use reader::Reader;
+pub use writer::Writer;
+
+use crate::Error;
+use protocol::NetworkId;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use store::Store;
+
+/// In the folder. It has the address of the store, if there is one.
+const STORE_FILE: &str = "store";
+
+/// For any number of readers, in any process.
+#[derive(Clone)]
+pub struct Record {
+    network: NetworkId,
+    /// It has the open segment, and all that is not in a store. None for one who reads only the store.
+    folder: Option<PathBuf>,
+    store: Option<Arc<Store>>,
+}
+
+impl Record {
+    /// A record's folder, or the address of its store. It need not exist yet.
+    pub fn open(place: &Path, network: NetworkId) -> Result<Self, Error> {
+        let connect = |address: &str| Store::connect(address).map(Arc::new);
+        if let Some(address) = place.to_str().filter(|it| store::is_remote(it)) {
+            return Ok(Self { network, folder: None, store: Some(connect(address)?) });
+        }
+        let address = files::read_if_there(&place.join(STORE_FILE))?;
+        let store = address.map(|it| connect(String::from_utf8_lossy(&it).trim())).transpose()?;
+        Ok(Self { network, folder: Some(place.into()), store })
+    }
+
+    /// The address of its store, if its sealed files leave the folder.
+    pub fn store(&self) -> Option<&str> {
+        self.store.as_deref().map(Store::address)
+    }
+
+    /// What would take the store with it, if that is on other machines.
+    pub fn remote_host(&self) -> Option<&str> {
+        self.store.as_deref()?.remote_host()
+    }
+}

@@ -1,0 +1,137 @@
+//! Reads the entries in order, and follows the open segment.
+
+use super::Record;
+use super::files::{Frames, open_name, segment_name};
+use super::frame::{Frame, Kind, Position};
+use crate::Error;
+use protocol::{Height, ShardId};
+
+pub struct Reader {
+    record: Record,
+    segment: u64,
+    /// The last frame that it has passed, of any kind.
+    last: Option<Position>,
+    /// With whether the segment is sealed.
+    file: Option<(Frames, bool)>,
+    /// Of the segment's bytes.
+    synced: u64,
+}
+
+impl Record {
+    /// From the beginning, or after a frame that was read before. If the record does not have that frame, as after a
+    /// restore, reading fails with [`Error::Replaced`].
+    pub fn read_after(&self, last: Option<Position>) -> Result<Reader, Error> {
+        let first = || Ok::<_, Error>(self.sealed()?.map_or(0, |all| *all.start()));
+        Ok(Reader { last, ..self.read_segment(last.map_or_else(first, |last| Ok(last.segment))?) })
+    }
+
+    /// It gives all of the shard's frames that have this height or a greater one, and some earlier ones.
+    pub fn read_from(&self, shard: ShardId, height: Height) -> Result<Reader, Error> {
+        let is_early = |number| {
+            let head = self.head(number)?;
+            Ok::<_, Error>(head.is_none_or(|it| it.tips.get(&shard).is_none_or(|tip| tip.id.height < height)))
+        };
+        let newest = match self.unsealed()?.first() {
+            Some(&open) => open,
+            None => self.sealed()?.map_or(0, |all| *all.end()),
+        };
+        // Backwards in growing steps, since the newest segments need no store.
+        let (mut early, mut late, mut step) = (newest, newest + 1, 1);
+        while early > 0 && !is_early(early)? {
+            (late, early, step) = (early, early.saturating_sub(step), 2 * step);
+        }
+        while early + 1 < late {
+            let middle = early.midpoint(late);
+            *(if is_early(middle)? { &mut early } else { &mut late }) = middle;
+        }
+        Ok(self.read_segment(early))
+    }
+
+    fn read_segment(&self, segment: u64) -> Reader {
+        Reader { record: self.clone(), segment, last: None, file: None, synced: 0 }
+    }
+}
+
+impl Reader {
+    /// None at the end, for now. It gives nothing that a power cut could take back. After an error it can be called again.
+    pub fn next_frame(&mut self) -> Result<Option<Frame>, Error> {
+        let mut is_fresh = false;
+        loop {
+            if self.file.is_none() {
+                (self.file, is_fresh) = (self.open()?, true);
+            }
+            let Some((frames, is_sealed)) = self.file.take() else { return Ok(None) };
+            let offset = self.last_here().map_or(0, Position::end);
+            let Some(frame) = frames.at(offset)? else {
+                match (is_sealed, is_fresh) {
+                    (true, _) => return Err(frames.damage_at(offset)),
+                    (false, true) => return Ok(None),
+                    (false, false) => continue,
+                }
+            };
+            if frame.kind == Kind::Head {
+                let previous = self.record.head_in(&frame)?.previous;
+                if self.last.is_some_and(|seal| seal.check != previous) {
+                    return Err(frames.error("it does not follow the segment before it, so one is of another record"));
+                }
+            }
+            self.last = Some(frame.position);
+            match frame.kind {
+                Kind::Seal => (self.segment, self.synced) = (self.segment + 1, 0),
+                _ => self.file = Some((frames, is_sealed)),
+            }
+            if frame.kind == Kind::Entry {
+                return Ok(Some(frame));
+            }
+        }
+    }
+
+    /// The first segment that it has not read to the end.
+    pub fn segment(&self) -> u64 {
+        self.segment
+    }
+
+    fn last_here(&self) -> Option<Position> {
+        self.last.filter(|last| last.segment == self.segment)
+    }
+
+    fn open(&mut self) -> Result<Option<(Frames, bool)>, Error> {
+        let Some((frames, is_sealed)) = self.find()? else {
+            return if self.last_here().is_some() { Err(Error::Replaced) } else { Ok(None) };
+        };
+        if !is_sealed && frames.len != self.synced {
+            frames.sync()?;
+            self.synced = frames.len;
+        }
+        match self.last_here() {
+            Some(last) if frames.position_at(last.offset)? != Some(last) || frames.len < last.end() => {
+                if is_sealed {
+                    frames.scan(|_| Ok(()))?;
+                }
+                Err(Error::Replaced)
+            }
+            _ => Ok(Some((frames, is_sealed))),
+        }
+    }
+
+    /// A segment is open, then sealed in the folder, and then in the store. Its successor is there before it is sealed.
+    fn find(&self) -> Result<Option<(Frames, bool)>, Error> {
+        let (record, number, name) = (&self.record, self.segment, segment_name(self.segment));
+        let open = record.local_frames(&open_name(number), number)?;
+        if let Some(sealed) = record.local_frames(&name, number)? {
+            return Ok(Some((sealed, true)));
+        }
+        if let Some(open) = open {
+            return Ok(Some((open, false)));
+        }
+        let later = match record.unsealed()?.first() {
+            Some(&open) if open <= number => return Ok(None),
+            Some(_) => true,
+            None => record.sealed()?.is_some_and(|all| *all.end() > number),
+        };
+        match record.frames(&name, number)? {
+            None if later => Err(record.missing(&name)),
+            sealed => Ok(sealed.map(|it| (it, true))),
+        }
+    }
+}

@@ -1,0 +1,288 @@
+//! Appends to the record. An entry is appended, then synced, then sealed, and then stored.
+//!
+//! A write that fails is repeated with the same bytes at the same place. So what a reader has seen never changes.
+
+use super::files::*;
+use super::frame::{Draft, Frame, Head, Kind, compress};
+use super::store::{self, Store};
+use super::{Entry, Record, STORE_FILE, Tip, Tips};
+use crate::{Error, calendar, lock};
+use bytes::Bytes;
+use chain::Chain;
+use protocol::{NetworkId, ShardId, codec};
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+pub struct Writer {
+    record: Record,
+    folder: PathBuf,
+    appended: Mutex<Appended>,
+    open: Mutex<Open>,
+    synced: Mutex<Tips>,
+    /// The next segment to go to the store, once it is known that the store has the one before.
+    storing: Mutex<Option<u64>>,
+    _lock: File,
+}
+
+struct Appended {
+    drafts: Vec<Draft>,
+    bytes: usize,
+    tips: Tips,
+}
+
+struct Open {
+    file: File,
+    number: u64,
+    /// Of what is synced.
+    len: u64,
+    /// What comes after that, and the tips at its end.
+    batch: Vec<u8>,
+    tips: Tips,
+    has_entries: bool,
+    /// The checksum of its seal, once that is among those bytes.
+    seal: Option<u32>,
+}
+
+impl Writer {
+    /// None while another has the folder. The folder remembers a `store`. If the folder is lost, it goes on from the store.
+    pub fn open(folder: &Path, store: Option<&str>, network: NetworkId) -> Result<Option<Self>, Error> {
+        let guard = make_folder(folder).and_then(|()| create(&folder.join("lock"))).map_err(failure(folder))?;
+        match guard.try_lock() {
+            Err(TryLockError::WouldBlock) => return Ok(None),
+            locked => locked.map_err(io::Error::from).map_err(failure(folder))?,
+        }
+        if_there(fs::remove_dir_all(folder.join(UNFINISHED))).map_err(failure(folder))?;
+        let record = match store.map(store::normalize).transpose()? {
+            Some(address) => {
+                Record { network, folder: Some(folder.into()), store: Some(Arc::new(Store::connect(&address)?)) }
+            }
+            None => Record::open(folder, network)?,
+        };
+        let open = Open::recover(&record, folder)?;
+        if let Some(address) = record.store() {
+            record.add(STORE_FILE, |file| writeln!(file, "{address}"))?;
+        }
+        Ok(Some(Self {
+            appended: Appended { drafts: Vec::new(), bytes: 0, tips: open.tips.clone() }.into(),
+            synced: open.tips.clone().into(),
+            open: open.into(),
+            storing: Mutex::default(),
+            folder: folder.into(),
+            record,
+            _lock: guard,
+        }))
+    }
+
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
+    /// With all that is appended. None if the record has nothing of the shard.
+    pub fn tip(&self, shard: ShardId) -> Option<Tip> {
+        lock(&self.appended).tips.get(&shard).cloned()
+    }
+
+    pub fn synced(&self) -> Tips {
+        lock(&self.synced).clone()
+    }
+
+    /// Of entries that wait for a sync.
+    pub fn unsynced_bytes(&self) -> usize {
+        lock(&self.appended).bytes
+    }
+
+    /// One thread at a time appends to a shard. The snapshot of a base or a gap must be kept first.
+    pub fn append(&self, shard: ShardId, entry: &Entry) {
+        let (tip, payload) = (entry.leads_to(self.tip(shard).as_ref()), compress(&codec::encode(entry)));
+        let mut appended = lock(&self.appended);
+        appended.bytes += payload.len();
+        let (height, clock) = (tip.id.height, calendar::now());
+        appended.drafts.push(Draft { kind: Kind::Entry, shard, height, clock, payload });
+        appended.tips.insert(shard, tip);
+    }
+
+    /// Appends an [`Entry::Base`] at this state.
+    pub fn begin(&self, chain: &Chain) -> Result<(), Error> {
+        self.record.keep_snapshot(chain).map(|()| self.append(chain.shard(), &Entry::Base(Tip::of(chain))))
+    }
+
+    /// Puts all that is appended on the disk, and returns the size of the open segment. After an error, call it again.
+    pub fn sync(&self) -> Result<u64, Error> {
+        let mut open = lock(&self.open);
+        self.finish(&mut open)?;
+        let drafts = {
+            let mut appended = lock(&self.appended);
+            open.tips.clone_from(&appended.tips);
+            appended.bytes = 0;
+            std::mem::take(&mut appended.drafts)
+        };
+        open.has_entries |= !drafts.is_empty();
+        drafts.iter().for_each(|draft| _ = open.push(draft));
+        self.finish(&mut open).map(|()| open.len)
+    }
+
+    /// Syncs, and begins a new segment, unless this one is empty. After an error, call either again.
+    pub fn seal(&self) -> Result<(), Error> {
+        self.sync()?;
+        let mut open = lock(&self.open);
+        if open.has_entries && open.seal.is_none() {
+            open.seal = Some(open.push(&Draft::plain(Kind::Seal, calendar::now(), Vec::new())));
+        }
+        self.finish(&mut open)
+    }
+
+    fn finish(&self, open: &mut Open) -> Result<(), Error> {
+        let path = self.folder.join(open_name(open.number));
+        if !open.batch.is_empty() {
+            // All of it again: after a sync that has failed, the kernel may take the pages for clean.
+            open.file
+                .write_all_at(&open.batch, open.len)
+                .and_then(|()| open.file.sync_data())
+                .map_err(failure(&path))?;
+            open.len += std::mem::take(&mut open.batch).len() as u64;
+            lock(&self.synced).clone_from(&open.tips);
+        }
+        let Some(previous) = open.seal else { return Ok(()) };
+        let sealed = self.folder.join(segment_name(open.number));
+        let head = Head { network: self.record.network, previous, tips: open.tips.clone() };
+        let next = if sealed.exists() {
+            let next = Open::begin(&self.folder, open.number + 1, head)?;
+            sync_parent(&sealed).map(|()| next).map_err(failure(&sealed))?
+        } else {
+            let frames = Frames::local(path.clone(), open.number)?;
+            frames.ok_or_else(|| self.record.missing(&open_name(open.number)))?.scan(|_| Ok(()))?;
+            let next = Open::begin(&self.folder, open.number + 1, head)?;
+            move_into_place(&path, &sealed).map(|()| next).map_err(failure(&sealed))?
+        };
+        *open = next;
+        Ok(())
+    }
+
+    /// Moves what is sealed to the store, if there is one. Returns the tips up to which the record is where it will stay.
+    pub fn store(&self) -> Result<Tips, Error> {
+        let (record, mut storing, open) = (&self.record, lock(&self.storing), lock(&self.open).number);
+        if let Some(store) = &record.store {
+            // The segments before `open` need none but these.
+            let snapshots = record.list_local(SNAPSHOTS)?.into_iter().map(|it| record.list_local(&it));
+            for names in snapshots.chain([record.list_local(OTHERS)]) {
+                // Another snapshot of the same block is as good.
+                names?.iter().try_for_each(|name| self.send(name, |bytes| store.create(name, bytes).map(drop)))?;
+            }
+            let first = storing.map_or_else(|| self.first_unstored(store, open), Ok)?;
+            for number in first..open {
+                let name = segment_name(number);
+                self.send(&name, |bytes| {
+                    Frames::fetched(bytes.clone(), self.folder.join(&name), number).scan(|_| Ok(()))?;
+                    store.create(&name, bytes)?.then_some(()).ok_or_else(|| self.not_ours(number))
+                })?;
+                *storing = Some(number + 1);
+            }
+            *storing = Some(open);
+        }
+        Ok(record.head(open)?.ok_or_else(|| record.missing(&open_name(open)))?.tips)
+    }
+
+    /// The store must have the segment before it, or it is not the one that this folder has filled.
+    fn first_unstored(&self, store: &Store, open: u64) -> Result<u64, Error> {
+        let is_here = |&number: &u64| self.folder.join(segment_name(number)).exists();
+        let first = (0..open).rev().take_while(is_here).last().unwrap_or(open);
+        let Some(before) = first.checked_sub(1) else { return Ok(first) };
+        let name = segment_name(before);
+        let bytes = store.get(&name, None)?.ok_or_else(|| self.record.missing(&name))?;
+        let seal = Frames::fetched(bytes, self.record.path_of(&name), before).scan(|_| Ok(()))?;
+        let follows = self.record.head(first)?.is_some_and(|head| head.previous == seal.check);
+        follows.then_some(first).ok_or_else(|| self.not_ours(before))
+    }
+
+    fn send(&self, name: &str, put: impl FnOnce(Bytes) -> Result<(), Error>) -> Result<(), Error> {
+        let path = self.folder.join(name);
+        put(read_if_there(&path)?.ok_or_else(|| self.record.missing(name))?.into())?;
+        fs::remove_file(&path).map_err(failure(&path))
+    }
+
+    fn not_ours(&self, number: u64) -> Error {
+        Error::Setup(format!(
+            "{} was not written from {}. Two archives need two stores. If the store is this archive's, and that folder \
+             is an old copy, delete the folder and start again",
+            self.record.path_of(&segment_name(number)).display(),
+            self.folder.display()
+        ))
+    }
+}
+
+impl Open {
+    fn begin(folder: &Path, number: u64, head: Head) -> Result<Self, Error> {
+        let (path, mut bytes) = (folder.join(open_name(number)), Vec::new());
+        // With no clock in it, each try writes the same.
+        let len = Draft::plain(Kind::Head, Default::default(), head.payload()).append_to(&mut bytes, number, 0).end();
+        let write = |file: File| {
+            file.write_all_at(&bytes, 0).and_then(|()| file.set_len(len))?;
+            file.sync_all().and_then(|()| sync_parent(&path)).map(|()| file)
+        };
+        let file = create(&path).and_then(write).map_err(failure(&path))?;
+        Ok(Self { file, number, len, batch: Vec::new(), tips: head.tips, has_entries: false, seal: None })
+    }
+
+    /// The open segment up to its first frame that is not whole. Validators still have the blocks after that.
+    fn recover(record: &Record, folder: &Path) -> Result<Self, Error> {
+        let unsealed = record.unsealed()?;
+        for name in record.list_local("")? {
+            if number_in(&name, ".open").is_some_and(|number| !unsealed.contains(&number)) {
+                fs::remove_file(folder.join(name)).map_err(failure(folder))?;
+            }
+        }
+        let frames = unsealed.first().map_or(Ok(None), |&it| record.local_frames(&open_name(it), it))?;
+        let Some((frames, first)) =
+            frames.map(|it| Ok::<_, Error>(it.at(0)?.map(|first| (it, first)))).transpose()?.flatten()
+        else {
+            return Self::after_last_sealed(record, folder);
+        };
+        let (number, mut tips) = (first.position.segment, record.head_in(&first)?.tips);
+        if record.store.is_none() && number > 0 && !folder.join(segment_name(number - 1)).exists() {
+            let why = format!(
+                "it is missing. If the folder is a copy from before it was sealed, delete {}",
+                open_name(number)
+            );
+            return Err(Error::File { path: folder.join(segment_name(number - 1)), why });
+        }
+        let (mut len, mut has_entries, mut seal) = (first.position.end(), false, None);
+        while let Some(frame) = frames.at(len)? {
+            note(record, &mut tips, &frame)?;
+            (len, has_entries) = (frame.position.end(), true);
+            seal = (frame.kind == Kind::Seal).then_some(frame.position.check);
+        }
+        let path = folder.join(open_name(number));
+        let cut = |file: File| file.set_len(len).and_then(|()| file.sync_all()).map(|()| file);
+        let file = create(&path).and_then(cut).map_err(failure(&path))?;
+        Ok(Self { file, number, len, batch: Vec::new(), tips, has_entries, seal })
+    }
+
+    fn after_last_sealed(record: &Record, folder: &Path) -> Result<Self, Error> {
+        let mut head = Head { network: record.network, previous: 0, tips: Tips::new() };
+        let Some(last) = record.sealed()?.map(|all| *all.end()) else { return Self::begin(folder, 0, head) };
+        let frames = record.frames(&segment_name(last), last)?.ok_or_else(|| record.missing(&segment_name(last)))?;
+        head.previous = frames.scan(|frame| note(record, &mut head.tips, &frame))?.check;
+        Self::begin(folder, last + 1, head)
+    }
+
+    /// Returns its checksum.
+    fn push(&mut self, draft: &Draft) -> u32 {
+        draft.append_to(&mut self.batch, self.number, self.len).check
+    }
+}
+
+fn note(record: &Record, tips: &mut Tips, frame: &Frame) -> Result<(), Error> {
+    match frame.kind {
+        Kind::Head => *tips = record.head_in(frame)?.tips,
+        Kind::Entry => drop(tips.insert(frame.shard, frame.entry()?.leads_to(tips.get(&frame.shard)))),
+        Kind::Part | Kind::Seal => {}
+    }
+    Ok(())
+}
+
+fn create(path: &Path) -> io::Result<File> {
+    File::options().create(true).write(true).truncate(false).mode(0o600).open(path)
+}
