@@ -139,16 +139,16 @@ fn a_gateway_is_not_ready_while_one_shard_has_no_room_for_its_fares() {
     // The gateway starts from this command's checkpoint, and so needs no room in governance.
     rig.shell.json("balance w0 --timeout 100", 0);
     let others = Vec::from_iter((0..68).map(|_| rig.another_client()));
-    let seats = others.iter().flat_map(|client| protocol::Seat::all().map(move |seat| (client, seat)));
-    rig.block_on(async {
-        let mut asking = tokio::task::JoinSet::new();
-        for (client, seat) in seats.map(|(client, seat)| (client.clone(), seat)) {
-            asking.spawn(async move { client.ask(full, seat, client::Question::Status, DEADLINE).await.is_ok() });
-        }
-        for _ in 0..60 * protocol::SEATS {
-            assert!(asking.join_next().await.unwrap().unwrap());
-        }
-    });
+    // One after another, so that all seats turn the same clients away. In a race, each might refuse four different ones.
+    for (number, client) in others.iter().enumerate() {
+        let ask = |seat| {
+            let client = client.clone();
+            async move { client.ask(full, seat, client::Question::Status, DEADLINE).await.is_ok() }
+        };
+        let answered =
+            rig.block_on(async { tokio::task::JoinSet::from_iter(protocol::Seat::all().map(ask)).join_all().await });
+        assert!(number >= 60 || !answered.contains(&false));
+    }
     eventually("that shard is full", || others.iter().any(|it| rig.block_on(it.shard_without_room()) == Some(full)));
     let (_service, _) = logging_gateway(&rig, 1024);
     eventually("it says why", || monitored(&rig, "/ready").contains("shard 1 refuses its links for fares"));
