@@ -2,6 +2,7 @@
 
 import base64
 import os
+import random
 import struct
 
 from harness import Network
@@ -17,8 +18,17 @@ def once_only() -> bytes:
     return b"once:" + os.urandom(11)
 
 
+def dated(second: int) -> bytes:
+    """1 asks for as much of the past as keys are kept. An older command that cannot read the archive sends 0."""
+    return b"once:since" + struct.pack("<I", second) + os.urandom(2)
+
+
 def serial(number: int) -> bytes:
     return b"next:" + NEVER_FORGOTTEN.to_bytes(3, "little") + struct.pack("<H", number) + os.urandom(6)
+
+
+def order_nonce() -> bytes:
+    return random.choice((once_only(), once_only(), dated(1), dated(0)))
 
 
 def key_of(number: int) -> str:
@@ -66,14 +76,14 @@ class Keyer(Holder):
             account, signer, action, nonce = drawn
         elif earlier and rng.random() < 0.5:
             account, signer, action, is_order = rng.choice(earlier[-rng.choice((1, 3, 10, len(earlier))) :])
-            nonce, it = once_only() if is_order else None, action[1]
+            nonce, it = order_nonce() if is_order else None, action[1]
             if "legs" in it and not is_order and rng.random() < 0.4:
                 legs = [(payee, amount + (rng.random() < 0.2)) for payee, amount in it["legs"]]
                 signer, action = KEYS[account], keyed(debit(None, legs), it["key"], 7, it["all"])
         elif action[1]["action"] != "close":
             legs = action[1].get("legs", ())
             if is_order := bool(legs) and rng.random() < 0.1 and len(earlier) < 2000:
-                nonce = once_only()
+                nonce = order_nonce()
             else:
                 key, is_all = key_of(rng.randrange(KEYS_AN_ACCOUNT)), len(legs) == 1 and rng.random() < 0.2
                 action = keyed(action, key, rng.choice((1, 400)), is_all)

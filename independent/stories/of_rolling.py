@@ -31,6 +31,7 @@ class Scheme:
         self.due: collections.Counter[str] = collections.Counter()
         self.broken: dict[str, list] = collections.defaultdict(list)
         self.orders: list[str] = []
+        self.is_upgrading = False
         self.token = network.must("token add gate --scope pay")["token"]
         line = f"card issue --key {KEYS[TILL].address} --limit 9000 --owner"
         self.tills = {shop: network.must(f"{line} {shop}")["id"] for shop in (SHOP, KIOSK)}
@@ -61,10 +62,12 @@ class Scheme:
             time.sleep(0.5)
 
     def order(self) -> None:
-        """An old command pays each order, and is run again until it knows."""
+        """An old command pays each order, until the upgrade stops it."""
         while self.network.loaded:
             line = f"pay --from {BUYER} --to w115 --amount 2 --reference order-{len(self.orders)}"
             code, answer = self.network.run(f"{line} --state orders --timeout 60", program=self.old)
+            if self.is_upgrading and stops_with(1, "gap")(code, answer):
+                return
             self.broken["an old `pay --reference` fails"] += [[line, code, answer]] * (code != 0)
             self.count(BUYER, "w115", 2 * (code == 0))
             self.orders.append(line)
@@ -106,9 +109,9 @@ def succeeds(code: int | None, _: dict) -> bool:
     return code == 0
 
 
-def stops_with_a_code(code: int | None, answer: dict) -> bool:
-    """In either of the two ways that docs/runbooks.md gives."""
-    return code == 6 and (answer.get("code") == "gap" or "has format 11" in answer.get("reason", ""))
+def stops_with(due: int, name: str) -> Callable[[int | None, dict], bool]:
+    """As docs/paying-once.md says."""
+    return lambda code, answer: (code, answer.get("code")) == (due, name)
 
 
 def roll(network: Network) -> list:
@@ -139,6 +142,9 @@ def rolled_upgrade(network: Network) -> tuple[bool, str]:
     fare = network.must(f"pay --from w114 --to {SHOP} --amount 250 --reference invoice")["id"]
     refund = f"refund {fare} --account {SHOP} --under {scheme.tills[SHOP]} --signer {TILL} --idempotency-key"
     network.must(f"{refund} a --amount 100")
+    duplicate = f"pay --from {BUYER} --to w115 --amount 7 --reference by-an-sdk"
+    network.must(f"{duplicate} --allow-duplicate")
+    scheme.count(BUYER, "w115", 7)
     half = scheme.pay_half_of_the_wages()
     for shop, riders in (SHOP, range(100, 103)), (KIOSK, range(103, 106)):
         until("the gate opens", lambda shop=shop: scheme.gates[shop].tap(106, PRICE) == "open")
@@ -152,6 +158,7 @@ def rolled_upgrade(network: Network) -> tuple[bool, str]:
     scheme.broken["P70 the roll"] = roll(network)
     rolled = time.time()
     scheme.walk_away(94)
+    scheme.is_upgrading = True
     network.must("admin upgrade --timeout 150")
     done = time.time()
 
@@ -163,8 +170,9 @@ def rolled_upgrade(network: Network) -> tuple[bool, str]:
             )
             scheme.count(payer, "w115", 5)
     scheme.walk_away(96)
-    scheme.expect("an old payout goes on, or has no clear code", RUN_WAGES, stops_with_a_code, old=True)
-    scheme.expect("an old refund goes on, or has no clear code", f"{refund} b --amount 50", stops_with_a_code, old=True)
+    scheme.expect("an old payout goes on, or has no clear code", RUN_WAGES, stops_with(6, "gap"), old=True)
+    scheme.expect("an old refund goes on", f"{refund} b --amount 50", stops_with(6, "archive-down"), old=True)
+    scheme.expect("an old command pays again, or has no clear code", duplicate, stops_with(1, "gap"), old=True)
     scheme.broken["an old back office has paid"] = [half] * (
         scheme.gain(EMPLOYER) != -half or scheme.gain("w114") != -150
     )

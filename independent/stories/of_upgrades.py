@@ -6,7 +6,7 @@ import time
 
 from harness import RIDGELINE, Network, Validator, kill_at_once
 from holders import Holder, debit
-from keyers import key_of, keyed
+from keyers import dated, key_of, keyed
 from of_operating import judge
 from of_riders import disturb
 from riders import Client
@@ -43,11 +43,39 @@ def start_everything(network: Network, program: str) -> None:
         network.note("not-whole", status=network.status())
 
 
-def upgrade(network: Network) -> float:
-    """How long it took. Faults may make it take several tries."""
+def upgrade(network: Network) -> tuple[float, float]:
+    """When the command was first given, and when it had ended well. Faults may make it take several tries."""
     began = time.time()
     until("`admin upgrade` is done", lambda: network.run("admin upgrade --timeout 150")[0] == 0, 150)
-    return time.time() - began
+    return began, time.time()
+
+
+def ask_for_rules(network: Network) -> None:
+    """An older command's order that no wallet can afford is declined under rules 7, and forgotten under rules 8."""
+    holder, (encoded, noted) = Holder(network, None), debit(None, [("m0", 2**60)])
+    action = encoded, noted | {"asks_for_rules": True}
+    while network.loaded:
+        for wallet in ACCOUNTS[90:120]:
+            if network.loaded:
+                holder.send(holder.sign_operation(wallet, KEYS[wallet], action, 30, dated(0)), 500)
+                time.sleep(0.02)
+
+
+def wrong_switches(network: Network, began: float, done: float) -> dict[str, list]:
+    rows = list(network.rows)
+    asked = {row["id"]: row["at"] for row in rows if row.get("asks_for_rules")}
+    receipts = [row for row in rows if "settled" in row and row["id"] in asked]
+    new, old = ([row for row in receipts if row["settled"][0] == it] for it in ("forgotten", "declined"))
+    if not any(asked[row["id"]] > done for row in receipts) or not old:
+        raise Unfit("no order was answered before the upgrade, or none after it")
+    first: dict[int, int] = {}
+    for _, shard, height, *_ in (row["settled"] for row in new):
+        first[shard] = min(height, first.get(shard, height))
+    return {
+        "P90 new rules before the command": [row for row in new if row["at"] < began],
+        "P90 old rules after the command has ended": [row for row in old if asked[row["id"]] > done],
+        "P90 a shard's rules go back": [it for it in old if it["settled"][2] > first.get(it["settled"][1], 2**64)],
+    }
 
 
 def takes_keys(network: Network) -> bool:
@@ -91,21 +119,23 @@ def upgrade_in_a_storm(network: Network) -> tuple[bool, str]:
     start_everything(network, RIDGELINE)
     broken = {"P90 a key is taken before the command": [True] * takes_keys(network)}
 
+    network.spawn(ask_for_rules, network)
     network.spawn(storm.watch)
     network.spawn(storm.operate, seed)
     for n in range(3):
         network.spawn(storm.blow, f"{seed} {n}")
     time.sleep(20)
-    took = upgrade(network)
+    began, done = upgrade(network)
     time.sleep(40)
     network.end_load()
+    broken |= wrong_switches(network, began, done)
     if wait_for(network.is_whole, 150):
         broken["P90 a key is not taken after it"] = [True] * (not takes_keys(network))
         is_refused = refuses_the_disk(network.options.old_program, network.seats("gov")[0])
         broken["P92 the old program takes or changes an upgraded disk"] = [] if is_refused else ["gov/0"]
     code, answer = network.run("verify old.json --online --timeout 60")
     broken["P89 an old receipt does not verify"] = [answer] * (code != 0)
-    return judge(network, broken, f"the upgrade took {took:.1f} s")
+    return judge(network, broken, f"the upgrade took {done - began:.1f} s")
 
 
 @story
@@ -124,9 +154,10 @@ def going_back(network: Network) -> tuple[bool, str]:
         stop_everything(network)
         start_everything(network, following)
     ride_through_faults("last")
-    took = upgrade(network)
+    network.spawn(ask_for_rules, network)
+    time.sleep(5)
+    began, done = upgrade(network)
     time.sleep(10)
     network.end_load()
-    return judge(
-        network, {"P90 a key is not taken": [True] * (not takes_keys(network))}, f"the upgrade took {took:.1f} s"
-    )
+    broken = wrong_switches(network, began, done) | {"P90 a key is not taken": [True] * (not takes_keys(network))}
+    return judge(network, broken, f"the upgrade took {done - began:.1f} s")

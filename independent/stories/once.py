@@ -13,6 +13,11 @@ def number_of(signed: dict) -> int | None:
     return int.from_bytes(nonce[8:10], "little") if nonce.startswith(b"next:") else None
 
 
+def is_dated_by_an_archive(signed: dict) -> bool:
+    nonce = bytes.fromhex(signed.get("nonce", ""))
+    return nonce.startswith(b"once:since") and int.from_bytes(nonce[10:14], "little") not in (1, 2**32 - 1)
+
+
 def subject_of(signed: dict) -> Subject | None:
     """The reference of one of our legs follows from its payee, and is that of no transfer."""
     is_order = signed.get("nonce", "").startswith(b"once:".hex())
@@ -61,6 +66,8 @@ class Rows:
         if first and (not is_stranger or first["signer"] == signed["signer"]):
             is_same = subject[1] == (subject_of(first) or subject)[1]
             return ("repeated", "key" in signed and first["id"] or None) if is_same else ("key-reused", None)
+        if is_dated_by_an_archive(signed) and not is_stranger:
+            return "forgotten", None
         refunded = sum(it["legs"][0][1] for it in refunds)
         if "fare" in signed and not is_stranger and refunded + signed["legs"][0][1] > signed["share"]:
             return "exceeds-fare", refunded

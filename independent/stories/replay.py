@@ -129,6 +129,8 @@ class Books:
 
     def execute(self, signed: dict, row: dict) -> None:
         outcome, _, height, _, shown = row["settled"]
+        if signed.get("asks_for_rules") and outcome == "declined":
+            return  # `wrong_switches` judges whether its shard could still have the old rules
         block, records = (row["generation"], height), self.states[-1]
         cases = {it: self.allowed(signed, row.get("time", 0), it) for it in self.balances_before(row["id"], block)}
         if not (fitting := [balance for balance, outcomes in cases.items() if outcome in outcomes]):

@@ -125,6 +125,7 @@ impl Execution<'_> {
         let may_lack = match Serial::of(&operation.nonce) {
             None if operation.is_probe_of_orders() && self.state.extension.rules() >= Rules::FINGERPRINT_LISTS => {
                 self.may_lack_order(bucket, once)
+                    || self.state.extension.rules() >= Rules::KEYS && once.is_dated_by_archive()
             }
             Some(serial) if serial.number == Serial::PROBE => self.predates_fingerprints(once),
             _ => return None,

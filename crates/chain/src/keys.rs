@@ -5,8 +5,8 @@ use crate::execution::Execution;
 use ledger::{Account, Allowed, NotAllowed};
 use protocol::{
     AccountAction, AccountOperation, Address, Amount, Authorization, AuthorizationKind, Backing, Day, Debit, Denial,
-    IdempotencyKey, Once, Past, PayerBalance, Refund, Row, RowSubject, Rules, Second, Time, Transfer, TransferId,
-    Unsigned, since_of,
+    Idempotency, IdempotencyKey, Once, Past, PayerBalance, Refund, Row, RowSubject, Rules, Second, Time, Transfer,
+    TransferId, Unsigned, since_of,
 };
 use std::time::Duration;
 
@@ -64,11 +64,21 @@ impl Case<'_> {
     }
 
     /// I8: a hold or a mandate lets such a debit through only once, and an export undoes the credit of one that it loses (D5).
-    /// Its signer could not wait for each rider to reconcile.
+    /// Its signer could not wait for each rider to reconcile. But a key that a caller chose may be that of any lost payment.
     fn is_of_job(&self) -> bool {
         let named = self.records.iter().find(|it| Some(it.id) == self.operation.authorization());
         self.operation.action.debit().is_some_and(|it| it.close || it.expected.is_some())
             && named.is_some_and(|it| it.kind() != AuthorizationKind::Card)
+            && self.past().0 != Past::None
+    }
+
+    /// I6: what it asks of the time before rules 8, and for how many days.
+    fn past(&self) -> (Past, u16) {
+        match (self.operation.action.idempotency(), since_of(&self.operation.nonce)) {
+            (Some(it), _) => (it.past, it.days),
+            (None, Some(Second::OF_KEYS)) => (Past::Ask, Idempotency::MAX_DAYS),
+            (None, _) => (Past::Checked, Idempotency::MAX_DAYS),
+        }
     }
 
     pub fn is_of_stranger(&self) -> bool {
@@ -156,13 +166,9 @@ impl Execution<'_> {
     fn judge_payment(&self, case: &Case, new: &Row) -> Result<(), Refused> {
         let Case { account, operation, .. } = *case;
         self.judge_repeat(case, self.state.rows.like(account, new.subject).next(), |it| it.subject == new.subject)?;
+        let (past, days) = case.past();
         // I6: its own form comes first.
-        let (forms, since) = match operation.action.idempotency() {
-            Some(it) if it.past == Past::None => (Vec::new(), Second::NEVER),
-            Some(it) if it.past == Past::Checked => (operation.earlier_forms(case.records), Second::NEVER),
-            Some(it) => (operation.earlier_forms(case.records), Second::of(self.time - DAY * (1 + u32::from(it.days)))),
-            None => (operation.earlier_forms(case.records), operation.once().map_or(Second::NEVER, |it| it.since)),
-        };
+        let forms = if past == Past::None { Vec::new() } else { operation.earlier_forms(case.records) };
         let may_learn =
             if case.is_of_stranger() { usize::from(operation.action.debit().is_some()) } else { forms.len() };
         deny_if(forms.iter().take(may_learn).any(|&it| self.has_fingerprint(account.bucket(), it)), Denial::Repeated)?;
@@ -172,7 +178,14 @@ impl Execution<'_> {
         if !case.is_of_job() {
             self.judge_gap(account)?;
         }
-        forms.first().map_or(Ok(()), |&own| self.judge_past(account, Once { since, ..own }))
+        deny_if(operation.once().is_some_and(Once::is_dated_by_archive), Denial::Forgotten)?;
+        let Some(&own) = forms.first().filter(|_| past == Past::Ask) else { return Ok(()) };
+        let since = Second::of(self.time - DAY * (1 + u32::from(days)));
+        // An order's fingerprint covers its signer, so any of them may be of this order, under a card that is closed by now.
+        let may_be_any = operation.action.debit().is_some()
+            && self.fingerprints_of(account.bucket()).is_some_and(|it| it.has_any(own.list, since));
+        let is_unknown = may_be_any || self.may_lack(account, Once { since, ..own });
+        deny_if(is_unknown && !self.is_reconciled(account), Denial::Forgotten)
     }
 
     /// I4.
@@ -199,9 +212,6 @@ impl Execution<'_> {
         let (count, listed_sum) = listed.map_or((0, Amount::ZERO), |it| (it.count, it.sum));
         let series = refund.series(*account.address(), count);
         deny_if(self.has_fingerprint(account.bucket(), series), Denial::Forgotten)?;
-        if listed.is_none() {
-            self.judge_past(account, series)?;
-        }
         let sum_of = |numbered: bool| {
             let rows = earlier.iter().map(|row| terms(row)).filter(|&(.., is_numbered)| is_numbered == numbered);
             rows.fold(0, |sum, (_, amount, _)| amount.0.saturating_add(sum))
@@ -209,7 +219,9 @@ impl Execution<'_> {
         // The list and the numbered rows are two accounts of the same older refunds.
         let refunded = Amount(sum_of(false).saturating_add(sum_of(true).max(listed_sum.0)));
         let fits = refunded.checked_add(amount).is_some_and(|sum| sum <= fare.share_of(*account.address()));
-        deny_if(!fits, Denial::ExceedsFare(refunded))
+        deny_if(!fits, Denial::ExceedsFare(refunded))?;
+        // No fingerprint would catch a list that leaves a refund out.
+        deny_if(self.may_lack(account, series) && !self.is_reconciled(account), Denial::Gap)
     }
 
     /// I6: the till of an older gate does not send the fare, and so may only make its first refund.
@@ -243,19 +255,21 @@ impl Execution<'_> {
         self.state.rows.like(account, subject).next().is_some()
     }
 
+    fn is_reconciled(&self, account: &Account) -> bool {
+        self.has_row(account, RowSubject::Reconciled)
+    }
+
     /// I8.
     fn judge_gap(&self, account: &Account) -> Result<(), Refused> {
-        let has_gap = self.state.rows.has_gap(account.bucket());
-        deny_if(has_gap && !self.has_row(account, RowSubject::Reconciled), Denial::Gap)
+        deny_if(self.state.rows.has_gap(account.bucket()) && !self.is_reconciled(account), Denial::Gap)
     }
 
     /// I6: a network that was recovered under earlier rules opened with no fingerprints.
-    fn judge_past(&self, account: &Account, once: Once) -> Result<(), Refused> {
+    fn may_lack(&self, account: &Account, once: Once) -> bool {
         let genesis = self.chain.genesis();
         let predates_network =
             genesis.rules() < Rules::KEYS && !genesis.continues.is_empty() && once.since <= Second::of(genesis.time);
-        let may_lack = predates_network || self.may_lack_order(account.bucket(), once);
-        deny_if(may_lack && !self.has_row(account, RowSubject::Reconciled), Denial::Forgotten)
+        predates_network || self.may_lack_order(account.bucket(), once)
     }
 
     /// I6: a transfer whose nonce asks to be paid once is judged as its owner's debit. Writes its row if it may be paid, and

@@ -100,6 +100,12 @@ impl Fingerprints {
         since < self.pool.whole_since.into() || self.list(list).is_some_and(|it| since < it.whole_since)
     }
 
+    /// Whether it keeps one, from `since` on, that may be of that list.
+    pub fn has_any(&self, list: ListId, since: Second) -> bool {
+        self.pool.kept.iter().any(|&(hour, _)| since < hour.next().into())
+            || self.list(list).is_some_and(|it| it.kept.iter().any(|&(at, _)| since <= at))
+    }
+
     /// It takes the place of its series' last. The longest list makes room, with its oldest.
     pub fn keep(&mut self, list: ListId, at: Second, fingerprint: Fingerprint) {
         let kept = &mut self.list_mut(list).kept;

@@ -71,9 +71,9 @@ pub struct Idempotency {
 pub enum Past {
     /// Its caller chose the key, so it has no past.
     None,
-    /// It is denied if the fingerprints have it, or may have lost it.
+    /// It is denied if the fingerprints have it, or may have it under another signer, or may have lost it.
     Ask,
-    /// Its signer has looked in an archive. It is denied only if the fingerprints have it.
+    /// Its signer has looked in an archive, or has made the key from its authorization or its payout. It is denied only if the fingerprints have it.
     Checked,
 }
 

@@ -66,6 +66,13 @@ pub struct Once {
     pub since: Second,
 }
 
+impl Once {
+    /// I6: whether an order's date says how far its signer has read an archive. Those who date them so cannot read one of rules 8.
+    pub fn is_dated_by_archive(self) -> bool {
+        ![Second::OF_KEYS, Second::NEVER].contains(&self.since)
+    }
+}
+
 /// Counted from 1970.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Second(u32);
@@ -73,6 +80,8 @@ pub struct Second(u32);
 impl Second {
     /// Nothing from it on is ever forgotten.
     pub const NEVER: Self = Self(u32::MAX);
+    /// I6: as an order's date, it asks for as much of the past as keys are kept. To rules 7 that is all of it.
+    pub const OF_KEYS: Self = Self(1);
 
     pub fn of(time: Time) -> Self {
         Self(time.since(Time(0)).as_secs().min(u64::from(Self::NEVER.0) - 1) as u32)

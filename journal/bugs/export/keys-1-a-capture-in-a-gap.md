@@ -9,3 +9,5 @@ That argument holds only if the lost payment was such a debit too.
 **Not mended.** The ledger has no row of the lost payment, so it cannot tell this key from a new one. Two ways remain to try. A key could belong to its hold or mandate in a gap, and be refused there unless it was derived from that. Or a gap could let through only holds that the new network has made.
 
 **Test.** `a_capture_in_a_gap_does_not_pay_the_key_of_a_lost_payment`, an expected failure in `chain/tests/chain/key_moves.rs`.
+
+**Ending.** A gap now lets such a debit through only if no caller chose its key. [The decision](../../decisions/what-the-fingerprints-cannot-tell.md#a-capture-in-a-gap-keys-1) has the options. That test is an ordinary one.

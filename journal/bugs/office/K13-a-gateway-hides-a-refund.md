@@ -52,3 +52,6 @@ A plain payment is never known to be a refund. [What still rests on a gateway's 
 No rule of the ledger and no proof of its state can tell them apart. A list can, but only all blocks since the fare prove a list whole. The ledger could take every payment whose reference is 64 hexadecimal digits for a refund,
 but it would not know the fare's price or payer, and a reference that is a hash is common. So the manual's rule is: refund with `refund`, never with `pay` or `debit`.
 What was sent so before rules 8 is still counted from the archive's list, on its word: `forgotten::every_kind_of_refund_from_before_the_upgrade_…`.
+
+**Where a fingerprint may be lost,** or the fare is older than the fingerprints, the ledger now [takes no list](../../decisions/what-the-fingerprints-cannot-tell.md#a-refund-whose-fingerprint-may-be-lost-k13), and says `gap` until the owner has reconciled.
+The test is `upgraded_archives::an_archive_that_hides_a_forgotten_refund_…`. What was paid back by a plain payment stays, with two expected failures: the SDK's for a liar, and `upgraded_archives::a_refund_counts_the_return_of_a_till_…` for an archive that lacks the payer's shard.

@@ -59,3 +59,18 @@ No seed range, limit or timeout was loosened in what was read.
 - **A gap does not stop a capture that bears a lost payment's key.** An owner pays under a key, the block is lost, and the payee keeps the credit. A capture or a mandate's debit with that key then pays again.
   The export undoes only what was *first* sent as such a debit.
 - The command counts `unused/` returns in any network that began before rules 8, and TypeScript only in one from before rules 6.
+
+## Ending
+
+All three finds [are mended](../../decisions/what-the-fingerprints-cannot-tell.md). Python had counted no `unused/` return at all, and now leaves such a fare to the command.
+
+| | Its test now, on an upgraded network |
+|---|---|
+| 1 | `upgraded_archives::an_archive_that_hides_a_forgotten_refund_…`. It sends the worst list that a liar could cause, and so needs no archive's insides |
+| 2 | **The promise is not restored,** since it is the wait that counters-4 forbids, and no client knows whether a fare is older than the upgrade. `upgraded_archives::a_refund_counts_the_return_of_a_till_…` is its expected failure, and the manual has the rule |
+| 3 | The SDK's "a till's return counts in any upgraded network, and only a 403 narrows…". It failed at first: with a token for one account, a refund waited out its patience for a spare gateway that was down. The brief first look of `054f3004` is back |
+| 4 | `upgraded_archives::an_archive_with_a_gap_…`, and the list with `whole_since` in `office-upgraded.test.ts` |
+| 5 | `upgraded_archives::an_order_that_needs_an_archive_that_hangs_…`, with the old limit |
+| 6 | `stored_7::after_an_upgrade_…` repeats every stored order before the upgrade too |
+| 7 | `second_folders::an_order_does_not_read_all_…` pays a new order, and demands that its search has not failed. That network began with rules 8, and runs the same search |
+| 8 | Both stories send an order throughout that rules 7 decline and rules 8 refuse, and judge each receipt by the three old checks |

@@ -157,6 +157,16 @@ class Client:
         receipts = (self.look_up(it.id) for it in page.items if it.outcome == "paid")
         if may_lack or not all(it and is_refund(proof_in(it.file)) for it in receipts):
             raise Error("gap", DOUBTS["forgotten"])
+        # The till of an older gate could be any account. A token for one account shows only the merchant's.
+        unused = f"unused/{fare.id[:32]}"
+        try:
+            returns = self.archive.search(fare.account, unused, accept_gaps=True)
+        except Error as error:
+            if error.code != "forbidden":
+                raise
+            returns = self.archive.search(merchant, unused, outgoing=True, accept_gaps=True)
+        if returns.next or any(it.outcome == "paid" for it in returns.items):
+            raise Error("gap", DOUBTS["forgotten"])
 
     def sign_close(self, by: Key | Authority, authorization: str) -> Signed:
         return self._sign(by, close=authorization)

@@ -125,10 +125,12 @@ class Keys(unittest.TestCase):
         line = "gateway --dir early --listen 127.0.0.1:0 --archive early/archive.sqlite --anonymous history:all"
         early = Client("early", gateway=start(line, "listening", self.addCleanup)["url"], timeout=PATIENCE)
         rider, shop = keys("w0", "m0")
-        refunded, other = (early.pay(early.sign(rider, shop.address, 250)).receipt for _ in range(2))
+        refunded, returned, other = (early.pay(early.sign(rider, shop.address, 250)).receipt for _ in range(3))
         self.assertTrue(early.pay(early.sign(shop, rider.address, 250, refunded.id)))
+        self.assertTrue(early.pay(early.sign(keys("w0", "w1")[1], rider.address, 250, f"unused/{returned.id[:32]}")))
         run(f"admin upgrade --dir early --timeout {PATIENCE}")
-        self.assertRaisesRegex(Error, "^gap", early.refund, shop, refunded, 250, idempotency_key="a")
+        for fare in refunded, returned:
+            self.assertRaisesRegex(Error, "^gap", early.refund, shop, fare, 250, idempotency_key="a")
         self.assertRaisesRegex(Error, "^other-network", client.refund, shop, other, 250, idempotency_key="a")
         ended = [early.refund(shop, other, 100, idempotency_key=key).outcome for key in "aabc"]
         self.assertEqual(ended, ["paid", "repeated", "paid", "denied"])

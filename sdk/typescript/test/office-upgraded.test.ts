@@ -34,7 +34,7 @@ async function before(rules: number, context: Parameters<typeof transit>[0]) {
     await eventually("a job says what it needs", async () => (await why()) === "needs-upgrade");
     await network.run("admin upgrade --timeout 100");
   };
-  return { url, shop, payer, fare, submit, grant, balance, payBack, officeWith, refund, upgrade };
+  return { network, url, shop, payer, fare, submit, grant, balance, payBack, officeWith, refund, upgrade };
 }
 
 /** Its lists leave out their newest `count` items. */
@@ -66,8 +66,13 @@ test("refunds and a half-paid plan of rules 7 are counted, whatever a gateway hi
   await upgrade();
 
   const [office, blinded] = [officeWith(), officeWith({ fetch: hiding(9) })];
-  await assert.rejects(refund(blinded, "a", 100n), { reason: "gap" });
+  await assert.rejects(refund(blinded, "a", 100n), /leaves out a refund/);
   await assert.rejects(refund(officeWith({ fetch: hiding(9), trustedGateway: url }), "a", 100n), /leaves out a refund/);
+  const withAGap: typeof fetch = async (...request) => {
+    const answer = await fetch(...request);
+    return Response.json({ ...(await answer.json()), whole_since: new Date() }, { status: answer.status });
+  };
+  await assert.rejects(refund(officeWith({ fetch: withAGap }), "e", 1n), { reason: "gap" });
   await assert.rejects(refund(officeWith({ fetch: hiding(1) }), "b", 50n), /leaves out a refund/);
   assert.deepEqual(await refund(office, "a", 100n), { id: first, isNew: false });
   await assert.rejects(refund(office, "a", 99n), { reason: "key-reused" });
@@ -96,8 +101,8 @@ test("refunds and a half-paid plan of rules 7 are counted, whatever a gateway hi
   await blinded.preparePayout(lines, { from: shop, until, name: "new" });
 });
 
-test("of a network that began before rules 6, only one's own gateway is believed", async (context) => {
-  const { url, shop, payer, fare, balance, payBack, officeWith, refund, upgrade } = await before(5, context);
+test("of a network that began before rules 6, no gateway's word gets an older fare refunded", async (context) => {
+  const { network, url, shop, payer, fare, balance, payBack, officeWith, refund, upgrade } = await before(5, context);
   await payBack(shop, 100n, {});
   await payBack(rider(9), 100n, { reference: `unused/${fare.slice(0, 32)}` });
   await eventually("the rider has both", async () => (await balance(payer)) === 9_950n);
@@ -105,6 +110,14 @@ test("of a network that began before rules 6, only one's own gateway is believed
 
   const [office, own] = [officeWith(), officeWith({ trustedGateway: url })];
   await assert.rejects(refund(office, "a", 50n), { reason: "gap" });
+  await assert.rejects(refund(own, "a", 50n), { reason: "gap" });
+  await assert.rejects(refund(officeWith({ fetch: hiding(9), trustedGateway: url }), "a", 250n), { reason: "gap" });
+
+  const [lines, funding] = [[{ to: payer.address, amount: 3n }], { from: shop, until: inAnHour() }];
+  await assert.rejects(office.preparePayout(lines, funding), { reason: "gap" });
+  assert.deepEqual(await office.runPayout(lines, await own.preparePayout(lines, funding), shop), []);
+
+  await network.run("reconcile --owner m0 --timeout 100");
   await assert.rejects(refund(own, "a", 51n), { reason: "exceeds-fare" });
   const beside = officeWith({
     gateways: `${url}/liar`,
@@ -114,11 +127,33 @@ test("of a network that began before rules 6, only one's own gateway is believed
   });
   await assert.rejects(refund(beside, "a", 51n), { reason: "exceeds-fare" });
   await refund(own, "a", 50n);
-  assert.equal(await balance(payer), 10_000n);
+  assert.equal(await balance(payer), 10_003n);
+});
 
-  const [lines, funding] = [[{ to: payer.address, amount: 3n }], { from: shop, until: inAnHour() }];
-  await assert.rejects(office.preparePayout(lines, funding), { reason: "gap" });
-  assert.deepEqual(await office.runPayout(lines, await own.preparePayout(lines, funding), shop), []);
+test("a till's return counts in any upgraded network, and only a 403 narrows the search for it", async (context) => {
+  const { url, payer, fare, balance, payBack, officeWith, refund, upgrade } = await before(7, context);
+  await payBack(rider(9), 1n, { reference: `unused/${fare.slice(0, 32)}` });
+  await eventually("the rider has it", async () => (await balance(payer)) === 9_751n);
+  await upgrade();
+  const isRiders = (asked: unknown) => String(asked).includes(`${payer.address}/transfers`);
+
+  let refusals = 0;
+  const unaware: typeof fetch = async (asked, request) =>
+    isRiders(asked) && refusals++ === 0
+      ? Response.json({ error: "no such token", code: "unauthorized" }, { status: 401 })
+      : fetch(asked, request);
+  await assert.rejects(refund(officeWith({ fetch: unaware }), "a", 250n), { reason: "exceeds-fare" });
+  assert.ok(refusals > 1);
+
+  const scoped: typeof fetch = async (asked, request) => {
+    if (String(asked).includes("/spare/")) throw new TypeError("fetch failed");
+    return isRiders(asked)
+      ? Response.json({ error: "no such scope", code: "forbidden" }, { status: 403 })
+      : fetch(asked, request);
+  };
+  const began = Date.now();
+  await refund(officeWith({ gateways: [url, `${url}/spare`], fetch: scoped }), "a", 9n);
+  assert.ok(Date.now() - began < 55_000, "it has waited for the spare gateway");
 });
 
 test("expected to fail (K13): a gateway that hides a refund by hand from before rules 8 gets none paid again", async (context) => {

@@ -10,7 +10,7 @@ use protocol::*;
 use ridgeline_chain::Chain;
 
 pub fn order(chain: &mut Chain, amount: u64, attempt: u8) -> &'static str {
-    order_with(chain, amount, once_since(Second::default(), [attempt; 16]))
+    order_with(chain, amount, once_since(Second::OF_KEYS, [attempt; 16]))
 }
 
 pub fn order_with(chain: &mut Chain, amount: u64, nonce: [u8; 16]) -> &'static str {

@@ -206,13 +206,17 @@ fn a_back_office_captures_and_collects_in_a_gap_without_its_riders() {
     let mut a = recovered(&open(A), &[address(RIDER).bucket()]).0.a;
     let [card, mandate, hold] = [card(50), mandate(50, &[BUS]), hold(None, 50)].map(|it| a.authorize(RIDER, it));
     let part = |under| debit(under, &[(BUS, 1)]);
+    let derived = |key, debit| {
+        let pay = keyed(key, debit);
+        Pay { idempotency: Idempotency { past: Past::Checked, ..pay.idempotency }, ..pay }
+    };
     let expecting = |under| Debit { expected: Some(Amount::ZERO), ..part(under) };
     for (signer, debit) in [(CARD, expecting(card)), (OFFICE, part(mandate)), (OFFICE, part(hold))] {
-        assert_eq!(a.says(signer, keyed("any", debit)), "gap");
+        assert_eq!(a.says(signer, derived("any", debit)), "gap");
     }
     for (key, debit) in [("1", expecting(mandate)), ("2", expecting(hold)), ("3", Debit { close: true, ..part(hold) })]
     {
-        assert_eq!([0, 1].map(|_| a.says(OFFICE, keyed(key, debit.clone()))), ["paid", "repeated"]);
+        assert_eq!([0, 1].map(|_| a.says(OFFICE, derived(key, debit.clone()))), ["paid", "repeated"]);
     }
 }
 
@@ -221,8 +225,11 @@ fn a_capture_in_a_gap_does_not_pay_the_key_of_a_lost_payment() {
     let mut a = recovered(&open(A), &[address(RIDER).bucket()]).0.a;
     let hold = a.authorize(RIDER, hold(None, 50));
     assert_eq!(a.says(RIDER, invoice("lost", 2)), "gap");
-    let outcome = a.says(OFFICE, keyed("lost", Debit { close: true, ..debit(hold, &[(BUS, 2)]) }));
-    fixtures::expected_failure("keys-1", "paid again", || assert_ne!(outcome, "paid", "the key is paid again"));
+    let capture = Debit { close: true, ..debit(hold, &[(BUS, 2)]) };
+    let collecting =
+        Debit { expected: Some(Amount::ZERO), ..debit(a.authorize(RIDER, mandate(50, &[BUS])), &[(BUS, 2)]) };
+    assert_eq!([capture.clone(), collecting].map(|it| a.says(OFFICE, keyed("lost", it))), ["gap"; 2]);
+    assert_eq!(a.says(OFFICE, capture), "paid", "with no key, only its hold guards it");
 }
 
 #[test]

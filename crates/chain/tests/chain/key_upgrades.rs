@@ -45,14 +45,15 @@ fn a_key_enters_no_block_before_the_switch_and_two_at_once_pay_once_after_it() {
 }
 
 #[test]
-fn an_order_from_before_the_switch_is_a_repeat_however_it_is_signed_and_a_new_one_is_taken_at_once() {
+fn an_order_from_before_the_switch_is_a_repeat_however_it_is_signed_and_a_new_one_that_is_checked_is_taken_at_once() {
     let mut all = opening_with(Rules::V7);
     let card = all.a.authorize(RIDER, card(500));
     assert_eq!(order(&mut all.a, 100, 0), "paid");
     let by_card = AccountOperation { nonce: once_only([0; 16]), ..by(CARD, debit(card, &[(BUS, 30)])).operation };
     all.a.commit([entry_of(&by_card.sign(key(CARD)))]);
     upgrade(&mut all, Rules::V8);
-    assert_eq!([101, 101].map(|amount| asks(&mut all.a, amount)), ["paid", "repeated"]);
+    let new = derived(Past::Checked, debit(None, &[(BUS, 101)]));
+    assert_eq!([all.a.says(RIDER, new), asks(&mut all.a, 101)], ["paid", "repeated"]);
 
     move_rider(&mut all, 1);
     for (amount, past) in [(100, Past::Ask), (30, Past::Ask), (100, Past::Checked), (30, Past::Checked)] {
@@ -63,9 +64,49 @@ fn an_order_from_before_the_switch_is_a_repeat_however_it_is_signed_and_a_new_on
     assert_eq!(all.b.says(RIDER, invoice("a key of its own", 100)), "paid");
 }
 
+#[test]
+fn an_order_that_a_card_has_paid_before_the_switch_is_not_paid_again_once_that_card_is_closed() {
+    for rules in [Rules::V6, Rules::V7] {
+        let mut all = opening_with(rules);
+        let card = all.a.authorize(RIDER, card(500));
+        let paid = AccountOperation { nonce: once_only([0; 16]), ..by(CARD, debit(card, &[(BUS, 30)])).operation };
+        assert_eq!(word(all.a.commit([entry_of(&paid.clone().sign(key(CARD)))])[0].outcome), "paid");
+        assert_eq!(all.a.says(RIDER, AccountAction::Close(card)), "done");
+        upgrade(&mut all, Rules::V8);
+        let a = &mut all.a;
+        assert_eq!([asks(a, 30), order_with(a, 30, once_since(Second::OF_KEYS, [0; 16]))], ["forgotten", "refused"]);
+
+        let mut later = a.clone();
+        later.live_until(seconds(402 * DAY));
+        assert_eq!(asks(&mut later, 31), "paid");
+
+        let entries = vec![Imported::of(&paid.sign(key(CARD)).into()).unwrap()];
+        assert_eq!(a.says(RIDER, Import { entries, is_complete: true }), "done");
+        assert_eq!([asks(a, 30), asks(a, 31)], ["repeated", "paid"]);
+    }
+}
+
+/// The command of `054f3004` dates an order by the archive that it has searched, or to 1970 if it could not. If that is refused, it
+/// asks the same date with a probe, and says "paid before" if that is denied as repeated.
+#[test]
+fn an_older_command_that_cannot_read_the_archive_pays_no_order_and_hears_that_it_may_have_been_paid() {
+    let mut all = opening_with(Rules::V7);
+    assert_eq!(order_with(&mut all.a, 100, [7; 16]), "paid", "as an SDK pays it");
+    upgrade(&mut all, Rules::V8);
+    let a = &mut all.a;
+    for nonce in [Second::default(), Second::of(seconds(1))].map(|date| once_since(date, [0; 16])) {
+        assert_eq!(order_with(a, 100, nonce), "refused");
+        for (signer, under) in [(RIDER, None), (STRANGER, Some(NO_AUTHORIZATION))] {
+            let sent = AccountOperation { nonce, ..by(signer, debit(under, &[(BUS, 100)])).operation };
+            assert_eq!(word(a.commit([entry_of(&sent.sign(key(signer)))])[0].outcome), "forgotten");
+        }
+    }
+    assert_eq!([0, 1].map(|it| order_with(a, 101, once_since(Second::OF_KEYS, [it; 16]))), ["paid", "refused"]);
+}
+
 /// K1.
 #[test]
-fn the_order_of_an_older_command_and_the_same_with_a_key_exclude_each_other() {
+fn an_order_by_its_nonce_and_the_same_with_a_key_exclude_each_other() {
     let mut a = open(A);
     assert_eq!([order(&mut a, 100, 0), asks(&mut a, 100), order(&mut a, 100, 1)], ["paid", "repeated", "refused"]);
     assert_eq!([asks(&mut a, 101), order(&mut a, 101, 0)], ["paid", "refused"]);
@@ -103,7 +144,7 @@ fn where_the_fingerprints_may_lack_an_order_its_signer_or_its_owner_answers_for_
         flood(&mut all.a, Fingerprints::MAX + 1);
         upgrade(&mut all, Rules::V8);
         let a = &mut all.a;
-        assert_eq!([asks(a, 1), order_with(a, 1, once_since(Second::default(), [0; 16]))], ["forgotten", "refused"]);
+        assert_eq!([asks(a, 1), order_with(a, 1, once_since(Second::OF_KEYS, [0; 16]))], ["forgotten", "refused"]);
         assert_eq!(a.says(RIDER, invoice("a key of its own", 1)), "paid");
         assert_eq!([a.says(RIDER, derived(Past::Checked, debit(None, &[(BUS, 1)]))), asks(a, 1)], ["paid", "repeated"]);
 
@@ -176,16 +217,19 @@ fn older_refunds_that_are_both_listed_and_imported_count_once_and_those_that_are
     }
 }
 
+/// K13.
 #[test]
-fn a_fare_whose_refunds_may_be_forgotten_needs_a_listing_and_a_later_fare_does_not() {
+fn a_fare_whose_refunds_may_be_forgotten_needs_its_merchant_to_reconcile_and_a_later_fare_does_not() {
     let mut all = opening_with(Rules::V7);
     flood_with(&mut all.a, Fingerprints::MAX + 1, Serial { since: Hour::NEVER, number: 0, tag: [0; 6] }.nonce());
     upgrade(&mut all, Rules::V8);
     let (a, full) = (&mut all.a, refund(&fare(0), 250, "1", None));
-    assert_eq!([a.says(RIDER, full.clone()), returns(a, &fare(0), 250, 0)], ["forgotten"; 2]);
-    assert_eq!(a.says(RIDER, listing(0, 0, full)), "paid");
+    assert_eq!([full.clone(), listing(0, 0, full.clone())].map(|it| a.says(RIDER, it)), ["gap"; 2]);
+    assert_eq!(returns(a, &fare(0), 250, 0), "forgotten");
     let later = Fare::Transfer(Transfer { expiry: seconds(600), ..transfer(TRAM, RIDER, 9, 0) });
     assert_eq!(a.says(RIDER, refund(&later, 9, "1", None)), "paid");
+    assert_eq!(a.says(RIDER, Import { entries: Vec::new(), is_complete: true }), "done");
+    assert_eq!(a.says(RIDER, full), "paid");
 }
 
 /// kiosks-5.

@@ -125,7 +125,7 @@ impl Sender<'_> {
         };
         // The ledger derives the key from such a nonce, and the receipt is that of a plain payment.
         let nonce = match past {
-            Past::Ask => protocol::once_since(Second::of(past::start_of_keys()), random_nonce()),
+            Past::Ask => protocol::once_since(Second::OF_KEYS, random_nonce()),
             _ => protocol::once_only(random_nonce()),
         };
         if let Some(code) = attempt(order.plain(nonce), false)? {

@@ -14,35 +14,38 @@ use protocol::{
 use serde_json::json;
 use std::time::Duration;
 
-const APART: &str = "--database apart.sqlite";
+pub const APART: &str = "--database apart.sqlite";
 
-fn at(rules: Rules) -> Rig {
-    let rig = Rig::opening_with(rules, |_| ());
+pub fn at(rules: Rules) -> Rig {
+    started(Rig::opening_with(rules, |_| ()))
+}
+
+pub fn started(rig: Rig) -> Rig {
     rig.validators.start_all(&|_| ()).unwrap();
     rig.wait_ready();
     rig
 }
 
 /// Where the commands do not look unless they are told to.
-fn archive_apart(rig: &Rig) -> Service {
+pub fn archive_apart(rig: &Rig) -> Service {
     let archive = Service::start(rig, &format!("archive {APART}"));
     await_archive(rig, "apart.sqlite", &[SHARD]);
     archive
 }
 
-fn upgrade(rig: &Rig) {
+pub fn upgrade(rig: &Rig) {
     rig.shell.events("admin upgrade --timeout 100", 0);
 }
 
 /// As an earlier release sent it, from w0.
-fn old_order(rig: &Rig, reference: &str) -> String {
+pub fn old_order(rig: &Rig, reference: &str) -> String {
     let model = rig.transfer(Wallet(0), Merchant(0), 250);
     let order = Transfer { nonce: once_only(model.nonce), reference: reference.parse().unwrap(), ..model };
     assert_eq!(rig.pay(&[order.clone().sign(&Wallet(0).key())])[0].word(), "paid");
     order.id().to_string()
 }
 
-fn by_m0(rig: &Rig, nonce: [u8; 16], action: impl Into<AccountAction>) -> client::Submission {
+pub fn by_m0(rig: &Rig, nonce: [u8; 16], action: impl Into<AccountAction>) -> client::Submission {
     let operation = AccountOperation { nonce, ..rig.operation(Merchant(0), &Merchant(0).key(), action).operation };
     rig.block_on(rig.client.submit(operation.sign(&Merchant(0).key()), DEADLINE))
 }
@@ -53,7 +56,7 @@ fn back_to_w0(fare: &str, amount: u64) -> Debit {
 }
 
 /// As `054f3004` numbered it.
-fn old_refund(rig: &Rig, fare: &str, amount: u64, key: &str) {
+pub fn old_refund(rig: &Rig, fare: &str, amount: u64, key: &str) {
     let tag = *IdempotencyKey::of_text(key).0.last_chunk().unwrap();
     assert_eq!(
         by_m0(rig, Serial { since: Hour::NEVER, number: 0, tag }.nonce(), back_to_w0(fare, amount)).word(),
@@ -62,7 +65,7 @@ fn old_refund(rig: &Rig, fare: &str, amount: u64, key: &str) {
 }
 
 /// As `4eb78bfe` made it for the only part of pay.csv, with no number.
-fn old_hold(rig: &Rig, sum: u64) -> OperationId {
+pub fn old_hold(rig: &Rig, sum: u64) -> OperationId {
     let hash = &run(rig, &format!("{PREPARE} --dry-run"), 0)["hash"];
     let reference = format!("payout {:.48}/0", hash.as_str().unwrap()).parse().unwrap();
     let until = now() + Duration::from_secs(3600);
@@ -70,7 +73,7 @@ fn old_hold(rig: &Rig, sum: u64) -> OperationId {
     by_m0(rig, client::random_nonce(), terms).receipt().unwrap().settlement().id
 }
 
-fn spend(rig: &Rig, hold: OperationId, amount: u64) {
+pub fn spend(rig: &Rig, hold: OperationId, amount: u64) {
     let debit = fixtures::debit(Some(hold), &[(Wallet(1).address(), amount)]);
     let debit = Debit { expected: Some(Amount::ZERO), close: true, ..debit };
     assert_eq!(by_m0(rig, client::random_nonce(), debit).word(), "paid");
@@ -87,7 +90,7 @@ fn flood_with_orders(rig: &Rig, key: &SecretKey) {
     }
 }
 
-fn flood_with_refunds(rig: &Rig) {
+pub fn flood_with_refunds(rig: &Rig) {
     let (key, nonce) = (Merchant(0).key(), Serial { since: Hour::NEVER, number: 0, tag: [0; 6] }.nonce());
     let refund = |number: u64| {
         let legs = vec![Leg {
@@ -115,7 +118,7 @@ fn old_orders(rig: &Rig) {
 }
 
 /// The usual folder sees all that the others did.
-fn paid_by_w0(rig: &Rig) -> u64 {
+pub fn paid_by_w0(rig: &Rig) -> u64 {
     at_once(rig, "w0", []);
     10_000 - books(rig, "w0")[0].as_u64().unwrap()
 }
@@ -151,16 +154,35 @@ fn a_strangers_orders_in_the_bucket_stop_no_order_refund_or_payout() {
 #[test]
 fn the_next_order_is_taken_as_soon_as_the_upgrade_is_done_and_no_old_one_with_no_archive() {
     let rig = at(Rules::V7);
+    let _archive = archive_apart(&rig);
     old_orders(&rig);
     order(&rig, "early", 0, "paid");
     order(&rig, "early", 1, "paid before");
     let keyed = "debit --signer w0 --to m0=250 --idempotency-key early";
     eventually("it is refused", || rig.shell.json(&format!("{keyed} --timeout 2"), 6)["code"] == "needs-upgrade");
     upgrade(&rig);
-    order(&rig, "new", 0, "paid");
+    order(&rig, &format!("new {APART}"), 0, "paid");
+    run(&rig, "pay --from w1 --to m0 --amount 250 --reference its-first", 0);
     ["old", "early"].iter().for_each(|it| order(&rig, it, 1, "the ledger shows"));
     run(&rig, keyed, 0);
     assert_eq!(paid_by_w0(&rig), 7 * 250);
+}
+
+#[test]
+fn an_order_that_a_card_has_paid_before_the_upgrade_is_not_paid_again_once_that_card_is_closed() {
+    let rig = at(Rules::V7);
+    let _archive = archive_apart(&rig);
+    let card = id_of(&rig, &format!("card issue --owner w0 --key {} --limit 900", Wallet(5).address()));
+    run(&rig, &format!("debit --account w0 --under {card} --signer w5 --to m0=250 --reference pay-old"), 0);
+    run(&rig, &format!("close {card} --signer w0"), 0);
+    upgrade(&rig);
+    let pay = "pay --from w0 --to m0 --amount 250 --reference pay-old --state other";
+    assert_eq!(run(&rig, pay, 1)["code"], "gap");
+    rig.shell.says(&format!("{pay} {APART} --timeout 100"), 1, "the archive shows");
+    run(&rig, &format!("reconcile --owner w0 {APART}"), 0);
+    rig.shell.says(&format!("{pay} --timeout 100"), 1, "the ledger shows");
+    order(&rig, "new", 0, "paid");
+    assert_eq!(paid_by_w0(&rig), 3 * 250);
 }
 
 /// Rules 6 kept only the hour in which a bucket had overflowed.
@@ -260,9 +282,7 @@ fn an_archive_that_lacks_a_refund_from_before_the_upgrade_gets_it_not_paid_again
 
 #[test]
 fn an_order_of_an_upgraded_network_needs_the_archive_of_its_own_shard_only() {
-    let rig = Rig::opening_with(Rules::V5, |it| (it.shards, it.standbys) = (2, 7));
-    rig.validators.start_all(&|_| ()).unwrap();
-    rig.wait_ready();
+    let rig = started(Rig::opening_with(Rules::V5, |it| (it.shards, it.standbys) = (2, 7)));
     let mut archives = Vec::from([1, 2].map(|share| Service::start(&rig, &format!("archive --share {share}/2"))));
     await_archive(&rig, "network/archive.sqlite", &[0, 1].map(ShardId));
     archives.remove(1 - usize::from(rig.shard_of(Wallet(0)).0)).stop();

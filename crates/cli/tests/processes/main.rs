@@ -82,5 +82,6 @@ mod top_ups;
 mod two_archives;
 mod unused_fares;
 mod up;
+mod upgraded_archives;
 mod versions;
 mod waits;

@@ -68,4 +68,6 @@ fn an_order_does_not_read_all_that_its_payer_has_sent_to_others_with_that_refere
     let damage = "UPDATE transfers SET amount = 9999 WHERE amount = 60; VACUUM";
     rusqlite::Connection::open(rig.shell.path(DATABASE)).unwrap().execute_batch(damage).unwrap();
     rig.shell.says(PAY, 1, "the archive shows");
+    let new = rig.shell.command(&PAY.replace("w1", "m1")).output().unwrap();
+    assert_eq!((new.status.code(), &*String::from_utf8_lossy(&new.stderr)), (Some(0), ""), "its search has failed");
 }

@@ -88,6 +88,11 @@ fn after_an_upgrade_nothing_is_paid_or_refunded_again_and_its_plan_settles() {
             "refund {fare} --account m0 --under {till} --signer office.key --amount {amount} --idempotency-key {key}"
         )
     };
+    for order in stored.orders() {
+        says(&format!("{order} --state before --database none.sqlite"), 1, "paid before");
+        says(&format!("{order} --state books"), 1, "--resend");
+    }
+    stored.assert_has_its_balances();
     shell.events(&format!("admin upgrade --timeout {WAIT_S}"), 0);
     drop(services);
     let _services = stored.resume();
@@ -126,7 +131,7 @@ fn after_an_upgrade_nothing_is_paid_or_refunded_again_and_its_plan_settles() {
     // The order that never ran is still guarded by its folder, and another pays it once.
     shell.says(&unsettled, 1, "--resend");
     assert_eq!(shell.json(&unsettled.replace("books", "fresh"), 0)["balance"], 10_000 - 5);
-    stored.run("pay --from w0 --to m1 --amount 7 --reference new --database none.sqlite");
+    stored.run("pay --from w0 --to m1 --amount 7 --reference new");
     assert_eq!(stored.run("audit")["outcome"], "balanced");
 }
 

@@ -135,7 +135,9 @@ impl World {
         let transfer = if is_order {
             // There are so few that most are signed again, and that no bucket forgets one.
             let (payee, amount) = (self.cast.address(payee % 2), Amount(rng.u64(1..=3)));
-            let dated = protocol::once_since(protocol::Second::default(), transfer.nonce);
+            // One in eight is dated as a command of format 7 does when it cannot read the archive.
+            let date = if transfer.nonce[0] < 32 { protocol::Second::default() } else { protocol::Second::OF_KEYS };
+            let dated = protocol::once_since(date, transfer.nonce);
             Transfer { payee, amount, nonce: pick(rng, &[dated, protocol::once_only(transfer.nonce)]), ..transfer }
         } else {
             transfer

@@ -5,7 +5,7 @@ use super::{Line, Payout, Plan, key_of_debit};
 use crate::desk::{Desk, Standing};
 use crate::{Authority, Error, Office};
 use futures_util::future::join_all;
-use protocol::{Amount, Debit, Denial, Hash, Idempotency, MAX_LEGS, Outcome, Pay, SecretKey};
+use protocol::{Amount, Debit, Denial, Hash, Idempotency, MAX_LEGS, Outcome, Past, Pay, SecretKey};
 
 /// A debit's key lapses before its hold's, so that lines which can be prepared again can also be paid again.
 const KEY_DAYS: u16 = 365;
@@ -140,8 +140,11 @@ impl<'a> Part<'a, '_> {
         let (Authority { account, id, key }, lines) = (self.hold, self.next_after(paid));
         let (legs, close) = (lines.iter().map(|it| it.leg.clone()).collect(), paid + lines.len() == self.lines.len());
         let debit = Debit { authorization: Some(id), expected: Some(total), close, legs };
-        let idempotency =
-            Idempotency { days: KEY_DAYS, ..Idempotency::new(key_of_debit(self.hash, self.number, paid / MAX_LEGS)) };
+        let idempotency = Idempotency {
+            key: key_of_debit(self.hash, self.number, paid / MAX_LEGS),
+            days: KEY_DAYS,
+            past: Past::Checked,
+        };
         let mut outcome =
             desk.settle(account, key, Pay { idempotency, all: false, debit: debit.clone() }).await?.outcome;
         // I3: the hold has the lines' money, but maybe none for a key. `expected` still pays them once.

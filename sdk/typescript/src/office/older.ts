@@ -10,6 +10,7 @@ import type { Desk } from "./desk.js";
 
 /** `next:`, with which a numbered nonce begins. */
 const NUMBERED = "6e6578743a";
+const GLANCE_MS = 1_000;
 
 export interface OlderRefund {
   id: Hex;
@@ -24,16 +25,17 @@ export interface OlderRefund {
 export const olderRefunds = (desk: Desk, merchant: Address, fare: AnyReceipt): Promise<OlderRefund[]> =>
   paidBack(desk, fare, idOf(fare), merchant);
 
-/** What gates of rules 4 and 5 gave back, from any account. A token for one account shows only the merchant's. */
+/** What gates of formats 4 and 5 gave back, from any account. A token for one account shows only the merchant's. */
 export async function olderReturns(desk: Desk, merchant: Address, fare: AnyReceipt): Promise<OlderRefund[]> {
   const reference = `unused/${idOf(fare).slice(0, 32)}`;
-  try {
-    return await paidBack(desk, fare, reference);
-  } catch (error) {
+  // It asks briefly, since a refusal is tried again while any gateway is down.
+  const glance = { ...desk.unproven, limit: 1, acceptGaps: true, patienceMs: GLANCE_MS };
+  const lacksScope = await desk.client.archive.search(accountOf(fare), reference, glance).then(
+    () => false,
     // A 401 may come from a spare gateway that has yet to get the token, so it is no reason to look at less.
-    if (error instanceof Unknown && error.code === "forbidden") return paidBack(desk, fare, reference, merchant);
-    throw error;
-  }
+    (error) => error instanceof Unknown && error.code === "forbidden",
+  );
+  return paidBack(desk, fare, reference, lacksScope ? merchant : undefined);
 }
 
 async function paidBack(desk: Desk, fare: AnyReceipt, reference: string, from?: Address): Promise<OlderRefund[]> {

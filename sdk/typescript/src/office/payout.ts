@@ -121,7 +121,7 @@ class PartRun {
   async #debit(number: number): Promise<Why | null> {
     const kind = number === this.#count - 1 ? "capture" : "debit";
     const intent = { kind, legs: this.#legs(number), expected: this.#totals[number] } as const;
-    const keyed = { ...intent, idempotencyKey: `${this.part.keyPrefix}/${number}` };
+    const keyed = { ...intent, idempotencyKey: `${this.part.keyPrefix}/${number}`, past: "checked" as const };
     const { failure } = await this.desk.submit(this.hold, keyed, [...OVERTAKEN, "repeated", ...NO_ROOM_FOR_KEY]);
     if (failure === null || !NO_ROOM_FOR_KEY.includes(failure)) return failure;
     return (await this.desk.submit(this.hold, intent, OVERTAKEN)).failure;

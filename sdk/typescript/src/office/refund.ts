@@ -62,7 +62,7 @@ async function paidFare({ client, patience }: Desk, fare: Hex | AnyReceipt): Pro
   return receipt;
 }
 
-/** I6: the ledger checks how many numbers the older refunds take. Where it cannot, only the user's own gateway is believed. */
+/** I6: the ledger checks how many numbers the older refunds take. Where it cannot, it says `gap`. */
 async function afterOlderRefunds(
   desk: Desk,
   merchant: Address,
@@ -70,20 +70,19 @@ async function afterOlderRefunds(
   { amount, idempotencyKey }: RefundOrder,
   send: (earlier?: EarlierRefunds) => Promise<Ruling>,
 ): Promise<Ruling> {
+  const list = () => Promise.all([olderRefunds(desk, merchant, fare), olderReturns(desk, merchant, fare)]);
   await desk.read(merchant);
-  if ((await olderRefunds(desk, merchant, fare)).length === 0) {
+  if ((await list()).flat().length === 0) {
     const ruling = await send();
     if (ruling.failure !== "forgotten") return ruling;
   } else await desk.readAnew(merchant);
   // The ledger takes a list for whole, so this one must reach that denial or that reading.
-  const older = await olderRefunds(desk, merchant, fare);
+  const [older, returns] = await list();
   const [id, same] = [idOf(fare), older.find((it) => it.tag === keyOfText(idempotencyKey).slice(20))];
   if (same) return same.amount === amount ? { id, failure: "repeated", first: same.id } : { id, failure: "key-reused" };
 
-  const mayBeUnnumbered = desk.client.genesis.version < 6;
-  const sum = sumOf(older) + (mayBeUnnumbered ? sumOf(await olderReturns(desk, merchant, fare)) : 0n);
+  const sum = sumOf(older) + sumOf(returns);
   if (sum + amount > shareOf(fare, merchant)) return { id, failure: "exceeds-fare", refunded: sum };
-  if (older.length === 0 || mayBeUnnumbered) desk.requireOwnGateway();
   let count = 0;
   while (older.some((it) => it.number === count)) count++;
   return send({ count, sum });

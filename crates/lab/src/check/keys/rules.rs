@@ -22,6 +22,8 @@ const PROBE: u16 = u16::MAX;
 pub trait Fingerprints {
     /// Whether the account has paid the same as a transfer.
     fn has_order(&self, account: Address, debit: &Debit) -> bool;
+    /// Whether the account has paid any order from that second on.
+    fn has_any_order(&self, account: Address, since: Second) -> bool;
     /// Whether the fare with an id that starts so has had a refund of that number, or a higher one.
     fn has_refund(&self, account: Address, fare: [u8; 16], number: u16) -> bool;
 }
@@ -31,6 +33,10 @@ pub struct NoFingerprints;
 
 impl Fingerprints for NoFingerprints {
     fn has_order(&self, _: Address, _: &Debit) -> bool {
+        false
+    }
+
+    fn has_any_order(&self, _: Address, _: Second) -> bool {
         false
     }
 
@@ -119,11 +125,6 @@ impl Hearing<'_> {
         Some(Second::of(since)) < self.table.fingerprints_since
     }
 
-    /// I6.
-    fn lacks_the_past(&self, since: Time) -> bool {
-        self.predates_fingerprints(since) && !self.has(RowSubject::Reconciled)
-    }
-
     /// I5: neither wrong clock shortens a row's life.
     fn latest_time(&self) -> Time {
         self.case.block_time.max(self.case.steady_clock)
@@ -176,22 +177,26 @@ impl Hearing<'_> {
             AccountAction::Debit(debit) => (None, Some(debit)),
             _ => unreachable!("nothing else has a key"),
         };
-        let since = match idempotency {
-            Some(it) if it.past == Past::Ask => block_time - DAY * (1 + u32::from(it.days)),
-            Some(_) => Time::NEVER,
-            None => since_of(&operation.nonce),
-        };
+        let date = idempotency.is_none().then(|| since_of(&operation.nonce).0 / 1_000_000);
+        let days =
+            idempotency.map_or((date == Some(1)).then_some(MOST_DAYS), |it| (it.past == Past::Ask).then_some(it.days));
+        let is_unknown = days.map(|it| block_time - DAY * (1 + u32::from(it))).is_some_and(|since| {
+            self.predates_fingerprints(since)
+                || debit.is_some() && self.past.has_any_order(new.account, Second::of(since))
+        });
         let has_a_past = idempotency.is_none_or(|it| it.past != Past::None);
         let plain = debit.map(|it| protocol::Debit { close: false, expected: None, ..it.clone() });
         let order =
             plain.as_ref().filter(|it| idempotency.is_some_and(|own| own.key == super::order_key(it))).or(debit);
         let was_paid = has_a_past && order.is_some_and(|it| self.past.has_order(new.account, it));
-        let is_of_job = debit.is_some_and(|it| it.close || it.expected.is_some())
+        let is_of_job = has_a_past
+            && debit.is_some_and(|it| it.close || it.expected.is_some())
             && self.case.named().is_some_and(|it| it.reserve || it.payees.is_some());
         Ok(first_of([
             (was_paid, Repeated),
             (self.has_gap() && !is_of_job, Gap),
-            (self.lacks_the_past(since), Forgotten),
+            (date.is_some_and(|it| it != 1 && it != u64::from(u32::MAX)), Forgotten),
+            (is_unknown && !self.has(RowSubject::Reconciled), Forgotten),
         ])?)
     }
 
@@ -216,8 +221,8 @@ impl Hearing<'_> {
             (new.last_day < day_of(self.case.steady_time()) || new.last_day <= self.table.swept, TooOld),
             (fare.network() != self.case.operation.network && self.has_gap(), Gap),
             (self.past.has_refund(new.account, id, count), Forgotten),
-            (listed.is_none() && self.lacks_the_past(since), Forgotten),
             (u128::from(refunded) + u128::from(amount.0) > share_of(fare, new.account), ExceedsFare(Amount(refunded))),
+            (self.predates_fingerprints(since) && !self.has(RowSubject::Reconciled), Gap),
         ])?)
     }
 

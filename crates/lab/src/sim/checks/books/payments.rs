@@ -46,7 +46,7 @@ impl Books {
         if self.rules(at.shard) < Rules::V8 {
             let is_new = !self.orders.refuse(transfer, self.genesis.rules());
             if is_new && is_covered && at.time <= transfer.expiry {
-                self.orders.note(transfer);
+                self.orders.note(transfer, at.time);
             }
             return is_new.then_some(is_covered);
         }
