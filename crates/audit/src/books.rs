@@ -67,7 +67,7 @@ impl Cut {
             balances.fold((0, 0), |(count, sum), (_, units)| (count + 1, sum + u128::from(units.0)));
         let authorized = ledger.iter().flat_map(|ledger| ledger.authorized());
         let overdrawn =
-            authorized.filter(|&(_, has, records)| Authorization::available(has, records).is_none()).count();
+            authorized.filter(|(_, has, records)| Authorization::available(*has, records).is_none()).count();
         Self { ends, accounts, balances, overdrawn, directory: chain.directory().clone() }
     }
 }

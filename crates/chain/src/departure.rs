@@ -75,7 +75,7 @@ impl Execution<'_> {
     /// Governance sizes a step as if all buckets were alike, and knows nothing of fingerprints. It orders the rest anew.
     fn start_that_fits(&mut self, run: Run, batch: u32) -> Run {
         let ledger = self.state.machine.ledger_mut();
-        let sizes = ledger.rearrange(|ledger| Vec::from_iter(run.buckets().map(|bucket| ledger.size_of(bucket))));
+        let sizes = Vec::from_iter(run.buckets().map(|bucket| ledger.size_of(bucket)));
         let mut bytes = 0;
         let fitting = run.buckets().zip(sizes).take_while(|&(bucket, (accounts, records))| {
             let fingerprints = self.fingerprints_of(bucket).map_or(0, |it| it.weight());

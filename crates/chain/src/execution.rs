@@ -405,6 +405,7 @@ impl<'a> Execution<'a> {
         let Self { time, parent_log_bytes: log_bytes, mut branch, mut state, transfers, sent, .. } = self;
         let (id, minutes) = (minutes.header.id(), Arc::new(minutes));
         state.history.push(id.hash);
+        let edits = if let Machine::Ledger(it) = &mut state.machine { it.take_edits() } else { Default::default() };
         branch.push(Arc::new(Trace { minutes: minutes.clone(), transfers }));
         Executed {
             id,
@@ -416,6 +417,7 @@ impl<'a> Execution<'a> {
             state,
             roots,
             sent,
+            edits: Arc::new(edits),
             branch,
         }
     }

@@ -15,8 +15,7 @@ impl Execution<'_> {
     pub(crate) fn hand_over(&mut self, run: Run, to: ShardId, memory: &[Settlement]) {
         let (mut accounts, mut records, mut buckets) = (Vec::new(), Vec::new(), Vec::new());
         for bucket in run.buckets() {
-            let (mut owners, mut balances, authorized) =
-                self.state.machine.ledger_mut().rearrange(|ledger| ledger.give_up(bucket));
+            let (mut owners, mut balances, authorized) = self.state.machine.ledger_mut().give_up(bucket);
             owners.hand_to(to);
             let route = Route { shard: to, generation: owners.generation };
             Arc::make_mut(&mut self.state.duties).departed.insert(bucket, route);
@@ -102,12 +101,12 @@ impl Execution<'_> {
     pub(crate) fn take_in(&mut self, parcel: &Parcel) {
         let version = self.state.machine.ledger_mut();
         match parcel {
-            Parcel::Accounts(accounts) => version.rearrange(|ledger| {
-                accounts.iter().for_each(|&(address, balance)| ledger.stow(&Account::new(address), balance));
-            }),
-            Parcel::Authorizations(accounts) => version.rearrange(|ledger| {
-                accounts.iter().for_each(|(address, records)| ledger.stow_records(&Account::new(*address), records));
-            }),
+            Parcel::Accounts(accounts) => {
+                accounts.iter().for_each(|&(address, balance)| version.stow(&Account::new(address), balance));
+            }
+            Parcel::Authorizations(accounts) => {
+                accounts.iter().for_each(|(address, records)| version.stow_records(&Account::new(*address), records));
+            }
             Parcel::Fingerprints(of) => {
                 of.iter().for_each(|(bucket, some)| self.fingerprints_mut(*bucket).append(some))
             }
@@ -126,7 +125,7 @@ impl Execution<'_> {
                 let now = horizon.elapsed_until(self.time);
                 closed.ranges().for_each(|expiries| horizon.closed.close(expiries, now));
                 for (bucket, owners) in buckets {
-                    version.rearrange(|ledger| ledger.take_title(*bucket, owners));
+                    version.take_title(*bucket, owners);
                     Arc::make_mut(&mut self.state.duties).departed.remove(bucket);
                 }
                 self.date_fingerprints(*fingerprints_since);
@@ -142,9 +141,7 @@ impl Execution<'_> {
         let (shard, placement) = (self.chain.shard(), &self.state.directory.placement);
         let buckets = runs.iter().flat_map(|run| run.buckets());
         let ours: Vec<_> = buckets.filter(|&bucket| placement.route(bucket).shard == shard).collect();
-        if !ours.is_empty() {
-            self.state.machine.ledger_mut().rearrange(|ledger| ours.into_iter().for_each(|it| ledger.settle(it)));
-        }
+        ours.into_iter().for_each(|bucket| self.state.machine.ledger_mut().settle(bucket));
     }
 }
 

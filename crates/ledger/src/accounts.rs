@@ -1,10 +1,9 @@
 //! The accounts of one bucket. Their tree is canonical: its shape depends on who has money, never on how they got it.
 
-use crate::records::{Attached, Records};
+use crate::packed::Packed;
+use crate::records::{Attached, PageWithRecords, locked_by};
 use crate::{Account, Authorized, Funds, PIECE_ACCOUNTS};
-use protocol::{
-    Address, Amount, Authorization, Bucket, DEPOSIT, Domain, Hash, PAGE_CAPACITY, PageRecords, Plan, Planned, prefetch,
-};
+use protocol::{Address, Amount, Bucket, DEPOSIT, Domain, Hash, PAGE_CAPACITY, PageRecords, Plan, Planned, prefetch};
 use std::cell::Cell;
 // It has no weak count, so asking whether a node is shared is a plain load, not an atomic exchange.
 use triomphe::Arc;
@@ -36,6 +35,12 @@ struct Split {
     halves: [Accounts; 2],
 }
 
+impl Default for Accounts {
+    fn default() -> Self {
+        Self::page(Arc::from_iter([]))
+    }
+}
+
 impl Accounts {
     /// The subtree at `depth` of accounts that are distinct, in order of place, and agree on the way to it.
     pub fn of(sorted: &[(Account, Amount)], depth: usize) -> Self {
@@ -44,10 +49,6 @@ impl Accounts {
         }
         let (left, right) = sorted.split_at(sorted.partition_point(|(account, _)| !account.place.goes_right(depth)));
         Self::split([Self::of(left, depth + 1), Self::of(right, depth + 1)])
-    }
-
-    pub fn empty() -> Self {
-        Self::page(Arc::from_iter([]))
     }
 
     fn page(mut page: Arc<[(Address, Amount)]>) -> Self {
@@ -105,35 +106,39 @@ impl Accounts {
         self.pages().flat_map(|(page, _)| page.iter().copied())
     }
 
-    /// Those that have records, in the same order.
-    pub fn authorized(&self) -> impl Iterator<Item = (Address, Amount, &[Authorization])> {
-        let pages = (self.record_count() > 0).then(|| self.pages()).into_iter().flatten();
-        pages.flat_map(|(page, attached)| {
-            attached.rows().iter().map(|row| (row.address, balance_in(page, &row.address), &*row.records))
+    /// The same, each with its records.
+    pub fn with_records(&self) -> impl Iterator<Item = (Address, Amount, Packed<'_>)> {
+        self.pages().flat_map(|(page, attached)| {
+            page.iter().enumerate().map(|(slot, &(address, balance))| (address, balance, attached.get(slot)))
         })
+    }
+
+    /// Only those that have any.
+    pub fn authorized(&self) -> impl Iterator<Item = (Address, Amount, Packed<'_>)> {
+        (self.record_count() > 0).then(|| self.with_records()).into_iter().flatten().filter(|it| !it.2.is_empty())
     }
 
     pub fn copy_records(&self) -> Authorized {
         self.authorized().map(|(address, _, records)| (address, records.to_vec())).collect()
     }
 
-    pub fn funds(&self, account: &Account) -> Funds {
+    /// An account's balance and records.
+    pub fn get(&self, account: &Account) -> (Amount, Packed<'_>) {
         let (page, attached) = self.descend(account, |_| ());
-        let locked = attached.get(&account.address).map_or(Amount::ZERO, |row| row.locked);
-        Funds { balance: balance_in(page, &account.address), locked }
+        slot_of(page, account).map_or((Amount::ZERO, Packed::NONE), |slot| (page[slot].1, attached.get(slot)))
     }
 
-    pub fn records(&self, account: &Account) -> &[Authorization] {
-        self.descend(account, |_| ()).1.get(&account.address).map_or(&[], |row| &row.records)
+    pub fn funds(&self, account: &Account) -> Funds {
+        let (balance, records) = self.get(account);
+        Funds { balance, locked: locked_by(records.iter()) }
     }
 
     /// The account's page with its records, and the siblings on the way down to it.
     pub fn prove(&self, account: &Account) -> (Vec<(Address, Amount)>, PageRecords, Vec<Hash>) {
         let mut siblings = Vec::new();
         let (page, attached) = self.descend(account, |sibling| siblings.push(sibling.hash()));
-        let digests = attached.rows().iter().map(|row| (row.address, row.digest)).collect();
-        let own = attached.get(&account.address).map_or(Vec::new(), |row| row.records.to_vec());
-        (page.to_vec(), PageRecords { digests, own }, siblings)
+        let digests = attached.digests().map(|(slot, digest)| (page[slot].0, digest)).collect();
+        (page.to_vec(), PageRecords { digests, own: self.get(account).1.to_vec() }, siblings)
     }
 
     fn descend(&self, account: &Account, mut pass: impl FnMut(&Self)) -> (&Balances, &Attached) {
@@ -171,26 +176,37 @@ impl Accounts {
             depth += 1;
         }
         Attached::prefetch(ways.iter().filter_map(|(page, account)| match &page.node {
-            Node::Page(_, attached) if !attached.is_empty() => Some((attached, &account.address)),
+            Node::Page(page, attached) if !attached.is_empty() => Some((attached, || slot_of(page, account))),
             _ => None,
         }));
     }
 
-    /// M1: a zero balance is no account.
-    pub fn set(&mut self, account: &Account, balance: Amount) {
-        self.set_below(Bucket::BITS, account, balance);
+    /// Sets an account's balance, its records, or both. M1: a zero balance is no account, and so has no records.
+    pub fn put(&mut self, account: &Account, balance: Option<Amount>, records: Option<Packed>) {
+        self.put_below(Bucket::BITS, account, balance, records);
     }
 
-    /// Returns by how much the number of accounts changed.
-    fn set_below(&mut self, depth: usize, account: &Account, balance: Amount) -> i32 {
+    /// Returns by how much the numbers of accounts and of records changed.
+    fn put_below(
+        &mut self,
+        depth: usize,
+        account: &Account,
+        balance: Option<Amount>,
+        records: Option<Packed>,
+    ) -> [i32; 2] {
         self.hash = UNSEALED;
         let growth = match &mut self.node {
-            Node::Page(page, _) => set_in_page(page, account.address, balance),
+            Node::Page(page, attached) => {
+                let before = [page.len(), attached.record_count()];
+                put_in_page(page, attached, account.address, balance, records);
+                [page.len() as i32 - before[0] as i32, attached.record_count() as i32 - before[1] as i32]
+            }
             Node::Split(split) => {
                 let split = Arc::make_mut(split);
                 let half = &mut split.halves[usize::from(account.place.goes_right(depth))];
-                let growth = half.set_below(depth + 1, account, balance);
-                split.len = split.len.checked_add_signed(growth).expect("only an account that exists is removed");
+                let growth = half.put_below(depth + 1, account, balance, records);
+                split.len = split.len.strict_add_signed(growth[0]);
+                split.records = split.records.strict_add_signed(growth[1]);
                 growth
             }
         };
@@ -201,22 +217,31 @@ impl Accounts {
         };
         let old = std::mem::replace(self, reshaped);
         for (address, _, records) in old.authorized() {
-            self.replace_records(depth, &Account::new(address), records);
+            self.put_below(depth, &Account::new(address), None, Some(records));
         }
         growth
     }
 
-    /// P15, in the subtree at `depth`. Returns those that the account had.
-    pub fn replace_records(&mut self, depth: usize, account: &Account, records: &[Authorization]) -> Records {
-        self.hash = UNSEALED;
+    /// Gives each account of a subtree that has just been built its records, in the order of [`Accounts::iter`].
+    pub fn attach(&mut self, records: &[Packed]) {
+        let digests = Hash::of_each(Domain::Authorizations, records.iter().filter(|it| !it.is_empty()));
+        self.attach_from(&mut records.iter().copied(), &mut digests.into_iter());
+    }
+
+    fn attach_from<'a>(
+        &mut self,
+        all: &mut impl Iterator<Item = Packed<'a>>,
+        digests: &mut impl Iterator<Item = Hash>,
+    ) {
         match &mut self.node {
-            Node::Page(_, attached) => attached.replace(account.address, records),
+            Node::Page(page, attached) => {
+                let rows = all.take(page.len()).enumerate().filter(|(_, records)| !records.is_empty());
+                *attached = Attached::of(rows.zip(digests).map(|((slot, records), digest)| (slot, digest, records)));
+            }
             Node::Split(split) => {
                 let split = Arc::make_mut(split);
-                let half = &mut split.halves[usize::from(account.place.goes_right(depth))];
-                let old = half.replace_records(depth + 1, account, records);
-                split.records = split.records + records.len() as u32 - old.len() as u32;
-                old
+                split.halves.iter_mut().for_each(|half| half.attach_from(all, digests));
+                split.records = split.halves.iter().map(Self::record_count).sum::<usize>() as u32;
             }
         }
     }
@@ -233,10 +258,8 @@ impl Accounts {
         let (is_sealed, hash) = (self.hash != UNSEALED, Cell::from_mut(&mut self.hash));
         match &mut self.node {
             _ if is_sealed => Planned::known(hash),
-            Node::Page(page, attached) => match attached.rows() {
-                [] => plan.of(Domain::Page, &**page, hash),
-                rows => plan.of(Domain::PageWithRecords, &(&**page, rows), hash),
-            },
+            Node::Page(page, attached) if attached.is_empty() => plan.of(Domain::Page, &**page, hash),
+            Node::Page(page, attached) => plan.of(Domain::PageWithRecords, &PageWithRecords(page, attached), hash),
             Node::Split(split) => {
                 let [left, right] = &mut Arc::make_mut(split).halves;
                 let (left, right) = (left.plan(plan), right.plan(plan));
@@ -251,26 +274,36 @@ impl Accounts {
     }
 }
 
-fn balance_in(page: &Balances, address: &Address) -> Amount {
-    page.iter().find(|(other, _)| other == address).map_or(Amount::ZERO, |&(_, balance)| balance)
+fn slot_of(page: &Balances, account: &Account) -> Option<usize> {
+    page.iter().position(|(address, _)| *address == account.address)
 }
 
-fn set_in_page(page: &mut Arc<[(Address, Amount)]>, address: Address, balance: Amount) -> i32 {
-    match (page.binary_search_by(|(other, _)| other.cmp(&address)), balance) {
-        (Err(_), Amount::ZERO) => 0,
-        (Ok(at), Amount::ZERO) => {
-            *page = page[..at].iter().chain(&page[at + 1..]).copied().collect();
-            -1
+fn put_in_page(
+    page: &mut Arc<Balances>,
+    attached: &mut Attached,
+    address: Address,
+    balance: Option<Amount>,
+    records: Option<Packed>,
+) {
+    let found = page.iter().position(|(other, _)| *other == address);
+    let slot = match (found, balance) {
+        (None, None | Some(Amount::ZERO)) => return,
+        (Some(slot), Some(Amount::ZERO)) => {
+            *page = page[..slot].iter().chain(&page[slot + 1..]).copied().collect();
+            return attached.close_slot(slot);
         }
-        (Ok(at), _) => {
-            unshared(page)[at].1 = balance;
-            0
+        (Some(slot), balance) => {
+            balance.into_iter().for_each(|balance| unshared(page)[slot].1 = balance);
+            slot
         }
-        (Err(at), _) => {
-            *page = page[..at].iter().chain(&[(address, balance)]).chain(&page[at..]).copied().collect();
-            1
+        (None, Some(balance)) => {
+            let slot = page.partition_point(|(other, _)| *other < address);
+            *page = page[..slot].iter().chain(&[(address, balance)]).chain(&page[slot..]).copied().collect();
+            attached.open_slot(slot);
+            slot
         }
-    }
+    };
+    records.into_iter().for_each(|records| attached.set(slot, records));
 }
 
 fn unshared(page: &mut Arc<[(Address, Amount)]>) -> &mut [(Address, Amount)] {

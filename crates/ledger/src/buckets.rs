@@ -7,7 +7,7 @@ use std::cell::Cell;
 use triomphe::Arc;
 
 /// A bucket in its owner's hands.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Holding {
     pub owners: Arc<Owners>,
     pub accounts: Accounts,
@@ -112,8 +112,7 @@ impl Buckets {
 
     /// An empty one without owners is made if the bucket is not here.
     pub fn entry(&mut self, bucket: Bucket) -> &mut Holding {
-        self.leaf_mut(bucket, |_, _| ())
-            .get_or_insert_with(|| Holding { owners: Arc::default(), accounts: Accounts::empty() })
+        self.leaf_mut(bucket, |_, _| ()).get_or_insert_default()
     }
 
     pub fn remove(&mut self, bucket: Bucket) {

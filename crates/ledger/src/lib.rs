@@ -7,10 +7,12 @@
 mod accounts;
 mod buckets;
 mod carried;
+mod edits;
 mod fingerprints;
 mod handover;
 pub mod opening;
 mod operations;
+mod packed;
 mod pieces;
 mod pipeline;
 mod records;
@@ -21,9 +23,10 @@ mod tier;
 mod undo;
 mod version;
 
+pub use edits::{BucketEdits, Edits, Patch};
 pub use fingerprints::FingerprintTable;
 pub use operations::{Allowed, Clocks, NotAllowed, judge, may_see_balance, set_key_deposit};
-pub use pieces::{BadPiece, Built, Cutting, Import, Outline, PIECE_ACCOUNTS, Piece};
+pub use pieces::{BadPiece, Built, Cutting, Import, Outline, PIECE_ACCOUNTS, Piece, PieceRecords};
 pub use pipeline::Pipeline;
 pub use rows::{BuiltRows, RowCutting, RowImport, RowPiece, Rows};
 pub use version::{TooLittle, Version};
@@ -107,7 +110,7 @@ impl Ledger {
 
     /// None if its bucket is not held here.
     pub fn balance(&self, account: &Account) -> Option<Amount> {
-        self.served(account.bucket()).map(|holding| holding.accounts.funds(account).balance)
+        self.served(account.bucket()).map(|holding| holding.accounts.get(account).0)
     }
 
     /// Of each account that is held here. It is far faster than one by one when caches are cold.
@@ -122,11 +125,11 @@ impl Ledger {
     /// Panics unless the account's bucket is held here.
     #[cfg(test)]
     fn set(&mut self, account: &Account, balance: Amount) {
-        self.buckets.accounts_mut(account.bucket(), |_, _| ()).set(account, balance);
+        self.buckets.accounts_mut(account.bucket(), |_, _| ()).put(account, Some(balance), None);
     }
 
-    fn records(&self, account: &Account) -> &[Authorization] {
-        self.served(account.bucket()).map_or(&[], |holding| holding.accounts.records(account))
+    fn records(&self, account: &Account) -> Vec<Authorization> {
+        self.served(account.bucket()).map_or(Vec::new(), |holding| holding.accounts.get(account).1.to_vec())
     }
 
     /// Hashes what has changed since the last seal, and returns the root.
@@ -151,8 +154,9 @@ impl Ledger {
     }
 
     /// Every account that has authorizations, with its balance, bucket by bucket.
-    pub fn authorized(&self) -> impl Iterator<Item = (Address, Amount, &[Authorization])> {
-        self.holdings().flat_map(|(_, holding)| holding.accounts.authorized())
+    pub fn authorized(&self) -> impl Iterator<Item = (Address, Amount, Vec<Authorization>)> {
+        let all = self.holdings().flat_map(|(_, holding)| holding.accounts.authorized());
+        all.map(|(address, balance, records)| (address, balance, records.to_vec()))
     }
 
     /// Every account that has money, bucket by bucket.

@@ -8,12 +8,15 @@
 pub use crate::carried::{Carried, Remembered, RememberedRoots};
 
 use crate::accounts::{by_place, with_places};
-use crate::{Account, Accounts, Authorized, Holding, Ledger, Pipeline};
+use crate::edits::Edit;
+use crate::packed::Records;
+use crate::{Account, Accounts, Authorized, Holding, Ledger, Patch, Pipeline};
+use borsh::BorshDeserialize;
 use protocol::version::{self, FIRST_LAYOUT, OPENING_LAYOUT};
 use protocol::{Address, Amount, Authorization, Bucket, Opening, Owners, Placement, PublicKey, ShardId, codec};
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
-use std::io::{self, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 use triomphe::Arc;
 
@@ -22,7 +25,8 @@ const LAYOUT_WITH_RECORDS: u16 = 5;
 const HEAD_BYTES: usize = MAGIC.len() + 2;
 const COUNT_BYTES: usize = 8;
 const ACCOUNT_BYTES: usize = 40;
-const READ_BYTES: usize = 1024 * ACCOUNT_BYTES;
+const READ_ACCOUNTS: usize = 1024;
+const READ_BYTES: usize = READ_ACCOUNTS * ACCOUNT_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OpeningError {
@@ -74,7 +78,15 @@ pub fn write_carrying(
     carried: &Carried,
 ) -> Result<(Vec<u8>, Opening), OpeningError> {
     let (sorted, remembered) = (by_place(balances), carried.open(placement, shard));
-    let (_, summary) = build(placement, shard, fill(placement, shard, &sorted), authorized, &remembered)?;
+    let (mut ledger, total) = build(placement, shard, fill(placement, shard, &sorted))?;
+    for (address, records) in authorized {
+        let account = Account::new(*address);
+        let available = ledger.balance(&account).and_then(|balance| Authorization::available(balance, records));
+        available.ok_or(OpeningError::Unfunded(*address))?;
+        let accounts = ledger.buckets.accounts_mut(account.bucket(), |_, _| ());
+        accounts.put(&account, None, Some(Records::of(records).packed()));
+    }
+    let summary = summarize(&mut ledger, total, &remembered);
     let (layout, tail) = match remembered.carried() {
         carried if carried != Carried::default() => (OPENING_LAYOUT, codec::encode(&(authorized, carried))),
         _ if authorized.is_empty() => (FIRST_LAYOUT, Vec::new()),
@@ -136,23 +148,41 @@ pub fn read_whole(
     };
     let (bytes, mut filled) = (summary.accounts.saturating_mul(ACCOUNT_BYTES as u64), Vec::new());
     pipeline.run(bytes, |give| cut_between_buckets(&mut file, give), prepare, |some| filled.extend(some))?;
-    let mut rest = Vec::new();
-    file.into_inner().read_to_end(&mut rest)?;
-    Ok(tail_in(&head, &rest).and_then(|(authorized, carried)| {
-        let remembered = carried.open(placement, shard);
-        let (ledger, found) = build(placement, shard, filled, &authorized, &remembered)?;
-        if found == *summary { Ok((ledger, remembered)) } else { Err(OpeningError::Mismatch) }
+    let (records, carried) = match read_tail(&head, BufReader::new(file.into_inner()), bytes, &pipeline) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => return Ok(Err(OpeningError::Format)),
+        tail => tail?,
+    };
+    Ok(build(placement, shard, filled).and_then(|(ledger, total)| {
+        let (mut ledger, remembered) =
+            (records.apply(ledger, &pipeline).ok_or(OpeningError::Format)?, carried.open(placement, shard));
+        let matches = summarize(&mut ledger, total, &remembered) == *summary;
+        if matches { Ok((ledger, remembered)) } else { Err(OpeningError::Mismatch) }
     }))
 }
 
 /// What follows the accounts in a file that begins with `head`.
-fn tail_in(head: &[u8], tail: &[u8]) -> Result<(Authorized, Carried), OpeningError> {
-    let decoded = match head[MAGIC.len()..].starts_with(&OPENING_LAYOUT.to_le_bytes()) {
-        true => borsh::from_slice(tail),
-        false if tail.is_empty() => Ok(Default::default()),
-        false => borsh::from_slice(tail).map(|authorized| (authorized, Carried::default())),
+fn read_tail(
+    head: &[u8],
+    mut tail: impl BufRead,
+    bytes: u64,
+    pipeline: &impl Pipeline,
+) -> io::Result<(Patch, Carried)> {
+    let (has_layout, mut patch) = (|it: u16| head[MAGIC.len()..].starts_with(&it.to_le_bytes()), Patch::default());
+    let count = if has_layout(FIRST_LAYOUT) { 0 } else { u32::deserialize_reader(&mut tail)? as usize };
+    let read = |give: &mut dyn FnMut(Authorized)| {
+        (0..count).step_by(READ_ACCOUNTS).try_for_each(|first| {
+            let some =
+                (first..count.min(first + READ_ACCOUNTS)).map(|_| BorshDeserialize::deserialize_reader(&mut tail));
+            some.collect::<io::Result<_>>().map(&mut *give)
+        })
     };
-    decoded.or(Err(OpeningError::Format))
+    let edit = |(address, records): (Address, Vec<_>)| {
+        (address.bucket(), Edit::Account(address, None, Some(Records::of(&records))))
+    };
+    let pack = |some: Authorized| Vec::from_iter(some.into_iter().map(edit));
+    pipeline.run(bytes, read, pack, |some| some.iter().for_each(|(bucket, edit)| patch.push(*bucket, edit)))?;
+    let carried = if has_layout(OPENING_LAYOUT) { Carried::deserialize_reader(&mut tail)? } else { Carried::default() };
+    if tail.fill_buf()?.is_empty() { Ok((patch, carried)) } else { Err(io::ErrorKind::InvalidData.into()) }
 }
 
 fn cut_between_buckets(mut file: impl Read, give: &mut dyn FnMut(Vec<u8>)) -> io::Result<()> {
@@ -252,13 +282,12 @@ fn fill(placement: &Placement, shard: ShardId, sorted: &[(Account, Amount)]) -> 
     sorted.chunk_by(|a, b| a.0.bucket() == b.0.bucket()).map(fill_one).collect()
 }
 
+/// The ledger without records, and the sum of its balances.
 fn build(
     placement: &Placement,
     shard: ShardId,
     filled: Vec<Result<Filled, OpeningError>>,
-    authorized: &Authorized,
-    remembered: &Remembered,
-) -> Result<(Ledger, Opening), OpeningError> {
+) -> Result<(Ledger, Amount), OpeningError> {
     let (mut buckets, mut sum) = (BTreeMap::new(), Amount::ZERO);
     for next in filled {
         let Filled { first, total, accounts } = next?;
@@ -268,18 +297,12 @@ fn build(
         sum = sum.checked_add(total).ok_or(OpeningError::Supply)?;
         buckets.insert(first.bucket(), accounts);
     }
-    for (address, records) in authorized {
-        let account = Account::new(*address);
-        let can_lock = |it: &&mut Accounts| Authorization::available(it.funds(&account).balance, records).is_some();
-        let accounts = buckets.get_mut(&account.bucket()).filter(can_lock).ok_or(OpeningError::Unfunded(*address))?;
-        accounts.replace_records(Bucket::BITS, &account, records);
-    }
     let owners = Arc::new(Owners::of(&[shard]));
-    let holding = |bucket| {
-        (bucket, Holding { owners: owners.clone(), accounts: buckets.remove(&bucket).unwrap_or_else(Accounts::empty) })
-    };
-    let mut ledger = Ledger::of(placement.buckets_of(shard).map(holding).collect());
-    let summary =
-        Opening { accounts: ledger.accounts(), total: sum, root: remembered.roots().opening_root(ledger.seal()) };
-    Ok((ledger, summary))
+    let holding =
+        |bucket| (bucket, Holding { owners: owners.clone(), accounts: buckets.remove(&bucket).unwrap_or_default() });
+    Ok((Ledger::of(placement.buckets_of(shard).map(holding).collect()), sum))
+}
+
+fn summarize(ledger: &mut Ledger, total: Amount, remembered: &Remembered) -> Opening {
+    Opening { accounts: ledger.accounts(), total, root: remembered.roots().opening_root(ledger.seal()) }
 }

@@ -6,7 +6,8 @@
 
 use crate::accounts::by_place;
 use crate::buckets::root_over;
-use crate::{Account, Accounts, Authorized, Holding, Ledger};
+use crate::packed::{Packed, Records};
+use crate::{Accounts, Authorized, Holding, Ledger};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Address, Amount, Bucket, BucketHead, Hash, Owners, PAGE_CAPACITY, Place, page_hash};
 use std::collections::VecDeque;
@@ -38,27 +39,49 @@ pub struct Piece {
     accounts: Vec<(Address, Amount)>,
 }
 
+/// P15: the [packed](crate::packed) records of each of a piece's accounts, in its order. It is empty if none has any.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PieceRecords(Vec<u8>);
+
+impl PieceRecords {
+    /// From a list that is in the piece's order.
+    pub fn of(piece: &Piece, list: &Authorized) -> Self {
+        let (mut list, mut bytes) = (list.iter().peekable(), Vec::new());
+        for (address, _) in &piece.accounts {
+            let records = list.next_if(|it| it.0 == *address).map_or(&[][..], |it| &it.1);
+            bytes.extend_from_slice(Records::of(records).packed().0);
+        }
+        Self(bytes)
+    }
+
+    /// None if they are malformed.
+    fn each(&self) -> Option<Vec<Packed<'_>>> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(|| (!rest.is_empty()).then(|| Packed::take(&mut rest))).take(PIECE_ACCOUNTS).collect()
+    }
+}
+
 /// A piece's sealed subtree and its depth, if they were worked out ahead of its turn.
 #[derive(Default)]
 pub struct Built(Option<(usize, Accounts)>);
 
 impl Piece {
     /// Nearly all the work of importing it, which needs none of the pieces before it.
-    pub fn build(&self, records: &Authorized) -> Built {
+    pub fn build(&self, records: &PieceRecords) -> Built {
         Built((self.accounts.len() > PAGE_CAPACITY).then(|| self.build_at(None, records)).flatten())
     }
 
     /// Without a depth, it takes the one at which its accounts part. That is wrong only if keys were ground.
-    fn build_at(&self, depth: Option<usize>, records: &Authorized) -> Option<(usize, Accounts)> {
-        let sorted = (self.accounts.len() + records.len() <= PIECE_ACCOUNTS).then(|| by_place(&self.accounts))?;
+    fn build_at(&self, depth: Option<usize>, records: &PieceRecords) -> Option<(usize, Accounts)> {
+        let sorted = (self.accounts.len() <= PIECE_ACCOUNTS).then(|| by_place(&self.accounts))?;
         let distinct = sorted.is_sorted_by(|a, b| a.0.place < b.0.place);
         let parting = sorted.first().zip(sorted.last()).and_then(|((first, _), (last, _))| {
             (0..Place::BITS).find(|&depth| first.place.goes_right(depth) != last.place.goes_right(depth))
         });
         let depth = depth.or(parting).filter(|&depth| distinct && parting.is_none_or(|parting| parting >= depth))?;
         let mut subtree = Accounts::of(&sorted, depth);
-        for (address, list) in records {
-            subtree.replace_records(depth, &Account::new(*address), list);
+        if !records.0.is_empty() {
+            subtree.attach(&records.each()?);
         }
         subtree.seal();
         Some((depth, subtree))
@@ -82,8 +105,19 @@ impl Cutting {
         Piece { splits: self.splits.clone(), accounts: self.subtree.iter().collect() }
     }
 
+    pub fn has_records(&self) -> bool {
+        self.subtree.record_count() > 0
+    }
+
     /// P15: they go beside the piece, which keeps the bytes of format 4.
-    pub fn records(&self) -> Authorized {
+    pub fn records(&self) -> PieceRecords {
+        let mut bytes = Vec::new();
+        self.subtree.with_records().for_each(|(.., records)| bytes.extend_from_slice(records.0));
+        PieceRecords(bytes)
+    }
+
+    /// The same, as snapshots list them before rules 8.
+    pub fn listed_records(&self) -> Authorized {
         self.subtree.copy_records()
     }
 }
@@ -141,7 +175,7 @@ impl BucketImport {
     }
 
     /// Returns all the accounts once this piece completes them. A bad piece changes nothing.
-    fn add(&mut self, piece: &Piece, records: &Authorized, built: Built) -> Result<Option<Accounts>, BadPiece> {
+    fn add(&mut self, piece: &Piece, records: &PieceRecords, built: Built) -> Result<Option<Accounts>, BadPiece> {
         let mut subtree = self.verify(piece, records, built).ok_or(BadPiece::Accounts)?;
         self.way.extend(piece.splits.iter().map(|&[_, right]| Turn::Left { right }));
         while let Some(turn) = self.way.pop() {
@@ -157,7 +191,7 @@ impl BucketImport {
         Ok(Some(subtree))
     }
 
-    fn verify(&self, piece: &Piece, records: &Authorized, built: Built) -> Option<Accounts> {
+    fn verify(&self, piece: &Piece, records: &PieceRecords, built: Built) -> Option<Accounts> {
         let descend = |above, [left, right]: &[Hash; 2]| (Hash::node(left, right) == above).then_some(*left);
         let expected = piece.splits.iter().try_fold(self.expected, descend)?;
         let depth = Bucket::BITS + self.way.len() + piece.splits.len();
@@ -188,7 +222,7 @@ impl Import {
             if *shared != owners {
                 shared = Arc::new(owners.clone());
             }
-            holdings.push((bucket, Holding { owners: shared.clone(), accounts: Accounts::empty() }));
+            holdings.push((bucket, Holding { owners: shared.clone(), accounts: Accounts::default() }));
             heads.push((bucket, BucketHead { owners, accounts: accounts.unwrap_or(nobody) }.hash()));
         }
         if root_over(&heads, 0) == *root { Ok(Self { holdings, missing }) } else { Err(BadPiece::Outline) }
@@ -196,16 +230,16 @@ impl Import {
 
     /// A bad piece changes nothing.
     pub fn add(&mut self, piece: &Piece) -> Result<(), BadPiece> {
-        self.add_with(piece, &Authorized::new())
+        self.add_with(piece, &PieceRecords::default())
     }
 
     /// The same, with the records of its accounts.
-    pub fn add_with(&mut self, piece: &Piece, records: &Authorized) -> Result<(), BadPiece> {
+    pub fn add_with(&mut self, piece: &Piece, records: &PieceRecords) -> Result<(), BadPiece> {
         self.add_built(piece, records, Built::default())
     }
 
     /// The same, with what [`Piece::build`] gave.
-    pub fn add_built(&mut self, piece: &Piece, records: &Authorized, built: Built) -> Result<(), BadPiece> {
+    pub fn add_built(&mut self, piece: &Piece, records: &PieceRecords, built: Built) -> Result<(), BadPiece> {
         let (at, bucket) = self.missing.front_mut().ok_or(BadPiece::Surplus)?;
         if let Some(accounts) = bucket.add(piece, records, built)? {
             self.holdings[*at].1.accounts = accounts;

@@ -1,92 +1,150 @@
-//! P15: the authorizations that hang from one page of accounts.
+//! P15: the authorizations that hang from one page of accounts, in one allocation.
+//!
+//! An account with records has a **row**: their digest, and where their [packed](crate::packed) bytes end. The rows come
+//! first and in the page's order, since its hash needs them all. No address is stored twice: a **slot** is a place in the page.
 
+use crate::packed::Packed;
 use borsh::BorshSerialize;
-use protocol::{Address, Amount, Authorization, Hash, prefetch};
-use triomphe::Arc;
+use protocol::{Address, Amount, Authorization, Domain, Hash, prefetch};
+use smallvec::SmallVec;
+use std::io;
+use std::ops::Range;
+use triomphe::{Arc, ThinArc};
 
-/// A copy of one account's. A card and a mandate need no allocation, which would be cold by the time that it is freed.
-pub(crate) type Records = smallvec::SmallVec<[Authorization; 2]>;
+const DIGEST_BYTES: usize = size_of::<Hash>();
+const ROW_BYTES: usize = DIGEST_BYTES + size_of::<u32>();
 
 /// A page without records, which a plain fare meets, has only a null pointer.
 #[derive(Clone, Default)]
-pub(crate) struct Attached(Option<Arc<Table>>);
+pub(crate) struct Attached(Option<ThinArc<Summary, u8>>);
 
-#[derive(Clone, Default)]
-struct Table {
-    /// In order of address.
-    rows: Vec<Row>,
+#[derive(Clone, Copy, Default)]
+struct Summary {
+    /// A bit for each slot that has a row.
+    slots: u32,
     /// In all rows.
-    records: usize,
-}
-
-/// It is encoded as its page's hash covers it.
-#[derive(Clone, BorshSerialize)]
-pub(crate) struct Row {
-    pub address: Address,
-    pub digest: Hash,
-    #[borsh(skip)]
-    pub locked: Amount,
-    /// Never empty.
-    #[borsh(skip)]
-    pub records: Arc<[Authorization]>,
+    records: u32,
 }
 
 /// D9: with a lien, it may be more than the balance.
-pub(crate) fn locked_by(records: &[Authorization]) -> Amount {
-    Amount(Authorization::locked(records).try_into().unwrap_or(u64::MAX))
+pub(crate) fn locked_by(records: impl IntoIterator<Item = Authorization>) -> Amount {
+    let locked: u128 = records.into_iter().map(|it| Authorization::locked(&[it])).sum();
+    Amount(locked.try_into().unwrap_or(u64::MAX))
 }
 
 impl Attached {
-    /// Fetches some accounts' records into the processor's cache. All follow a pointer at a time, so that their misses overlap.
-    pub fn prefetch<'a>(all: impl Iterator<Item = (&'a Self, &'a Address)> + Clone) {
-        all.clone().filter_map(|(it, _)| it.0.as_deref()).for_each(prefetch::counted);
+    /// Of some slots in rising order, each with its records and their digest. None has no records.
+    pub fn of<'a>(rows: impl Iterator<Item = (usize, Hash, Packed<'a>)>) -> Self {
+        let rows = SmallVec::<[_; 17]>::from_iter(rows);
+        let (mut summary, mut end) = (Summary::default(), rows.len() * ROW_BYTES);
+        let mut bytes = SmallVec::<[u8; 2048]>::new();
+        for &(slot, digest, packed) in &rows {
+            summary = Summary { slots: summary.slots | 1 << slot, records: summary.records + packed.len() as u32 };
+            end += packed.0.len();
+            bytes.extend_from_slice(&digest.0);
+            bytes.extend_from_slice(&(end as u32).to_le_bytes());
+        }
+        rows.iter().for_each(|(.., packed)| bytes.extend_from_slice(packed.0));
+        Self((!rows.is_empty()).then(|| ThinArc::from_header_and_slice(summary, &bytes)))
+    }
+
+    /// Fetches some slots' records into the processor's cache. All take a step at a time, so that their misses overlap.
+    pub fn prefetch<'a>(all: impl Iterator<Item = (&'a Self, impl Fn() -> Option<usize>)> + Clone) {
+        all.clone().filter_map(|(it, _)| it.0.as_ref()).for_each(|it| prefetch::counted(&it.header));
         all.clone().for_each(|(it, _)| prefetch::value(it.rows()));
-        all.filter_map(|(it, address)| it.get(address)).for_each(|row| prefetch::counted(&*row.records));
+        all.for_each(|(it, slot)| slot().into_iter().for_each(|slot| prefetch::value(it.get(slot).0)));
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_none()
     }
 
+    fn summary(&self) -> Summary {
+        self.0.as_ref().map_or(Summary::default(), |it| it.header.header)
+    }
+
+    fn bytes(&self) -> &[u8] {
+        self.0.as_ref().map_or(&[], |it| &it.slice)
+    }
+
     pub fn record_count(&self) -> usize {
-        self.0.as_ref().map_or(0, |table| table.records)
+        self.summary().records as usize
     }
 
-    pub fn rows(&self) -> &[Row] {
-        self.0.as_ref().map_or(&[], |table| &table.rows)
+    fn rows(&self) -> &[[u8; ROW_BYTES]] {
+        &self.bytes().as_chunks().0[..self.summary().slots.count_ones() as usize]
     }
 
-    pub fn get(&self, address: &Address) -> Option<&Row> {
-        self.rows().iter().find(|row| row.address == *address)
+    fn row_of(&self, slot: usize) -> Option<usize> {
+        let slots = self.summary().slots;
+        (slots >> slot & 1 == 1).then(|| (slots & ((1 << slot) - 1)).count_ones() as usize)
     }
 
-    /// Returns those that the account had.
-    pub fn replace(&mut self, address: Address, records: &[Authorization]) -> Records {
-        let table = Arc::make_mut(self.0.get_or_insert_default());
-        let place = table.rows.binary_search_by(|it| it.address.cmp(&address));
-        let old = Records::from_slice(place.map_or(&[], |at| &table.rows[at].records));
-        let locked = locked_by(records);
-        match place {
-            Err(_) if records.is_empty() => {}
-            Ok(at) if records.is_empty() => drop(table.rows.remove(at)),
-            Err(at) => {
-                table.rows.reserve_exact(1);
-                table.rows.insert(
-                    at,
-                    Row { address, digest: Authorization::digest(records), locked, records: records.into() },
-                );
-            }
-            Ok(at) => {
-                let row = &mut table.rows[at];
-                (row.digest, row.locked) = (Authorization::digest(records), locked);
-                match Arc::get_mut(&mut row.records) {
-                    Some(unshared) if unshared.len() == records.len() => unshared.copy_from_slice(records),
-                    _ => row.records = records.into(),
-                }
-            }
+    /// Where a row's records are.
+    fn span(&self, row: usize) -> Range<usize> {
+        let rows = self.rows();
+        let end = |row: usize| u32::from_le_bytes(*rows[row].last_chunk().expect("a row ends with it")) as usize;
+        row.checked_sub(1).map_or(size_of_val(rows), end)..end(row)
+    }
+
+    pub fn get(&self, slot: usize) -> Packed<'_> {
+        self.row_of(slot).map_or(Packed::NONE, |row| Packed(&self.bytes()[self.span(row)]))
+    }
+
+    /// Of each slot that has records.
+    pub fn digests(&self) -> impl ExactSizeIterator<Item = (usize, Hash)> {
+        let mut slots = self.summary().slots;
+        self.rows().iter().map(move |row| {
+            let slot = slots.trailing_zeros() as usize;
+            slots &= slots - 1;
+            (slot, Hash(*row.first_chunk().expect("a row begins with it")))
+        })
+    }
+
+    /// As [`Attached::of`] takes them.
+    pub fn iter(&self) -> impl Iterator<Item = (usize, Hash, Packed<'_>)> {
+        self.digests().enumerate().map(|(row, (slot, digest))| (slot, digest, Packed(&self.bytes()[self.span(row)])))
+    }
+
+    pub fn set(&mut self, slot: usize, records: Packed) {
+        let digest = Hash::of(Domain::Authorizations, &records);
+        let fits = |&row: &usize| self.span(row).len() == records.0.len() && self.get(slot).len() == records.len();
+        if let Some((row, span)) = self.row_of(slot).filter(fits).map(|row| (row, self.span(row)))
+            && let Some(table) = self.0.as_mut().filter(|it| ThinArc::strong_count(it) == 1)
+        {
+            return table.with_arc_mut(|table| {
+                let bytes = Arc::get_mut(table).expect("it is not shared").slice_mut();
+                bytes[row * ROW_BYTES..][..DIGEST_BYTES].copy_from_slice(&digest.0);
+                bytes[span].copy_from_slice(records.0);
+            });
         }
-        table.records = table.records + records.len() - old.len();
-        self.0.take_if(|table| table.rows.is_empty());
-        old
+        let (before, after) = (self.iter().filter(|it| it.0 < slot), self.iter().filter(|it| it.0 > slot));
+        *self = Self::of(before.chain((!records.is_empty()).then_some((slot, digest, records))).chain(after));
+    }
+
+    /// For an account that joins the page there.
+    pub fn open_slot(&mut self, at: usize) {
+        if !self.is_empty() {
+            *self = Self::of(self.iter().map(|(slot, digest, it)| (slot + usize::from(slot >= at), digest, it)));
+        }
+    }
+
+    /// For one that leaves it. Its records go too.
+    pub fn close_slot(&mut self, at: usize) {
+        if !self.is_empty() {
+            let others = self.iter().filter(|it| it.0 != at);
+            *self = Self::of(others.map(|(slot, digest, it)| (slot - usize::from(slot > at), digest, it)));
+        }
+    }
+}
+
+/// It is encoded as the page's hash covers it: the accounts, and then the address and digest of each that has records.
+pub(crate) struct PageWithRecords<'a>(pub &'a [(Address, Amount)], pub &'a Attached);
+
+impl BorshSerialize for PageWithRecords<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let (page, mut digests) = (self.0, self.1.digests());
+        (page, digests.len() as u32).serialize(writer)?;
+        digests.try_for_each(|(slot, digest)| (page[slot].0, digest).serialize(writer))
     }
 }

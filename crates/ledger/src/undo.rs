@@ -1,7 +1,8 @@
 //! What leads back from one version to the one before it.
 
 use crate::buckets::Subtree;
-use crate::records::Records;
+use crate::edits::{Edit, Edits};
+use crate::packed::Records;
 use crate::{Account, Accounts, Ledger};
 use protocol::{Amount, Authorization, Bucket, Hash};
 
@@ -35,10 +36,10 @@ impl Values {
     /// `accounts` finds a bucket's accounts in the tree.
     pub fn restore<T>(self, tree: &mut T, accounts: impl Fn(&mut T, Bucket) -> &mut Accounts) {
         for (account, balance) in self.balances.into_iter().rev() {
-            accounts(tree, account.bucket()).set(&account, balance);
+            accounts(tree, account.bucket()).put(&account, Some(balance), None);
         }
         for (account, records) in self.records.into_iter().rev() {
-            accounts(tree, account.bucket()).replace_records(Bucket::BITS, &account, &records);
+            accounts(tree, account.bucket()).put(&account, None, Some(records.packed()));
         }
     }
 }
@@ -57,20 +58,24 @@ impl Undo {
     /// Makes the changes, each from one balance to another, and perhaps to new records. They are in order of account.
     pub fn of<'a>(
         ledger: &mut Ledger,
+        edits: &mut Edits,
         changes: impl ExactSizeIterator<Item = (Account, Amount, Amount, Option<&'a [Authorization]>)>,
     ) -> Self {
         let mut hashes = Vec::with_capacity(6 * changes.len() + Bucket::BITS);
         let mut values = Values { balances: Vec::with_capacity(changes.len()), records: Vec::new() };
+        edits.reserve(changes.len());
         for (account, before, after, records) in changes {
             let accounts = ledger.buckets.accounts_mut(account.bucket(), |subtree, hash| hashes.push((subtree, *hash)));
-            accounts.set(&account, after);
+            let records = records.map(Records::of);
             values.balances.push((account, before));
-            if let Some(records) = records {
+            if records.is_some() {
                 if values.records.is_empty() {
                     values.records.reserve(values.balances.capacity() / 2);
                 }
-                values.records.push((account, accounts.replace_records(Bucket::BITS, &account, records)));
+                values.records.push((account, accounts.get(&account).1.to_owned()));
             }
+            accounts.put(&account, Some(after), records.as_ref().map(Records::packed));
+            edits.push(account.bucket(), &Edit::Account(account.address, Some(after), records));
         }
         Self { before: values, hashes }
     }

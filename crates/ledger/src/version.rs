@@ -10,7 +10,7 @@
 use crate::buckets::Subtree;
 use crate::records::locked_by;
 use crate::undo::{Undo, Values};
-use crate::{Account, Funds, Generations, Ledger};
+use crate::{Account, Edits, Funds, Generations, Ledger};
 use protocol::{AccountProof, Amount, Authorization, Bucket, Generation, Hash, Plan};
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -29,6 +29,8 @@ pub struct Version {
     /// As [`Ledger::generations`]. Every fare asks for three, and only [`Version::rearrange`] changes any.
     generations: Arc<OnceLock<Generations>>,
     overflowed: bool,
+    /// Since they were last [taken](Version::take_edits).
+    pub(crate) edits: Edits,
 }
 
 #[derive(Clone, Copy)]
@@ -80,7 +82,7 @@ impl Version {
     pub fn available(&self, account: &Account) -> Option<Amount> {
         let (balance, locked) = match self.changes.get(account) {
             Some(change) => (change.after, change.locked),
-            None => (self.sealed.balance(account)?, locked_by(&self.authorizations(account))),
+            None => (self.sealed.balance(account)?, locked_by(self.authorizations(account))),
         };
         Some(balance.checked_sub(locked).unwrap_or_default())
     }
@@ -118,7 +120,7 @@ impl Version {
 
     /// Likewise, an account's balance and records. One whose bucket is not held here has nothing.
     pub fn rough_account(&self, account: &Account) -> (Amount, Vec<Authorization>) {
-        self.sealed.find(|_| None, |it| (it.balance(account).unwrap_or_default(), it.records(account).to_vec()))
+        self.sealed.find(|_| None, |it| (it.balance(account).unwrap_or_default(), it.records(account)))
     }
 
     /// Likewise, what each account has available.
@@ -171,7 +173,7 @@ impl Version {
     pub fn set_authorizations(&mut self, account: &Account, records: Vec<Authorization>) {
         let Change { after, locked, .. } = self.change(account);
         assert!(Authorization::available(*after, &records).is_some(), "no more is locked than there is");
-        *locked = locked_by(&records);
+        *locked = locked_by(records.iter().copied());
         if self.records.is_empty() {
             self.records.reserve(self.changes.len() / 2);
         }
@@ -196,12 +198,12 @@ impl Version {
     fn change(&mut self, account: &Account) -> &mut Change {
         self.changes.entry(*account).or_insert_with(|| {
             let balance = self.sealed.balance(account).expect("only the owner of a bucket changes its accounts");
-            Funds { balance, locked: locked_by(&self.sealed.records(account)) }.into()
+            Funds { balance, locked: locked_by(self.sealed.records(account)) }.into()
         })
     }
 
     /// For the rare changes that are more than balances. They copy what they touch.
-    pub fn rearrange<T>(&mut self, change: impl FnOnce(&mut Ledger) -> T) -> T {
+    pub(crate) fn rearrange<T>(&mut self, change: impl FnOnce(&mut Ledger) -> T) -> T {
         self.apply_changes();
         if Arc::get_mut(&mut self.sealed).is_none() {
             self.sealed = Sealed::new(self.sealed.whole());
@@ -235,11 +237,16 @@ impl Version {
         let mut ledger = std::mem::take(form.make_whole());
         let changes =
             changes.into_iter().map(|(key, it)| (*key, it.before, it.after, records.get(key).map(Vec::as_slice)));
-        let undo = Undo::of(&mut ledger, changes);
+        let undo = Undo::of(&mut ledger, &mut self.edits, changes);
         let newer = Sealed::new(ledger);
         *form = Form::Behind { newer: newer.clone(), undo };
         drop(form);
         self.sealed = newer;
+    }
+
+    /// N3: those that have been applied since the last call.
+    pub fn take_edits(&mut self) -> Edits {
+        std::mem::take(&mut self.edits)
     }
 
     /// The tree itself, which later versions leave alone for as long as this clone is kept. Panics unless sealed.
@@ -269,7 +276,7 @@ impl Sealed {
     }
 
     fn records(&self, account: &Account) -> Vec<Authorization> {
-        self.find(|undo| undo.records(account).map(|it| it.to_vec()), |ledger| ledger.records(account).to_vec())
+        self.find(|undo| undo.records(account).map(|it| it.packed().to_vec()), |ledger| ledger.records(account))
     }
 
     /// Looks in each undo on the way to the tree, and then in the tree.

@@ -77,6 +77,8 @@ impl Rules {
 
     /// I1 to I8: idempotency keys and refunds. The fingerprints are frozen.
     pub const KEYS: Self = Self::V8;
+    /// P15: a snapshot holds its authorizations packed.
+    pub const PACKED_RECORDS: Self = Self::V8;
 }
 
 impl fmt::Display for Rules {

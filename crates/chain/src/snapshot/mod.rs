@@ -23,7 +23,7 @@ use crate::memory::{BlockResults, Horizon};
 use crate::state::State;
 use crate::{Acknowledged, Chain};
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Authorized, Cutting, Outline, Piece, RowCutting, RowPiece};
+use ledger::{Authorized, Cutting, Outline, Piece, PieceRecords, RowCutting, RowPiece};
 use protocol::codec::{encode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
 use protocol::{
@@ -106,7 +106,7 @@ enum Item {
     History(Frontier),
     /// The next page, after one that was full.
     Introductions(Vec<Introduction>),
-    /// P15: in place of `Accounts`, if any of them has records.
+    /// P15: in place of `Accounts`, if any of them has records. It is made only before rules 8.
     AccountsWithRecords(Piece, Authorized),
     /// M10: the buckets that have fingerprints, each with their hash.
     FingerprintOutline(Vec<(Bucket, Hash)>),
@@ -114,6 +114,8 @@ enum Item {
     Fingerprints(Arc<Fingerprints>),
     /// I2.
     Rows(RowPiece),
+    /// The same as `AccountsWithRecords`, in two thirds of the bytes.
+    PackedAccounts(Piece, PieceRecords),
 }
 
 /// An item that is yet to be copied out of the state.
@@ -140,24 +142,23 @@ impl Source {
         }
     }
 
-    fn item(&self) -> Item {
+    fn item(&self, rules: Rules) -> Item {
         match self {
             Self::Ready(item) => item.clone(),
             Self::Entries(proof, entries, run) => {
                 Item::Entries(proof.clone(), entries.run(run.clone()).cloned().collect())
             }
-            Self::Accounts(cutting) => match cutting.records() {
-                records if records.is_empty() => Item::Accounts(cutting.piece()),
-                records => Item::AccountsWithRecords(cutting.piece(), records),
-            },
+            Self::Accounts(it) if !it.has_records() => Item::Accounts(it.piece()),
+            Self::Accounts(it) if rules >= Rules::PACKED_RECORDS => Item::PackedAccounts(it.piece(), it.records()),
+            Self::Accounts(it) => Item::AccountsWithRecords(it.piece(), it.listed_records()),
             Self::Rows(cutting) => Item::Rows(cutting.piece()),
             Self::Block(minutes) => Item::Block(Box::new(minutes.header.clone()), minutes.records.to_vec()),
         }
     }
 }
 
-fn encode_part(index: u32, sources: &[Source]) -> Vec<u8> {
-    encode(&Part { index, items: sources.iter().map(Source::item).collect() })
+fn encode_part(index: u32, sources: &[Source], rules: Rules) -> Vec<u8> {
+    encode(&Part { index, items: sources.iter().map(|it| it.item(rules)).collect() })
 }
 
 /// It shares the state instead of copying it, so that it is cheap to take, and another thread can write it out.
@@ -241,7 +242,7 @@ impl Snapshot {
         Some(match (index as usize).checked_sub(self.taken.pages.len()) {
             None if index == 0 => encode(&self.head()),
             None => encode(&Part { index, items: vec![Item::Introductions(self.taken.pages[index as usize].clone())] }),
-            Some(after_pages) => encode_part(index, self.plan().get(after_pages)?),
+            Some(after_pages) => encode_part(index, self.plan().get(after_pages)?, self.rules()),
         })
     }
 
@@ -250,8 +251,8 @@ impl Snapshot {
     pub fn into_parts(self) -> impl Iterator<Item = Vec<u8>> {
         let pages = self.taken.pages.len() as u32;
         let first = Vec::from_iter((0..pages).filter_map(|index| self.part(index)));
-        let rest = (pages..).zip(self.plan().to_vec());
-        first.into_iter().chain(rest.map(|(index, sources)| encode_part(index, &sources)))
+        let (rest, rules) = ((pages..).zip(self.plan().to_vec()), self.rules());
+        first.into_iter().chain(rest.map(move |(index, sources)| encode_part(index, &sources, rules)))
     }
 
     fn head(&self) -> Head {

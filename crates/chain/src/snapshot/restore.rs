@@ -14,7 +14,7 @@ use crate::streams::{Sent, Streams};
 use crate::{BadSnapshot, Chain, Executed, extension};
 use governance::Governance;
 use ledger::opening::Remembered;
-use ledger::{Authorized, Import, RowImport, Version};
+use ledger::{Import, PieceRecords, RowImport, Version};
 use protocol::codec::{decode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
 use protocol::version::{self, SNAPSHOT_LAYOUT};
@@ -236,9 +236,9 @@ impl Restore {
                 self.machine = Arriving::Ledger(Import::begin(outline, &root)?)
             }
             (Item::Accounts(piece), Arriving::Ledger(import)) => {
-                import.add_built(&piece, &Authorized::new(), hashed.accounts)?
+                import.add_built(&piece, &PieceRecords::default(), hashed.accounts)?
             }
-            (Item::AccountsWithRecords(piece, records), Arriving::Ledger(import)) => {
+            (Item::PackedAccounts(piece, records), Arriving::Ledger(import)) => {
                 import.add_built(&piece, &records, hashed.accounts)?
             }
             (
@@ -246,6 +246,7 @@ impl Restore {
                 | Item::Outline(_)
                 | Item::Accounts(_)
                 | Item::AccountsWithRecords(..)
+                | Item::PackedAccounts(..)
                 | Item::Introductions(_),
                 _,
             ) => {
@@ -394,6 +395,7 @@ impl Restore {
                 state,
                 roots: Some(roots),
                 sent: Sent::default(),
+                edits: Arc::default(),
                 branch: vec![],
             }),
             final_header: Some(*tip),

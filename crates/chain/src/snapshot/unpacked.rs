@@ -3,7 +3,7 @@
 use super::{Item, Part};
 use crate::BadSnapshot;
 use crate::memory::BlockResults;
-use ledger::{Authorized, Built, BuiltRows};
+use ledger::{Built, BuiltRows, PieceRecords};
 use protocol::Header;
 use protocol::codec::decode;
 
@@ -31,10 +31,14 @@ impl Unpacked {
 }
 
 fn hash(mut item: Item) -> (Item, Hashed) {
+    if let Item::AccountsWithRecords(piece, list) = item {
+        let records = PieceRecords::of(&piece, &list);
+        item = Item::PackedAccounts(piece, records);
+    }
     let mut hashed = Hashed::default();
     match &mut item {
-        Item::Accounts(piece) => hashed.accounts = piece.build(&Authorized::new()),
-        Item::AccountsWithRecords(piece, records) => hashed.accounts = piece.build(records),
+        Item::Accounts(piece) => hashed.accounts = piece.build(&PieceRecords::default()),
+        Item::PackedAccounts(piece, records) => hashed.accounts = piece.build(records),
         Item::Rows(piece) => hashed.rows = piece.build(),
         Item::Block(header, records) => {
             let header = |records| Header { records, ..Header::clone(header) };

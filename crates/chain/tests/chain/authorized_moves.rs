@@ -24,7 +24,7 @@ pub fn move_rider(all: &mut Parties, stride: usize) -> usize {
         }
         assert_eq!(all.money(), money);
         let ledger = all.b.ledger().unwrap();
-        assert!(ledger.authorized().all(|(_, has, records)| Authorization::available(has, records).is_some()));
+        assert!(ledger.authorized().all(|(_, has, records)| Authorization::available(has, &records).is_some()));
     }
     assert_eq!(all.a.ledger().unwrap().authorized().count(), 0);
     slices

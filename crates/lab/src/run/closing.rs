@@ -138,7 +138,7 @@ pub fn audit(
                     let records: HashMap<_, _> = authorized.map(|(account, _, records)| (account, records)).collect();
                     let note = |account, balance| {
                         recorder.closing_balance(at, account, balance);
-                        recorder.authorizations(None, account, records.get(&account).copied().unwrap_or_default());
+                        recorder.authorizations(None, account, records.get(&account).map_or(&[], |it| it));
                     };
                     for account in &accounts[shard.slot()] {
                         let balance = chain.balance(account);

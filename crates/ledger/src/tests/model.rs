@@ -173,7 +173,7 @@ fn nothing_is_known_of_a_bucket_that_is_not_held() {
 #[test]
 fn looking_ahead_shows_nothing_of_a_bucket_that_is_still_arriving() {
     let (mut version, account) = (Version::from(open(&funded(50))), Account::new(foreign()));
-    version.rearrange(|ledger| ledger.stow(&account, Amount(5)));
+    version.stow(&account, Amount(5));
     version.warm(&[account]);
     assert_eq!(version.balance(&account), None);
 }
@@ -187,8 +187,8 @@ fn every_version_keeps_its_own_generations_whenever_it_is_first_asked() {
         let staying = Account::new(*HELD.iter().find(|it| it.bucket() != moved).unwrap());
         for block in 0..5 {
             match block {
-                1 => drop(version.rearrange(|ledger| ledger.give_up(moved))),
-                3 => version.rearrange(|ledger| ledger.take_title(moved, &owners)),
+                1 => drop(version.give_up(moved)),
+                3 => version.take_title(moved, &owners),
                 _ => {}
             }
             version.credit(&staying, Amount(1));

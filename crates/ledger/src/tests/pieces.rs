@@ -74,7 +74,7 @@ fn a_changed_outline_is_refused_and_an_unfinished_import_gives_nothing() {
 #[test]
 fn a_piece_that_was_built_ahead_is_held_to_the_same() {
     let mut ledger = open(&funded(300));
-    let none = &crate::Authorized::new();
+    let none = &crate::PieceRecords::default();
     for most in [40, PIECE_ACCOUNTS] {
         let pieces = pieces(&ledger, most);
         let mut import = Import::begin(ledger.outline(), &ledger.seal()).unwrap();

@@ -1,7 +1,8 @@
 //! P15: records against a plain map, through splits, merges, rival branches and pieces.
 
 use super::*;
-use crate::{Account, BadPiece, Import, Version};
+use crate::packed::{Packed, Records};
+use crate::{Account, BadPiece, Edits, Import, Patch, PieceRecords, Version};
 use protocol::{Authorization, DEPOSIT, Owners, Time, TransferId, codec};
 use std::collections::BTreeMap;
 
@@ -16,11 +17,12 @@ fn hold(limit: u64) -> Authorization {
 
 /// By another way than the version took: as buckets arrive.
 fn built(model: &Model) -> Ledger {
-    let mut ledger = Ledger::default();
+    let mut ledger = Version::default();
     model.iter().for_each(|(&address, (balance, _))| ledger.stow(&Account::new(address), *balance));
     model.iter().for_each(|(&address, (_, records))| ledger.stow_records(&Account::new(address), records));
     Bucket::all().take(4).for_each(|bucket| ledger.take_title(bucket, &Owners::of(&[SHARD])));
-    ledger
+    ledger.seal();
+    ledger.ledger()
 }
 
 /// Leaves the account with nothing available.
@@ -51,7 +53,11 @@ fn every_version_proves_its_own_records_whatever_came_before_or_after() {
                 let records = (0..rng.usize(..=most)).map(|_| hold(rng.u64(1..4))).collect();
                 set(&mut version, &mut model, address, records);
             }
-            assert_eq!(version.seal(), built(&model).seal());
+            let root = version.seal();
+            assert_eq!(root, built(&model).seal());
+            let mut patch = Patch::default();
+            Edits::merge([&version.take_edits()].into_iter()).iter().for_each(|it| patch.add(it));
+            assert_eq!(patch.apply(built(&versions[parent].1), &|| ()).unwrap().seal(), root);
             versions.push((version, model));
         }
         for (version, model) in &versions {
@@ -72,14 +78,15 @@ fn pieces_are_cut_by_bytes_and_pass_only_with_their_very_records() {
     let root = ledger.seal();
     let mut import = Import::begin(ledger.outline(), &root).unwrap();
     for cutting in ledger.cuttings_of(1500) {
-        let (piece, records) = (cutting.piece(), cutting.records());
+        let (piece, records) = (cutting.piece(), cutting.listed_records());
         assert!(codec::encoded_len(&(&piece, &records)) <= cutting.encoded_len() && cutting.encoded_len() < 61_000);
         let mut raised = records.clone();
         raised[0].1[0].limit.0 += 1;
         for false_ones in [raised, records[1..].to_vec(), Vec::new()] {
-            assert_eq!(import.add_with(&piece, &false_ones), Err(BadPiece::Accounts));
+            assert_eq!(import.add_with(&piece, &PieceRecords::of(&piece, &false_ones)), Err(BadPiece::Accounts));
         }
-        import.add_with(&piece, &records).unwrap();
+        assert_eq!(PieceRecords::of(&piece, &records), cutting.records());
+        import.add_with(&piece, &cutting.records()).unwrap();
     }
     assert_eq!(import.finish().unwrap().seal(), root);
 }
@@ -87,4 +94,22 @@ fn pieces_are_cut_by_bytes_and_pass_only_with_their_very_records() {
 #[test]
 fn a_deposit_buys_no_more_bytes_than_it_would_as_accounts() {
     assert!(codec::encoded_len(&hold(1)) <= DEPOSIT.0 as usize * size_of::<(Address, Amount)>());
+}
+
+#[test]
+fn packed_records_have_one_spelling_and_the_digest_of_the_list() {
+    let largest = Authorization { period_s: u32::MAX, until: Time::NEVER, period: 1 << 63, ..hold(127) };
+    let card = Authorization { payees: None, card: None, reserve: false, ..hold(128) };
+    for list in [vec![], vec![card], vec![largest, card, hold(0)]] {
+        let records = Records::of(&list);
+        let bytes = records.packed().0;
+        assert_eq!((records.packed().to_vec(), codec::encode(&records.packed())), (list.clone(), codec::encode(&list)));
+        for bit in 0..8 * bytes.len() {
+            let mut changed = bytes.to_vec();
+            changed[bit / 8] ^= 1 << (bit % 8);
+            let respelt = |it: Packed| Records::of(&it.to_vec()).packed().0 != it.0;
+            assert!(!Packed::take(&mut &changed[..]).is_some_and(respelt));
+            assert!(Packed::take(&mut &bytes[..bit / 8]).is_none());
+        }
+    }
 }
