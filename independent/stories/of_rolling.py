@@ -188,6 +188,8 @@ def rolled_upgrade(network: Network) -> tuple[bool, str]:
         scheme.expect("an old order is paid again", line, lambda code, _: code == 1)
     for shop in SHOP, KIOSK:
         scheme.gates[shop].kill()
+        give_back = f"give-back gate-{shop} --account {shop} --under {scheme.tills[shop]} --till {TILL}"
+        scheme.expect("what an old gate's folder owes is not refunded", give_back, succeeds)
         scheme.gate(shop, GATE, True)
 
     def wrong() -> dict[str, tuple[int, int]]:

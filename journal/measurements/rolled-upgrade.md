@@ -31,3 +31,13 @@ On `2bab294b`, in the `measure` profile, on a busy machine, with seed 17005:
 | `2bab294b` | 17005 | played again to keep a record of that. It passed, and is the run above |
 
 The word `archive-down` is misleading there, and only the old program could change it.
+
+## With older orders refused
+
+The ledger now [refuses an older `pay --reference`](../decisions/what-the-fingerprints-cannot-tell.md), so the story demands one exact code of each old command, and has the old command repeat an order that was paid with `--allow-duplicate`.
+These runs are in the `dev` profile, on a busy machine, with seed 580306.
+
+| The story | Verdict |
+|---|---|
+| as it was, twice | failed: the four fares of the gate without a till were not refunded. The second run kept its logs, in which the new gate asks for `give-back`. Gates had come to need that step after the last run above, and the story lacked it |
+| with that step of the changelog | passed: 87 old orders, 563 rides, and all 30 wallets exact |
