@@ -1,4 +1,4 @@
-//! Gates that pay through a gateway, over TLS and with a token.
+//! Gates that pay through a gateway, over TLS and with a credential.
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
@@ -10,43 +10,61 @@ use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-/// Each has one fare at a time. A fare that finds none idle waits, and that counts.
-pub const GATES: usize = 2000;
-
-pub struct Gates {
-    token: String,
-    turns: Semaphore,
-    idle: Mutex<VecDeque<TlsStream<TcpStream>>>,
+pub struct Gate {
+    stream: TlsStream<TcpStream>,
+    credential: String,
 }
 
-impl Gates {
-    pub async fn connect(address: &str, tls: &TlsConnector, token: String) -> Result<Self> {
-        let mut idle = VecDeque::new();
-        for _ in 0..GATES {
-            let stream = TcpStream::connect(address).await?;
-            stream.set_nodelay(true)?;
-            idle.push_back(tls.connect("localhost".try_into()?, stream).await?);
-        }
-        Ok(Self { token, turns: Semaphore::new(GATES), idle: Mutex::new(idle) })
+impl Gate {
+    pub async fn connect(address: &str, tls: &TlsConnector, credential: String) -> Result<Self> {
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        Ok(Self { stream: tls.connect("127.0.0.1".try_into()?, stream).await?, credential })
     }
 
     /// Returns the whole answer, for [`check`].
-    pub async fn pay(&self, fare: &Transaction) -> Result<Vec<u8>> {
-        let _turn = self.turns.acquire().await?;
-        let mut stream = self.idle.lock().unwrap().pop_front().context("a connection was lost")?;
+    pub async fn pay(&mut self, fare: &Transaction) -> Result<Vec<u8>> {
         let body = format!(r#"{{"bytes":"{}"}}"#, BASE64.encode(fare.to_bytes()));
         let path = if let Transaction::Transfer(_) = fare { "transfers" } else { "operations" };
-        let head = format!(
-            "host: localhost\r\nread-token: none\r\nauthorization: Bearer {}\r\ncontent-length: {}",
-            self.token,
-            body.len()
-        );
-        stream.write_all(format!("POST /v1/{path}?wait_ms=10000 HTTP/1.1\r\n{head}\r\n\r\n{body}").as_bytes()).await?;
+        self.ask(&format!("POST /v1/{path}?wait_ms=10000"), &body).await
+    }
+
+    async fn ask(&mut self, line: &str, body: &str) -> Result<Vec<u8>> {
+        let (credential, length) = (&self.credential, body.len());
+        let head = format!("host: gateway\r\nread-token: none\r\nauthorization: Bearer {credential}");
+        let request = format!("{line} HTTP/1.1\r\n{head}\r\ncontent-length: {length}\r\n\r\n{body}");
+        self.stream.write_all(request.as_bytes()).await?;
         let mut answer = Vec::with_capacity(3000);
         while !is_whole(&answer) {
-            ensure!(stream.read_buf(&mut answer).await? > 0, "the gateway hung up");
+            ensure!(self.stream.read_buf(&mut answer).await? > 0, "the gateway hung up");
         }
-        self.idle.lock().unwrap().push_back(stream);
+        Ok(answer)
+    }
+}
+
+/// Each has one fare at a time. A fare that finds none idle waits, and that counts.
+pub struct Gates {
+    turns: Semaphore,
+    idle: Mutex<VecDeque<Gate>>,
+}
+
+impl Gates {
+    pub async fn connect(address: &str, tls: &TlsConnector, credentials: Vec<String>) -> Result<Self> {
+        let mut idle = VecDeque::new();
+        for credential in credentials {
+            let mut gate = Gate::connect(address, tls, credential).await?;
+            // Any request has the credential verified, which is once in a gate's life.
+            gate.ask("GET /v1/transfers", "").await?;
+            idle.push_back(gate);
+        }
+        Ok(Self { turns: Semaphore::new(idle.len()), idle: Mutex::new(idle) })
+    }
+
+    pub async fn pay(&self, fare: &Transaction) -> Result<Vec<u8>> {
+        let _turn = self.turns.acquire().await?;
+        let mut gate = self.idle.lock().unwrap().pop_front().context("a connection was lost")?;
+        let answer = gate.pay(fare).await?;
+        self.idle.lock().unwrap().push_back(gate);
         Ok(answer)
     }
 }
