@@ -1,18 +1,16 @@
-//! The gateway as its server's service: who calls, and which path answers.
+//! The gateway as its server's service: who calls, and whether they still may when the answer is ready.
 
 use crate::problem::Problem;
 use crate::routes::Routes;
-use crate::server::{Connection, Service, Stream};
-use crate::{Gateway, Listener, express};
+use crate::server::{Place, Service};
+use crate::{Gateway, Listener};
 use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use monitor::Trouble;
-use std::convert::Infallible;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
-use tokio::io::AsyncReadExt;
 use tokio::time::sleep;
 
 const TOKENS_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,48 +18,45 @@ const TOKENS_INTERVAL: Duration = Duration::from_secs(1);
 const JUDGE_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// What serves every connection.
-#[derive(Clone)]
-pub(crate) struct Desk {
-    pub gateway: Arc<Gateway>,
-    pub routes: Arc<Routes>,
+struct Desk {
+    gateway: Arc<Gateway>,
+    routes: Routes,
 }
 
-impl Desk {
-    /// Any request but a plain fare. A route that needs no caller overlooks a refusal.
-    pub async fn answer(&self, mut request: Request, connection: &Connection) -> Result<Response, Infallible> {
-        let (began, is_read) = (Instant::now(), request.method().is_safe());
-        let (uri, headers) = (request.uri().clone(), request.headers().clone());
-        let identify = async || match (self.gateway.access.identify(&headers).await, &self.gateway.access.riders) {
-            (Ok(caller), Some(riders)) if is_read => {
-                Box::pin(riders.let_read(caller, &self.gateway.reader, &uri, &headers)).await
-            }
-            (caller, _) => caller,
-        };
-        let caller = identify().await;
+/// A route that needs no caller overlooks a refusal.
+impl Service for Desk {
+    async fn answer(&self, request: Request, place: &Place) -> Response {
+        if request.method().is_safe() {
+            // Boxed, since every fare would carry its state.
+            return Box::pin(self.read(request, place)).await;
+        }
+        let caller = self.gateway.access.identify(request.headers()).await;
         let _paying = match &caller {
-            Ok(caller) if !is_read => Some(connection.place.begin_fare(caller.holder.clone()).await),
-            _ => {
-                connection.place.show_life(caller.as_ref().ok().and_then(|it| it.holder.clone()));
+            Ok(caller) => Some(place.begin_fare(caller.holder.clone()).await),
+            Err(_) => {
+                place.show_life(None);
                 None
             }
         };
-        request.extensions_mut().insert(caller.clone());
-        let response = self.routes.answer(request).await?;
-        let is_late = is_read && response.status().is_success() && began.elapsed() > JUDGE_AGAIN_AFTER;
-        let Some(then) = caller.ok().filter(|_| is_late) else { return Ok(response) };
-        let now = identify().await.map_err(Problem::from);
-        let allowed = now.and_then(|now| then.grant.scopes.iter().try_for_each(|&scope| now.require(scope)));
-        Ok(allowed.map_or_else(|problem| self.routes.finish(problem.into_response(), false), |()| response))
+        self.routes.answer(request, caller).await
     }
 }
 
-impl Service for Desk {
-    async fn converse(self, mut stream: impl Stream, connection: Connection) {
-        if let Some(unread) = express::serve(&mut stream, &self, &connection).await {
-            let (reader, writer) = tokio::io::split(stream);
-            let stream = tokio::io::join(io::Cursor::new(unread).chain(reader), writer);
-            Box::pin(connection.serve(stream, |request| self.answer(request, &connection))).await;
-        }
+impl Desk {
+    async fn read(&self, request: Request, place: &Place) -> Response {
+        let (began, uri, headers) = (Instant::now(), request.uri().clone(), request.headers().clone());
+        let identify = async || match (self.gateway.access.identify(&headers).await, &self.gateway.access.riders) {
+            (Ok(caller), Some(riders)) => riders.let_read(caller, &self.gateway.reader, &uri, &headers).await,
+            (caller, _) => caller,
+        };
+        let caller = identify().await;
+        place.show_life(caller.as_ref().ok().and_then(|it| it.holder.clone()));
+        let response = self.routes.answer(request, caller.clone()).await;
+        let is_late = response.status().is_success() && began.elapsed() > JUDGE_AGAIN_AFTER;
+        let Some(then) = caller.ok().filter(|_| is_late) else { return response };
+        let now = identify().await.map_err(Problem::from);
+        let allowed = now.and_then(|now| then.grant.scopes.iter().try_for_each(|&scope| now.require(scope)));
+        allowed.map_or_else(|problem| self.routes.finish(problem.into_response(), false), |()| response)
     }
 }
 
@@ -72,8 +67,7 @@ impl Listener {
         let threads = &gateway.threads;
         threads.http[0].spawn(watch_tokens(gateway.clone()));
         threads.http[0].spawn(crate::watch::watch_refused_links(gateway.clients(), gateway.counters.clone()));
-        let desk =
-            Desk { gateway: gateway.clone(), routes: Arc::new(Routes::new(gateway.clone(), self.origin.clone())) };
+        let desk = Desk { gateway: gateway.clone(), routes: Routes::new(gateway.clone(), self.origin.clone()) };
         let ended = self.run(desk, &threads.door, &threads.http, until).await;
         threads.stop();
         ended

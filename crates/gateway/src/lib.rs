@@ -8,7 +8,6 @@ mod access;
 mod cases;
 pub mod credentials;
 mod desk;
-mod express;
 mod extract;
 mod fares;
 mod grant;
@@ -64,6 +63,7 @@ pub struct Gateway {
     shortener: client::TokenShortener,
     archive: Option<Archive>,
     waiting_feeds: routes::waiting_feeds::WaitingFeeds,
+    directory_proofs: routes::network::DirectoryProofs,
     witnesses: Witnesses,
     counters: Arc<watch::Counters>,
     survey: Survey,
@@ -117,6 +117,7 @@ impl Gateway {
             shortener: Default::default(),
             archive,
             waiting_feeds: Default::default(),
+            directory_proofs: Default::default(),
             witnesses,
             counters,
             survey,

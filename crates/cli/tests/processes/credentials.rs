@@ -47,7 +47,7 @@ pub fn issue(rig: &Rig, devices: &str) -> BTreeMap<String, (String, String)> {
     issued
 }
 
-/// One that keeps to plain requests, and one that hyper serves.
+/// One that keeps to plain requests, and one that does not.
 pub fn both_paths(api: &Caller, credential: &str) -> [Caller; 2] {
     [api.bearing(credential), api.bearing(credential).with("Connection", "close")]
 }

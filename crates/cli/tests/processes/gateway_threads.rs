@@ -187,9 +187,8 @@ fn a_fare_has_its_parameters_checked_and_gets_the_headers_of_every_answer() {
     assert_eq!(gate.get("/v1/transfers").kind(), (405, "wrong-method"));
 }
 
-/// The chunked request takes the connection from the fast path to hyper, with those behind it.
 #[test]
-fn pipelined_requests_get_the_same_answers_on_the_fast_path_as_off_it() {
+fn pipelined_requests_get_the_same_answers_before_a_chunked_one_as_after() {
     let rig = Rig::start(1);
     let (_service, gate) = gateway(&rig, "--anonymous pay --allow-origin https://app.example");
     let body = |amount| {

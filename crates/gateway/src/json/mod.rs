@@ -225,20 +225,16 @@ impl Settled {
     }
 }
 
-pub(crate) fn response(json: Vec<u8>) -> Response {
-    ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from(json)).into_response()
-}
-
 impl IntoResponse for Settled {
     fn into_response(self) -> Response {
-        response(self.into_json())
+        ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from(self.into_json())).into_response()
     }
 }
 
 impl Settled {
     /// As `axum::Json`, whose buffer would grow five times on the way. And base64 needs no escapes, so the receipt's
     /// bytes, which are three quarters of the answer, are put in as they are.
-    pub fn into_json(mut self) -> Vec<u8> {
+    fn into_json(mut self) -> Vec<u8> {
         const FIELD: &[u8] = br#""bytes":""#;
         let bytes = match &mut self.receipt {
             Proof::Transfer(receipt) => receipt.bytes.as_mut(),

@@ -6,7 +6,7 @@ mod asking;
 mod balances;
 mod history;
 mod history_proofs;
-mod network;
+pub(crate) mod network;
 mod operate;
 mod parameters;
 mod statements;
@@ -15,31 +15,30 @@ mod transfers;
 pub(crate) mod unused_fares;
 pub(crate) mod waiting_feeds;
 
-pub(crate) use submissions::{Submitted, settle};
-
-use crate::json::{self, Outcome};
+use crate::Gateway;
+use crate::access::{Caller, Refusal};
+use crate::json::Outcome;
 use crate::problem::{self, Kind, Problem};
-use crate::{Gateway, express};
 use axum::body::HttpBody;
 use axum::extract::Request;
-use axum::handler::Handler;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, middleware, routing};
-use futures_util::future::{BoxFuture, FutureExt, ready};
+use futures_util::FutureExt;
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
-use std::convert::Infallible;
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
+use submissions::Sent;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-pub(crate) const FARES: &str = "/v1/transfers";
-pub(crate) const OPERATIONS: &str = "/v1/operations";
+const FARES: &str = "/v1/transfers";
+const OPERATIONS: &str = "/v1/operations";
 
 #[derive(OpenApi)]
 #[openapi(
@@ -87,8 +86,6 @@ pub(crate) struct Routes {
     router: TowerToHyperService<Router>,
     /// The web origin whose pages may call the API, or `*`.
     origin: Option<HeaderValue>,
-    /// How every answer to a paid fare begins.
-    pub paid_head: Vec<u8>,
 }
 
 impl Routes {
@@ -104,27 +101,22 @@ impl Routes {
             .route("/openapi.json", routing::get(([(header::CONTENT_TYPE, "application/json")], document)))
             .fallback(async || Problem::new(Kind::NoSuchRoute, "/openapi.json lists the paths"))
             .method_not_allowed_fallback(async || Problem::new(Kind::WrongMethod, "/openapi.json lists the methods"));
-        let routes = Self { gateway, known, router: TowerToHyperService::new(router), origin, paid_head: Vec::new() };
-        Self { paid_head: express::head_of(&routes.finish(json::response(Vec::new()), true)), ..routes }
+        Self { gateway, known, router: TowerToHyperService::new(router), origin }
     }
 
-    pub fn answer(&self, request: Request) -> impl Future<Output = Result<Response, Infallible>> {
+    /// No request needs a timer for the gateway's stop: its connection is woken when the time is up.
+    pub async fn answer(&self, request: Request, caller: Result<Caller, Refusal>) -> Response {
         let has_body = !request.body().is_end_stream();
-        self.until_stopped(self.dispatch(request)).map(move |answer| Ok(self.finish(answer.into_response(), has_body)))
-    }
-
-    /// No request needs a timer for this: its connection is woken when the time is up.
-    pub fn until_stopped<T>(
-        &self,
-        mut answering: impl Future<Output = T> + Unpin,
-    ) -> impl Future<Output = Result<T, Problem>> {
-        poll_fn(move |context| match answering.poll_unpin(context) {
+        let mut answering = pin!(self.dispatch(request, caller));
+        let answer = poll_fn(|context| match answering.poll_unpin(context) {
             Poll::Pending if self.gateway.stop.is_time_up() => {
                 let problem = Problem::new(Kind::Unknown, "the gateway is stopping. Send the same request again");
-                Poll::Ready(Err(problem.with_outcome(Outcome::Unknown)))
+                Poll::Ready(Err(problem.with_outcome(Outcome::Unknown).into_response()))
             }
-            polled => polled.map(Ok),
-        })
+            polled => polled,
+        });
+        let (Ok(response) | Err(response)) = answer.await;
+        self.finish(response, has_body)
     }
 
     /// What holds for every answer belongs here, and not in a layer of the router, which fares do not pass.
@@ -151,16 +143,19 @@ impl Routes {
 
     /// A fare goes straight to its handler. Each of the router's layers would keep a future for it, which is cold by the
     /// time that the receipt comes.
-    fn dispatch(&self, request: Request) -> BoxFuture<'static, Response> {
+    async fn dispatch(&self, mut request: Request, caller: Result<Caller, Refusal>) -> Result<Response, Response> {
         let path = request.uri().path();
         match *request.method() {
-            Method::POST if [FARES, OPERATIONS].contains(&path) => match self.known.check(path, &request) {
-                Ok(()) if path == FARES => Handler::call(submissions::submit, request, self.gateway.clone()),
-                Ok(()) => Handler::call(submissions::submit_operation, request, self.gateway.clone()),
-                Err(problem) => ready(problem.into_response()).boxed(),
-            },
-            Method::OPTIONS if self.origin.is_some() => ready(preflight()).boxed(),
-            _ => self.router.call(request).map(|Ok(response)| response).boxed(),
+            Method::POST if [FARES, OPERATIONS].contains(&path) => {
+                self.known.check(path, &request).map_err(Problem::into_response)?;
+                let sent = Sent::read(request, caller).await?;
+                Ok(submissions::settle(&self.gateway, sent).await.into_response())
+            }
+            Method::OPTIONS if self.origin.is_some() => Ok(preflight()),
+            _ => {
+                request.extensions_mut().insert(caller);
+                self.router.call(request).boxed().await.map_err(|never| match never {})
+            }
         }
     }
 }
@@ -169,7 +164,7 @@ fn preflight() -> Response {
     let allowed = [
         (
             header::ACCESS_CONTROL_ALLOW_HEADERS,
-            "authorization, content-type, read-token, signed-bytes, transfer-signature",
+            "authorization, content-type, known-directory, read-token, signed-bytes, transfer-signature",
         ),
         (header::ACCESS_CONTROL_MAX_AGE, "7200"),
     ];

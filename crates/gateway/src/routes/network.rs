@@ -7,13 +7,15 @@ use crate::json::{Bytes, Number, Reading, Shard};
 use crate::problem::{Kind, Problem};
 use axum::Json;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use client::{Client, Question, Read, ReadToken, Subject, Unknown};
 use protocol::wire::Reply;
-use protocol::{Committee, Epoch, Seat, ShardId, Verified};
+use protocol::{Committee, Epoch, Hash, Seat, ShardId, Verified};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
 const MAX_INTRODUCTIONS: usize = 64;
@@ -47,10 +49,15 @@ pub async fn genesis(State(gateway): State<Arc<Gateway>>) -> Json<Genesis> {
 
 #[derive(Serialize, ToSchema)]
 pub struct Directory {
-    bytes: Bytes,
+    /// Left out if it is the one that `Known-Directory` names.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    bytes: Option<Bytes>,
     version: Number,
-    /// Governance first.
-    shards: Vec<Listing>,
+    /// Governance first. Left out with the `bytes`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    shards: Option<Vec<Listing>>,
     /// The proof: its roots hold the directory's hash.
     reading: Reading,
 }
@@ -74,10 +81,38 @@ struct Member {
     endpoint: String,
 }
 
+/// The hash of the directory that the caller has. It is no parameter of the URL, since an earlier gateway would refuse that.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code)]
+pub struct KnownDirectory {
+    /// The hash of the directory that the caller has, in hexadecimal. If that is the current one, only its proof is sent.
+    #[param(rename = "Known-Directory", nullable = false, pattern = "^[0-9a-fA-F]{64}$")]
+    hash: Option<String>,
+}
+
+type Proven = (Arc<protocol::Directory>, Verified<protocol::Reading>);
+
+/// Callers who ask at the same time share one proof, so a million gates cost governance one reading at a time.
+#[derive(Default)]
+pub(crate) struct DirectoryProofs(Mutex<Option<(Instant, Proven)>>);
+
+impl DirectoryProofs {
+    async fn next(&self, client: &Client, patience: Duration) -> Result<Proven, Unknown> {
+        let asked = Instant::now();
+        let mut latest = timeout(patience, self.0.lock()).await.map_err(|_| Unknown::TimedOut)?;
+        if let Some((_, proven)) = latest.as_ref().filter(|(at, _)| *at > asked) {
+            return Ok(proven.clone());
+        }
+        let proven = proven_directory(client, asked + patience).await?;
+        Ok(latest.insert((Instant::now(), proven)).1.clone())
+    }
+}
+
 /// Get the directory, with its proof
 ///
 /// It is governance's own, or another shard's copy while governance does not answer.
-#[utoipa::path(get, path = "/v1/directory", tag = "network", params(Wait),
+#[utoipa::path(get, path = "/v1/directory", tag = "network", params(Wait, KnownDirectory),
     responses(
         (status = 200, description = "Proven, and at most ten seconds old", body = Directory),
         (status = 504, description = "`unknown`: no validator gave a proof"),
@@ -85,8 +120,12 @@ struct Member {
 pub async fn directory(
     State(gateway): State<Arc<Gateway>>,
     Patience(patience): Patience,
+    headers: HeaderMap,
 ) -> Result<Json<Directory>, Problem> {
-    let (directory, reading) = proven_directory(&gateway.reader, Instant::now() + patience).await?;
+    let known = headers.get("known-directory").map(|it| it.to_str().unwrap_or_default().parse::<Hash>());
+    let known = known.transpose().map_err(|why| Problem::malformed("Known-Directory", why))?;
+    let (directory, reading) = gateway.directory_proofs.next(&gateway.reader, patience).await?;
+    let is_news = known != Some(reading.roots.directory);
     let member = |it: &protocol::Member| Member { key: it.key.to_string(), endpoint: it.endpoint.clone() };
     let listing = |committee: &Committee| Listing {
         shard: Shard(committee.shard()),
@@ -96,18 +135,15 @@ pub async fn directory(
         retired: directory.is_retired(committee.shard()),
         members: committee.members.iter().map(member).collect(),
     };
-    let shards = directory.committees.iter().map(listing).collect();
-    let (bytes, version) = (Bytes::of(&*directory), directory.version.into());
+    let shards = is_news.then(|| directory.committees.iter().map(listing).collect());
+    let (bytes, version) = (is_news.then(|| Bytes::of(&*directory)), directory.version.into());
     Ok(Json(Directory { bytes, version, shards, reading: (&reading).into() }))
 }
 
 /// A reading that shows a newer directory makes the client fetch it, so the two soon match. One that shows an older may
 /// never match: governance can fall silent before its last change has reached any shard. So once each shard has had its
 /// turn, a shard's older copy will do.
-async fn proven_directory(
-    client: &Client,
-    deadline: Instant,
-) -> Result<(Arc<protocol::Directory>, Verified<protocol::Reading>), Unknown> {
+async fn proven_directory(client: &Client, deadline: Instant) -> Result<Proven, Unknown> {
     let shards: Vec<_> = client.directory().await?.shards().collect();
     let patience = || TURN.min(deadline.saturating_duration_since(Instant::now()));
     let (mut turn, mut seat) = (0, Seat::new(0));

@@ -1,13 +1,15 @@
 //! The main job: a transfer or an operation (P19) goes to its shard, and its receipt comes back.
 
+use super::FARES;
 use crate::Gateway;
-use crate::access::Caller;
+use crate::access::{Caller, Refusal};
 use crate::extract::{Body, Patience, Seen, SeenHeader, Wait};
 use crate::grant::Scope;
 use crate::json::{Bytes, Outcome, Settled, SettledOperation};
 use crate::payers::Ending;
 use crate::problem::{Kind, Problem};
-use axum::extract::State;
+use axum::extract::{FromRequest, Request, State};
+use axum::response::{IntoResponse, Response};
 use client::{ReadToken, Unknown, fresh};
 use protocol::{AccountAction, Invalid, Signature, Transaction};
 use serde::Deserialize;
@@ -15,18 +17,31 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use utoipa::ToSchema;
 
-/// A body, by the path that it came to.
-pub enum Submitted {
-    Transfer(Submission),
-    Operation(Submission),
+/// A request to submit something, which its caller may submit.
+pub struct Sent {
+    caller: Caller,
+    patience: Duration,
+    token: ReadToken,
+    signed: Transaction,
 }
 
-impl Submitted {
-    fn decode(self) -> Result<Transaction, String> {
-        match self {
-            Self::Transfer(body) => body.bytes.decode().map(Transaction::Transfer),
-            Self::Operation(body) => body.bytes.decode().map(Transaction::Operation),
-        }
+impl Sent {
+    pub async fn read(request: Request, caller: Result<Caller, Refusal>) -> Result<Self, Response> {
+        let head = || Ok((caller?, Patience::in_query(request.uri())?, Seen::of(request.headers())?));
+        let (caller, Patience(patience), Seen(token)) = head().map_err(Problem::into_response)?;
+        let is_transfer = request.uri().path() == FARES;
+        let Body(Submission { bytes }) = Body::<_>::from_request(request, &()).await?;
+        let signed = admit(&caller, &bytes, is_transfer).map_err(Problem::into_response)?;
+        Ok(Self { caller, patience, token, signed })
+    }
+}
+
+impl FromRequest<Arc<Gateway>> for Sent {
+    type Rejection = Response;
+
+    async fn from_request(mut request: Request, _: &Arc<Gateway>) -> Result<Self, Response> {
+        let caller = request.extensions_mut().remove().expect("`Routes` has put it there");
+        Self::read(request, caller).await
     }
 }
 
@@ -52,14 +67,8 @@ pub struct Submission {
         (status = 422, description = "`invalid`: a bad signature, a zero amount, a weak key, or a payee off the curve"),
         (status = 504, description = "`unknown`: it may have been paid. Send the same bytes again; never sign anew"),
     ))]
-pub async fn submit(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
-    Patience(patience): Patience,
-    Seen(token): Seen,
-    Body(submission): Body<Submission>,
-) -> Result<Settled, Problem> {
-    settle(&gateway, caller, patience, token, Submitted::Transfer(submission)).await
+pub async fn submit(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<Settled, Problem> {
+    settle(&gateway, sent).await
 }
 
 /// Authorize, debit or close, or learn what became of an operation that was sent before
@@ -76,14 +85,8 @@ pub async fn submit(
         (status = 422, description = "`invalid`: a bad signature, a sum that is zero or overflows, terms that contradict each other, or a weak key"),
         (status = 504, description = "`unknown`: it may have been executed. Send the same bytes again"),
     ))]
-pub async fn submit_operation(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
-    Patience(patience): Patience,
-    Seen(token): Seen,
-    Body(submission): Body<Submission>,
-) -> Result<Settled, Problem> {
-    settle(&gateway, caller, patience, token, Submitted::Operation(submission)).await
+pub async fn submit_operation(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<Settled, Problem> {
+    settle(&gateway, sent).await
 }
 
 /// Top up an account, and wait until it can spend the money
@@ -101,15 +104,8 @@ pub async fn submit_operation(
         (status = 422, description = "`invalid`"),
         (status = 504, description = "`unknown`. With the code `awaiting-credit`, it is paid and has not been seen to land"),
     ))]
-pub async fn top_up(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
-    Patience(patience): Patience,
-    Seen(mut token): Seen,
-    Body(submission): Body<Submission>,
-) -> Result<Settled, Problem> {
-    let began = Instant::now();
-    let signed = admit(&caller, Submitted::Operation(submission))?;
+pub async fn top_up(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<Settled, Problem> {
+    let (Sent { caller, patience, mut token, signed }, began) = (sent, Instant::now());
     if !matches!(&signed, Transaction::Operation(it) if matches!(it.operation.action, AccountAction::Pay(_))) {
         return Err(Problem::malformed("bytes", "a top-up is a debit with an idempotency key"));
     }
@@ -128,24 +124,23 @@ pub async fn top_up(
     answer(ending, &signature, token)
 }
 
-pub async fn settle(
-    gateway: &Gateway,
-    caller: Caller,
-    patience: Duration,
-    mut token: ReadToken,
-    submitted: Submitted,
-) -> Result<Settled, Problem> {
-    let signed = admit(&caller, submitted)?;
+pub async fn settle(gateway: &Gateway, sent: Sent) -> Result<Settled, Problem> {
+    let Sent { caller, patience, mut token, signed } = sent;
     let signature = *signed.signature();
     let ending = execute(gateway, &caller, signed, &mut token, patience).await;
     answer(ending, &signature, token)
 }
 
-fn admit(caller: &Caller, submitted: Submitted) -> Result<Transaction, Problem> {
+fn admit(caller: &Caller, bytes: &Bytes, is_transfer: bool) -> Result<Transaction, Problem> {
     if caller.rider.is_none() {
         caller.require(Scope::Pay)?;
     }
-    let signed = submitted.decode().map_err(|why| Problem::malformed("bytes", why))?;
+    let signed = if is_transfer {
+        bytes.decode().map(Transaction::Transfer)
+    } else {
+        bytes.decode().map(Transaction::Operation)
+    };
+    let signed = signed.map_err(|why| Problem::malformed("bytes", why))?;
     caller.require_may_submit(&signed)?;
     Ok(signed)
 }

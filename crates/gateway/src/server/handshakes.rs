@@ -19,10 +19,10 @@ use tokio_rustls::server::TlsStream;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A caller that leaves sooner was not driven off by the wait.
 const LONG_WAIT: Duration = Duration::from_millis(500);
+const TOO_MANY: &str = "TLS handshakes come faster than it can sign, and a caller has lost its turn";
 
 type Job = Box<dyn FnOnce() + Send>;
 
-/// Those that wait hold strangers' places, which bound them.
 #[derive(Default)]
 pub(super) struct Handshakes {
     waiting: Mutex<BTreeMap<u64, Job>>,
@@ -37,7 +37,8 @@ struct Ticket<'a> {
     line: &'a Handshakes,
     number: u64,
     since: Instant,
-    was_served: bool,
+    /// It was served, or has been counted as shed.
+    is_settled: bool,
 }
 
 impl Handshakes {
@@ -47,7 +48,7 @@ impl Handshakes {
             // A caller that says nothing, as a balancer's check does, never joins the line.
             let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await;
             let hello = hello.inspect_err(|why| self.count_failure(why)).ok()?;
-            let signed = self.in_turn(move || {
+            let signed = self.in_turn(hello.io.1.most_in_line(), move || {
                 let readiness = hello.io.0.ready(Interest::READABLE).now_or_never();
                 let has_left = readiness.is_some_and(|it| !it.is_ok_and(|it| !it.is_read_closed()));
                 (!has_left).then(|| {
@@ -62,19 +63,26 @@ impl Handshakes {
         timeout(PATIENCE, shaking).await.ok()?
     }
 
+    /// If more than `most` wait, the oldest lose their turns.
     async fn in_turn<T: Send + 'static>(
         self: &Arc<Self>,
+        most: usize,
         work: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Option<T> {
         let ((result, worked), number) = (oneshot::channel(), self.tickets.fetch_add(1, Relaxed));
-        let mut ticket = Ticket { line: self, number, since: Instant::now(), was_served: false };
+        let mut ticket = Ticket { line: self, number, since: Instant::now(), is_settled: false };
         self.waiting().insert(number, Box::new(move || drop(result.send(work()))));
+        while let Some(_oldest) = Some(self.waiting()).filter(|it| it.len() > most).and_then(|mut it| it.pop_first()) {
+            self.shed.warn(TOO_MANY);
+        }
         let line = self.clone();
         tokio::task::spawn_blocking(move || {
             let newest = line.waiting().pop_last();
             newest.into_iter().for_each(|(_, job)| job());
         });
-        worked.await.ok()?.inspect(|_| ticket.was_served = true)
+        let worked = worked.await;
+        ticket.is_settled = !matches!(worked, Ok(None));
+        worked.ok()?
     }
 
     fn count_failure(&self, why: &std::io::Error) {
@@ -100,8 +108,8 @@ impl Handshakes {
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
         let job = self.line.waiting().remove(&self.number);
-        if !self.was_served && (job.is_some() || self.since.elapsed() >= LONG_WAIT) {
-            self.line.shed.warn("TLS handshakes come faster than it can sign, and a caller has lost its turn");
+        if !self.is_settled && (job.is_some() || self.since.elapsed() >= LONG_WAIT) {
+            self.line.shed.warn(TOO_MANY);
         }
     }
 }

@@ -57,3 +57,21 @@ fn the_newest_caller_goes_first_and_one_who_has_left_costs_nothing() {
     assert_eq!(*begun.0.lock().unwrap(), ["last", "first"]);
     assert!(line.shed.count() >= 1);
 }
+
+#[test]
+fn a_storm_turns_out_no_caller_who_has_had_its_handshake() {
+    let (places, line) = (Places::new(90), Arc::<Handshakes>::default());
+    let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+    runtime.block_on(async {
+        let (_release, held) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || held.recv());
+        let signed = places.take();
+        for _ in 0..1000 {
+            let (place, line) = (places.take(), line.clone());
+            tokio::spawn(async move { line.in_turn(place.most_in_line(), || Some(())).await.map(|()| place) });
+            tokio::task::yield_now().await;
+        }
+        assert!(signed.lost().now_or_never().is_none());
+        assert_eq!(line.shed.count() as usize + line.waiting().len(), 1000);
+    });
+}

@@ -6,17 +6,20 @@
 mod connection;
 mod handshakes;
 mod places;
+mod progress;
 mod stop;
 mod tls;
 mod weighed;
 
-pub(crate) use connection::{Connection, Service, Stream};
+pub(crate) use connection::Service;
+pub(crate) use places::Place;
 pub use stop::DEFAULT_STOP_DELAY;
-pub(crate) use stop::{DRAIN_PATIENCE, IDLE_GRACE, Stop};
+pub(crate) use stop::Stop;
 pub use tls::{BadTls, Tls};
 
 use crate::Origin;
 use axum::http::HeaderValue;
+use connection::{Connection, Stream};
 use handshakes::Handshakes;
 use monitor::{Sheet, Trouble};
 use places::Places;
@@ -25,15 +28,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, iter, net};
-use stop::LAST_ANSWER_PATIENCE;
+use stop::{DRAIN_PATIENCE, LAST_ANSWER_PATIENCE};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use weighed::Weighed;
 
-/// 32,768 that have shown a token, and the strangers' ninth.
-const MAX_CONNECTIONS: usize = 9 << 12;
+/// 65,536 that have shown a token, and the strangers' ninth.
+const MAX_CONNECTIONS: usize = 9 << 13;
 /// Of the process's open files, at most half: for validators, the archive, the tokens and the monitor.
 const FILES_KEPT_BACK: usize = 2048;
 /// Connections that have lost their places, and have not closed yet.
@@ -70,7 +73,8 @@ fn most_connections() -> usize {
 
 /// No more than the default, since routers on the way forget a connection that is idle for long, and tell neither end.
 fn keep_alive(idle_timeout: Duration) -> HeaderValue {
-    format!("timeout={}", idle_timeout.min(DEFAULT_IDLE_TIMEOUT).as_secs()).try_into().expect("it is ASCII")
+    // Static, so that the threads share no count of its clones.
+    HeaderValue::from_static(format!("timeout={}", idle_timeout.min(DEFAULT_IDLE_TIMEOUT).as_secs()).leak())
 }
 
 impl Listener {
@@ -120,7 +124,8 @@ impl Listener {
         let (server, (close, stopping)) = (Arc::new(self.server), watch::channel(()));
         server.tls.clone().map(|tls| door.spawn(tls.follow_renewals()));
         let threads = threads.iter().cloned().map(Arc::new).collect();
-        let accepting = door.spawn(Door { server: server.clone(), service, threads, stopping }.accept(self.socket));
+        let accepting =
+            door.spawn(Door { server: server.clone(), service: service.into(), threads, stopping }.accept(self.socket));
         let asked = async {
             until.await;
             server.stop.announce(self.stop_delay).await;
@@ -156,7 +161,7 @@ impl Server {
 
 struct Door<S> {
     server: Arc<Server>,
-    service: S,
+    service: Arc<S>,
     /// Each connection holds a clone of its thread's, which counts them.
     threads: Vec<Arc<Handle>>,
     stopping: watch::Receiver<()>,
@@ -199,7 +204,7 @@ impl<S: Service> Door<S> {
         let opening =
             Opening { connection: Connection { server, place, stopping: self.stopping.clone() }, thread, file };
         let Some(config) = self.server.tls.as_ref().map(Tls::config) else {
-            opening.hand_over(stream, service);
+            opening.hand_over(Box::new(stream), service);
             return Ok(());
         };
         tokio::spawn(async move {
@@ -210,7 +215,7 @@ impl<S: Service> Door<S> {
                 secured = server.handshakes.shake(stream, config) => secured,
             };
             if let Some(stream) = secured {
-                opening.hand_over(stream, service);
+                opening.hand_over(Box::new(stream), service);
             }
         });
         Ok(())
@@ -225,14 +230,15 @@ struct Opening {
 }
 
 impl Opening {
-    fn hand_over(self, stream: impl Stream, service: impl Service) {
-        let (place, held) = (self.connection.place.clone(), (self.file, self.thread.clone()));
+    fn hand_over(self, mut stream: Box<dyn Stream>, service: Arc<impl Service>) {
+        let (connection, held) = (self.connection, (self.file, self.thread.clone()));
         self.thread.spawn(async move {
             tokio::select! {
                 biased;
-                () = place.lost() => {}
-                () = service.converse(stream, self.connection) => {}
+                () = connection.place.lost() => {}
+                () = connection.serve(&mut *stream, &*service) => {}
             }
+            drop(stream);
             drop(held);
         });
     }

@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-/// Twice the gates that a gateway has in rush hour, all of which may be shaking hands at once.
-const MAX_STRANGERS: usize = 8192;
+/// It bounds the memory that callers can take without a token. In a storm, so many may be shaking hands at once.
+const MAX_STRANGERS: usize = 1 << 14;
 /// A token with no more connections than this is taken for one device.
 const FEW: usize = 4;
 /// A connection is heavy once it has sent more than this for one request, or left an answer unread. Its buffers then stay
@@ -204,6 +204,14 @@ impl Place {
         state.is_paying = is_paying;
         let [in_all, in_heavy] = held.map(|(lost, room)| lost.is_some_and(|lost| room.enter(&state, lost)));
         in_all && (in_heavy || !state.is_heavy)
+    }
+
+    /// How many strangers may wait for a handshake. The rest of their places are for those that have had theirs, who would
+    /// otherwise be turned out before their first request.
+    pub(super) fn most_in_line(&self) -> usize {
+        let all = &lock(&self.places.0).all;
+        let places = MAX_STRANGERS.min(all.size - (all.taken - all.strangers()).min(all.size));
+        places.saturating_sub(all.kept_for_strangers().min(MAX_STRANGERS) / 2).max(1)
     }
 
     pub(super) fn weigh(&self, bytes: usize) {

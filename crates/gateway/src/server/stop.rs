@@ -10,9 +10,9 @@ pub const DEFAULT_STOP_DELAY: Duration = Duration::from_secs(8);
 /// Whoever goes by `/ready` asks more often than this.
 const BELIEVED_FOR: Duration = Duration::from_secs(60);
 /// For a request that is on its way over an idle connection. Its answer tells the caller that the connection closes.
-pub(crate) const IDLE_GRACE: Duration = Duration::from_secs(1);
+pub(super) const IDLE_GRACE: Duration = Duration::from_secs(1);
 /// For the requests that are under way.
-pub(crate) const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
 /// After that, for sending `unknown` to those that still wait.
 pub(super) const LAST_ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 

@@ -68,6 +68,8 @@ impl Loaded {
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
             .map_err(|why| bad(certificates, why))?;
         config.alpn_protocols = vec![b"http/1.1".into()];
+        // A ticket would resume a session only here, and only for the last few hundred callers.
+        config.send_tls13_tickets = 0;
         let validity = own.tbs_certificate.validity;
         let validity = validity.not_before.to_unix_duration()..validity.not_after.to_unix_duration();
         Ok(Self { texts, config: config.into(), validity })
