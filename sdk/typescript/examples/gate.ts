@@ -4,7 +4,7 @@
 //     echo "0 250" | node dist/examples/gate.js http://127.0.0.1:8080 genesis.json gate-state toll1…
 //
 // Each line of input is a tap: a demo wallet's number, and the fare. Each line of output is what the gate does. The
-// rules of docs/gates.md are in the SDK's `Gate`.
+// rules of docs/gates.md are in the SDK's `Gate`. Give a spare gateway's URL too, after a comma.
 //
 // RIDGELINE_REFUNDS is the merchant's `ridgeline refund-service`, with a token of its own. In their place, RIDGELINE_TILL
 // has the gate sign refunds itself. That is a demo wallet's number, a colon, and the id of the merchant's card for that key.
@@ -24,7 +24,7 @@ process.stderr.on("error", () => {});
 const [url, genesisFile, folder, merchant] = process.argv.slice(2);
 const bearer = process.env.RIDGELINE_TOKEN;
 if (!url || !genesisFile || !folder || !merchant || !bearer) {
-  console.error("usage: RIDGELINE_TOKEN=… gate GATEWAY_URL GENESIS_FILE STATE_FOLDER MERCHANT_ADDRESS");
+  console.error("usage: RIDGELINE_TOKEN=… gate GATEWAY_URL[,SPARE_URL] GENESIS_FILE STATE_FOLDER MERCHANT_ADDRESS");
   process.exit(2);
 }
 const { RIDGELINE_REFUNDS: refunds, RIDGELINE_REFUNDS_TOKEN: refundsBearer, RIDGELINE_TILL: till } = process.env;
@@ -36,7 +36,7 @@ if (!(refunds && refundsBearer) && !till) {
 }
 const genesis = genesisFromJson(fs.readFileSync(genesisFile, "utf8"));
 const gate = new Gate(genesis, {
-  gateways: url,
+  gateways: url.split(","),
   refunds: refunds || undefined,
   refundsBearer,
   till: till ? tillOf(merchant, till) : undefined,
@@ -47,8 +47,6 @@ const gate = new Gate(genesis, {
 });
 
 void askAfterUnsettled();
-// Ahead of the first rider. If it fails, the first fare asks again.
-gate.client.directory().catch(() => {});
 for await (const line of createInterface({ input: process.stdin })) {
   const [wallet = "", fare = ""] = line.split(" ");
   // A real card signs for itself, and the gate never sees its key.

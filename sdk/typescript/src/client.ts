@@ -77,10 +77,11 @@ export class Client {
   readonly #now: () => number;
   readonly #maxHeaderAgeMs: number;
   readonly #isStale = (millis: number) => Math.abs(this.#now() - millis) > this.#maxHeaderAgeMs;
+  readonly #stopWarming: (() => void) | undefined;
   #directoryAskedAt = -Infinity;
   #beginning: Promise<void> | undefined;
 
-  /** It sends nothing yet, so a gate can start while the network is down. */
+  /** It waits for nothing, so a gate can start while the network is down. */
   constructor(
     readonly genesis: Genesis,
     options: Options,
@@ -98,6 +99,12 @@ export class Client {
     if (options.checkpoint) this.#trust.restore(options.checkpoint);
     // Worked out now, so that the first rider does not wait for it.
     if (!genesis.derivedKeys) knownDemoAddresses();
+    this.#stopWarming = this.#gateways.keepWarm((gateway) => this.#trust.fetchDirectory(gateway));
+  }
+
+  /** Ends the requests of one that `staysConnected`. */
+  close(): void {
+    this.#stopWarming?.();
   }
 
   /** Fetches the genesis whose hash is `pinned`. Throws `Unknown` if no gateway has that one. */

@@ -4,10 +4,12 @@ import { base64 } from "@scure/base";
 import { Absent, Answer } from "./answer.js";
 import type { Hex } from "./borsh.js";
 import { ensure, Invalid, type Reason, Unknown } from "./errors.js";
+import { Spares } from "./spares.js";
 import {
   describe,
   type Exchange,
   overFetch,
+  overKeptConnections,
   overNode,
   type Reply,
   redialling,
@@ -50,6 +52,12 @@ export interface GatewayOptions {
   bearer?: string | ((network: Hex) => string);
   /** Unless it is given, a batch in Node.js goes by `node:https` and its global agent, which is quicker. */
   fetch?: typeof fetch;
+  /**
+   * Keeps a connection to each gateway, and sends a fare to the next one as well after 150 ms of silence. A `Gate` does so
+   * unless this is false. Other clients do not, since it costs each gateway a connection and a request a minute
+   * (journal/decisions/a-quick-gate.md). Turn it on where a person waits for each payment, and `close` the client in the end.
+   */
+  staysConnected?: boolean;
 }
 
 export interface Patience {
@@ -77,6 +85,10 @@ function sleep(ms: number, signal?: AbortSignal): Promise<void> {
   });
 }
 
+/** At random, so that a thousand gates do not come back to a busy shard at once. */
+const pauseAfter = (rounds: number) =>
+  Math.min(FIRST_PAUSE_MS * (2 ** rounds - 1), LONGEST_PAUSE_MS) * (0.5 + Math.random() / 2);
+
 const canonical = (url: string) => new URL(url).href.replace(/\/$/, "");
 
 /** What a gateway sent may be forged, and the truth still be anything. */
@@ -99,12 +111,15 @@ export class Gateways {
   readonly #detours = new Map<Topic, number>();
   /** Those that hung at their last attempt, each with whether it is being checked on. */
   readonly #hung = new Map<number, boolean>();
+  readonly #spares: Spares | undefined;
 
   constructor(options: GatewayOptions, network?: Hex) {
     this.#urls = [...new Set([options.gateways, options.trustedGateway ?? []].flat().map(canonical))];
     if (this.#urls.length === 0) throw new TypeError("give the URL of at least one gateway");
     const bearer = () => (typeof options.bearer === "function" ? network && options.bearer(network) : options.bearer);
-    this.#options = { ...options, bearer, transport: redialling(overFetch(options.fetch)) };
+    const kept = options.staysConnected && !options.fetch ? overKeptConnections() : undefined;
+    this.#options = { ...options, bearer, transport: redialling(kept ?? overFetch(options.fetch)) };
+    this.#spares = options.staysConnected ? new Spares(this.#urls.length) : undefined;
     this.#forBatches =
       overNode && !options.fetch ? { ...this.#options, transport: redialling(overNode) } : this.#options;
     const own = this.#urls.length > 1 && options.trustedGateway;
@@ -118,9 +133,11 @@ export class Gateways {
   ): Promise<T> {
     if (needsTrust && this.#trusted) return this.#trusted.persist({ patienceMs, ...(signal && { signal }) }, attempt);
     const deadline = performance.now() + patienceMs;
+    if (this.#spares && typeof topic === "number" && !isBatch)
+      return this.#race(this.#spares, deadline, signal, attempt);
     const options = isBatch ? this.#forBatches : this.#options;
     const detour = topic === undefined ? undefined : this.#detours.get(topic);
-    const [first, count] = [detour ?? this.#turn, this.#urls.length];
+    const [first, count] = [detour ?? this.#spares?.inTurn[0] ?? this.#turn, this.#urls.length];
     const latest: Unknown[] = [];
     /** For each gateway, the end of the rest that it has asked for. */
     const resting = this.#urls.map(() => 0);
@@ -146,9 +163,7 @@ export class Gateways {
 
         const [rounds, lasting] = [Math.floor(tries / count), latest.filter(isLasting)];
         const absent = latest.find((it) => it instanceof Absent);
-        // At random, so that a thousand gates do not come back to a busy shard at once.
-        const longest = Math.min(FIRST_PAUSE_MS * (2 ** rounds - 1), LONGEST_PAUSE_MS);
-        const pause = Math.max(longest * (0.5 + Math.random() / 2), Math.min(...resting) - performance.now());
+        const pause = Math.max(pauseAfter(rounds), Math.min(...resting) - performance.now());
         const isAnswered = lasting.length === count || (rounds > 0 && absent !== undefined);
         if (isAnswered || signal?.aborted || performance.now() + pause >= deadline) {
           const next = this.#nextAfter(turn) ?? first;
@@ -161,6 +176,32 @@ export class Gateways {
     }
   }
 
+  #race<T>(spares: Spares, deadline: number, signal: AbortSignal | undefined, attempt: (it: Gateway) => Promise<T>) {
+    return spares.race(async (nth, failed, isOver) => {
+      for (let tries = 1; ; tries++) {
+        const gateway = new Gateway(this.#urls[nth] as string, this.#options, deadline, signal);
+        try {
+          return await attempt(gateway);
+        } catch (error) {
+          const [unknown, restMs] = [asUnknown(error), gateway.restsUntil - performance.now()];
+          if (!(unknown instanceof Unknown)) throw error;
+          // That is how a gateway says that the fare's shard is overloaded.
+          failed(unknown.code === "busy" && restMs > 0);
+          const pause = Math.max(pauseAfter(tries), restMs);
+          if (isOver() || isLasting(unknown) || performance.now() + pause >= deadline) throw unknown;
+          await sleep(pause, signal);
+          if (isOver() || signal?.aborted) throw unknown;
+        }
+      }
+    });
+  }
+
+  /** If it stays connected, it runs `errand` with each gateway once a minute, until the function that it returns is called. */
+  keepWarm(errand: (gateway: Gateway) => Promise<unknown>): (() => void) | undefined {
+    const gateway = (nth: number) => new Gateway(this.#urls[nth] as string, this.#options, performance.now() + TURN_MS);
+    return this.#spares?.keepWarm((nth) => errand(gateway(nth)));
+  }
+
   /** It passes over one that has hung, until that answers a question for which nobody waits. */
   #nextAfter(last: number): number | undefined {
     for (let step = 1; step < this.#urls.length; step++) {
@@ -168,7 +209,7 @@ export class Gateways {
       if (!this.#hung.has(next) || this.#hung.size === this.#urls.length) return next;
       if (this.#hung.get(next)) continue;
       this.#hung.set(next, true);
-      new Gateway(this.#urls[next] as string, this.#options, performance.now(), undefined).ask("/v1/genesis").then(
+      new Gateway(this.#urls[next] as string, this.#options, performance.now()).ask("/v1/genesis").then(
         () => this.#hung.delete(next),
         () => this.#hung.set(next, false),
       );
@@ -198,6 +239,8 @@ interface Details {
   signature?: string;
   /** The transfer or operation that is to be proven paid. Nothing else shows who paid. */
   signedBytes?: Uint8Array;
+  /** The hash of the directory that need not be sent. */
+  knownDirectory?: Hex | undefined;
   turnMs?: number;
 }
 
@@ -210,7 +253,7 @@ export class Gateway {
     readonly url: string,
     private readonly options: Settings,
     private readonly deadline: number,
-    private readonly signal: AbortSignal | undefined,
+    private readonly signal?: AbortSignal,
   ) {}
 
   /** What is left of the attempt's. */
@@ -251,7 +294,7 @@ export class Gateway {
     return { header, lines: lines() };
   }
 
-  #send(path: string, waitMs: number, { body, readToken, signature, signedBytes }: Details): Exchange {
+  #send(path: string, waitMs: number, { body, readToken, signature, signedBytes, knownDirectory }: Details): Exchange {
     if (this.signal?.aborted) throw new Unknown("unreachable", "the caller has given up");
     const bearer = this.options.bearer();
     const headers = {
@@ -259,6 +302,7 @@ export class Gateway {
       "read-token": readToken ?? "none",
       ...(signature && { "transfer-signature": signature }),
       ...(signedBytes && { "signed-bytes": base64.encode(signedBytes) }),
+      ...(knownDirectory && { "known-directory": knownDirectory }),
       ...(body && { "content-type": "application/json" }),
     };
     const url = `${this.url}${path}${path.includes("?") ? "&" : "?"}wait_ms=${Math.max(0, Math.ceil(waitMs))}`;

@@ -1,6 +1,6 @@
 // One HTTP exchange, by `fetch` or by Node's own client.
 
-import type { IncomingMessage } from "node:http";
+import type { Agent, IncomingMessage } from "node:http";
 import { builtin } from "./node.js";
 
 export interface Request {
@@ -76,12 +76,27 @@ export const overFetch =
     return { reply: send(), cancel: () => stop.abort() };
   };
 
-/** It halves a fare's processor time, against Node's `fetch`. A browser has none. */
-export const overNode: Transport | undefined = builtin && exchangeInNode;
+/** A gateway closes a connection after 120 s, and Node's global agent after 5. */
+const LONGEST_IDLE_MS = 110_000;
 
-function exchangeInNode(url: string, { headers, method, body }: Request): Exchange {
-  const { request } = process.getBuiltinModule(url.startsWith("https:") ? "node:https" : "node:http");
-  const sent = request(url, { headers, method });
+const moduleOf = (url: string) => process.getBuiltinModule(url.startsWith("https:") ? "node:https" : "node:http");
+
+/** It halves a fare's processor time, against Node's `fetch`. A browser has none. */
+export const overNode: Transport | undefined = builtin && ((url, request) => exchangeInNode(url, request));
+
+/** The same, on connections of its own, which stay open however little a proxy says of that. */
+export function overKeptConnections(): Transport | undefined {
+  const agents = new Map<unknown, Agent>();
+  const exchange: Transport = (url, request) => {
+    const module = moduleOf(url);
+    if (!agents.has(module)) agents.set(module, new module.Agent({ keepAlive: true, timeout: LONGEST_IDLE_MS }));
+    return exchangeInNode(url, request, agents.get(module));
+  };
+  return builtin && exchange;
+}
+
+function exchangeInNode(url: string, { headers, method, body }: Request, agent?: Agent): Exchange {
+  const sent = moduleOf(url).request(url, { headers, method, agent });
   const received = new Promise<IncomingMessage>((done, fail) => sent.on("response", done).on("error", fail).end(body));
   const reply = received.then((message): Reply => {
     const pieces = message.setEncoding("utf8")[Symbol.asyncIterator]();

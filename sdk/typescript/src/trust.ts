@@ -219,13 +219,15 @@ export class Trust {
 
   /** Returns the header that proved the gateway's copy, which may be of any age. */
   async fetchDirectory(gateway: Gateway): Promise<Header> {
-    const answer = await gateway.ask("/v1/directory");
+    const { directory: held, proof } = this.#vouched;
+    const knownDirectory = proof?.roots.directory;
+    const answer = await gateway.ask("/v1/directory", { knownDirectory });
     const reading = decode(Reading, answer.bytes("reading"));
     const { header } = reading.at;
     await this.#fetchSigners(header, gateway);
     this.#verifyReading(reading);
-    const directory = decode(Directory, answer.bytes());
-    ensure(directoryHash(directory) === reading.roots.directory, "BadProof");
+    const directory = reading.roots.directory === knownDirectory ? held : decode(Directory, answer.bytes());
+    ensure(directory === held || directoryHash(directory) === reading.roots.directory, "BadProof");
     const isInPlace = directory.committees.every(({ scope }, slot) => slotOf(scope.shard) === slot);
     const [governance] = directory.committees;
     ensure(isInPlace && governance !== undefined, "BadProof");

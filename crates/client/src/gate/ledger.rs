@@ -17,7 +17,7 @@ const POLL_PAUSE: Duration = Duration::from_millis(5);
 
 type Proven<R> = Box<(Verified<R>, SavedReceipt<R>)>;
 
-/// A [`Client`], or a gateway as in `examples/gate.rs`.
+/// A [`Client`], or gateways, as [`Remote`](super::Remote) reaches them.
 pub trait Ledger {
     /// Sends the fare. If it [`is_past_grace`], looks for its receipt or its absence. None leaves it unsettled.
     fn ask(&self, fare: &Transaction) -> impl Future<Output = Option<Verdict>>;

@@ -6,6 +6,7 @@ mod folder;
 mod ledger;
 mod options;
 mod refund_service;
+mod remote;
 mod reports;
 mod till;
 
@@ -15,6 +16,7 @@ pub use folder::{Backlog, save_whole};
 pub use ledger::{Ledger, Verdict, blames_gate, is_refusal};
 pub use options::GateOptions;
 pub use refund_service::RefundService;
+pub use remote::Remote;
 pub use reports::Report;
 pub use till::Till;
 

@@ -1,14 +1,13 @@
 //! A gate's way to its merchant's `ridgeline refund-service`.
 
 use super::{Charge, Report, Setback, Settled};
-use crate::outgoing_tls;
+use crate::outgoing::{agent_config, base_url};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use protocol::{Amount, codec};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::io::{self, ErrorKind::InvalidInput};
+use std::io;
 use std::time::Duration;
-use ureq::http::Uri;
 
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -16,20 +15,15 @@ const PATIENCE: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub struct RefundService {
     agent: ureq::Agent,
-    url: Uri,
+    url: String,
     authorization: String,
 }
 
 impl RefundService {
     /// `bearer` is a token or a credential with the scope `refund:MERCHANT`, which no gateway may see. It sends nothing yet.
     pub fn new(url: &str, bearer: &str) -> io::Result<Self> {
-        let is_http = |it: &Uri| matches!(it.scheme_str(), Some("http" | "https"));
-        let path = format!("{}/v1/unused-fares", url.trim().trim_end_matches('/')).parse().ok().filter(is_http);
-        let why =
-            || io::Error::new(InvalidInput, format!("the refund service's URL must begin with http or https: {url}"));
-        let config = ureq::Agent::config_builder().tls_config(outgoing_tls()).http_status_as_error(false);
-        let agent = config.timeout_global(Some(PATIENCE)).build().into();
-        Ok(Self { agent, url: path.ok_or_else(why)?, authorization: format!("Bearer {}", bearer.trim()) })
+        let (agent, url) = (agent_config(PATIENCE).build().into(), base_url("the refund service", url)?);
+        Ok(Self { agent, url: url + "/v1/unused-fares", authorization: format!("Bearer {}", bearer.trim()) })
     }
 
     pub(super) async fn report(&self, report: &Report) -> Result<Settled, Setback> {

@@ -20,8 +20,17 @@ export class Gate extends BaseGate {
   /** Throws if another gate has the folder, or it cannot be locked. */
   constructor(genesis: Genesis, options: GateOptions) {
     const folder = new Folder(options.folder);
-    super(new Client(genesis, { ...options, checkpoint: folder.readNow("checkpoint") }), folder, options);
-    folder.lock();
-    this.close = () => folder.close();
+    const client = new Client(genesis, { staysConnected: true, ...options, checkpoint: folder.readNow("checkpoint") });
+    try {
+      super(client, folder, options);
+      folder.lock();
+    } catch (error) {
+      client.close();
+      throw error;
+    }
+    this.close = () => {
+      client.close();
+      return folder.close();
+    };
   }
 }

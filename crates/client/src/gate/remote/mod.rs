@@ -1,0 +1,203 @@
+//! A gate's way to the network through gateways. It trusts the genesis and nothing else: not a gateway, and not any one
+//! validator. It adds `directory` to the gate's folder, so that the gate can start while governance is down.
+
+mod failover;
+mod gateway;
+mod trust;
+
+use super::{Gate, GateOptions, Ledger, Verdict, is_past_grace, is_refusal, save_whole};
+use crate::{AnyReceipt, SavedReceipt};
+use anyhow::{Result, anyhow, ensure};
+use failover::{Failure, Gateways, Next};
+use gateway::{Answer, Gateway, PATIENCE, decode, expiry_of};
+use protocol::{AttestedAbsence, AttestedPayment, Genesis, Transaction, Verified, Zip215, codec};
+use serde_json::Value;
+use std::io::{self, ErrorKind::InvalidInput};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+use std::{fs, thread};
+use tokio::task::spawn_blocking;
+use trust::Trust;
+
+/// The gate asks each gateway for governance's word this often, since a thief would tell it no news. That also keeps the
+/// connection open. At random, so that gates which started together drift apart.
+const NEWS_AFTER_S: std::ops::Range<u32> = 50..60;
+const AFTER_FAILURE_S: std::ops::Range<u32> = 5..15;
+/// How long a gate that knows the directory waits for a newer one when it starts.
+const START_PATIENCE: Duration = Duration::from_millis(200);
+/// A new gate can charge nobody without one, so it tries harder, and again at each tap.
+const START_TRIES: usize = 10;
+
+/// The [`Ledger`] of [`Gate::connect`]. It has a thread for each gateway, until it is dropped.
+pub struct Remote(Arc<Shared>);
+
+struct Shared {
+    gateways: Gateways,
+    trust: Trust,
+    directory_file: PathBuf,
+    /// Of the directory in that file.
+    saved_version: Mutex<Option<u64>>,
+}
+
+impl Gate<Remote> {
+    /// As [`Self::open`], for a gate that pays through these gateways: its own first, and then a spare in another site. It
+    /// keeps a connection to each. `bearer` is a token or a credential with the scope `pay`.
+    ///
+    /// It waits a moment for the directory, and succeeds without it.
+    pub fn connect(
+        folder: &Path,
+        genesis: &Genesis,
+        gateways: &[impl AsRef<str>],
+        bearer: &str,
+        options: GateOptions,
+    ) -> io::Result<Self> {
+        if gateways.is_empty() {
+            return Err(io::Error::new(InvalidInput, "give the URL of at least one gateway"));
+        }
+        let gateways = gateways.iter().map(|url| Gateway::new(url.as_ref(), bearer).map(Arc::new));
+        let (gateways, directory_file) = (Gateways(gateways.collect::<Result<_, _>>()?), folder.join("directory"));
+        let trust = Trust::new(genesis, fs::read(&directory_file).ok().and_then(|bytes| codec::decode(&bytes).ok()));
+        let version = trust.heard().map(|(_, directory)| directory.version);
+        let shared = Arc::new(Shared { gateways, trust, directory_file, saved_version: version.into() });
+        let gate = Self::open(folder, Remote(shared.clone()), options)?;
+        let (tries, patience) = if version.is_some() { (1, START_PATIENCE) } else { (START_TRIES, PATIENCE) };
+        let _ = (0..tries).any(|_| shared.hear_governance(patience));
+        shared.save_directory();
+        for gateway in shared.gateways.0.iter().cloned() {
+            let shared = Arc::downgrade(&shared);
+            thread::Builder::new().name("gateway".into()).spawn(move || stay_connected(&shared, &gateway))?;
+        }
+        Ok(gate)
+    }
+}
+
+fn stay_connected(shared: &Weak<Shared>, gateway: &Gateway) {
+    let mut due_in_s = if gateway.is_well.load(Relaxed) { fastrand::u32(NEWS_AFTER_S) } else { 0 };
+    while let Some(shared) = shared.upgrade() {
+        if due_in_s == 0 {
+            gateway.doubt_addresses();
+            let heard = shared.trust.hear_governance(gateway, PATIENCE);
+            let is_well = heard.inspect_err(|why| tracing::warn!("{}: {why:#}", gateway.url)).is_ok();
+            gateway.is_well.store(is_well, Relaxed);
+            due_in_s = fastrand::u32(if is_well { NEWS_AFTER_S } else { AFTER_FAILURE_S });
+        }
+        shared.save_directory();
+        drop(shared);
+        thread::sleep(Duration::from_secs(1));
+        due_in_s -= 1;
+    }
+}
+
+impl Remote {
+    async fn blocking<T: Send + 'static>(&self, work: impl FnOnce(Arc<Shared>) -> T + Send + 'static) -> T {
+        let shared = self.0.clone();
+        spawn_blocking(move || work(shared)).await.expect("a request does not panic")
+    }
+}
+
+impl Ledger for Remote {
+    async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
+        let asked = fare.clone();
+        let ask = move |it: Arc<Shared>| if is_past_grace(&asked) { it.look_up(&asked) } else { it.send(asked) };
+        let mut failures = match self.blocking(ask).await {
+            Ok(verdict) => return Some(verdict),
+            Err(failures) => failures,
+        };
+        if let Some(refusal) = failures.iter().find(|it| it.next == Next::Refused) {
+            tracing::warn!("this gate is refused: {:#}", refusal.why);
+            return Some(Verdict::Refused);
+        }
+        let why = failures.pop().map_or(anyhow!("no gateway answers"), |it| it.why);
+        // With what the operator needs to look it up.
+        tracing::warn!("no proof of {} (expiry {}): {why:#}", fare.id(), expiry_of(fare));
+        None
+    }
+
+    async fn can_verify(&self) -> bool {
+        self.0.trust.heard().is_some() || self.blocking(|shared| shared.hear_governance(PATIENCE)).await
+    }
+
+    async fn prove_paid(&self, fare: &Transaction) -> Option<Verified<AttestedPayment>> {
+        let fare = fare.clone();
+        let prove = move |shared: &Shared, gateway: &Gateway| {
+            let payment: AttestedPayment = decode(&gateway.attested("payments", &fare).ok()?.json).ok()?;
+            payment.verify(&fare, &*shared.trust.recent_directory(gateway).ok()?, &Zip215).ok()
+        };
+        self.blocking(move |shared| shared.gateways.in_turn().iter().find_map(|it| prove(&shared, it))).await
+    }
+}
+
+impl Shared {
+    fn hear_governance(self: &Arc<Self>, patience: Duration) -> bool {
+        let shared = self.clone();
+        let heard = self.gateways.race(patience, move |gateway, wait| {
+            shared.trust.hear_governance(gateway, wait).map_err(|why| Failure { why, next: Next::Others })
+        });
+        heard.inspect_err(|failures| failures.iter().for_each(|it| tracing::warn!("{:#}", it.why))).is_ok()
+    }
+
+    /// Apart from the taps, so that none waits for the disk between its receipt and the barrier.
+    fn save_directory(&self) {
+        let mut saved = self.saved_version.lock().expect("nothing panics under this lock");
+        if let Some(heard) = self.trust.heard().filter(|(_, directory)| *saved != Some(directory.version)) {
+            *saved = Some(heard.1.version);
+            let kept = save_whole(&self.directory_file, &codec::encode(&heard));
+            kept.unwrap_or_else(|why| tracing::warn!("the directory cannot be kept: {why}"));
+        }
+    }
+
+    fn send(self: Arc<Self>, fare: Transaction) -> Result<Verdict, Vec<Failure>> {
+        let shared = self.clone();
+        self.gateways.race(PATIENCE, move |gateway, wait| {
+            let answer = gateway.send(&fare, wait)?;
+            let next = match answer.retry_after {
+                _ if is_refusal(&fare, answer.status, &answer.json) => Next::Refused,
+                Some(_) if answer.json["code"] == "busy" => Next::Stop,
+                asked => Next::Retry(asked.unwrap_or_default()),
+            };
+            shared.judge(&fare, &answer, gateway).map_err(|why| Failure { why, next })
+        })
+    }
+
+    /// M3: the shard has forgotten it, and can no longer execute it. No rider waits for this.
+    fn look_up(&self, fare: &Transaction) -> Result<Verdict, Vec<Failure>> {
+        let ask = |gateway: &Gateway| {
+            if let Ok(absence) = self.prove_absence(fare, gateway) {
+                return Ok(Verdict::NeverExecuted(absence));
+            }
+            let answer = gateway.look_up(fare)?;
+            let next = if matches!(answer.status, 401 | 403) { Next::Refused } else { Next::Others };
+            self.judge(fare, &answer, gateway).map_err(|why| Failure { why, next })
+        };
+        let mut failures = Vec::new();
+        self.gateways.in_turn().iter().find_map(|it| ask(it).map_err(|it| failures.push(it)).ok()).ok_or(failures)
+    }
+
+    /// M9: it counts only by the keys that sit now.
+    fn prove_absence(&self, fare: &Transaction, gateway: &Gateway) -> Result<Verified<AttestedAbsence>> {
+        let absence: AttestedAbsence = decode(&gateway.attested("absences", fare)?.json)?;
+        ensure!(absence.claim == protocol::AbsenceClaim::of(fare), "the absence is another fare's");
+        Ok(absence.verify(&*self.trust.recent_directory(gateway)?, &Zip215)?)
+    }
+
+    fn judge(&self, fare: &Transaction, Answer { status, json, .. }: &Answer, gateway: &Gateway) -> Result<Verdict> {
+        ensure!(!json["receipt"].is_null(), "no receipt: the gateway says {status}, and {}", json["detail"]);
+        match fare {
+            Transaction::Transfer(_) => self.prove(fare, &json["receipt"], gateway).map(Verdict::Receipt),
+            Transaction::Operation(_) => self.prove(fare, &json["receipt"], gateway).map(Verdict::OperationReceipt),
+        }
+    }
+
+    fn prove<R: AnyReceipt>(
+        &self,
+        fare: &Transaction,
+        receipt: &Value,
+        gateway: &Gateway,
+    ) -> Result<Box<(Verified<R>, SavedReceipt<R>)>> {
+        let proven = self.trust.verify(decode(receipt)?, gateway)?;
+        ensure!(R::settled(&proven.0).id == fare.id(), "the receipt is another fare's");
+        Ok(proven.into())
+    }
+}
