@@ -91,9 +91,9 @@ spec:
           ports:
             - { name: https, containerPort: 8443 }
             - { name: monitor, containerPort: 8444 }
-          # Strangers who hold reads open on all the connections that they may have take it to about 600 MB.
+          # Strangers who hold reads open on all the connections that they may have could take it to 1.2 GB.
           resources:
-            requests: { cpu: "1", memory: 768Mi }
+            requests: { cpu: "1", memory: 1536Mi }
           livenessProbe: { httpGet: { path: /health, port: monitor }, timeoutSeconds: 5 }
           readinessProbe: { httpGet: { path: /ready, port: monitor }, timeoutSeconds: 5 }
           volumeMounts:

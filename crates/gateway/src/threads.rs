@@ -14,6 +14,9 @@ const MAX_CORES_BY_DEFAULT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 /// In a crowd of fares, a thread looks at its sockets only once in this time. Fares that are handled
 /// together share a wake-up, a batch of signatures and their packets.
 const TURN: Duration = Duration::from_millis(1);
+/// A third of another thread's share, so that a crowded host does not starve them.
+#[cfg(target_os = "linux")]
+const HANDSHAKES_NICENESS: i32 = 5;
 
 /// Those that this process may use, by its affinity and its control group's quota, up to four.
 pub fn default_cores() -> NonZeroUsize {
@@ -41,7 +44,11 @@ impl Threads {
         // and the kernel shares the cores out.
         let paying = if cores.get() == 1 { http.clone() } else { start("pay", cores.get() / 2)? };
         let mut door = Builder::new_current_thread();
-        let door = spawn("door".into(), door.max_blocking_threads(cores.get()).thread_name("tls"), stop.subscribe())?;
+        door.max_blocking_threads(cores.get()).thread_name("tls");
+        // In a storm, the gates that are connected go first. Elsewhere than on Linux, this would slow the whole process.
+        #[cfg(target_os = "linux")]
+        door.on_thread_start(|| _ = rustix::process::nice(HANDSHAKES_NICENESS));
+        let door = spawn("door".into(), &mut door, stop.subscribe())?;
         Ok(Self { door, http, paying, stop })
     }
 

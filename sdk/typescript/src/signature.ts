@@ -2,7 +2,7 @@
 // what it accepts, ZIP-215 accepts. So its yes is taken, and the library judges all else (journal/decisions/typescript-sdk.md).
 
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { abytes, bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad } from "@scure/base";
 import { type Hex, hex } from "./borsh.js";
 import { ensure } from "./errors.js";
@@ -18,23 +18,22 @@ const jwkOf = (key: Uint8Array) => ({ kty: "OKP", crv: "Ed25519", x: base64urlno
 const nativeKey = memoized((key) => native?.createPublicKey({ format: "jwk", key: jwkOf(hexToBytes(key)) }));
 const webKey = memoized((key) => crypto.subtle.importKey("raw", hexToBytes(key), "Ed25519", false, ["verify"]));
 
+/** PKCS #8, up to the 32 bytes of an Ed25519 seed. */
+const BEFORE_SEED = hexToBytes("302e020100300506032b657004220420");
+
 export class SecretKey {
   readonly publicKey: Uint8Array;
-  readonly #seed: Uint8Array;
-  #native: import("node:crypto").KeyObject | undefined;
+  readonly sign: (message: Uint8Array) => Uint8Array;
 
-  constructor(seed: Uint8Array) {
-    this.publicKey = ed25519.getPublicKey(seed);
-    this.#seed = Uint8Array.from(seed);
-  }
-
-  sign(message: Uint8Array): Uint8Array {
-    if (native === undefined) return ed25519.sign(message, this.#seed);
-    this.#native ??= native.createPrivateKey({
-      format: "jwk",
-      key: { ...jwkOf(this.publicKey), d: base64urlnopad.encode(this.#seed) },
-    });
-    return native.sign(null, message, this.#native);
+  constructor(given: Uint8Array) {
+    const seed = Uint8Array.from(abytes(given, 32));
+    if (native === undefined) {
+      [this.publicKey, this.sign] = [ed25519.getPublicKey(seed), (message) => ed25519.sign(message, seed)];
+      return;
+    }
+    const key = native.createPrivateKey({ format: "der", type: "pkcs8", key: Buffer.concat([BEFORE_SEED, seed]) });
+    this.publicKey = base64urlnopad.decode(key.export({ format: "jwk" }).x ?? "");
+    this.sign = (message) => native.sign(null, message, key);
   }
 }
 

@@ -68,11 +68,11 @@ export class Spares {
         () => false,
       );
       this.#isWell[nth] = isWell;
-      const pauseMs = (isWell ? NEWS_AFTER_MS : AFTER_FAILURE_MS) + Math.random() * SPREAD_MS;
-      // It keeps no program from ending.
-      Object(setTimeout(warm, pauseMs, nth)).unref?.();
+      warmIn((isWell ? NEWS_AFTER_MS : AFTER_FAILURE_MS) + Math.random() * SPREAD_MS, nth);
     };
-    for (const nth of this.#isWell.keys()) void warm(nth);
+    // It keeps no program from ending.
+    const warmIn = (ms: number, nth: number): void => Object(setTimeout(warm, ms, nth)).unref?.();
+    for (const nth of this.#isWell.keys()) warmIn(0, nth);
     return () => {
       isStopped = true;
     };

@@ -43,6 +43,7 @@ export class Trust {
   #heardAt: number | undefined;
   #copy: { directory: Directory; header: Header } | undefined;
   #isInDoubt = false;
+  #lastCheckpoint: { parts: unknown[]; bytes: Uint8Array } | undefined;
   /** When governance was last given its moment, and the end of that. */
   #moment = { at: -Infinity, end: Promise.resolve() };
 
@@ -79,10 +80,14 @@ export class Trust {
   checkpoint(): Uint8Array {
     const { directory, proof } = this.#vouched;
     const introductions = this.#committees.introductions();
-    return encode(Checkpoint, {
-      introductions,
-      directory: proof && this.#heardAt !== undefined ? [directory, proof] : null,
-    });
+    const heard = this.#heardAt === undefined ? undefined : proof;
+    // A gate asks every second, and a large directory takes longer to encode than a rider should wait.
+    const [parts, last] = [[heard, ...introductions], this.#lastCheckpoint];
+    if (last?.parts.length === parts.length && parts.every((it, at) => it === last.parts[at]))
+      return last.bytes.slice();
+    const bytes = encode(Checkpoint, { introductions, directory: heard ? [directory, heard] : null });
+    this.#lastCheckpoint = { parts, bytes };
+    return bytes.slice();
   }
 
   /** Takes whatever verifies. One that is damaged costs only fetching it again. */
@@ -142,7 +147,7 @@ export class Trust {
     await this.#maySpeakFor(header, bucketOf(accountOf(receipt)), gateway);
     await this.#noting(async () => {
       await this.meetSigners(header, gateway);
-      await this.#committees.prepare(receipt.anchor.certified);
+      if (!gateway.isForOneRider) await this.#committees.prepare(receipt.anchor.certified);
       this.verifyReceipt(receipt);
       ensure(isOld || !this.#isSuperseded(header), "RetiredKeys");
     });

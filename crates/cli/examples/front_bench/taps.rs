@@ -30,6 +30,9 @@ pub struct Args {
     /// At each gate, before the gateway is lost
     #[arg(long, default_value_t = 4)]
     taps: usize,
+    /// In quick succession, and not timed. Node.js compiles only what it has run often
+    #[arg(long, default_value_t = 200)]
+    earlier_taps: usize,
 }
 
 /// Returns the address of a way to the gateway that has that round trip, for TCP's handshake too.
@@ -79,10 +82,10 @@ fn real<'a>(stage: &Stage, command: &str, links: &[String], nth: usize) -> Resul
     command.env("RIDGELINE_REFUNDS", format!("https://{}", links[0])).env("RIDGELINE_REFUNDS_TOKEN", "unused");
     command.env("SSL_CERT_FILE", "tls.pem").env("NODE_EXTRA_CA_CERTS", "tls.pem");
     let mut gate = Process(command.current_dir(&stage.dir).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
-    let mut said = BufReader::new(gate.0.stdout.take().context("no output")?).lines();
+    let (mut said, wallets) = (BufReader::new(gate.0.stdout.take().context("no output")?).lines(), stage.wallets);
     Ok(Box::new(move || {
         let began = Instant::now();
-        writeln!(gate.0.stdin.as_mut().context("no input")?, "{nth} 1")?;
+        writeln!(gate.0.stdin.as_mut().context("no input")?, "{} 1", fastrand::u64(..wallets))?;
         let line = said.next().context("the gate has stopped")??;
         ensure!(line == "open", "the gate says {line}");
         Ok(began.elapsed())
@@ -120,7 +123,9 @@ pub fn measure(stage: &Stage, command: &str, args: &Args) -> Result<()> {
         1 => bare(stage, &links[1], nth),
         kind => real(stage, names[kind], &links, nth),
     };
-    let all = (0..COPIES * names.len()).map(start).collect::<Result<Vec<_>>>()?;
+    let mut all = (0..COPIES * names.len()).map(start).collect::<Result<Vec<_>>>()?;
+    let earlier = load::side_by_side(&mut all, |tap| (0..args.earlier_taps).try_for_each(|_| tap().map(drop)));
+    earlier.into_iter().collect::<Result<()>>()?;
     let (count, pause) = (all.len(), Duration::from_secs(args.pause_s));
     let (loss, began) = (Barrier::new(count), Instant::now() + Duration::from_secs(5));
     let waits = load::side_by_side(all.into_iter().enumerate(), |(nth, mut tap)| {

@@ -7,6 +7,7 @@ use crate::shell::BINARY;
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use fleet::Derived::{Merchant, Wallet};
 use protocol::{Amount, Debit, GRACE, Leg, Receipt, SignedTransfer, Transaction, Transfer, codec};
+use rustix::process::Signal;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
@@ -150,6 +151,21 @@ fn a_rider_pays_once_through_unknown_outcomes_and_kills() {
         let saved: client::SavedReceipt = serde_json::from_slice(&fs::read(file).unwrap()).unwrap();
         saved.verify(rig.network.genesis()).unwrap();
     }
+}
+
+#[test]
+fn a_gate_turns_to_its_spare_while_its_gateway_hangs_and_back_when_the_spare_is_gone() {
+    let rig = Rig::start(1);
+    let token = add_token(&rig, "gate", "pay");
+    let [(home, first), (spare, second)] = [(); 2].map(|()| gateway(&rig, ""));
+    let mut gate = Gate::start(&rig, &format!("{},{}", first.url, second.url), &token);
+    assert_eq!(gate.ride(0, 250), "open");
+    home.signal(Signal::STOP);
+    assert_eq!(gate.ride(1, 250), "open");
+    home.signal(Signal::CONT);
+    drop(spare);
+    assert_eq!(gate.ride(2, 250), "open");
+    assert_eq!([0, 1, 2].map(|wallet| debited(&rig, wallet)), [250; 3]);
 }
 
 /// clients-10.

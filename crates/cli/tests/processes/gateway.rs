@@ -116,6 +116,22 @@ fn shown_directory(rig: &Rig, app: &Caller) -> (ShardId, Directory) {
     (reading.at.header.shard, directory)
 }
 
+#[test]
+fn a_caller_who_has_the_directory_is_sent_only_its_proof() {
+    let rig = Rig::start(1);
+    let (_service, app) = gateway(&rig, "");
+    eventually("the directory stays the same between two requests", || {
+        let known = shown_directory(&rig, &app).1.hash();
+        let answer = app.with("Known-Directory", known).get_patiently("/v1/directory").json;
+        let is_same = decode::<Reading>(&answer["reading"]).roots.directory == known;
+        assert_eq!([answer["bytes"].is_null(), answer["shards"].is_null()], [is_same; 2]);
+        is_same
+    });
+    let answer = app.with("Known-Directory", "ab".repeat(32)).get_patiently("/v1/directory").json;
+    assert_eq!(decode::<Directory>(&answer).hash(), decode::<Reading>(&answer["reading"]).roots.directory);
+    assert_eq!(app.with("Known-Directory", "none").get("/v1/directory").kind(), (400, "malformed"));
+}
+
 /// clients-x5
 #[test]
 fn a_shards_copy_of_the_directory_is_shown_although_governance_fell_silent_with_a_newer_one() {

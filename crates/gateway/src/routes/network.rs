@@ -14,7 +14,7 @@ use protocol::{Committee, Epoch, Hash, Seat, ShardId, Verified};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
@@ -95,17 +95,23 @@ type Proven = (Arc<protocol::Directory>, Verified<protocol::Reading>);
 
 /// Callers who ask at the same time share one proof, so a million gates cost governance one reading at a time.
 #[derive(Default)]
-pub(crate) struct DirectoryProofs(Mutex<Option<(Instant, Proven)>>);
+pub(crate) struct DirectoryProofs {
+    /// Whoever has it asks the validators.
+    turn: Mutex<()>,
+    latest: watch::Sender<Option<Proven>>,
+}
 
 impl DirectoryProofs {
     async fn next(&self, client: &Client, patience: Duration) -> Result<Proven, Unknown> {
-        let asked = Instant::now();
-        let mut latest = timeout(patience, self.0.lock()).await.map_err(|_| Unknown::TimedOut)?;
-        if let Some((_, proven)) = latest.as_ref().filter(|(at, _)| *at > asked) {
-            return Ok(proven.clone());
-        }
-        let proven = proven_directory(client, asked + patience).await?;
-        Ok(latest.insert((Instant::now(), proven)).1.clone())
+        let (deadline, mut latest) = (Instant::now() + patience, self.latest.subscribe());
+        let _turn = tokio::select! {
+            biased;
+            _ = latest.changed() => return Ok(latest.borrow().clone().expect("only proofs are sent")),
+            turn = timeout(patience, self.turn.lock()) => turn.map_err(|_| Unknown::TimedOut)?,
+        };
+        let proven = proven_directory(client, deadline).await?;
+        self.latest.send_replace(Some(proven.clone()));
+        Ok(proven)
     }
 }
 

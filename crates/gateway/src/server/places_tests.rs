@@ -40,8 +40,7 @@ fn few_strangers_are_heavy_and_all_places_are_given_back() {
     assert_eq!((kept(&merchant), kept(&strangers)), (1, MAX_HEAVY - 1));
 
     drop((merchant, strangers));
-    let rooms = lock(&places.0);
-    assert!([&rooms.all, &rooms.heavy].iter().all(|room| room.taken == 0 && room.ranking.is_empty()));
+    assert!(lock(&places.rooms).iter().all(|room| room.taken == 0 && room.ranking.is_empty()));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use tokio::task::spawn_blocking;
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::{ServerConfig, crypto};
+use tokio_rustls::rustls::{CipherSuite, ServerConfig, crypto};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 
@@ -63,11 +63,15 @@ impl Loaded {
         let key = PrivateKeyDer::from_pem_slice(texts[1].as_bytes()).map_err(|why| bad_pem(key, why))?;
         let own = chain.first().ok_or_else(|| bad(certificates, "it holds no certificate"))?;
         let own = Certificate::from_der(own).map_err(|why| bad(certificates, why))?;
-        let mut config = ServerConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()))
+        let mut provider = crypto::aws_lc_rs::default_provider();
+        // Processors have instructions for its SHA-256. SHA-384 makes a handshake a quarter dearer.
+        provider.cipher_suites.sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+        let mut config = ServerConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
             .map_err(|why| bad(certificates, why))?;
         config.alpn_protocols = vec![b"http/1.1".into()];
+        config.ignore_client_order = true;
         // A ticket would resume a session only here, and only for the last few hundred callers.
         config.send_tls13_tickets = 0;
         let validity = own.tbs_certificate.validity;

@@ -24,7 +24,7 @@ use trust::Trust;
 /// The gate asks each gateway for governance's word this often, since a thief would tell it no news. That also keeps the
 /// connection open. At random, so that gates which started together drift apart.
 const NEWS_AFTER_S: std::ops::Range<u32> = 50..60;
-const AFTER_FAILURE_S: std::ops::Range<u32> = 5..15;
+const REDIAL_AFTER_S: std::ops::Range<u32> = 5..15;
 /// How long a gate that knows the directory waits for a newer one when it starts.
 const START_PATIENCE: Duration = Duration::from_millis(200);
 /// A new gate can charge nobody without one, so it tries harder, and again at each tap.
@@ -79,9 +79,10 @@ fn stay_connected(shared: &Weak<Shared>, gateway: &Gateway) {
         if due_in_s == 0 {
             gateway.doubt_addresses();
             let heard = shared.trust.hear_governance(gateway, PATIENCE);
-            let is_well = heard.inspect_err(|why| tracing::warn!("{}: {why:#}", gateway.url)).is_ok();
-            gateway.is_well.store(is_well, Relaxed);
-            due_in_s = fastrand::u32(if is_well { NEWS_AFTER_S } else { AFTER_FAILURE_S });
+            let failure = heard.inspect_err(|why| tracing::warn!("{}: {why:#}", gateway.url)).err();
+            gateway.is_well.store(failure.is_none(), Relaxed);
+            let is_unconnected = failure.is_some_and(|why| why.is::<ureq::Error>());
+            due_in_s = fastrand::u32(if is_unconnected { REDIAL_AFTER_S } else { NEWS_AFTER_S });
         }
         shared.save_directory();
         drop(shared);

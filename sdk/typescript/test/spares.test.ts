@@ -1,0 +1,70 @@
+// A client that stays connected, as a gate's does.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Gateways } from "../src/gateway.js";
+import * as sdk from "../src/index.js";
+import { eventually, PATIENT } from "./processes.js";
+import { FARE, json, problem, receipt, stage } from "./stage.js";
+
+const PAID = { receipt: json(sdk.Receipt, receipt("7 votes")) };
+
+/** Each gateway answers a fare as `answer` does. `fares()` gives the hosts that were sent one. */
+async function connected(answer: (host: string) => unknown) {
+  const { client, calls } = stage(({ host, body }) => (body ? answer(host) : problem(504, "unknown")), {
+    gateways: ["http://a", "http://b"],
+    staysConnected: true,
+  });
+  await eventually("each gateway is asked for news", async () => calls.length >= 2);
+  client.close();
+  const pay = async (patience = PATIENT) => (await client.pay(FARE, patience)).outcome;
+  return { pay, fares: () => calls.flatMap((it) => (it.body ? it.host : [])).join("") };
+}
+
+test("a silent gateway is passed over until it answers", async () => {
+  let release = (_: unknown) => {};
+  const held = new Promise((resolve) => {
+    release = resolve;
+  });
+  const { pay, fares } = await connected((host) => (host === "a" ? held : PAID));
+  assert.deepEqual([await pay(), await pay(), fares().slice(0, 3)], ["paid", "paid", "abb"]);
+  release(PAID);
+  await eventually("it is asked first again", async () => {
+    const before = fares().length;
+    return (await pay()) === "paid" && fares()[before] === "a";
+  });
+});
+
+test("a gateway that lies, refuses or is gone costs no fare", async () => {
+  for (const bad of [() => ({ outcome: "paid" }), () => problem(401, "unauthorized"), () => Promise.reject("down")]) {
+    const { pay } = await connected((host) => (host === "a" ? bad() : PAID));
+    assert.equal(await pay(), "paid");
+  }
+});
+
+test("an overloaded shard's fare is not sent again", async () => {
+  const body = JSON.stringify({ type: "urn:ridgeline:problem:unknown", code: "busy", reason: "busy" });
+  const busy = () => new Response(body, { status: 504, headers: { "retry-after": "1" } });
+  const { pay, fares } = await connected(busy);
+  assert.equal(await pay(), "unknown");
+  assert.match(fares(), /^ab?$/);
+});
+
+test("its connection outlasts Node's own limits, behind a proxy that says nothing of that", async (t) => {
+  let connections = 0;
+  const server = createServer((_, response) => response.setHeader("connection", "keep-alive").end("{}"));
+  server.on("connection", () => connections++).keepAliveTimeout = 0;
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const gateways = new Gateways({ gateways: url, staysConnected: true });
+  const ask = () => gateways.persist(PATIENT, (it) => it.ask("/", { turnMs: 30_000 }));
+  await ask();
+  await sleep(5_500);
+  await ask();
+  assert.equal(connections, 1);
+});
