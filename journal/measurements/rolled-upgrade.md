@@ -41,3 +41,4 @@ These runs are in the `dev` profile, on a busy machine, with seed 580306.
 |---|---|
 | as it was, twice | failed: the four fares of the gate without a till were not refunded. The second run kept its logs, in which the new gate asks for `give-back`. Gates had come to need that step after the last run above, and the story lacked it |
 | with that step of the changelog | passed: 87 old orders, 563 rides, and all 30 wallets exact |
+| the same, on the build from before that rule | failed, as it should: the old command paid the order of 7 again |

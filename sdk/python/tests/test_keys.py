@@ -124,10 +124,10 @@ class Keys(unittest.TestCase):
         start("archive --dir early", None, self.addCleanup)
         line = "gateway --dir early --listen 127.0.0.1:0 --archive early/archive.sqlite --anonymous history:all"
         early = Client("early", gateway=start(line, "listening", self.addCleanup)["url"], timeout=PATIENCE)
-        rider, shop = keys("w0", "m0")
+        rider, shop, till = keys("w0", "m0", "w1")
         refunded, returned, other = (early.pay(early.sign(rider, shop.address, 250)).receipt for _ in range(3))
         self.assertTrue(early.pay(early.sign(shop, rider.address, 250, refunded.id)))
-        self.assertTrue(early.pay(early.sign(keys("w0", "w1")[1], rider.address, 250, f"unused/{returned.id[:32]}")))
+        self.assertTrue(early.pay(early.sign(till, rider.address, 250, f"unused/{returned.id[:32]}")))
         run(f"admin upgrade --dir early --timeout {PATIENCE}")
         for fare in refunded, returned:
             self.assertRaisesRegex(Error, "^gap", early.refund, shop, fare, 250, idempotency_key="a")
