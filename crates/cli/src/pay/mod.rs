@@ -18,7 +18,7 @@ use crate::archive::DatabaseArg;
 use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result};
-use protocol::{Address, Amount, DEFAULT_LIFETIME, Debit, Leg, MAX_LIFETIME, Reference};
+use protocol::{Amount, DEFAULT_LIFETIME, Leg, MAX_LIFETIME, Reference};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -95,16 +95,10 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let sender = Sender::new(&gate, args.receipt, &args.database, terminal)?;
     if let Some(order) = &args.order {
         let (key, payee) = (order.from.key(gate.genesis())?, order.to.payee(gate.genesis())?);
-        let legs = vec![Leg { payee, amount: order.amount, reference: order.reference.clone().unwrap_or_default() }];
-        let terms = Order {
-            network: gate.genesis().network,
-            account: Address(key.public()),
-            key: &key,
-            debit: Debit { authorization: None, expected: None, close: false, legs },
-            lifetime: order.expires_in.map_or(DEFAULT_LIFETIME, Duration::from_secs),
-            is_transfer: true,
-            chosen: args.keying.chosen(),
-        };
+        let leg = Leg { payee, amount: order.amount, reference: order.reference.clone().unwrap_or_default() };
+        let lifetime = order.expires_in.map_or(DEFAULT_LIFETIME, Duration::from_secs);
+        let terms =
+            Order { lifetime, chosen: args.keying.chosen(), ..Order::of_owner(gate.genesis().network, &key, leg) };
         return sender.pay(&terms, order.save_transfer.as_deref(), order.allow_duplicate);
     }
     let file = args.resend.context("name a payment, or --resend")?;

@@ -51,7 +51,14 @@ pub struct Order<'a> {
     pub chosen: Option<Idempotency>,
 }
 
-impl Order<'_> {
+impl<'a> Order<'a> {
+    /// One payment by the account's owner, with no key of its caller's.
+    pub fn of_owner(network: NetworkId, key: &'a SecretKey, leg: Leg) -> Self {
+        let (account, lifetime) = (Address(key.public()), protocol::DEFAULT_LIFETIME);
+        let debit = Debit { authorization: None, expected: None, close: false, legs: vec![leg] };
+        Self { network, account, key, debit, lifetime, is_transfer: true, chosen: None }
+    }
+
     fn operation(&self, action: impl Into<AccountAction>, nonce: [u8; 16]) -> Transaction {
         let (network, account, signer, action) = (self.network, self.account, self.key.public(), action.into());
         let expiry = calendar::now() + self.lifetime;

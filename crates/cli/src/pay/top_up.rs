@@ -8,7 +8,7 @@ use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal};
 use anyhow::Result;
 use clap::builder::NonEmptyStringValueParser;
-use protocol::{Address, Amount, DEFAULT_LIFETIME, Debit, Idempotency, IdempotencyKey, Leg, Reference};
+use protocol::{Amount, Idempotency, IdempotencyKey, Leg, Reference};
 use std::path::PathBuf;
 
 const EXAMPLES: &str = "\
@@ -54,17 +54,10 @@ pub struct Args {
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let gate = Gate::open(args.gate)?;
     let (key, payee) = (args.from.key(gate.genesis())?, args.to.payee(gate.genesis())?);
-    let legs = vec![Leg { payee, amount: args.amount, reference: args.reference.unwrap_or_default() }];
-    let chosen = Idempotency::new(IdempotencyKey::of_text(&args.idempotency_key));
-    let order = Order {
-        network: gate.genesis().network,
-        account: Address(key.public()),
-        key: &key,
-        debit: Debit { authorization: None, expected: None, close: false, legs },
-        lifetime: DEFAULT_LIFETIME,
-        is_transfer: false,
-        chosen: Some(Idempotency { days: args.key_days, ..chosen }),
-    };
+    let leg = Leg { payee, amount: args.amount, reference: args.reference.unwrap_or_default() };
+    let chosen =
+        Idempotency { days: args.key_days, ..Idempotency::new(IdempotencyKey::of_text(&args.idempotency_key)) };
+    let order = Order { chosen: Some(chosen), ..Order::of_owner(gate.genesis().network, &key, leg) };
     let mut sender = Sender::new(&gate, args.receipt, &args.database, terminal)?;
     sender.awaits_landing = true;
     sender.pay(&order, None, false)
