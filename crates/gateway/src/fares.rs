@@ -2,8 +2,8 @@
 
 use crate::MAX_PENDING;
 use crate::access::Holder;
+use foldhash::HashMap;
 use protocol::{ShardId, TransferId};
-use std::collections::HashMap;
 use std::hash::Hash;
 use std::sync::{Arc, Mutex, MutexGuard};
 

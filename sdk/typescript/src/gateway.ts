@@ -310,6 +310,7 @@ export class Gateway {
       ...(signedBytes && { "signed-bytes": base64.encode(signedBytes) }),
       ...(knownDirectory && { "known-directory": knownDirectory }),
       ...(body && { "content-type": "application/json" }),
+      ...(body && this.options.staysConnected && { prefer: "return=minimal" }),
     };
     const url = `${this.url}${path}${path.includes("?") ? "&" : "?"}wait_ms=${Math.max(0, Math.ceil(waitMs))}`;
     const post = body && { method: "POST", body: JSON.stringify({ bytes: base64.encode(body) }) };

@@ -31,7 +31,9 @@ impl Gate {
 
     async fn ask(&mut self, line: &str, body: &str) -> Result<Vec<u8>> {
         let (credential, length) = (&self.credential, body.len());
-        let head = format!("host: gateway\r\nread-token: none\r\nauthorization: Bearer {credential}");
+        let head = format!(
+            "host: gateway\r\nprefer: return=minimal\r\nread-token: none\r\nauthorization: Bearer {credential}"
+        );
         let request = format!("{line} HTTP/1.1\r\n{head}\r\ncontent-length: {length}\r\n\r\n{body}");
         self.stream.write_all(request.as_bytes()).await?;
         let mut answer = Vec::with_capacity(3000);

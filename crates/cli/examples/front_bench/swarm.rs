@@ -21,6 +21,7 @@ const CONNECTED_GATES: usize = 300;
 const CONNECTED_SECONDS: usize = 10;
 /// So that each gateway, and each process of gates, needs under 20,000 files.
 const IDLE_GATES_EACH: usize = 15_000;
+const FIRST_FARES_PER_S: usize = 1000;
 const IDLE_ARRIVALS_PER_S: f64 = 500.0;
 
 #[derive(clap::Args)]
@@ -129,12 +130,17 @@ pub fn idle(stage: &Stage, command: &str, gates: usize) -> Result<()> {
     let prepare = |(nth, gateway)| Swarm::prepare(stage, gateway, part(gates, nth, count), IDLE_ARRIVALS_PER_S);
     let mut swarms = gateways.iter().enumerate().map(prepare).collect::<Result<Vec<_>>>()?;
     let resident = || gateways.iter().map(|it| it.process.resident_bytes()).sum::<Result<f64>>();
+    // A gateway's first fares fill its caches, which no later gate adds to.
+    for gateway in &gateways {
+        let fares = load::fares(stage, 2 * FIRST_FARES_PER_S, FIRST_FARES_PER_S as f64, false);
+        load::check(stage, &Riders::through(stage, gateway, gates..gates + CONNECTED_GATES)?.ride(fares)?)?;
+    }
     let before = resident()?;
     Swarm::release(&mut swarms)?;
     let files = |it: &Gateway| Ok(std::fs::read_dir(format!("/proc/{}/fd", it.process.0.id()))?.count());
     let (each, files) =
         ((resident()? - before) / gates as f64 / 1e3, gateways.iter().map(files).sum::<Result<usize>>()?);
     let empty = before / count as f64 / 1e6;
-    println!("{each:.1} KB a gate; {count} gateways of {empty:.0} MB when empty have {files} files open: {command}");
+    println!("{each:.1} KB a gate; {count} gateways of {empty:.0} MB before them have {files} files open: {command}");
     Ok(())
 }

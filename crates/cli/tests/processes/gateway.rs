@@ -117,6 +117,18 @@ fn shown_directory(rig: &Rig, app: &Caller) -> (ShardId, Directory) {
 }
 
 #[test]
+fn a_minimal_answer_has_the_same_proof_and_read_token_and_a_problem_stays_whole() {
+    let rig = Rig::start(1);
+    let (_service, app) = gateway(&rig, "--anonymous pay");
+    let (gate, fare) = (app.with("Prefer", "return=minimal"), rig.fare(Wallet(0), Merchant(0), 250));
+    let [minimal, whole] = [&gate, &app].map(|caller| caller.pay(&fare).json);
+    let [shown, due] = [&minimal, &whole].map(|it| decode::<protocol::Receipt>(&it["receipt"]).settlement);
+    assert_eq!((&minimal["outcome"], shown, &minimal["read_token"]), (&whole["outcome"], due, &whole["read_token"]));
+    assert_eq!(minimal["receipt"].as_object().unwrap().len(), 1);
+    assert_eq!(gate.pay(&rig.fare(Wallet(0), Merchant(0), 20_000)).json["receipt"]["amount"], "20000");
+}
+
+#[test]
 fn a_caller_who_has_the_directory_is_sent_only_its_proof() {
     let rig = Rig::start(1);
     let (_service, app) = gateway(&rig, "");

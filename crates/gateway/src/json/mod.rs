@@ -225,9 +225,22 @@ impl Settled {
     }
 }
 
+fn response(json: impl Into<Body>) -> Response {
+    ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], json.into()).into_response()
+}
+
+/// A [`Settled`] without the readable fields of its receipt. Nothing in it needs an escape.
+pub(crate) fn minimal(outcome: protocol::Outcome, Bytes(receipt): Bytes, token: &ReadToken) -> Response {
+    let (outcome, token) = (outcome.word(), token.to_string());
+    response(
+        [r#"{"outcome":""#, outcome, r#"","receipt":{"bytes":""#, &receipt, r#""},"read_token":""#, &token, r#""}"#]
+            .concat(),
+    )
+}
+
 impl IntoResponse for Settled {
     fn into_response(self) -> Response {
-        ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from(self.into_json())).into_response()
+        response(self.into_json())
     }
 }
 

@@ -149,7 +149,7 @@ impl Routes {
             Method::POST if [FARES, OPERATIONS].contains(&path) => {
                 self.known.check(path, &request).map_err(Problem::into_response)?;
                 let sent = Sent::read(request, caller).await?;
-                Ok(submissions::settle(&self.gateway, sent).await.into_response())
+                submissions::settle(&self.gateway, sent).await.map_err(Problem::into_response)
             }
             Method::OPTIONS if self.origin.is_some() => Ok(preflight()),
             _ => {
@@ -164,7 +164,7 @@ fn preflight() -> Response {
     let allowed = [
         (
             header::ACCESS_CONTROL_ALLOW_HEADERS,
-            "authorization, content-type, known-directory, read-token, signed-bytes, transfer-signature",
+            "authorization, content-type, known-directory, prefer, read-token, signed-bytes, transfer-signature",
         ),
         (header::ACCESS_CONTROL_MAX_AGE, "7200"),
     ];

@@ -5,7 +5,7 @@ use crate::Gateway;
 use crate::access::{Caller, Refusal};
 use crate::extract::{Body, Patience, Seen, SeenHeader, Wait};
 use crate::grant::Scope;
-use crate::json::{Bytes, Outcome, Settled, SettledOperation};
+use crate::json::{self, Bytes, Outcome, Settled, SettledOperation};
 use crate::payers::Ending;
 use crate::problem::{Kind, Problem};
 use axum::extract::{FromRequest, Request, State};
@@ -23,6 +23,8 @@ pub struct Sent {
     patience: Duration,
     token: ReadToken,
     signed: Transaction,
+    /// RFC 7240. A gate reads only what it can verify.
+    prefers_minimal: bool,
 }
 
 impl Sent {
@@ -30,9 +32,10 @@ impl Sent {
         let head = || Ok((caller?, Patience::in_query(request.uri())?, Seen::of(request.headers())?));
         let (caller, Patience(patience), Seen(token)) = head().map_err(Problem::into_response)?;
         let is_transfer = request.uri().path() == FARES;
+        let prefers_minimal = request.headers().get("prefer").is_some_and(|it| it == "return=minimal");
         let Body(Submission { bytes }) = Body::<_>::from_request(request, &()).await?;
         let signed = admit(&caller, &bytes, is_transfer).map_err(Problem::into_response)?;
-        Ok(Self { caller, patience, token, signed })
+        Ok(Self { caller, patience, token, signed, prefers_minimal })
     }
 }
 
@@ -56,7 +59,7 @@ pub struct Submission {
 ///
 /// Only `paid` is a success, so a gate that opens on 200 opens only for money. The same bytes may be sent any number of
 /// times, to any gateway: the money moves at most once. If the read token has seen a top-up of the payer, the transfer
-/// waits for its credit. Scope: `pay`.
+/// waits for its credit. With the header `Prefer: return=minimal`, the receipt of a success has only its `bytes`. Scope: `pay`.
 #[utoipa::path(post, path = "/v1/transfers", tag = "pay", security(("token" = [])), params(Wait, SeenHeader),
     request_body = Submission,
     responses(
@@ -67,7 +70,7 @@ pub struct Submission {
         (status = 422, description = "`invalid`: a bad signature, a zero amount, a weak key, or a payee off the curve"),
         (status = 504, description = "`unknown`: it may have been paid. Send the same bytes again; never sign anew"),
     ))]
-pub async fn submit(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<Settled, Problem> {
+pub async fn submit(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<Response, Problem> {
     settle(&gateway, sent).await
 }
 
@@ -85,7 +88,7 @@ pub async fn submit(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<S
         (status = 422, description = "`invalid`: a bad signature, a sum that is zero or overflows, terms that contradict each other, or a weak key"),
         (status = 504, description = "`unknown`: it may have been executed. Send the same bytes again"),
     ))]
-pub async fn submit_operation(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<Settled, Problem> {
+pub async fn submit_operation(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<Response, Problem> {
     settle(&gateway, sent).await
 }
 
@@ -105,7 +108,7 @@ pub async fn submit_operation(State(gateway): State<Arc<Gateway>>, sent: Sent) -
         (status = 504, description = "`unknown`. With the code `awaiting-credit`, it is paid and has not been seen to land"),
     ))]
 pub async fn top_up(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<Settled, Problem> {
-    let (Sent { caller, patience, mut token, signed }, began) = (sent, Instant::now());
+    let (Sent { caller, patience, mut token, signed, .. }, began) = (sent, Instant::now());
     if !matches!(&signed, Transaction::Operation(it) if matches!(it.operation.action, AccountAction::Pay(_))) {
         return Err(Problem::malformed("bytes", "a top-up is a debit with an idempotency key"));
     }
@@ -124,11 +127,21 @@ pub async fn top_up(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<S
     answer(ending, &signature, token)
 }
 
-pub async fn settle(gateway: &Gateway, sent: Sent) -> Result<Settled, Problem> {
-    let Sent { caller, patience, mut token, signed } = sent;
-    let signature = *signed.signature();
-    let ending = execute(gateway, &caller, signed, &mut token, patience).await;
-    answer(ending, &signature, token)
+pub async fn settle(gateway: &Gateway, sent: Sent) -> Result<Response, Problem> {
+    let Sent { caller, patience, mut token, signed, prefers_minimal } = sent;
+    let (signature, is_success) =
+        (*signed.signature(), |it| matches!(it, protocol::Outcome::Paid(_) | protocol::Outcome::Done));
+    match execute(gateway, &caller, signed, &mut token, patience).await {
+        Ending::Transfer(it) if prefers_minimal && is_success(it.settlement.outcome) => {
+            token.observe_receipt(&it);
+            Ok(json::minimal(it.settlement.outcome, Bytes::of(&**it), &token))
+        }
+        Ending::Operation(it) if prefers_minimal && is_success(it.settlement().outcome) => {
+            token.observe_operation(&it);
+            Ok(json::minimal(it.settlement().outcome, Bytes::of(&**it), &token))
+        }
+        ending => answer(ending, &signature, token).map(Settled::into_response),
+    }
 }
 
 fn admit(caller: &Caller, bytes: &Bytes, is_transfer: bool) -> Result<Transaction, Problem> {

@@ -81,7 +81,7 @@ impl Gateway {
     }
 
     pub fn send(&self, fare: &Transaction, wait: Duration) -> Result<Answer> {
-        let request = self.agent.post(self.url_of(path_of(fare), wait));
+        let request = self.agent.post(self.url_of(path_of(fare), wait)).header("Prefer", "return=minimal");
         self.read(self.with_headers(request).send(json!({ "bytes": BASE64.encode(fare.to_bytes()) }).to_string()))
     }
 
