@@ -65,7 +65,7 @@ impl Gate<Remote> {
         let (tries, patience) = if version.is_some() { (1, START_PATIENCE) } else { (START_TRIES, PATIENCE) };
         let _ = (0..tries).any(|_| shared.hear_governance(patience));
         shared.save_directory();
-        for gateway in shared.gateways.0.iter().cloned() {
+        for gateway in shared.gateways.in_turn() {
             let shared = Arc::downgrade(&shared);
             thread::Builder::new().name("gateway".into()).spawn(move || stay_connected(&shared, &gateway))?;
         }
