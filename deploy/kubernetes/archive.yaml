@@ -1,11 +1,12 @@
 # Archive ${number}. It needs the secret `${name}`, with genesis.json, access.key, archive.key and database, a postgres:// URL.
-# The key is number ${number} of the topology's `archive_keys`. No other archive may use that database, or its disks.
+# The key is number ${number} of the topology's `archive_keys`. Its record is on its volume, unless the secret
+# `${name}-store` sets RIDGELINE_STORE and the AWS_ variables. No other archive may use that store or database, or their disks.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: { name: ${name}, namespace: ${namespace} }
 spec:
   serviceName: archive-pods
-  replicas: ${replicas}
+  replicas: 1
   podManagementPolicy: Parallel
   selector:
     matchLabels: { app.kubernetes.io/component: archive, app.kubernetes.io/instance: ${name} }
@@ -41,10 +42,9 @@ spec:
       containers:
         - name: archive
           image: "${image}"
-          command:
-            - /bin/sh
-            - -ec
-            - exec ridgeline archive --share "`expr "${HOSTNAME##*-}" + 1`/${replicas}" --monitor 0.0.0.0:8445
+          command: [ridgeline, archive, --monitor, "0.0.0.0:8445"]
+          envFrom:
+            - secretRef: { name: ${name}-store, optional: true }
           env:
             - name: RIDGELINE_ARCHIVE
               valueFrom:

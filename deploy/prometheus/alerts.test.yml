@@ -425,13 +425,24 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, job: "ridgeline-archive", instance: "b" }
             exp_annotations:
-              summary: The archive b does not answer, or its database does not
+              summary: The archive b does not answer
               runbook: docs/runbooks.md#an-archive-is-behind
 
   - interval: 1m
     input_series:
-      - { series: 'ridgeline_archive_lag_seconds{instance="b", shard="1"}', values: 1x9 61+60x50 }
+      - { series: 'ridgeline_archive_lag_seconds{instance="a", shard="1"}', values: 1x9 61+60x50 }
+      - { series: 'ridgeline_archive_kept_lag_seconds{instance="b", shard="1"}', values: 1x9 61+60x50 }
+      - { series: 'ridgeline_archive_stored_lag_seconds{instance="a"}', values: 60x60 }
+      - { series: 'ridgeline_archive_stored_lag_seconds{instance="c"}', values: 30x9 121+60x50 }
     alert_rule_test:
+      - { alertname: HistoryBehind, eval_time: 14m }
+      - alertname: HistoryBehind
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "a" }
+            exp_annotations:
+              summary: The index of the archive a is behind or down, so new fares cannot be found
+              runbook: docs/runbooks.md#an-archive-is-behind
       - { alertname: ArchiveBehind, eval_time: 14m }
       - alertname: ArchiveBehind
         eval_time: 16m
@@ -439,6 +450,10 @@ tests:
           - exp_labels: { severity: ticket, instance: "b" }
             exp_annotations:
               summary: The archive b is behind, and validators keep their logs for it
+              runbook: docs/runbooks.md#an-archive-is-behind
+          - exp_labels: { severity: ticket, instance: "c" }
+            exp_annotations:
+              summary: The archive c is behind, and validators keep their logs for it
               runbook: docs/runbooks.md#an-archive-is-behind
 
   - interval: 1m

@@ -261,14 +261,21 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "The archive {{ $labels.instance }} does not answer, or its database does not"
+          summary: "The archive {{ $labels.instance }} does not answer"
           runbook: docs/runbooks.md#an-archive-is-behind
       - alert: ArchiveBehind
-        expr: max by (instance) (ridgeline_archive_lag_seconds) > 60
+        expr: max by (instance) (ridgeline_archive_kept_lag_seconds) > 60 or max by (instance) (ridgeline_archive_stored_lag_seconds) > 120
         for: 5m
         labels: { severity: ticket }
         annotations:
           summary: "The archive {{ $labels.instance }} is behind, and validators keep their logs for it"
+          runbook: docs/runbooks.md#an-archive-is-behind
+      - alert: HistoryBehind
+        expr: max by (instance) (ridgeline_archive_lag_seconds) > 60 or max by (instance) (ridgeline_archive_index_down) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The index of the archive {{ $labels.instance }} is behind or down, so new fares cannot be found"
           runbook: docs/runbooks.md#an-archive-is-behind
       - alert: ArchiveNotApart
         expr: ridgeline_archive_not_apart > 0

@@ -1,6 +1,7 @@
 """Stories of seats that change hands, and of the archive."""
 
 import os
+import shutil
 import signal
 import time
 
@@ -72,6 +73,7 @@ def lose_the_archives_disk(network, *options, real=False):
     for name in os.listdir(folder := os.path.join(network.folder, "network")):
         if name.startswith("archive.sqlite"):
             os.remove(os.path.join(folder, name))
+    shutil.rmtree(os.path.join(folder, "archive.record"))
     network.archive.start(*options)
     time.sleep(2)
     network.gateways[0].start()

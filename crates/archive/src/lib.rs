@@ -31,7 +31,7 @@ mod watch;
 
 pub use archived::{ArchivedOperation, ArchivedTransfer};
 pub use error::{Error, patiently, pause_after};
-pub use follow::{Settings, Share, follow};
+pub use follow::{Settings, Share, follow, index_once};
 pub use housekeeper::{Folder, Housekeeper, Keeping, MAX_PARTITIONS, Pause};
 pub use inquiry::{Inquiry, Witnesses};
 pub use progress::Progress;

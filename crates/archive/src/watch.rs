@@ -1,9 +1,9 @@
-//! An archive's metrics, health and readiness. They are read from its database, so they tell what is really written.
+//! An archive's metrics, health and readiness. Those of its index are read from the database, so they tell what is really written.
 
 use crate::{Archive, Freshness, Progress, Settings, Share, calendar, lock, within};
 use monitor::{Sheet, Subject};
-use protocol::Genesis;
-use std::collections::BTreeSet;
+use protocol::{Genesis, Height, ShardId, Time};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -16,6 +16,17 @@ pub struct Findings {
     /// N3: whether it is a copy of the history that validators may count.
     pub(crate) may_sign: Mutex<bool>,
     pub(crate) damaged_files: Mutex<BTreeSet<PathBuf>>,
+    pub(crate) damaged_record: Mutex<BTreeSet<PathBuf>>,
+    /// The last block of each running shard that is on the record's disk.
+    pub(crate) kept: Mutex<BTreeMap<ShardId, (Height, Time)>>,
+    /// Of the newest block that is sealed and stored.
+    pub(crate) stored_until: Mutex<Option<Time>>,
+}
+
+impl Findings {
+    pub(crate) fn damaged(&self) -> usize {
+        lock(&self.damaged_files).len() + lock(&self.damaged_record).len()
+    }
 }
 
 pub struct Watch {
@@ -60,14 +71,27 @@ impl Subject for Watch {
     }
 
     fn metrics(&self, sheet: &mut Sheet) -> Result<(), String> {
-        let (shards, now) = (self.progress()?, calendar::now());
+        // The record is kept while the database is away, so its figures are given too.
+        let (shards, now) = (self.progress(), calendar::now());
+        sheet.gauge("ridgeline_archive_index_down", "1 while its index does not answer", f64::from(shards.is_err()));
+        let (shards, kept) = (shards.unwrap_or_default(), lock(&self.findings.kept).clone());
+        let heights = kept.iter().map(|(&shard, (height, _))| (shard, height.0 as f64));
+        sheet.gauges("ridgeline_archive_kept_height", "Of the last block on the record's disk", "shard", heights);
+        let lags = kept.iter().map(|(&shard, &(_, time))| (shard, now.since(time).as_secs_f64()));
+        sheet.gauges("ridgeline_archive_kept_lag_seconds", "The age of that block", "shard", lags);
+        let lag = lock(&self.findings.stored_until).map_or(0.0, |time| now.since(time).as_secs_f64());
+        sheet.gauge(
+            "ridgeline_archive_stored_lag_seconds",
+            "The age of the newest block that is sealed and stored",
+            lag,
+        );
         let heights = shards.iter().map(|progress| (progress.shard, progress.height.0 as f64));
-        sheet.gauges("ridgeline_archive_height", "Of the last block written", "shard", heights);
+        sheet.gauges("ridgeline_archive_height", "Of the last block indexed", "shard", heights);
         let lags = shards.iter().map(|progress| (progress.shard, now.since(progress.time).as_secs_f64()));
-        sheet.gauges("ridgeline_archive_lag_seconds", "The age of the last block written", "shard", lags);
+        sheet.gauges("ridgeline_archive_lag_seconds", "The age of the last block indexed", "shard", lags);
         let help = "1 while it signs for nothing, since it is not known to be a separate copy";
         sheet.gauge("ridgeline_archive_not_apart", help, f64::from(self.has_key && !*lock(&self.findings.may_sign)));
-        let damaged = lock(&self.findings.damaged_files).len();
+        let damaged = self.findings.damaged();
         sheet.gauge("ridgeline_archive_damaged_files", "History files that are damaged or missing", damaged as f64);
         Ok(())
     }

@@ -39,14 +39,6 @@ impl Chain {
         (self.committee().epoch >= next.last_reported_epoch()).then_some(next)
     }
 
-    /// Whether that is the lineage's latest epoch, or one to which expected rescues alone lead from there.
-    pub fn reaches_by_rescues(&self, epoch: Epoch) -> bool {
-        let charters = self.warrants.iter().map(|warrant| &warrant.charter);
-        let follow =
-            |reached, charter: &Charter| (reached >= charter.last_reported_epoch()).then_some(charter.committee.epoch);
-        charters.filter(|it| it.committee.epoch <= epoch).try_fold(self.lineage.latest().epoch, follow) == Some(epoch)
-    }
-
     /// The number of the latest charter that is in force, or has been. Zero if there is none.
     pub fn charter_number(&self) -> u64 {
         let past = self.lineage.since(Epoch(0)).iter().filter_map(|introduction| match introduction {

@@ -3,7 +3,8 @@
 use crate::NetworkDir;
 use crate::service::{MonitorArg, serve};
 use crate::terminal::{Code, Terminal};
-use anyhow::Result;
+use anyhow::{Context, Result};
+use archive::record::{Entry, Writer};
 use archive::{Database, Indexer, Keeping, Location, Settings, Share, Watch};
 use fleet::Network;
 use protocol::{Seat, ShardId};
@@ -18,12 +19,12 @@ const DATABASE_FILE: &str = "archive.sqlite";
 const EXAMPLES: &str = "\
 Examples:
   ridgeline archive
-  ridgeline archive --database postgres://archive@db.example/tollway --share 1/3     and 2/3 and 3/3 elsewhere";
+  ridgeline archive --record /var/lib/ridgeline/record --store s3://tollway-history/a";
 
-/// Follow the shards into a SQL database, until SIGTERM or Ctrl-C
+/// Keep the shards' history, until SIGTERM or Ctrl-C
 ///
-/// It verifies and executes every block, and resumes where it left off, however it ended. It needs the network's
-/// genesis.json, archives-access.key (or an access.key that may follow), and at first its openings/.
+/// It verifies every block, keeps it in immutable files, and indexes it. It resumes where it left off, however it ended.
+/// It needs the network's genesis.json, archives-access.key (or an access.key that may follow), and at first its openings/.
 /// `history`, `lookup`, `feed`, `statement` and the gateway read what it writes.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -34,7 +35,16 @@ pub struct Args {
     monitor: MonitorArg,
     #[command(flatten)]
     database: DatabaseArg,
-    /// Follow only this share of the shards, beside other processes that fill the same database
+    /// The folder that keeps the blocks [default: NAME.record beside NAME.sqlite; for PostgreSQL, postgres-NAME.record in
+    /// the network's folder]
+    #[arg(long, value_name = "DIR")]
+    record: Option<PathBuf>,
+    /// Move the record's finished files to s3://BUCKET/PREFIX, or to a folder on another disk. The record remembers it.
+    /// S3 is set up by AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT
+    #[arg(long, env = "RIDGELINE_STORE", hide_env_values = true, value_name = "ADDRESS")]
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    store: Option<String>,
+    /// Index only this share of the shards, beside other processes with the same record and database
     #[arg(long, value_name = "K/N", default_value = "1/1")]
     share: Share,
     /// The key by which validators know this archive, and keep blocks for it [default: archive.key in the network's
@@ -51,7 +61,7 @@ pub struct Args {
     /// Only open the days again that were closed while this machine's clock was ahead, and end. Their statements will change
     #[arg(long)]
     reopen_days: bool,
-    /// Of one shard's blocks. After a crash, at most this much is fetched again [default: 64 MiB, or four times the size of the
+    /// Of one shard's blocks. After a crash, at most this much is indexed again [default: 64 MiB, or four times the size of the
     /// shard's state if that is more]
     #[arg(long, value_name = "BYTES")]
     checkpoint_every: Option<u64>,
@@ -65,8 +75,8 @@ pub struct Args {
     /// How long a full partition stays in the database first, such as 36h
     #[arg(long, value_name = "SPAN", requires = "files", default_value_t = Keeping::default().keep.into())]
     keep: humantime::Duration,
-    /// Validators keep a block until the database has held it for this long. Make it longer than a failover or a
-    /// restore may take the database back
+    /// Validators keep a block until it has been in a finished file for this long. Make it longer than a restore may take
+    /// the record back
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = crate::seconds)]
     sign_after: Duration,
 }
@@ -113,9 +123,16 @@ impl DatabaseArg {
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open_as_archive(&args.network.dir)?;
+    let database = args.database.location(&network);
+    database.check()?;
+    let record = args.record.map_or_else(|| database.usual_record(network.dir()), Ok)?;
     if args.reopen_days {
-        let database = Database::for_writing(args.database.location(&network), network.genesis().network)?;
-        let shards = Indexer::reopen_days(&database)?;
+        let writer = Writer::open(&record, args.store.as_deref(), network.genesis().network)?;
+        let writer = writer.with_context(|| format!("an archive runs on {}. Stop it first", record.display()))?;
+        let database = Database::for_writing(database, network.genesis().network)?;
+        writer.synced().into_keys().for_each(|shard| writer.append(shard, &Entry::Reopen));
+        writer.sync()?;
+        let shards = Indexer::reopen_days(&database, None, archive::calendar::now())?;
         let text = format!("Days that have not come yet were closed in {shards} shards. None is now.");
         terminal.result(json!({ "event": "reopened", "shards": shards }), text);
         return Ok(Code::Done);
@@ -127,7 +144,9 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             .warn("this archive has no key, so validators keep no blocks for it: if it falls far behind, it has a gap");
     }
     let settings = Settings {
-        database: args.database.location(&network),
+        record,
+        store: args.store,
+        database,
         share: args.share,
         key: key.map(|path| node::key_file::read(&path)).transpose()?,
         validators_device: network
@@ -142,11 +161,11 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         without: args.without.concat(),
         sign_after: args.sign_after,
     };
-    settings.database.check()?;
     serve(async |stop| {
         let _monitor = args.monitor.start(Watch::new(genesis.clone(), &settings))?;
-        let database = settings.database.to_string();
-        terminal.result(json!({ "event": "started", "database": database }), format!("Archiving into {database}."));
+        let (database, record) = (settings.database.to_string(), settings.record.display().to_string());
+        let text = format!("Archiving into {record}, with its index in {database}.");
+        terminal.result(json!({ "event": "started", "database": database, "record": record }), text);
         if let Err(error) = archive::follow(connector, settings, stop).await {
             // At once, since a shard's thread may still be running, and needs the runtime.
             monitor::flush_log();

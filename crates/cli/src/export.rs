@@ -24,10 +24,10 @@ Examples:
 /// Write every balance and authorization, verified, so that a new network can open with them
 ///
 /// With no source it asks the validators, which needs a network in which no money moves: see `admin suspend`. With
-/// --archive, --backups or --from it asks none, and changes no source. docs/recovery.md has the steps after a disaster.
+/// --record, --archive, --backups or --from it asks none, and changes no source. docs/recovery.md has the steps after a disaster.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
-#[command(group = clap::ArgGroup::new("sources").args(["from", "archives", "backups"]).multiple(true))]
+#[command(group = clap::ArgGroup::new("sources").args(["from", "archives", "records", "backups"]).multiple(true))]
 pub struct Args {
     /// A folder to make
     to: PathBuf,
@@ -37,6 +37,9 @@ pub struct Args {
     /// An archive's SQLite file or postgres:// URL; may be repeated
     #[arg(long = "archive", value_name = "DATABASE")]
     archives: Vec<Location>,
+    /// An archive's record: its folder, or its store's s3:// address. It needs no database; may be repeated
+    #[arg(long = "record", value_name = "DIR")]
+    records: Vec<PathBuf>,
     /// Folders that `ridgeline backup` has made
     #[arg(long, value_name = "DIR", num_args = 1..)]
     backups: Vec<PathBuf>,
@@ -70,10 +73,13 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 }
 
 fn work_out(args: Args, network: &Network, terminal: &Terminal) -> Result<Export> {
-    let Args { to, from, archives, backups, .. } = args;
+    let Args { to, from, archives, records, backups, .. } = args;
     let progress = terminal.fleet_progress();
-    if from.is_some() || !archives.is_empty() || !backups.is_empty() {
-        let remains = Remains { from, archives, backups, bearer: args.shortfalls_from, accepts_gaps: args.accept_gaps };
+    if from.is_some() || !archives.is_empty() || !records.is_empty() || !backups.is_empty() {
+        let mut remains =
+            Remains { from, archives, backups, bearer: args.shortfalls_from, accepts_gaps: args.accept_gaps };
+        let scratch = tempfile::tempdir_in(&to)?;
+        remains.add_records(&records, network, scratch.path(), &progress)?;
         return export::from_remains(network, &remains, &to, &progress);
     }
     let (exported, is_suspended) = connected(network, client::Options::default(), async |client| {

@@ -10,6 +10,7 @@ mod counting;
 mod debts;
 mod histories;
 mod keys;
+mod recorded;
 mod records;
 mod rolling;
 mod snapshots;

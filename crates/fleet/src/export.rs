@@ -137,6 +137,10 @@ impl Cut {
         NetworkId(*hash.0.first_chunk().expect("an id is shorter than a hash"))
     }
 
+    pub fn of_export(folder: &Path) -> Result<Self> {
+        Ok(Self::read(&folder.join(CUT_FILE))?.0)
+    }
+
     /// Also says whether it matches its checksum.
     fn read(path: &Path) -> Result<(Self, bool)> {
         let mut cut: Self = node::read_json("read the cut", "cut", EXPORT_LAYOUT, path)?;

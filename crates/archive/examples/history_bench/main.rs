@@ -116,7 +116,7 @@ impl Bench {
         let housekeeper = Housekeeper::new(self.database.clone(), keeping);
         housekeeper.roll()?;
         for shard in self.shards().chain(self.shards()) {
-            Indexer::mark(&self.database, shard, calendar::now())?;
+            Indexer::mark(&self.database, shard, calendar::now(), (protocol::Height(u64::MAX), calendar::now()))?;
         }
         let folder = housekeeper.take_folder(&self.location, &self.genesis, None)?.ok_or("the folder is in use")?;
         while folder.export(&|span| span.is_zero())? || folder.merge(&|_| true)? {}

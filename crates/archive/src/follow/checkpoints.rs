@@ -1,6 +1,6 @@
 //! When a shard's state is written to the database.
 
-use protocol::{Height, ShardId};
+use protocol::ShardId;
 use std::time::{Duration, Instant};
 
 const USUAL_BYTES: u64 = 64 << 20;
@@ -9,15 +9,14 @@ const USUAL_INTERVAL: Duration = Duration::from_secs(600);
 const BLOCK_BYTES_PER_BYTE: u64 = 4;
 
 pub(super) struct Checkpoint {
-    pub height: Height,
     taken_at: Instant,
     /// Of blocks.
     pub bytes_since: u64,
 }
 
 impl Checkpoint {
-    pub fn at(height: Height) -> Self {
-        Self { height, taken_at: Instant::now(), bytes_since: 0 }
+    pub fn now() -> Self {
+        Self { taken_at: Instant::now(), bytes_since: 0 }
     }
 
     /// Whether the next is due, given this one's size, and what the operator has asked for.
@@ -36,7 +35,7 @@ mod tests {
     #[test]
     fn a_large_state_waits_for_four_times_its_size_unless_the_operator_says_otherwise() {
         let is_old = |mib: u64, size: u64, every| {
-            Checkpoint { bytes_since: mib << 20, ..Checkpoint::at(Height(1)) }.is_old(ShardId(0), size << 20, every)
+            Checkpoint { bytes_since: mib << 20, ..Checkpoint::now() }.is_old(ShardId(0), size << 20, every)
         };
         assert_eq!([is_old(63, 1, None), is_old(64, 1, None)], [false, true]);
         assert_eq!([is_old(999, 250, None), is_old(1000, 250, None)], [false, true]);

@@ -1,7 +1,7 @@
 //! The housekeeper's threads. A chore that fails is tried again, and stops no shard from being written.
 
 use super::{Shared, Stop};
-use crate::{Error, Folder, Housekeeper, Pause};
+use crate::{Database, Error, Folder, Housekeeper, Pause};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
@@ -12,9 +12,14 @@ const MAX_RETRY_PAUSE: Duration = Duration::from_secs(300);
 /// Another process of this archive may be just starting, with a folder of its own.
 const FOLDER_PATIENCE: Duration = Duration::from_secs(10);
 
-pub(super) fn start(shared: &Arc<Shared>, stop: &Arc<Stop>, threads: &mut JoinSet<Result<(), Error>>) {
-    let housekeeper = Housekeeper::new(shared.database.clone(), shared.settings.keeping.clone())
-        .with_max_rewind(shared.settings.sign_after);
+pub(super) fn start(
+    shared: &Arc<Shared>,
+    database: &Arc<Database>,
+    stop: &Arc<Stop>,
+    threads: &mut JoinSet<Result<(), Error>>,
+) {
+    let housekeeper =
+        Housekeeper::new(database.clone(), shared.settings.keeping.clone()).with_max_rewind(shared.settings.sign_after);
     threads.spawn_blocking({
         let work = if shared.settings.keeping.files.is_some() { keep_files } else { require_own_files };
         let (housekeeper, shared, stop) = (housekeeper.clone(), shared.clone(), stop.clone());

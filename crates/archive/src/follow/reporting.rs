@@ -1,8 +1,9 @@
 //! N3: validators count keys, and cannot see what lies behind them. So archives compare reports, and one of a real network
-//! signs only while it is a copy of its own: no other database uses its key, and it would not be lost with another archive.
+//! signs only while it is a copy of its own: no other record uses its key, and it would not be lost with another archive.
 
-use super::{Shared, Stop, signing, storage};
-use crate::sql::{Durability, values};
+use super::keeper::Keeper;
+use super::{COMPLAINT_INTERVAL, Shared, Stop, signing, storage};
+use crate::record::Writer;
 use crate::{Error, calendar, lock};
 use protocol::archives::{self, Fault};
 use protocol::wire::ArchiveReport;
@@ -11,14 +12,14 @@ use std::time::{Duration, Instant};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(3);
-const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
-/// The row stays, since a table that has become empty is taken for a failed restore.
-const WITHDRAW: &str = "UPDATE signers SET signer = place WHERE place = $1 AND signer = $2";
+/// A file of the record, which has our key while we are known to lie apart.
+const APART: &str = "apart";
 const UNHEARD: &str = "it has yet to hear that another listed archive lies apart from it. Start the other, and check \
                        governance and both machines' clocks";
 
 pub(super) struct Reporter<'a> {
     shared: &'a Shared,
+    writer: &'a Writer,
     key: &'a SecretKey,
     database: Option<Reported>,
 }
@@ -41,8 +42,8 @@ enum Verdict {
 }
 
 impl<'a> Reporter<'a> {
-    pub fn new(shared: &'a Shared, key: &'a SecretKey) -> Self {
-        Self { shared, key, database: None }
+    pub fn new(keeper: &'a Keeper, key: &'a SecretKey) -> Self {
+        Self { shared: &keeper.shared, writer: &keeper.writer, key, database: None }
     }
 
     /// Until it is told to stop, or finds that its key was in use already.
@@ -73,19 +74,19 @@ impl<'a> Reporter<'a> {
     }
 
     fn judge(&mut self) -> Result<Verdict, Error> {
-        let Shared { settings, genesis, database, client, runtime } = self.shared;
+        let Shared { settings, genesis, client, runtime, .. } = self.shared;
         let Ok(directory) = runtime.block_on(client.governances_directory()) else { return Ok(Verdict::Unknown) };
         let archive = self.key.public();
         if !directory.archives.contains(&archive) {
             let is_informed = runtime.block_on(client.has_heard_governance());
             return Ok(if is_informed { Verdict::Unlisted } else { Verdict::Unknown });
         }
-        let (storage, time) = (database.with(|sql| storage::locate(sql, settings, &directory))?, calendar::now());
+        let (storage, time) = (storage::locate(self.writer, settings, &directory)?, calendar::now());
         self.database.take_if(|known| known.database != storage.database);
         let mut since = time;
         if self.database.is_none() {
             // A key that is about to be refused must not keep the rightful one from signing.
-            signing::claim(database, &settings.database, archive, &directory.archives)?;
+            signing::claim(self.writer, archive, &directory.archives)?;
             let asking = client.archive_reports(genesis.network, None, PATIENCE);
             let Some(earlier) = runtime.block_on(asking) else { return Ok(Verdict::Unknown) };
             let ours = earlier.iter().filter(|it| (it.archive, it.storage.database) == (archive, storage.database));
@@ -93,7 +94,7 @@ impl<'a> Reporter<'a> {
         }
         let Reported { since, by_us_since, .. } =
             *self.database.get_or_insert(Reported { database: storage.database, since, by_us_since: time });
-        let has_damaged_files = !lock(&settings.findings.damaged_files).is_empty();
+        let has_damaged_files = settings.findings.damaged() > 0;
         let ours = ArchiveReport { archive, time, since, storage, has_damaged_files };
         let asking = client.archive_reports(genesis.network, Some(ours.sign(genesis.network, self.key)), PATIENCE);
         runtime
@@ -127,28 +128,20 @@ impl<'a> Reporter<'a> {
         Ok(if needs_another && recent().all(|it| it.archive == us) { Verdict::Unknown } else { Verdict::Clear })
     }
 
-    /// Says whether the archive may sign. While it lies apart, `signers` has a row that says so for this place.
+    /// Says whether the archive may sign.
     fn record(&self, verdict: &Verdict) -> Result<bool, Error> {
-        let Shared { settings, database, genesis, .. } = self.shared;
+        let (Shared { settings, genesis, .. }, key) = (self.shared, Some(self.key.public()));
         if genesis.derived_keys {
             return Ok(true);
         }
-        let (row, was_clear) = database.with(|sql| {
-            let place = format!("apart: {}", storage::place(sql, &settings.database)?);
-            let row = values![place.into_bytes(), self.key.public().0];
-            let found = sql.query("SELECT signer FROM signers WHERE place = $1 AND signer = $2", &row)?;
-            Ok((row, !found.is_empty()))
-        })?;
-        let write = |statement| database.transaction(Durability::Synced, |sql| sql.query(statement, &row));
         match verdict {
-            Verdict::Clear if !was_clear => write(signing::UPSERT).map(|_| true),
-            Verdict::Clear | Verdict::Unknown | Verdict::Unlisted => Ok(was_clear),
-            // The other may be this one before a restart of its server, which has not moved it.
+            Verdict::Clear => storage::note(self.writer, APART, key).map(|()| true),
+            Verdict::Unknown | Verdict::Unlisted => Ok(storage::noted(self.writer.folder(), APART)? == key),
+            // The other may be this one before a restart of its machine, which has not moved it.
             Verdict::Faulty(Fault::TwoDatabases(_)) => Ok(false),
             Verdict::Faulty(_) => {
                 *lock(&settings.findings.may_sign) = false;
-                was_clear.then(|| write(WITHDRAW)).transpose()?;
-                Ok(false)
+                storage::note(self.writer, APART, None).map(|()| false)
             }
         }
     }

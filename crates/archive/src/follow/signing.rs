@@ -1,23 +1,23 @@
 //! N3: what the archive signs for, and when. Its word lets validators drop blocks and cannot be taken back. So it waits
-//! until the database has held those blocks for a while, and a restore or a failover that goes back by less loses nothing.
-//! And only one key signs for a database, or validators would count one copy as two.
+//! until those blocks have been sealed and stored for a while, and a restore that goes back by less loses nothing.
+//! And only one key signs for a record, or validators would count one copy as two.
 
-use super::storage::place;
-use crate::sql::{Durability, values};
-use crate::{Database, Error, Location};
+use super::storage::{note, noted};
+use crate::Error;
+use crate::record::Writer;
 use protocol::{Height, PublicKey};
 use std::collections::VecDeque;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 /// A validator that has restarted, or was down, must hear it again.
 const REMINDER_INTERVAL: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);
-pub(super) const UPSERT: &str = "INSERT INTO signers VALUES ($1, $2) ON CONFLICT (place) DO UPDATE SET signer = $2";
+const CLAIM: &str = "signer";
 
-/// It starts afresh whenever the database may have gone back.
 #[derive(Default)]
 pub(super) struct Signing {
-    /// Heights that the database will not need again, each with since when. Oldest first.
+    /// Heights that are stored, each with since when. Oldest first.
     fresh: VecDeque<(Height, Instant)>,
     settled: Height,
     due_at: Option<Instant>,
@@ -47,27 +47,22 @@ impl Signing {
     }
 }
 
-/// Makes `key` the one that signs for this database, unless another does. A key that governance lists takes over from one
-/// that it does not, which is how an archive's key is changed.
-///
-/// A copy of a database is another database, and brings the original's claim along. So a claim is for a [`place`].
-///
-/// It writes every time. A commit that gave up waiting for a synchronous standby shows all the same, and only a later one
-/// that succeeds proves that the standby has it.
-pub(super) fn claim(database: &Database, at: &Location, key: PublicKey, listed: &[PublicKey]) -> Result<(), Error> {
-    database.transaction(Durability::Synced, |sql| {
-        if let Location::Postgres(_) = at {
-            sql.query("SELECT 1::bigint FROM pg_advisory_xact_lock(hashtext('ridgeline signers'))", &[])?;
+/// Makes `key` the one that signs for this record, unless another does.
+pub(super) fn claim(writer: &Writer, key: PublicKey, listed: &[PublicKey]) -> Result<(), Error> {
+    require_unclaimed(writer.folder(), key, listed).and_then(|()| note(writer, CLAIM, Some(key)))
+}
+
+/// A key that governance lists takes over from one that it does not, which is how an archive's key is changed.
+pub(super) fn require_unclaimed(folder: &Path, key: PublicKey, listed: &[PublicKey]) -> Result<(), Error> {
+    match noted(folder, CLAIM)? {
+        Some(signer) if signer != key && (listed.contains(&signer) || !listed.contains(&key)) => {
+            Err(Error::Setup(format!(
+                "the archive {signer} signs for {}, and two keys on one record are only one copy of the history. Give the \
+             archive {key} a record and a database of its own, which may begin as copies of these. To change this \
+             archive's key instead, first `ridgeline admin add-archive` the new key and `remove-archive` the old",
+                folder.display()
+            )))
         }
-        let place = place(sql, at)?.into_bytes();
-        let claimed = sql.query("SELECT signer FROM signers WHERE place = $1", &values![place.clone()])?.pop();
-        match claimed.map(|mut row| row.array().map(PublicKey)).transpose()? {
-            Some(signer) if signer != key && (listed.contains(&signer) || !listed.contains(&key)) => Err(Error::Unfit(format!(
-                "the archive {signer} signs for it, and two keys on one database are only one copy of the history. Give \
-                 the archive {key} a database of its own, which may begin as a copy of this one. To change this \
-                 archive's key instead, first `ridgeline admin add-archive` the new key and `remove-archive` the old"
-            ))),
-            _ => sql.query(UPSERT, &values![place, key.0]).map(drop),
-        }
-    })
+        _ => Ok(()),
+    }
 }

@@ -15,13 +15,15 @@ use protocol::{
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 
 /// Longer than an idle shard takes to make a block.
 pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 /// A seat that has failed us is left alone for this long, unless all have.
 const SHUNNED_FOR: Duration = Duration::from_secs(30);
+/// Well above a round trip between sites.
+const HEDGE_AFTER: Duration = Duration::from_millis(150);
 const ROUNDS_BEFORE_GIVING_UP: usize = 3;
 
 /// With the seat that gave it, and how long it took.
@@ -47,6 +49,9 @@ pub(super) struct Source<'a> {
     patience: Patience<{ FAULTS as u32 }>,
     /// The height that was last asked for, and the answers that are still awaited.
     awaited: (Height, JoinSet<Answer>),
+    /// The seats of a hedged request that were asked before the one that answered.
+    unanswered: Vec<(Seat, AbortHandle)>,
+    leader: Option<Seat>,
 }
 
 impl<'a> Source<'a> {
@@ -68,27 +73,46 @@ impl<'a> Source<'a> {
             backers,
             patience: Patience::default(),
             awaited: Default::default(),
+            unanswered: Vec::new(),
+            leader: None,
         }
     }
 
     /// The late answer of a seat that was asked before counts too, and makes it that seat's turn.
-    pub fn blocks(&mut self, from: Height) -> Result<FinalRun, Unknown> {
-        self.next_seat();
+    ///
+    /// At the shard's tip an answer is short and prompt. So a request is `hedged` then: more seats are asked while none
+    /// answers, and a seat that is cut off costs a moment.
+    pub fn blocks(&mut self, from: Height, is_hedged: bool) -> Result<FinalRun, Unknown> {
         if self.awaited.0 != from {
+            // Those have had as long as the seat that answered, and the pause since.
+            let silent = Vec::from_iter(self.unanswered.drain(..).filter(|(_, task)| !task.is_finished()));
+            silent.into_iter().for_each(|(seat, _)| self.failed_at[seat.index()] = Some(Instant::now()));
             self.awaited = (from, JoinSet::new());
         }
-        let (client, shard, seat, began) = (self.client.clone(), self.shard, self.turns.seat, Instant::now());
-        let asking = async move {
-            let answer = client.unless_disputed(shard, client.blocks(shard, seat, from, MAX_PATIENCE)).await;
-            (seat, began.elapsed(), answer)
+        self.next_seat();
+        let (client, shard, wait) = (self.client.clone(), self.shard, self.wait());
+        let ask = |answers: &mut JoinSet<Answer>, seat| {
+            let (client, began) = (client.clone(), Instant::now());
+            let asking = async move {
+                let answer = client.unless_disputed(shard, client.blocks(shard, seat, from, MAX_PATIENCE)).await;
+                (seat, began.elapsed(), answer)
+            };
+            answers.spawn_on(asking, &self.runtime)
         };
-        let (wait, answers) = (self.wait(), &mut self.awaited.1);
-        let latest = answers.spawn_on(asking, &self.runtime).id();
+        let is_spare = |&seat: &Seat| is_hedged && seat != self.turns.seat && Some(seat) != self.leader;
+        let mut spares = Vec::from_iter(self.turns.seat.round().filter(is_spare));
+        spares.sort_by_key(|&seat| !self.is_good(seat));
+        let mut spares = spares.into_iter().take(FAULTS);
+        let (answers, unanswered) = (&mut self.awaited.1, &mut self.unanswered);
+        let latest = ask(answers, self.turns.seat);
+        *unanswered = Vec::from_iter(is_hedged.then(|| (self.turns.seat, latest.clone())));
         let first = async {
             loop {
-                match answers.join_next_with_id().await? {
-                    Ok((id, given)) if id == latest || given.2.is_ok() => return Some(given),
-                    _ => {}
+                match timeout(HEDGE_AFTER, answers.join_next_with_id()).await {
+                    Ok(None) => return None,
+                    Ok(Some(Ok((id, given)))) if id == latest.id() || given.2.is_ok() => return Some(given),
+                    Ok(_) => {}
+                    Err(_) => unanswered.extend(spares.next().map(|seat| (seat, ask(answers, seat)))),
                 }
             }
         };
@@ -102,6 +126,8 @@ impl<'a> Source<'a> {
             self.patience.answered(took, PATIENCE);
         }
         self.turns.seat = seat;
+        // One that was asked later may be on its way.
+        self.unanswered.truncate(self.unanswered.iter().position(|it| it.0 == seat).unwrap_or(0));
         self.note(answer)
     }
 
@@ -193,6 +219,11 @@ impl<'a> Source<'a> {
         }
     }
 
+    /// Governance's own.
+    pub fn directory(&self) -> Arc<Directory> {
+        self.runtime.block_on(self.client.governances_directory()).expect("a client runs as long as it has a handle")
+    }
+
     /// Governance's own directory, if it lists the shard as retired.
     pub fn retirement(&self) -> Option<Arc<Directory>> {
         self.runtime
@@ -256,13 +287,15 @@ impl<'a> Source<'a> {
 
     /// The leader is asked only once others have failed, since its time is the fares' time.
     fn next_seat(&mut self) {
-        let leader = self.runtime.block_on(self.client.leader(self.shard));
-        let is_good = |seat: &Seat| {
-            Some(*seat) != leader && self.failed_at[seat.index()].is_none_or(|at| at.elapsed() > SHUNNED_FOR)
-        };
-        // A turn that lasted longer was held up by something else, such as the database.
+        self.leader = self.runtime.block_on(self.client.leader(self.shard));
+        let good = Vec::from_iter(Seat::all().filter(|&seat| self.is_good(seat)));
+        // A turn that lasted longer was held up by something else, such as the disk.
         let lasted = std::mem::replace(&mut self.turn_began, Instant::now()).elapsed().min(PATIENCE);
-        self.turns.pass(lasted, is_good);
+        self.turns.pass(lasted, |seat| good.contains(seat));
+    }
+
+    fn is_good(&self, seat: Seat) -> bool {
+        Some(seat) != self.leader && self.failed_at[seat.index()].is_none_or(|at| at.elapsed() > SHUNNED_FOR)
     }
 
     fn ask<T>(&self, asking: impl Future<Output = Result<T, Unknown>>) -> Result<T, Unknown> {

@@ -4,9 +4,10 @@ use crate::Error;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{BadBlock, Chain, Effect, Executed};
 use protocol::merkle::Frontier;
-use protocol::wire::FinalRun;
+use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
 use protocol::{
-    AlreadyChecked, Block, BlockId, Committees, Directory, Epoch, Header, ShardId, Time, Verifier, Warrant, Zip215,
+    AlreadyChecked, Block, BlockId, Charter, Committee, Committees, Directory, Epoch, FinalHeader, Header, Invalid,
+    ShardId, Time, Verifier, Warrant, Zip215,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -77,6 +78,32 @@ impl Entry {
         }
         tip
     }
+}
+
+/// Ties every byte of a run to its certificate, and to the tip. `committee` is trusted to have the keys of its last block.
+pub fn certify(tip: &Tip, rescues: &[Warrant], run: &FinalRun, committee: &Committee) -> Result<(), Invalid> {
+    // L4: a run is held in memory until its last block, each block with a list of those before it.
+    if run.blocks.len() > MAX_RUN_BLOCKS {
+        return Err(Invalid::TooLong);
+    }
+    // S8: an epoch that ends by itself needs a certificate of its own, before any later block is executed.
+    let reaches = |epoch| {
+        let mut charters = rescues.iter().map(|it| &it.charter).filter(|it| it.committee.epoch <= epoch);
+        let follow = |reached, it: &Charter| (reached >= it.last_reported_epoch()).then_some(it.committee.epoch);
+        charters.try_fold(tip.epoch, follow) == Some(epoch)
+    };
+    if !run.blocks.iter().all(|block| reaches(block.header.epoch)) {
+        return Err(Invalid::WrongCommittee);
+    }
+    let mut parent = tip.id;
+    for block in &run.blocks {
+        if block.header.parent_id() != parent || block.header.body != block.body.hash() {
+            return Err(Invalid::WrongBlock);
+        }
+        parent = block.header.id();
+    }
+    let header = run.blocks.last().ok_or(Invalid::WrongBlock)?.header.clone();
+    Zip215.require(&FinalHeader { header, certificate: run.certificate.clone() }.checks(committee)?)
 }
 
 /// Executes an [`Entry::Blocks`] that follows the chain's tip. `visit` is shown the chain as it was before the run, and

@@ -97,6 +97,11 @@ impl Frames {
         }
     }
 
+    pub fn require_to_follow(&self, head: &Head, seal: Position) -> Result<(), Error> {
+        let why = "it does not follow the segment before it, so one is of another record";
+        if head.previous == seal.check { Ok(()) } else { Err(self.error(why)) }
+    }
+
     pub fn damage_at(&self, offset: u64) -> Error {
         self.error(format!("it is damaged or cut short at byte {offset}"))
     }
@@ -226,7 +231,7 @@ impl Record {
         let local = self.local(&name).map_or(Ok(None), |path| if_there(File::open(&path)).map_err(failure(&path)))?;
         let copied = match (local, &self.store) {
             (Some(mut file), _) => File::create(to).and_then(|mut to| io::copy(&mut file, &mut to)).map(|_| true),
-            (None, Some(store)) => store.get(&name, None)?.map_or(Ok(false), |it| fs::write(to, it).map(|()| true)),
+            (None, Some(store)) => Ok(store.download(&name, to.into())?),
             (None, None) => Ok(false),
         };
         copied.map_err(failure(to))
@@ -251,6 +256,11 @@ pub(super) fn move_into_place(from: &Path, to: &Path) -> io::Result<()> {
 
 pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+}
+
+/// A small file of the folder, which no store gets. One that is not there is empty.
+pub(crate) fn read_note(folder: &Path, name: &str) -> Result<String, Error> {
+    Ok(String::from_utf8_lossy(&read_if_there(&folder.join(name))?.unwrap_or_default()).into())
 }
 
 pub(super) fn read_if_there(path: &Path) -> Result<Option<Vec<u8>>, Error> {

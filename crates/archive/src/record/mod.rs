@@ -2,10 +2,11 @@
 //!
 //! It is one log of [`Frame`]s for all shards, cut into numbered segments. One [`Writer`] appends to the open segment,
 //! and seals it. A sealed segment never changes. Beside the segments lie snapshots, from which execution can begin.
-//! `docs/formats.md` has the layout.
+//! `docs/record.md` has the layout.
 
 mod entry;
 mod files;
+mod fitting;
 mod frame;
 mod reader;
 mod scrubbing;
@@ -13,7 +14,8 @@ mod snapshots;
 mod store;
 mod writer;
 
-pub use entry::{Entry, Tip, Tips, execute};
+pub use entry::{Entry, Tip, Tips, certify, execute};
+pub(crate) use files::read_note;
 pub use frame::{Frame, Position};
 pub use reader::Reader;
 pub use writer::Writer;
@@ -43,9 +45,15 @@ impl Record {
         if let Some(address) = place.to_str().filter(|it| store::is_remote(it)) {
             return Ok(Self { network, folder: None, store: Some(connect(address)?) });
         }
-        let address = files::read_if_there(&place.join(STORE_FILE))?;
-        let store = address.map(|it| connect(String::from_utf8_lossy(&it).trim())).transpose()?;
+        let address = Some(read_note(place, STORE_FILE)?).filter(|it| !it.is_empty());
+        let store = address.map(|it| connect(it.trim())).transpose()?;
         Ok(Self { network, folder: Some(place.into()), store })
+    }
+
+    /// A record's folder, whose sealed files go to this `store` from now on.
+    pub fn with_store(folder: &Path, store: Option<&str>, network: NetworkId) -> Result<Self, Error> {
+        let Some(address) = store.map(store::normalize).transpose()? else { return Self::open(folder, network) };
+        Ok(Self { network, folder: Some(folder.into()), store: Some(Arc::new(Store::connect(&address)?)) })
     }
 
     /// The address of its store, if its sealed files leave the folder.
@@ -54,7 +62,7 @@ impl Record {
     }
 
     /// What would take the store with it, if that is on other machines.
-    pub fn remote_host(&self) -> Option<&str> {
+    pub(crate) fn remote_host(&self) -> Option<&str> {
         self.store.as_deref()?.remote_host()
     }
 }

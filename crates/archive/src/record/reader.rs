@@ -31,10 +31,7 @@ impl Record {
             let head = self.head(number)?;
             Ok::<_, Error>(head.is_none_or(|it| it.tips.get(&shard).is_none_or(|tip| tip.id.height < height)))
         };
-        let newest = match self.unsealed()?.first() {
-            Some(&open) => open,
-            None => self.sealed()?.map_or(0, |all| *all.end()),
-        };
+        let newest = self.newest()?;
         // Backwards in growing steps, since the newest segments need no store.
         let (mut early, mut late, mut step) = (newest, newest + 1, 1);
         while early > 0 && !is_early(early)? {
@@ -45,6 +42,18 @@ impl Record {
             *(if is_early(middle)? { &mut early } else { &mut late }) = middle;
         }
         Ok(self.read_segment(early))
+    }
+
+    /// Those that it had when its newest segment began.
+    pub fn shards(&self) -> Result<Vec<ShardId>, Error> {
+        Ok(self.head(self.newest()?)?.map(|head| head.tips.into_keys().collect()).unwrap_or_default())
+    }
+
+    fn newest(&self) -> Result<u64, Error> {
+        match self.unsealed()?.first() {
+            Some(&open) => Ok(open),
+            None => Ok(self.sealed()?.map_or(0, |all| *all.end())),
+        }
     }
 
     fn read_segment(&self, segment: u64) -> Reader {
@@ -70,10 +79,8 @@ impl Reader {
                 }
             };
             if frame.kind == Kind::Head {
-                let previous = self.record.head_in(&frame)?.previous;
-                if self.last.is_some_and(|seal| seal.check != previous) {
-                    return Err(frames.error("it does not follow the segment before it, so one is of another record"));
-                }
+                let head = self.record.head_in(&frame)?;
+                self.last.map_or(Ok(()), |seal| frames.require_to_follow(&head, seal))?;
             }
             self.last = Some(frame.position);
             match frame.kind {

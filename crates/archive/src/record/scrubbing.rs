@@ -2,33 +2,34 @@
 
 use super::Record;
 use super::files::{SNAPSHOTS, segment_name};
-use super::frame::Kind;
+use super::frame::{Kind, Position};
 use super::snapshots::block_in;
-use crate::Error;
+use crate::{Error, calendar};
 use std::path::PathBuf;
+
+const FILES_IN_A_ROW: usize = 1_000;
 
 impl Record {
     /// Reads every sealed file. `found` is told of each, with its size or what is wrong with it, and says whether to go on.
     pub fn scrub(&self, mut found: impl FnMut(PathBuf, Result<u64, String>) -> bool) -> Result<(), Error> {
         let mut files = Vec::from_iter(self.sealed()?.into_iter().flatten().map(|it| (segment_name(it), it)));
         for folder in self.list(SNAPSHOTS)? {
-            files.extend(self.list(&folder)?.into_iter().filter_map(|it| Some((it.clone(), block_in(&it)?.height.0))));
+            files
+                .extend(self.list(&folder)?.into_iter().filter_map(|it| Some((it.clone(), block_in(&it)?.0.height.0))));
         }
-        let mut seal = None;
+        // It begins anywhere, or an archive that is often restarted would never reach the last.
+        let first = calendar::now().0 as usize % files.len().max(1) / FILES_IN_A_ROW * FILES_IN_A_ROW;
+        files.rotate_left(first);
+        let mut last_seal = None;
         for (name, number) in files {
-            let previous = seal.take();
+            let before = last_seal.take().filter(|it: &Position| it.segment + 1 == number);
             let checked = self.frames(&name, number).and_then(|frames| {
                 let frames = frames.ok_or_else(|| self.missing(&name))?;
-                seal =
-                    Some(
-                        frames
-                            .scan(|frame| match (frame.kind, previous) {
-                                (Kind::Head, Some(seal)) if frame.head()?.previous != seal => Err(frames
-                                    .error("it does not follow the segment before it, so one is of another record")),
-                                _ => Ok(()),
-                            })?
-                            .check,
-                    );
+                let seal = frames.scan(|frame| match before.filter(|_| frame.kind == Kind::Head) {
+                    Some(seal) => frames.require_to_follow(&frame.head()?, seal),
+                    None => Ok(()),
+                })?;
+                last_seal = Some(seal).filter(|_| name == segment_name(number));
                 Ok(frames.len)
             });
             let verdict = match checked {

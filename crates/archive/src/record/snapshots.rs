@@ -7,14 +7,16 @@ use crate::Error;
 use chain::{Chain, Restore};
 use protocol::{BlockId, Genesis, Height, ShardId, Time, Zip215};
 use std::sync::Arc;
+use std::time::Duration;
 
-pub(super) fn snapshot_name(shard: ShardId, BlockId { height, hash }: BlockId) -> String {
-    format!("{SNAPSHOTS}/{shard}/{:012}-{hash}.snapshot", height.0)
+fn snapshot_name(shard: ShardId, BlockId { height, hash }: BlockId, time: Time) -> String {
+    format!("{SNAPSHOTS}/{shard}/{:012}-{}-{hash}.snapshot", height.0, time.0)
 }
 
-pub(super) fn block_in(name: &str) -> Option<BlockId> {
-    let (height, hash) = name.rsplit('/').next()?.strip_suffix(".snapshot")?.split_once('-')?;
-    Some(BlockId { height: Height(height.parse().ok()?), hash: hash.parse().ok()? })
+pub(super) fn block_in(name: &str) -> Option<(BlockId, Time)> {
+    let mut parts = name.rsplit('/').next()?.strip_suffix(".snapshot")?.split('-');
+    let (height, time) = (Height(parts.next()?.parse().ok()?), Time(parts.next()?.parse().ok()?));
+    Some((BlockId { height, hash: parts.next()?.parse().ok()? }, time))
 }
 
 impl Record {
@@ -22,7 +24,7 @@ impl Record {
     pub fn keep_snapshot(&self, chain: &Chain) -> Result<(), Error> {
         let (snapshot, id) = (chain.snapshot().expect("it has a state"), chain.tip().id());
         let parts = snapshot.into_parts().map(|part| Draft::plain(Kind::Part, Time(0), compress(&part)));
-        self.add(&snapshot_name(chain.shard(), id), |file| {
+        self.add(&snapshot_name(chain.shard(), id, chain.tip().time()), |file| {
             let mut offset = 0;
             parts.chain([Draft::plain(Kind::Seal, Time(0), Vec::new())]).try_for_each(|draft| {
                 let mut bytes = Vec::new();
@@ -32,14 +34,43 @@ impl Record {
         })
     }
 
+    /// The same, unless it has one of a block in the same `interval` since 1970, or of a later block.
+    pub fn keep_snapshot_every(&self, interval: Duration, chain: &Chain) -> Result<(), Error> {
+        let period = |time: Time| u128::from(time.0) / interval.as_micros();
+        let newest = self.named_snapshots(chain.shard())?.pop();
+        let is_due = |(id, time, _): (BlockId, _, _)| {
+            id.height < chain.tip().id().height && period(time) != period(chain.tip().time())
+        };
+        if newest.is_none_or(is_due) { self.keep_snapshot(chain) } else { Ok(()) }
+    }
+
+    /// Oldest first, each with its block's time.
+    pub(super) fn named_snapshots(&self, shard: ShardId) -> Result<Vec<(BlockId, Time, String)>, Error> {
+        let names = self.list(&format!("{SNAPSHOTS}/{shard}"))?.into_iter();
+        Ok(names.filter_map(|name| block_in(&name).map(|(id, time)| (id, time, name))).collect())
+    }
+
+    pub fn shards_with_snapshots(&self) -> Result<Vec<ShardId>, Error> {
+        Ok(self.list(SNAPSHOTS)?.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok()).collect())
+    }
+
     /// Their tips, oldest first.
     pub fn snapshots(&self, shard: ShardId) -> Result<Vec<BlockId>, Error> {
-        Ok(self.list(&format!("{SNAPSHOTS}/{shard}"))?.iter().filter_map(|name| block_in(name)).collect())
+        Ok(self.named_snapshots(shard)?.into_iter().map(|(id, ..)| id).collect())
     }
 
     /// Verified from the genesis.
     pub fn snapshot(&self, genesis: &Arc<Genesis>, shard: ShardId, tip: BlockId) -> Result<Chain, Error> {
-        let name = snapshot_name(shard, tip);
+        let (folder, is_it) =
+            (format!("{SNAPSHOTS}/{shard}"), |name: &String| block_in(name).is_some_and(|it| it.0 == tip));
+        let name = match self.list_local(&folder)?.into_iter().find(is_it) {
+            Some(name) => name,
+            None => self
+                .list(&folder)?
+                .into_iter()
+                .find(is_it)
+                .ok_or_else(|| self.missing(&format!("{folder}/{:012}-*", tip.height.0)))?,
+        };
         let frames = self.frames(&name, tip.height.0)?.ok_or_else(|| self.missing(&name))?;
         let mut restore: Option<Restore> = None;
         frames.scan(|frame| {

@@ -3,18 +3,25 @@
 use super::files::{failure, make_folder};
 use crate::Error;
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use std::fs::File;
+use std::io::{self, Read, Write};
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::{Arc, LazyLock, mpsc};
+use tokio::io::AsyncWriteExt;
 use tokio::runtime::{Builder, Runtime};
 
 const SCHEME: &str = "s3://";
 /// For a whole file, of up to a few hundred megabytes.
 const TIMEOUT: &str = "5m";
+const PIECE_BYTES: u64 = 8 << 20;
 const RETRIES: usize = 2;
 
 /// Its own, so that any thread may wait for the store.
@@ -93,6 +100,39 @@ impl Store {
         })
     }
 
+    /// For a file of any size, whose name stands for its content. One that the store has is left as it is.
+    pub fn upload(&self, name: &str, mut file: File) -> Result<(), Error> {
+        self.ask(name, |objects, path| async move {
+            match objects.head(&path).await {
+                Err(object_store::Error::NotFound { .. }) => {}
+                found => return found.map(drop),
+            }
+            let mut upload = BufWriter::new(objects, path);
+            loop {
+                let mut piece = Vec::new();
+                if Read::by_ref(&mut file).take(PIECE_BYTES).read_to_end(&mut piece).map_err(local)? == 0 {
+                    return upload.shutdown().await.map_err(local);
+                }
+                upload.put(piece.into()).await?;
+            }
+        })
+    }
+
+    /// Says whether there is such a file.
+    pub fn download(&self, name: &str, to: PathBuf) -> Result<bool, Error> {
+        self.ask(name, |objects, path| async move {
+            let mut pieces = match objects.get(&path).await {
+                Err(object_store::Error::NotFound { .. }) => return Ok(false),
+                found => found?.into_stream(),
+            };
+            let mut file = File::create(to).map_err(local)?;
+            while let Some(piece) = pieces.try_next().await? {
+                file.write_all(&piece).map_err(local)?;
+            }
+            Ok(true)
+        })
+    }
+
     /// The names of the files and folders right below a folder's.
     pub fn list(&self, parent: &str) -> Result<Vec<String>, Error> {
         self.ask(parent, |objects, path| async move {
@@ -111,4 +151,8 @@ impl Store {
         let answer = answer.recv().expect("a question to the store does not panic");
         answer.map_err(|why| Error::Storage(format!("{}: {why}", self.address)))
     }
+}
+
+fn local(why: io::Error) -> object_store::Error {
+    object_store::Error::Generic { store: "record", source: why.into() }
 }

@@ -4,17 +4,17 @@
 
 use super::files::*;
 use super::frame::{Draft, Frame, Head, Kind, compress};
-use super::store::{self, Store};
+use super::store::Store;
 use super::{Entry, Record, STORE_FILE, Tip, Tips};
 use crate::{Error, calendar, lock};
 use bytes::Bytes;
 use chain::Chain;
-use protocol::{NetworkId, ShardId, codec};
+use protocol::{Height, NetworkId, ShardId, codec};
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
 pub struct Writer {
     record: Record,
@@ -55,14 +55,9 @@ impl Writer {
             locked => locked.map_err(io::Error::from).map_err(failure(folder))?,
         }
         if_there(fs::remove_dir_all(folder.join(UNFINISHED))).map_err(failure(folder))?;
-        let record = match store.map(store::normalize).transpose()? {
-            Some(address) => {
-                Record { network, folder: Some(folder.into()), store: Some(Arc::new(Store::connect(&address)?)) }
-            }
-            None => Record::open(folder, network)?,
-        };
+        let record = Record::with_store(folder, store, network)?;
         let open = Open::recover(&record, folder)?;
-        if let Some(address) = record.store() {
+        if let Some(address) = record.store().filter(|_| store.is_some()) {
             record.add(STORE_FILE, |file| writeln!(file, "{address}"))?;
         }
         Ok(Some(Self {
@@ -80,6 +75,14 @@ impl Writer {
         &self.record
     }
 
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub(crate) fn write_note(&self, name: &str, text: &str) -> Result<(), Error> {
+        self.record.add(name, |file| file.write_all(text.as_bytes()))
+    }
+
     /// With all that is appended. None if the record has nothing of the shard.
     pub fn tip(&self, shard: ShardId) -> Option<Tip> {
         lock(&self.appended).tips.get(&shard).cloned()
@@ -87,6 +90,10 @@ impl Writer {
 
     pub fn synced(&self) -> Tips {
         lock(&self.synced).clone()
+    }
+
+    pub fn synced_height(&self, shard: ShardId) -> Option<Height> {
+        lock(&self.synced).get(&shard).map(|tip| tip.id.height)
     }
 
     /// Of entries that wait for a sync.
@@ -168,16 +175,20 @@ impl Writer {
             // The segments before `open` need none but these.
             let snapshots = record.list_local(SNAPSHOTS)?.into_iter().map(|it| record.list_local(&it));
             for names in snapshots.chain([record.list_local(OTHERS)]) {
-                // Another snapshot of the same block is as good.
-                names?.iter().try_for_each(|name| self.send(name, |bytes| store.create(name, bytes).map(drop)))?;
+                for name in names? {
+                    let path = self.folder.join(&name);
+                    store.upload(&name, File::open(&path).map_err(failure(&path))?)?;
+                    fs::remove_file(&path).map_err(failure(&path))?;
+                }
             }
             let first = storing.map_or_else(|| self.first_unstored(store, open), Ok)?;
             for number in first..open {
                 let name = segment_name(number);
-                self.send(&name, |bytes| {
-                    Frames::fetched(bytes.clone(), self.folder.join(&name), number).scan(|_| Ok(()))?;
-                    store.create(&name, bytes)?.then_some(()).ok_or_else(|| self.not_ours(number))
-                })?;
+                let path = self.folder.join(&name);
+                let bytes = Bytes::from(read_if_there(&path)?.ok_or_else(|| record.missing(&name))?);
+                Frames::fetched(bytes.clone(), path.clone(), number).scan(|_| Ok(()))?;
+                store.create(&name, bytes)?.then_some(()).ok_or_else(|| self.not_ours(number))?;
+                fs::remove_file(&path).map_err(failure(&path))?;
                 *storing = Some(number + 1);
             }
             *storing = Some(open);
@@ -195,12 +206,6 @@ impl Writer {
         let seal = Frames::fetched(bytes, self.record.path_of(&name), before).scan(|_| Ok(()))?;
         let follows = self.record.head(first)?.is_some_and(|head| head.previous == seal.check);
         follows.then_some(first).ok_or_else(|| self.not_ours(before))
-    }
-
-    fn send(&self, name: &str, put: impl FnOnce(Bytes) -> Result<(), Error>) -> Result<(), Error> {
-        let path = self.folder.join(name);
-        put(read_if_there(&path)?.ok_or_else(|| self.record.missing(name))?.into())?;
-        fs::remove_file(&path).map_err(failure(&path))
     }
 
     fn not_ours(&self, number: u64) -> Error {

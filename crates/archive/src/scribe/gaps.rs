@@ -4,7 +4,7 @@ use super::rows::{date_of, key_of_movement, passed_after, steady_time_of};
 use super::{Indexer, advance, checkpoint_rows, locked, replace_checkpoint};
 use crate::progress::{Coverage, Progress};
 use crate::sql::{Connection, Durability, Value, note_deletion, values};
-use crate::{Database, Error, calendar, holds, subtrees};
+use crate::{Database, Error, holds, subtrees};
 use chain::Chain;
 use protocol::{
     Bucket, ClosedExpiries, Directory, Generation, Genesis, Height, Retirement, Route, ShardId, Time, codec,
@@ -23,9 +23,9 @@ impl Indexer {
     ///
     /// It fails as behind if the state is in the middle of a move, and one from a moment later will do. So it does if
     /// the state is dated in the future, or the gap would last until then.
-    pub fn skip_to(database: Arc<Database>, chain: Chain) -> Result<Self, Error> {
+    pub fn skip_to(database: Arc<Database>, chain: Chain, clock: Time) -> Result<Self, Error> {
         let (shard, time) = (chain.shard(), date_of(chain.tip()));
-        if Self::is_in_future(&chain, calendar::now()) || Self::is_mid_move(&chain) {
+        if Self::is_in_future(&chain, clock) || Self::is_mid_move(&chain) {
             return Err(Error::Behind { shard, time });
         }
         let (parts, used) = (checkpoint_rows(&chain), chain.used_expiries());
@@ -43,7 +43,7 @@ impl Indexer {
                 holds::list_those_of_gaps(sql, &chain)?;
                 subtrees::write_peaks(sql, shard, chain.history())?;
                 subtrees::write_block(sql, shard, chain.tip().id())?;
-                advance(sql, &written, &chain, passed_after(written.passed, steady_time_of(chain.tip())))?;
+                advance(sql, &written, &chain, passed_after(written.passed, steady_time_of(chain.tip()), clock))?;
             }
             replace_checkpoint(sql, &chain, &parts)
         })?;
@@ -72,6 +72,7 @@ impl Indexer {
         directory: &Directory,
         shard: ShardId,
         if_missing: IfMissing,
+        clock: Time,
     ) -> Result<bool, Error> {
         let Some(&Retirement { history, .. }) = directory.retirement(shard) else { return Ok(false) };
         // The inner error is for after the commit.
@@ -104,7 +105,7 @@ impl Indexer {
                 if !is_all_confirmed {
                     // Its last state is lost too, so nothing bounds the expiries that it has used.
                     used.close(Time(0)..=Time(u64::MAX), Time(0));
-                    (until, last) = (calendar::now(), &written);
+                    (until, last) = (clock, &written);
                 }
                 record_gap(sql, &written, until, &used, directory.version, route)?;
                 // Readers learn from these counts which shards exist, and it may have filled a new one during the gap.

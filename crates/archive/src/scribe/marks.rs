@@ -4,15 +4,22 @@
 use super::{Indexer, locked};
 use crate::progress::COLUMNS;
 use crate::sql::{Durability, values};
-use crate::{Database, Error, calendar, holds};
-use protocol::{ShardId, Time};
+use crate::{Database, Error, holds};
+use protocol::{Height, ShardId, Time};
 
 impl Indexer {
     /// The shard had not retired by `served_at`. That confirms a mark from before then, and the next is set.
-    pub fn mark(database: &Database, shard: ShardId, served_at: Time) -> Result<(), Error> {
-        locked(database, Durability::Lazy, shard, |sql, _| {
-            // Only now, so that all which the mark covers was written before its date.
-            let now = calendar::now();
+    /// The keeper had the shard up to `height` at `now`, so all that the mark covers is from before its date.
+    pub fn mark(
+        database: &Database,
+        shard: ShardId,
+        served_at: Time,
+        (height, now): (Height, Time),
+    ) -> Result<(), Error> {
+        locked(database, Durability::Lazy, shard, |sql, written| {
+            if written.height > height {
+                return Ok(());
+            }
             let due = "shard = $1 AND is_confirmed = 0 AND set_at < $2";
             let query = format!(
                 "DELETE FROM marks WHERE shard = $1 AND is_confirmed = 1 AND EXISTS (SELECT 1 FROM marks WHERE {due})"

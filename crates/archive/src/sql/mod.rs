@@ -17,7 +17,7 @@ use protocol::NetworkId;
 use sqlite::Stamp;
 use std::fmt;
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Condvar, Mutex};
 
 const MAX_WRITERS: usize = 8;
@@ -33,12 +33,14 @@ pub enum Location {
 }
 
 impl Location {
-    /// As far as its name shows.
-    pub(crate) fn is_on_this_machine(&self) -> bool {
-        match self {
-            Self::Sqlite(_) => true,
-            Self::Postgres(url) => postgres::Address::parse(url).is_ok_and(|it| it.is_on_this_machine()),
-        }
+    /// The folder of its archive's record, unless another is named: beside a file, or else in the network's folder.
+    pub fn usual_record(&self, network: &Path) -> Result<PathBuf, Error> {
+        Ok(match self {
+            Self::Sqlite(path) => path.canonicalize().unwrap_or_else(|_| path.clone()).with_extension("record"),
+            Self::Postgres(url) => {
+                network.join(format!("postgres-{}.record", postgres::Address::parse(url)?.database()))
+            }
+        })
     }
 
     /// Refuses a name or an address that can never work. The database itself need not be there yet.

@@ -247,7 +247,12 @@ fn damage_to_sealed_rows_is_reported_and_never_sealed_over() {
 
 /// Confirms the first shard's mark, and sets the next.
 fn mark(database: &Database) -> Result<(), Error> {
-    Indexer::mark(database, SHARDS[0], calendar::now() + Duration::from_secs(3600))
+    Indexer::mark(
+        database,
+        SHARDS[0],
+        calendar::now() + Duration::from_secs(3600),
+        (protocol::Height(u64::MAX), calendar::now()),
+    )
 }
 
 /// An archive and its standby each write blocks, record gaps and set marks, while a reader asks.

@@ -70,7 +70,14 @@ impl Story {
             90 => drop(self.books.skip(&self.world, shard)),
             91 => {
                 let if_missing = if self.random.bool() { IfMissing::Wait } else { IfMissing::RecordGap };
-                Indexer::retire(&self.books.database, self.world.directory(), shard, if_missing).unwrap();
+                Indexer::retire(
+                    &self.books.database,
+                    self.world.directory(),
+                    shard,
+                    if_missing,
+                    ridgeline_archive::calendar::now(),
+                )
+                .unwrap();
             }
             92.. => self.ask(),
             _ => {}

@@ -33,7 +33,9 @@ pub fn wait_for(books: &Books, path: &Path, keep: Duration) -> Result<Folder, Er
 /// And confirms what is written.
 pub fn close_partition(books: &Books, path: &Path) -> Result<(), Error> {
     housekeeper(books, path, Duration::ZERO).roll()?;
-    SHARDS.repeat(2).into_iter().try_for_each(|shard| Indexer::mark(&books.database, shard, calendar::now() + DAY))
+    SHARDS.repeat(2).into_iter().try_for_each(|shard| {
+        Indexer::mark(&books.database, shard, calendar::now() + DAY, (Height(u64::MAX), calendar::now()))
+    })
 }
 
 /// Closes the newest partition, and takes at most so many steps of exporting. Then it merges.

@@ -215,17 +215,21 @@ fn one_liar_cannot_stop_an_archive_that_is_behind_a_rescue() {
         chain.expect(warrant.clone());
         let rescued = grow(&mut chain, world.time, None);
 
-        // As `Follower::take` does, for a certificate of the rescue's epoch.
+        // As `Follower::check` does, for a certificate of the rescue's epoch.
         let mut books = Books::in_sqlite(&world);
         let scribe = books.scribe(shard);
-        scribe.expect(warrant);
-        let lie = scribe.take(run_of(&[&blocks[..], std::slice::from_ref(&rescued)].concat()), &rescuers);
+        let rescues = vec![warrant.into_inner()];
+        let lie = scribe.take_across(
+            rescues.clone(),
+            run_of(&[&blocks[..], std::slice::from_ref(&rescued)].concat()),
+            &rescuers,
+        );
         assert!(matches!(lie, Ok(()) | Err(Error::Forged(_))), "{}", lie.unwrap_err());
 
         // The honest validators' answers must still do.
         if lie.is_err() {
             blocks.chunks(1).for_each(|block| take(scribe, run_of(block)).unwrap());
-            scribe.take(run_of(&[rescued]), &rescuers).unwrap();
+            scribe.take_across(rescues, run_of(&[rescued]), &rescuers).unwrap();
         }
         assert_eq!(scribe.height(), chain.tip().id().height);
     }
@@ -261,18 +265,16 @@ fn no_run_of_true_blocks_stops_an_archive_whatever_rejoins_and_rescues_it_crosse
             blocks.push((committee, grow(&mut chain, world.time, entry.map(Entry::Rejoin))));
         }
 
-        // As `Follower::take` does.
+        // As `Follower::check` does.
         let offer = |scribe: &mut Indexer, end: usize| {
             let run: Vec<_> = blocks[scribe.height().0 as usize..=end].iter().map(|it| it.1.clone()).collect();
             let (signers, known) = (&blocks[end].0, scribe.chain().committee().epoch);
-            if signers.epoch != known {
-                let later = warrants.iter().filter(|it| it.charter.committee.epoch > known);
-                if later.clone().all(|it| it.charter.committee != *signers) {
-                    return Err(Error::Forged(Invalid::WrongCommittee));
-                }
-                later.for_each(|it| scribe.expect(it.clone()));
+            let passed =
+                warrants.iter().filter(|it| (known.next()..=signers.epoch).contains(&it.charter.committee.epoch));
+            if signers.epoch != known && passed.clone().all(|it| it.charter.committee != *signers) {
+                return Err(Error::Forged(Invalid::WrongCommittee));
             }
-            scribe.take(run_of(&run), signers)
+            scribe.take_across(passed.map(|it| Warrant::clone(it)).collect(), run_of(&run), signers)
         };
         for (first, last) in (0..4).flat_map(|first| (first + 1..4).map(move |last| (first, last))) {
             let mut scribe = Indexer::new(books.database.clone(), world.opening(shard));

@@ -23,6 +23,7 @@ mod model;
 mod operations;
 mod paging;
 mod partitions;
+mod record;
 mod relisting;
 mod restoring;
 mod retirements;

@@ -188,7 +188,7 @@ fn days_are_opened_only_on_an_operators_word(server: Option<&Postgres>) {
     assert!(is_refusal(books.scribe(SHARDS[0]).write().err()), "closed days are open again");
     assert!(is_refusal(books.statement(rider, FIRST_DAY).err()));
 
-    assert_eq!(Indexer::reopen_days(&books.database), Ok(3));
+    assert_eq!(Indexer::reopen_days(&books.database, None, calendar::now()), Ok(3));
     books.catch_up(&world, SHARDS);
     assert_eq!(date_of_the_last_fare(&books, rider), world.time);
 }
@@ -222,7 +222,7 @@ fn blocks_that_are_days_ahead_of_the_archives_clock_do_not_stop_it() {
         world.pay(rider, WALLETS, 1, "");
         books.catch_up(&world, SHARDS);
     }
-    assert_eq!(Indexer::reopen_days(&books.database), Ok(0));
+    assert_eq!(Indexer::reopen_days(&books.database, None, calendar::now()), Ok(0));
 }
 
 /// The network starts late, and has run for five minutes when its clocks go back by two days.

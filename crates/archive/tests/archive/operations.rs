@@ -141,7 +141,10 @@ fn only_open_holds_whose_time_has_passed_are_overdue_and_closed_ones_leave_the_l
         world.live(MINUTE);
         assert_eq!(overdue(&world, &mut books), [unused]);
 
-        (0..2).for_each(|_| Indexer::mark(&books.database, SHARDS[0], calendar::now() + MINUTE).unwrap());
+        (0..2).for_each(|_| {
+            Indexer::mark(&books.database, SHARDS[0], calendar::now() + MINUTE, (Height(u64::MAX), calendar::now()))
+                .unwrap()
+        });
         books.execute(
             "CREATE TABLE kept (number BIGINT CHECK (number = 2));
              INSERT INTO kept SELECT (SELECT count(*) FROM holds) + (SELECT count(*) FROM closed_holds)",

@@ -27,7 +27,7 @@ fn retire(world: &mut World) {
 }
 
 fn close(books: &Books, world: &World, if_missing: IfMissing) -> Result<bool, Error> {
-    Indexer::retire(&books.database, world.directory(), RETIRING, if_missing)
+    Indexer::retire(&books.database, world.directory(), RETIRING, if_missing, calendar::now())
 }
 
 fn look_up(books: &Books, receipt: &Verified<Receipt>) -> Result<Option<ArchivedTransfer>, Error> {
@@ -145,7 +145,9 @@ fn a_history_that_the_retired_keys_signed_instead_of_the_true_one_is_not_taken_f
 
 /// Governance shows that the shard still served after all that is written.
 fn confirm(books: &Books) {
-    (0..2).for_each(|_| Indexer::mark(&books.database, RETIRING, calendar::now() + DAY).unwrap());
+    (0..2).for_each(|_| {
+        Indexer::mark(&books.database, RETIRING, calendar::now() + DAY, (Height(u64::MAX), calendar::now())).unwrap()
+    });
 }
 
 /// The archive has a true first day. The thief's branch lacks a fare of the third, and goes on for two days.
@@ -176,7 +178,9 @@ fn assert_only_the_first_day_counts(
     let misled_at = calendar::now();
     books.catch_up(&forged, [RETIRING]);
     // The first of these confirms the mark that was waiting. The next was set after governance's word.
-    (0..3).for_each(|_| Indexer::mark(&books.database, RETIRING, misled_at).unwrap());
+    (0..3).for_each(|_| {
+        Indexer::mark(&books.database, RETIRING, misled_at, (Height(u64::MAX), calendar::now())).unwrap()
+    });
     books.catch_up(&world, OTHERS);
 
     judge(&books, &world, &|books| {

@@ -806,7 +806,10 @@ async fn nor_does_one_that_is_dropped_just_as_the_impostors_answer() {
 async fn an_archive_whose_shard_another_has_ended_signs_for_it_once_it_hears() {
     for first_saved in [0, 1] {
         let ([half_way, world], mut listeners, books, _, saved) = retire_ahead_of_the_archive();
-        assert_eq!(Indexer::retire(&books.database, world.directory(), A, IfMissing::RecordGap), Ok(true));
+        assert_eq!(
+            Indexer::retire(&books.database, world.directory(), A, IfMissing::RecordGap, calendar::now()),
+            Ok(true)
+        );
         let before = books.archive.progress().unwrap();
         let (signed, asked) = (Cell::new(Height(0)), Cell::new(Height(0)));
         let news = prove(&world, ShardId::GOVERNANCE, world.directory().clone());
@@ -1085,6 +1088,8 @@ fn connector(world: &World, (directory, copy): (Directory, Option<Directory>), f
 
 fn settings(books: &Books, key: Option<SecretKey>) -> Settings {
     Settings {
+        record: books.location.usual_record(Path::new("")).unwrap(),
+        store: None,
         database: books.location.clone(),
         share: "1/3".parse().unwrap(),
         key,

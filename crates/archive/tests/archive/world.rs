@@ -341,7 +341,7 @@ impl Books {
 
     /// The shard's blocks up to now are lost.
     pub fn skip(&mut self, world: &World, shard: ShardId) -> Result<(), Error> {
-        *self.scribe(shard) = Indexer::skip_to(self.database.clone(), world.chain(shard).clone())?;
+        *self.scribe(shard) = Indexer::skip_to(self.database.clone(), world.chain(shard).clone(), calendar::now())?;
         Ok(())
     }
 

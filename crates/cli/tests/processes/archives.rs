@@ -486,30 +486,3 @@ fn an_archive_that_nobody_waits_for_has_no_gap_if_it_saw_the_retired_shard_drain
     assert_receipts(&rig, &payments);
     look_up_nothing();
 }
-
-/// A commit whose wait is cancelled, as the archive's own is after 30 s, stays in the primary alone.
-#[test]
-fn an_archive_signs_for_nothing_that_its_synchronous_standby_lacks() {
-    let (key, server) = (SecretKey::derived("archive", 0), archive::fixtures::Postgres::start());
-    let rig = admin::start_tuned(1, 0, |tuning| {
-        short_log(tuning);
-        tuning.validator.archives = vec![key.public()];
-    });
-    node::key_file::write(&rig.shell.path("network/archive.key"), &key).unwrap();
-    let line =
-        |sign_after| format!("archive --database {} --checkpoint-every 50000 --sign-after {sign_after}", server.url());
-    let archive = Service::start(&rig, &line(3600));
-    let payments = crate::two_archives::pay_for_several_snapshots(&rig);
-    assert_archived(&rig, &server.url(), &payments);
-    archive.stop();
-    // This stands for the standby. Every other commit shows, as if its wait had been cancelled.
-    server.execute(
-        "CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''no standby''; END';
-         CREATE TRIGGER refuse BEFORE INSERT ON signers EXECUTE FUNCTION refuse()",
-    );
-    let _archive = Service::start(&rig, &line(0));
-    assert_archived(&rig, &server.url(), &[payments, crate::two_archives::pay_for_several_snapshots(&rig)].concat());
-    assert!(seats_of(SHARD).all(|id| has_first_block(&rig, id)), "it has signed without a commit that succeeded");
-    server.execute("DROP TRIGGER refuse ON signers");
-    eventually("it signs", || seats_of(SHARD).all(|id| !has_first_block(&rig, id)));
-}

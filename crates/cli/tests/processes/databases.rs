@@ -50,10 +50,11 @@ fn a_standby_takes_over(options: &str) {
     });
     node::key_file::write(&rig.shell.path("network/archive.key"), &key).unwrap();
     let line = format!("archive --database {} --checkpoint-every 10000 --sign-after 0 {options}", server.url());
-    let standby = Service::start(&rig, &line);
-    assert_found(&rig, pay(&rig), &server.url());
-    standby.signal(Signal::STOP);
     let first = Service::start(&rig, &line);
+    assert_found(&rig, pay(&rig), &server.url());
+    let standby = Service::start(&rig, &line);
+    standby.json();
+    standby.signal(Signal::STOP);
     see_blocks_dropped(&rig);
     drop(first);
 

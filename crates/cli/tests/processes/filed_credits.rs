@@ -37,7 +37,8 @@ fn after_two_gaps(while_on_their_way: impl FnOnce(&Rig)) -> (Rig, [Derived; 3]) 
     while_on_their_way(&rig);
     for (shard, height) in shards.into_iter().zip(heights) {
         await_gone(&rig, shard, height);
-        let archive = Service::start(&rig, &format!("archive --accept-gaps --share {}/3", shard.0 + 1));
+        let line = format!("archive --accept-gaps --share {}/3 --record {shard}.record", shard.0 + 1);
+        let archive = Service::start(&rig, &line);
         await_archive(&rig, DATABASE, &[shard]);
         archive.stop();
     }

@@ -34,8 +34,21 @@ pub fn wait_for_archive(rig: &Rig, database: &str) {
     eventually("the archive is up to date", || rig.shell.command(&line).output().unwrap().status.code() == Some(9));
 }
 
-/// Of a database that nobody has open.
+pub fn record_of(rig: &Rig, database: &str) -> std::path::PathBuf {
+    rig.shell.path(database).with_extension("record")
+}
+
+/// Of a database that nobody has open, with its record.
 pub fn replace_database(rig: &Rig, database: &str, copy_of: Option<&str>) {
+    let _ = fs::remove_dir_all(record_of(rig, database));
+    if let Some(original) = copy_of {
+        let mut copy = std::process::Command::new("cp");
+        assert!(copy.arg("-r").args([record_of(rig, original), record_of(rig, database)]).status().unwrap().success());
+    }
+    replace_index(rig, database, copy_of);
+}
+
+pub fn replace_index(rig: &Rig, database: &str, copy_of: Option<&str>) {
     for suffix in ["", "-wal", "-shm"] {
         let path = |name| rig.shell.path(&format!("{name}{suffix}"));
         let _ = fs::remove_file(path(database));

@@ -36,9 +36,11 @@ pub fn balances(rig: &Rig, export: &str) -> impl Fn(Derived) -> u64 + use<> {
     }
 }
 
-/// An archive of one of so many shards.
+/// An archive of one of so many shards. A record has them all, so it gets its own, which no later archive reads.
 pub fn share(rig: &Rig, database: &str, shard: usize, shards: usize) -> Service {
-    let archive = Service::start(rig, &format!("archive --database {database} --share {}/{shards}", shard + 1));
+    let (record, share) = (format!("{}-{shard}.record", database.replace('/', "-")), shard + 1);
+    let archive =
+        Service::start(rig, &format!("archive --database {database} --record {record} --share {share}/{shards}"));
     await_archive(rig, database, &[ShardId(shard as u16)]);
     archive
 }

@@ -55,6 +55,7 @@ mod read_errors;
 mod read_tokens;
 mod reboots;
 mod recipes;
+mod records;
 mod recovered_jobs;
 mod recovered_keys;
 mod recovery;

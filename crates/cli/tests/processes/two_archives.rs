@@ -174,32 +174,35 @@ fn an_archive_that_is_not_listed_yet_does_not_count_as_lying_apart() {
 }
 
 #[test]
-fn an_archive_signs_again_after_a_restart_of_its_server_though_the_other_is_down() {
-    let (rig, front, server) = (start(2), Monitored::anywhere(), Postgres::start());
+fn an_archive_signs_again_after_a_restart_though_the_other_is_down() {
+    let (rig, front) = (start(2), Monitored::anywhere());
     let other = Service::start(&rig, &archive(0, "first.sqlite"));
-    let _ours = Service::start(&rig, &format!("{} --monitor {}", archive(1, &server.url()), front.0));
+    let line = format!("{} --monitor {}", archive(1, "second.sqlite"), front.0);
+    let ours = Service::start(&rig, &line);
     pay_until_first_block_is_gone(&rig, &mut Vec::new());
     other.stop();
     std::thread::sleep(protocol::wire::ArchiveReport::LIFETIME);
-    server.stop();
-    server.restart();
-    eventually("it waits until its own last report has lapsed", || front.figure(NOT_APART) == 1.0);
+    drop(ours);
+    let _ours = Service::start(&rig, &line);
+    front.says("/health", 200, "healthy");
     eventually("it signs again", || front.figure(NOT_APART) == 0.0);
 }
 
 #[test]
-fn an_archive_signs_for_nothing_once_its_server_has_stopped_syncing() {
+fn a_record_does_not_go_on_from_a_database_whose_server_has_stopped_syncing() {
     let (rig, server) = (start(2), Postgres::start());
     let set_fsync = |to: &str| {
         server.execute(&format!("ALTER SYSTEM SET fsync = {to}"));
         server.execute("SELECT pg_reload_conf()");
     };
-    let _ours = Service::start(&rig, &archive(1, &server.url()));
-    wait_for_archive(&rig, &server.url());
     set_fsync("off");
-    let _other = Service::start(&rig, &archive(0, "first.sqlite"));
+    let earlier = Service::start(&rig, &format!("{} --record lost", archive(1, &server.url())));
     let mut payments = pay_for_several_snapshots(&rig);
-    ["first.sqlite", &server.url()].iter().for_each(|database| wait_for_archive(&rig, database));
+    wait_for_archive(&rig, &server.url());
+    earlier.stop();
+    let _archives = [archive(1, &server.url()), archive(0, "first.sqlite")].map(|line| Service::start(&rig, &line));
+    wait_for_archive(&rig, "first.sqlite");
+    std::thread::sleep(protocol::wire::ArchiveReport::LIFETIME);
     payments.extend(pay_for_several_snapshots(&rig));
     assert_nothing_is_dropped(&rig);
 
@@ -225,7 +228,7 @@ fn two_databases_on_one_disk_release_no_block_until_one_has_moved() {
     let ([_first, second], mut payments) = start_together(&rig, [&one, &two]);
 
     second.stop();
-    rig.shell.run(&format!("restore-archive {two} --database moved.sqlite"), 0);
+    replace_database(&rig, "moved.sqlite", Some(&two));
     let _second = Service::start(&rig, &archive(1, "moved.sqlite"));
     eventually("status is content", || !status_says(&rig, "HISTORY"));
     pay_until_first_block_is_gone(&rig, &mut payments);
@@ -233,10 +236,10 @@ fn two_databases_on_one_disk_release_no_block_until_one_has_moved() {
 }
 
 #[test]
-fn two_databases_on_one_server_release_no_block_until_the_operators_accept_that() {
-    let (rig, server) = (start(2), Postgres::start());
-    server.execute("CREATE DATABASE two");
-    let (_archives, mut payments) = start_together(&rig, [&server.url(), &server.url().replace("@/postgres", "@/two")]);
+fn two_records_on_one_disk_release_no_block_until_the_operators_accept_that() {
+    let (rig, disk) = (start(2), tempfile::tempdir_in("/dev/shm").unwrap());
+    let [one, two] = ["one", "two"].map(|name| disk.path().join(name).display().to_string());
+    let (_archives, mut payments) = start_together(&rig, [&one, &two]);
     admin(&rig, "lose-history");
     pay_until_first_block_is_gone(&rig, &mut payments);
 }
@@ -354,8 +357,6 @@ fn two_keys_cannot_share_a_postgres_database_but_a_copy_is_separate_and_a_key_ca
     let url = |user, name| server.url().replace("ridgeline@/postgres", &format!("{user}@/{name}"));
     one_key_signs_for_a_database(&rig, &url("archive", "one"), &url("ridgeline", "one"), || {
         server.execute("CREATE DATABASE two OWNER archive TEMPLATE one");
-        // They share a server. Validators still wait for both.
-        admin(&rig, "lose-history");
         url("archive", "two")
     });
 }

@@ -50,15 +50,14 @@ fn units(topology: &Topology) -> Files {
             add("ridgeline-gateway.service", &fill(text!("systemd/ridgeline-gateway.service"), &[("any", &any)]));
             wanted.push("ridgeline-gateway.service".into());
         }
-        for (number, hosts) in (1..).zip(&archives) {
-            let Some(index) = hosts.iter().position(|archive| archive.name == host.name) else { continue };
+        for (number, _) in (1..).zip(&archives).filter(|(_, archive)| archive.name == host.name) {
             add(
                 "ridgeline-archive@.service",
                 &fill(text!("systemd/ridgeline-archive@.service"), &[("number", &number), ("any", &any)]),
             );
             add("ridgeline-holds.service", text!("systemd/ridgeline-holds.service"));
             add("ridgeline-holds.timer", text!("systemd/ridgeline-holds.timer"));
-            wanted.push(format!("ridgeline-archive@{}-{}.service", index + 1, hosts.len()));
+            wanted.push("ridgeline-archive@1-1.service".into());
         }
         let wants = wanted.iter().map(|unit| format!("Wants={unit}")).collect::<Vec<_>>().join("\n");
         add("ridgeline.target", &fill(text!("systemd/ridgeline.target"), &[("host", &host.name), ("wants", &wants)]));
@@ -100,13 +99,13 @@ fn manifests(topology: &Topology, kubernetes: &Kubernetes) -> Files {
         files.push(file("gateway", fill(text!("kubernetes/gateway.yaml"), &[("replicas", &replicas)])));
         files.push(("prometheus/gateway-pods.yml".into(), text!("prometheus/gateway-pods.yml").into()));
     }
-    for (number, hosts) in (1..).zip(topology.archives()) {
+    for number in 1..=topology.archives().len() {
         if number == 1 {
             files.push(file("archive-pods", fill(text!("kubernetes/archive-pods.yaml"), &[])));
             files.push(("prometheus/archive-pods.yml".into(), text!("prometheus/archive-pods.yml").into()));
         }
         let name = if number == 1 { "archive".into() } else { format!("archive{number}") };
-        let values: [(_, &dyn ToString); _] = [("name", &name), ("number", &number), ("replicas", &hosts.len())];
+        let values: [(_, &dyn ToString); _] = [("name", &name), ("number", &number)];
         files.push(file(&name, fill(text!("kubernetes/archive.yaml"), &values)));
     }
     files

@@ -191,10 +191,9 @@ impl Topology {
         self.hosts.iter().filter(|host| host.runs(service)).collect()
     }
 
-    /// N3: the hosts of each archive. They are dealt out to the keys in turn, and those of one key share its shards.
-    pub(super) fn archives(&self) -> Vec<Vec<&Host>> {
-        let (hosts, count) = (self.running(Service::Archive), self.archive_keys.len().max(1));
-        (0..count.min(hosts.len())).map(|first| hosts.iter().copied().skip(first).step_by(count).collect()).collect()
+    /// N3: the host of each archive, in the order of their keys.
+    pub(super) fn archives(&self) -> Vec<&Host> {
+        self.running(Service::Archive).into_iter().take(self.archive_keys.len().max(1)).collect()
     }
 
     /// As the genesis lists them.
@@ -207,12 +206,15 @@ impl Topology {
         match (self.archive_keys.len(), self.archives().len()) {
             (..MIN_ARCHIVES, _) if !self.lose_history => Some(
                 "`archive_keys` has fewer than two keys, so the validators of a real network will keep every block, and \
-                 refuse transfers once their disks fill. List two, each for a database of its own, or accept that \
+                 refuse transfers once their disks fill. List two, each for a host of its own, or accept that \
                  history can be lost with `lose_history = true`",
             ),
             (keys, run) if run < keys => Some(
                 "fewer hosts run an archive than `archive_keys` has keys. Run the others yourself, or the validators' disks \
                  will fill",
+            ),
+            (_, run) if run < self.running(Service::Archive).len() => Some(
+                "more hosts run an archive than `archive_keys` has keys. Each archive takes one, so the last get none",
             ),
             _ => None,
         }

@@ -21,10 +21,10 @@ const START_PATIENCE: Duration = Duration::from_secs(300);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(60);
 const FIRST_PORT: u16 = 9000;
 
-/// An archive writes a block and its index together, so one gauge tells both.
 fn gauge_of(stage: Stage) -> &'static str {
     match stage {
-        Stage::Kept | Stage::Searchable => "ridgeline_archive_height",
+        Stage::Kept => "ridgeline_archive_kept_height",
+        Stage::Searchable => "ridgeline_archive_height",
     }
 }
 

@@ -2,17 +2,15 @@
 
 use super::{Follower, RETRY_PAUSE};
 use crate::follow::Shared;
-use crate::follow::checkpoints::Checkpoint;
+use crate::record::{self, Entry, Tip};
 use crate::{Error, Indexer, calendar};
 use chain::Chain;
 use client::Unknown;
 use protocol::wire::Refusal;
-use protocol::{Directory, Height, SEATS, Seat, WEAK_QUORUM};
+use protocol::{Directory, Height, SEATS, Seat, ShardId, WEAK_QUORUM, Zip215};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// An archive that is well writes each shard more often than this.
-const WRITER_PATIENCE: Duration = Duration::from_secs(5);
 /// To execute past a snapshot puts blocks in the gap. So one that is dated no further ahead is always waited for.
 const MAX_WAIT_FOR_DATE: Duration = Duration::from_secs(3600);
 
@@ -42,18 +40,18 @@ impl Follower<'_> {
 
     /// N3: before it gives blocks up, it goes on from the oldest snapshot that the validators keep. Says whether it did, or
     /// will try again.
-    pub(super) fn salvages(&mut self, scribe: &mut Indexer) -> Result<bool, Error> {
+    pub(super) fn salvages(&mut self) -> Result<bool, Error> {
         // G2: a state after the last block in its notice has nothing to be checked against.
         let end = self.end();
-        match self.salvage.oldest_state(scribe.height(), &self.awaited(), || self.source.committees()) {
+        match self.salvage.oldest_state(self.height(), &self.awaited(), || self.source.committees()) {
             Ok(Some(chain)) if end.is_some_and(|end| chain.tip().id().height >= end.height) => return Ok(false),
             Ok(Some(chain)) if end.is_some_and(|end| !self.is_state_in_notice(&chain, end)) => {
                 self.complain(&"no blocks lead from a snapshot to the history in its retirement notice");
             }
             Ok(Some(chain)) if Indexer::is_in_future(&chain, calendar::now()) => self.wait_or_pass(chain)?,
             Ok(Some(chain)) if Indexer::is_mid_move(&chain) => self.pass(chain, Indexer::is_mid_move)?,
-            // The database's failure must cost no seat a try.
-            Ok(Some(chain)) => self.skip_to(scribe, chain.clone()).inspect_err(|_| self.salvage.keep(chain))?,
+            // The disk's failure must cost no seat a try.
+            Ok(Some(chain)) => self.skip_to(chain.clone()).inspect_err(|_| self.salvage.keep(chain))?,
             Ok(None) => return Ok(false),
             Err(why) => {
                 self.complain(&why);
@@ -93,17 +91,23 @@ impl Follower<'_> {
     fn pass(&mut self, mut chain: Chain, is_unfit: impl Fn(&Chain) -> bool) -> Result<(), Error> {
         let (height, mut misses, mut said_gone) = (chain.tip().id().height, 0, BTreeSet::new());
         while is_unfit(&chain) && misses < 3 * SEATS && !self.stop.is_asked() {
-            let mut ahead = Indexer::new(self.shared.database.clone(), chain.clone());
-            match self.source.blocks(ahead.height().next()).map(|run| self.take(&mut ahead, run, Duration::MAX)) {
-                Ok(Ok(())) => (chain, misses, said_gone) = (ahead.chain().clone(), 0, BTreeSet::new()),
-                missed @ (Err(_) | Ok(Err(Error::Forged(_)))) => {
+            let tip = Tip::of(&chain);
+            match self
+                .source
+                .blocks(tip.id.height.next(), false)
+                .map(|run| (self.check(&tip, &run, Duration::MAX), run))
+            {
+                Ok((Ok(warrants), run)) => {
+                    record::execute(&mut chain, warrants, run, &Zip215, |_, _, _, _| ())?;
+                    (misses, said_gone) = (0, BTreeSet::new());
+                }
+                missed => {
                     if matches!(missed, Err(Unknown::Refused(Refusal::Gone))) {
                         said_gone.insert(self.source.seat());
                     }
                     self.source.failed();
                     misses += 1;
                 }
-                Ok(Err(error)) => return Err(error),
             }
         }
         // Unless an honest validator says that the blocks are gone, they may be given later.
@@ -118,38 +122,34 @@ impl Follower<'_> {
         Ok(())
     }
 
-    pub(super) fn skip(&mut self, scribe: &mut Indexer) -> Result<(), Error> {
+    pub(super) fn skip(&mut self) -> Result<(), Error> {
         match self.source.state(&self.shared.genesis) {
             // Only now, or an outage of the shard would use up the tries.
-            Ok(_) if self.salvages(scribe)? => {}
-            Ok(chain) if chain.tip().id().height > scribe.height() => self.skip_to(scribe, chain)?,
+            Ok(_) if self.salvages()? => {}
+            Ok(chain) if chain.tip().id().height > self.height() => self.skip_to(chain)?,
             Ok(_) => self.miss(&"a validator's state is older than the archive's"),
             Err(why) => self.miss(&why),
         }
         Ok(())
     }
 
-    fn skip_to(&mut self, scribe: &mut Indexer, chain: Chain) -> Result<(), Error> {
-        let Some(chain) = self.renew_warrants(chain, scribe.chain()) else { return Ok(()) };
-        if !self.outlasts_other_writers(chain.tip().id().height)? {
+    fn skip_to(&mut self, chain: Chain) -> Result<(), Error> {
+        let Some(chain) = self.renew_warrants(chain) else { return Ok(()) };
+        if Indexer::is_in_future(&chain, calendar::now()) || Indexer::is_mid_move(&chain) {
+            self.miss(&"a validator's state is in the middle of a move, or dated in the future");
             return Ok(());
         }
-        *scribe = match Indexer::skip_to(self.shared.database.clone(), chain) {
-            Err(Error::Behind { .. }) => {
-                self.miss(&"a validator's state is in the middle of a move");
-                return Ok(());
-            }
-            skipped => skipped?,
-        };
+        self.writer.record().keep_snapshot(&chain)?;
+        self.writer.append(self.shard, &Entry::Gap(Tip::of(&chain)));
         self.source.succeeded();
-        self.checkpoint = Checkpoint::at(scribe.height());
-        tracing::warn!("shard {} has a gap: the archive goes on from height {}", self.shard, scribe.height());
+        tracing::warn!("shard {} has a gap: the archive goes on from height {}", self.shard, self.height());
         Ok(())
     }
 
-    /// M5: a stranger's state, with our own warrants or new ones from governance. A state that waits for those is kept.
-    pub(super) fn renew_warrants(&mut self, offered: Chain, ours: &Chain) -> Option<Chain> {
-        let renewed = offered.clone().with_warrants(ours, |shown| self.warrants(|it| *it == shown.charter).pop());
+    /// M5: a stranger's state, with new warrants from governance. A state that waits for those is kept.
+    fn renew_warrants(&mut self, offered: Chain) -> Option<Chain> {
+        let none = Chain::stateless(self.shared.genesis.clone(), ShardId::GOVERNANCE);
+        let renewed = offered.clone().with_warrants(&none, |shown| self.warrants(|it| *it == shown.charter).pop());
         if renewed.is_none() {
             let Shared { client, runtime, .. } = self.shared;
             let are_listed = |known: &Directory| {
@@ -162,18 +162,5 @@ impl Follower<'_> {
             self.stop.sleep(RETRY_PAUSE);
         }
         renewed
-    }
-
-    /// Blocks that another archive is about to write are no gap. It waits until that height is written, or nobody writes.
-    fn outlasts_other_writers(&self, height: Height) -> Result<bool, Error> {
-        let mut before = None;
-        while !self.stop.is_asked() {
-            let written = Indexer::written_height(&self.shared.database, self.shard)?;
-            if written >= height || before.replace(written) == Some(written) {
-                return Ok(true);
-            }
-            self.stop.sleep(WRITER_PATIENCE);
-        }
-        Ok(false)
     }
 }

@@ -3,6 +3,7 @@
 use super::{Follower, PACE};
 use crate::follow::notice::Finding;
 use crate::follow::salvage::is_silence;
+use crate::record::Tip;
 use chain::Chain;
 use protocol::wire::FinalRun;
 use protocol::{BlockId, Charter, Epoch, Hash, HistoryRoot, Introduction, Seat};
@@ -16,8 +17,8 @@ impl Follower<'_> {
     }
 
     /// G2: the run must follow the tip. Blocks above the notice's height follow from a state that holds no money.
-    pub(super) fn is_run_in_notice(&mut self, chain: &Chain, run: &FinalRun, end: HistoryRoot) -> bool {
-        let (mut history, mut last) = (chain.history().clone(), None);
+    pub(super) fn is_run_in_notice(&mut self, tip: &Tip, run: &FinalRun, end: HistoryRoot) -> bool {
+        let (mut history, mut last) = (tip.history.clone(), None);
         for id in run.blocks.iter().map(|block| block.header.id()).take_while(|id| id.height <= end.height) {
             history.push(id.hash);
             last = Some(id);

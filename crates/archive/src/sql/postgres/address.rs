@@ -72,8 +72,9 @@ impl Address {
         Ok(Self { config, tls: super::tls::connector(encrypts.then_some(files))? })
     }
 
-    pub fn is_on_this_machine(&self) -> bool {
-        is_on_this_machine(&self.config)
+    /// Its name, as part of a file's.
+    pub fn database(&self) -> String {
+        self.config.get_dbname().or(self.config.get_user()).unwrap_or_default().replace('/', "-")
     }
 }
 

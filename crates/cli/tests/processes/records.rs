@@ -1,0 +1,249 @@
+//! N3: an archive's record is all that validators wait for, and all that an index or a recovery needs.
+
+use crate::admin::{self, admin};
+use crate::archives::{assert_archived, has_first_block, short_log, start_awaiting_an_archive};
+use crate::history::{DATABASE, key, pay_until_first_block_is_gone, record_of, replace_index, wait_for_archive};
+use crate::monitoring::Monitored;
+use crate::rig::{DEADLINE, Rig, SHARD, eventually, seats_of};
+use crate::service::Service;
+use crate::shell::{BINARY, private_host};
+use crate::two_archives::pay_for_several_snapshots;
+use archive::fixtures::{BUCKET, Postgres, S3};
+use client::{Payment, Question, Unknown};
+use protocol::wire::Refusal;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::{fs, thread};
+
+const ARCHIVE: &str = "archive --sign-after 0";
+
+fn start(shards: usize) -> Rig {
+    let rig = admin::start_planned(shards, 0, |plan| {
+        plan.government.archives = vec![key(0).public()];
+        short_log(&mut plan.config);
+    });
+    node::key_file::write(&rig.shell.path("network/archive.key"), &key(0)).unwrap();
+    rig
+}
+
+fn pay_until_the_newest_block_is_gone(rig: &Rig, payments: &mut Vec<Payment>) {
+    let newest = seats_of(SHARD).map(|id| rig.status(id).final_height).max().unwrap();
+    eventually("the newest block is gone", || {
+        payments.extend(rig.pay(&rig.further_fares(200)));
+        seats_of(SHARD).all(|id| rig.ask(id, Question::Blocks(newest)) == Err(Unknown::Refused(Refusal::Gone)))
+    });
+}
+
+/// Validators keep every block from now on, however many snapshots they take.
+fn assert_nothing_more_is_signed(rig: &Rig, payments: &mut Vec<Payment>) {
+    let next = seats_of(SHARD).map(|id| rig.status(id).final_height).max().unwrap().next();
+    let began = std::time::Instant::now();
+    while began.elapsed().as_secs() < 4 {
+        payments.extend(pay_for_several_snapshots(rig));
+    }
+    eventually("all have it", || seats_of(SHARD).all(|id| rig.ask(id, Question::Blocks(next)).is_ok()));
+}
+
+fn suspend_and_export(rig: &Rig) -> String {
+    admin(rig, "suspend");
+    eventually("no money moves", || rig.shell.command("export live").output().unwrap().status.success());
+    wait_for_archive(rig, DATABASE);
+    rig.shell.read("live/balances.csv")
+}
+
+#[test]
+fn validators_free_their_logs_while_the_database_is_down() {
+    let (rig, server, mut payments) = (start(1), Postgres::start(), Vec::new());
+    let _archive = Service::start(&rig, &format!("{ARCHIVE} --database {}", server.url()));
+    wait_for_archive(&rig, &server.url());
+    server.crash();
+    pay_until_the_newest_block_is_gone(&rig, &mut payments);
+    server.restart();
+    assert_archived(&rig, &server.url(), &payments);
+}
+
+#[test]
+fn a_lost_index_is_made_again_from_a_copy_of_the_record_with_the_same_cursors() {
+    let (rig, mut payments) = (start(2), Vec::new());
+    let mut archive = Service::start(&rig, ARCHIVE);
+    for _ in 0..3 {
+        let mut flying = rig.send(&rig.further_fares(400), DEADLINE);
+        flying.wait_for(200);
+        drop(archive);
+        archive = Service::start(&rig, ARCHIVE);
+        payments.extend(flying.finish());
+    }
+    pay_until_first_block_is_gone(&rig, &mut payments);
+    assert_archived(&rig, DATABASE, &payments);
+    let history = || rig.shell.json("history m0 --limit 1000 --timeout 100", 0)["items"].take();
+    let before = history();
+    archive.stop();
+
+    replace_index(&rig, DATABASE, None);
+    fs::remove_dir_all(rig.shell.path("network/openings")).unwrap();
+    fs::rename(record_of(&rig, DATABASE), rig.shell.path("backup")).unwrap();
+    let _archive = Service::start(&rig, &format!("{ARCHIVE} --record backup"));
+    wait_for_archive(&rig, DATABASE);
+    assert_eq!(history(), before);
+}
+
+/// So does the database of an earlier release, which has no record.
+#[test]
+fn a_new_record_goes_on_from_the_database_and_does_not_pass_for_all_the_history() {
+    let (rig, mut payments) = (start(1), Vec::new());
+    let archive = Service::start(&rig, ARCHIVE);
+    pay_until_first_block_is_gone(&rig, &mut payments);
+    wait_for_archive(&rig, DATABASE);
+    archive.stop();
+    fs::remove_dir_all(record_of(&rig, DATABASE)).unwrap();
+    let archive = Service::start(&rig, ARCHIVE);
+    pay_until_the_newest_block_is_gone(&rig, &mut payments);
+    assert_archived(&rig, DATABASE, &payments);
+    let live = suspend_and_export(&rig);
+    archive.stop();
+
+    replace_index(&rig, DATABASE, None);
+    rig.shell.says(ARCHIVE, 1, "the database lacks the history before that");
+    rig.shell.run("export recovered --record network/archive.record", 0);
+    assert_eq!(rig.shell.read("recovered/balances.csv"), live);
+}
+
+#[test]
+fn a_record_alone_recovers_a_network_with_a_past() {
+    let rig = start_awaiting_an_archive(9);
+    let archive = Service::start(&rig, ARCHIVE);
+    let mut payments = rig.pay(&rig.fares(300));
+    wait_for_archive(&rig, DATABASE);
+    rig.shell.run("export earlier --record network/archive.record", 0);
+    archive.stop();
+    // Only the shard's own validators can name the keys between these two.
+    for line in ["add-shard", "replace 0/1", "replace 0/2", "retire 0"] {
+        admin(&rig, line);
+        payments.extend(rig.pay(&rig.further_fares(100)));
+    }
+    let archive = Service::start(&rig, ARCHIVE);
+    assert_archived(&rig, DATABASE, &payments);
+    eventually("its validators have left", || seats_of(SHARD).all(|id| !rig.network.can_run(id)));
+    let live = suspend_and_export(&rig);
+    drop(archive);
+
+    replace_index(&rig, DATABASE, None);
+    for (name, base) in [("alone", ""), ("later", "--from earlier")] {
+        rig.shell.run(&format!("export {name} {base} --record network/archive.record"), 0);
+        assert_eq!(rig.shell.read(&format!("{name}/balances.csv")), live);
+    }
+    rig.shell.says("export nothing --record nowhere", 1, "cannot use the record nowhere");
+}
+
+#[test]
+fn an_archive_whose_disk_is_full_signs_for_nothing_and_goes_on_once_there_is_room() {
+    let (rig, mut payments, mut command) = (start(1), Vec::new(), Command::new("sh"));
+    command.args(["-c", r#"trap '' XFSZ; exec "$@""#, "sh", BINARY]).args(ARCHIVE.split(' '));
+    let mut archive = Service::spawn(command.current_dir(rig.shell.path("")));
+    pay_until_first_block_is_gone(&rig, &mut payments);
+    let pid = Some(Pid::from_child(&archive.child));
+    // A frame is cut off half-way.
+    prlimit(pid, Resource::Fsize, Rlimit { current: Some(1_000), maximum: None }).unwrap();
+    assert_nothing_more_is_signed(&rig, &mut payments);
+    prlimit(pid, Resource::Fsize, Rlimit { current: None, maximum: None }).unwrap();
+    pay_until_the_newest_block_is_gone(&rig, &mut payments);
+    assert!(archive.child.try_wait().unwrap().is_none());
+    drop(archive);
+
+    replace_index(&rig, DATABASE, None);
+    let _archive = Service::start(&rig, ARCHIVE);
+    assert_archived(&rig, DATABASE, &payments);
+}
+
+#[test]
+fn a_damaged_segment_is_shown_and_holds_up_a_new_index_until_it_is_put_back() {
+    let (rig, front, mut payments) = (start(1), Monitored::anywhere(), Vec::new());
+    let archive = Service::start(&rig, ARCHIVE);
+    pay_until_first_block_is_gone(&rig, &mut payments);
+    pay_until_the_newest_block_is_gone(&rig, &mut payments);
+    archive.stop();
+    let path = record_of(&rig, DATABASE).join("segments/000000/0000000001.segment");
+    let whole = fs::read(&path).unwrap();
+    fs::write(&path, [&whole[..whole.len() / 2], &[0; 9], &whole[whole.len() / 2 + 9..]].concat()).unwrap();
+    replace_index(&rig, DATABASE, None);
+
+    let _archive = Service::start(&rig, &format!("{ARCHIVE} --monitor {}", front.0));
+    front.says("/metrics", 200, "ridgeline_archive_damaged_files 1\n");
+    pay_until_the_newest_block_is_gone(&rig, &mut payments);
+    rig.shell.says(&format!("lookup {} --timeout 1", "0".repeat(64)), 6, "behind");
+    fs::write(&path, whole).unwrap();
+    assert_archived(&rig, DATABASE, &payments);
+    front.says("/metrics", 200, "ridgeline_archive_damaged_files 0\n");
+}
+
+/// A way to the server. Of every three puts it refuses one, and loses the answer to one that has succeeded.
+fn unreliable_way_to(server: String) -> (String, Arc<AtomicUsize>) {
+    let (listener, puts) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(AtomicUsize::new(0)));
+    let (endpoint, counted) = (format!("http://{}", listener.local_addr().unwrap()), puts.clone());
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let (Ok(server), puts, turn) = (TcpStream::connect(&server), puts.clone(), Arc::new(AtomicUsize::new(0)))
+            else {
+                continue;
+            };
+            for (from, to) in [(&client, &server), (&server, &client)] {
+                let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                let (puts, turn, mut buffer) = (puts.clone(), turn.clone(), vec![0; 1 << 16]);
+                thread::spawn(move || {
+                    while let Ok(length @ 1..) = from.read(&mut buffer) {
+                        let bytes = &buffer[..length];
+                        if bytes.starts_with(b"PUT /") {
+                            turn.store(puts.fetch_add(1, SeqCst) % 3, SeqCst);
+                        }
+                        let is_lost = turn.load(SeqCst) == if bytes.starts_with(b"HTTP/") { 2 } else { 1 };
+                        if is_lost || to.write_all(bytes).is_err() {
+                            break;
+                        }
+                    }
+                    [from, to].iter().for_each(|it| _ = it.shutdown(Shutdown::Both));
+                });
+            }
+        }
+    });
+    (endpoint, counted)
+}
+
+#[test]
+fn a_record_in_s3_outlasts_failed_puts_an_outage_and_the_loss_of_its_machine() {
+    let (mut server, rig, mut payments) = (S3::start(&private_host()), start(1), Vec::new());
+    let ((endpoint, puts), store) = (unreliable_way_to(server.address()), format!("s3://{BUCKET}/tollway/a"));
+    let command = |line: &str| {
+        let mut command = rig.shell.command(line);
+        command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test"), ("AWS_ALLOW_HTTP", "true")]);
+        command.env("AWS_ENDPOINT", &endpoint).env("NO_PROXY", "*");
+        command
+    };
+    let start = || Service::spawn(&mut command(&format!("{ARCHIVE} --store {store}")));
+    let archive = start();
+    pay_until_first_block_is_gone(&rig, &mut payments);
+    eventually("many puts have failed", || puts.load(SeqCst) > 12);
+    assert!(!record_of(&rig, DATABASE).join("segments/000000/0000000000.segment").exists());
+
+    server.crash();
+    assert_nothing_more_is_signed(&rig, &mut payments);
+    assert_archived(&rig, DATABASE, &payments);
+    drop(archive);
+    let archive = Service::spawn(&mut command(ARCHIVE));
+    server.restart();
+    pay_until_the_newest_block_is_gone(&rig, &mut payments);
+
+    drop(archive);
+    replace_index(&rig, DATABASE, None);
+    fs::remove_dir_all(record_of(&rig, DATABASE)).unwrap();
+    let archive = start();
+    assert!(seats_of(SHARD).all(|id| !has_first_block(&rig, id)));
+    assert_archived(&rig, DATABASE, &payments);
+    let live = suspend_and_export(&rig);
+    archive.stop();
+    assert!(command(&format!("export recovered --record {store}")).status().unwrap().success());
+    assert_eq!(rig.shell.read("recovered/balances.csv"), live);
+}
