@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// An index that is up to date takes the keeper's last frames before it stops.
+const LAST_FRAMES_PATIENCE: Duration = Duration::from_secs(1);
 const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(86_400);
 
 /// What the keeper needs to know of the index.
@@ -147,7 +149,7 @@ struct Pass<'a> {
 
 impl Pass<'_> {
     fn is_over(&self) -> bool {
-        self.stop.is_asked() || self.has_failed.load(Ordering::Relaxed)
+        self.stop.was_asked(LAST_FRAMES_PATIENCE) || self.has_failed.load(Ordering::Relaxed)
     }
 
     /// Threads are sent only the frames' positions, so that one which is slow holds up no other.
@@ -179,13 +181,13 @@ impl Pass<'_> {
                         let _ = sender.send(frame.position);
                     }
                     Ok(Some(_)) => {}
-                    Ok(None) if self.process.is_none() => break,
-                    Ok(None) => self.stop.sleep(POLL_INTERVAL),
+                    Ok(None) if self.process.is_none() || self.stop.was_asked(5 * POLL_INTERVAL) => break,
+                    Ok(None) => std::thread::sleep(POLL_INTERVAL),
                     Err(why @ (Error::Storage(_) | Error::File { .. }))
                         if self.process.is_some() && !lanes.is_empty() =>
                     {
                         complaints.make(format_args!("the index is not being written: {why}"));
-                        self.stop.sleep(RETRY_PAUSE);
+                        std::thread::sleep(RETRY_PAUSE);
                     }
                     Err(error) => ended = Err(error),
                 }
@@ -229,7 +231,7 @@ impl<'a> Lane<'a> {
             lane.take(&frame)?;
         }
         // No later write would show that the database has gone back.
-        while lane.has_ended && pass.process.is_some() && !pass.is_over() {
+        while lane.has_ended && pass.process.is_some() && !pass.is_over() && !pass.stop.is_asked() {
             if crate::within(RETRY_PAUSE, || Indexer::has_ended(pass.database, shard)) == Ok(false) {
                 return Err(Error::Rewound(shard));
             }
@@ -261,7 +263,7 @@ impl<'a> Lane<'a> {
                     if self.pass.process.is_some() && !self.pass.is_over() =>
                 {
                     self.complaints.make(format_args!("shard {} is not being indexed: {why}", self.shard));
-                    self.pass.stop.sleep(RETRY_PAUSE);
+                    std::thread::sleep(RETRY_PAUSE / 2);
                 }
                 done => return done,
             }

@@ -17,7 +17,7 @@ mod witness;
 
 pub use indexing::index_once;
 
-use crate::{Error, Findings, Keeping, Location};
+use crate::{Error, Findings, Keeping, Location, lock};
 use client::{Client, Connector, Options};
 use protocol::{Genesis, Seat, SecretKey, ShardId};
 use std::path::PathBuf;
@@ -95,18 +95,22 @@ struct Shared {
 
 #[derive(Default)]
 struct Stop {
-    asked: Mutex<bool>,
+    asked: Mutex<Option<Instant>>,
     changed: Condvar,
 }
 
 impl Stop {
     fn ask(&self) {
-        *self.asked.lock().expect("nothing panics under this lock") = true;
+        lock(&self.asked).get_or_insert_with(Instant::now);
         self.changed.notify_all();
     }
 
     fn is_asked(&self) -> bool {
-        *self.asked.lock().expect("nothing panics under this lock")
+        lock(&self.asked).is_some()
+    }
+
+    fn was_asked(&self, ago: Duration) -> bool {
+        lock(&self.asked).is_some_and(|at| at.elapsed() >= ago)
     }
 
     async fn wait(&self) {
@@ -116,8 +120,7 @@ impl Stop {
     }
 
     fn sleep(&self, span: Duration) {
-        let asked = self.asked.lock().expect("nothing panics under this lock");
-        drop(self.changed.wait_timeout_while(asked, span, |asked| !*asked));
+        drop(self.changed.wait_timeout_while(lock(&self.asked), span, |asked| asked.is_none()));
     }
 }
 

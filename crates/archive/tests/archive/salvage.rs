@@ -9,6 +9,7 @@ use protocol::{
     Action, Change, Committee, Directory, Epoch, Header, Height, HistoryRoot, QUORUM, Reading, Receipt, SEATS, Scope,
     Seat, SecretKey, ShardId, Time, Verified, codec, fixtures,
 };
+use ridgeline_archive::record::Record;
 use ridgeline_archive::{Absence, Error, IfMissing, Indexer, Progress, Settings, calendar};
 use std::cell::Cell;
 use std::net::TcpListener;
@@ -820,6 +821,7 @@ async fn an_archive_whose_shard_another_has_ended_signs_for_it_once_it_hears() {
         let folder = tempfile::tempdir().unwrap();
         let connector = connector(&world, (half_way.directory().clone(), None), folder.path());
         let settings = settings(&books, Some(SecretKey::derived("archive", 0)));
+        let record = settings.record.clone();
         let wait_for = async |cell: &Cell<Height>, height| {
             while cell.get() < height {
                 tokio::time::sleep(Duration::from_millis(50)).await;
@@ -829,7 +831,9 @@ async fn an_archive_whose_shard_another_has_ended_signs_for_it_once_it_hears() {
         let story = async {
             wait_for(&asked, saved[0].height()).await;
             tokio::time::sleep(3 * MOMENT).await;
-            assert!(signed.get() <= saved[0].height(), "it has signed for blocks that are not written");
+            let mut reader = Record::open(&record, world.genesis.network).unwrap().read_after(None).unwrap();
+            let frames = std::iter::from_fn(|| reader.next_frame().unwrap()).filter(|it| it.shard == A);
+            assert!(signed.get() <= frames.last().unwrap().height, "it has signed for blocks that are not written");
             let busy = Busy { copy: Some(&news), ..Busy::default() };
             tokio::select! {
                 _ = show(ShardId::GOVERNANCE, busy, governance) => unreachable!("they serve for ever"),

@@ -8,7 +8,7 @@ use crate::rig::{DEADLINE, Rig, SHARD, eventually, seats_of};
 use crate::service::Service;
 use crate::shell::{BINARY, private_host};
 use crate::two_archives::pay_for_several_snapshots;
-use archive::fixtures::{BUCKET, Postgres, S3};
+use archive::fixtures::{BUCKET, Postgres, S3, S3_KEY};
 use client::{Payment, Question, Unknown};
 use protocol::wire::Refusal;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
@@ -84,7 +84,6 @@ fn a_lost_index_is_made_again_from_a_copy_of_the_record_with_the_same_cursors() 
     archive.stop();
 
     replace_index(&rig, DATABASE, None);
-    fs::remove_dir_all(rig.shell.path("network/openings")).unwrap();
     fs::rename(record_of(&rig, DATABASE), rig.shell.path("backup")).unwrap();
     let _archive = Service::start(&rig, &format!("{ARCHIVE} --record backup"));
     wait_for_archive(&rig, DATABASE);
@@ -155,6 +154,7 @@ fn an_archive_whose_disk_is_full_signs_for_nothing_and_goes_on_once_there_is_roo
     drop(archive);
 
     replace_index(&rig, DATABASE, None);
+    fs::remove_dir_all(rig.shell.path("network/openings")).unwrap();
     let _archive = Service::start(&rig, ARCHIVE);
     assert_archived(&rig, DATABASE, &payments);
 }
@@ -218,7 +218,7 @@ fn a_record_in_s3_outlasts_failed_puts_an_outage_and_the_loss_of_its_machine() {
     let ((endpoint, puts), store) = (unreliable_way_to(server.address()), format!("s3://{BUCKET}/tollway/a"));
     let command = |line: &str| {
         let mut command = rig.shell.command(line);
-        command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test"), ("AWS_ALLOW_HTTP", "true")]);
+        command.envs([("AWS_ACCESS_KEY_ID", S3_KEY), ("AWS_SECRET_ACCESS_KEY", S3_KEY), ("AWS_ALLOW_HTTP", "true")]);
         command.env("AWS_ENDPOINT", &endpoint).env("NO_PROXY", "*");
         command
     };
