@@ -1,10 +1,9 @@
-//! A settlement with what it settled: one row of `transfers`.
+//! A settlement with what it settled.
 
-use crate::sql::{Format, Row, Value, values};
 use crate::{Direction, Error};
 use protocol::{
-    AccountOperation, Address, Amount, Authorization, NetworkId, OperationId, Outcome, Position, Reference, Settlement,
-    Time, Transfer, TransferId, codec,
+    AccountOperation, Address, Amount, Authorization, OperationId, Outcome, Reference, Settlement, Time, Transfer,
+    TransferId, codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,50 +93,5 @@ impl ArchivedTransfer {
         let id = operation.id();
         let settlement = Settlement { id: id.of_leg(leg), ..settlement };
         Ok(ArchivedOperation { id, operation, settlement, leg, time, changed }.into())
-    }
-
-    pub(crate) fn to_row(&self) -> Vec<Value> {
-        let (Transfer { payer, payee, amount, nonce, .. }, settlement) = (&self.transfer, &self.settlement);
-        let (Position { shard, height, .. }, authorization) = (settlement.position, self.authorization());
-        values![
-            shard,
-            height,
-            self.entry(),
-            self.time,
-            settlement.id.0,
-            *payer,
-            *payee,
-            *amount,
-            self.transfer.reference.as_str().as_bytes().to_vec(),
-            *nonce,
-            Value::Word(settlement.outcome.word()),
-            codec::encode(settlement),
-            self.encoded_operation(),
-            authorization.map_or(Vec::new(), |id| id.0.into()),
-            authorization.map(|_| u64::from(settlement.generation.0))
-        ]
-    }
-
-    /// Of `transfers t`, for [`Self::from_row`].
-    pub(crate) fn columns(format: Format) -> String {
-        let operation = if format >= Format::OPERATIONS { "t.operation" } else { "CAST(NULL AS BIGINT)" };
-        format!("t.time, t.payer, t.payee, t.amount, t.reference, t.nonce, t.settlement, {operation}")
-    }
-
-    pub(crate) fn from_row(row: &mut Row, network: NetworkId) -> Result<Self, Error> {
-        let (time, payer, payee, amount) = (Time(row.number()?), row.address()?, row.address()?, Amount(row.number()?));
-        let (reference, nonce) = (codec::decode(&codec::encode(&row.bytes()?))?, row.array()?);
-        let settlement: Settlement = codec::decode(&row.bytes()?)?;
-        let transfer = Transfer { network, payer, payee, amount, nonce, reference, expiry: settlement.expiry };
-        let operation = if row.next_is_null() { Vec::new() } else { row.bytes()? };
-        let checked = if operation.is_empty() {
-            (transfer.id() == settlement.id).then_some(Self { transfer, settlement, time, part_of: None })
-        } else {
-            Some(Self::decode_operation(&operation, settlement, time)?)
-                .filter(|it| it.settlement == settlement && it.transfer == transfer)
-        };
-        checked.ok_or_else(|| {
-            Error::Damaged(format!("the transfer with the id {} is not as it was written", settlement.id))
-        })
     }
 }

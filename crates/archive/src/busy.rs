@@ -4,9 +4,10 @@
 //! balance comes from the writer's state. This gives readers that same word without the wait for the next write.
 
 use crate::Error;
-use crate::sql::{Connection, values};
+use crate::index::keys::{Table, key};
+use crate::index::{Pairs, View};
 use chain::Chain;
-use protocol::{Address, Amount, Height, ShardId, Time, codec};
+use protocol::{Address, Amount, Height, ShardId, Time};
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::time::Duration;
@@ -26,30 +27,27 @@ impl BusyAccounts {
         (*count, *last) = (*count + 1, time);
     }
 
-    /// In the transaction that writes the chain's tip.
-    pub fn write(&mut self, sql: &mut dyn Connection, chain: &Chain) -> Result<(), Error> {
+    /// In the batch that writes the chain's tip.
+    pub fn write(&mut self, batch: &mut Pairs, chain: &Chain) {
         let tip = chain.tip();
         self.0.retain(|_, (_, last)| last.distance(tip.time()) <= LONGEST_REST);
         let mut busiest = Vec::from_iter(self.0.iter().filter(|(_, (count, _))| *count > 1));
         busiest.sort_unstable_by_key(|(_, (count, _))| Reverse(*count));
         let balances = busiest.into_iter().filter_map(|(account, _)| Some((*account, chain.balance(account)?)));
         let balances = Vec::from_iter(balances.take(MAX_ACCOUNTS));
-        if balances.is_empty() {
-            return Ok(());
+        if !balances.is_empty() {
+            batch.put(&key![Table::Busy, chain.shard()], &(tip.id().height, balances));
         }
-        let upsert = "INSERT INTO busy_accounts VALUES ($1, $2, $3) ON CONFLICT (shard) DO UPDATE SET height = $2, balances = $3";
-        sql.query(upsert, &values![chain.shard(), tip.id().height, codec::encode(&balances)]).map(drop)
     }
 }
 
 /// The account's balance at that height of its shard or at a later one, if it is noted.
 pub(crate) fn balance_since(
-    sql: &mut dyn Connection,
+    view: &View,
     account: Address,
     (shard, height): (ShardId, Height),
 ) -> Result<Option<Amount>, Error> {
-    let query = "SELECT balances FROM busy_accounts WHERE shard = $1 AND height >= $2";
-    let Some(mut row) = sql.query(query, &values![shard, height])?.pop() else { return Ok(None) };
-    let balances: Vec<(Address, Amount)> = codec::decode(&row.bytes()?)?;
+    let noted: Option<(Height, Vec<(Address, Amount)>)> = view.get(key![Table::Busy, shard])?;
+    let balances = noted.filter(|&(noted_at, _)| noted_at >= height).unwrap_or_default().1;
     Ok(balances.into_iter().find(|&(address, _)| address == account).map(|(_, balance)| balance))
 }

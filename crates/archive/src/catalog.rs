@@ -1,56 +1,133 @@
-//! Where a reader finds the rows of each block.
+//! Where the rows of each block are. New ones go to the newest partition of the index, which closes each day. A closed one is
+//! copied to a volume of files, and later leaves the index.
 
-use crate::files::{Caches, FOLDER_VARIABLE, Reader, Volume};
-use crate::partitions::table_of;
-use crate::sql::{Connection, Format, values};
-use crate::{Error, lock};
-use protocol::{Height, NetworkId, ShardId, StreamCounts, codec};
-use std::collections::{BTreeMap, HashMap};
-use std::ffi::OsString;
+use crate::files::schema::Kind;
+use crate::files::{Caches, FileName, Reader, Volume, failed, make_folder};
+use crate::index::keys::{Parts, Table, key};
+use crate::index::{FILES, Pairs, View, under};
+use crate::{Error, calendar, lock};
+use borsh::{BorshDeserialize, BorshSerialize};
+use protocol::{Height, NetworkId, ShardId, StreamCounts, Time, codec};
+use std::collections::HashMap;
+use std::ffi::OsStr;
 use std::ops::RangeInclusive;
-use std::os::unix::ffi::OsStringExt;
-use std::path::PathBuf;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex};
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Home {
-    /// All of the database.
-    Database,
-    Partition(u64),
-    /// The database may still have some of its rows too.
-    Files(Volume),
+/// By shard: the last block in some partition, or before it.
+pub(crate) type Heights = Vec<u64>;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Closed {
+    pub heights: Heights,
+    /// The latest time that a shard had passed.
+    pub at: Time,
 }
 
-impl Home {
-    /// For a `FROM` clause.
-    pub fn table(&self, table: &str) -> String {
-        if let Self::Partition(number) = *self { format!("ONLY {}", table_of(table, number)) } else { table.into() }
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Filed {
+    pub heights: Heights,
+    /// In the order of [`Kind::ALL`].
+    pub files: [FileName; Kind::ALL.len()],
+}
+
+impl Filed {
+    pub fn volume(&self) -> Volume {
+        self.files[0].volume
     }
 }
 
-/// One partition, or several in a row that have one home.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Contents {
+    /// Oldest first, from partition 0 on.
+    pub volumes: Vec<Filed>,
+    /// The partitions below this are only in files.
+    pub dropped: u64,
+    /// Those from there on, but for the newest.
+    pub closed: Vec<Closed>,
+    /// How many transfers there were before the newest, and the latest time that a shard had passed then.
+    pub transfers: u64,
+    pub opened_at: Time,
+    /// Of the files, if the operator has named one.
+    pub folder: Option<Vec<u8>>,
+}
+
+impl Contents {
+    pub fn load(view: &View) -> Result<Self, Error> {
+        Ok(view.get(key![Table::Catalog])?.unwrap_or_default())
+    }
+
+    /// The version is about the time, so that it differs from that of any index which may take this one's place.
+    pub fn write(&self, view: &View, batch: &mut Pairs) -> Result<(), Error> {
+        let before: u64 = view.get(key![Table::CatalogVersion])?.unwrap_or(0);
+        batch.put(&key![Table::CatalogVersion], &calendar::now().0.max(before + 1));
+        batch.put(&key![Table::Catalog], self);
+        Ok(())
+    }
+
+    pub fn newest(&self) -> u64 {
+        self.dropped + self.closed.len() as u64
+    }
+
+    /// The partitions below this are in files.
+    pub fn exported(&self) -> u64 {
+        self.volumes.last().map_or(0, |it| it.volume().last + 1)
+    }
+
+    pub fn name_folder(&mut self, path: &Path) -> Result<(), Error> {
+        let path = make_folder(path).and_then(|()| path.canonicalize().map_err(failed(path)))?;
+        self.folder = Some(path.as_os_str().as_bytes().into());
+        Ok(())
+    }
+
+    pub fn folder(&self, index: &Path) -> PathBuf {
+        self.folder.as_ref().map_or_else(|| index.join(FILES), |path| OsStr::from_bytes(path).into())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Home {
+    Partition(u64),
+    Files(Volume),
+}
+
 pub(crate) struct Store {
     pub home: Home,
-    last_partition: u64,
-    heights: BTreeMap<ShardId, RangeInclusive<u64>>,
+    after: Heights,
+    /// None for the newest.
+    until: Option<Heights>,
 }
 
 impl Store {
+    /// Of the shard's blocks that it has.
+    pub fn heights(&self, shard: ShardId) -> RangeInclusive<u64> {
+        let of = |heights: &Heights| heights.get(usize::from(shard.0)).copied().unwrap_or(0);
+        of(&self.after) + 1..=self.until.as_ref().map_or(u64::MAX, of)
+    }
+
     pub fn has_any_of(&self, shard: ShardId, heights: RangeInclusive<u64>) -> bool {
-        self.heights.get(&shard).is_some_and(|held| held.start() <= heights.end() && heights.start() <= held.end())
+        let held = self.heights(shard);
+        held.start().max(heights.start()) <= held.end().min(heights.end())
+    }
+
+    pub fn last_partition(&self) -> u64 {
+        match self.home {
+            Home::Partition(number) => number,
+            Home::Files(volume) => volume.last,
+        }
     }
 }
 
 /// Of one shard, at its end in each partition.
 type Counts = Arc<[(u64, Vec<StreamCounts>)]>;
 
-/// An answer stands only if the version is still the same after it.
 pub(crate) struct Catalog {
-    version: Option<u64>,
+    pub version: u64,
+    pub contents: Contents,
     /// Oldest first.
     pub stores: Vec<Store>,
     counts: Mutex<HashMap<ShardId, Counts>>,
-    folder: PathBuf,
     caches: LazyLock<Caches>,
 }
 
@@ -59,128 +136,74 @@ pub(crate) struct Catalog {
 pub(crate) struct KnownCatalog(Mutex<Option<Arc<Catalog>>>);
 
 impl KnownCatalog {
-    pub fn refresh(&self, sql: &mut dyn Connection, format: Format) -> Result<Arc<Catalog>, Error> {
-        let version = version(sql, format)?;
+    pub fn refresh(&self, view: &View, version: u64) -> Result<Arc<Catalog>, Error> {
         if let Some(known) = lock(&self.0).clone().filter(|known| known.version == version) {
             return Ok(known);
         }
-        let whole = Store { home: Home::Database, last_partition: 0, heights: BTreeMap::new() };
-        let (folder, volumes) = if format >= Format::FILES { load_volumes(sql)? } else { Default::default() };
-        let stores = if version.is_some() { load_stores(sql, &volumes)? } else { vec![whole] };
-        Ok(lock(&self.0)
-            .insert(Arc::new(Catalog {
-                version,
-                stores,
-                counts: Mutex::default(),
-                folder,
-                caches: LazyLock::default(),
-            }))
-            .clone())
-    }
-}
-
-fn version(sql: &mut dyn Connection, format: Format) -> Result<Option<u64>, Error> {
-    if format < Format::PARTITIONS {
-        return Ok(None);
-    }
-    sql.query("SELECT version FROM catalog", &[])?.pop().ok_or_else(incomplete)?.number().map(Some)
-}
-
-pub(crate) fn incomplete() -> Error {
-    Error::Damaged("its list of partitions has lost a row".into())
-}
-
-/// With their folder. They must leave out no partition that has left the database.
-pub(crate) fn load_volumes(sql: &mut dyn Connection) -> Result<(PathBuf, Vec<Volume>), Error> {
-    let (mut recorded, mut exported, mut volumes) = (Vec::new(), 0, Vec::new());
-    let query = "SELECT exported, purged, first, last, folder FROM catalog LEFT JOIN volumes ON true ORDER BY first";
-    for mut row in sql.query(query, &[])? {
-        exported = row.number()?;
-        if row.number()? > exported {
-            return Err(Error::Damaged(format!("it has dropped partition {exported}, and lists no files of it")));
+        let contents = Contents::load(view)?;
+        let volumes = contents.volumes.iter().filter(|it| it.volume().last < contents.dropped);
+        let volumes = volumes.map(|it| (Home::Files(it.volume()), Some(it.heights.clone())));
+        let ends = contents.closed.iter().map(|it| Some(it.heights.clone())).chain([None]);
+        let mut stores = Vec::<Store>::new();
+        for (home, until) in volumes.chain((contents.dropped..).map(Home::Partition).zip(ends)) {
+            stores.push(Store {
+                home,
+                after: stores.last().and_then(|it| it.until.clone()).unwrap_or_default(),
+                until,
+            });
         }
-        if let Some(first) = row.number_or_null()? {
-            volumes.push(Volume { first, last: row.number()? });
-            recorded = row.bytes()?;
-        }
+        let (counts, caches) = Default::default();
+        Ok(lock(&self.0).insert(Arc::new(Catalog { version, contents, stores, counts, caches })).clone())
     }
-    let starts = volumes.iter().map(|it| it.first).chain([exported]);
-    if !starts.eq([0].into_iter().chain(volumes.iter().map(|it| it.last.wrapping_add(1)))) {
-        return Err(incomplete());
-    }
-    Ok((std::env::var_os(FOLDER_VARIABLE).unwrap_or(OsString::from_vec(recorded)).into(), volumes))
-}
-
-fn load_stores(sql: &mut dyn Connection, volumes: &[Volume]) -> Result<Vec<Store>, Error> {
-    let ends = sql.query("SELECT number, shard, height FROM partition_shards ORDER BY number, shard", &[])?;
-    let newest = sql.query("SELECT max(number) FROM partitions", &[])?[0].number_or_null()?.ok_or_else(incomplete)?;
-    let of_volume = |&it: &Volume| Store { home: Home::Files(it), last_partition: it.last, heights: BTreeMap::new() };
-    let mut stores = Vec::from_iter(volumes.iter().map(of_volume));
-    for number in volumes.last().map_or(0, |it| it.last + 1)..=newest {
-        let home = if sql.has_partitions() && newest > 0 { Home::Partition(number) } else { Home::Database };
-        match stores.last_mut().filter(|last| last.home == home) {
-            Some(last) => last.last_partition = number,
-            None => stores.push(Store { home, last_partition: number, heights: BTreeMap::new() }),
-        }
-    }
-    let mut latest = BTreeMap::new();
-    for mut row in ends {
-        let (number, shard, height) = (row.number()?, row.shard()?, row.number()?);
-        let index = stores.partition_point(|store| store.last_partition < number);
-        let first = latest.insert(shard, (index, height)).map_or(0, |(_, before)| before.saturating_add(1));
-        let held = stores.get_mut(index).ok_or_else(incomplete)?.heights.entry(shard).or_insert(first..=height);
-        *held = *held.start()..=height;
-    }
-    // A shard goes on where it is, with no change of the version.
-    for (shard, (index, _)) in latest {
-        stores[index].heights.entry(shard).and_modify(|held| *held = *held.start()..=u64::MAX);
-    }
-    Ok(stores)
 }
 
 impl Catalog {
-    pub fn is_current(&self, sql: &mut dyn Connection, format: Format) -> Result<bool, Error> {
-        Ok(version(sql, format)? == self.version)
+    /// Those that are in the index, oldest first.
+    pub fn partitions(&self) -> RangeInclusive<u64> {
+        self.contents.dropped..=self.contents.newest()
     }
 
-    /// Oldest first.
+    /// Those whose rows have left the index, oldest first.
     pub fn volumes(&self) -> impl DoubleEndedIterator<Item = Volume> {
         self.stores.iter().filter_map(|it| if let Home::Files(volume) = it.home { Some(volume) } else { None })
     }
 
-    pub fn read<'s>(&self, sql: &'s mut dyn Connection, volume: Volume, network: NetworkId) -> Reader<'_, 's> {
-        Reader::new(sql, volume, &self.folder, &self.caches, network)
+    pub fn read<'a>(&'a self, view: &View, volume: Volume, network: NetworkId) -> Reader<'a> {
+        let at = self.contents.volumes.partition_point(|it| it.volume().first < volume.first);
+        Reader::new(view.clone(), self.contents.volumes[at].files, &self.caches, network)
     }
 
-    pub fn home_of_block(&self, shard: ShardId, Height(height): Height) -> &Home {
-        self.stores.iter().rfind(|it| it.has_any_of(shard, height..=height)).map_or(&Home::Database, |it| &it.home)
+    pub fn home_of_block(&self, shard: ShardId, Height(height): Height) -> Home {
+        self.stores[self.stores.partition_point(|it| *it.heights(shard).end() < height)].home
     }
 
     /// Of the block in which the sender filled that place of its stream, unless a thief has written blocks of it (G2).
     pub fn home_of_credit(
         &self,
-        sql: &mut dyn Connection,
+        view: &View,
         sender: ShardId,
         receiver: ShardId,
         position: u64,
-    ) -> Result<&Home, Error> {
-        if self.stores.len() == 1 {
-            return Ok(&Home::Database);
-        }
-        let counts = self.counts_of(sql, sender)?;
+    ) -> Result<Home, Error> {
+        let counts = self.counts_of(view, sender)?;
         let earlier = counts.partition_point(|(_, it)| it.get(receiver.slot()).is_none_or(|it| it.sent <= position));
-        let number = counts.get(earlier).or(counts.last()).map_or(u64::MAX, |&(number, _)| number);
-        let index = self.stores.partition_point(|store| store.last_partition < number);
-        Ok(self.stores.get(index).map_or(&Home::Database, |it| &it.home))
+        let number = counts.get(earlier).map_or(self.contents.newest(), |&(number, _)| number);
+        Ok(self.stores[self.stores.partition_point(|store| store.last_partition() < number)].home)
     }
 
-    fn counts_of(&self, sql: &mut dyn Connection, shard: ShardId) -> Result<Counts, Error> {
+    /// The shard's, at its end in that closed partition. There are none if it began later.
+    pub fn counts_at(&self, view: &View, shard: ShardId, partition: u64) -> Result<Vec<StreamCounts>, Error> {
+        let counts = self.counts_of(view, shard)?;
+        Ok(counts.iter().rfind(|(number, _)| *number <= partition).map_or(Vec::new(), |(_, counts)| counts.clone()))
+    }
+
+    fn counts_of(&self, view: &View, shard: ShardId) -> Result<Counts, Error> {
         if let Some(known) = lock(&self.counts).get(&shard) {
             return Ok(known.clone());
         }
-        let rows =
-            sql.query("SELECT number, counts FROM partition_shards WHERE shard = $1 ORDER BY number", &values![shard])?;
-        let counts = rows.into_iter().map(|mut row| Ok((row.number()?, codec::decode(&row.bytes()?)?)));
+        let pairs = view.all(under(key![Table::Counts, shard]))?;
+        let counts =
+            pairs.iter().map(|(key, value)| Ok((Parts::of_table(key)?.numbers::<2>()?[1], codec::decode(value)?)));
         let counts = counts.collect::<Result<Counts, Error>>()?;
         Ok(lock(&self.counts).entry(shard).or_insert(counts).clone())
     }

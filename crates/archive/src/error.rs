@@ -44,8 +44,12 @@ pub enum Error {
     Busy,
     #[error("cannot use this database: {0}")]
     Unfit(String),
-    #[error("the archive's database is damaged: {0}. Restore it from a backup")]
+    /// What was read does not add up.
+    #[error("the archive's index is damaged: {0}. `ridgeline archive --reindex` makes it again")]
     Damaged(String),
+    /// Its files are not as they were written.
+    #[error("the archive's index is damaged: {0}. `ridgeline archive` makes it again from the record")]
+    Corrupt(String),
     #[error("cannot use the archive's file {}: {why}. If it is damaged or lost, put it back from a backup", path.display())]
     File { path: std::path::PathBuf, why: String },
     /// A disk or a store, which may do better at the next try.

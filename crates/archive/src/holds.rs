@@ -1,38 +1,62 @@
 //! P13: the list from which overdue holds are found. A write only adds rows, and closed holds are taken out later, many at a time.
 
 use crate::Error;
-use crate::progress::Progress;
-use crate::sql::{Connection, values};
+use crate::index::keys::{Key, Parts, Table, key};
+use crate::index::{Pairs, Transaction};
+use crate::progress::ShardState;
 use chain::Chain;
-use protocol::{Amount, Authorization, CLOCK_TOLERANCE, OperationId, ShardId, Time, codec};
+use protocol::{Address, Amount, Authorization, CLOCK_TOLERANCE, Header, Height, OperationId, ShardId, Time, codec};
 
+/// For cursors.
 pub(crate) fn tag(id: OperationId) -> u64 {
     u64::from_be_bytes(*id.0.first_chunk().expect("an id is longer")) >> 1
 }
 
-/// Of the holds that the shard has closed in blocks which can never be doubted (G2). One that another shard made may not be
-/// written yet, so all shards must have passed its closing.
-pub(crate) fn forget_closed(sql: &mut dyn Connection, shard: ShardId) -> Result<(), Error> {
-    let mut slowest = sql.query("SELECT coalesce(min(time), 0) FROM shards WHERE retired = 0", &[])?;
-    let passed = Time(slowest[0].number()?.saturating_sub(2 * CLOCK_TOLERANCE.as_micros() as u64));
-    let parameters = values![shard, Progress::confirmed(sql, shard)?.height, passed];
-    let due = "FROM closed_holds WHERE shard = $1 AND height <= $2 AND time < $3";
-    sql.query(&format!("DELETE FROM holds WHERE (until, tag, id) IN (SELECT until, tag, id {due})"), &parameters)?;
-    sql.query(&format!("DELETE {due}"), &parameters).map(drop)
+/// Each shard that has had the hold lists it.
+pub(crate) fn key_of(until: Time, id: OperationId) -> Key {
+    key![Table::Holds, until, tag(id), id]
 }
 
-/// If the shard has a gap, lists all the holds that are open in this state, each as it was when it was made.
-pub(crate) fn list_those_of_gaps(sql: &mut dyn Connection, chain: &Chain) -> Result<(), Error> {
-    let shard = chain.shard();
-    let has_gap = !sql.query("SELECT shard FROM gaps WHERE shard = $1 LIMIT 1", &values![shard])?.is_empty();
-    let Some(ledger) = chain.ledger().filter(|_| has_gap) else { return Ok(()) };
+pub(crate) fn list(batch: &mut Pairs, shard: ShardId, account: Address, hold: &Authorization) {
+    batch.put(&key![&key_of(hold.until, hold.id)[..], shard], &account);
+}
+
+/// Of any authorization that this block has made, used or closed.
+pub(crate) fn note(batch: &mut Pairs, header: &Header, account: Address, record: &Authorization, is_open: bool) {
+    if record.reserve && !is_open {
+        batch.put(&key![Table::ClosedHolds, header.shard, header.height, record.id], &(header.time, record.until));
+    } else if record.reserve && record.total == Amount::ZERO {
+        list(batch, header.shard, account, record);
+    }
+}
+
+/// Of the holds that the shard has closed up to the `confirmed` block, which can never be doubted (G2). One that another shard
+/// made may not be written yet, so all shards must have passed its closing.
+pub(crate) fn forget_closed(transaction: &mut Transaction, confirmed: Height) -> Result<(), Error> {
+    let (shard, view) = (transaction.state.progress.shard, transaction.view.clone());
+    let closed = view.all(key![Table::ClosedHolds, shard]..key![Table::ClosedHolds, shard, confirmed.next()])?;
+    let shards = if closed.first().is_some() { ShardState::load_all(&view)? } else { return Ok(()) };
+    let running = shards.iter().map(|it| &it.progress).filter(|it| !it.retired);
+    let slowest = running.map(|it| it.time).min().unwrap_or_default();
+    for (key, value) in closed.iter() {
+        let ((time, until), mut parts): ((Time, Time), _) = (codec::decode(value)?, Parts::of_table(key)?);
+        if time + 2 * CLOCK_TOLERANCE < slowest {
+            let id = parts.numbers::<2>().and_then(|_| parts.id())?;
+            transaction.delete(crate::index::under(key_of(until, id)), |_, _| Ok(true))?;
+            transaction.batch.push(key, None);
+        }
+    }
+    Ok(())
+}
+
+/// At the end of a gap: lists all the holds that are open in this state, each as it was when it was made.
+pub(crate) fn list_all(transaction: &mut Transaction, chain: &Chain) -> Result<(), Error> {
+    let Some(ledger) = chain.ledger() else { return Ok(()) };
     for (account, _, records) in ledger.authorized() {
         for &hold in records.iter().filter(|it| it.reserve) {
-            let query = "INSERT INTO holds VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING";
-            sql.query(query, &values![hold.until, tag(hold.id), hold.id.0, shard, account])?;
+            list(&mut transaction.batch, chain.shard(), account, &hold);
             let as_made = Authorization { total: Amount::ZERO, used: Amount::ZERO, ..hold };
-            let query = "INSERT INTO opening_authorizations VALUES ($1, $2, $3) ON CONFLICT DO NOTHING";
-            sql.query(query, &values![account, hold.id.0, codec::encode(&as_made)])?;
+            transaction.put_new(key![Table::OpeningAuthorizations, account, hold.id], &as_made)?;
         }
     }
     Ok(())

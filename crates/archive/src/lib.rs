@@ -1,13 +1,14 @@
 //! N3: searchable history belongs here, and not to the validators.
 //!
-//! [`follow`] fetches each shard's final blocks, verifies and executes them, and writes what they did to a SQL database.
-//! An [`Archive`] answers questions from that database, and knows when it is too far behind to answer them.
+//! [`follow`] fetches each shard's final blocks into the [`record`], executes them, and writes what they did to an index.
+//! An [`Archive`] answers questions from that index, and knows when it is too far behind to answer them.
 //! `docs/archive.md` is the manual.
 
 mod archived;
 mod busy;
 pub mod calendar;
 mod catalog;
+mod deadline;
 mod error;
 mod files;
 #[cfg(feature = "fixtures")]
@@ -15,33 +16,37 @@ pub mod fixtures;
 mod follow;
 mod holds;
 mod housekeeper;
+mod index;
 mod inquiry;
-mod listings;
-mod partitions;
+mod link;
+mod location;
+mod migration;
 mod progress;
 mod query;
 pub mod record;
 mod scribe;
-mod seal;
-mod sql;
 mod subtrees;
 mod sums;
 mod timeline;
 mod watch;
 
 pub use archived::{ArchivedOperation, ArchivedTransfer};
+pub use deadline::{MIN_PATIENCE, time_left, within};
 pub use error::{Error, patiently, pause_after};
-pub use follow::{Settings, Share, follow, index_once};
-pub use housekeeper::{Folder, Housekeeper, Keeping, MAX_PARTITIONS, Pause};
+pub use follow::{Settings, Share, catch_up, follow, index_once};
+pub use housekeeper::{Housekeeper, Keeping, Pause};
+pub use index::Database;
 pub use inquiry::{Inquiry, Witnesses};
+pub use link::Listening;
+pub use location::Location;
+pub use migration::{Folders, Show};
 pub use progress::Progress;
 pub use query::{
-    Absence, Archive, ArchivedAuthorization, Cursor, Direction, Freshness, Grouping, Layout, MAX_PIECES_AT_ONCE,
-    Movement, Newest, Origin, PROOF_PATIENCE, Page, ProvenBalance, Statement, Totals,
+    Absence, Archive, ArchivedAuthorization, Cursor, Direction, Freshness, Grouping, Layout, Movement, Newest, Origin,
+    PROOF_PATIENCE, Page, ProvenBalance, Statement, Totals,
 };
 pub use query::{Effective, Forward, Landed, Reach, Replay, Signed, Stretch, Unplaced, follows};
 pub use scribe::{IfMissing, Indexer};
-pub use sql::{Database, Location, MAX_READERS, MIN_PATIENCE, restore, time_left, within};
 pub use watch::{Findings, Watch};
 
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

@@ -1,8 +1,10 @@
 //! How far the archive has each shard, and so what it may say that it has not found.
 
 use crate::catalog::{Catalog, KnownCatalog};
-use crate::sql::{Connection, Format, Row, values};
-use crate::{Error, Freshness, calendar, seal};
+use crate::index::keys::{Table, key};
+use crate::index::{View, under};
+use crate::{Error, Freshness, calendar};
+use borsh::{BorshDeserialize, BorshSerialize};
 use client::ReadToken;
 use protocol::{
     CLOCK_TOLERANCE, ClosedExpiries, Epoch, GRACE, Genesis, Height, NetworkId, Position, ShardId, StreamCounts, Time,
@@ -13,14 +15,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) const COLUMNS: &str = "shard, height, time, steady_time, passed, epoch, directory_version, counts, flushed, dependencies, \
-     closed, is_empty, retired, is_in_doubt";
-
 /// If our own clock goes back by no more than this, we go on, and date all movements after the days that are closed.
 const MAX_SETBACK: Duration = Duration::from_secs(86_400);
 
 /// The last block of a shard that is written. All before it are written too, or are in a recorded gap.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Progress {
     pub shard: ShardId,
     pub height: Height,
@@ -48,7 +47,7 @@ pub struct Progress {
 }
 
 impl Progress {
-    fn none(shard: ShardId) -> Self {
+    pub(crate) fn none(shard: ShardId) -> Self {
         let (height, time, epoch, directory_version, counts, flushed, closed) = Default::default();
         Self {
             shard,
@@ -68,25 +67,10 @@ impl Progress {
         }
     }
 
-    pub(crate) fn from_row(mut row: Row) -> Result<Self, Error> {
-        let (shard, height) = (row.shard()?, Height(row.number()?));
-        let (time, steady_time, passed) = (Time(row.number()?), Time(row.number()?), Time(row.number()?));
-        Ok(Self {
-            shard,
-            height,
-            time: if time.distance(calendar::now()) <= 2 * CLOCK_TOLERANCE { time } else { steady_time },
-            steady_time,
-            passed,
-            epoch: Epoch(row.number()?),
-            directory_version: row.number()?,
-            counts: codec::decode(&row.bytes()?)?,
-            flushed: codec::decode(&row.bytes()?)?,
-            dependencies: codec::decode(&row.bytes()?)?,
-            closed: codec::decode(&row.bytes()?)?,
-            is_empty: row.number()? != 0,
-            retired: row.number()? != 0,
-            is_in_doubt: row.number()? != 0,
-        })
+    /// With the `time` that our clock bears out now. It is stored as its block has it.
+    fn as_of_now(self) -> Self {
+        let is_borne_out = self.time.distance(calendar::now()) <= 2 * CLOCK_TOLERANCE;
+        Self { time: if is_borne_out { self.time } else { self.steady_time }, ..self }
     }
 
     /// Fails if days are closed that are far ahead of our clock, and of the shard's next block if there is one. Going on would
@@ -105,9 +89,8 @@ impl Progress {
     }
 
     /// G2: as it was at some moment when the shard is known to have still served.
-    pub(crate) fn confirmed(sql: &mut dyn Connection, shard: ShardId) -> Result<Self, Error> {
-        let query = format!("SELECT {COLUMNS} FROM marks WHERE shard = $1 AND is_confirmed = 1");
-        sql.query(&query, &values![shard])?.pop().map_or(Ok(Self::none(shard)), Self::from_row)
+    pub(crate) fn confirmed(view: &View, shard: ShardId) -> Result<Self, Error> {
+        Ok(Marks::load(view, shard)?.confirmed.map_or(Self::none(shard), Self::as_of_now))
     }
 
     /// No later movement is dated before this, however far behind the clocks were.
@@ -125,27 +108,53 @@ impl Progress {
     }
 }
 
-/// Lost blocks of a shard, as the table `gaps` describes them.
-struct Gap {
-    shard: ShardId,
+/// Blocks of a shard that no validator had any more.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Gap {
+    pub shard: ShardId,
     /// Of the last block that was written before it.
-    after: Height,
-    from: Time,
-    until: Time,
-    closed_before: ClosedExpiries,
-    used_after: ClosedExpiries,
+    pub after: Height,
+    pub from: Time,
+    pub until: Time,
+    /// None of its transfers has one of these expiries...
+    pub closed_before: ClosedExpiries,
+    /// ...and each has one of these, which were closed or remembered at its end.
+    pub used_after: ClosedExpiries,
 }
 
-impl Gap {
-    fn from_row(mut row: Row) -> Result<Self, Error> {
-        Ok(Self {
-            shard: row.shard()?,
-            after: Height(row.number()?),
-            from: Time(row.number()?),
-            until: Time(row.number()?),
-            closed_before: codec::decode(&row.bytes()?)?,
-            used_after: codec::decode(&row.bytes()?)?,
-        })
+/// It changes in the same batch as the rows that it accounts for.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ShardState {
+    pub progress: Progress,
+    pub gaps: Vec<Gap>,
+    pub transfers: u64,
+    /// The last block that has one.
+    pub last_transfer: Height,
+}
+
+impl ShardState {
+    pub fn load(view: &View, shard: ShardId) -> Result<Self, Error> {
+        let none =
+            || Self { progress: Progress::none(shard), gaps: Vec::new(), transfers: 0, last_transfer: Height(0) };
+        Ok(view.get(key![Table::Shards, shard])?.unwrap_or_else(none))
+    }
+
+    pub fn load_all(view: &View) -> Result<Vec<Self>, Error> {
+        view.all(under(key![Table::Shards]))?.iter().map(|(_, value)| Ok(codec::decode(value)?)).collect()
+    }
+}
+
+/// G2: copies of a shard's progress. One is confirmed once governance shows that the shard still served after it was set.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Marks {
+    pub confirmed: Option<Progress>,
+    /// With when it was set.
+    pub unconfirmed: Option<(Progress, Time)>,
+}
+
+impl Marks {
+    pub fn load(view: &View, shard: ShardId) -> Result<Self, Error> {
+        Ok(view.get(key![Table::Marks, shard])?.unwrap_or_default())
     }
 }
 
@@ -156,10 +165,8 @@ struct Unproven {
     last: Height,
 }
 
-/// Of all ledger shards. Rows are only ever added, so a query made after loading this finds all that it accounts for.
+/// Of all ledger shards, in one view of the index.
 pub(crate) struct Coverage {
-    /// It is an older one until an archive of this build has written to the database.
-    pub format: Format,
     pub network: NetworkId,
     /// D8: when the network opened, if it continues another. No list is whole before that.
     pub continued_at: Option<Time>,
@@ -173,9 +180,18 @@ pub(crate) struct Coverage {
 }
 
 impl Coverage {
-    pub fn load(sql: &mut dyn Connection, genesis: &Genesis, known: &KnownCatalog) -> Result<Self, Error> {
-        let sealed = seal::load(sql)?;
-        let written = sealed.shards.into_iter().map(Progress::from_row).collect::<Result<Vec<_>, _>>()?;
+    pub fn load(view: &View, genesis: &Genesis, known: &KnownCatalog) -> Result<Self, Error> {
+        let (mut written, mut gaps, mut version) = (Vec::new(), Vec::new(), 0);
+        let tables = Vec::from([Table::Shards, Table::CatalogVersion].map(|table| under(key![table])));
+        for (key, value) in view.scan(tables, false, u32::MAX)?.iter() {
+            if key == [Table::CatalogVersion as u8] {
+                version = codec::decode(value)?;
+            } else {
+                let state: ShardState = codec::decode(value)?;
+                written.push(state.progress.as_of_now());
+                gaps.extend(state.gaps);
+            }
+        }
         written.iter().try_for_each(|shard| shard.require_no_setback(None))?;
         // A new shard has no transfers until an older one, which must know of it, has given it buckets.
         let slots = written.iter().map(|shard| shard.counts.len()).fold(genesis.openings.len() + 1, usize::max);
@@ -184,9 +200,7 @@ impl Coverage {
             shards.get_mut(usize::from(progress.shard.0)).into_iter().for_each(|place| place.clone_from(&progress));
         }
         let written = shards.clone();
-        let gaps = sealed.gaps.into_iter().map(Gap::from_row).collect::<Result<Vec<_>, _>>()?;
-        let mut marks = sealed.confirmed_marks;
-        let mut confirmed = |shard| marks.remove(&shard).map_or(Ok(Progress::none(shard)), Progress::from_row);
+        let confirmed = |shard| Progress::confirmed(view, shard);
         let mut unproven = Vec::new();
         for progress in &mut shards {
             let last_gap = gaps.iter().filter(|gap| gap.shard == progress.shard).map(|gap| gap.after).max();
@@ -198,10 +212,8 @@ impl Coverage {
                 unproven.extend((mark.height < last).then_some(Unproven { mark, last }));
             }
         }
-        let format = Format::of(sql)?;
         Ok(Self {
-            format,
-            catalog: known.refresh(sql, format)?,
+            catalog: known.refresh(view, version)?,
             network: genesis.network,
             continued_at: (!genesis.continues.is_empty()).then_some(genesis.time),
             shards,
@@ -216,13 +228,8 @@ impl Coverage {
         !self.unproven.iter().any(|it| it.mark.shard == shard && it.mark.height < height && height <= it.last)
     }
 
-    /// The same for the rows of `table`, as the end of a `WHERE` clause.
-    pub fn and_shows(&self, table: &str) -> String {
-        let clause = |Unproven { mark, last }: &Unproven| {
-            let (shard, after, last) = (mark.shard.0, mark.height.0, last.0);
-            format!(" AND NOT ({table}.shard = {shard} AND {table}.height > {after} AND {table}.height <= {last})")
-        };
-        self.unproven.iter().map(clause).collect()
+    pub fn shows_block(&self, shard: ShardId, height: u64) -> bool {
+        self.shows(Position { shard, height: Height(height), index: 0 })
     }
 
     /// The same for a credit that was sent on. Its row has no height, so none after the mark is shown.
@@ -235,14 +242,13 @@ impl Coverage {
         self.unproven.iter().any(|it| it.mark.shard == shard && time >= it.mark.passed) && self.of(shard).retired
     }
 
-    /// Of each ended shard that has such blocks: the height after which they come, and the last.
-    pub fn hidden_for_good(&self) -> impl Iterator<Item = (ShardId, Height, Height)> {
-        let ended = self.unproven.iter().filter(|it| self.of(it.mark.shard).retired);
-        ended.map(|it| (it.mark.shard, it.mark.height, it.last))
-    }
-
     pub fn of(&self, shard: ShardId) -> Progress {
         self.shards.get(usize::from(shard.0)).cloned().unwrap_or_else(|| Progress::none(shard))
+    }
+
+    /// Whether the sender is written as far as that place of its stream.
+    pub fn has_sent(&self, sender: ShardId, receiver: ShardId, position: u64) -> bool {
+        self.shards.get(usize::from(sender.0)).is_some_and(|it| it.retired || it.counts(receiver).sent > position)
     }
 
     /// Q2: every transfer that the token has seen, itself or through a balance, is written. Its credit may not be.
@@ -334,14 +340,7 @@ impl Coverage {
         }
     }
 
-    /// A gap that was recorded after this was loaded brings rows from beyond it, which an answer may have used.
-    pub fn require_no_new_gap(&self, sql: &mut dyn Connection) -> Result<(), Error> {
-        let gaps = sql.query("SELECT count(*) FROM gaps", &[])?.pop().expect("a count has a row").number()?;
-        let Progress { shard, time, .. } = self.slowest();
-        if gaps == self.gaps.len() as u64 { Ok(()) } else { Err(Error::Behind { shard, time }) }
-    }
-
-    /// For a reader that asks several times. A failover or a restore may have put another database in the place of the first.
+    /// For a reader that asks several times. Another archive may answer later, or an index that is being made again.
     pub fn require_all_of(&self, earlier: &Self) -> Result<(), Error> {
         for &Progress { shard, height, .. } in &earlier.shards {
             let holes = |of: &Self| {
@@ -351,7 +350,7 @@ impl Coverage {
             };
             if self.of(shard).height < height || holes(self) != holes(earlier) {
                 return Err(Error::Database(format!(
-                    "it no longer has the blocks of shard {shard} that it had at first, as after a failover or a restore; \
+                    "it no longer has the blocks of shard {shard} that it had at first, as after a failover or a rebuild; \
                      try again"
                 )));
             }

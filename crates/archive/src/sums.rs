@@ -4,7 +4,9 @@
 //! account at any time, as it does in a crash, and nothing is written for the many accounts that seldom move.
 
 use crate::Direction;
-use crate::sql::{Value, values};
+use crate::index::Pairs;
+use crate::index::keys::{Table, key};
+use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{Address, Amount, ShardId};
 use std::collections::HashMap;
 use std::ops::AddAssign;
@@ -14,7 +16,7 @@ pub(crate) const RUN_LENGTH: u64 = 2048;
 const MAX_ACCOUNTS: usize = 1 << 14;
 
 /// How many debits and credits there were, and of how much.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Sum {
     pub debit_count: u64,
     pub debit: u128,
@@ -48,7 +50,17 @@ impl AddAssign for Sum {
     }
 }
 
-struct Run {
+/// One that is full.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Run {
+    /// The generation, height and step of the movement before its first.
+    pub after: [u64; 3],
+    pub sum: Sum,
+    /// After its last.
+    pub balance: Amount,
+}
+
+struct OpenRun {
     /// The generation, height and step of the movement before its first.
     after: [u64; 3],
     sum: Sum,
@@ -58,33 +70,29 @@ struct Run {
 
 /// Of one shard: the runs that are not full yet.
 #[derive(Default)]
-pub(crate) struct OpenRuns(HashMap<Address, Run>);
+pub(crate) struct OpenRuns(HashMap<Address, OpenRun>);
 
 impl OpenRuns {
-    /// It must be told of every movement, in order. Returns the row of the run that this one fills.
+    /// It must be told of every movement, in order. It writes the run that this one fills.
     pub fn add(
         &mut self,
+        batch: &mut Pairs,
         (shard, account): (ShardId, Address),
         position: [u64; 3],
         movement: Sum,
         balance: Amount,
-    ) -> Option<Vec<Value>> {
+    ) {
         let Some(run) = self.0.get_mut(&account).filter(|run| run.after[0] == position[0]) else {
             self.make_room();
-            self.0.insert(account, Run { after: position, sum: Sum::default(), weight: 1 });
-            return None;
+            self.0.insert(account, OpenRun { after: position, sum: Sum::default(), weight: 1 });
+            return;
         };
         run.sum += movement;
         run.weight += 1;
-        if run.sum.count() < RUN_LENGTH {
-            return None;
+        if run.sum.count() == RUN_LENGTH {
+            let (after, sum) = (std::mem::replace(&mut run.after, position), std::mem::take(&mut run.sum));
+            batch.put(&key![Table::Sums, account, position, shard], &Run { after, sum, balance });
         }
-        let [_, after_height, after_step] = std::mem::replace(&mut run.after, position);
-        let (sum, [generation, height, step]) = (std::mem::take(&mut run.sum), position);
-        let (debit, credit) = (u64::try_from(sum.debit).ok()?, u64::try_from(sum.credit).ok()?);
-        let mut row = values![account, generation, height, step, shard, after_height, after_step];
-        row.extend(values![sum.debit_count, debit, sum.credit_count, credit, balance]);
-        Some(row)
     }
 
     fn make_room(&mut self) {

@@ -4,8 +4,9 @@
 //! with the second. That takes a row a second for each shard, where an index by date would take one for each movement.
 
 use crate::Error;
-use crate::sql::{Connection, values};
-use protocol::{Height, ShardId, Time};
+use crate::index::keys::{Table, after, key};
+use crate::index::{Transaction, View};
+use protocol::{Height, ShardId, Time, codec};
 
 fn second_of(time: Time) -> u64 {
     time.0 / 1_000_000
@@ -13,7 +14,7 @@ fn second_of(time: Time) -> u64 {
 
 /// `blocks` are the shard's next that have movements, oldest first, each with the date of those.
 pub(crate) fn extend(
-    sql: &mut dyn Connection,
+    transaction: &mut Transaction,
     shard: ShardId,
     blocks: impl Iterator<Item = (Height, Time)>,
 ) -> Result<(), Error> {
@@ -23,14 +24,14 @@ pub(crate) fn extend(
         steps.push((second_of(date), height));
     }
     let Some(&(first, _)) = steps.first() else { return Ok(()) };
-    sql.query("DELETE FROM timeline WHERE shard = $1 AND second >= $2", &values![shard, first])?;
-    let rows = Vec::from_iter(steps.into_iter().map(|(second, height)| values![shard, second, height]));
-    sql.insert("timeline", &Vec::from_iter(rows.iter().map(Vec::as_slice)))
+    transaction.delete(key![Table::Timeline, shard, first]..after(key![Table::Timeline, shard]), |_, _| Ok(true))?;
+    steps.iter().for_each(|(second, height)| transaction.batch.put(&key![Table::Timeline, shard, *second], height));
+    Ok(())
 }
 
 /// No later block of the shard has a movement that is dated before `time`.
-pub(crate) fn last_height_before(sql: &mut dyn Connection, shard: ShardId, time: Time) -> Result<Height, Error> {
-    let query = "SELECT height FROM timeline WHERE shard = $1 AND second <= $2 ORDER BY second DESC LIMIT 1";
-    let row = sql.query(query, &values![shard, second_of(Time(time.0.saturating_sub(1)))])?.pop();
-    row.map_or(Ok(0), |mut row| row.number()).map(Height)
+pub(crate) fn last_height_before(view: &View, shard: ShardId, time: Time) -> Result<Height, Error> {
+    let second = second_of(Time(time.0.saturating_sub(1)));
+    let found = view.last(key![Table::Timeline, shard]..key![Table::Timeline, shard, second + 1])?;
+    Ok(found.first().map_or(Ok(Height(0)), |(_, height)| codec::decode(height))?)
 }

@@ -1,4 +1,4 @@
-//! An archive's metrics, health and readiness. Those of its index are read from the database, so they tell what is really written.
+//! An archive's metrics, health and readiness. Those of its index are read as any reader does, so they tell what is really written.
 
 use crate::{Archive, Freshness, Progress, Settings, Share, calendar, lock, within};
 use monitor::{Sheet, Subject};
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
-/// What the process has found out, and its database does not say.
+/// What the process has found out, and its index does not say.
 #[derive(Default)]
 pub struct Findings {
     /// N3: whether it is a copy of the history that validators may count.
@@ -21,9 +21,15 @@ pub struct Findings {
     pub(crate) kept: Mutex<BTreeMap<ShardId, (Height, Time)>>,
     /// Of the newest block that is sealed and stored.
     pub(crate) stored_until: Mutex<Option<Time>>,
+    /// While the index is far behind the record: what it does, and how many of how many steps are done.
+    pub(crate) catching_up: Mutex<Option<(&'static str, u64, u64)>>,
 }
 
 impl Findings {
+    pub fn catching_up(&self) -> Option<(&'static str, u64, u64)> {
+        *lock(&self.catching_up)
+    }
+
     pub(crate) fn damaged(&self) -> usize {
         lock(&self.damaged_files).len() + lock(&self.damaged_record).len()
     }
@@ -55,7 +61,7 @@ impl Watch {
 }
 
 impl Subject for Watch {
-    /// It outlasts its database and its validators, and ends by itself when it cannot go on.
+    /// It outlasts its disk and its validators, and ends by itself when it cannot go on.
     fn health(&self) -> Result<(), String> {
         Ok(())
     }
@@ -71,7 +77,7 @@ impl Subject for Watch {
     }
 
     fn metrics(&self, sheet: &mut Sheet) -> Result<(), String> {
-        // The record is kept while the database is away, so its figures are given too.
+        // The record is kept while the index is away, so its figures are given too.
         let (shards, now) = (self.progress(), calendar::now());
         sheet.gauge("ridgeline_archive_index_down", "1 while its index does not answer", f64::from(shards.is_err()));
         let (shards, kept) = (shards.unwrap_or_default(), lock(&self.findings.kept).clone());

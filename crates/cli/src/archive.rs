@@ -3,23 +3,26 @@
 use crate::NetworkDir;
 use crate::service::{MonitorArg, serve};
 use crate::terminal::{Code, Terminal};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use archive::record::{Entry, Writer};
-use archive::{Database, Indexer, Keeping, Location, Settings, Share, Watch};
+use archive::{Findings, Folders, Indexer, Keeping, Listening, Location, Settings, Share, Watch};
 use fleet::Network;
-use protocol::{Seat, ShardId};
+use protocol::{PublicKey, Seat, ShardId};
 use serde_json::json;
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 pub const KEY_FILE: &str = "archive.key";
-const DATABASE_FILE: &str = "archive.sqlite";
+const INDEX_FOLDER: &str = "archive.index";
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
 const EXAMPLES: &str = "\
 Examples:
   ridgeline archive
-  ridgeline archive --record /var/lib/ridgeline/record --store s3://tollway-history/a";
+  ridgeline archive --record /var/lib/ridgeline/record --store s3://tollway-history/a
+  ridgeline archive --listen 0.0.0.0:8446 --reader 5c1e…,9a07…     for gateways on other machines";
 
 /// Keep the shards' history, until SIGTERM or Ctrl-C
 ///
@@ -35,16 +38,19 @@ pub struct Args {
     monitor: MonitorArg,
     #[command(flatten)]
     database: DatabaseArg,
-    /// The folder that keeps the blocks [default: NAME.record beside NAME.sqlite; for PostgreSQL, postgres-NAME.record in
-    /// the network's folder]
-    #[arg(long, value_name = "DIR")]
-    record: Option<PathBuf>,
-    /// Move the record's finished files to s3://BUCKET/PREFIX, or to a folder on another disk. The record remembers it.
-    /// S3 is set up by AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT
-    #[arg(long, env = "RIDGELINE_STORE", hide_env_values = true, value_name = "ADDRESS")]
-    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
-    store: Option<String>,
-    /// Index only this share of the shards, beside other processes with the same record and database
+    #[command(flatten)]
+    folders: FolderArgs,
+    /// Also answer readers on other machines here, over TLS. They name it as ridgeline://KEY@HOST:PORT?key=FILE, with this
+    /// archive's public key and a file with their own
+    #[arg(long, value_name = "ADDRESS", requires = "readers")]
+    listen: Option<SocketAddr>,
+    /// The public keys of those readers, from `ridgeline keygen`. Each can read all history
+    #[arg(long = "reader", env = "RIDGELINE_ARCHIVE_READERS", value_name = "KEYS", value_delimiter = ',')]
+    readers: Vec<PublicKey>,
+    /// Only make the index again from the record, and end. A damaged or lost one is made again without this
+    #[arg(long, conflicts_with = "reopen_days")]
+    reindex: bool,
+    /// Index only this share of the shards. Questions that need another are answered `behind`
     #[arg(long, value_name = "K/N", default_value = "1/1")]
     share: Share,
     /// The key by which validators know this archive, and keep blocks for it [default: archive.key in the network's
@@ -65,20 +71,49 @@ pub struct Args {
     /// shard's state if that is more]
     #[arg(long, value_name = "BYTES")]
     checkpoint_every: Option<u64>,
-    /// Open a new partition after so many transfers. Allow 800 bytes of PostgreSQL's shared_buffers for each
+    /// Close a partition after so many transfers, if that is before its day is over
     #[arg(long, value_name = "N", default_value_t = Keeping::default().partition_size, value_parser = clap::value_parser!(u64).range(1..))]
     partition_size: u64,
-    /// Move old partitions to Parquet files in this folder, which is this archive's alone. Its readers need the folder
-    /// too, and so do its backups
-    #[arg(long, value_name = "DIR")]
-    files: Option<PathBuf>,
-    /// How long a full partition stays in the database first, such as 36h
-    #[arg(long, value_name = "SPAN", requires = "files", default_value_t = Keeping::default().keep.into())]
+    /// How long a closed partition stays in the index, such as 36h. Questions then read its Parquet files
+    #[arg(long, value_name = "SPAN", default_value_t = Keeping::default().keep.into())]
     keep: humantime::Duration,
     /// Validators keep a block until it has been in a finished file for this long. Make it longer than a restore may take
     /// the record back
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = crate::seconds)]
     sign_after: Duration,
+}
+
+#[derive(clap::Args)]
+pub struct FolderArgs {
+    /// The folder that keeps the blocks [default: NAME.record beside NAME.index]
+    #[arg(long, value_name = "DIR")]
+    record: Option<PathBuf>,
+    /// Move the record's finished files to s3://BUCKET/PREFIX, or to a folder on another disk. The record remembers it.
+    /// S3 is set up by AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT
+    #[arg(long, env = "RIDGELINE_STORE", hide_env_values = true, value_name = "ADDRESS")]
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    store: Option<String>,
+    /// The folder of the Parquet files of closed days, which is this archive's alone [default: NAME.index/files]
+    #[arg(long, value_name = "DIR")]
+    files: Option<PathBuf>,
+}
+
+impl FolderArgs {
+    fn record(&self, location: &Location) -> Result<PathBuf> {
+        let usual = location.record()?;
+        Ok(self.record.clone().unwrap_or(usual))
+    }
+
+    /// For a command that must not run beside the archive.
+    pub fn take_record(&self, location: &Location, network: &Network) -> Result<Writer> {
+        let record = self.record(location)?;
+        let writer = Writer::open(&record, self.store.as_deref(), network.genesis().network)?;
+        writer.with_context(|| format!("an archive runs on {}. Stop it first", record.display()))
+    }
+
+    pub fn of<'a>(&'a self, location: &'a Location, network: &'a Network, writer: &'a Writer) -> Folders<'a> {
+        Folders { genesis: network.genesis(), record: writer.record(), location, files: self.files.as_deref() }
+    }
 }
 
 type Seats = Vec<(ShardId, Seat)>;
@@ -92,22 +127,26 @@ fn seats(text: &str) -> Result<Seats, &'static str> {
 
 #[derive(Clone, clap::Args)]
 pub struct DatabaseArg {
-    /// The archive's: a SQLite file, or a postgres:// URL [default: archive.sqlite in the network's folder]
+    /// The archive's index, or its ridgeline:// address [default: archive.index in the network's folder]
     #[arg(long, env = "RIDGELINE_ARCHIVE", hide_env_values = true, display_order = 97)]
     database: Option<Location>,
 }
 
 impl DatabaseArg {
-    /// For a command that can do without an archive: none if no database was named, and the usual one is not there.
-    pub fn existing(self, network: &Network) -> Option<Location> {
-        (self.database.is_some() || network.dir().join(DATABASE_FILE).exists()).then(|| self.location(network))
+    pub fn usual(network: &Network) -> Location {
+        Location::Local(network.dir().join(INDEX_FOLDER))
     }
 
-    /// What leads a printed command to the same archive. A URL may hold a password, so it is not printed.
+    /// For a command that can do without an archive: none if no database was named, and the usual one is not there.
+    pub fn existing(self, network: &Network) -> Option<Location> {
+        (self.database.is_some() || Self::usual(network).exists()).then(|| self.location(network))
+    }
+
+    /// What leads a printed command to the same archive. A URL of an earlier release may hold a password, so none is printed.
     pub fn as_option(&self) -> String {
         match &self.database {
-            Some(Location::Sqlite(path)) => format!(" --database {}", input::shell_word(path)),
-            Some(Location::Postgres(_)) if std::env::var_os("RIDGELINE_ARCHIVE").is_none() => " --database URL".into(),
+            Some(Location::Local(path)) => format!(" --database {}", input::shell_word(path)),
+            Some(_) if std::env::var_os("RIDGELINE_ARCHIVE").is_none() => " --database URL".into(),
             _ => String::new(),
         }
     }
@@ -117,19 +156,30 @@ impl DatabaseArg {
     }
 
     pub fn location(self, network: &Network) -> Location {
-        self.database.unwrap_or_else(|| Location::Sqlite(network.dir().join(DATABASE_FILE)))
+        self.database.unwrap_or_else(|| Self::usual(network))
     }
 }
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open_as_archive(&args.network.dir)?;
     let database = args.database.location(&network);
-    database.check()?;
-    let record = args.record.map_or_else(|| database.usual_record(network.dir()), Ok)?;
-    if args.reopen_days {
-        let writer = Writer::open(&record, args.store.as_deref(), network.genesis().network)?;
-        let writer = writer.with_context(|| format!("an archive runs on {}. Stop it first", record.display()))?;
-        let database = Database::for_writing(database, network.genesis().network)?;
+    let record = args.folders.record(&database)?;
+    if args.reindex || args.reopen_days {
+        ensure!(
+            record.exists() || args.folders.store.is_some() || database.exists(),
+            "{} does not exist",
+            record.display()
+        );
+        let (writer, show) =
+            (args.folders.take_record(&database, &network)?, &|step, done, all| terminal.progress(step, done, all));
+        let folders = args.folders.of(&database, &network, &writer);
+        if args.reindex {
+            folders.give_up_index()?;
+            archive::catch_up(folders, folders.open_index(show)?, show)?;
+            terminal.result(json!({ "event": "reindexed" }), format!("Made {} again.", database.index()?.display()));
+            return Ok(Code::Done);
+        }
+        let database = folders.open_index(show)?;
         writer.synced().into_keys().for_each(|shard| writer.append(shard, &Entry::Reopen));
         writer.sync()?;
         let shards = Indexer::reopen_days(&database, None, archive::calendar::now())?;
@@ -143,12 +193,18 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         terminal
             .warn("this archive has no key, so validators keep no blocks for it: if it falls far behind, it has a gap");
     }
+    let key = key.map(|path| node::key_file::read(&path)).transpose()?;
+    let listening = args.listen.map(|address| {
+        let key = key.clone().context("--listen needs the archive's --key, by which its readers know it")?;
+        anyhow::Ok(Listening { address, key, readers: args.readers })
+    });
     let settings = Settings {
+        listening: listening.transpose()?,
         record,
-        store: args.store,
+        store: args.folders.store,
         database,
         share: args.share,
-        key: key.map(|path| node::key_file::read(&path)).transpose()?,
+        key,
         validators_device: network
             .validators()
             .into_iter()
@@ -156,17 +212,23 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         findings: Default::default(),
         opening: Box::new(move |shard| network.opening(shard)),
         checkpoint_every_bytes: args.checkpoint_every,
-        keeping: Keeping { partition_size: args.partition_size, files: args.files, keep: args.keep.into() },
+        keeping: Keeping { partition_size: args.partition_size, files: args.folders.files, keep: args.keep.into() },
         accept_gaps: args.accept_gaps,
         without: args.without.concat(),
         sign_after: args.sign_after,
     };
     serve(async |stop| {
         let _monitor = args.monitor.start(Watch::new(genesis.clone(), &settings))?;
-        let (database, record) = (settings.database.to_string(), settings.record.display().to_string());
+        let (database, record) =
+            (settings.database.index()?.display().to_string(), settings.record.display().to_string());
         let text = format!("Archiving into {record}, with its index in {database}.");
         terminal.result(json!({ "event": "started", "database": database, "record": record }), text);
-        if let Err(error) = archive::follow(connector, settings, stop).await {
+        let findings = settings.findings.clone();
+        let followed = tokio::select! {
+            followed = archive::follow(connector, settings, stop) => followed,
+            () = show_progress(&findings, terminal) => Ok(()),
+        };
+        if let Err(error) = followed {
             // At once, since a shard's thread may still be running, and needs the runtime.
             monitor::flush_log();
             terminal.error(client::ErrorCode::Other, &error.to_string());
@@ -176,4 +238,19 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     })?;
     terminal.result(json!({ "event": "stopped" }), "stopped");
     Ok(Code::Done)
+}
+
+/// Never ends. A restart after a crash takes a segment or two, and is not shown.
+async fn show_progress(findings: &Findings, terminal: &Terminal) {
+    let mut shown = None;
+    loop {
+        let now = findings.catching_up().filter(|&(_, _, all)| all == 0 || all > 3);
+        match (now, shown) {
+            (Some((step, done, all)), _) => terminal.progress(step, done, all),
+            (None, Some((step, _, all))) => terminal.progress(step, all, all),
+            (None, None) => {}
+        }
+        shown = now;
+        tokio::time::sleep(PROGRESS_INTERVAL).await;
+    }
 }

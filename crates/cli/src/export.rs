@@ -18,8 +18,8 @@ use std::time::Duration;
 const EXAMPLES: &str = "\
 Examples:
   ridgeline export today                                                    from a suspended network
-  ridgeline export tuesday --from monday --archive network/archive.sqlite   each night
-  ridgeline export last --from tuesday --archive postgres://… --backups /backups/* --shortfalls-from toll1…";
+  ridgeline export tuesday --from monday --archive network/archive.index    each night
+  ridgeline export last --from tuesday --record s3://… --backups /backups/* --shortfalls-from toll1…";
 
 /// Write every balance and authorization, verified, so that a new network can open with them
 ///
@@ -34,7 +34,7 @@ pub struct Args {
     /// Begin from this earlier export, and not from the genesis
     #[arg(long, value_name = "EXPORT")]
     from: Option<PathBuf>,
-    /// An archive's SQLite file or postgres:// URL; may be repeated
+    /// An archive's index, or its ridgeline:// address; may be repeated
     #[arg(long = "archive", value_name = "DATABASE")]
     archives: Vec<Location>,
     /// An archive's record: its folder, or its store's s3:// address. It needs no database; may be repeated

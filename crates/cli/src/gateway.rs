@@ -19,7 +19,7 @@ const IDLE_TIMEOUT_BEHIND_PROXY: Duration = Duration::from_secs(3900);
 const EXAMPLES: &str = "\
 Examples:
   ridgeline gateway --anonymous pay,balance:all                  a demo, on this machine only
-  ridgeline gateway --listen 0.0.0.0:8443 --tls-cert cert.pem --tls-key key.pem --archive network/archive.sqlite
+  ridgeline gateway --listen 0.0.0.0:8443 --tls-cert cert.pem --tls-key key.pem --archive network/archive.index
   ridgeline gateway --console web/dist --anonymous operate       the web console, on this machine only
   ridgeline gateway --openapi > openapi.json";
 
@@ -74,7 +74,7 @@ pub struct Args {
     /// (journal/decisions/payment-tools.md).
     #[arg(long)]
     riders: bool,
-    /// The archive that answers for history: a SQLite file, or a postgres:// URL
+    /// The archive that answers for history: its index, or its ridgeline:// address
     #[arg(long, value_name = "DATABASE", env = "RIDGELINE_ARCHIVE", hide_env_values = true)]
     pub archive: Option<Location>,
     /// Let the web pages of this origin call it; `*` for all

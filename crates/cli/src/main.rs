@@ -21,13 +21,13 @@ mod history;
 mod init;
 mod jobs;
 mod keys;
+mod migrate_archive;
 mod node;
 mod operations;
 mod orders;
 mod pay;
 mod receipt;
 mod refund_service;
-mod restore_archive;
 mod roll;
 mod saving;
 mod service;
@@ -131,7 +131,7 @@ enum Command {
     Token(token::Args),
     Credential(credential::Args),
     Archive(archive::Args),
-    RestoreArchive(restore_archive::Args),
+    MigrateArchive(migrate_archive::Args),
     History(history::HistoryArgs),
     Lookup(history::LookupArgs),
     Feed(history::FeedArgs),
@@ -207,7 +207,7 @@ fn main() -> ExitCode {
         Command::Token(args) => token::run(args, &terminal),
         Command::Credential(args) => credential::run(args, &terminal),
         Command::Archive(args) => archive::run(args, &terminal),
-        Command::RestoreArchive(args) => restore_archive::run(args, &terminal),
+        Command::MigrateArchive(args) => migrate_archive::run(args, &terminal),
         Command::History(args) => history::history(args, &terminal),
         Command::Lookup(args) => history::lookup(args, &terminal).and_then(delivered),
         Command::Feed(args) => history::feed(args, &terminal),

@@ -27,7 +27,7 @@ Examples:
 ///
 /// They resume from their folders, and log to node.log there. If one dies, the others go on, and it can be started
 /// again with `ridgeline node`. A standby that `ridgeline standby` makes meanwhile is started too, and a validator that
-/// governance has retired is not. Each key in the folder's archives/ gets an archive on SQLite, which is started again if
+/// governance has retired is not. Each key in the folder's archives/ gets an archive, which is started again if
 /// it dies. None of those started here outlives this command, however it ends.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

@@ -59,10 +59,6 @@ impl Source for Archived {
         Ok(self.replay.read(stretch, give)?)
     }
 
-    fn check(&self) -> Result<()> {
-        Ok(self.replay.check()?)
-    }
-
     fn retired_by(&self, shard: ShardId) -> Option<Height> {
         self.replay.retired_by(shard)
     }

@@ -150,10 +150,6 @@ impl Source for BackedUp<'_> {
         self.read_again(visit)
     }
 
-    fn check(&self) -> Result<()> {
-        Ok(())
-    }
-
     fn retired_by(&self, shard: ShardId) -> Option<Height> {
         self.state.directory.retirement(shard).map(|it| it.history.height)
     }

@@ -54,7 +54,6 @@ pub(crate) fn count(
     routes.par_iter().zip(&mut ends).try_for_each(follow)?;
     let after_gap = |(&shard, _): (&ShardId, _)| rolling::after_gap(shard, ends[usize::from(shard.0)].height, &all);
     let after_gaps = gaps.par_iter().map(after_gap).collect::<Result<Vec<_>>>()?.concat();
-    all.par_iter().try_for_each(|source| source.check().with_context(|| source.to_string()))?;
 
     let mut cut_short = unreached(&ends);
     let (orphans, mut unplaced, carried) = streams.close(&ends, &cut_short, &all)?;

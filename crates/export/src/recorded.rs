@@ -19,7 +19,7 @@ impl Remains {
     ) -> Result<()> {
         for (number, place) in places.iter().enumerate() {
             let name = place.file_name().unwrap_or_default().to_string_lossy();
-            let index = scratch.join(format!("{number}-{name}.sqlite"));
+            let index = scratch.join(format!("{number}-{name}.index"));
             let added = self.add_record(place, network, &index, progress);
             added.with_context(|| format!("cannot use the record {}", place.display()))?;
         }
@@ -37,7 +37,7 @@ impl Remains {
             self.from = Some(base);
         }
         let ends = self.from.as_deref().map(Cut::of_export).transpose()?.map(|it| it.shards).unwrap_or_default();
-        let (base, location) = (Vec::from_iter(ends.iter().map(|it| it.height)), Location::Sqlite(index.into()));
+        let (base, location) = (Vec::from_iter(ends.iter().map(|it| it.height)), Location::Local(index.into()));
         archive::index_once(&record, genesis, &base, location.clone())?;
         self.archives.push(location);
         Ok(())

@@ -36,9 +36,6 @@ pub(crate) trait Source: Display + Sync {
     /// Gives all that took effect in the stretch, in order.
     fn replay(&self, stretch: Stretch, give: &mut dyn FnMut(Effective)) -> Result<()>;
 
-    /// After its last replay. It fails if one of them has left something out.
-    fn check(&self) -> Result<()>;
-
     /// D5: the credits that it shows to have landed, from these positions on: by sender, and by the receiver's slot.
     fn credits_from(&self, floors: &[Vec<u64>]) -> Result<Shown>;
 }

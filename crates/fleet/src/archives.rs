@@ -1,4 +1,4 @@
-//! N3: the archives that a network's folder runs by itself. Each `archives/NAME.key` signs for `NAME.sqlite`, and logs to
+//! N3: the archives that a network's folder runs by itself. Each `archives/NAME.key` signs for `NAME.record`, and logs to
 //! `archives/NAME.log`.
 
 use crate::Network;
@@ -42,7 +42,7 @@ impl Network {
         files.sort_by_key(|file| file.with_extension(""));
         let archive = |key_file: PathBuf| {
             let name = key_file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-            LocalArchive { database: self.dir().join(format!("{name}.sqlite")), name, key_file }
+            LocalArchive { database: self.dir().join(format!("{name}.index")), name, key_file }
         };
         Ok(files.into_iter().map(archive).collect())
     }
@@ -107,7 +107,7 @@ impl RunningArchives {
                     let mut command = Command::new(&self.binary);
                     command.arg("archive").stdin(Stdio::null());
                     command.args(self.monitors.get(number).map(|address| format!("--monitor={address}")));
-                    // A relative path with a `=` or an `@` would pass for PostgreSQL's address.
+                    // A relative path with a `=` or an `@` would pass for a URL.
                     for (option, path) in [("--dir", &self.dir), ("--key", key_file), ("--database", database)] {
                         command.arg(option).arg(std::path::absolute(path)?);
                     }

@@ -8,7 +8,7 @@
 //! contacts                     optional: validators that a client asks for the directory, `KEY HOST:PORT` on each line
 //! client/                      what clients keep between runs, such as their checkpoint
 //! operators/operator-0.key     commands governance, together with others; only if the keys were made with the network
-//! archives/archive.key         an archive that `up` runs, into archive.sqlite; likewise for any other name
+//! archives/archive.key         an archive that `up` runs, into archive.record; likewise for any other name
 //! openings/shard-0.bin         a shard's opening balances
 //! validators/shard-0-seat-0/   one validator's config, key, data and log
 //! validators/standby-0/        the same; one that was made after the genesis has its public half in member.json

@@ -41,3 +41,4 @@ pub use error::LinkError;
 pub use handshake::{known_rules, probe};
 pub use links::{Event, Links, Remote};
 pub use socket::listen;
+pub use tls::{Tls, proven_key};

@@ -23,7 +23,7 @@ use std::sync::Arc;
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-pub(crate) struct Tls {
+pub struct Tls {
     dialling: Arc<ClientConfig>,
     answering: Arc<ServerConfig>,
 }
@@ -73,7 +73,7 @@ impl Tls {
 }
 
 /// The key that the other side of a finished handshake has proven to hold.
-pub(crate) fn proven_key(connection: &Connection) -> Result<PublicKey, LinkError> {
+pub fn proven_key(connection: &Connection) -> Result<PublicKey, LinkError> {
     assert!(!connection.is_handshaking(), "a key is proven only by the whole handshake");
     let shown = connection.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoCertificatesPresented)?;
     Ok(parse_key(shown)?)

@@ -4,8 +4,8 @@
 use super::failed;
 use super::schema::{Column, Kind};
 use super::table::Table;
+use super::{Value, values};
 use crate::query::{Change, StreamPlace};
-use crate::sql::{Value, values};
 use crate::{ArchivedTransfer, Cursor, Direction, Error};
 use protocol::{
     Address, Amount, CreditRoute, Generation, Height, NetworkId, Outcome, PayerBalance, Position, PublicKey,
@@ -59,7 +59,7 @@ impl Line {
 
     pub fn to_row(&self) -> Vec<Value> {
         let Change { cursor, direction, amount, balance, shard, .. } = self.change;
-        let [time, generation, height, step] = cursor.values();
+        let (time, [generation, height, step]) = (cursor.time(), cursor.position());
         let mut row = values![self.account, time, generation, height, step, shard, amount, balance];
         let place = self.landed_from.map_or([NOT_SENT; 2], |it| [it.sender.0.into(), it.position]).map(Value::from);
         let Some(archived @ ArchivedTransfer { transfer, settlement, time, .. }) = &self.transfer else {

@@ -1,31 +1,30 @@
-//! Old partitions, as Parquet files that any tool can read. A volume is the five files of a run of partitions.
-//! The database lists them with their checksums, and every byte that is read is checked against those.
+//! Closed partitions, as Parquet files that any tool can read. A volume is the five files of a run of partitions.
+//! The index lists them with their checksums, and every byte that is read is checked against those.
 
 mod checked;
 pub mod keys;
 pub mod lines;
-mod manifest;
 pub mod places;
 mod reading;
 pub mod schema;
 mod table;
 mod table_writer;
+mod value;
 mod writing;
 
-pub use manifest::Manifest;
+pub use checked::{Checksums, FileName, pieces, read_listed};
 pub use reading::{Reader, StoredBlock};
 pub use table::{Caches, Table};
+pub(crate) use value::{Value, values};
 pub use writing::{Writer, Written};
 
 use crate::Error;
+use borsh::{BorshDeserialize, BorshSerialize};
 use schema::Kind;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
-/// Names the folder for a reader that has it in another place than the archive.
-pub const FOLDER_VARIABLE: &str = "RIDGELINE_ARCHIVE_FILES";
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Volume {
     pub first: u64,
     pub last: u64,

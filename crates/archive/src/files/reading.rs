@@ -1,16 +1,14 @@
 //! The questions that a volume answers.
 
-use super::checked::Checksums;
 use super::lines::Line;
 use super::schema::{Column, Kind};
 use super::table::{Caches, Table};
-use super::{Volume, failed, keys, places};
+use super::{FileName, failed, keys};
+use crate::index::View;
 use crate::query::{Change, Listing, Scan};
-use crate::sql::Connection;
 use crate::{ArchivedTransfer, Cursor, Error, Movement, Origin};
 use protocol::{Address, Height, NetworkId, ShardId};
 use std::ops::{Range, RangeInclusive};
-use std::path::Path;
 
 /// A row of `blocks`.
 pub struct StoredBlock {
@@ -56,30 +54,22 @@ impl Table<'_> {
 }
 
 /// It opens each file when it first needs it.
-pub struct Reader<'a, 's> {
-    sql: &'s mut dyn Connection,
-    volume: Volume,
-    folder: &'a Path,
+pub struct Reader<'a> {
+    view: View,
+    files: [FileName; Kind::ALL.len()],
     caches: &'a Caches,
     network: NetworkId,
     tables: [Option<Table<'a>>; Kind::ALL.len()],
 }
 
-impl<'a, 's> Reader<'a, 's> {
-    pub fn new(
-        sql: &'s mut dyn Connection,
-        volume: Volume,
-        folder: &'a Path,
-        caches: &'a Caches,
-        network: NetworkId,
-    ) -> Self {
-        Self { sql, volume, folder, caches, network, tables: Default::default() }
+impl<'a> Reader<'a> {
+    pub fn new(view: View, files: [FileName; Kind::ALL.len()], caches: &'a Caches, network: NetworkId) -> Self {
+        Self { view, files, caches, network, tables: Default::default() }
     }
 
-    pub fn open(&mut self, kind: Kind) -> Result<Table<'a>, Error> {
-        let name = (self.volume, kind);
-        let checksums = self.caches.checksums(name).map_or_else(|| Checksums::load(self.sql, self.volume, kind), Ok)?;
-        Table::open(places::find(self.folder, name, &checksums)?, name, self.caches)
+    pub fn open(&self, kind: Kind) -> Result<Table<'a>, Error> {
+        let (view, file) = (self.view.clone(), self.files[kind as usize]);
+        Table::open(file, Box::new(move |start, length| view.read(file, start, length)), self.caches)
     }
 
     fn table(&mut self, kind: Kind) -> Result<&mut Table<'a>, Error> {

@@ -1,6 +1,6 @@
 //! The columns of each file. `docs/history-files.md` describes them, and files stay for years: only ever append one.
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub enum Kind {
     Debits,
     Credits,

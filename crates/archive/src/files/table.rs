@@ -1,26 +1,58 @@
 //! Reads any value of a Parquet file, by its row and its column. Only the page that holds it is decoded.
 
-use super::checked::{CheckedFile, Checksums};
 use super::schema::Kind;
-use super::{Volume, failed};
+use super::{FileName, failed};
 use crate::Error;
+use bytes::{Buf, Bytes};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
 use parquet::data_type::DataType;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::page_index::index_reader::decode_offset_index;
 use parquet::file::page_index::offset_index::PageLocation;
-use parquet::file::reader::{ChunkReader, SerializedPageReader};
+use parquet::file::reader::{ChunkReader, Length, SerializedPageReader};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-type Name = (Volume, Kind);
+/// Gives checked bytes, from a start and of a length.
+type Read = dyn Fn(u64, usize) -> Result<Bytes, Error> + Send + Sync;
+
+struct CheckedFile {
+    size: u64,
+    read: Box<Read>,
+}
+
+impl Length for CheckedFile {
+    fn len(&self) -> u64 {
+        self.size
+    }
+}
+
+impl ChunkReader for CheckedFile {
+    type T = bytes::buf::Reader<Bytes>;
+
+    /// Only the footer is read so, since pages are found by their index.
+    fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
+        self.get_bytes(start, self.size.saturating_sub(start) as usize).map(Buf::reader)
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
+        (self.read)(start, length).map_err(|why| ParquetError::External(Box::new(why)))
+    }
+}
+
+/// A read's own failure says more.
+fn unreadable(path: &Path) -> impl Fn(ParquetError) -> Error {
+    move |why| match &why {
+        ParquetError::External(cause) if let Some(ours) = cause.downcast_ref::<Error>() => ours.clone(),
+        _ => failed(path)(why),
+    }
+}
 
 struct Footer {
-    checksums: Arc<Checksums>,
     metadata: ParquetMetaData,
     /// The first row of each row group, and then their number.
     starts: Vec<u64>,
@@ -39,7 +71,7 @@ struct InBytes;
 
 impl<K> Weighter<K, Arc<Footer>> for InBytes {
     fn weight(&self, _: &K, footer: &Arc<Footer>) -> u64 {
-        (footer.metadata.memory_size() + size_of_val(&footer.checksums.blocks[..])) as u64
+        footer.metadata.memory_size() as u64
     }
 }
 
@@ -51,32 +83,26 @@ impl<K> Weighter<K, Arc<Page>> for InBytes {
 
 /// What has been read and checked.
 pub struct Caches {
-    footers: Cache<Name, Arc<Footer>, InBytes>,
+    footers: Cache<FileName, Arc<Footer>, InBytes>,
     /// By column and row group.
-    indexes: Cache<(Name, usize, usize), Arc<[PageLocation]>>,
+    indexes: Cache<(FileName, usize, usize), Arc<[PageLocation]>>,
     /// By column and first row.
-    pages: Cache<(Name, usize, u64), Arc<Page>, InBytes>,
+    pages: Cache<(FileName, usize, u64), Arc<Page>, InBytes>,
 }
 
 impl Default for Caches {
     fn default() -> Self {
         Self {
-            footers: Cache::with_weighter(64, 256 << 20, InBytes),
+            footers: Cache::with_weighter(1024, 256 << 20, InBytes),
             indexes: Cache::new(1024),
             pages: Cache::with_weighter(2048, 32 << 20, InBytes),
         }
     }
 }
 
-impl Caches {
-    pub(super) fn checksums(&self, name: Name) -> Option<Arc<Checksums>> {
-        self.footers.get(&name).map(|footer| footer.checksums.clone())
-    }
-}
-
 pub struct Table<'a> {
     pub path: PathBuf,
-    name: Name,
+    name: FileName,
     caches: &'a Caches,
     file: Arc<CheckedFile>,
     footer: Arc<Footer>,
@@ -85,14 +111,15 @@ pub struct Table<'a> {
 }
 
 impl<'a> Table<'a> {
-    pub(super) fn open(file: CheckedFile, name: Name, caches: &'a Caches) -> Result<Self, Error> {
-        let (path, file) = (file.path.clone(), Arc::new(file));
-        let footer = caches.footers.get_or_insert_with(&name, || read_footer(&file)).map_err(failed(&path))?;
-        Ok(Self { path, name, caches, file, footer, pages: vec![Arc::default(); name.1.columns().len()] })
+    pub(super) fn open(name: FileName, read: Box<Read>, caches: &'a Caches) -> Result<Self, Error> {
+        let (path, file) =
+            (name.volume.path(Path::new(""), name.kind), Arc::new(CheckedFile { size: name.size, read }));
+        let footer = caches.footers.get_or_insert_with(&name, || read_footer(&file)).map_err(unreadable(&path))?;
+        Ok(Self { path, name, caches, file, footer, pages: vec![Arc::default(); name.kind.columns().len()] })
     }
 
     pub fn kind(&self) -> Kind {
-        self.name.1
+        self.name.kind
     }
 
     pub fn rows(&self) -> Range<u64> {
@@ -127,7 +154,7 @@ impl<'a> Table<'a> {
 
     fn page(&mut self, row: u64, column: usize) -> Result<(&Page, usize), Error> {
         if !self.pages[column].rows.contains(&row) {
-            self.pages[column] = self.load(row, column).map_err(failed(&self.path))?;
+            self.pages[column] = self.load(row, column).map_err(unreadable(&self.path))?;
         }
         let page = &self.pages[column];
         Ok((page, (row - page.rows.start) as usize))
@@ -177,5 +204,5 @@ fn read_footer(file: &CheckedFile) -> Result<Arc<Footer>, ParquetError> {
     for group in metadata.row_groups() {
         starts.push(starts[starts.len() - 1] + group.num_rows().cast_unsigned());
     }
-    Ok(Arc::new(Footer { checksums: file.checksums.clone(), metadata, starts }))
+    Ok(Arc::new(Footer { metadata, starts }))
 }

@@ -1,10 +1,10 @@
 //! Writes one Parquet file, in pages that are small enough for look-ups.
 
+use super::Value;
 use super::checked::{Checksums, SummingFile};
 use super::failed;
 use super::schema::{Kind, Type};
 use crate::Error;
-use crate::sql::Value;
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding};
 use parquet::data_type::{ByteArray, ByteArrayType, Int64Type};

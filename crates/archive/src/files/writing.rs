@@ -1,19 +1,17 @@
 //! Writes a volume in a scratch folder, reads all of it back, and only then puts it in its place.
 
-use super::checked::CheckedFile;
 use super::keys::{self, Sorter};
 use super::lines::Line;
 use super::schema::Kind;
 use super::table::{Caches, Table};
 use super::table_writer::TableWriter;
-use super::{Manifest, StoredBlock, Volume, failed, make_folder, places};
+use super::{Checksums, FileName, StoredBlock, Volume, failed, make_folder, places, values};
 use crate::Error;
+use crate::index::Pairs;
 use crate::query::StreamPlace;
-use crate::sql::values;
 use protocol::{NetworkId, codec};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 /// Of some rows, in any order.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -91,15 +89,16 @@ impl Writer {
         self.keys.drain(|key, row| self.tables[Kind::Keys as usize].push(&[key.into(), row.into()]))?;
         let mut files = Vec::new();
         for (kind, table) in Kind::ALL.into_iter().zip(self.tables) {
-            let (checksums, caches, path) =
-                (Arc::new(table.finish()?), Caches::default(), self.scratch.0.join(kind.name()));
-            let table = Table::open(CheckedFile::open(path.clone(), checksums.clone())?, (self.volume, kind), &caches)?;
+            let (checksums, caches, path) = (table.finish()?, Caches::default(), self.scratch.0.join(kind.name()));
+            let (name, from) =
+                (FileName { volume: self.volume, kind, size: checksums.size }, (checksums.clone(), path.clone()));
+            let table = Table::open(name, Box::new(move |start, length| from.0.read(&from.1, start, length)), &caches)?;
             if read_back(table, network)? != Some(self.digests[kind as usize]) {
                 return Err(failed(&path)("it does not give back what was written"));
             }
             files.push(checksums);
         }
-        Ok(Written { manifest: Manifest { volume: self.volume, files }, folder: self.folder, scratch: self.scratch })
+        Ok(Written { volume: self.volume, files, folder: self.folder, scratch: self.scratch })
     }
 }
 
@@ -123,13 +122,20 @@ fn read_back(mut table: Table, network: NetworkId) -> Result<Option<Digest>, Err
 
 /// A volume that is checked, and still in its scratch folder.
 pub struct Written {
-    pub manifest: Manifest,
+    volume: Volume,
+    /// In the order of [`Kind::ALL`].
+    files: Vec<Checksums>,
     folder: PathBuf,
     scratch: Scratch,
 }
 
 impl Written {
     pub fn put_in_place(&self, kind: Kind) -> Result<(), Error> {
-        places::move_file(&self.scratch.0.join(kind.name()), &self.manifest.volume.path(&self.folder, kind))
+        places::move_file(&self.scratch.0.join(kind.name()), &self.volume.path(&self.folder, kind))
+    }
+
+    /// Puts its checksums in the index.
+    pub fn list(&self, batch: &mut Pairs) -> [FileName; Kind::ALL.len()] {
+        Kind::ALL.map(|kind| self.files[kind as usize].list(batch, self.volume, kind))
     }
 }

@@ -1,31 +1,34 @@
-//! Fills the database from the record, with a thread for each shard. The keeper never waits for it.
+//! Fills the index from the record, with a thread for each shard. The keeper never waits for it.
 
 use super::checkpoints::Checkpoint;
-use super::{Complaints, STOP_PATIENCE, Share, Shared, Stop, chores};
+use super::keeper::Keeper;
+use super::{Complaints, Share, Shared, Stop, chores};
 use crate::record::{Entry, Frame, Position, Record, Tip};
-use crate::{Database, Error, IfMissing, Indexer, Location, calendar, lock};
+use crate::{Database, Error, Folders, Housekeeper, IfMissing, Indexer, Location, Show, calendar, lock};
 use chain::Chain;
 use protocol::{Directory, Genesis, Height, ShardId};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// An index that is up to date takes the keeper's last frames before it stops.
 const LAST_FRAMES_PATIENCE: Duration = Duration::from_secs(1);
+/// Of one shard. So the shards keep in step when the index is made again, and its partitions are days.
+const MAX_WAITING_FRAMES: usize = 256;
 const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(86_400);
 
 /// What the keeper needs to know of the index.
 #[derive(Default)]
 pub(super) struct Index {
-    database: OnceLock<Arc<Database>>,
+    database: Mutex<Weak<Database>>,
     /// How far each shard was written when indexing began.
     written: Mutex<BTreeMap<ShardId, Height>>,
 }
 
-/// What a database has of a shard beyond the record, as one of an earlier release does.
+/// What a database of an earlier release had of a shard.
 pub(super) enum Inheritance {
     State(Box<Chain>),
     Ended,
@@ -39,79 +42,29 @@ impl Index {
     /// `height` is the record's.
     pub fn inheritance(&self, shared: &Shared, shard: ShardId, height: Height) -> Result<Option<Inheritance>, Error> {
         let began = Instant::now();
-        while self.database.get().is_none() && began.elapsed() < RETRY_PAUSE {
+        while lock(&self.database).strong_count() == 0 && began.elapsed() < RETRY_PAUSE {
             std::thread::sleep(POLL_INTERVAL);
         }
-        let database = self.database.get().ok_or_else(|| Error::Database("it is not open yet".into()))?;
-        let has_ended = Indexer::has_ended(database, shard)?;
-        if !has_ended && Indexer::checkpoint_height(database, shard)? <= height {
-            return Ok(None);
+        let database = lock(&self.database).upgrade().ok_or_else(|| Error::Database("it is not open yet".into()))?;
+        match Indexer::migrated(&database, shard)? {
+            (_, true) => Ok(Some(Inheritance::Ended)),
+            // The keeper must not sign for what only the index has.
+            (migrated, _) if migrated <= height || migrated != Indexer::checkpoint_height(&database, shard)? => {
+                Ok(None)
+            }
+            _ => {
+                let resumed = Indexer::resume(database, shared.genesis.clone(), shard)?;
+                Ok(resumed.map(|it| Inheritance::State(Box::new(it.chain().clone()))))
+            }
         }
-        // The keeper would sign for blocks that only this database has.
-        if !database.with(|sql| sql.syncs())? {
-            return Err(Error::Database("it has `fsync = off`. Switch that on, and run `sync` on its server".into()));
-        }
-        if has_ended {
-            return Ok(Some(Inheritance::Ended));
-        }
-        let resumed = Indexer::read(database.clone(), shared.genesis.clone(), shard)?;
-        Ok(resumed.map(|it| Inheritance::State(Box::new(it.chain().clone()))))
     }
 }
 
-/// Until it is told to stop. It ends well only if the database has each shard's last checkpoint.
-pub(super) async fn run(shared: Arc<Shared>, stop: Arc<Stop>) -> Result<(), Error> {
-    let database = tokio::select! {
-        () = stop.wait() => return Ok(()),
-        opened = open(&shared) => Arc::new(opened?),
-    };
-    let mut threads = super::Threads::new();
-    chores::start(&shared, shared.index.database.get_or_init(|| database.clone()), &stop, &mut threads);
-    threads.spawn_blocking({
-        let (shared, database) = (shared.clone(), database.clone());
-        move || keep_indexing(&shared, &database, &stop)
-    });
-    while let Some(joined) = threads.join_next().await {
-        joined.expect("no thread panics")?;
-    }
-    // A log that stayed behind would be applied to any file that is put in the database's place. Readers may prevent this.
-    let empty_log = move || crate::within(Duration::ZERO, || database.with(|sql| sql.empty_log()));
-    match shared.settings.database {
-        Location::Sqlite(_) => tokio::task::spawn_blocking(empty_log).await.expect("emptying the log does not panic"),
-        Location::Postgres(_) => Ok(()),
-    }
-}
-
-/// A server may be starting or restarting just now. A file that cannot be opened will not get better.
-async fn open(shared: &Shared) -> Result<Database, Error> {
-    let (location, network) = (&shared.settings.database, shared.genesis.network);
-    loop {
-        let place = location.clone();
-        let opened = tokio::task::spawn_blocking(move || {
-            let database = Database::for_writing(place, network)?;
-            database.warning()?.inspect(|warning| tracing::warn!("{warning}"));
-            Ok(database)
-        });
-        match (opened.await.expect("opening does not panic"), location) {
-            (Err(error @ Error::Database(_)), Location::Postgres(_)) => tracing::warn!("{error}; waiting for it"),
-            (opened, _) => return opened,
-        }
-        tokio::time::sleep(2 * RETRY_PAUSE).await;
-    }
-}
-
-fn may_pass(error: &Error) -> bool {
-    matches!(error, Error::Database(_) | Error::Rewound(_) | Error::Replaced | Error::Storage(_) | Error::File { .. })
-}
-
-fn keep_indexing(shared: &Shared, database: &Arc<Database>, stop: &Stop) -> Result<(), Error> {
+/// Until it is told to stop. An index that fails is opened again, and one that is damaged is made again.
+pub(super) fn run(keeper: &Keeper, stop: &Stop) -> Result<(), Error> {
     let mut complaints = Complaints::default();
     loop {
-        let record =
-            Record::with_store(&shared.settings.record, shared.settings.store.as_deref(), shared.genesis.network);
-        let (genesis, process, has_failed) = (&shared.genesis, Some(shared), AtomicBool::new(false));
-        let pass = record.map(|record| Pass { genesis, process, database, record, stop, has_failed });
-        match pass.and_then(|pass| pass.run()) {
+        match keep_indexing(&keeper.shared, keeper.writer.record(), stop) {
             Err(error) if may_pass(&error) && !stop.is_asked() => {
                 complaints.make(format_args!("the index is not being written: {error}"));
                 stop.sleep(RETRY_PAUSE);
@@ -121,10 +74,48 @@ fn keep_indexing(shared: &Shared, database: &Arc<Database>, stop: &Stop) -> Resu
     }
 }
 
-/// D4: fills a new database from a record, up to its end. Each shard begins at its last snapshot that is not above its
+fn may_pass(error: &Error) -> bool {
+    use Error::{Corrupt, Database, File, Replaced, Rewound, Storage};
+    matches!(error, Corrupt(_) | Database(_) | Rewound(_) | Replaced | Storage(_) | File { .. })
+}
+
+fn keep_indexing(shared: &Shared, record: &Record, stop: &Stop) -> Result<(), Error> {
+    let Shared { settings, genesis, .. } = shared;
+    let show = &|what, done, all| {
+        *lock(&settings.findings.catching_up) = (done < all || all == 0).then_some((what, done, all))
+    };
+    let folders = Folders { genesis, record, location: &settings.database, files: settings.keeping.files.as_deref() };
+    let database = &Arc::new(folders.open_index(show)?);
+    let key = settings.key.as_ref().map(|key| key.public());
+    // A folder that cannot be used ends the archive, since its operator has just named it.
+    let housekeeper = Housekeeper::new(database.clone(), genesis.clone(), settings.keeping.clone(), key)
+        .map_err(|why| if let Error::File { .. } = why { Error::Setup(why.to_string()) } else { why })?;
+    settings.listening.iter().try_for_each(|listening| database.listen(listening))?;
+    *lock(&shared.index.database) = Arc::downgrade(database);
+    let (chores_end, has_failed) = (Stop::default(), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        chores::start(scope, &housekeeper, &settings.findings, &chores_end);
+        let ended = Pass { genesis, process: Some(shared), database, record, stop, has_failed, show }.run();
+        chores_end.ask();
+        ended
+    })
+}
+
+/// Brings the index up to the record's end, while no archive runs.
+pub fn catch_up(folders: Folders, database: Database, show: Show) -> Result<(), Error> {
+    run_once(folders, &Arc::new(database), show)
+}
+
+fn run_once(Folders { genesis, record, .. }: Folders, database: &Arc<Database>, show: Show) -> Result<(), Error> {
+    let (stop, has_failed) = (&Stop::default(), AtomicBool::new(false));
+    Pass { genesis, process: None, database, record, stop, has_failed, show }.run()
+}
+
+/// D4: fills a new index from a record, up to its end. Each shard begins at its last snapshot that is not above its
 /// height in `base`, and with a gap before that. The record is not changed.
 pub fn index_once(record: &Record, genesis: &Arc<Genesis>, base: &[Height], into: Location) -> Result<(), Error> {
-    let database = &Arc::new(Database::for_writing(into, genesis.network)?);
+    let (folders, show): (_, Show) = (Folders { genesis, record, location: &into, files: None }, &|_, _, _| ());
+    let database = &Arc::new(folders.open_index(show)?);
     for (shard, &height) in (0..).map(ShardId).zip(base) {
         let tip = record.snapshots(shard)?.into_iter().rfind(|it| Height(0) < it.height && it.height <= height);
         if let Some(chain) = tip.map(|tip| record.snapshot(genesis, shard, tip)).transpose()? {
@@ -132,17 +123,17 @@ pub fn index_once(record: &Record, genesis: &Arc<Genesis>, base: &[Height], into
             Indexer::skip_to(database.clone(), chain, clock)?;
         }
     }
-    let (record, stop, has_failed) = (record.clone(), &Stop::default(), AtomicBool::new(false));
-    Pass { genesis, process: None, database, record, stop, has_failed }.run()
+    run_once(folders, database, show)
 }
 
-/// One reading of the record, from the database's checkpoints on.
+/// One reading of the record, from the index's checkpoints on.
 struct Pass<'a> {
     genesis: &'a Arc<Genesis>,
     /// None for a pass that ends with the record, and waits for nothing.
     process: Option<&'a Shared>,
     database: &'a Arc<Database>,
-    record: Record,
+    record: &'a Record,
+    show: Show<'a>,
     stop: &'a Stop,
     has_failed: AtomicBool,
 }
@@ -152,7 +143,7 @@ impl Pass<'_> {
         self.stop.was_asked(LAST_FRAMES_PATIENCE) || self.has_failed.load(Ordering::Relaxed)
     }
 
-    /// Threads are sent only the frames' positions, so that one which is slow holds up no other.
+    /// Threads are sent only the frames' positions, so that one which is slow for a while holds up no other.
     fn run(&self) -> Result<(), Error> {
         let (mut start, share) =
             (None::<crate::record::Reader>, self.process.map_or(Share::ALL, |it| it.settings.share));
@@ -167,13 +158,19 @@ impl Pass<'_> {
             }
         }
         let mut reader = start.map_or_else(|| self.record.read_after(None), Ok)?;
+        let (first, mut looked_at) = (reader.segment(), Instant::now());
+        let behind = self.record.sealed()?.map_or(0, |sealed| sealed.end().saturating_sub(first));
         std::thread::scope(|scope| {
             let (mut lanes, mut ended, mut complaints) = (BTreeMap::new(), Ok(()), Complaints::default());
             while !self.is_over() && ended.is_ok() {
+                (self.show)("indexing the record", (reader.segment() - first).min(behind) + 1, behind + 1);
+                if looked_at.elapsed() > RETRY_PAUSE {
+                    (ended, looked_at) = (self.database.require_sound(), Instant::now());
+                }
                 match reader.next_frame() {
                     Ok(Some(frame)) if share.has(frame.shard) => {
                         let (sender, _) = lanes.entry(frame.shard).or_insert_with(|| {
-                            let ((sender, positions), shard) = (mpsc::channel(), frame.shard);
+                            let ((sender, positions), shard) = (mpsc::sync_channel(MAX_WAITING_FRAMES), frame.shard);
                             let fail = |_: &Error| self.has_failed.store(true, Ordering::Relaxed);
                             (sender, scope.spawn(move || Lane::run(self, shard, &positions).inspect_err(fail)))
                         });
@@ -208,7 +205,7 @@ impl Pass<'_> {
 struct Lane<'a> {
     pass: &'a Pass<'a>,
     shard: ShardId,
-    /// None before its first state, and after a thief's block that cannot be written.
+    /// None before its first state.
     indexer: Option<Indexer>,
     checkpoint: Checkpoint,
     complaints: Complaints,
@@ -230,38 +227,17 @@ impl<'a> Lane<'a> {
             let frame = lane.patiently(|lane| lane.pass.record.frame_at(position))?;
             lane.take(&frame)?;
         }
-        // No later write would show that the database has gone back.
-        while lane.has_ended && pass.process.is_some() && !pass.is_over() && !pass.stop.is_asked() {
-            if crate::within(RETRY_PAUSE, || Indexer::has_ended(pass.database, shard)) == Ok(false) {
-                return Err(Error::Rewound(shard));
-            }
-            pass.stop.sleep(RETRY_PAUSE);
-        }
-        if lane.has_ended || lane.indexer.is_none() || pass.has_failed.load(Ordering::Relaxed) {
+        if lane.has_ended || pass.has_failed.load(Ordering::Relaxed) {
             return Ok(());
         }
-        // The database is asked, since a failover may have lost the last one.
-        let stopped_at = Instant::now();
-        loop {
-            let (held, indexer) = (Indexer::checkpoint_height(pass.database, shard), lane.indexer());
-            match held.and_then(|held| if held < indexer.height() { indexer.checkpoint() } else { Ok(()) }) {
-                Err(Error::Database(_)) if stopped_at.elapsed() < STOP_PATIENCE => std::thread::sleep(RETRY_PAUSE / 4),
-                ended => return ended,
-            }
-        }
+        lane.indexer.as_mut().map_or(Ok(()), Indexer::checkpoint)
     }
 
-    fn indexer(&mut self) -> &mut Indexer {
-        self.indexer.as_mut().expect("the shard has begun")
-    }
-
-    /// The state in memory is kept while the database or the store is away.
+    /// The state in memory is kept while the store is away.
     fn patiently<T>(&mut self, work: impl Fn(&mut Self) -> Result<T, Error>) -> Result<T, Error> {
         loop {
             match work(self) {
-                Err(why @ (Error::Database(_) | Error::Storage(_)))
-                    if self.pass.process.is_some() && !self.pass.is_over() =>
-                {
+                Err(why @ Error::Storage(_)) if self.pass.process.is_some() && !self.pass.is_over() => {
                     self.complaints.make(format_args!("shard {} is not being indexed: {why}", self.shard));
                     std::thread::sleep(RETRY_PAUSE / 2);
                 }
@@ -287,27 +263,19 @@ impl<'a> Lane<'a> {
                 }
                 self.checkpoint.bytes_since += u64::from(frame.position.len);
                 indexer.apply(warrants, run, clock)?;
-                self.patiently(Self::write)
+                self.write()
             }
-            Entry::Mark { served_at } => self.patiently(|_| Indexer::mark(database, shard, served_at, (height, clock))),
-            Entry::Notice(directory) => self.patiently(|lane| lane.retire(&directory, IfMissing::Wait, frame)),
-            Entry::End(directory) => self.patiently(|lane| lane.retire(&directory, IfMissing::RecordGap, frame)),
-            Entry::Reopen => self.patiently(|_| Indexer::reopen_days(database, Some((shard, height)), clock).map(drop)),
+            Entry::Mark { served_at } => Indexer::mark(database, shard, served_at, (height, clock)),
+            Entry::Notice(directory) => self.retire(&directory, IfMissing::Wait, frame),
+            Entry::End(directory) => self.retire(&directory, IfMissing::RecordGap, frame),
+            Entry::Reopen => Indexer::reopen_days(database, Some((shard, height)), clock).map(drop),
         }
     }
 
     fn write(&mut self) -> Result<(), Error> {
         let (shard, Pass { process, record, .. }) = (self.shard, self.pass);
         let indexer = self.indexer.as_mut().expect("the shard has begun");
-        if let Err(error) = indexer.write() {
-            // G2: a thief's block can fail at every try, and the shard must be ended all the same.
-            let is_retired = matches!(error, Error::Database(_)) && self.pass.directory().is_retired(shard);
-            if !(is_retired && indexer.is_kept_out()?) {
-                return Err(error);
-            }
-            self.indexer = None;
-            return Ok(());
-        }
+        indexer.write()?;
         let Some(shared) = process else { return Ok(()) };
         if self.checkpoint.is_old(shard, indexer.checkpoint_bytes, shared.settings.checkpoint_every_bytes) {
             indexer.checkpoint()?;
@@ -334,8 +302,8 @@ impl<'a> Lane<'a> {
             Indexer::skip_to(database, chain, frame.clock)?
         } else {
             return Err(Error::Setup(format!(
-                "its record goes on from shard {}'s block of {}, and the database lacks the history before that. Restore \
-                 the database, or start with --accept-gaps to go on without that history",
+                "its record goes on from shard {}'s block of {}, and lacks the history before that. Restore its \
+                 migrated files, or start with --accept-gaps to go on without that history",
                 self.shard,
                 calendar::show(tip.time)
             )));
@@ -346,10 +314,6 @@ impl<'a> Lane<'a> {
 
     fn retire(&mut self, directory: &Directory, if_missing: IfMissing, frame: &Frame) -> Result<(), Error> {
         let (database, shard) = (self.pass.database, self.shard);
-        // Rows that the database has lost would pass for a gap.
-        if Some(Indexer::written_height(database, shard)?) < self.indexer.as_ref().map(Indexer::height) {
-            return Err(Error::Rewound(shard));
-        }
         self.has_ended = Indexer::retire(database, directory, shard, if_missing, frame.clock)?;
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use super::follower::Follower;
 use super::reporting::Reporter;
-use super::{Complaints, DIRECTORY_INTERVAL, Shared, Stop, Threads, signing, witness};
+use super::{Complaints, DIRECTORY_INTERVAL, Shared, Stop, Threads, indexing, signing, witness};
 use crate::record::{Tips, Writer};
 use crate::{Error, lock};
 use client::{ReadToken, Subject};
@@ -100,7 +100,7 @@ impl Keeper {
         let report: fn(&Self, &Stop) -> Result<(), Error> = |keeper, stop| {
             keeper.shared.settings.key.as_ref().map_or(Ok(()), |key| Reporter::new(keeper, key).run(stop))
         };
-        for work in [Self::keep_syncing, Self::keep_storing, report] {
+        for work in [Self::keep_syncing, Self::keep_storing, report, indexing::run] {
             let (keeper, stop) = (keeper.clone(), stop.clone());
             threads.spawn_blocking(move || work(&keeper, &stop));
         }

@@ -15,9 +15,9 @@ mod storage;
 mod turns;
 mod witness;
 
-pub use indexing::index_once;
+pub use indexing::{catch_up, index_once};
 
-use crate::{Error, Findings, Keeping, Location, lock};
+use crate::{Error, Findings, Keeping, Listening, Location, lock};
 use client::{Client, Connector, Options};
 use protocol::{Genesis, Seat, SecretKey, ShardId};
 use std::path::PathBuf;
@@ -51,6 +51,8 @@ pub struct Settings {
     /// Of a shard's blocks. After a crash, this much at most is executed again. By default it follows the size of the state.
     pub checkpoint_every_bytes: Option<u64>,
     pub keeping: Keeping,
+    /// For readers on other machines.
+    pub listening: Option<Listening>,
     /// Go on from the present when the blocks that come next cannot be had, rather than wait for an operator.
     pub accept_gaps: bool,
     /// A gap waits until every validator but these has said that it lacks the blocks.
@@ -94,18 +96,18 @@ struct Shared {
 }
 
 #[derive(Default)]
-struct Stop {
+pub(crate) struct Stop {
     asked: Mutex<Option<Instant>>,
     changed: Condvar,
 }
 
 impl Stop {
-    fn ask(&self) {
+    pub fn ask(&self) {
         lock(&self.asked).get_or_insert_with(Instant::now);
         self.changed.notify_all();
     }
 
-    fn is_asked(&self) -> bool {
+    pub fn is_asked(&self) -> bool {
         lock(&self.asked).is_some()
     }
 
@@ -119,7 +121,7 @@ impl Stop {
         }
     }
 
-    fn sleep(&self, span: Duration) {
+    pub fn sleep(&self, span: Duration) {
         drop(self.changed.wait_timeout_while(lock(&self.asked), span, |asked| asked.is_none()));
     }
 }
@@ -151,12 +153,11 @@ impl Complaints {
 
 /// Follows the shards until `until` completes or it cannot go on. It then seals the record, and writes checkpoints.
 ///
-/// After an error, threads may still be waiting for the database. Ending the process under them is as safe as a crash.
+/// After an error, threads may still be waiting for the disk. Ending the process under them is as safe as a crash.
 pub async fn follow(connector: Connector, settings: Settings, until: impl Future<Output = ()>) -> Result<(), Error> {
     let (genesis, client) = (connector.genesis.clone(), connector.connect(Options::default()));
     let shared = Arc::new(Shared { settings, genesis, index: Default::default(), client, runtime: Handle::current() });
     let (stop, mut threads) = (StopOnDrop::default(), Threads::new());
-    threads.spawn(indexing::run(shared.clone(), stop.0.clone()));
     let mut ended = tokio::select! {
         () = until => Ok(()),
         error = keeper::keep(&shared, &stop.0, &mut threads) => Err(error),
@@ -166,7 +167,7 @@ pub async fn follow(connector: Connector, settings: Settings, until: impl Future
     let patience = STOP_PATIENCE + Duration::from_millis(500) * (shared.genesis.openings.len() as u32);
     while !threads.is_empty() {
         let Ok(Some(joined)) = tokio::time::timeout(patience, threads.join_next()).await else {
-            let why = "its database or its store has not taken the last write in time. The next start repeats that";
+            let why = "its disk or its store has not taken the last write in time. The next start repeats that";
             return ended.and(Err(Error::Storage(why.into())));
         };
         ended = ended.and(joined.expect("no thread panics"));

@@ -1,11 +1,11 @@
 //! A look-up by id, or a rider's history, may have to ask every volume. So small ones are merged.
 
-use super::folder::{Folder, Pause, go_on};
+use super::exporting::Ends;
+use super::{Housekeeper, Pause, go_on};
 use crate::Error;
+use crate::catalog::Filed;
 use crate::files::schema::Kind;
-use crate::files::{Caches, Manifest, Table, Volume, Writer};
-use crate::partitions::Ends;
-use crate::sql::values;
+use crate::files::{Table, Volume, Writer, failed};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
@@ -13,29 +13,31 @@ use std::collections::BinaryHeap;
 const VOLUMES_PER_MERGE: usize = 16;
 /// Of the largest. So a row is written three times in all.
 const MAX_PARTITIONS_PER_VOLUME: u64 = 256;
+/// Of the files of one merge. Larger days stay apart, since a merge needs room for a copy.
+const MAX_BYTES: u64 = 512 << 30;
 const ROWS_PER_STEP: u64 = 4096;
 
-impl Folder {
-    /// Clears away the files of volumes that were merged, and merges others if that is due. Says whether it was.
+impl Housekeeper {
+    /// Of volumes whose rows have left the index, if that is due. Says whether it was.
     pub fn merge(&self, pause: Pause) -> Result<bool, Error> {
-        self.arrange()?;
-        self.delete_superseded(pause)?;
-        let (mut volumes, size) = (self.volumes()?, |it: &Volume| it.last + 1 - it.first);
-        // A credit that is still in SQLite finds its transfer by a key that the merge would leave out.
-        let purged = self.in_catalog("purged")?;
-        volumes.retain(|it| it.last < purged);
-        let is_due = |run: &&[Volume]| {
-            size(&run[0]) < MAX_PARTITIONS_PER_VOLUME && run.iter().all(|it| size(it) == size(&run[0]))
+        let catalog = self.ask(|_, coverage| Ok(coverage.catalog.clone()))?;
+        let volumes = &catalog.contents.volumes[..catalog.volumes().count()];
+        let size = |it: &Filed| it.volume().last + 1 - it.volume().first;
+        let is_due = |run: &&[Filed]| {
+            let bytes = run.iter().flat_map(|it| it.files).map(|file| file.size).sum::<u64>();
+            size(&run[0]) < MAX_PARTITIONS_PER_VOLUME
+                && run.iter().all(|it| size(it) == size(&run[0]))
+                && bytes <= MAX_BYTES
         };
-        let Some(run) = volumes.windows(VOLUMES_PER_MERGE).find(is_due) else { return Ok(false) };
-        let (merged, caches) = (Volume { first: run[0].first, last: run[run.len() - 1].last }, Caches::default());
-        let (sources, ends, network) = self.archive.ask(|sql, coverage| {
-            let sources = run.iter().map(|&it| Manifest::load(sql, it)).collect::<Result<Vec<_>, _>>()?;
-            Ok((sources, Ends::of(sql, merged.last)?, coverage.network))
-        })?;
-        let (mut writer, mut transfers) = (Writer::create(&self.path, merged)?, 0);
+        let Some(run @ [first, .., last]) = volumes.windows(VOLUMES_PER_MERGE).find(is_due) else { return Ok(false) };
+        let (merged, network) =
+            (Volume { first: first.volume().first, last: last.volume().last }, self.genesis.network);
+        let ends = self.ask(|view, coverage| Ends::of(view, coverage, merged.last))?;
+        let (view, mut writer, mut transfers) =
+            (self.database.index.live_view(), Writer::create(&self.path, merged)?, 0);
         for kind in [Kind::Debits, Kind::Credits, Kind::Others, Kind::Blocks] {
-            let tables = sources.iter().map(|it| it.open(&self.path, kind, &caches)).collect::<Result<Vec<_>, _>>()?;
+            let tables = run.iter().map(|it| catalog.read(&view, it.volume(), network).open(kind));
+            let tables = tables.collect::<Result<Vec<_>, _>>()?;
             if let Kind::Debits | Kind::Others = kind {
                 transfers += tables.iter().map(|it| it.rows().end).sum::<u64>();
             }
@@ -44,13 +46,9 @@ impl Folder {
                 _ => writer.add_line(&table.line(row, network)?, |place| ends.may_land_later(place)),
             })?;
         }
-        self.publish(&writer.finish(transfers, network)?, pause, |sql| {
-            if sql.query("SELECT purged FROM catalog WHERE purged > $1", &values![merged.last])?.is_empty() {
-                return Err(Error::Database(format!("it has gone back while {} was merged", merged.name())));
-            }
-            sources.iter().try_for_each(|it| it.require_listed(sql))
-        })?;
-        Ok(true)
+        self.publish(&writer.finish(transfers, network)?, last.heights.clone(), pause)?;
+        let mut merged = run.iter().flat_map(|it| it.files).map(|file| file.volume.path(&self.path, file.kind));
+        merged.try_for_each(|path| std::fs::remove_file(&path).map_err(failed(&path))).map(|()| true)
     }
 }
 

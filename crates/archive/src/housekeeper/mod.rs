@@ -1,88 +1,168 @@
-//! Keeps the database's newest partition small, and moves old ones to files.
+//! Closes the index's newest partition each day, copies closed ones to files, and drops them when they are old.
 
 mod exporting;
-mod folder;
 mod merging;
 mod owner;
-mod relisting;
 mod scrubbing;
-mod tidying;
 
-pub use folder::{Folder, Pause};
-
-use crate::catalog::incomplete;
-use crate::sql::{Connection, Durability, values};
+use crate::catalog::{Closed, Contents, Filed, KnownCatalog};
+use crate::files::places::{set_aside, volumes_in};
+use crate::files::schema::Kind;
+use crate::files::{FileName, Volume, Written, failed, make_folder, pieces};
+use crate::index::keys::{Table, key};
+use crate::index::{Pairs, View, under};
+use crate::progress::{Coverage, ShardState};
 use crate::{Database, Error, calendar};
-use protocol::Time;
+use protocol::{Genesis, PublicKey, Time};
+use std::fs::{self, File};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// In PostgreSQL at once. A look-up by id locks every one, and the server's table of locks has a fixed size.
-pub const MAX_PARTITIONS: u64 = 32;
 const DAY: Duration = Duration::from_secs(86_400);
+
+/// Long work calls this between its steps. It may sleep for so long, and says whether to go on.
+pub type Pause<'a> = &'a (dyn Fn(Duration) -> bool + Sync);
 
 #[derive(Clone, Debug)]
 pub struct Keeping {
-    /// In transfers. The indexes of one partition should fit in PostgreSQL's `shared_buffers`.
+    /// With so many transfers, a partition closes before its day is over. Sorting a file's keys takes a byte of memory for each.
     pub partition_size: u64,
-    /// The folder to which old partitions go, where a fare takes a seventh of the room. It is off by default, since a backup
-    /// of the database alone is then no longer whole. Turn it on for history that will outgrow the database's disk.
-    /// See journal/decisions/history-for-years.md.
+    /// The folder of the files. By default it is the one that was last named, or else in the index's.
     pub files: Option<PathBuf>,
-    /// How long a partition stays in the database after its last row.
+    /// How long a closed partition stays in the index.
     pub keep: Duration,
 }
 
 impl Default for Keeping {
     fn default() -> Self {
-        Self { partition_size: 10_000_000, files: None, keep: 7 * DAY }
+        Self { partition_size: 2_000_000_000, files: None, keep: 35 * DAY }
     }
 }
 
-/// Any number may work on one database.
-#[derive(Clone)]
 pub struct Housekeeper {
     database: Arc<Database>,
+    genesis: Arc<Genesis>,
     keeping: Keeping,
-    max_rewind: Duration,
+    path: PathBuf,
+    catalog: KnownCatalog,
+    /// On a folder that the operator has named.
+    _lock: Option<File>,
 }
 
 impl Housekeeper {
-    pub fn new(database: Arc<Database>, keeping: Keeping) -> Self {
-        Self { database, keeping, max_rewind: Duration::ZERO }
+    /// `key` is the archive's. It fails if the folder is another archive's, or lacks the files so far.
+    pub fn new(
+        database: Arc<Database>,
+        genesis: Arc<Genesis>,
+        keeping: Keeping,
+        key: Option<PublicKey>,
+    ) -> Result<Self, Error> {
+        let mut contents = Contents::load(&database.view())?;
+        if let Some(named) = &keeping.files {
+            contents.name_folder(named)?;
+        }
+        let (index, path) = (&database.index.folder.path, contents.folder(&database.index.folder.path));
+        make_folder(&path)?;
+        let lock = contents.folder.is_some().then(|| owner::take(&path, genesis.network, key, index)).transpose()?;
+        let is_moved = Contents::load(&database.view())?.folder != contents.folder;
+        // Readers must not be sent to a folder that lacks the files so far.
+        for file in contents.volumes.iter().flat_map(|it| it.files).filter(|_| is_moved) {
+            let file = file.volume.path(&path, file.kind);
+            file.metadata().map_err(failed(&file))?;
+        }
+        // Other programs would count their rows twice.
+        for (volume, kind) in volumes_in(&path)? {
+            if !contents.volumes.iter().any(|it| it.volume() == volume) {
+                set_aside(&volume.path(&path, kind))?;
+            }
+        }
+        let _ = fs::remove_dir_all(path.join("unfinished"));
+        database.change_catalog(|_, stored, _| Ok(stored.folder.clone_from(&contents.folder)))?;
+        Ok(Self { database, genesis, keeping, path, catalog: KnownCatalog::default(), _lock: lock })
     }
 
-    /// A failover may take the database back by so much. No file is deleted that it might list then.
-    pub fn with_max_rewind(self, max_rewind: Duration) -> Self {
-        Self { max_rewind, ..self }
+    fn ask<T>(&self, question: impl FnOnce(&View, &Coverage) -> Result<T, Error>) -> Result<T, Error> {
+        let view = self.database.view();
+        question(&view, &Coverage::load(&view, &self.genesis, &self.catalog)?)
     }
 
-    /// Opens the next partition if that is due, and says whether it did.
+    /// Closes the newest partition if that is due, and says whether it did.
     pub fn roll(&self) -> Result<bool, Error> {
-        let Some(number) = self.database.with(|sql| self.due(sql))? else { return Ok(false) };
-        self.database.transaction(Durability::Synced, |sql| {
-            let insert = "INSERT INTO partitions VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING number";
-            let is_ours = !sql.query(insert, &values![number, calendar::now()])?.is_empty();
-            if is_ours { sql.add_partition(number).map(|()| true) } else { Ok(false) }
+        let view = self.database.view();
+        let (contents, shards) = (Contents::load(&view)?, ShardState::load_all(&view)?);
+        let transfers = shards.iter().map(|it| it.transfers).sum::<u64>() - contents.transfers;
+        let day = |time: Time| time.0 / DAY.as_micros() as u64;
+        // The shards' own time, so that an index which is made again has the same days.
+        let is_new_day = day(passed(&shards)) > day(contents.opened_at.max(self.genesis.time));
+        if transfers == 0 || (transfers < self.keeping.partition_size && !is_new_day) {
+            return Ok(false);
+        }
+        self.database.change_catalog(close_newest).map(|()| true)
+    }
+
+    /// Takes the next step that is due, and says whether there was one: a partition is written to files, or leaves the index.
+    pub fn export(&self, pause: Pause) -> Result<bool, Error> {
+        let contents = Contents::load(&self.database.view())?;
+        let is_old = contents.closed.first().is_some_and(|it| calendar::now().since(it.at) >= self.keeping.keep);
+        let Some(filed) = contents.volumes.iter().find(|it| is_old && it.volume().last == contents.dropped) else {
+            return Ok(contents.exported() < contents.newest() && self.write_partition(contents.exported(), pause)?);
+        };
+        filed.files.into_iter().try_for_each(|file| self.verify(file, &mut || go_on(pause)))?;
+        self.database.change_catalog(|_, contents, _| {
+            contents.closed.remove(0);
+            contents.dropped += 1;
+            Ok(())
+        })?;
+        self.database.drop_partitions(contents.dropped + 1).map(|()| true)
+    }
+
+    /// Reads every byte of it from the disk. `between` is called before each read.
+    fn verify(&self, file: FileName, between: &mut dyn FnMut() -> Result<(), Error>) -> Result<(), Error> {
+        let path = file.volume.path(&self.path, file.kind);
+        let _ = File::open(path).map(|it| rustix::fs::fadvise(&it, 0, None, rustix::fs::Advice::DontNeed));
+        pieces(file.size).try_for_each(|(start, length)| {
+            between()?;
+            self.database.view().read(file, start, length).map(drop)
         })
     }
 
-    fn due(&self, sql: &mut dyn Connection) -> Result<Option<u64>, Error> {
-        let query = "SELECT number, opened_at, exported,
-                            (SELECT CAST(sum(transfers) AS BIGINT) FROM partition_shards WHERE number = p.number)
-                     FROM catalog, partitions p WHERE number = (SELECT max(number) FROM partitions)";
-        let mut row = sql.query(query, &[])?.pop().ok_or_else(incomplete)?;
-        let (newest, opened_at, exported) = (row.number()?, Time(row.number()?), row.number()?);
-        let (transfers, has_files) = (row.number_or_null()?.unwrap_or(0), self.keeping.files.is_some());
-        let is_full = transfers >= self.keeping.partition_size && (has_files || sql.has_partitions());
-        let is_due = is_full || (has_files && transfers > 0 && calendar::now().since(opened_at) >= DAY);
-        if is_due && sql.has_partitions() && newest + 1 >= exported + MAX_PARTITIONS {
-            return Err(Error::Setup(format!(
-                "the database has {MAX_PARTITIONS} partitions, so the last one grows, and indexing will slow down. Old ones \
-                 go to the folder of --files: see docs/history-files.md"
-            )));
-        }
-        Ok(is_due.then_some(newest + 1))
+    /// Puts a new volume in its place, and lists it instead of those that it covers. That outlasts a power cut.
+    fn publish(&self, written: &Written, heights: Vec<u64>, pause: Pause) -> Result<(), Error> {
+        // Or the partition might be open again after a power cut, and close with other rows.
+        self.database.flush()?;
+        Kind::ALL.into_iter().try_for_each(|kind| go_on(pause).and_then(|()| written.put_in_place(kind)))?;
+        go_on(pause)?;
+        self.database.change_catalog(|view, contents, batch| {
+            let filed = Filed { heights, files: written.list(batch) };
+            let Volume { first, last } = filed.volume();
+            let [start, end] =
+                [first, last + 1].map(|at| contents.volumes.partition_point(|it| it.volume().first < at));
+            for file in contents.volumes.splice(start..end, [filed]).flat_map(|it| it.files) {
+                view.all(under(file.key()))?.iter().for_each(|(key, _)| batch.push(key, None));
+            }
+            Ok(())
+        })?;
+        self.database.flush()
     }
+}
+
+fn passed(shards: &[ShardState]) -> Time {
+    shards.iter().map(|it| it.progress.passed).max().unwrap_or_default()
+}
+
+fn close_newest(view: &View, contents: &mut Contents, batch: &mut Pairs) -> Result<(), Error> {
+    let (shards, mut heights) = (ShardState::load_all(view)?, Vec::new());
+    for ShardState { progress, .. } in &shards {
+        heights.resize(progress.shard.0.into(), 0);
+        heights.push(progress.height.0);
+        batch.put(&key![Table::Counts, progress.shard, contents.newest()], &progress.counts);
+    }
+    (contents.transfers, contents.opened_at) = (shards.iter().map(|it| it.transfers).sum(), passed(&shards));
+    contents.closed.push(Closed { heights, at: contents.opened_at });
+    Ok(())
+}
+
+fn go_on(pause: Pause) -> Result<(), Error> {
+    if pause(Duration::ZERO) { Ok(()) } else { Err(Error::Setup("it was stopped".into())) }
 }

@@ -4,8 +4,9 @@
 use super::owners::Owners;
 use super::scanning::Scan;
 use super::{Archive, ArchivedTransfer, Cursor, Freshness, Newest, Page};
+use crate::index::keys::{Parts, Table, key};
+use crate::index::{View, under};
 use crate::progress::{Coverage, Progress};
-use crate::sql::{Connection, values};
 use crate::{Error, calendar};
 use client::ReadToken;
 use protocol::{Address, Amount, Generation, Position, Settlement, ShardId, Time, Transfer};
@@ -80,7 +81,7 @@ pub(super) enum Walk {
 
 /// One account, as far as the archive has it without a hole.
 pub(super) struct Account<'a> {
-    pub sql: &'a mut dyn Connection,
+    pub view: &'a View,
     pub archive: &'a Archive,
     pub coverage: &'a Coverage,
     pub address: Address,
@@ -129,9 +130,9 @@ impl Archive {
         address: Address,
         mut question: impl FnMut(&mut Account) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        self.ask(|sql, coverage| {
-            let owners = Owners::load(sql, &self.genesis, coverage, address.bucket())?;
-            question(&mut Account { sql, archive: self, coverage, address, owners })
+        self.ask(|view, coverage| {
+            let owners = Owners::load(view, &self.genesis, coverage, address.bucket())?;
+            question(&mut Account { view, archive: self, coverage, address, owners })
         })
     }
 }
@@ -174,9 +175,12 @@ impl Account<'_> {
         }
         self.coverage.require_transfers(token)?;
         self.require_owners(token)?;
-        let query = "SELECT shard, receiver, max(position) FROM forwards WHERE payee = $1 GROUP BY shard, receiver";
-        for mut row in self.sql.query(query, &values![self.address])? {
-            let (sender, receiver, position) = (row.shard()?, self.coverage.of(row.shard()?), row.number()?);
+        // The last credit of each stream that was sent on to it.
+        let mut streams = under(key![Table::ForwardsByPayee, self.address]);
+        while let Some((key, _)) = self.view.last(streams.clone())?.first() {
+            let mut parts = Parts::of_table(key)?.skip(size_of::<Address>())?;
+            let (sender, receiver, position) = (parts.shard()?, self.coverage.of(parts.shard()?), parts.number()?);
+            streams.end = key![Table::ForwardsByPayee, self.address, sender, receiver.shard];
             // Q3: whoever has heard of a retirement has all that the shard sent on. A row beyond that is a thief's.
             let from = self.coverage.of(sender);
             let has_all = from.retired && receiver.directory_version >= from.directory_version;
@@ -243,8 +247,7 @@ impl Account<'_> {
         let cursor = if given.has_position() { given.place() } else { self.last_before(given.time())? };
         let split = if matches!(walk, Walk::Before(_)) && given.has_position() { cursor } else { cursor.next() };
         let (most_older, most_newer) = if let Walk::After(_) = walk { (1, limit) } else { (limit, 1) };
-        // The newer first: whatever comes before a row that is written is written too.
-        let mut newer = self.rows(Scan::from(split, most_newer))?;
+        let newer = self.rows(Scan::from(split, most_newer))?;
         let older = self.rows(Scan::before(split, most_older))?;
         self.check_balances(older.iter().rev().chain(&newer))?;
         let reaches_oldest = older.len() < most_older as usize;
@@ -255,11 +258,6 @@ impl Account<'_> {
         let began_with_money = older.last().or(newer.first()).is_some_and(|it| it.balance_before() > Amount::ZERO);
         let newest = (newer.len() < most_newer as usize || (lacks_opening && began_with_money))
             .then(|| self.newest(last, balance, lacks_opening && (began_with_money || last == Cursor::START)));
-        // Movements from before that time may have been written since its position was looked up.
-        if !given.has_position() && newer.iter().any(|it| it.time() < given.time()) {
-            let earlier = self.last_before(given.time())?;
-            newer.retain(|it| it.cursor.position() > earlier.position());
-        }
         Ok((if let Walk::After(_) = walk { newer } else { older }, newest))
     }
 }

@@ -5,11 +5,11 @@ use super::account::{Account, does_not_add_up};
 use super::scanning::{Change, Scan};
 use super::statement_pieces::Span;
 use crate::Error;
-use crate::sql::{Format, Value};
-use crate::sums::{RUN_LENGTH, Sum};
-use protocol::Amount;
+use crate::index::keys::{Parts, Table, after, key};
+use crate::sums::{Run, Sum};
+use protocol::{Address, Amount, codec};
 
-/// Of both tables, in one use of the database.
+/// Of runs and of movements, in one question.
 const MAX_ROWS: usize = 32_768;
 const MOVEMENTS_PER_QUERY: u32 = 1024;
 
@@ -38,24 +38,16 @@ impl Tally {
 impl Account<'_> {
     /// Adds some of the rest, or all of it.
     pub fn add_up(&mut self, mut tally: Tally) -> Result<Tally, Error> {
-        let query = format!(
-            "SELECT generation, height, step, after_height, after_step, debit_count, debit, credit_count, credit, balance
-             FROM sums WHERE account = $1{} AND {} ORDER BY generation, height, step LIMIT {MAX_ROWS}",
-            self.coverage.and_shows("sums"), within(tally.rest)
-        );
-        let has_runs = self.coverage.format >= Format::ACCOUNTING;
-        let runs = if has_runs { self.sql.query(&query, &self.parameters(tally.rest))? } else { Vec::new() };
-        let (has_all_runs, mut budget) = (runs.len() < MAX_ROWS, MAX_ROWS);
-        for mut row in runs {
-            let (generation, time) = (row.number()?, tally.rest.after.time());
-            let last = Cursor::at(time, [generation, row.number()?, row.number()?]);
-            let after = Cursor::at(time, [generation, row.number()?, row.number()?]);
-            let (debit_count, debit) = (row.number()?, row.number()?.into());
-            let sum = Sum { debit_count, debit, credit_count: row.number()?, credit: row.number()?.into() };
+        let bound = |end: Cursor| after(key![Table::Sums, self.address, end.position()]);
+        let runs = self.view.scan(vec![bound(tally.rest.after)..bound(tally.rest.last)], false, MAX_ROWS as u32)?;
+        let (has_all_runs, mut budget) = (runs.iter().count() < MAX_ROWS, MAX_ROWS);
+        for (key, value) in runs.iter() {
+            let (mut parts, run) = (Parts::of_table(key)?.skip(size_of::<Address>())?, codec::decode::<Run>(value)?);
+            let [last, after] = [parts.numbers()?, run.after].map(|it| Cursor::at(tally.rest.after.time(), it));
             self.add_each(&mut tally, after, &mut budget)?;
-            // Two writers' runs overlap. And if one is damaged, the movements themselves may not be.
-            if tally.rest.after.position() == after.position() && sum.count() == RUN_LENGTH {
-                tally.add(sum, last, Amount(row.number()?));
+            let is_next = tally.rest.after.position() == after.position();
+            if is_next && self.coverage.shows_block(parts.shard()?, last.position()[1]) {
+                tally.add(run.sum, last, run.balance);
             }
         }
         if has_all_runs {
@@ -75,19 +67,5 @@ impl Account<'_> {
             *budget = budget.saturating_sub(changes.len());
         }
         Ok(())
-    }
-
-    fn parameters(&self, span: Span) -> Vec<Value> {
-        let ends = [span.after, span.last].into_iter().flat_map(|end| end.position());
-        [self.address.into()].into_iter().chain(ends.map(Value::from)).collect()
-    }
-}
-
-/// The condition for [`Account::parameters`]. PostgreSQL ends a walk of an index only by the first column of such a comparison.
-fn within(span: Span) -> &'static str {
-    if span.after.position()[0] == span.last.position()[0] {
-        "generation = $2 AND $2 = $5 AND (height, step) > ($3, $4) AND (height, step) <= ($6, $7)"
-    } else {
-        "(generation, height, step) > ($2, $3, $4) AND (generation, height, step) <= ($5, $6, $7)"
     }
 }

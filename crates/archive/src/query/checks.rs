@@ -6,7 +6,6 @@
 use super::account::{Account, Walk, does_not_add_up};
 use super::statement_pieces::Span;
 use super::{Archive, Cursor, Direction, Movement};
-use crate::sql::Format;
 use crate::{Error, busy, calendar};
 use client::{Client, ReadToken};
 use ledger::opening;
@@ -81,9 +80,7 @@ impl Archive {
             let owner = account.owner();
             if [owner.shard, newest.written.0] != [proven.shard; 2] || owner.height < proven.height {
                 // The next movement would begin with this balance, so there is no need to wait for it.
-                if account.coverage.format >= Format::SHORTCUTS
-                    && busy::balance_since(account.sql, newest.account, newest.written)? == Some(newest.balance)
-                {
+                if busy::balance_since(account.view, newest.account, newest.written)? == Some(newest.balance) {
                     return Ok(());
                 }
                 return Err(Error::Behind { shard: owner.shard, time: owner.time });
@@ -110,11 +107,7 @@ impl Account<'_> {
 
     pub fn newest(&self, cursor: Cursor, balance: Amount, lacks_opening: bool) -> Newest {
         let owner = self.owner();
-        // It may have been written since the shard's progress was read.
-        let [generation, height, _] = cursor.position();
-        let height =
-            if generation == u64::from(self.generation().0) { owner.height.max(Height(height)) } else { owner.height };
-        Newest { account: self.address, cursor, balance, written: (owner.shard, height), lacks_opening }
+        Newest { account: self.address, cursor, balance, written: (owner.shard, owner.height), lacks_opening }
     }
 
     /// Returns the opening balance, if the file of those is at hand.
@@ -136,7 +129,7 @@ impl Account<'_> {
         Some((shard, self.archive.openings.get(usize::from(shard.0))?))
     }
 
-    /// This reads all of it, so it is asked only before the database is blamed.
+    /// This reads all of it, so it is asked only before the index is blamed.
     fn is_opening_file_true(&self) -> bool {
         let (genesis, Some((shard, path))) = (&self.archive.genesis, self.opening_file()) else { return false };
         let (placement, summary) = (&genesis.directory.placement, &genesis.openings[usize::from(shard.0)]);

@@ -1,17 +1,15 @@
-use crate::Error;
-use crate::sql::{Row, Value};
 use protocol::Time;
 use std::fmt;
 
-/// A place in a list: a block time, and a position in the ledger. It comes from the ledger and not from the database, so
+/// A place in a list: a block time, and a position in the ledger. It comes from the ledger and not from the index, so
 /// it is as good in any other archive of the network, or after a restore. Block time can go back (L6), so an account's
 /// movements are ordered by their positions alone.
 ///
-/// In a search by reference, it also says how far the next page's database must be: see [`Self::needs`].
+/// In a search by reference, it also says how far the next page's archive must be: see [`Self::needs`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cursor([u64; 4], Option<Time>);
 
-/// SQL's numbers are signed.
+/// Those of history files are signed.
 const LARGEST: u64 = i64::MAX as u64;
 
 impl Cursor {
@@ -36,7 +34,7 @@ impl Cursor {
         Self(self.0, (as_of <= self.time()).then_some(as_of))
     }
 
-    /// The least `as_of` with which a database may go back from here: past this time, or as far as the page before was, if
+    /// The least `as_of` with which an archive may go back from here: past this time, or as far as the page before was, if
     /// that is less. So a stalled shard stops no list.
     pub(crate) fn needs(&self) -> Time {
         let is_of_a_page = self.position() != [0; 3] && *self != Self::END;
@@ -63,14 +61,6 @@ impl Cursor {
     pub(crate) fn next(self) -> Self {
         let [time, generation, height, step] = self.0;
         Self([time, generation, height, step.saturating_add(1).min(LARGEST)], None)
-    }
-
-    pub(crate) fn from_row(row: &mut Row) -> Result<Self, Error> {
-        Ok(Self([row.number()?, row.number()?, row.number()?, row.number()?], None))
-    }
-
-    pub(crate) fn values(self) -> [Value; 4] {
-        self.0.map(Value::from)
     }
 }
 

@@ -3,7 +3,6 @@
 use super::Cursor;
 use super::account::Account;
 use super::scanning::{Change, Scan};
-use crate::sql::Format;
 use crate::{Error, timeline};
 use protocol::Time;
 
@@ -35,11 +34,8 @@ impl Account<'_> {
 
     /// Where to go on back from `later`, by the timeline's word, unless the account's next movement shows that it has lost a row.
     fn skip_later_dates(&mut self, later: &Change, time: Time) -> Result<Cursor, Error> {
-        if self.coverage.format < Format::SHORTCUTS {
-            return Ok(later.cursor);
-        }
         let [generation, latest, _] = later.cursor.position();
-        let height = timeline::last_height_before(self.sql, later.shard, time)?.0;
+        let height = timeline::last_height_before(self.view, later.shard, time)?.0;
         if height >= latest {
             return Ok(later.cursor);
         }

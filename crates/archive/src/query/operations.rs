@@ -4,12 +4,11 @@ use super::account::Account;
 use super::owners::Owners;
 use super::searching::{Listing, Searcher};
 use super::{Absence, Archive, Cursor, Freshness, Page};
-use crate::sql::{Format, values};
+use crate::index::keys::{Parts, Table, after, key};
 use crate::{ArchivedOperation, ArchivedTransfer, Direction, Error, holds};
 use client::ReadToken;
 use protocol::{
-    Address, Authorization, Committees, OperationId, OperationReceipt, Reference, Time, TransferId, Verified, Zip215,
-    codec,
+    Address, Authorization, Committees, OperationId, OperationReceipt, Reference, Time, Verified, Zip215, codec,
 };
 
 /// An authorization, as far as the archive has its account's shard.
@@ -41,7 +40,7 @@ impl Archive {
         &self,
         archived: &ArchivedOperation,
     ) -> Result<(Verified<OperationReceipt>, Committees), Error> {
-        let legs = self.ask(|sql, coverage| Searcher { sql, coverage }.legs_of(archived))?;
+        let legs = self.ask(|view, coverage| Searcher { view, coverage }.legs_of(archived))?;
         let (operation, settlements) =
             (archived.operation.clone(), Vec::from_iter(legs.iter().map(|it| it.settlement)));
         self.prove(&settlements, |proofs, anchor, committees| {
@@ -132,22 +131,22 @@ impl Archive {
         limit: u32,
         token: &ReadToken,
     ) -> Result<Page<ArchivedAuthorization>, Error> {
-        self.ask(|sql, coverage| {
+        self.ask(|view, coverage| {
             coverage.require_transfers(token)?;
             // A cursor has the `as_of` of its page, and then a 1. Those of earlier releases have zeros there.
             let (freshness, [tag, as_of, has_as_of]) = (coverage.freshness(), after.position());
             coverage.slowest().require(freshness.as_of >= if has_as_of == 1 { Time(as_of) } else { after.needs() })?;
-            let query = "SELECT until, id, account FROM holds WHERE (until, tag) > ($1, $2) AND until < $3
-                         ORDER BY until, tag, id LIMIT $4";
             let latest = coverage.shards.iter().map(|it| it.steady_time).max().unwrap_or_default();
-            let parameters = values![after.time(), tag, latest, limit];
-            let rows = if coverage.format >= Format::OPERATIONS { sql.query(query, &parameters)? } else { Vec::new() };
-            let (is_full, mut items, mut last) = (rows.len() == limit as usize, Vec::new(), after);
-            for mut row in rows {
-                let (until, id, address) = (Time(row.number()?), TransferId(row.array()?), row.address()?);
+            let due = self::after(key![Table::Holds, after.time(), tag])..key![Table::Holds, latest];
+            let rows = view.scan(vec![due], false, limit)?;
+            let (is_full, mut items, mut last) = (rows.iter().count() == limit as usize, Vec::new(), after);
+            for (key, value) in rows.iter() {
+                let mut parts = Parts::of_table(key)?;
+                let (until, id, address) =
+                    (Time(parts.numbers::<2>()?[0]), parts.id()?, codec::decode::<Address>(value)?);
                 last = Cursor::at(until, [holds::tag(id), freshness.as_of.0, 1]);
-                let owners = Owners::load(sql, &self.genesis, coverage, address.bucket())?;
-                let mut account = Account { sql, archive: self, coverage, address, owners };
+                let owners = Owners::load(view, &self.genesis, coverage, address.bucket())?;
+                let mut account = Account { view, archive: self, coverage, address, owners };
                 let found = account.authorization(id)?;
                 items.extend(found.filter(|it| it.is_open && until < account.owner().steady_time));
             }
@@ -172,14 +171,14 @@ impl Archive {
     ) -> Result<ReadToken, Error> {
         let shown = Vec::from_iter(shown);
         let legs: Vec<_> =
-            self.ask(|sql, coverage| shown.iter().map(|it| Searcher { sql, coverage }.legs_of(it)).collect())?;
+            self.ask(|view, coverage| shown.iter().map(|it| Searcher { view, coverage }.legs_of(it)).collect())?;
         self.token_of_transfers(legs.iter().flatten())
     }
 }
 
 impl Searcher<'_> {
     /// The row of each of its settlements.
-    fn legs_of(&mut self, whole: &ArchivedOperation) -> Result<Vec<ArchivedTransfer>, Error> {
+    fn legs_of(&self, whole: &ArchivedOperation) -> Result<Vec<ArchivedTransfer>, Error> {
         let legs = (0..).take(whole.operation.settlements(whole.settlement.outcome));
         let lost = || Error::Damaged(format!("it has lost a leg of {}", whole.id));
         legs.map(|leg| {
@@ -190,8 +189,8 @@ impl Searcher<'_> {
 }
 
 impl Account<'_> {
-    pub fn searcher(&mut self) -> Searcher<'_> {
-        Searcher { sql: self.sql, coverage: self.coverage }
+    pub fn searcher(&self) -> Searcher<'_> {
+        Searcher { view: self.view, coverage: self.coverage }
     }
 
     fn authorization(&mut self, id: OperationId) -> Result<Option<ArchivedAuthorization>, Error> {
@@ -205,15 +204,7 @@ impl Account<'_> {
 
     /// D6: as the network has opened with it. Or a hold as it was made, if that was in a gap.
     fn carried_over(&mut self, id: OperationId) -> Result<Option<Authorization>, Error> {
-        if self.coverage.format < Format::OPENING_AUTHORIZATIONS {
-            return Ok(None);
-        }
-        let query = "SELECT record FROM opening_authorizations WHERE account = $1 AND id = $2";
-        self.sql
-            .query(query, &values![self.address, id.0])?
-            .pop()
-            .map(|mut row| Ok(codec::decode(&row.bytes()?)?))
-            .transpose()
+        self.view.get(key![Table::OpeningAuthorizations, self.address, id])
     }
 
     fn opening_of(&mut self, id: OperationId) -> Result<Option<ArchivedOperation>, Error> {

@@ -5,9 +5,11 @@
 
 use super::CLOSES_AFTER;
 use crate::Error;
+use crate::index::keys::{Parts, Table, after, key};
+use crate::index::rows::OwnerAfterGap;
+use crate::index::{View, under};
 use crate::progress::{Coverage, Progress};
-use crate::sql::{Connection, values};
-use protocol::{Bucket, Generation, Genesis, Route, ShardId, Time};
+use protocol::{Bucket, Generation, Genesis, Route, ShardId, Time, codec};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) struct Owners {
@@ -20,17 +22,11 @@ pub(super) struct Owners {
 }
 
 impl Owners {
-    pub fn load(
-        sql: &mut dyn Connection,
-        genesis: &Genesis,
-        coverage: &Coverage,
-        bucket: Bucket,
-    ) -> Result<Self, Error> {
+    pub fn load(view: &View, genesis: &Genesis, coverage: &Coverage, bucket: Bucket) -> Result<Self, Error> {
         let mut handovers = BTreeMap::new();
-        for mut row in
-            sql.query("SELECT generation, shard, steady_time FROM owners WHERE bucket = $1", &values![bucket])?
-        {
-            handovers.insert(Generation(row.number()? as u32), (row.shard()?, Time(row.number()?)));
+        for (key, value) in view.all(under(key![Table::Owners, bucket]))?.iter() {
+            let [_, generation] = Parts::of_table(key)?.numbers()?;
+            handovers.insert(Generation(generation as u32), codec::decode::<(ShardId, Time)>(value)?);
         }
         let mut latest = genesis.directory.placement.route(bucket);
         let (mut all, mut ended) = (BTreeSet::new(), Vec::new());
@@ -40,7 +36,7 @@ impl Owners {
             let handover = handovers.get(&generation);
             // G2: a thief's blocks can name any next owner, so the end of the gap after them counts for more.
             let is_proven = handover.is_some_and(|&(_, time)| !coverage.doubts_handover(latest.shard, time));
-            let after_gap = if is_proven { None } else { after_gap(sql, coverage, bucket, latest)? };
+            let after_gap = if is_proven { None } else { after_gap(view, coverage, bucket, latest)? };
             let Some((later, directory_version, steady_time)) = after_gap else {
                 let Some(&(shard, steady_time)) = handover else { return Ok(Self { latest, all, ended }) };
                 ended.push((latest, steady_time));
@@ -88,7 +84,7 @@ impl Owners {
 /// Where the bucket was after the first gap of its owner that it left in, with the version of the directory then,
 /// and that owner's steady clock before the gap.
 fn after_gap(
-    sql: &mut dyn Connection,
+    view: &View,
     coverage: &Coverage,
     bucket: Bucket,
     owner: Route,
@@ -96,11 +92,10 @@ fn after_gap(
     if coverage.whole_since(|shard| shard == owner.shard).is_none() {
         return Ok(None);
     }
-    let query = "SELECT generation, shard, directory_version, steady_time FROM owners_after_gaps
-                 WHERE bucket = $1 AND gap_shard = $2 AND generation > $3 ORDER BY generation LIMIT 1";
-    let Some(mut row) = sql.query(query, &values![bucket, owner.shard, owner.generation])?.pop() else {
-        return Ok(None);
-    };
-    let (generation, shard) = (Generation(row.number()? as u32), row.shard()?);
-    Ok(Some((Route { shard, generation }, row.number()?, Time(row.number()?))))
+    let of_gaps = key![Table::OwnersAfterGaps, bucket, owner.shard];
+    let found = view.first(after(key![&of_gaps[..], owner.generation])..after(of_gaps))?;
+    let Some((key, value)) = found.first() else { return Ok(None) };
+    let [_, _, generation] = Parts::of_table(key)?.numbers()?;
+    let OwnerAfterGap { shard, directory_version, steady_time } = codec::decode(value)?;
+    Ok(Some((Route { shard, generation: Generation(generation as u32) }, directory_version, steady_time)))
 }

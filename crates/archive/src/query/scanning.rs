@@ -1,13 +1,13 @@
 //! Reads a stretch of an account's movements, from whichever stores may hold some of it.
 
 use super::account::Account;
-use super::origins::movements_with_transfers;
 use super::{Cursor, Direction, Movement};
 use crate::Error;
 use crate::catalog::{Home, Store};
-use crate::listings::List;
-use crate::sql::{Row, Value, values};
-use protocol::{Amount, Generation, ShardId, Time};
+use crate::index::Pairs;
+use crate::index::keys::{Rows, key};
+use crate::index::rows::Moved;
+use protocol::{Amount, Generation, ShardId};
 use std::ops::Range;
 
 /// A movement as its own row has it.
@@ -20,23 +20,6 @@ pub(crate) struct Change {
     pub shard: ShardId,
     /// Of its transfer, if that is in the same block.
     pub entry: Option<u64>,
-}
-
-impl Change {
-    /// Of `movements m`.
-    pub const COLUMNS: &str =
-        "m.time, m.generation, m.height, m.step, m.is_credit, m.amount, m.balance, m.shard, m.entry";
-
-    pub fn from_row(row: &mut Row) -> Result<Self, Error> {
-        Ok(Self {
-            cursor: Cursor::from_row(row)?,
-            direction: Direction::of(row.number()? != 0),
-            amount: Amount(row.number()?),
-            balance: Amount(row.number()?),
-            shard: row.shard()?,
-            entry: row.number_or_null()?,
-        })
-    }
 }
 
 /// The first movements within some positions, or the last, nearest first.
@@ -74,13 +57,11 @@ impl Account<'_> {
         self.gather(
             scan,
             |it: &Change| it.cursor,
-            |account, home, scan| {
-                if let Home::Files(volume) = *home {
-                    let address = account.address;
-                    return account.searcher().read(volume).changes(address, scan);
+            |account, home, scan| match home {
+                Home::Files(volume) => account.searcher().read(volume).changes(account.address, scan),
+                Home::Partition(number) => {
+                    account.select(number, scan)?.iter().map(|it| Ok(Moved::read(it)?.change)).collect()
                 }
-                let select = format!("{} FROM {} m", Change::COLUMNS, home.table("movements"));
-                Ok(account.select(&select, scan)?.into_iter().map(|(change, _)| change).collect())
             },
         )
     }
@@ -90,14 +71,12 @@ impl Account<'_> {
         self.gather(
             scan,
             |it: &Movement| it.cursor,
-            |account, home, scan| {
-                let address = account.address;
-                if let Home::Files(volume) = *home {
-                    return account.searcher().read(volume).movements(address, scan);
+            |account, home, scan| match home {
+                Home::Files(volume) => account.searcher().read(volume).movements(account.address, scan),
+                Home::Partition(number) => {
+                    let pairs = account.select(number, scan)?;
+                    account.searcher().movements(number, &pairs.iter().map(Moved::read).collect::<Result<Vec<_>, _>>()?)
                 }
-                let rows = account.select(&movements_with_transfers(home, account.coverage.format), scan)?;
-                let rows = rows.into_iter().map(|(change, rest)| (address, change, rest));
-                Ok(account.searcher().movements(rows)?.into_iter().map(|(movement, _)| movement).collect())
             },
         )
     }
@@ -107,28 +86,22 @@ impl Account<'_> {
         &mut self,
         mut scan: Scan,
         cursor_of: fn(&T) -> Cursor,
-        fetch: impl Fn(&mut Self, &Home, &Scan) -> Result<Vec<T>, Error>,
+        fetch: impl Fn(&Self, Home, &Scan) -> Result<Vec<T>, Error>,
     ) -> Result<Vec<T>, Error> {
         scan.positions.end = scan.positions.end.min([u64::from(self.generation().0) + 1, 0, 0]);
         let (stores, mut found) = (&self.coverage.catalog.stores, Vec::new());
         for index in 0..stores.len() {
             let store = &stores[if scan.is_backward { stores.len() - 1 - index } else { index }];
-            if stores.len() > 1 && !self.may_be_in(store, &scan.positions) {
+            if !self.may_be_in(store, &scan.positions) {
                 continue;
             }
-            found.extend(fetch(self, &store.home, &scan)?);
+            found.extend(fetch(self, store.home, &scan)?);
             scan.keep_nearest(&mut found, |it| cursor_of(it).position());
             match found.last().map(cursor_of).filter(|_| found.len() == scan.limit as usize) {
                 Some(furthest) if scan.is_backward => scan.positions.start = furthest.next().position(),
                 Some(furthest) => scan.positions.end = furthest.position(),
                 None => {}
             }
-        }
-        if scan.limit > 0 {
-            let undated = |position| Cursor::at(Time(0), position);
-            let within = undated(scan.positions.start)..undated(scan.positions.end);
-            let cursors = found.iter().map(|it| undated(cursor_of(it).position()));
-            List::Debits(self.address).require_whole(self.sql, self.coverage, within, cursors)?;
         }
         Ok(found)
     }
@@ -142,20 +115,29 @@ impl Account<'_> {
         })
     }
 
-    /// The database is given only the near end, or it might start from the other, or walk on past it.
-    fn select(&mut self, select: &str, scan: &Scan) -> Result<Vec<(Change, Row)>, Error> {
-        let Range { start, end } = scan.positions;
-        let (beyond, near, order) = if scan.is_backward { ("<", end, "DESC") } else { (">=", start, "ASC") };
-        let query = format!(
-            "SELECT {select} WHERE m.account = $1 AND (m.generation, m.height, m.step) {beyond} ($3, $4, $5){}
-             ORDER BY m.generation {order}, m.height {order}, m.step {order} LIMIT $2",
-            self.coverage.and_shows("m")
-        );
-        let parameters = [&values![self.address, scan.limit][..], &near.map(Value::from)].concat();
-        let mut found = Vec::new();
-        for mut row in self.sql.query(&query, &parameters)? {
-            let change = Change::from_row(&mut row)?;
-            found.extend(scan.positions.contains(&change.cursor.position()).then_some((change, row)));
+    /// Those of one partition that an answer may show. G2: a thief's state can hold any account, so a row of one shard may
+    /// have the position of another's. Each generation has one owner.
+    fn select(&self, partition: u64, scan: &Scan) -> Result<Pairs, Error> {
+        let bound = |position: [u64; 3]| key![partition, Rows::Movements, self.address, position];
+        let (mut keys, mut found, mut wanted) =
+            (bound(scan.positions.start)..bound(scan.positions.end), Pairs::default(), scan.limit);
+        while wanted > 0 {
+            let (pairs, mut hidden) = (self.view.scan(vec![keys.clone()], scan.is_backward, wanted)?, 0);
+            for (key, value) in pairs.iter() {
+                let (shard, [generation, height, _]) = Moved::place_in(key)?;
+                let is_owner = self.owners.of(Generation(generation as u32)).is_none_or(|owner| owner == shard);
+                if is_owner && self.coverage.shows_block(shard, height) {
+                    found.push(key, Some(value));
+                } else {
+                    hidden += 1;
+                }
+            }
+            match pairs.iter().nth(wanted as usize - 1).filter(|_| hidden > 0) {
+                Some((last, _)) if scan.is_backward => keys.end = last.into(),
+                Some((last, _)) => keys.start = [last, &[0]].concat(),
+                None => break,
+            }
+            wanted = hidden;
         }
         Ok(found)
     }

@@ -1,14 +1,16 @@
-//! Finds rows of `transfers` by what they are listed under.
+//! Finds transfers by what they are listed under.
 
 use super::{Cursor, Freshness, Page};
 use crate::catalog::Home;
-use crate::files::{Reader, StoredBlock, Volume, keys};
-use crate::listings::List;
+use crate::files::{Reader, Volume, keys};
+use crate::index::keys::{Parts, Rows, key};
+use crate::index::rows::{self, ID_BYTES, NAME_BYTES, decode_transfers};
+use crate::index::{View, under};
 use crate::progress::{Coverage, Progress};
-use crate::sql::{Connection, Format, Value, values};
 use crate::{ArchivedTransfer, Direction, Error};
-use protocol::{Address, Height, OperationId, Position, Reference, ShardId, TransferId};
-use std::ops::RangeInclusive;
+use protocol::{Address, Anchor, Hash, Height, OperationId, Position, Record, Reference, ShardId, TransferId, codec};
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Listing<'a> {
@@ -48,75 +50,107 @@ impl<'a> Listing<'a> {
 }
 
 pub(crate) struct Searcher<'a> {
-    pub sql: &'a mut dyn Connection,
+    pub view: &'a View,
     pub coverage: &'a Coverage,
 }
 
 impl<'a> Searcher<'a> {
-    pub fn read(&mut self, volume: Volume) -> Reader<'a, '_> {
-        self.coverage.catalog.read(self.sql, volume, self.coverage.network)
+    pub fn read(&self, volume: Volume) -> Reader<'a> {
+        self.coverage.catalog.read(self.view, volume, self.coverage.network)
     }
 
-    /// One that has transfers. Its `records` are left empty unless they are wanted.
-    pub fn block(&mut self, shard: ShardId, height: Height, wants_records: bool) -> Result<StoredBlock, Error> {
-        let missing = || Error::Damaged(format!("block {height} of shard {shard}: it is missing"));
-        let home = self.coverage.catalog.home_of_block(shard, height);
-        if let Home::Files(volume) = *home {
-            return self.read(volume).block(shard, height, wants_records)?.ok_or_else(missing);
+    /// Of blocks that have transfers, in the same order.
+    pub fn anchors(&self, blocks: &[(ShardId, Height)]) -> Result<Vec<Anchor>, Error> {
+        let homes =
+            blocks.iter().map(|&(shard, height)| (self.coverage.catalog.home_of_block(shard, height), shard, height));
+        let keys = homes.clone().filter_map(|(home, shard, height)| match home {
+            Home::Partition(number) => Some(rows::key_of_anchor(number, shard, height)),
+            Home::Files(_) => None,
+        });
+        let pairs = self.view.get_all(keys.collect())?;
+        let mut indexed = pairs.entries().map(|(_, anchor)| anchor.map(Vec::from));
+        let anchor = |(home, shard, height)| {
+            let found = match home {
+                Home::Partition(_) => indexed.next().flatten(),
+                Home::Files(volume) => self.read(volume).block(shard, height, false)?.map(|it| it.anchor),
+            };
+            Ok(codec::decode(&found.ok_or_else(|| missing(shard, height))?)?)
+        };
+        homes.map(anchor).collect()
+    }
+
+    /// The hashes of the records of a block that has transfers.
+    pub fn records(&self, shard: ShardId, height: Height) -> Result<Vec<Hash>, Error> {
+        match self.coverage.catalog.home_of_block(shard, height) {
+            Home::Partition(_) => Ok(records_of(&self.in_blocks(shard, &(height..=height))?)),
+            Home::Files(volume) => {
+                let block = self.read(volume).block(shard, height, true)?.ok_or_else(|| missing(shard, height))?;
+                Ok(codec::decode(&block.records)?)
+            }
         }
-        let columns = if wants_records { "anchor, records" } else { "anchor" };
-        let query = format!("SELECT {columns} FROM {} WHERE shard = $1 AND height = $2", home.table("blocks"));
-        let mut row = self.sql.query(&query, &values![shard, height])?.pop().ok_or_else(missing)?;
-        Ok(StoredBlock {
-            shard,
-            height,
-            anchor: row.bytes()?,
-            records: if wants_records { row.bytes()? } else { Vec::new() },
-        })
     }
 
     /// None if it is not written so far.
-    pub fn by_id(&mut self, id: TransferId) -> Result<Option<ArchivedTransfer>, Error> {
-        // This is asked first, or a transfer that was written between the two questions would pass for a lost one.
-        let query = format!("SELECT t.shard FROM ids t WHERE t.id = $1{}", self.coverage.and_shows("t"));
-        let is_listed = !self.sql.query(&query, &values![id.0])?.is_empty();
-        let (mut found, mut volumes) =
-            (self.select("t.id = $1", "", &values![id.0])?.pop(), self.coverage.catalog.volumes());
+    pub fn by_id(&self, id: TransferId) -> Result<Option<ArchivedTransfer>, Error> {
+        let ranges = self.coverage.catalog.partitions().map(|it| under(key![it, Rows::Ids, &id.0[..ID_BYTES]]));
+        let pairs = self.view.scan(ranges.collect(), false, u32::MAX)?;
+        let places = pairs.iter().map(|(key, _)| Parts::of_rows(key)?.skip(ID_BYTES)?.numbers());
+        let mut found =
+            self.at(&places.collect::<Result<Vec<_>, _>>()?)?.into_iter().rfind(|it| it.settlement.id == id);
+        let mut volumes = self.coverage.catalog.volumes();
         while let Some(volume) = volumes.next_back().filter(|_| found.is_none()) {
             found = self.read(volume).find(keys::of_id(id), |it| it.settlement.id == id)?;
         }
-        match found {
-            Some(found) if found.settlement.id == id => Ok(Some(found)),
-            Some(_) => Err(Error::Damaged(format!("another transfer is listed under the id {id}"))),
-            None if is_listed => Err(Error::Damaged(format!("it lists the id {id}, and has lost that transfer"))),
-            None => Ok(None),
-        }
-    }
-
-    /// In the order of their blocks, and of their entries there.
-    pub fn in_blocks(
-        &mut self,
-        shard: ShardId,
-        heights: &RangeInclusive<Height>,
-    ) -> Result<Vec<ArchivedTransfer>, Error> {
-        let parameters = values![shard, *heights.start(), *heights.end()];
-        let mut found = self.select("t.shard = $1 AND t.height >= $2 AND t.height <= $3", "", &parameters)?;
-        for store in
-            self.coverage.catalog.stores.iter().filter(|it| it.has_any_of(shard, heights.start().0..=heights.end().0))
-        {
-            if let Home::Files(volume) = store.home {
-                found.extend(self.read(volume).in_blocks(shard, heights)?);
-            }
-        }
-        found.sort_by_key(|it| (it.settlement.position.height, it.entry()));
-        found.dedup();
         Ok(found)
     }
 
-    /// The same as [`Self::page`], of a list by reference that is as fresh as its `slowest` shard. The cursor may come from a
-    /// database that has more, and going back from it would skip what this one lacks.
+    /// By shard, height and entry, in the index. Those that no answer may show are left out.
+    fn at(&self, places: &[[u64; 3]]) -> Result<Vec<ArchivedTransfer>, Error> {
+        let shown =
+            places.iter().filter(|&&[shard, height, _]| self.coverage.shows_block(ShardId(shard as u16), height));
+        let wanted = BTreeSet::from_iter(shown.copied());
+        let keys = BTreeSet::from_iter(wanted.iter().filter_map(|&[shard, height, entry]| {
+            let (shard, height) = (ShardId(shard as u16), Height(height));
+            let Home::Partition(number) = self.coverage.catalog.home_of_block(shard, height) else { return None };
+            Some(rows::key_of_transfers(number, shard, height, entry))
+        }));
+        let mut found = Vec::new();
+        for (_, value) in self.view.get_all(keys.into_iter().collect())?.iter() {
+            found.extend(decode_transfers(value, self.coverage.network)?.into_iter().filter(|it| {
+                let Position { shard, height, .. } = it.settlement.position;
+                wanted.contains(&[shard.0.into(), height.0, it.entry()])
+            }));
+        }
+        if found.len() == wanted.len() {
+            Ok(found)
+        } else {
+            Err(Error::Damaged("it has lost a transfer that it lists".into()))
+        }
+    }
+
+    /// In the order in which they were executed.
+    pub fn in_blocks(&self, shard: ShardId, heights: &RangeInclusive<Height>) -> Result<Vec<ArchivedTransfer>, Error> {
+        let (&first, &last, mut found) = (heights.start(), heights.end(), Vec::new());
+        for store in self.coverage.catalog.stores.iter().filter(|it| it.has_any_of(shard, first.0..=last.0)) {
+            match store.home {
+                Home::Files(volume) => found.extend(self.read(volume).in_blocks(shard, heights)?),
+                Home::Partition(number) => {
+                    let bound = |height: Height| key![number, Rows::Transfers, shard, height];
+                    for (_, value) in self.view.all(bound(first)..bound(last.next()))?.iter() {
+                        found.extend(decode_transfers(value, self.coverage.network)?);
+                    }
+                }
+            }
+        }
+        found.retain(|it| self.coverage.shows(it.settlement.position));
+        found.sort_by_key(|it| (it.settlement.position, it.leg()));
+        Ok(found)
+    }
+
+    /// The same as [`Self::page`], of a list by reference that is as fresh as its `slowest` shard. The cursor may come from an
+    /// archive that has more, and going back from it would skip what this one lacks.
     pub fn page_by_time<T>(
-        &mut self,
+        &self,
         listing: Listing,
         (before, limit): (Cursor, u32),
         (slowest, freshness): (Progress, Freshness),
@@ -133,7 +167,7 @@ impl<'a> Searcher<'a> {
 
     /// A page of what `pick` makes of the listing's rows, last first, and where to go on.
     pub fn page<T>(
-        &mut self,
+        &self,
         listing: Listing,
         mut before: Cursor,
         limit: u32,
@@ -156,52 +190,53 @@ impl<'a> Searcher<'a> {
         }
     }
 
-    fn rows(&mut self, listing: Listing, before: Cursor, limit: u32) -> Result<Vec<ArchivedTransfer>, Error> {
-        let (filter, order, mut parameters) = match listing {
-            Listing::Reference(account, side, reference) => (
-                format!(
-                    "t.{} = $1 AND t.reference = $2 AND length(t.reference) > 0
-                     AND (t.time, t.shard, t.height, t.entry) < ($3, $4, $5, $6)",
-                    if side == Direction::Debit { "payer" } else { "payee" }
-                ),
-                "t.time DESC, t.shard DESC",
-                [&values![account, reference.as_str().as_bytes().to_vec()][..], &before.values()].concat(),
-            ),
-            Listing::Authorization(_) if self.coverage.format < Format::OPERATIONS => return Ok(Vec::new()),
-            Listing::Authorization(id) => (
-                "t.authorization_id = $1 AND t.generation IS NOT NULL AND (t.generation, t.height, t.entry) < ($2, $3, $4)".into(),
-                "t.generation DESC",
-                [&values![id.0][..], &before.position().map(Value::from)].concat(),
-            ),
-        };
-        parameters.push(limit.into());
-        let order = format!("ORDER BY {order}, t.height DESC, t.entry DESC LIMIT ${}", parameters.len());
-        let mut found = self.select(&filter, &order, &parameters)?;
-        if let Some(stray) = found.iter().find(|it| !listing.has(it) || listing.cursor_of(it) >= before) {
-            return Err(Error::Damaged(format!("{} is listed under another reference or time", stray.settlement.id)));
-        }
-        for volume in self.coverage.catalog.volumes().rev() {
-            let furthest = found
-                .last()
-                .filter(|_| found.len() == limit as usize)
-                .map_or(Cursor::START, |it| listing.cursor_of(it));
-            found.extend(self.read(volume).listed(listing, furthest..before, limit)?);
+    fn rows(&self, listing: Listing, before: Cursor, limit: u32) -> Result<Vec<ArchivedTransfer>, Error> {
+        let mut found = Vec::new();
+        for store in self.coverage.catalog.stores.iter().rev() {
+            let is_full = found.len() == limit as usize;
+            let within = found.last().filter(|_| is_full).map_or(Cursor::START, |it| listing.cursor_of(it))..before;
+            found.extend(match store.home {
+                Home::Files(volume) => self.read(volume).listed(listing, within, limit)?,
+                Home::Partition(number) => self.listed(number, listing, within, limit)?,
+            });
             found.sort_by_key(|it| std::cmp::Reverse(listing.cursor_of(it)));
-            found.dedup();
             found.truncate(limit as usize);
         }
-        let cursors = found.iter().map(|it| listing.cursor_of(it));
-        let furthest =
-            if found.len() < limit as usize { Cursor::START } else { cursors.clone().min().unwrap_or(before) };
-        List::Transfers(listing).require_whole(self.sql, self.coverage, furthest..before, cursors)?;
         Ok(found)
     }
 
-    fn select(&mut self, filter: &str, order: &str, parameters: &[Value]) -> Result<Vec<ArchivedTransfer>, Error> {
-        let (columns, and_shown) = (ArchivedTransfer::columns(self.coverage.format), self.coverage.and_shows("t"));
-        let rows = self
-            .sql
-            .query(&format!("SELECT {columns} FROM transfers t WHERE {filter}{and_shown} {order}"), parameters)?;
-        rows.into_iter().map(|mut row| ArchivedTransfer::from_row(&mut row, self.coverage.network)).collect()
+    /// At least the last so many within those cursors, if the partition has them.
+    fn listed(
+        &self,
+        partition: u64,
+        listing: Listing,
+        within: Range<Cursor>,
+        limit: u32,
+    ) -> Result<Vec<ArchivedTransfer>, Error> {
+        let name = rows::key_of_listing(partition, listing);
+        let bound = |cursor: Cursor| key![&name[..], cursor.time(), cursor.position()];
+        let (mut keys, mut found) = (bound(within.start)..bound(within.end), Vec::new());
+        while found.len() < limit as usize {
+            let (pairs, mut places) = (self.view.scan(vec![keys.clone()], true, limit)?, Vec::new());
+            for (key, _) in pairs.iter() {
+                let [_, _, height, entry, shard] = Parts::of_rows(key)?.skip(NAME_BYTES)?.numbers()?;
+                places.push([shard, height, entry]);
+                keys.end = key.into();
+            }
+            found.extend(self.at(&places)?.into_iter().filter(|it| listing.has(it)));
+            if places.len() < limit as usize {
+                break;
+            }
+        }
+        Ok(found)
     }
+}
+
+/// The hashes of a block's records, from all its transfers in their order.
+pub(crate) fn records_of(transfers: &[ArchivedTransfer]) -> Vec<Hash> {
+    transfers.iter().map(|it| Record::Settlement(it.settlement).hash()).collect()
+}
+
+fn missing(shard: ShardId, height: Height) -> Error {
+    Error::Damaged(format!("block {height} of shard {shard}: it is missing"))
 }

@@ -4,7 +4,7 @@ use super::account::{Account, Walk};
 use super::{Archive, ArchivedTransfer, Cursor, Movement, Searcher};
 use crate::Error;
 use client::ReadToken;
-use protocol::{Address, Anchor, Outcome, Position, Settlement, codec};
+use protocol::{Address, Outcome, Settlement};
 use std::collections::BTreeMap;
 
 /// Q6: a token remembers the payees of only its latest credits. These many movements are searched for them.
@@ -17,7 +17,7 @@ impl Archive {
         shown: impl IntoIterator<Item = &'a ArchivedTransfer>,
     ) -> Result<ReadToken, Error> {
         let shown = Vec::from_iter(shown);
-        self.ask(|sql, coverage| token_of(Searcher { sql, coverage }, &shown))
+        self.ask(|view, coverage| token_of(Searcher { view, coverage }, &shown))
     }
 
     pub fn token_of_movements(&self, account: Address, shown: &[Movement]) -> Result<ReadToken, Error> {
@@ -33,7 +33,7 @@ impl Account<'_> {
     /// as the reader of a balance has. `last` must have been written before this question began.
     pub fn token_up_to(&mut self, last: Cursor) -> Result<ReadToken, Error> {
         let latest = self.movements(Walk::Before(last.next()), LATEST_MOVEMENTS)?;
-        // The database may have been replaced by one that has less.
+        // The index may have been replaced by one that has less.
         self.owner().require(latest.first().is_some_and(|it| it.cursor == last))?;
         let mut token = self.token_of(&latest)?;
         for progress in self.coverage.shards.iter().filter(|progress| self.was_in(progress.shard)) {
@@ -77,12 +77,12 @@ fn last_of_each_stream(shown: &[&ArchivedTransfer]) -> Vec<Settlement> {
     last.into_values().map(|it| it.settlement).collect()
 }
 
-fn token_of(mut searcher: Searcher, shown: &[&ArchivedTransfer]) -> Result<ReadToken, Error> {
+fn token_of(searcher: Searcher, shown: &[&ArchivedTransfer]) -> Result<ReadToken, Error> {
     let mut token = ReadToken::default();
-    for settlement in &last_of_each_stream(shown) {
-        let Position { shard, height, .. } = settlement.position;
-        let block = searcher.block(shard, height, false)?;
-        token.observe_settlement(settlement, codec::decode::<Anchor>(&block.anchor)?.header());
+    let settlements = last_of_each_stream(shown);
+    let blocks = Vec::from_iter(settlements.iter().map(|it| (it.position.shard, it.position.height)));
+    for (settlement, anchor) in settlements.iter().zip(searcher.anchors(&blocks)?) {
+        token.observe_settlement(settlement, anchor.header());
     }
     shown.iter().for_each(|it| token.observe_payee(it.transfer.payee, &it.settlement, it.time));
     Ok(token)

@@ -1,11 +1,11 @@
-//! A statement's movements, a piece at a time. Each line takes two look-ups in the database, a hash and some text, which
+//! A statement's movements, a piece at a time. Each line takes a hash and some text, which
 //! is too much for one core. So several pieces are read at once, and the statement joins them.
 
 use super::account::{Account, Walk, does_not_add_up};
 use super::scanning::Scan;
 use super::{Archive, Cursor, Movement, Origin};
 use crate::sums::Sum;
-use crate::{Error, sql};
+use crate::{Error, time_left, within};
 use client::ReadToken;
 use protocol::{Address, Time};
 use std::ops::Range;
@@ -17,9 +17,9 @@ const LINES_OF_ONLY_PIECE: u32 = 4096;
 const LINES_PER_PIECE: u32 = 2048;
 /// Of a statement that has several, so that it begins soon.
 const LINES_OF_FIRST_PIECE: u32 = 256;
-/// The most connections that one statement uses.
-pub const MAX_PIECES_AT_ONCE: usize = 8;
-/// Two for each core, since a reader waits for PostgreSQL about half of the time.
+/// The most links that one statement uses.
+const MAX_PIECES_AT_ONCE: usize = 8;
+/// Two for each core, since a reader waits for the archive about half of the time.
 pub(super) static PIECES_AT_ONCE: LazyLock<usize> =
     LazyLock::new(|| (2 * thread::available_parallelism().map_or(1, usize::from)).min(MAX_PIECES_AT_ONCE));
 /// Of the threads that read them, so that a gateway's fares go first. Linux keeps it for each thread.
@@ -92,7 +92,7 @@ impl Account<'_> {
     fn read_piece(&mut self, span: Span, lines: u32, period: Range<Time>) -> Result<Vec<Movement>, Error> {
         let mut movements = self.movements(Walk::After(span.after), lines)?;
         movements.retain(|movement| movement.cursor.position() <= span.last.position());
-        // The database may have been replaced since the statement began, by one that has less.
+        // The index may have been replaced since the statement began, by one that has less.
         self.coverage.require_whole(period, |shard| self.was_in(shard))?;
         if movements.last().map_or(span.after, |last| last.cursor).position() < span.last.position() {
             let owner = self.owner();
@@ -124,13 +124,12 @@ impl Archive {
         digest: &(impl Fn(&[Movement]) -> D + Sync),
         meanwhile: impl FnOnce() -> T,
     ) -> (Vec<Result<Piece<D>, Error>>, T) {
-        let patience = sql::time_left();
+        let patience = time_left();
         let read = move |span| {
             // It is only slower for others if this is refused.
             let _ = rustix::process::nice(NICENESS);
-            let movements = sql::within(patience, || {
-                self.account(address, |it| it.read_piece(span, LINES_PER_PIECE, period.clone()))
-            })?;
+            let movements =
+                within(patience, || self.account(address, |it| it.read_piece(span, LINES_PER_PIECE, period.clone())))?;
             Ok(Piece::of(movements, digest))
         };
         thread::scope(|scope| {

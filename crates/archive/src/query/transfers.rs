@@ -4,13 +4,14 @@ use super::account::Account;
 use super::owners::Owners;
 use super::searching::{Listing, Searcher};
 use super::{Archive, Cursor, Direction, Page};
-use crate::sql::{Connection, values};
+use crate::index::View;
+use crate::index::keys::{Table, after, key};
 use crate::{ArchivedTransfer, Error, Inquiry, Progress};
 use client::ReadToken;
 use protocol::merkle::{Log, Proof};
 use protocol::{
-    Address, Amount, Anchor, Committees, Epoch, GRACE, Genesis, Hash, Introduction, Invalid, MAX_LIFETIME, Outcome,
-    Position, QUORUM, Receipt, Record, Reference, Settlement, Time, TransferId, Verified, Zip215, codec,
+    Address, Amount, Anchor, Committees, Epoch, GRACE, Genesis, Introduction, Invalid, MAX_LIFETIME, Outcome, Position,
+    QUORUM, Receipt, Record, Reference, Settlement, Time, TransferId, Verified, Zip215, codec,
 };
 
 /// What it must mean if a transfer is not found.
@@ -46,8 +47,8 @@ impl Archive {
         absence: Absence,
         token: &ReadToken,
     ) -> Result<Option<ArchivedTransfer>, Error> {
-        self.ask(|sql, coverage| {
-            if let Some(found) = (Searcher { sql, coverage }).by_id(id)? {
+        self.ask(|view, coverage| {
+            if let Some(found) = (Searcher { view, coverage }).by_id(id)? {
                 return Ok(Some(found));
             }
             if let Absence::AsOf(inquiry) = &absence {
@@ -57,7 +58,7 @@ impl Archive {
             match &absence {
                 Absence::AsOf(inquiry) => {
                     let mut running = coverage.shards.iter().filter(|it| !it.retired);
-                    running.try_for_each(|it| self.require_later(sql, it, inquiry))?;
+                    running.try_for_each(|it| self.require_later(view, it, inquiry))?;
                     coverage.require_whole(Time(0)..Time(u64::MAX), |_| true)?;
                 }
                 Absence::Expired(expiry) => coverage.require_closed(*expiry)?,
@@ -67,16 +68,15 @@ impl Archive {
     }
 
     /// Five of those who sign the shard's next block had not signed as high as its last written one, when they were asked.
-    fn require_later(&self, sql: &mut dyn Connection, written: &Progress, inquiry: &Inquiry) -> Result<(), Error> {
+    fn require_later(&self, view: &View, written: &Progress, inquiry: &Inquiry) -> Result<(), Error> {
         let Progress { shard, epoch, height, .. } = *written;
-        // The epoch is sealed. Its row goes only once a later one has come.
-        let query = "SELECT introduction FROM committees WHERE shard = $1 AND epoch >= $2 ORDER BY epoch LIMIT 1";
         let keys = if epoch == Epoch(0) {
             self.genesis.directory.committee(shard).map(|committee| committee.keys())
         } else {
             let lost = || Error::Damaged(format!("it has lost the committee of shard {shard}"));
-            let mut row = sql.query(query, &values![shard, epoch.0])?.pop().ok_or_else(lost)?;
-            let introduction = codec::decode::<Introduction>(&row.bytes()?)?;
+            // An epoch's row goes only once a later one has come.
+            let found = view.first(key![Table::Committees, shard, epoch]..after(key![Table::Committees, shard]))?;
+            let introduction = codec::decode::<Introduction>(found.first().ok_or_else(lost)?.1)?;
             (introduction.committee().epoch == epoch).then(|| introduction.committee().keys())
         };
         let Some(keys) = keys.filter(|_| height.0 > 0) else { return written.require(false) };
@@ -108,19 +108,19 @@ impl Archive {
         limit: u32,
         token: &ReadToken,
     ) -> Result<Page<ArchivedTransfer>, Error> {
-        self.ask(|sql, coverage| {
+        self.ask(|view, coverage| {
             if let Err(why) = coverage.require_transfers(token) {
                 if side == Direction::Credit {
                     return Err(why);
                 }
-                let owners = Owners::load(sql, &self.genesis, coverage, account.bucket())?;
-                Account { sql, archive: self, coverage, address: account, owners }.require_owners(token)?;
+                let owners = Owners::load(view, &self.genesis, coverage, account.bucket())?;
+                Account { view, archive: self, coverage, address: account, owners }.require_owners(token)?;
             }
             let moves_money =
                 |row: ArchivedTransfer| (row.part_of.is_none() || row.transfer.amount > Amount::ZERO).then_some(row);
             let listing = Listing::Reference(account, side, reference);
             let reach = (coverage.slowest(), coverage.freshness());
-            Searcher { sql, coverage }.page_by_time(listing, (before, limit), reach, moves_money)
+            Searcher { view, coverage }.page_by_time(listing, (before, limit), reach, moves_money)
         })
     }
 
@@ -158,8 +158,10 @@ impl Archive {
     ) -> Result<(T, Committees), Error> {
         let Position { shard, height, .. } = settlements[0].position;
         let damaged = |why: &dyn std::fmt::Display| Error::Damaged(format!("block {height} of shard {shard}: {why}"));
-        let block = self.ask(|sql, coverage| Searcher { sql, coverage }.block(shard, height, true))?;
-        let (anchor, records) = (codec::decode(&block.anchor)?, codec::decode::<Vec<Hash>>(&block.records)?);
+        let (anchor, records) = self.ask(|view, coverage| {
+            let searcher = Searcher { view, coverage };
+            Ok((searcher.anchors(&[(shard, height)])?.remove(0), searcher.records(shard, height)?))
+        })?;
 
         let log: Log = records.iter().copied().collect();
         let proofs = settlements.iter().map(|&settlement| {

@@ -1,14 +1,17 @@
 //! The two ways in which a shard's rows stop following its blocks: some blocks are lost, or the shard retires.
 
-use super::rows::{date_of, key_of_movement, passed_after, steady_time_of};
-use super::{Indexer, advance, checkpoint_rows, locked, replace_checkpoint};
-use crate::progress::{Coverage, Progress};
-use crate::sql::{Connection, Durability, Value, note_deletion, values};
+use super::rows::{Rows, date_of, steady_time_of, unless_in_future};
+use super::{Indexer, advance, checkpoints};
+use crate::index::keys::{Parts, Table, after, key};
+use crate::index::rows::OwnerAfterGap;
+use crate::index::{Transaction, View, under};
+use crate::progress::{Gap, Progress};
 use crate::{Database, Error, holds, subtrees};
 use chain::Chain;
 use protocol::{
-    Bucket, ClosedExpiries, Directory, Generation, Genesis, Height, Retirement, Route, ShardId, Time, codec,
+    Address, Bucket, ClosedExpiries, Directory, Generation, Height, Retirement, Route, ShardId, Time, codec,
 };
+use std::ops::Range;
 use std::sync::Arc;
 
 /// What to do about a retired shard whose last blocks are not written.
@@ -28,24 +31,26 @@ impl Indexer {
         if Self::is_in_future(&chain, clock) || Self::is_mid_move(&chain) {
             return Err(Error::Behind { shard, time });
         }
-        let (parts, used) = (checkpoint_rows(&chain), chain.used_expiries());
-        locked(&database, Durability::Synced, shard, |sql, written| {
-            // G2: another archive has ended the shard, so nothing is lost that is not recorded already.
+        database.change(shard, |transaction| {
+            let written = transaction.state.progress.clone();
             if written.retired {
                 return Ok(());
             }
             if written.height < chain.tip().id().height {
-                record_gap(sql, &written, time, &used, chain.directory().version, |bucket| chain.route(bucket))?;
+                let confirmed = Progress::confirmed(&transaction.view, shard)?;
+                let route = |bucket| chain.route(bucket);
+                record_gap(transaction, time, chain.used_expiries(), chain.directory().version, route)?;
                 if written.is_in_doubt {
-                    widen_gaps(sql, shard)?;
+                    widen_gaps(&mut transaction.state.gaps, &confirmed);
                 }
-                delete_disproven(sql, &chain)?;
-                holds::list_those_of_gaps(sql, &chain)?;
-                subtrees::write_peaks(sql, shard, chain.history())?;
-                subtrees::write_block(sql, shard, chain.tip().id())?;
-                advance(sql, &written, &chain, passed_after(written.passed, steady_time_of(chain.tip()), clock))?;
+                delete_disproven(transaction, &chain, &confirmed)?;
+                holds::list_all(transaction, &chain)?;
+                subtrees::end_gap(transaction, chain.tip().id(), chain.history())?;
+                transaction.state.progress.passed =
+                    written.passed.max(unless_in_future(steady_time_of(chain.tip()), clock));
+                advance(transaction, &chain);
             }
-            replace_checkpoint(sql, &chain, &parts)
+            checkpoints::replace(transaction, &chain).map(drop)
         })?;
         Ok(Self::new(database, chain))
     }
@@ -75,173 +80,163 @@ impl Indexer {
         clock: Time,
     ) -> Result<bool, Error> {
         let Some(&Retirement { history, .. }) = directory.retirement(shard) else { return Ok(false) };
-        // The inner error is for after the commit.
-        locked(database, Durability::Synced, shard, |sql, written| {
+        // The inner error is for after the write.
+        database.change(shard, |transaction| {
+            let (view, written) = (transaction.view.clone(), transaction.state.progress.clone());
             if written.retired {
                 return Ok(Ok(true));
             }
-            let is_short = written.height < history.height;
-            if is_short && if_missing == IfMissing::Wait {
-                doubt(sql, shard)?;
-                return Ok(Ok(false));
-            }
-            let confirmed = Progress::confirmed(sql, shard)?;
+            let (confirmed, is_short) = (Progress::confirmed(&view, shard)?, written.height < history.height);
             let has_root = !is_short && history.height > Height(0);
-            let root = if has_root { subtrees::root(sql, shard, history.height)? } else { None };
-            if root.is_some_and(|root| root != history.root) {
-                doubt(sql, shard)?;
-                return Ok(Err(Error::Damaged(format!(
-                    "its blocks of shard {shard} are not those that governance recorded when the shard retired, so \
-                     someone has signed others with the retired keys"
-                ))));
+            let root = if has_root { subtrees::root(&view, shard, history.height)? } else { None };
+            let is_false = root.is_some_and(|root| root != history.root);
+            if is_false || (is_short && if_missing == IfMissing::Wait) {
+                transaction.state.progress.is_in_doubt = true;
+                widen_gaps(&mut transaction.state.gaps, &confirmed);
+                return Ok(if is_false { Err(false_history(shard)) } else { Ok(false) });
             }
             // If a gap hides the root, the state after that gap may be false too. So is one that pays after the notice's height.
-            let query = "SELECT height FROM transfers WHERE shard = $1 AND height > $2 LIMIT 1";
-            let pays_later = !sql.query(query, &values![shard, history.height])?.is_empty();
+            let pays_later = transaction.state.last_transfer > history.height;
             let is_all_confirmed = confirmed.height >= history.height;
-            if pays_later || (root.is_none() && !is_all_confirmed) || has_gap_past(sql, &confirmed, history.height)? {
-                let route = |bucket| directory.placement.route(bucket);
+            let has_gap_past = has_gap_past(&view, &transaction.state.gaps, &confirmed, history.height)?;
+            let route = |bucket| directory.placement.route(bucket);
+            if pays_later || (root.is_none() && !is_all_confirmed) || has_gap_past {
                 let (mut used, mut until, mut last) = (ClosedExpiries::default(), Time(0), &confirmed);
                 if !is_all_confirmed {
                     // Its last state is lost too, so nothing bounds the expiries that it has used.
                     used.close(Time(0)..=Time(u64::MAX), Time(0));
                     (until, last) = (clock, &written);
                 }
-                record_gap(sql, &written, until, &used, directory.version, route)?;
+                record_gap(transaction, until, used, directory.version, route)?;
                 // Readers learn from these counts which shards exist, and it may have filled a new one during the gap.
-                let counts: Vec<_> = directory.committees.iter().map(|peer| last.counts(peer.shard())).collect();
-                sql.query("UPDATE shards SET counts = $2 WHERE shard = $1", &values![shard, codec::encode(&counts)])?;
+                transaction.state.progress.counts =
+                    directory.committees.iter().map(|it| last.counts(it.shard())).collect();
             }
-            widen_gaps(sql, shard)?;
+            widen_gaps(&mut transaction.state.gaps, &confirmed);
             // Only the last gap's end is proven. The owners at an earlier one may be a thief's word.
-            let query = "SELECT from_height FROM gaps WHERE shard = $1 AND from_height >= $2 LIMIT 2";
-            if sql.query(query, &values![shard, confirmed.height])?.len() > 1 {
-                let query = "DELETE FROM owners_after_gaps WHERE gap_shard = $1 AND steady_time >= $2";
-                sql.query(query, &values![shard, confirmed.passed])?;
-                note_deletion(sql)?;
-                record_owners(sql, &confirmed, directory.version, |bucket| directory.placement.route(bucket))?;
+            if gaps_after(&transaction.state.gaps, &confirmed).count() > 1 {
+                let stays = |owner: &OwnerAfterGap| owner.steady_time < confirmed.passed;
+                transaction.delete(under(key![Table::OwnersAfterGaps]), |key, value| {
+                    Ok(Parts::of_table(key)?.numbers::<2>()?[1] == u64::from(shard.0) && !stays(&codec::decode(value)?))
+                })?;
+                record_owners(transaction, &confirmed, directory.version, route, stays)?;
             }
             // A thief's state can list any shards, and readers would wait for them.
-            let query = "DELETE FROM forwards WHERE shard = $1 AND receiver >= $2 RETURNING shard";
-            if !sql.query(query, &values![shard, ShardId::from_slot(directory.committees.len())])?.is_empty() {
-                note_deletion(sql)?;
-            }
-            let query =
-                "UPDATE shards SET retired = 1, is_in_doubt = 0, directory_version = $2, flushed = $3 WHERE shard = $1";
-            sql.query(query, &values![shard, directory.version, codec::encode(&directory.notices.flushed)])?;
+            let unknown = ShardId::from_slot(directory.committees.len());
+            delete_forwards(transaction, key![Table::Forwards, shard, unknown]..after(key![Table::Forwards, shard]))?;
+            let progress = &mut transaction.state.progress;
+            (progress.retired, progress.is_in_doubt) = (true, false);
+            (progress.directory_version, progress.flushed) = (directory.version, directory.notices.flushed.clone());
             Ok(Ok(true))
         })?
     }
 }
 
-/// Whether a gap after the confirmed mark ends above the notice's height. The root says nothing of the state there.
-fn has_gap_past(sql: &mut dyn Connection, confirmed: &Progress, end: Height) -> Result<bool, Error> {
-    let Some(start) = last_gap_after(sql, confirmed)? else { return Ok(false) };
-    Ok(start >= end || !subtrees::has_block(sql, confirmed.shard, end)?)
+fn false_history(shard: ShardId) -> Error {
+    Error::Damaged(format!(
+        "its blocks of shard {shard} are not those that governance recorded when the shard retired, so someone has signed \
+         others with the retired keys"
+    ))
 }
 
-/// The height before the shard's last gap, unless this mark covers that gap.
-fn last_gap_after(sql: &mut dyn Connection, mark: &Progress) -> Result<Option<Height>, Error> {
-    let query = "SELECT from_height FROM gaps WHERE shard = $1 AND from_height >= $2 ORDER BY from_height DESC LIMIT 1";
-    sql.query(query, &values![mark.shard, mark.height])?.pop().map(|mut row| row.number().map(Height)).transpose()
+/// Whether a gap after the confirmed mark ends above the notice's height. The root says nothing of the state there.
+fn has_gap_past(view: &View, gaps: &[Gap], confirmed: &Progress, end: Height) -> Result<bool, Error> {
+    let Some(start) = gaps_after(gaps, confirmed).max() else { return Ok(false) };
+    Ok(start >= end || subtrees::hash_of(view, confirmed.shard, end)?.is_none())
+}
+
+/// The height before each gap that this mark does not cover.
+fn gaps_after(gaps: &[Gap], mark: &Progress) -> impl Iterator<Item = Height> {
+    gaps.iter().map(|gap| gap.after).filter(|&after| after >= mark.height)
 }
 
 /// G2: until a mark covers a gap, the state at its end may be a thief's, and hold any shard's buckets. So the handovers
 /// after it go beside the gap's own owners, which count only for a bucket that readers have followed to this shard.
-pub(super) fn write_handovers(sql: &mut dyn Connection, chain: &Chain, rows: &[&[Value]]) -> Result<(), Error> {
-    if rows.is_empty() {
+pub(super) fn write_handovers(transaction: &mut Transaction, chain: &Chain, rows: &Rows) -> Result<(), Error> {
+    if rows.handovers.is_empty() {
         return Ok(());
     }
-    let confirmed = Progress::confirmed(sql, chain.shard())?;
-    if last_gap_after(sql, &confirmed)?.is_none() {
-        return sql.insert("owners", rows);
-    }
-    let query = "INSERT INTO owners_after_gaps (bucket, generation, shard, steady_time, gap_shard, directory_version)
-                 VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING";
-    let author = values![chain.shard(), chain.directory().version];
-    rows.iter().try_for_each(|&row| sql.query(query, &[row, &author].concat()).map(drop))
-}
-
-fn doubt(sql: &mut dyn Connection, shard: ShardId) -> Result<(), Error> {
-    sql.query("UPDATE shards SET is_in_doubt = 1 WHERE shard = $1", &values![shard])?;
-    widen_gaps(sql, shard)
-}
-
-/// A retired shard's gaps reach back to its confirmed mark. No transaction may end with one that does not yet.
-fn widen_gaps(sql: &mut dyn Connection, shard: ShardId) -> Result<(), Error> {
-    let confirmed = Progress::confirmed(sql, shard)?;
-    let query = "UPDATE gaps SET from_time = $3, closed_before = $4,
-                 until_time = CASE WHEN from_time > until_time THEN from_time ELSE until_time END
-                 WHERE shard = $1 AND from_height > $2";
-    let closed = codec::encode(&confirmed.closed);
-    sql.query(query, &values![shard, confirmed.height, confirmed.start_of_gap(), closed]).map(drop)
-}
-
-/// Unproven rows of what this later state has not sent or handed over yet have the keys that the next rows will need.
-/// There are none unless someone has signed a second chain.
-fn delete_disproven(sql: &mut dyn Connection, chain: &Chain) -> Result<(), Error> {
-    let (shard, mut deleted) = (chain.shard(), 0);
-    let mark = Progress::confirmed(sql, shard)?;
-    for peer in chain.directory().committees.iter().map(|peer| peer.shard()) {
-        let unsent = values![shard, peer, chain.tip().counts(peer).sent.max(mark.counts(peer).sent)];
-        for table in ["streams", "forwards"] {
-            let query =
-                format!("DELETE FROM {table} WHERE shard = $1 AND receiver = $2 AND position >= $3 RETURNING shard");
-            deleted += sql.query(&query, &unsent)?.len();
-        }
-    }
-    let ledger = chain.ledger();
-    for (bucket, held) in Bucket::all().filter_map(|bucket| Some((bucket, ledger.as_ref()?.generation(bucket)?))) {
-        // This state may be a thief's too, and claim any bucket. Another shard's handover must stay.
-        let is_first_owner = chain.genesis().directory.placement.route(bucket) == Route { shard, generation: held };
-        let query = "DELETE FROM owners WHERE bucket = $1 AND generation = $2 AND steady_time >= $3
-                     AND ($4 = CAST(1 AS BIGINT)
-                          OR EXISTS (SELECT 1 FROM owners WHERE bucket = $1 AND generation = $5 AND shard = $6))
-                     RETURNING shard";
-        deleted += sql.query(query, &values![bucket, held.next(), mark.passed, is_first_owner, held, shard])?.len();
-    }
-    if deleted > 0 { note_deletion(sql) } else { Ok(()) }
-}
-
-/// G2: a thief's state can hold any account, so the hidden rows of an ended shard may have the keys of these movements.
-/// Each generation has one owner, so no true row is in their way.
-pub(super) fn make_way(sql: &mut dyn Connection, genesis: &Genesis, movements: &[&[Value]]) -> Result<(), Error> {
-    let query = "DELETE FROM movements WHERE account = $1 AND generation = $2 AND height = $3 AND step = $4
-                 AND shard = $5 AND height > $6 AND height <= $7";
-    for (shard, after, last) in Coverage::load(sql, genesis, &Default::default())?.hidden_for_good() {
-        for row in movements {
-            sql.query(query, &[&key_of_movement(row)[..], &values![shard, after, last]].concat())?;
+    let confirmed = Progress::confirmed(&transaction.view, chain.shard())?;
+    let is_after_gap = gaps_after(&transaction.state.gaps, &confirmed).next().is_some();
+    let (directory_version, steady_time) = (chain.directory().version, rows.handed_over_at);
+    for &(bucket, Route { shard, generation }) in &rows.handovers {
+        if is_after_gap {
+            let owner = OwnerAfterGap { shard, directory_version, steady_time };
+            transaction.put_new(key![Table::OwnersAfterGaps, bucket, chain.shard(), generation], &owner)?;
+        } else {
+            transaction.batch.put(&key![Table::Owners, bucket, generation], &(shard, steady_time));
         }
     }
     Ok(())
 }
 
-/// Any bucket may have left the shard during the gap, so the owners as of its end are written down.
-fn record_gap(
-    sql: &mut dyn Connection,
-    from: &Progress,
-    until: Time,
-    used: &ClosedExpiries,
-    directory_version: u64,
-    route: impl Fn(Bucket) -> Route,
-) -> Result<(), Error> {
-    let (closed_before, used_after) = (codec::encode(&from.closed), codec::encode(used));
-    let (since, until) = (from.start_of_gap(), until.max(from.passed));
-    sql.insert("gaps", &[&values![from.shard, from.height, since, until, closed_before, used_after]])?;
-    record_owners(sql, from, directory_version, route)
+/// A retired shard's gaps reach back to its confirmed mark. No batch may end with one that does not yet.
+fn widen_gaps(gaps: &mut [Gap], confirmed: &Progress) {
+    for gap in gaps.iter_mut().filter(|gap| gap.after > confirmed.height) {
+        (gap.from, gap.until) = (confirmed.start_of_gap(), gap.until.max(gap.from));
+        gap.closed_before = confirmed.closed.clone();
+    }
 }
 
-fn record_owners(
-    sql: &mut dyn Connection,
-    from: &Progress,
+/// Unproven rows of what this later state has not sent or handed over yet would pass for its own.
+/// There are none unless someone has signed a second chain.
+fn delete_disproven(transaction: &mut Transaction, chain: &Chain, mark: &Progress) -> Result<(), Error> {
+    let (shard, view) = (chain.shard(), transaction.view.clone());
+    for peer in chain.directory().committees.iter().map(|peer| peer.shard()) {
+        let (stream, sent) =
+            (key![Table::Forwards, shard, peer], chain.tip().counts(peer).sent.max(mark.counts(peer).sent));
+        delete_forwards(transaction, key![&stream[..], sent]..after(stream))?;
+    }
+    let (ledger, owner) =
+        (chain.ledger(), |bucket, generation| view.get::<(ShardId, Time)>(key![Table::Owners, bucket, generation]));
+    for (bucket, held) in Bucket::all().filter_map(|bucket| Some((bucket, ledger.as_ref()?.generation(bucket)?))) {
+        // This state may be a thief's too, and claim any bucket. Another shard's handover must stay.
+        let is_first_owner = chain.genesis().directory.placement.route(bucket) == Route { shard, generation: held };
+        if owner(bucket, held.next())?.is_some_and(|(_, steady_time)| steady_time >= mark.passed)
+            && (is_first_owner || owner(bucket, held)?.is_some_and(|(owner, _)| owner == shard))
+        {
+            transaction.batch.push(&key![Table::Owners, bucket, held.next()], None);
+        }
+    }
+    Ok(())
+}
+
+fn delete_forwards(transaction: &mut Transaction, range: Range<Vec<u8>>) -> Result<(), Error> {
+    for (key, value) in transaction.view.all(range)?.iter() {
+        let (payee, _): (Address, (ShardId, u64)) = codec::decode(value)?;
+        transaction.batch.push(key, None);
+        transaction.batch.push(&key![Table::ForwardsByPayee, payee, Parts::of_table(key)?.0], None);
+    }
+    Ok(())
+}
+
+/// After the last block that is written. Any bucket may have left the shard during the gap, so the owners as of its end are
+/// written down.
+fn record_gap(
+    transaction: &mut Transaction,
+    until: Time,
+    used_after: ClosedExpiries,
     directory_version: u64,
     route: impl Fn(Bucket) -> Route,
 ) -> Result<(), Error> {
-    let passed = from.passed;
-    for (bucket, route) in Bucket::all().map(|bucket| (bucket, route(bucket))) {
-        if route.generation > Generation(1) {
-            let query = "INSERT INTO owners_after_gaps VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING";
-            sql.query(query, &values![bucket, from.shard, route.generation, route.shard, directory_version, passed])?;
+    let last = transaction.state.progress.clone();
+    let (from, until, closed_before) = (last.start_of_gap(), until.max(last.passed), last.closed.clone());
+    transaction.state.gaps.push(Gap { shard: last.shard, after: last.height, from, until, closed_before, used_after });
+    record_owners(transaction, &last, directory_version, route, |_| true)
+}
+
+/// In place of any that are there, unless one `stays`.
+fn record_owners(
+    transaction: &mut Transaction,
+    from: &Progress,
+    directory_version: u64,
+    route: impl Fn(Bucket) -> Route,
+    stays: impl Fn(&OwnerAfterGap) -> bool,
+) -> Result<(), Error> {
+    for (bucket, Route { shard, generation }) in Bucket::all().map(|bucket| (bucket, route(bucket))) {
+        let key = key![Table::OwnersAfterGaps, bucket, from.shard, generation];
+        if generation > Generation(1) && !transaction.view.get(key.clone())?.is_some_and(|it| stays(&it)) {
+            transaction.batch.put(&key, &OwnerAfterGap { shard, directory_version, steady_time: from.passed });
         }
     }
     Ok(())

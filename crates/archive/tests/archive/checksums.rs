@@ -12,7 +12,7 @@ use tempfile::TempDir;
 pub const PAGE_BYTES: usize = 4096;
 
 pub fn sqlite(file: &Path) -> Location {
-    Location::Sqlite(file.into())
+    Location::Local(file.into())
 }
 
 /// Two fares from the first wallet to the second. Returns the archive's warning.

@@ -48,7 +48,7 @@ fn look_up_all(world: &World, fares: &[Fare], bytes: &[u8], harm: &str) -> usize
     let folder = tempfile::TempDir::new().unwrap();
     let file = folder.path().join("damaged.sqlite");
     fs::write(&file, bytes).unwrap();
-    let archive = Archive::new(Location::Sqlite(file), world.genesis.clone());
+    let archive = Archive::new(Location::Local(file), world.genesis.clone());
     let is_found = |&&fare: &&Fare| {
         let Ok(answer) = find(&archive, fare) else { return false };
         let found = answer.unwrap_or_else(|| panic!("a paid fare was never executed, after {harm}"));
@@ -117,7 +117,7 @@ fn a_row_that_postgres_has_lost_denies_no_paid_fare() {
 #[test]
 fn a_sound_database_is_never_called_damaged_while_it_is_written() {
     let (server, folder) = (Postgres::start(), tempfile::TempDir::new().unwrap());
-    for location in [Location::Sqlite(folder.path().join("archive.sqlite")), server.location()] {
+    for location in [Location::Local(folder.path().join("archive.sqlite")), server.location()] {
         let mut world = World::new();
         let [mut books, mut standby] = [(); 2].map(|()| Books::at(location.clone(), &world));
         let closed = pay(1, &mut world, &mut books)[0].1;
@@ -259,7 +259,7 @@ fn mark(database: &Database) -> Result<(), Error> {
 #[test]
 fn seals_hold_whatever_is_written_at_the_same_time() {
     let (server, folder) = (Postgres::start(), tempfile::TempDir::new().unwrap());
-    for location in [Location::Sqlite(folder.path().join("archive.sqlite")), server.location()] {
+    for location in [Location::Local(folder.path().join("archive.sqlite")), server.location()] {
         let mut world = World::new();
         let mut both = [(); 2].map(|()| Books::at(location.clone(), &world));
         let step = |_| {

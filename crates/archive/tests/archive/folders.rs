@@ -45,7 +45,7 @@ fn a_reader_whose_replica_lacks_a_merge_finds_the_files_that_it_lists() {
     ridgeline_archive::restore(books.location.to_string().as_ref(), &copy, world.genesis.network).unwrap();
     while wait_for(&books, folder.path(), DAY).unwrap().merge(&|_| true).unwrap() {}
 
-    let mut replica = Books::at(ridgeline_archive::Location::Sqlite(copy), &world);
+    let mut replica = Books::at(ridgeline_archive::Location::Local(copy), &world);
     assert_eq!(answers(&world, &mut replica, &ids).unwrap(), before);
 }
 

@@ -74,7 +74,7 @@ impl Scene {
     fn location(&self) -> Location {
         match &self.server {
             Some(server) => Location::Postgres(server.url().replace("@/postgres", "@/live")),
-            None => Location::Sqlite(self.copies.path().join("live")),
+            None => Location::Local(self.copies.path().join("live")),
         }
     }
 

@@ -33,7 +33,7 @@ impl Two {
     }
 
     fn reader(&self, file: &Path) -> Archive {
-        Archive::new(Location::Sqlite(file.into()), self.world.genesis.clone())
+        Archive::new(Location::Local(file.into()), self.world.genesis.clone())
     }
 
     fn restore(&self) -> Result<Option<PathBuf>, Error> {
@@ -65,7 +65,7 @@ fn a_reader_turns_to_the_copy_and_the_old_database_is_kept() {
     assert_eq!([fares(&reader), fares(&two.reader(&old))], [Ok(20), Ok(2)]);
     assert_eq!(two.lost.metadata().unwrap().permissions().mode() & 0o777, 0o640);
     two.world.pay(0, 1, 1, "");
-    let mut books = Books::at(Location::Sqlite(two.lost.clone()), &two.world);
+    let mut books = Books::at(Location::Local(two.lost.clone()), &two.world);
     books.catch_up(&two.world, SHARDS);
     assert_eq!(fares(&reader), Ok(21));
 }
@@ -93,14 +93,14 @@ fn a_link_stays_a_link() {
 #[test]
 fn a_restore_that_is_refused_changes_nothing() {
     let two = Two::new();
-    let writer = Books::at(Location::Sqlite(two.lost.clone()), &two.world);
+    let writer = Books::at(Location::Local(two.lost.clone()), &two.world);
     assert!(matches!(two.restore(), Err(Error::Unfit(why)) if why.contains("in use")));
     drop(writer);
 
     let of_another = restore(&two.good, &two.lost, NetworkId([9; _]));
     assert!(matches!(of_another, Err(Error::Unfit(why)) if why.contains("the archive of network")));
 
-    drop(Books::at(Location::Sqlite(two.good.clone()), &two.world));
+    drop(Books::at(Location::Local(two.good.clone()), &two.world));
     let mut bytes = fs::read(&two.good).unwrap();
     *bytes.iter_mut().nth_back(100).unwrap() ^= 1;
     for bytes in [&bytes[..], &bytes[..bytes.len() / 2], b"time,kind", b""] {
@@ -124,7 +124,7 @@ fn a_replay_answers_nothing_once_its_database_has_gone_back_or_has_a_new_gap() {
             replay.read(stretch, &mut |_| fares += 1).map(|()| fares)
         };
         restore(&two.lost, &two.good, two.world.genesis.network).unwrap();
-        let mut books = Books::at(Location::Sqlite(two.good.clone()), &two.world);
+        let mut books = Books::at(Location::Local(two.good.clone()), &two.world);
         if skips {
             books.skip(&two.world, shard).unwrap();
         }

@@ -295,7 +295,7 @@ pub fn in_both_databases(test: impl Fn(World, Books)) {
 impl Books {
     pub fn in_sqlite(world: &World) -> Self {
         let folder = TempDir::new().unwrap();
-        let books = Self::at(Location::Sqlite(folder.path().join("archive.sqlite")), world);
+        let books = Self::at(Location::Local(folder.path().join("archive.sqlite")), world);
         Self { _folder: Some(folder), ..books }
     }
 
@@ -315,7 +315,7 @@ impl Books {
     /// As another program would.
     pub fn execute(&self, statements: &str) {
         match &self.location {
-            Location::Sqlite(path) => rusqlite::Connection::open(path).unwrap().execute_batch(statements).unwrap(),
+            Location::Local(path) => rusqlite::Connection::open(path).unwrap().execute_batch(statements).unwrap(),
             Location::Postgres(url) => ridgeline_archive::fixtures::execute_at(url, statements),
         }
     }

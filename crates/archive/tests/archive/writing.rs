@@ -134,7 +134,7 @@ fn race_on_one_shard(world: &mut World, location: Location) {
 fn four_archives_on_one_shard_of_an_empty_database_write_each_block_once() {
     let (server, folder) = (Postgres::start(), tempfile::tempdir().unwrap());
     race_on_one_shard(&mut World::new(), server.location());
-    race_on_one_shard(&mut World::new(), Location::Sqlite(folder.path().join("archive.sqlite")));
+    race_on_one_shard(&mut World::new(), Location::Local(folder.path().join("archive.sqlite")));
 }
 
 #[test]

@@ -98,7 +98,7 @@ fn run_in(dir: &Path, pages: Pages, args: &Args, terminal: &Terminal) -> Result<
     supervisor.start_all(&terminal.fleet_progress())?;
     let mut archives = RunningArchives::start(&network, &this_program()?)?;
     let archive = network.archives()?.into_iter().next().map(|first| {
-        Archive::new(Location::Sqlite(first.database), genesis.clone()).with_openings(|shard| network.opening(shard))
+        Archive::new(Location::Local(first.database), genesis.clone()).with_openings(|shard| network.opening(shard))
     });
     let (access, tokens) = admit(&network)?;
     supervisor.wait_ready(READY_PATIENCE, &terminal.fleet_progress())?;

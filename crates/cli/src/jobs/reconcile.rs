@@ -17,7 +17,7 @@ use std::path::PathBuf;
 const EXAMPLES: &str = "\
 Examples:
   ridgeline reconcile --owner m0
-  ridgeline reconcile --owner m0 --dir new --old-database network/archive.sqlite wages.plan receipts/*.json
+  ridgeline reconcile --owner m0 --dir new --old-database network/archive.index wages.plan receipts/*.json
 
 Exit codes: 0 the account is reconciled, 6 something cannot be ruled out, or no proof came. It is safe to run it again.";
 

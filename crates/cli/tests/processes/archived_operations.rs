@@ -93,7 +93,7 @@ fn a_payee_reads_the_mandate_that_is_bound_to_it_and_nothing_else_of_the_rider()
 #[test]
 fn a_payee_is_not_forbidden_an_authorization_that_the_archive_has_not_reached() {
     let rig = Rig::start(1);
-    let empty = archive::Location::Sqlite(rig.shell.path("empty.sqlite"));
+    let empty = archive::Location::Local(rig.shell.path("empty.sqlite"));
     archive::Database::for_writing(empty, rig.transfer(Wallet(0), Wallet(0), 1).network).unwrap();
     let token = add_token(&rig, "office", &format!("history:{}", Merchant(0).address()));
     let (_gateway, api) = gateway(&rig, "--archive empty.sqlite");

@@ -55,7 +55,7 @@ fn a_mandate_that_has_just_become_final_is_collected_by_a_client_that_has_not_se
     let (_archive, rig) = with_archive(1);
     let (genesis, shop) = (rig.network.genesis(), Merchant(0));
     let archive =
-        archive::Archive::new(archive::Location::Sqlite(rig.shell.path("network/archive.sqlite")), genesis.clone());
+        archive::Archive::new(archive::Location::Local(rig.shell.path("network/archive.sqlite")), genesis.clone());
     let (client, network, token) = (rig.another_client(), genesis.network, Default::default());
     let office = Office { client, archive, network, patience: DEADLINE, token };
     for rider in (0..200).map(Wallet) {

@@ -368,7 +368,7 @@ fn a_wage_that_was_spent_before_its_debit_was_lost_is_not_paid_again_by_the_libr
 
     let _new = open_anew(&rig, "last", "new");
     let new = fleet::Network::open(rig.shell.path("new")).unwrap();
-    let (genesis, database) = (new.genesis(), archive::Location::Sqlite(rig.shell.path("new/archive.sqlite")));
+    let (genesis, database) = (new.genesis(), archive::Location::Local(rig.shell.path("new/archive.sqlite")));
     let payout = office::payout::Payout::read(wages.as_bytes(), |_| Ok(worker.address())).unwrap().0;
     let plan = serde_json::from_str(&rig.shell.read("plan")).unwrap();
     let left = rig.block_on(async {

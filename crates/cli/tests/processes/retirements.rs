@@ -75,7 +75,7 @@ fn an_archive_that_nobody_waits_for_is_complete_after_a_retirement_under_load_or
         retired.unwrap();
     });
 
-    let location = Location::Sqlite(rig.shell.path("network/archive.sqlite"));
+    let location = Location::Local(rig.shell.path("network/archive.sqlite"));
     let archive = Archive::new(location, rig.network.genesis().clone());
     let inquiry = rig.block_on(async { Witnesses::new(rig.client.clone()).inquire() });
     let look_up = |id| archive.transfer(id, Absence::AsOf(inquiry.clone()), &ReadToken::default());
@@ -337,7 +337,7 @@ fn old_keys_of_governance_that_prove_a_true_charter_anew_do_not_stop_an_archive(
     std::fs::write(rig.network.checkpoint_file(), codec::encode(&checkpoint)).unwrap();
 
     let mut archive = Service::start(&rig, "archive");
-    let location = Location::Sqlite(rig.shell.path("network/archive.sqlite"));
+    let location = Location::Local(rig.shell.path("network/archive.sqlite"));
     let reader = Archive::new(location, genesis);
     eventually("the added shard is archived", || {
         assert_eq!(archive.child.try_wait().unwrap(), None, "the archive has stopped");
@@ -374,7 +374,7 @@ fn old_keys_of_governance_that_pad_their_succession_do_not_spoil_an_archives_che
     let checkpoint = client::Checkpoint { introductions: vec![forged], directory: None, copy: None };
     std::fs::write(rig.network.checkpoint_file(), codec::encode(&checkpoint)).unwrap();
 
-    let reader = Archive::new(Location::Sqlite(rig.shell.path("network/archive.sqlite")), genesis);
+    let reader = Archive::new(Location::Local(rig.shell.path("network/archive.sqlite")), genesis);
     let added = || reader.progress().ok().and_then(|shards| Some(shards.get(1)?.height)).unwrap_or_default();
     for _ in 0..2 {
         let (before, mut archive) = (added(), Service::start(&rig, "archive"));
@@ -450,7 +450,7 @@ fn an_archive_that_accepts_a_gap_keeps_no_false_succession_of_governance() {
             }
         }
     };
-    let location = Location::Sqlite(rig.shell.path("network/archive.sqlite"));
+    let location = Location::Local(rig.shell.path("network/archive.sqlite"));
     let reader = Archive::new(location.clone(), genesis.clone());
     thread::scope(|scope| {
         for &id in &founders {
@@ -629,8 +629,7 @@ impl Thief {
 }
 
 fn await_archived(rig: &Rig, height: Height) {
-    let reader =
-        Archive::new(Location::Sqlite(rig.shell.path("network/archive.sqlite")), rig.network.genesis().clone());
+    let reader = Archive::new(Location::Local(rig.shell.path("network/archive.sqlite")), rig.network.genesis().clone());
     eventually("the archive has come that far", || {
         reader.progress().is_ok_and(|shards| shards.first().is_some_and(|shard| shard.height >= height))
     });
@@ -735,8 +734,7 @@ fn an_archive_takes_no_false_block_by_the_last_keys_of_a_shard_that_it_knows_to_
         rig.block_on(rig.client.directory()).unwrap().is_retired(SHARD)
     });
     rig.block_on(rig.network.connector().unwrap().save(&rig.client)).unwrap();
-    let reader =
-        Archive::new(Location::Sqlite(rig.shell.path("network/archive.sqlite")), rig.network.genesis().clone());
+    let reader = Archive::new(Location::Local(rig.shell.path("network/archive.sqlite")), rig.network.genesis().clone());
     let has_taken =
         || reader.progress().is_ok_and(|all| all.iter().any(|it| it.shard == SHARD && it.height > Height(0)));
     let mut is_misled = false;

@@ -2,7 +2,7 @@
 
 use crate::Gateway;
 use crate::problem::{Kind, Problem};
-use archive::{Archive, Error, MAX_PIECES_AT_ONCE, MAX_READERS, MIN_PATIENCE};
+use archive::{Archive, Error, MIN_PATIENCE};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::Semaphore;
@@ -18,16 +18,12 @@ pub(super) enum Queue {
     Statements,
     /// The later pieces.
     Downloads,
-    /// Long polls. They take turns at the lists' connections, and never hold them all.
+    /// Long polls. They take turns at the lists' queue, and never hold them all.
     Feeds,
 }
 
 /// How many of each queue are served at once. They are few, so that merchants leave the processor to the fares.
 const AT_ONCE: [usize; 5] = [3, 3, 2, 1, 2];
-const _: () = assert!(
-    AT_ONCE[0] + AT_ONCE[1] + AT_ONCE[2] + AT_ONCE[3] * MAX_PIECES_AT_ONCE <= MAX_READERS,
-    "no queue waits for another's connection"
-);
 static TURNS: std::sync::LazyLock<[Semaphore; 5]> = std::sync::LazyLock::new(|| AT_ONCE.map(Semaphore::new));
 /// How many questions the database has answered. A long queue is not its fault while this rises.
 static ANSWERED: AtomicU64 = AtomicU64::new(0);

@@ -1,0 +1,74 @@
+//! N4: brings the SQL database of an earlier release into a record.
+//!
+//! Those kept no payers' signatures, so no segments can be made from them. Instead the record keeps a copy of their rows, and of
+//! their history files. Every index of that record begins by loading these.
+
+mod dump;
+mod loading;
+mod postgres;
+mod row;
+mod source;
+mod sqlite;
+mod volumes;
+
+use crate::index::Folder;
+use crate::record::Record;
+use crate::{Database, Error, Location};
+use protocol::Genesis;
+use std::path::Path;
+use std::sync::Arc;
+
+/// It is told what is being done, and how many of how many steps are. The last is zero while it is not known.
+pub type Show<'a> = &'a (dyn Fn(&'static str, u64, u64) + Sync);
+
+/// An archive's folders.
+#[derive(Clone, Copy)]
+pub struct Folders<'a> {
+    pub genesis: &'a Arc<Genesis>,
+    pub record: &'a Record,
+    pub location: &'a Location,
+    /// Of its history files, if the operator has named one.
+    pub files: Option<&'a Path>,
+}
+
+impl Folders<'_> {
+    /// Opens the index, or begins it again. A SQLite file that lies at its location is migrated first, unless that was done.
+    pub fn open_index(self, show: Show) -> Result<Database, Error> {
+        if let Some(old) = self.location.old_file()
+            && !self.is_migrated()?
+        {
+            tracing::info!("migrating {}, which is left as it is", old.display());
+            return self.migrate(&Location::Local(old), show);
+        }
+        Database::open(Folder::take_for_writing(&self.location.index()?)?, self.genesis.network, |database| {
+            dump::listed(self.record, &database.index.folder.path)?
+                .map_or(Ok(()), |pieces| loading::load(database, self, &pieces, show))
+        })
+    }
+
+    /// The next to open the index makes it again.
+    pub fn give_up_index(self) -> Result<(), Error> {
+        Folder::take_for_writing(&self.location.index()?).map(|folder| folder.give_up())
+    }
+
+    pub fn is_migrated(self) -> Result<bool, Error> {
+        Ok(dump::listed(self.record, &std::env::temp_dir())?.is_some())
+    }
+
+    /// Leaves the `source` as it was. Its history files are in our `files`, or else where it says. After a failure the record
+    /// has no part of it, and this can be run again.
+    pub fn migrate(self, source: &Location, show: Show) -> Result<Database, Error> {
+        let mut source = source::Source::open(source, self.genesis.network)?;
+        let folder = Folder::take_for_writing(&self.location.index()?)?;
+        let mut writer = dump::Writer::new(self.record, folder.path.clone(), show);
+        source.copy(&mut writer)?;
+        volumes::keep(&mut source, self.record, self.files, &mut writer)?;
+        let pieces = writer.finish()?;
+        source.require_unchanged()?;
+        folder.give_up();
+        Database::open(folder, self.genesis.network, |database| {
+            loading::load(database, self, &pieces, show)?;
+            dump::list(self.record, &database.index.folder.path, pieces)
+        })
+    }
+}
