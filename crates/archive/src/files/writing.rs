@@ -134,6 +134,13 @@ impl Written {
         places::move_file(&self.scratch.0.join(kind.name()), &self.volume.path(&self.folder, kind))
     }
 
+    /// Reads every byte.
+    pub fn verify_in_place(&self) -> Result<(), Error> {
+        Kind::ALL
+            .into_iter()
+            .try_for_each(|kind| self.files[kind as usize].verify(&self.volume.path(&self.folder, kind)))
+    }
+
     /// Puts its checksums in the index.
     pub fn list(&self, batch: &mut Pairs) -> [FileName; Kind::ALL.len()] {
         Kind::ALL.map(|kind| self.files[kind as usize].list(batch, self.volume, kind))

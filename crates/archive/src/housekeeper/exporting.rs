@@ -10,7 +10,8 @@ use crate::progress::{Coverage, Progress};
 use crate::query::{Change, Searcher, StreamPlace, does_not_add_up, records_of};
 use crate::sums::Sum;
 use crate::{ArchivedTransfer, Error, Origin};
-use protocol::{Address, Height, Outcome, ShardId, StreamCounts, codec};
+use protocol::merkle::Frontier;
+use protocol::{Address, Anchor, Height, Outcome, ShardId, StreamCounts, codec};
 use std::collections::HashSet;
 use std::ops::Range;
 use std::time::Duration;
@@ -151,7 +152,12 @@ fn blocks_of(searcher: Searcher, keys: &mut Range<Key>) -> Result<Vec<(StoredBlo
         let (shard, height) = (parts.shard()?, Height(parts.number()?));
         if searcher.coverage.shows_block(shard, height.0) {
             let rows = searcher.in_blocks(shard, &(height..=height))?;
-            let records = codec::encode(&records_of(&rows));
+            let records = records_of(&rows);
+            if Frontier::from_iter(records.iter().copied()).root() != codec::decode::<Anchor>(anchor)?.header().records
+            {
+                return Err(Error::Damaged(format!("it has lost a transfer of block {height} of shard {shard}")));
+            }
+            let records = codec::encode(&records);
             blocks.push((StoredBlock { shard, height, anchor: anchor.into(), records }, rows));
         }
     }

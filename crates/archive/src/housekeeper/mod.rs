@@ -133,6 +133,7 @@ impl Housekeeper {
         self.database.flush()?;
         Kind::ALL.into_iter().try_for_each(|kind| go_on(pause).and_then(|()| written.put_in_place(kind)))?;
         go_on(pause)?;
+        written.verify_in_place()?;
         self.database.change_catalog(|view, contents, batch| {
             let filed = Filed { heights, files: written.list(batch) };
             let Volume { first, last } = filed.volume();

@@ -25,7 +25,8 @@ const WRITER_PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) struct Folder {
     pub path: PathBuf,
     handle: File,
-    _writer: Option<File>,
+    #[cfg_attr(not(feature = "fixtures"), expect(dead_code, reason = "it holds a lock"))]
+    writer: Option<File>,
 }
 
 pub(super) fn failed(path: &Path) -> impl Fn(io::Error) -> Error {
@@ -39,7 +40,7 @@ fn unless_missing(result: io::Result<()>) -> io::Result<()> {
 impl Folder {
     /// With no lock.
     pub fn open(path: &Path) -> io::Result<Self> {
-        Ok(Self { path: path.into(), handle: File::open(path)?, _writer: None })
+        Ok(Self { path: path.into(), handle: File::open(path)?, writer: None })
     }
 
     pub fn take_for_writing(path: &Path) -> Result<Self, Error> {
@@ -54,7 +55,7 @@ impl Folder {
                 _ => return Err(Error::Database(format!("another archive is writing to {}", path.display()))),
             }
         }
-        let this = Self { _writer: Some(writer), ..Self::open(path).map_err(failed(path))? };
+        let this = Self { writer: Some(writer), ..Self::open(path).map_err(failed(path))? };
         this.handle.lock().map_err(failed(path))?;
         fs::write(path.join(WRITER), calendar::now().0.to_string()).map_err(failed(path))?;
         Ok(this)
@@ -64,6 +65,11 @@ impl Folder {
     pub fn take_for_reading(&self) -> bool {
         let has_writer = File::open(self.path.join(WRITER)).is_ok_and(|it| it.try_lock_shared().is_err());
         !has_writer && self.handle.try_lock_shared().is_ok()
+    }
+
+    #[cfg(feature = "fixtures")]
+    pub fn unlock(&self) {
+        self.writer.iter().chain([&self.handle]).for_each(|lock| lock.unlock().expect("it is open"));
     }
 
     /// By way of the open folder, since a socket's path may have only 107 bytes.

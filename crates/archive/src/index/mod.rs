@@ -205,6 +205,14 @@ impl Database {
         Ok(result)
     }
 
+    /// As if its process had been killed.
+    #[cfg(feature = "fixtures")]
+    pub fn abandon(&self) {
+        self.index.fail(Error::Database("it was abandoned".into()));
+        self.server.close();
+        self.index.folder.unlock();
+    }
+
     /// Frees the room of the partitions before this one, which the catalog must no longer list.
     pub(crate) fn drop_partitions(&self, before: u64) -> Result<(), Error> {
         self.flush()?;

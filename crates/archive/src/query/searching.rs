@@ -95,8 +95,11 @@ impl<'a> Searcher<'a> {
         let ranges = self.coverage.catalog.partitions().map(|it| under(key![it, Rows::Ids, &id.0[..ID_BYTES]]));
         let pairs = self.view.scan(ranges.collect(), false, u32::MAX)?;
         let places = pairs.iter().map(|(key, _)| Parts::of_rows(key)?.skip(ID_BYTES)?.numbers());
-        let mut found =
-            self.at(&places.collect::<Result<Vec<_>, _>>()?)?.into_iter().rfind(|it| it.settlement.id == id);
+        let alike = self.at(&places.collect::<Result<Vec<_>, _>>()?)?;
+        if alike.iter().any(|it| it.settlement.id.0[..ID_BYTES] != id.0[..ID_BYTES]) {
+            return Err(Error::Damaged(format!("another transfer is listed under the id {id}")));
+        }
+        let mut found = alike.into_iter().rfind(|it| it.settlement.id == id);
         let mut volumes = self.coverage.catalog.volumes();
         while let Some(volume) = volumes.next_back().filter(|_| found.is_none()) {
             found = self.read(volume).find(keys::of_id(id), |it| it.settlement.id == id)?;
@@ -223,7 +226,16 @@ impl<'a> Searcher<'a> {
                 places.push([shard, height, entry]);
                 keys.end = key.into();
             }
-            found.extend(self.at(&places)?.into_iter().filter(|it| listing.has(it)));
+            for archived in self.at(&places)? {
+                if listing.has(&archived) {
+                    found.push(archived);
+                } else if Listing::all_of(&archived).all(|other| rows::key_of_listing(partition, other) != name) {
+                    return Err(Error::Damaged(format!(
+                        "{} is listed under another reference",
+                        archived.settlement.id
+                    )));
+                }
+            }
             if places.len() < limit as usize {
                 break;
             }

@@ -1,10 +1,10 @@
-//! Rows change or vanish in a database whose pages are sound. A list is then right, or it is an error.
+//! Rows change or vanish in an index whose files are sound. A list is then right, or it is an error.
 
 use crate::world::*;
 use client::ReadToken;
 use protocol::{ShardId, fixtures};
-use ridgeline_archive::fixtures::Postgres;
-use ridgeline_archive::{Archive, Cursor, Error, Location, Movement, Newest, ProvenBalance};
+use ridgeline_archive::fixtures::StoredMovement;
+use ridgeline_archive::{Archive, Cursor, Error, Movement, Newest, ProvenBalance};
 use tempfile::TempDir;
 
 /// A shop gets 11, 22 and 33 from another shard, and 44 from its own, and then pays 55.
@@ -16,9 +16,9 @@ struct Shop {
 }
 
 impl Shop {
-    fn new(location: Option<Location>) -> Self {
+    fn new() -> Self {
         let mut world = World::new();
-        let mut books = location.map_or_else(|| Books::in_sqlite(&world), |it| Books::at(it, &world));
+        let mut books = Books::new(&world);
         let (far, wallet) = (world.wallet_in(SHARDS[0]), world.wallet_in(SHARDS[1]));
         let near = (0..WALLETS).find(|&it| it != wallet && world.holder(it) == Some(SHARDS[1])).unwrap();
         for (payer, payee, amount) in [(far, wallet, 11), (far, wallet, 22), (far, wallet, 33), (near, wallet, 44)] {
@@ -35,10 +35,6 @@ impl Shop {
         SHARDS.into_iter().for_each(|shard| std::fs::write(file(shard), &world.openings[shard.slot()]).unwrap());
         books.archive = books.archive.with_openings(file);
         Self { world, books, wallet, openings }
-    }
-
-    fn harm(&self, statement: &str) {
-        rusqlite::Connection::open(self.books.location.to_string()).unwrap().execute_batch(statement).unwrap();
     }
 
     /// As a reader does, with the validators' present word.
@@ -88,73 +84,77 @@ impl Shop {
         [a, b, c, d, self.statement().map(|lines| lines.len() - 2)]
     }
 
-    fn assert_damaged(&self, harm: &str) {
+    fn assert_damaged(&self, harm: usize) {
         let lengths = self.lengths();
-        assert!(lengths.iter().all(|it| matches!(it, Err(Error::Damaged(_)))), "{lengths:?} after {harm}");
+        assert!(lengths.iter().all(|it| matches!(it, Err(Error::Damaged(_)))), "{lengths:?} after harm {harm}");
     }
 }
 
-const HARMS: [&str; 13] = [
-    "UPDATE movements SET amount = 4318 WHERE amount = 22",
-    "UPDATE movements SET balance = balance + 1 WHERE amount = 22",
-    "UPDATE movements SET is_credit = 0 WHERE amount = 22",
-    "UPDATE movements SET amount = 45, balance = balance + 1 WHERE amount = 44",
-    "UPDATE movements SET balance = balance + 1",
-    "DELETE FROM movements WHERE amount = 11",
-    "DELETE FROM movements WHERE amount = 22",
-    "DELETE FROM movements WHERE amount = 55",
-    "DELETE FROM movements",
-    "DELETE FROM streams WHERE shard = 0",
-    "DELETE FROM transfers WHERE amount = 22",
-    "DELETE FROM transfers WHERE amount = 44",
-    "UPDATE streams SET height = (SELECT height FROM transfers WHERE amount = 11) WHERE shard = 0",
+fn change(harm: Harm, amount: u64, change: impl Fn(&mut StoredMovement)) {
+    harm.movements(|it| {
+        if it.amount == amount {
+            change(it);
+        }
+        true
+    });
+}
+
+const HARMS: [fn(Harm); 13] = [
+    |harm| change(harm, 22, |it| it.amount = 4318),
+    |harm| change(harm, 22, |it| it.balance += 1),
+    |harm| change(harm, 22, |it| it.is_credit = false),
+    |harm| change(harm, 44, |it| (it.amount, it.balance) = (45, it.balance + 1)),
+    |harm| {
+        [11, 22, 33, 44, 55].into_iter().for_each(|amount| change(Harm(harm.0, harm.1), amount, |it| it.balance += 1))
+    },
+    |harm| harm.movements(|it| it.amount != 11),
+    |harm| harm.movements(|it| it.amount != 22),
+    |harm| harm.movements(|it| it.amount != 55),
+    |harm| harm.lose(Kept::Movements),
+    |harm| harm.lose(Kept::Sent),
+    |harm| harm.transfers(|it| it.transfer.amount.0 != 22),
+    |harm| harm.transfers(|it| it.transfer.amount.0 != 44),
+    |harm| {
+        let sent = harm.rows(Kept::Sent);
+        let first = sent.iter().find(|it| it.0.starts_with(&sent[1].0[..34])).unwrap().1.clone();
+        harm.put(sent.into_iter().map(|(key, _)| (key, first.clone())).collect());
+    },
 ];
 
 #[test]
 fn no_list_is_given_with_a_row_changed_or_lost() {
-    for harm in HARMS {
-        let shop = Shop::new(None);
+    for (number, harm) in HARMS.into_iter().enumerate() {
+        let shop = Shop::new();
         assert_eq!(shop.lengths(), [const { Ok(5) }; 5]);
-        shop.harm(harm);
-        shop.assert_damaged(harm);
-    }
-}
-
-#[test]
-fn nor_is_one_from_postgres() {
-    for harm in [HARMS[0], HARMS[7]] {
-        let server = Postgres::start();
-        let shop = Shop::new(Some(server.location()));
-        assert_eq!(shop.lengths(), [const { Ok(5) }; 5]);
-        server.execute(harm);
-        shop.assert_damaged(harm);
+        harm(shop.books.harm());
+        shop.assert_damaged(number);
     }
 }
 
 /// V1. Wallet 0 pays its oldest movement, one in the middle, one to itself, and its newest.
 #[test]
 fn a_look_up_shows_no_sealed_balance_from_a_row_that_is_changed_or_lost() {
-    in_both_databases(|mut world, mut books| {
-        let fares = [(WALLETS, 1), (WALLETS, 2), (0, 3), (WALLETS, 4)];
-        let fares = fares.map(|(payee, amount)| (world.pay(0, payee, amount, ""), world.balance(0)));
-        let declined = world.pay(0, WALLETS, OPENING, "");
-        books.catch_up(&world, SHARDS);
-        assert_eq!(books.archive.payer_balance(&declined), Ok(None));
-        for (receipt, left) in &fares {
-            let amount = receipt.transfer.amount.0;
-            books.execute(&format!("UPDATE movements SET balance = balance + 1 WHERE amount = {amount}"));
-            assert_eq!(books.archive.payer_balance(receipt), Ok(None), "{amount}");
-            books.execute(&format!("UPDATE movements SET balance = balance - 1 WHERE amount = {amount}"));
-            assert_eq!(books.archive.payer_balance(receipt), Ok(Some(*left)), "{amount}");
-        }
-        books.execute("DELETE FROM movements WHERE amount = 3 AND is_credit = 1");
-        assert_eq!(books.archive.payer_balance(&fares[2].0), Ok(None));
-    });
+    let mut world = World::new();
+    let mut books = Books::new(&world);
+    let fares = [(WALLETS, 1), (WALLETS, 2), (0, 3), (WALLETS, 4)];
+    let fares = fares.map(|(payee, amount)| (world.pay(0, payee, amount, ""), world.balance(0)));
+    let declined = world.pay(0, WALLETS, OPENING, "");
+    books.catch_up(&world, SHARDS);
+    assert_eq!(books.archive.payer_balance(&declined), Ok(None));
+    for (receipt, left) in &fares {
+        let amount = receipt.transfer.amount.0;
+        change(books.harm(), amount, |it| it.balance += 1);
+        assert_eq!(books.archive.payer_balance(receipt), Ok(None), "{amount}");
+        change(books.harm(), amount, |it| it.balance -= 1);
+        assert_eq!(books.archive.payer_balance(receipt), Ok(Some(*left)), "{amount}");
+    }
+    books.harm().movements(|it| it.amount != 3 || !it.is_credit);
+    assert_eq!(books.archive.payer_balance(&fares[2].0), Ok(None));
 }
 
 #[test]
 fn an_archive_that_lags_the_proven_balance_is_behind_and_not_damaged() {
-    let mut shop = Shop::new(None);
+    let mut shop = Shop::new();
     let page = shop.archive().history(fixtures::address(shop.wallet), Cursor::END, 9, &ReadToken::default()).unwrap();
     shop.world.pay(shop.wallet, WALLETS, 1, "");
     assert!(matches!(shop.check(page.newest), Err(Error::Behind { .. })));
@@ -165,7 +165,7 @@ fn an_archive_that_lags_the_proven_balance_is_behind_and_not_damaged() {
 
 #[test]
 fn movements_that_are_lost_in_a_gap_are_no_damage() {
-    let mut shop = Shop::new(None);
+    let mut shop = Shop::new();
     shop.world.pay(shop.wallet, WALLETS, 1, "");
     shop.books.skip(&shop.world, SHARDS[1]).unwrap();
     assert_eq!(shop.history(9).map(|it| it.len()), Ok(5));
@@ -177,51 +177,42 @@ fn movements_that_are_lost_in_a_gap_are_no_damage() {
 
 #[test]
 fn a_damaged_file_of_opening_balances_is_not_held_against_the_database() {
-    let shop = Shop::new(None);
+    let shop = Shop::new();
     let mut bytes = shop.world.openings[SHARDS[1].slot()].clone();
     bytes.rchunks_exact_mut(40).for_each(|account| account[32] ^= 1);
     std::fs::write(shop.openings.path().join(SHARDS[1].to_string()), bytes).unwrap();
     assert_eq!(shop.lengths(), [const { Ok(5) }; 5]);
 }
 
-/// Otherwise a lost debit is noticed at once.
-pub const AS_4EB78BFE_WROTE_IT: &str = "DELETE FROM ids WHERE length(id) < 32";
-
 #[test]
 fn a_busy_account_is_checked_without_waiting_for_the_next_write_and_no_loss_passes() {
-    let lose_newest = "DELETE FROM movements WHERE amount = 3";
-    // As if the disk had lost both writes.
-    let and_the_note = format!("{lose_newest}; DELETE FROM busy_accounts; INSERT INTO busy_accounts SELECT * FROM old");
-    for harm in ["", lose_newest, &and_the_note] {
-        let mut shop = Shop::new(None);
-        let database = rusqlite::Connection::open(shop.books.location.to_string()).unwrap();
+    for (loses_newest, loses_note) in [(false, false), (true, false), (true, true)] {
+        let (mut shop, mut old_note) = (Shop::new(), Vec::new());
         for amount in 1..=3 {
-            database
-                .execute_batch("DROP TABLE IF EXISTS old; CREATE TEMP TABLE old AS SELECT * FROM busy_accounts")
-                .unwrap();
+            old_note = shop.books.harm().rows(Kept::Busy);
             shop.world.pay(shop.wallet, WALLETS, amount, "");
             shop.books.catch_up(&shop.world, SHARDS);
         }
         shop.world.pay(shop.wallet, WALLETS, 4, "");
-        if harm.is_empty() {
-            for rows in ["", AS_4EB78BFE_WROTE_IT] {
-                database.execute_batch(rows).unwrap();
-                assert_eq!(shop.history(9).map(|it| it.len()), Ok(8));
-            }
+        if !loses_newest {
+            assert_eq!(shop.history(9).map(|it| it.len()), Ok(8));
             continue;
         }
-        database.execute_batch(&format!("{AS_4EB78BFE_WROTE_IT}; {harm}")).unwrap();
-        assert!(matches!(shop.history(9), Err(Error::Behind { .. })), "{harm}");
+        shop.books.harm().movements(|it| it.amount != 3);
+        if loses_note {
+            shop.books.harm().put(old_note);
+        }
+        assert!(matches!(shop.history(9), Err(Error::Behind { .. })), "{loses_note}");
         shop.books.catch_up(&shop.world, SHARDS);
-        assert!(matches!(shop.history(9), Err(Error::Damaged(_))), "{harm}");
+        assert!(matches!(shop.history(9), Err(Error::Damaged(_))), "{loses_note}");
     }
 }
 
 #[test]
 fn a_reader_without_the_openings_does_not_vouch_for_the_first_movements() {
-    for harm in ["DELETE FROM movements WHERE amount = 11", "DELETE FROM movements"] {
-        let shop = Shop::new(None);
-        shop.harm(&format!("{AS_4EB78BFE_WROTE_IT}; {harm}"));
+    for harm in [5, 8] {
+        let shop = Shop::new();
+        HARMS[harm](shop.books.harm());
         let archive = Archive::new(shop.books.location.clone(), shop.world.genesis.clone());
         let (account, none) = (fixtures::address(shop.wallet), ReadToken::default());
         let proven =
@@ -236,37 +227,37 @@ fn a_reader_without_the_openings_does_not_vouch_for_the_first_movements() {
 
 #[test]
 fn nothing_is_denied_on_the_word_of_a_committee_whose_successor_is_lost() {
-    in_both_databases(|mut world, mut books| {
-        world.end_epoch(SHARDS[0]);
-        let inquiry = world.inquire();
-        world.deliver();
-        books.catch_up(&world, SHARDS);
-        let absence = ridgeline_archive::Absence::AsOf(inquiry);
-        let look_up = || books.archive.transfer(protocol::TransferId([7; 32]), absence.clone(), &ReadToken::default());
-        assert_eq!(look_up(), Ok(None));
-        books.execute("UPDATE committees SET shard = 9");
-        assert!(matches!(look_up(), Err(Error::Damaged(_))), "{:?}", look_up());
-    });
+    let mut world = World::new();
+    let mut books = Books::new(&world);
+    world.end_epoch(SHARDS[0]);
+    let inquiry = world.inquire();
+    world.deliver();
+    books.catch_up(&world, SHARDS);
+    let absence = ridgeline_archive::Absence::AsOf(inquiry);
+    let look_up = || books.archive.transfer(protocol::TransferId([7; 32]), absence.clone(), &ReadToken::default());
+    assert_eq!(look_up(), Ok(None));
+    books.harm().lose(Kept::Committees);
+    assert!(matches!(look_up(), Err(Error::Damaged(_))), "{:?}", look_up());
 }
 
 #[test]
 fn a_lost_handover_or_block_gives_no_list_that_passes_for_whole() {
-    for table in ["owners", "blocks"] {
-        let mut shop = Shop::new(None);
+    for table in [Kept::Owners, Kept::Anchors] {
+        let mut shop = Shop::new();
         shop.world.move_to(shop.wallet, SHARDS[2]);
         shop.world.pay(shop.wallet, WALLETS, 1, "");
         shop.books.catch_up(&shop.world, SHARDS);
         let list = || shop.archive().token_of_movements(fixtures::address(shop.wallet), &shop.history(9)?);
         list().unwrap();
-        shop.harm(&format!("DELETE FROM {table}"));
-        assert!(list().is_err(), "{table}");
+        shop.books.harm().lose(table);
+        assert!(list().is_err(), "{table:?}");
     }
 }
 
 #[test]
 fn nor_do_totals_of_several_days_vouch_for_a_first_movement_without_the_openings() {
-    let shop = Shop::new(None);
-    shop.harm("DELETE FROM movements WHERE amount = 11");
+    let shop = Shop::new();
+    shop.books.harm().movements(|it| it.amount != 11);
     let archive = Archive::new(shop.books.location.clone(), shop.world.genesis.clone());
     let days = [FIRST_DAY, SECOND_DAY].map(|it| ridgeline_archive::calendar::Day { date: it.into(), span: day(it) });
     let mut totals = archive.totals(fixtures::address(shop.wallet), days.into(), None, &ReadToken::default());

@@ -22,7 +22,7 @@ impl World {
 #[test]
 fn the_feed_and_statements_keep_the_order_in_which_a_balance_changed() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let [payer, shop, _] = SHARDS.map(|shard| world.wallet_in(shard));
     let (mut fed, mut cursor) = (Vec::new(), Cursor::START);
     let now = world.time;
@@ -52,7 +52,7 @@ fn the_feed_and_statements_keep_the_order_in_which_a_balance_changed() {
 #[test]
 fn blocks_from_clocks_that_were_ahead_neither_end_a_day_nor_show_that_a_transfer_will_never_run() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let payer = world.wallet_in(ShardId(0));
     let late = world.transfer(payer, payer, 5, "");
     let look = |books: &Books, absence| books.archive.transfer(late.transfer.id(), absence, &ReadToken::default());
@@ -74,7 +74,7 @@ fn blocks_from_clocks_that_were_ahead_neither_end_a_day_nor_show_that_a_transfer
 fn a_transfer_that_ran_in_a_gap_under_wrong_clocks_is_not_said_to_have_never_run() {
     for are_ahead in [true, false] {
         let mut world = World::new();
-        let mut books = Books::in_sqlite(&world);
+        let mut books = Books::new(&world);
         let payer = world.wallet_in(SHARDS[0]);
         world.deliver();
         world.pass(4 * HOUR);
@@ -99,7 +99,7 @@ fn a_transfer_that_ran_in_a_gap_under_wrong_clocks_is_not_said_to_have_never_run
 fn a_transfer_that_expired_in_an_outage_is_denied_only_once_no_clock_can_revive_it() {
     for (lived, is_denied) in [(Duration::ZERO, false), (HOUR, true)] {
         let mut world = World::new();
-        let mut books = Books::in_sqlite(&world);
+        let mut books = Books::new(&world);
         let (payer, tapped) = (world.wallet_in(SHARDS[0]), world.time + HOUR / 2);
         let fare = world.at(tapped, |world| world.transfer(payer, payer, 5, ""));
         world.pass(HOUR);
@@ -117,7 +117,7 @@ fn a_transfer_that_expired_in_an_outage_is_denied_only_once_no_clock_can_revive_
 #[test]
 fn a_first_block_from_the_future_does_not_misdate_the_movements_after_it() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let payer = world.wallet_in(SHARDS[0]);
     world.at(world.time + YEAR, World::deliver);
     world.pay(payer, WALLETS, 5, "");
@@ -128,7 +128,7 @@ fn a_first_block_from_the_future_does_not_misdate_the_movements_after_it() {
 #[test]
 fn movements_keep_their_order_when_an_account_moves_to_a_shard_whose_clocks_are_behind() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let rider = world.wallet_in(SHARDS[0]);
     world.deliver();
     world.at(world.time + Duration::from_secs(4), |world| world.pay(rider, rider, 1, ""));
@@ -144,7 +144,7 @@ fn movements_keep_their_order_when_an_account_moves_to_a_shard_whose_clocks_are_
 #[test]
 fn a_closed_day_gains_no_movement_from_a_new_owner_whose_clocks_are_a_little_behind() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let (rider, midnight) = (world.wallet_in(SHARDS[0]), day(FIRST_DAY).end);
     world.pay(rider, WALLETS, 1, "");
     world.pass(DAY - Duration::from_secs(2400));
@@ -171,7 +171,7 @@ fn a_closed_day_gains_no_movement_from_a_new_owner_whose_clocks_are_a_little_beh
 fn a_time_dates_later_movements_only_once_it_has_served_its_probation() {
     for (age_s, is_on_probation) in [(0, true), (300, true), (910, false)] {
         let mut world = World::new();
-        let mut books = Books::in_sqlite(&world);
+        let mut books = Books::new(&world);
         let payer = world.wallet_in(SHARDS[0]);
         world.time += 4 * DAY;
         world.deliver();
@@ -190,7 +190,7 @@ fn a_day_is_closed_only_when_clocks_that_go_back_can_no_longer_add_to_it() {
     for (age_s, is_closed) in [(0, false), (300, false), (910, true)] {
         let age = Duration::from_secs(age_s);
         let mut world = World::founded_at(calendar::now() - 4 * DAY - age);
-        let mut books = Books::in_sqlite(&world);
+        let mut books = Books::new(&world);
         let (payer, midday) = (world.wallet_in(SHARDS[0]), world.time + 2 * DAY);
         let statement = |books: &Books| {
             let span = midday - DAY / 2..midday + DAY / 2;
@@ -220,7 +220,7 @@ fn a_day_is_closed_only_when_clocks_that_go_back_can_no_longer_add_to_it() {
 fn a_closed_day_gains_no_movement_from_a_new_owner_whose_clocks_are_back_in_that_day() {
     for is_handover_lost in [false, true] {
         let mut world = World::new();
-        let mut books = Books::in_sqlite(&world);
+        let mut books = Books::new(&world);
         let (rider, midday) = (world.wallet_in(SHARDS[0]), world.time + DAY / 2);
         world.pay(rider, WALLETS, 1, "");
         world.time += DAY + HOUR;
@@ -251,7 +251,7 @@ fn a_closed_day_gains_no_movement_from_a_new_owner_whose_clocks_are_back_in_that
 #[test]
 fn an_old_owner_whose_steady_clock_is_in_the_future_keeps_no_movement_out_of_its_day() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let (rider, ahead) = (world.wallet_in(SHARDS[0]), calendar::now() + YEAR);
     for step in 0..70 {
         world.at(ahead + Duration::from_secs(15) * step, |world| world.block(SHARDS[0], []));

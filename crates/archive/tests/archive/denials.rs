@@ -126,7 +126,7 @@ fn a_fare_that_is_denied_has_not_run_and_never_can() {
             let (payer, tapped) = (u64::from(number) % WALLETS, world.time + SPACING * number);
             world.at(tapped, |world| world.transfer(payer, 0, 1, ""))
         };
-        let (fares, books) = ((0..FARES).map(fare).collect(), Books::in_sqlite(&world));
+        let (fares, books) = ((0..FARES).map(fare).collect(), Books::new(&world));
         let mut story =
             Story { world, books, random, neglected: None, fares, ran: BTreeSet::new(), denied: BTreeSet::new() };
         story.begin(seed);

@@ -1,10 +1,9 @@
-//! TLS to a real PostgreSQL. Its name is `db.example`, which stands for another machine. `hostaddr` leads that to loopback.
+//! A migration's TLS to a real PostgreSQL. Its name is `db.example`, which stands for another machine. `hostaddr` leads that to loopback.
 
-use crate::world::*;
-use client::ReadToken;
+use crate::migration::Old;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use ridgeline_archive::fixtures::Postgres;
-use ridgeline_archive::{Database, Error, Location};
+use ridgeline_archive::{Error, Location};
 use std::fs;
 use tempfile::TempDir;
 
@@ -50,23 +49,21 @@ fn at(server: &Postgres, host: &str, options: &str) -> Location {
 }
 
 fn refusal(location: Location) -> String {
-    match Database::for_writing(location, World::new().genesis.network) {
+    match Old::unpack().migrate(&location) {
         Ok(_) => panic!("it has connected"),
         Err(Error::Database(why) | Error::Unfit(why)) => why,
         Err(other) => panic!("{other}"),
     }
 }
 
+/// Only one who has connected can tell that the database is empty.
 fn assert_works(location: Location) {
-    let mut world = World::new();
-    let mut books = Books::at(location, &world);
-    world.pay(0, 1, 5, "");
-    books.catch_up(&world, SHARDS);
-    assert_eq!(books.history(0, &ReadToken::default()).unwrap().len(), 1);
+    let refusal = refusal(location);
+    assert!(refusal.contains("it lacks an index or a table's rows"), "{refusal}");
 }
 
 #[test]
-fn an_archive_is_written_and_read_over_verified_tls() {
+fn a_database_is_read_over_verified_tls() {
     let authority = Authority::new();
     let server = authority.serve("hostssl all all 127.0.0.1/32 trust");
     for mode in

@@ -66,7 +66,7 @@ fn any_action(world: &mut World, rng: &mut Rng, account: u64) -> AccountAction {
 fn an_export_has_the_rows_of_what_it_counts_and_doubts_each_payer_of_the_rest() {
     let lost = (0..16).into_par_iter().map(|seed| {
         let (mut rng, mut world) = (Rng::with_seed(seed), World::new());
-        let (site, mut twins, mut whole) = (Site::of(&world), Twins::of(&world), Books::in_sqlite(&world));
+        let (site, mut twins, mut whole) = (Site::of(&world), Twins::of(&world), Books::new(&world));
         let (mut written, mut bases, last_base) = (Vec::new(), Vec::new(), rng.usize(..40));
         for step in 0..80 {
             let (shard, account) = (SHARDS[rng.usize(..3)], rng.u64(..BEARER));
@@ -145,7 +145,7 @@ fn states_from_any_moment_of_a_move_give_every_row_and_no_deposit() {
 fn rows_whose_days_are_over_are_left_out_and_their_fares_stay_too_old() {
     let mut world = World::new();
     let (site, mut books, [shop, rider, _]) =
-        (Site::of(&world), Books::in_sqlite(&world), SHARDS.map(|it| world.wallet_in(it)));
+        (Site::of(&world), Books::new(&world), SHARDS.map(|it| world.wallet_in(it)));
     let fare = world.pay(rider, shop, 9, "").transfer.clone();
     for action in [refund(&fare, 0, 9), pay(1, 1, rider), pay(2, 400, rider)] {
         operate(&mut world, shop, shop, action);
@@ -177,7 +177,7 @@ fn clocks_that_have_jumped_ahead_drop_no_row() {
 fn a_kept_credit_that_a_lost_block_may_have_sent_on_puts_every_payer_in_doubt() {
     let mut world = World::new();
     let ([a, b, c], [payer, shop, _]) = (SHARDS, SHARDS.map(|it| world.wallet_in(it)));
-    let (site, mut books) = (Site::of(&world), Books::in_sqlite(&world));
+    let (site, mut books) = (Site::of(&world), Books::new(&world));
     world.deliver();
     assert!(world.order_move(shop, c));
     let has_moved = |directory: &Directory| directory.shard_of(&address(shop)) == c;

@@ -11,9 +11,8 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::Type;
 use protocol::fixtures::address;
-use protocol::{Address, Amount, ShardId, codec};
+use protocol::{Address, Amount, ShardId};
 use rayon::prelude::*;
-use ridgeline_archive::fixtures::Postgres;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -68,15 +67,11 @@ pub struct Twins {
 
 impl Twins {
     pub fn of(world: &World) -> Self {
-        Self { plain: Books::in_sqlite(world), filed: Books::in_sqlite(world), folder: TempDir::new().unwrap() }
+        Self { plain: Books::new(world), filed: Books::new(world), folder: TempDir::new().unwrap() }
     }
 
     pub fn catch_up(&mut self, world: &World, shards: &[ShardId]) {
         [&mut self.plain, &mut self.filed].into_iter().for_each(|it| it.catch_up(world, shards.iter().copied()));
-    }
-
-    fn filing_from(server: &Postgres, world: &World) -> Self {
-        Self { filed: Books::at(server.location(), world), ..Self::of(world) }
     }
 
     /// No gap ends in the middle of some moves, nor where the archive is.
@@ -96,13 +91,8 @@ impl Twins {
         for path in files::files(&self.folder, "credits") {
             let bytes = first_columns(&path, 23);
             fs::write(&path, &bytes).unwrap();
-            let sums = codec::encode(&Vec::from_iter(bytes.chunks(16 << 10).map(crc32fast::hash)));
-            let sums = String::from_iter(sums.iter().map(|it| format!("{it:02x}")));
             let first: u64 = path.file_name().unwrap().to_str().unwrap()[..6].parse().unwrap();
-            let size = bytes.len();
-            self.filed.execute(&format!(
-                "UPDATE files SET size = {size}, checksums = x'{sums}' WHERE kind = 'credits' AND first = {first}"
-            ));
+            self.filed.harm().list_credits(first, &bytes);
         }
     }
 }
@@ -158,7 +148,7 @@ impl Story {
     fn with_first(first: impl Fn(&World) -> Twins, seed: u64, has_moves: bool) -> Self {
         let (mut rng, mut world) = (Rng::with_seed(seed), World::new());
         let (site, mut archives) = (Site::of(&world), [first(&world), Twins::of(&world)]);
-        let (base_step, mut base, mut whole) = (rng.usize(..30), None, Books::in_sqlite(&world));
+        let (base_step, mut base, mut whole) = (rng.usize(..30), None, Books::new(&world));
         for step in 0..60 {
             let (shard, twins) = (SHARDS[rng.usize(..3)], &mut archives[rng.usize(..2)]);
             match rng.u8(..20) {
@@ -212,24 +202,6 @@ fn exports_with_and_without_history_files_are_equal() {
     assert!(kept.sum::<usize>() > 100, "the gaps must hide some debits");
 }
 
-#[test]
-fn exports_from_postgres_with_history_files_equal_those_from_sqlite_without() {
-    let kept = (0..4).into_par_iter().map(|seed| {
-        let server = Postgres::start();
-        let story = Story::with_first(|world| Twins::filing_from(&server, world), seed, seed % 2 == 1);
-        let compare = |(case, [plain, filed]): (String, [Export; 2])| {
-            assert_eq!(
-                (&filed.balances, &filed.claims.debts),
-                (&plain.balances, &plain.claims.debts),
-                "{seed}, {case}"
-            );
-            debts_of(&filed, DebtKind::CreditWithoutDebit).len()
-        };
-        story.exports().map(compare).sum::<usize>()
-    });
-    assert!(kept.sum::<usize>() > 10, "the gaps must hide some debits");
-}
-
 /// The fare's block is counted. Its payee moves while it is on its way, and the block that sends it on is in a gap.
 #[test]
 fn a_credit_that_a_gap_sent_on_and_that_only_a_history_file_shows_counts_once() {
@@ -259,7 +231,7 @@ fn a_credit_that_a_gap_sent_on_and_that_only_a_history_file_shows_counts_once() 
 fn a_landing_that_the_base_has_judged_stands_for_no_later_fare() {
     let mut world = World::new();
     let ([a, b, c], [shop, rider, other]) = (SHARDS, SHARDS.map(|it| world.wallet_in(it)));
-    let (site, mut first, mut second) = (Site::of(&world), Twins::of(&world), Books::in_sqlite(&world));
+    let (site, mut first, mut second) = (Site::of(&world), Twins::of(&world), Books::new(&world));
     world.live(DAY / 24);
     first.catch_up(&world, &SHARDS);
     world.pay(rider, shop, FARE, "");
@@ -323,7 +295,7 @@ fn a_credit_without_a_place_is_not_listed_if_another_source_places_it_or_has_its
     assert_eq!(judged(&[]), (0, 1));
     assert_eq!(judged(&[&first.filed]), (0, 1));
     for shard in &SHARDS[..2] {
-        let mut second = Books::in_sqlite(&world);
+        let mut second = Books::new(&world);
         second.catch_up(&world, [*shard]);
         assert_eq!(judged(&[&second]), (FARE, 0), "with shard {shard}");
     }

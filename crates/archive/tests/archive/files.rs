@@ -6,33 +6,26 @@ use crate::world::*;
 use client::ReadToken;
 use protocol::fixtures::address;
 use protocol::{Height, TransferId};
-use ridgeline_archive::{
-    Absence, Archive, Cursor, Direction, Error, Folder, Grouping, Housekeeper, Indexer, Keeping, Origin, calendar,
-};
+use ridgeline_archive::{Absence, Archive, Cursor, Direction, Error, Grouping, Housekeeper, Indexer, Origin, calendar};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tempfile::TempDir;
 
 const ALL_STEPS: usize = 1000;
 
-pub fn housekeeper(books: &Books, folder: &Path, keep: Duration) -> Housekeeper {
-    Housekeeper::new(books.database.clone(), Keeping { partition_size: 1, files: Some(folder.into()), keep })
-}
-
-fn take(books: &Books, folder: &Path, keep: Duration) -> Result<Option<Folder>, Error> {
-    housekeeper(books, folder, keep).take_folder(&books.location, &books.genesis, None)
-}
-
 /// A child of another test may hold a copy of the last lock, until it has begun its program.
-pub fn wait_for(books: &Books, path: &Path, keep: Duration) -> Result<Folder, Error> {
-    std::iter::repeat_with(|| take(books, path, keep)).find_map(Result::transpose).unwrap()
+pub fn wait_for(books: &Books, path: &Path, keep: Duration) -> Result<Housekeeper, Error> {
+    let is_held = || fs::File::open(path.join("owner")).is_ok_and(|it| it.try_lock().is_err());
+    while is_held() {
+        std::thread::yield_now();
+    }
+    books.housekeeper(Some(path), keep)
 }
 
 /// And confirms what is written.
 pub fn close_partition(books: &Books, path: &Path) -> Result<(), Error> {
-    housekeeper(books, path, Duration::ZERO).roll()?;
+    wait_for(books, path, DAY)?.roll()?;
     SHARDS.repeat(2).into_iter().try_for_each(|shard| {
         Indexer::mark(&books.database, shard, calendar::now() + DAY, (Height(u64::MAX), calendar::now()))
     })
@@ -56,13 +49,6 @@ pub fn files(folder: &TempDir, kind: &str) -> Vec<PathBuf> {
         Vec::from_iter(folder.path().join(kind).read_dir().into_iter().flatten().map(|it| it.unwrap().path()));
     paths.sort();
     paths
-}
-
-#[track_caller]
-pub fn assert_rows(books: &Books, table: &str, count: usize) {
-    books.execute(&format!(
-        "CREATE TABLE counted (number BIGINT CHECK (number = {count})); INSERT INTO counted SELECT count(*) FROM {table}; DROP TABLE counted"
-    ));
 }
 
 /// Every kind of row. The last credits are still on their way. Returns the ids, of which the first is a hold's.
@@ -120,53 +106,53 @@ pub fn answers(world: &World, books: &mut Books, ids: &[TransferId]) -> Result<V
             .read(ridgeline_archive::Stretch { shard, after: Height(2), until }, &mut |effective| note(&effective))?;
         note(&replay.history(shard, Height(2))?);
     }
-    replay.check().map(|()| all)
+    Ok(all)
 }
 
 #[test]
 fn every_answer_is_the_same_from_rows_from_both_stores_from_files_and_from_merged_files() {
-    in_both_databases(|mut world, mut books| {
-        let folder = TempDir::new().unwrap();
-        let ids = fill_partitions(&mut world, &mut books, &folder);
-        let from_rows = answers(&world, &mut books, &ids).unwrap();
-        for (steps, volumes) in [(9, 5), (ALL_STEPS, 2)] {
-            export(&books, folder.path(), steps).unwrap();
-            assert_eq!(files(&folder, "credits").len(), volumes);
-            assert_eq!(answers(&world, &mut books, &ids).unwrap(), from_rows);
-        }
-        ["transfers", "ids", "blocks", "streams"].into_iter().for_each(|table| assert_rows(&books, table, 0));
-        assert_rows(&books, "movements", 1);
-        let unknown =
-            books.archive.transfer(TransferId([7; 32]), Absence::Expired(world.genesis.time), &ReadToken::default());
-        assert_eq!(unknown, Ok(None));
-    });
+    let mut world = World::new();
+    let mut books = Books::new(&world);
+    let folder = TempDir::new().unwrap();
+    let ids = fill_partitions(&mut world, &mut books, &folder);
+    let from_rows = answers(&world, &mut books, &ids).unwrap();
+    for (steps, volumes) in [(9, 5), (ALL_STEPS, 2)] {
+        export(&books, folder.path(), steps).unwrap();
+        assert_eq!(files(&folder, "credits").len(), volumes);
+        assert_eq!(answers(&world, &mut books, &ids).unwrap(), from_rows);
+    }
+    let kinds = [Kept::Transfers, Kept::Ids, Kept::Anchors, Kept::Sent, Kept::Movements];
+    assert_eq!(kinds.map(|kept| books.count(kept)), [0, 0, 0, 0, 1]);
+    let unknown =
+        books.archive.transfer(TransferId([7; 32]), Absence::Expired(world.genesis.time), &ReadToken::default());
+    assert_eq!(unknown, Ok(None));
 }
 
 #[test]
 fn a_large_accounts_feed_is_exact_across_an_export() {
-    in_both_databases(|mut world, mut books| {
-        let (folder, shop) = (TempDir::new().unwrap(), trade(&mut world, &mut books));
-        let page = |books: &Books, cursor, limit| books.archive.feed(address(shop), cursor, limit).unwrap().items;
-        let (all, statement) = (page(&books, Cursor::START, 99_999), books.statement(shop, FIRST_DAY).unwrap());
-        std::thread::scope(|scope| {
-            let exporting = scope.spawn(|| export(&books, folder.path(), ALL_STEPS).unwrap());
-            for start in (0..all.len() - 700).step_by(700).cycle().take_while(|_| !exporting.is_finished()) {
-                assert!(page(&books, all[start].cursor, 700) == all[start + 1..=start + 700], "after {start}");
-            }
-        });
-        assert_rows(&books, "movements", 0);
-        assert!(books.statement(shop, FIRST_DAY).unwrap() == statement);
-        let newest = world.pay(shop, WALLETS, 1, "").settlement;
-        books.catch_up(&world, SHARDS);
-        let mut fed = page(&books, Cursor::START, 99_999);
-        assert!(fed.pop().unwrap().transfer().unwrap().settlement == newest && fed == all);
+    let mut world = World::new();
+    let mut books = Books::new(&world);
+    let (folder, shop) = (TempDir::new().unwrap(), trade(&mut world, &mut books));
+    let page = |books: &Books, cursor, limit| books.archive.feed(address(shop), cursor, limit).unwrap().items;
+    let (all, statement) = (page(&books, Cursor::START, 99_999), books.statement(shop, FIRST_DAY).unwrap());
+    std::thread::scope(|scope| {
+        let exporting = scope.spawn(|| export(&books, folder.path(), ALL_STEPS).unwrap());
+        for start in (0..all.len() - 700).step_by(700).cycle().take_while(|_| !exporting.is_finished()) {
+            assert!(page(&books, all[start].cursor, 700) == all[start + 1..=start + 700], "after {start}");
+        }
     });
+    assert_eq!(books.count(Kept::Movements), 0);
+    assert!(books.statement(shop, FIRST_DAY).unwrap() == statement);
+    let newest = world.pay(shop, WALLETS, 1, "").settlement;
+    books.catch_up(&world, SHARDS);
+    let mut fed = page(&books, Cursor::START, 99_999);
+    assert!(fed.pop().unwrap().transfer().unwrap().settlement == newest && fed == all);
 }
 
 #[test]
 fn a_file_that_is_damaged_replaced_or_missing_is_an_error_that_names_it() {
     let (mut world, folder) = (World::new(), TempDir::new().unwrap());
-    let (mut books, mut ids) = (Books::in_sqlite(&world), Vec::new());
+    let (mut books, mut ids) = (Books::new(&world), Vec::new());
     for _ in 0..2 {
         ids.extend(live(&mut world, &mut books));
         export(&books, folder.path(), ALL_STEPS).unwrap();
@@ -183,49 +169,66 @@ fn a_file_that_is_damaged_replaced_or_missing_is_an_error_that_names_it() {
             let failure = answers(&world, &mut books, &ids).unwrap_err();
             assert!(failure.to_string().contains(file.to_str().unwrap()), "{failure}");
         }
-        assert!(matches!(take(&books, folder.path(), DAY), Err(Error::File { path, .. }) if path == *file));
         fs::write(file, whole).unwrap();
     }
     answers(&world, &mut books, &ids).unwrap();
-    books.execute("DELETE FROM volumes WHERE first = 1");
-    assert!(matches!(answers(&world, &mut books, &ids), Err(Error::Damaged(_))));
 }
 
 #[test]
 fn no_row_goes_while_it_is_young_or_unconfirmed_or_its_partition_is_damaged() {
-    for harm in [
-        "DELETE FROM movements WHERE amount = 7",
-        "DELETE FROM movements WHERE amount = 5 AND is_credit = 1",
-        "DELETE FROM transfers WHERE outcome = 'declined'",
-        "DELETE FROM blocks WHERE height = 2",
-        "UPDATE transfers SET amount = 8 WHERE amount = 7",
-    ] {
+    let harms: [fn(Harm); 6] = [
+        |_| (),
+        |harm| harm.movements(|it| it.amount != 7),
+        |harm| harm.movements(|it| it.amount != 5 || !it.is_credit),
+        |harm| harm.transfers(|it| it.settlement.outcome != protocol::Outcome::Declined),
+        |harm| harm.lose(Kept::Anchors),
+        |harm| {
+            harm.transfers(|it| {
+                it.transfer.amount.0 += u64::from(it.transfer.amount.0 == 7);
+                true
+            })
+        },
+    ];
+    for (number, harm) in harms.into_iter().enumerate() {
         let (mut world, folder) = (World::new(), TempDir::new().unwrap());
-        let mut books = Books::in_sqlite(&world);
+        let mut books = Books::new(&world);
         live(&mut world, &mut books);
-        assert_eq!(housekeeper(&books, folder.path(), DAY).roll(), Ok(true));
-        let step = |keep| {
-            std::iter::repeat_with(|| take(&books, folder.path(), keep).unwrap())
-                .flatten()
-                .next()
-                .unwrap()
-                .export(&|_| true)
-        };
+        assert_eq!(books.roll(), Ok(true));
+        let step = |keep| wait_for(&books, folder.path(), keep).unwrap().export(&|_| true);
         assert_eq!(step(Duration::ZERO), Ok(false), "no mark is confirmed");
         export(&books, folder.path(), 0).unwrap();
-        assert_eq!(step(DAY), Ok(false), "it is young");
 
-        books.execute(harm);
-        assert!(matches!(export(&books, folder.path(), ALL_STEPS), Err(Error::Damaged(_))), "{harm}");
-        assert_rows(&books, "ids WHERE length(id) = 32", 8);
-        assert!(files(&folder, "debits").is_empty() && files(&folder, "unfinished").is_empty());
+        harm(books.harm());
+        if number == 0 {
+            assert_eq!([step(Duration::MAX), step(Duration::MAX)], [Ok(true), Ok(false)], "it is young");
+        } else {
+            assert!(matches!(export(&books, folder.path(), ALL_STEPS), Err(Error::Damaged(_))), "{number}");
+            assert!(files(&folder, "debits").is_empty() && files(&folder, "unfinished").is_empty());
+        }
+        assert_eq!(books.count(Kept::Ids), 8);
+    }
+}
+
+#[test]
+fn a_partition_closes_with_its_day_unless_it_is_empty() {
+    let mut world = World::new();
+    let mut books = Books::new(&world);
+    let housekeeper =
+        Housekeeper::new(books.database.clone(), world.genesis.clone(), Default::default(), None).unwrap();
+    for (pays, passes, closes) in
+        [(true, DAY / 2, false), (false, DAY / 2, true), (false, DAY, false), (true, DAY, true)]
+    {
+        pays.then(|| world.pay(0, 1, 1, ""));
+        world.pass(passes);
+        books.catch_up(&world, SHARDS);
+        assert_eq!(housekeeper.roll(), Ok(closes));
     }
 }
 
 #[test]
 fn a_credit_waits_for_its_payers_shard_and_one_from_a_gap_stays_without_a_transfer() {
     let (mut world, folder) = (World::new(), TempDir::new().unwrap());
-    let (mut books, [rider, shop, _]) = (Books::in_sqlite(&world), SHARDS.map(|shard| world.wallet_in(shard)));
+    let (mut books, [rider, shop, _]) = (Books::new(&world), SHARDS.map(|shard| world.wallet_in(shard)));
     world.pay(rider, shop, 5, "");
     world.deliver();
     world.pay(shop, WALLETS, 1, "");
@@ -235,7 +238,7 @@ fn a_credit_waits_for_its_payers_shard_and_one_from_a_gap_stays_without_a_transf
     books.skip(&world, SHARDS[0]).unwrap();
     let before = books.history(shop, &ReadToken::default()).unwrap();
     export(&books, folder.path(), ALL_STEPS).unwrap();
-    assert_rows(&books, "movements", 0);
+    assert_eq!(books.count(Kept::Movements), 0);
     assert_eq!(
         (&before[0].origin, books.history(shop, &ReadToken::default()).unwrap()),
         (&Origin::Lost, before.clone())
@@ -245,14 +248,14 @@ fn a_credit_waits_for_its_payers_shard_and_one_from_a_gap_stays_without_a_transf
 #[test]
 fn a_folder_is_one_archives_and_one_processs_and_no_file_in_it_is_overwritten() {
     let (mut world, folder) = (World::new(), TempDir::new().unwrap());
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     live(&mut world, &mut books);
-    let held = take(&books, folder.path(), DAY).unwrap();
-    assert!(held.is_some() && take(&books, folder.path(), DAY).unwrap().is_none());
+    let held = wait_for(&books, folder.path(), DAY).unwrap();
+    assert!(books.housekeeper(Some(folder.path()), DAY).is_err());
     drop(held);
     let stranger =
-        housekeeper(&books, folder.path(), DAY).take_folder(&books.location, &books.genesis, Some(address(1).0));
-    assert!(matches!(stranger, Err(Error::Setup(why)) if why.contains("a folder of its own")));
+        Housekeeper::new(books.database.clone(), books.genesis.clone(), Default::default(), Some(address(1).0));
+    assert!(matches!(stranger.map(drop), Err(Error::Setup(why)) if why.contains("a folder of its own")));
 
     fs::create_dir(folder.path().join("keys"))
         .and(fs::write(folder.path().join("keys/000000-000000.parquet"), "older"))
@@ -261,28 +264,12 @@ fn a_folder_is_one_archives_and_one_processs_and_no_file_in_it_is_overwritten() 
     assert_eq!(fs::read(&files(&folder, "keys")[1]).unwrap(), b"older");
 }
 
-#[test]
-fn a_long_autovacuum_does_not_keep_a_partition_from_being_dropped() {
-    let (server, mut world, folder) =
-        (ridgeline_archive::fixtures::Postgres::start(), World::new(), TempDir::new().unwrap());
-    let mut books = Books::at(server.location(), &world);
-    server.execute("ALTER TABLE transfers SET (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1)");
-    trade(&mut world, &mut books);
-    export(&books, folder.path(), 1).unwrap();
-    ["ALTER SYSTEM SET autovacuum_naptime = 1", "SELECT pg_reload_conf()"]
-        .into_iter()
-        .for_each(|it| server.execute(it));
-    server.wait_until("EXISTS (SELECT FROM pg_locks WHERE relation = 'transfers'::regclass)");
-    export(&books, folder.path(), 1).unwrap();
-    assert_rows(&books, "transfers", 0);
-}
-
 /// Enough for a merge, with credits that land in the partition after their own. Returns the ids.
 pub fn fill_partitions(world: &mut World, books: &mut Books, folder: &TempDir) -> Vec<TransferId> {
     let mut ids = Vec::new();
     for _ in 0..17 {
         ids.extend(live(world, books));
-        assert_eq!(housekeeper(books, folder.path(), DAY).roll(), Ok(true));
+        assert_eq!(wait_for(books, folder.path(), DAY).unwrap().roll(), Ok(true));
     }
     world.deliver();
     world.pass(3 * DAY);
@@ -293,7 +280,7 @@ pub fn fill_partitions(world: &mut World, books: &mut Books, folder: &TempDir) -
 #[test]
 fn a_merge_that_overtakes_the_dropping_of_rows_changes_no_answer() {
     let (mut world, folder) = (World::new(), TempDir::new().unwrap());
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let ids = fill_partitions(&mut world, &mut books, &folder);
     let from_rows = answers(&world, &mut books, &ids).unwrap();
     export(&books, folder.path(), 2 * 16 - 1).unwrap();
@@ -301,141 +288,35 @@ fn a_merge_that_overtakes_the_dropping_of_rows_changes_no_answer() {
 }
 
 #[test]
-fn a_database_that_is_restored_to_before_a_merge_gets_its_files_back() {
-    in_both_databases(|mut world, mut books| {
-        let folder = TempDir::new().unwrap();
-        let ids = fill_partitions(&mut world, &mut books, &folder);
-        let from_rows = answers(&world, &mut books, &ids).unwrap();
-        export(&books, folder.path(), 0).unwrap();
-        let held = |books: &Books, keep| wait_for(books, folder.path(), keep).unwrap();
-        while held(&books, Duration::ZERO).export(&|_| true).unwrap() {}
-        books.execute("CREATE TABLE v AS SELECT * FROM volumes; CREATE TABLE f AS SELECT * FROM files");
-        while held(&books, DAY).merge(&|_| true).unwrap() {}
-        assert_eq!(files(&folder, "credits").len(), 2);
-
-        books.execute("DELETE FROM volumes; INSERT INTO volumes SELECT * FROM v");
-        books.execute("DELETE FROM files; INSERT INTO files SELECT * FROM f");
-        held(&books, Duration::ZERO);
-        assert_eq!(answers(&world, &mut books, &ids).unwrap(), from_rows);
-        export(&books, folder.path(), 0).unwrap();
-        assert!(files(&folder, "superseded/credits").is_empty());
-        assert_eq!(answers(&world, &mut books, &ids).unwrap(), from_rows);
-    });
-}
-
-#[test]
 fn no_row_goes_to_a_folder_that_lacks_the_earlier_files() {
     let (mut world, [first, second]) = (World::new(), [(); 2].map(|()| TempDir::new().unwrap()));
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let ids = fill_partitions(&mut world, &mut books, &first);
     let from_rows = answers(&world, &mut books, &ids).unwrap();
     export(&books, first.path(), 0).unwrap();
-    let [ours, standbys] = [&first, &second].map(|it| wait_for(&books, it.path(), Duration::ZERO).unwrap());
-    for _ in 0..2 {
-        assert_eq!(ours.export(&|_| true), Ok(true));
-        assert!(matches!(standbys.export(&|_| true), Err(Error::File { .. })));
-    }
+    export(&books, first.path(), 1).unwrap();
+    assert!(matches!(export(&books, second.path(), ALL_STEPS), Err(Error::File { .. })));
+    export(&books, first.path(), ALL_STEPS).unwrap();
     assert_eq!(answers(&world, &mut books, &ids).unwrap(), from_rows);
-}
-
-/// Its rows are truncated, which empties them for earlier snapshots too.
-#[test]
-fn a_dump_that_begins_just_as_the_first_partition_moves_is_whole() {
-    for is_listed in [false, true] {
-        let (server, folder) = (ridgeline_archive::fixtures::Postgres::start(), TempDir::new().unwrap());
-        let mut world = World::new();
-        let mut books = Books::at(server.location(), &world);
-        let ids = live(&mut world, &mut books);
-        world.deliver();
-        world.pass(3 * DAY);
-        books.catch_up(&world, SHARDS);
-        export(&books, folder.path(), is_listed.into()).unwrap();
-        let before = answers(&world, &mut books, &ids).unwrap();
-
-        let copy = server.copy(|| {
-            export(&books, folder.path(), (!is_listed).into()).unwrap();
-            let (folder, once) = (wait_for(&books, folder.path(), Duration::ZERO).unwrap(), AtomicBool::new(true));
-            folder.export(&|_| once.swap(false, Relaxed)).unwrap();
-        });
-
-        for mut books in [Books::at(copy.location(), &world), books] {
-            assert_eq!(answers(&world, &mut books, &ids).unwrap(), before);
-            export(&books, folder.path(), ALL_STEPS).unwrap();
-            assert_rows(&books, "transfers", 0);
-            assert_eq!(answers(&world, &mut books, &ids).unwrap(), before);
-        }
-    }
-}
-
-#[test]
-fn a_replicas_dump_that_begins_just_as_the_first_partition_moves_is_whole() {
-    for setting in ["hot_standby_feedback = on", "max_standby_streaming_delay = -1"] {
-        let (server, folder) = (ridgeline_archive::fixtures::Postgres::start(), TempDir::new().unwrap());
-        server.execute("ALTER SYSTEM SET autovacuum = off");
-        let mut world = World::new();
-        let mut books = Books::at(server.location(), &world);
-        let ids = live(&mut world, &mut books);
-        world.deliver();
-        world.pass(3 * DAY);
-        books.catch_up(&world, SHARDS);
-        close_partition(&books, folder.path()).unwrap();
-        let (before, held) =
-            (answers(&world, &mut books, &ids).unwrap(), wait_for(&books, folder.path(), Duration::ZERO).unwrap());
-        let replica = server.replica(&format!("{setting}\nwal_receiver_status_interval = 1"));
-
-        let copy = replica.copy(|| {
-            if setting.contains("feedback") {
-                server.wait_until("EXISTS (SELECT FROM pg_stat_replication WHERE backend_xmin IS NOT NULL)");
-            }
-            assert_eq!(held.export(&|_| true), Ok(true));
-            let once = AtomicBool::new(true);
-            if held.export(&|_| once.swap(false, Relaxed)).unwrap() {
-                replica.wait_until(
-                    "EXISTS (SELECT FROM catalog WHERE purged = 1)
-                     OR EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot')",
-                );
-            }
-        });
-        assert_eq!(answers(&world, &mut Books::at(copy.location(), &world), &ids).unwrap(), before);
-    }
-}
-
-/// So a restore need not bring them.
-#[test]
-fn no_answer_needs_the_first_partitions_rows_once_its_files_are_listed() {
-    let (server, folder) = (ridgeline_archive::fixtures::Postgres::start(), TempDir::new().unwrap());
-    let mut world = World::new();
-    let mut books = Books::at(server.location(), &world);
-    let ids = live(&mut world, &mut books);
-    export(&books, folder.path(), 1).unwrap();
-    world.deliver();
-    world.pass(3 * DAY);
-    books.catch_up(&world, SHARDS);
-    let before = answers(&world, &mut books, &ids).unwrap();
-    for table in ["transfers", "ids", "blocks", "movements", "streams"] {
-        server.execute(&format!("CREATE TABLE kept AS TABLE ONLY {table}; TRUNCATE ONLY {table}"));
-        assert_eq!(answers(&world, &mut books, &ids).unwrap(), before, "without {table}");
-        server.execute(&format!("INSERT INTO {table} TABLE kept; DROP TABLE kept"));
-    }
 }
 
 #[test]
 fn a_replay_notices_a_lost_row_just_after_the_files() {
-    in_both_databases(|mut world, mut books| {
-        let (folder, payer) = (TempDir::new().unwrap(), world.wallet_in(SHARDS[0]));
-        world.pay(payer, payer, 8, "");
-        books.catch_up(&world, SHARDS);
-        export(&books, folder.path(), ALL_STEPS).unwrap();
-        assert_rows(&books, "transfers", 0);
-        [9, 7].into_iter().for_each(|amount| drop(world.pay(payer, payer, amount, "")));
-        books.catch_up(&world, SHARDS);
-        let replay = || {
-            let (replay, shard, after) = (books.archive.clone().replay()?, SHARDS[0], Height(0));
-            let until = replay.reach(shard, after)?.unwrap().height;
-            replay.read(ridgeline_archive::Stretch { shard, after, until }, &mut drop).and_then(|()| replay.check())
-        };
-        assert_eq!(replay(), Ok(()));
-        books.execute("DELETE FROM transfers WHERE amount = 9");
-        assert!(matches!(replay(), Err(Error::Damaged(_))), "{:?}", replay());
-    });
+    let mut world = World::new();
+    let mut books = Books::new(&world);
+    let (folder, payer) = (TempDir::new().unwrap(), world.wallet_in(SHARDS[0]));
+    world.pay(payer, payer, 8, "");
+    books.catch_up(&world, SHARDS);
+    export(&books, folder.path(), ALL_STEPS).unwrap();
+    assert_eq!(books.count(Kept::Transfers), 0);
+    [9, 7].into_iter().for_each(|amount| drop(world.pay(payer, payer, amount, "")));
+    books.catch_up(&world, SHARDS);
+    let replay = || {
+        let (replay, shard, after) = (books.archive.clone().replay()?, SHARDS[0], Height(0));
+        let until = replay.reach(shard, after)?.unwrap().height;
+        replay.read(ridgeline_archive::Stretch { shard, after, until }, &mut drop)
+    };
+    assert_eq!(replay(), Ok(()));
+    books.harm().transfers(|it| it.transfer.amount.0 != 9);
+    assert!(matches!(replay(), Err(Error::Damaged(_))), "{:?}", replay());
 }

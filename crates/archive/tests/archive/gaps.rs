@@ -25,7 +25,7 @@ fn end_day(world: &mut World) {
 #[test]
 fn a_gap_in_a_shard_that_never_held_an_account_does_not_hide_its_earlier_owner() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let [rider, shop, _] = SHARDS.map(|shard| world.wallet_in(shard));
     world.pay(rider, shop, 5, "");
     world.move_to(rider, B);
@@ -45,7 +45,7 @@ fn a_gap_in_a_shard_that_never_held_an_account_does_not_hide_its_earlier_owner()
 #[test]
 fn a_bucket_that_moved_twice_during_a_gap_is_followed_only_once_the_owner_between_is_written() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let rider = world.wallet_in(A);
     for (owner, amount) in [(B, 5), (C, 6)] {
         world.move_to(rider, owner);
@@ -62,7 +62,7 @@ fn a_bucket_that_moved_twice_during_a_gap_is_followed_only_once_the_owner_betwee
 #[test]
 fn a_gap_does_not_end_while_a_bucket_is_back_and_the_directory_says_that_it_never_left() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let rider = world.wallet_in(A);
     let route = |directory: &protocol::Directory| directory.placement.route(fixtures::address(rider).bucket());
     world.deliver();
@@ -88,7 +88,7 @@ fn whatever_an_archive_with_gaps_gives_as_complete_is_complete() {
     let (mut statements, mut pages_with_gaps, mut refusals) = (0, 0, 0);
     for seed in 0..12 {
         let (mut world, mut random) = (World::new(), Rng::with_seed(seed));
-        let (mut books, mut truth) = (Books::in_sqlite(&world), Books::in_sqlite(&world));
+        let (mut books, mut truth) = (Books::new(&world), Books::new(&world));
         for step in 1..=480 {
             let (shard, wallet) = (SHARDS[random.usize(..3)], random.u64(..WALLETS));
             match random.u32(..100) {
@@ -145,7 +145,7 @@ fn assert_misses_nothing(page: &Page<Movement>, truth: &Page<Movement>, seed: u6
 #[test]
 fn a_gap_after_a_crash_leaves_what_was_written_since_the_last_checkpoint() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let rider = world.wallet_in(A);
     let written = world.pay(rider, WALLETS, 5, "");
     end_day(&mut world);
@@ -171,7 +171,7 @@ fn a_gap_after_a_crash_leaves_what_was_written_since_the_last_checkpoint() {
 fn an_export_learns_which_credits_had_landed_before_a_gap_though_they_are_in_files() {
     for files_before_the_gap in [false, true] {
         let (mut world, folder) = (World::new(), tempfile::TempDir::new().unwrap());
-        let (mut books, [shop, rider, other]) = (Books::in_sqlite(&world), SHARDS.map(|it| world.wallet_in(it)));
+        let (mut books, [shop, rider, other]) = (Books::new(&world), SHARDS.map(|it| world.wallet_in(it)));
         let fares = |world: &mut World, payers: &[u64]| {
             payers.iter().for_each(|&payer| drop(world.pay(payer, shop, 7, "")));
             world.deliver();

@@ -13,7 +13,7 @@ use std::time::Duration;
 #[test]
 fn a_paid_fare_is_not_said_to_be_not_found_when_its_leader_dates_blocks_ahead() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let (payer, ahead) = (world.wallet_in(SHARDS[0]), Duration::from_secs(4));
     world.time += ahead;
     world.block(SHARDS[0], []);
@@ -34,7 +34,7 @@ fn a_paid_fare_is_not_said_to_be_not_found_when_its_leader_dates_blocks_ahead() 
 fn absence(written: i64, goes_on: bool) -> Result<bool, Error> {
     let now = ridgeline_archive::calendar::now();
     let mut world = World::founded_at(Time(now.0.saturating_add_signed(written * 1_000_000)));
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     world.deliver();
     let absence = Absence::AsOf(world.inquire());
     if goes_on {
@@ -56,7 +56,7 @@ fn nothing_is_not_found_by_blocks_that_only_seem_later_than_the_question() {
 #[test]
 fn two_liars_neither_deny_a_fare_nor_hold_up_a_denial() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     world.deliver();
     SHARDS.into_iter().for_each(|shard| world.block(shard, []));
     books.catch_up(&world, SHARDS);
@@ -92,7 +92,7 @@ fn two_liars_neither_deny_a_fare_nor_hold_up_a_denial() {
 #[test]
 fn a_reference_puts_no_formula_in_a_spreadsheet_that_splits_at_semicolons() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let [payer, shop, _] = SHARDS.map(|shard| world.wallet_in(shard));
     world.pay(payer, shop, 1, "x;=cmd|' /c calc'!A0;");
     world.deliver();
@@ -108,7 +108,7 @@ fn a_reference_puts_no_formula_in_a_spreadsheet_that_splits_at_semicolons() {
 fn no_short_reference_begins_a_cell_with_a_formulas_sign() {
     const SIGNS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let [payer, shop, _] = SHARDS.map(|shard| world.wallet_in(shard));
     let leads = ["", ";", "\"", "'", " ", "\u{a0}", "\u{3000}"];
     let leads = leads.iter().flat_map(|first| leads.map(|second| format!("{first}{second}")));
@@ -127,9 +127,9 @@ fn no_short_reference_begins_a_cell_with_a_formulas_sign() {
 
 /// A download takes its pieces one by one. Between two of them, the database fails over to a replica that lags.
 #[test]
-fn a_statement_does_not_close_early_when_its_database_goes_back_between_two_pieces() {
+fn a_statement_does_not_close_early_when_its_index_goes_back_between_two_pieces() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let [payer, shop, _] = SHARDS.map(|shard| world.wallet_in(shard));
     let mut lagging_at = 0;
     for round in 0..5 {
@@ -147,19 +147,18 @@ fn a_statement_does_not_close_early_when_its_database_goes_back_between_two_piec
     books.catch_up(&world, SHARDS);
     let truth = books.statement(shop, FIRST_DAY).unwrap().pop().unwrap();
 
-    let mut replica = Books::in_sqlite(&world);
+    let mut replica = Books::new(&world);
     replica.catch_up(&world, [SHARDS[0], SHARDS[2]]);
     let run = world.run_for(replica.scribe(SHARDS[1]), lagging_at as usize).unwrap();
     take(replica.scribe(SHARDS[1]), run).and_then(|()| replica.scribe(SHARDS[1]).write()).unwrap();
 
     let mut download = books.archive.statement(fixtures::address(shop), day(FIRST_DAY), &ReadToken::default()).unwrap();
     download.next_piece().unwrap();
-    let database = rusqlite::Connection::open(books.location.to_string()).unwrap();
-    database.execute("ATTACH ?1 AS replica", [replica.location.to_string()]).unwrap();
-    for table in ["shards", "transfers", "ids", "blocks", "movements", "streams", "subtrees"] {
-        let copy = format!("DELETE FROM main.{table}; INSERT INTO main.{table} SELECT * FROM replica.{table}");
-        database.execute_batch(&copy).unwrap();
+    for stopped in [&books, &replica] {
+        stopped.database.abandon();
     }
+    let [lost, lagging] = [&books, &replica].map(|it| it.location.index().unwrap());
+    std::fs::remove_dir_all(&lost).and_then(|()| std::fs::rename(lagging, lost)).unwrap();
 
     let rest = std::iter::from_fn(|| download.next_piece().transpose()).collect::<Result<String, _>>();
     match rest {
@@ -216,7 +215,7 @@ fn one_liar_cannot_stop_an_archive_that_is_behind_a_rescue() {
         let rescued = grow(&mut chain, world.time, None);
 
         // As `Follower::check` does, for a certificate of the rescue's epoch.
-        let mut books = Books::in_sqlite(&world);
+        let mut books = Books::new(&world);
         let scribe = books.scribe(shard);
         let rescues = vec![warrant.into_inner()];
         let lie = scribe.take_across(
@@ -240,7 +239,7 @@ fn one_liar_cannot_stop_an_archive_that_is_behind_a_rescue() {
 fn no_run_of_true_blocks_stops_an_archive_whatever_rejoins_and_rescues_it_crosses() {
     let (mut world, shard) = (World::new(), SHARDS[0]);
     world.block(ShardId::GOVERNANCE, []);
-    let books = Books::in_sqlite(&world);
+    let books = Books::new(&world);
     for history in 0..4u32.pow(3) {
         let mut chain = world.opening(shard);
         let mut blocks = vec![(chain.committee().clone(), grow(&mut chain, world.time, None))];
@@ -307,7 +306,7 @@ fn old_keys_of_governance_cannot_stop_an_archive_of_an_added_shard() {
     let true_one = known.verify_warrant(warrant(&world, &charter, &next, &[succession]), &Zip215).unwrap();
     let first = grow(&mut Chain::founded(world.genesis.clone(), true_one.clone()), world.time, None);
     let archive_from = |warrant| {
-        let books = Books::in_sqlite(&world);
+        let books = Books::new(&world);
         let mut scribe = Indexer::new(books.database, Chain::founded(world.genesis.clone(), warrant));
         take(&mut scribe, run_of(std::slice::from_ref(&first))).map_err(|why| why.to_string())
     };
@@ -322,7 +321,7 @@ fn old_keys_of_governance_cannot_stop_an_archive_of_an_added_shard() {
 #[test]
 fn a_shard_without_fares_does_not_hold_up_denials_for_ever_after_a_stall() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let (payer, hour) = (world.wallet_in(SHARDS[0]), Duration::from_secs(3600));
     world.pass(hour);
     world.pay(payer, payer, 5, "");
@@ -337,7 +336,7 @@ fn a_shard_without_fares_does_not_hold_up_denials_for_ever_after_a_stall() {
 #[test]
 fn a_closed_statement_gains_no_line_from_clocks_that_stay_behind() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let (payer, midday) = (world.wallet_in(SHARDS[0]), world.time + DAY / 2);
     world.pay(payer, WALLETS, 1, "");
     world.pass(DAY);
@@ -359,7 +358,7 @@ fn a_closed_statement_gains_no_line_from_clocks_that_stay_behind() {
 fn a_paid_fare_is_not_said_to_be_not_found_by_a_slow_clock_and_an_archive_that_lags() {
     let asked_at = ridgeline_archive::calendar::now() - Duration::from_secs(11);
     let mut world = World::founded_at(asked_at + Duration::from_secs(15));
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     world.deliver();
     books.catch_up(&world, SHARDS);
     world.live(Duration::from_secs(30));
@@ -368,22 +367,4 @@ fn a_paid_fare_is_not_said_to_be_not_found_by_a_slow_clock_and_an_archive_that_l
 
     let answer = books.archive.transfer(paid.settlement.id, Absence::AsOf(world.inquire()), &ReadToken::default());
     assert!(matches!(answer, Err(Error::Behind { .. })), "a paid fare was looked up, and the answer is {answer:?}");
-}
-
-/// The connection that is held here stands for the process that has frozen.
-#[test]
-fn a_writer_that_is_frozen_in_sqlite_does_not_hold_up_its_standby() {
-    let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
-    world.block(SHARDS[0], []);
-    let standby = books.scribe(SHARDS[0]);
-    take(standby, world.run_for(standby, 1).unwrap()).unwrap();
-    let frozen = rusqlite::Connection::open(books.location.to_string()).unwrap();
-    frozen.execute_batch("BEGIN IMMEDIATE").unwrap();
-
-    let written = ridgeline_archive::within(Duration::from_secs(1), || books.scribe(SHARDS[0]).write());
-
-    drop(frozen);
-    books.scribe(SHARDS[0]).write().unwrap();
-    fixtures::expected_failure("archive-5", "database is locked", || written.unwrap());
 }

@@ -3,7 +3,6 @@
 use crate::world::*;
 use client::ReadToken;
 use protocol::{Entry, fixtures};
-use ridgeline_archive::fixtures::Postgres;
 use ridgeline_archive::{Cursor, Error, Statement};
 use std::time::Duration;
 
@@ -30,38 +29,39 @@ fn statement(books: &Books, shop: u64) -> Statement {
 
 #[test]
 fn a_large_statement_has_each_movement_once_and_never_ends_if_one_is_lost() {
-    in_both_databases(|mut world, mut books| {
-        let shop = trade(&mut world, &mut books);
-        let lines = books.statement(shop, FIRST_DAY).unwrap();
-        let all = books.archive.feed(fixtures::address(shop), Cursor::START, 99_999).unwrap().items;
-        assert_eq!((lines.len(), all.len()), (MOVEMENTS + 2, MOVEMENTS));
-        let ids = all.iter().map(|it| it.transfer().unwrap().settlement.id.to_string());
-        assert!(lines[1..].iter().zip(ids).all(|(line, id)| line.contains(&id)));
-        assert!(lines[MOVEMENTS + 1].contains(",closing,11005,11000,995,"), "{}", lines[MOVEMENTS + 1]);
+    let mut world = World::new();
+    let mut books = Books::new(&world);
+    let shop = trade(&mut world, &mut books);
+    let lines = books.statement(shop, FIRST_DAY).unwrap();
+    let all = books.archive.feed(fixtures::address(shop), Cursor::START, 99_999).unwrap().items;
+    assert_eq!((lines.len(), all.len()), (MOVEMENTS + 2, MOVEMENTS));
+    let ids = all.iter().map(|it| it.transfer().unwrap().settlement.id.to_string());
+    assert!(lines[1..].iter().zip(ids).all(|(line, id)| line.contains(&id)));
+    assert!(lines[MOVEMENTS + 1].contains(",closing,11005,11000,995,"), "{}", lines[MOVEMENTS + 1]);
 
-        // Within a piece, at the start of one, and at the end of one.
-        for lost in [21_000, 256 + 3 * 4096, 256 + 2 * 4096 - 1] {
-            let mut download = statement(&books, shop);
-            let mut text = download.next_piece().unwrap().unwrap();
-            let cursor = all[lost].cursor.to_string();
-            let [_, _, height, step] = Vec::from_iter(cursor.split('-'))[..] else { panic!("{cursor}") };
-            books.execute(&format!("DELETE FROM movements WHERE shard = 1 AND height = {height} AND step = {step}"));
-            let failure = loop {
-                match download.next_piece() {
-                    Ok(piece) => text += &piece.expect("it does not end"),
-                    Err(why) => break why,
-                }
-            };
-            assert!(matches!(failure, Error::Damaged(_)), "{failure}");
-            assert!(text.lines().count() <= lost + 2 && !text.contains("closing"));
-        }
-    });
+    // Within a piece, at the start of one, and at the end of one.
+    for lost in [21_000, 256 + 3 * 4096, 256 + 2 * 4096 - 1] {
+        let mut download = statement(&books, shop);
+        let mut text = download.next_piece().unwrap().unwrap();
+        let cursor = all[lost].cursor.to_string();
+        let [_, _, height, step] = Vec::from_iter(cursor.split('-'))[..] else { panic!("{cursor}") };
+        let lost_at = [height, step].map(|it| it.parse::<u64>().unwrap());
+        books.harm().movements(|it| it.shard != SHARDS[1] || it.position[1..] != lost_at);
+        let failure = loop {
+            match download.next_piece() {
+                Ok(piece) => text += &piece.expect("it does not end"),
+                Err(why) => break why,
+            }
+        };
+        assert!(matches!(failure, Error::Damaged(_)), "{failure}");
+        assert!(text.lines().count() <= lost + 2 && !text.contains("closing"));
+    }
 }
 
 #[test]
 fn the_token_of_its_first_piece_has_seen_every_line() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let shop = trade(&mut world, &mut books);
     // The second payment to the supplier is far from both ends of the two days.
     trade(&mut world, &mut books);
@@ -78,19 +78,36 @@ fn the_token_of_its_first_piece_has_seen_every_line() {
 
 #[test]
 fn an_old_date_or_page_is_found_without_reading_the_later_movements() {
-    let (server, mut world) = (Postgres::start(), World::new());
-    let mut books = Books::at(server.location(), &world);
+    let mut world = World::new();
+    let mut books = Books::new(&world);
     let shop = fixtures::address(trade(&mut world, &mut books));
     let early = Cursor::before(day(FIRST_DAY).start + Duration::from_secs(3));
-    let page = books.archive.history(shop, early, 10, &ReadToken::default()).unwrap();
-    assert_eq!(page.items[0].balance.0, OPENING - 5 + 1000);
-    books.archive.history(shop, page.next.unwrap(), 10, &ReadToken::default()).unwrap();
+    let all = books.archive.feed(shop, Cursor::START, 99_999).unwrap().items;
+    let pages = |books: &Books| {
+        let page = books.archive.history(shop, early, 10, &ReadToken::default()).unwrap();
+        (books.archive.history(shop, page.next.unwrap(), 10, &ReadToken::default()).unwrap().items, page.items)
+    };
+    let found = pages(&books);
+    assert_eq!(found.1[0].balance.0, OPENING - 5 + 1000);
+    // Whoever read these would take one for the last before that date.
+    let (from, until) = (all[2100].time(), all[MOVEMENTS - 1].time());
+    books.harm().movements(|it| {
+        it.time = if from < it.time && it.time < until { world.genesis.time } else { it.time };
+        true
+    });
+    assert_eq!(pages(&books), found);
+}
 
-    // Sessions report what they have read as they end.
-    server.stop();
-    server.restart();
-    server.execute(
-        "DO $$ DECLARE rows bigint := pg_stat_get_tuples_returned('movements_pkey'::regclass);
-         BEGIN ASSERT rows BETWEEN 20 AND 100, rows; END $$",
-    );
+#[test]
+fn dates_are_found_alike_with_the_timeline_lost() {
+    let mut world = World::new();
+    let mut books = Books::new(&world);
+    let shop = fixtures::address(trade(&mut world, &mut books));
+    let before = |books: &Books, second| {
+        let date = Cursor::before(day(FIRST_DAY).start + Duration::from_secs(second));
+        books.archive.history(shop, date, 1, &ReadToken::default()).unwrap().items
+    };
+    let found = Vec::from_iter((0..50).map(|second| before(&books, second)));
+    books.harm().lose(Kept::Timeline);
+    assert_eq!(Vec::from_iter((0..50).map(|second| before(&books, second))), found);
 }

@@ -1,9 +1,8 @@
-//! The archive against chains that the tests drive block by block, and against real databases of both kinds.
+//! The archive against chains that the tests drive block by block.
 
 mod answers;
 mod capacity;
 mod checked_lists;
-mod checksums;
 mod clocks;
 mod damage;
 mod denials;
@@ -17,19 +16,17 @@ mod gaps;
 mod hard_cases;
 mod interruptions;
 mod large_accounts;
-mod migrations;
+mod links;
+mod migration;
 mod misdated;
 mod model;
 mod operations;
 mod paging;
-mod partitions;
+mod questions;
 mod record;
-mod relisting;
 mod restoring;
 mod retirements;
 mod salvage;
-mod sessions;
-mod sqlite_restores;
 mod totals;
 mod world;
 mod writing;

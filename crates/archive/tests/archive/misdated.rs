@@ -4,7 +4,6 @@ use crate::world::*;
 use client::ReadToken;
 use protocol::fixtures::expected_failure;
 use protocol::{Time, Transfer};
-use ridgeline_archive::fixtures::{Postgres, amend};
 use ridgeline_archive::{Absence, Error, Indexer, calendar};
 use std::time::Duration;
 
@@ -13,7 +12,7 @@ const MINUTE: Duration = Duration::from_secs(60);
 /// Every clock is right. The network is started a day after its genesis was made, and has run for two hours.
 fn a_fare_that_expired_ten_minutes_ago_is_denied(shards_in_use: usize) {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     world.time += DAY;
     world.live(MINUTE * 60);
     for payer in SHARDS.map(|shard| world.wallet_in(shard)).into_iter().take(shards_in_use) {
@@ -36,7 +35,7 @@ fn a_shard_that_runs_no_transfer_does_not_hold_up_never_executed() {
 fn idle_shards_deny_promptly_half_an_hour_after_the_last_of_many_outages() {
     for seed in 0..3 {
         let (mut world, mut random) = (World::new(), fastrand::Rng::with_seed(seed));
-        let mut books = Books::in_sqlite(&world);
+        let mut books = Books::new(&world);
         for _ in 0..random.u32(1..40) {
             world.time += Duration::from_secs(1 << random.u32(4..18));
             world.live(Duration::from_secs(1 << random.u32(3..12)));
@@ -59,7 +58,7 @@ fn control_never_executed_comes_once_every_shard_has_run_a_transfer() {
 #[test]
 fn a_closed_statement_never_changes_though_clocks_stay_behind() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let rider = world.wallet_in(SHARDS[0]);
     world.pay(rider, WALLETS, 1, "");
     world.pass(DAY + MINUTE * 45);
@@ -87,7 +86,7 @@ fn set_back_into_a_closed_day(world: &mut World, rider: u64) {
 #[test]
 fn a_closed_statement_is_the_same_in_an_archive_that_gets_all_the_blocks_at_once() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let rider = world.wallet_in(SHARDS[0]);
     set_back_into_a_closed_day(&mut world, rider);
     world.pay(rider, WALLETS, 500, "");
@@ -101,7 +100,7 @@ fn a_closed_statement_is_the_same_in_an_archive_that_gets_all_the_blocks_at_once
 #[test]
 fn a_closed_statement_never_changes_though_the_account_moves_while_clocks_stay_behind() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let rider = world.wallet_in(SHARDS[0]);
     let live_alone = |world: &mut World| {
         for _ in 0..80 {
@@ -128,7 +127,7 @@ fn a_closed_statement_never_changes_though_the_account_moves_while_clocks_stay_b
 #[test]
 fn a_gap_under_clocks_that_stay_behind_lies_after_the_closed_day() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let rider = world.wallet_in(SHARDS[0]);
     set_back_into_a_closed_day(&mut world, rider);
     books.catch_up(&world, SHARDS);
@@ -142,16 +141,16 @@ fn a_gap_under_clocks_that_stay_behind_lies_after_the_closed_day() {
 
 /// Days were closed while all clocks, the archive's too, showed a time that now lies so far ahead. Then the shard's stay
 /// at the present until the steady clock has followed, and a rider pays. The archive has yet to write that.
-fn after_a_common_setback_of(setback: Duration, server: Option<&Postgres>) -> (World, Books, u64) {
+fn after_a_common_setback_of(setback: Duration) -> (World, Books, u64) {
     let mut world = World::founded_at(calendar::now() - MINUTE * 60);
-    let mut books = server.map_or_else(|| Books::in_sqlite(&world), |server| Books::at(server.location(), &world));
+    let mut books = Books::new(&world);
     let (rider, present) = (world.wallet_in(SHARDS[0]), world.time);
     world.pay(rider, WALLETS, 1, "");
     world.pass(MINUTE * 60 + setback);
     books.catch_up(&world, SHARDS);
     // A test cannot set the machine's clock. This is what the archive writes when that bears the blocks out.
     for shard in SHARDS {
-        amend(&books.database, shard, "UPDATE shards SET passed = steady_time WHERE shard = $1");
+        books.harm().pass(shard, |steady_time| steady_time);
     }
 
     world.time = present + MINUTE * 30;
@@ -171,19 +170,14 @@ fn date_of_the_last_fare(books: &Books, rider: u64) -> Time {
 
 #[test]
 fn closed_days_stay_closed_though_the_archives_clock_goes_back_by_hours_too() {
-    let (world, mut books, rider) = after_a_common_setback_of(MINUTE * 60 * 23, None);
+    let (world, mut books, rider) = after_a_common_setback_of(MINUTE * 60 * 23);
     books.catch_up(&world, SHARDS);
     assert!(date_of_the_last_fare(&books, rider) >= world.time + MINUTE * 60 * 23, "closed days are open again");
 }
 
 #[test]
 fn closed_days_stay_closed_though_the_archives_clock_goes_back_by_days_too() {
-    days_are_opened_only_on_an_operators_word(None);
-    days_are_opened_only_on_an_operators_word(Some(&Postgres::start()));
-}
-
-fn days_are_opened_only_on_an_operators_word(server: Option<&Postgres>) {
-    let (world, mut books, rider) = after_a_common_setback_of(2 * DAY, server);
+    let (world, mut books, rider) = after_a_common_setback_of(2 * DAY);
     let is_refusal = |error| matches!(error, Some(Error::Unfit(why)) if why.contains("--reopen-days"));
     assert!(is_refusal(books.scribe(SHARDS[0]).write().err()), "closed days are open again");
     assert!(is_refusal(books.statement(rider, FIRST_DAY).err()));
@@ -197,17 +191,17 @@ fn days_are_opened_only_on_an_operators_word(server: Option<&Postgres>) {
 #[test]
 fn an_archive_whose_clock_alone_goes_back_by_days_goes_on_writing() {
     let mut world = World::founded_at(calendar::now());
-    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(SHARDS[0]));
+    let (mut books, rider) = (Books::new(&world), world.wallet_in(SHARDS[0]));
     world.pass(2 * DAY);
     books.catch_up(&world, SHARDS);
-    amend(&books.database, SHARDS[0], "UPDATE shards SET passed = steady_time WHERE shard = $1");
+    books.harm().pass(SHARDS[0], |steady_time| steady_time);
     world.pay(rider, WALLETS, 500, "");
     books.catch_up(&world, SHARDS);
     books.scribe(SHARDS[0]).checkpoint().unwrap();
     assert!(matches!(books.history(rider, &ReadToken::default()), Err(Error::Unfit(_))));
 
     // This stands for a reader whose clock is right.
-    amend(&books.database, SHARDS[0], "UPDATE shards SET passed = 0 WHERE shard = $1");
+    books.harm().pass(SHARDS[0], |_| Time(0));
     assert_eq!(date_of_the_last_fare(&books, rider), world.time);
 }
 
@@ -215,7 +209,7 @@ fn an_archive_whose_clock_alone_goes_back_by_days_goes_on_writing() {
 #[test]
 fn blocks_that_are_days_ahead_of_the_archives_clock_do_not_stop_it() {
     let mut world = World::founded_at(calendar::now() - MINUTE * 60);
-    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(SHARDS[0]));
+    let (mut books, rider) = (Books::new(&world), world.wallet_in(SHARDS[0]));
     world.pass(2 * DAY);
     for _ in 0..2 {
         world.live(MINUTE * 20);
@@ -230,7 +224,7 @@ fn blocks_that_are_days_ahead_of_the_archives_clock_do_not_stop_it() {
 fn clocks_that_go_back_soon_after_a_late_start_put_no_movement_on_an_earlier_day() {
     expected_failure("clocks-x3", "it is dated", || {
         let mut world = World::new();
-        let mut books = Books::in_sqlite(&world);
+        let mut books = Books::new(&world);
         let payer = world.wallet_in(SHARDS[0]);
         world.time += 4 * DAY;
         world.deliver();
@@ -250,7 +244,7 @@ fn clocks_that_go_back_soon_after_a_late_start_put_no_movement_on_an_earlier_day
 fn transfers_that_expired_in_long_outages_are_denied_soon_after_but_for_one_that_ran_in_a_gap() {
     for are_ahead in [true, false] {
         let mut world = World::new();
-        let mut books = Books::in_sqlite(&world);
+        let mut books = Books::new(&world);
         let payer = world.wallet_in(SHARDS[0]);
         world.deliver();
         world.pass(4 * DAY);

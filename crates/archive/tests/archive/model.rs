@@ -5,7 +5,6 @@ use crate::world::*;
 use client::ReadToken;
 use fastrand::Rng;
 use protocol::{Amount, Entry, Generation, Outcome, Receipt, ShardId, TransferId, Verified, fixtures};
-use ridgeline_archive::fixtures::Postgres;
 use ridgeline_archive::{Absence, Cursor, Direction, Error, Movement};
 use std::time::Duration;
 
@@ -174,37 +173,22 @@ fn assert_hard_enough(tallies: &[Tally]) {
 }
 
 #[test]
-fn sqlite_tells_readers_the_truth_in_any_order_of_archiving() {
-    assert_hard_enough(&Vec::from_iter((0..12).map(|seed| tell(seed, Books::in_sqlite))));
+fn readers_are_told_the_truth_in_any_order_of_archiving() {
+    assert_hard_enough(&Vec::from_iter((0..12).chain(100..103).map(|seed| tell(seed, Books::new))));
 }
 
 #[test]
-fn postgres_tells_readers_the_truth_in_any_order_of_archiving() {
-    let story = |seed| {
-        let server = Postgres::start();
-        tell(seed, |world| Books::at(server.location(), world))
-    };
+fn so_they_are_with_partitions() {
+    let story = |seed| tell_with_chore(seed, Books::new, |books| _ = books.roll().unwrap());
     assert_hard_enough(&Vec::from_iter((100..103).map(story)));
 }
 
 #[test]
-fn so_does_postgres_with_partitions() {
+fn so_they_are_while_partitions_move_to_files() {
     let story = |seed| {
-        let server = Postgres::start();
-        tell_with_chore(seed, |world| Books::at(server.location(), world), |books| _ = books.roll().unwrap())
-    };
-    assert_hard_enough(&Vec::from_iter((100..103).map(story)));
-}
-
-#[test]
-fn so_do_both_while_their_partitions_move_to_files() {
-    let story = |seed| {
-        let (server, folder) = ((seed >= 100).then(Postgres::start), tempfile::TempDir::new().unwrap());
-        let books = |world: &World| {
-            server.as_ref().map_or_else(|| Books::in_sqlite(world), |it| Books::at(it.location(), world))
-        };
+        let folder = tempfile::TempDir::new().unwrap();
         // An odd number, so that readers also meet rows that are in both stores.
-        let tally = tell_with_chore(seed, books, |books| match crate::files::export(books, folder.path(), 3) {
+        let tally = tell_with_chore(seed, Books::new, |books| match crate::files::export(books, folder.path(), 3) {
             Err(Error::Behind { .. }) => {}
             ended => ended.unwrap(),
         });

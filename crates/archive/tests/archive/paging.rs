@@ -11,7 +11,7 @@ use std::time::Duration;
 const MINUTE: Duration = Duration::from_secs(60);
 
 fn copy_of(world: &World) -> Books {
-    let mut books = Books::in_sqlite(world);
+    let mut books = Books::new(world);
     books.catch_up(world, SHARDS);
     books
 }
@@ -95,7 +95,7 @@ fn a_list_of_operations_waits_for_the_accounts_owners_and_for_no_other_shard() {
         let ahead = copy_of(&world);
         let cursor = assert_goes_on_only_once_caught_up(&world, (&ahead, &mut behind), (Cursor::END, 3), list);
 
-        let mut owners_only = Books::in_sqlite(&world);
+        let mut owners_only = Books::new(&world);
         owners_only.catch_up(&world, [SHARDS[0], SHARDS[2]]);
         assert_eq!(list(&owners_only.archive, cursor.parse().unwrap(), 9).unwrap().items.len(), 2);
     }
@@ -121,7 +121,7 @@ fn the_list_of_overdue_holds_waits_for_every_shard_as_far_as_the_page_before_had
     let [until, tag, _, _] = Vec::from_iter(cursor.split('-'))[..] else { panic!("{cursor}") };
     let earlier = format!("{until}-{tag}-0-0").parse().unwrap();
     assert_eq!(list(&behind.archive, earlier, 9).unwrap().items.len(), 2);
-    let mut lacking = Books::in_sqlite(&world);
+    let mut lacking = Books::new(&world);
     lacking.catch_up(&world, [SHARDS[0], SHARDS[2]]);
     assert!(matches!(list(&lacking.archive, earlier, 9), Err(Error::Behind { .. })));
 }

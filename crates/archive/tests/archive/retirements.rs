@@ -3,7 +3,6 @@
 use crate::world::*;
 use client::ReadToken;
 use protocol::{Action, Committees, GRACE, Height, Invalid, Receipt, ShardId, Transfer, Verified, Zip215, fixtures};
-use ridgeline_archive::fixtures::Postgres;
 use ridgeline_archive::{
     Absence, Archive, ArchivedTransfer, Cursor, Error, IfMissing, Indexer, Movement, Origin, calendar,
 };
@@ -37,7 +36,7 @@ fn look_up(books: &Books, receipt: &Verified<Receipt>) -> Result<Option<Archived
 #[test]
 fn a_shard_that_was_last_seen_drained_may_have_been_refilled_before_it_retired() {
     let mut world = World::new();
-    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(RETIRING));
+    let (mut books, rider) = (Books::new(&world), world.wallet_in(RETIRING));
     drain(&mut world, |_, _| true);
     books.catch_up(&world, SHARDS);
     assert!(world.order(Action::Refill { shard: RETIRING }));
@@ -57,7 +56,7 @@ fn a_shard_that_was_last_seen_drained_may_have_been_refilled_before_it_retired()
 #[test]
 fn a_transfer_that_ran_under_wrong_clocks_in_the_lost_blocks_of_a_retired_shard_is_not_said_to_have_never_run() {
     let mut world = World::new();
-    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(RETIRING));
+    let (mut books, rider) = (Books::new(&world), world.wallet_in(RETIRING));
     world.deliver();
     world.pass(10 * DAY);
     books.catch_up(&world, SHARDS);
@@ -73,7 +72,7 @@ fn a_transfer_that_ran_under_wrong_clocks_in_the_lost_blocks_of_a_retired_shard_
 #[test]
 fn a_drained_shard_is_not_complete_without_the_credits_that_it_forwarded_later() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let [shop, rider, _] = SHARDS.map(|shard| world.wallet_in(shard));
     let paid = world.pay(rider, shop, 5, "");
     drain(&mut world, |from, to| (from, to) != (SHARDS[1], RETIRING));
@@ -93,7 +92,7 @@ fn a_drained_shard_is_not_complete_without_the_credits_that_it_forwarded_later()
 fn a_shard_without_buckets_delays_no_denial_unless_it_has_been_sent_some() {
     for is_refilled in [false, true] {
         let mut world = World::new();
-        let mut books = Books::in_sqlite(&world);
+        let mut books = Books::new(&world);
         let never_sent = world.transfer(0, 1, 5, "").transfer;
         drain(&mut world, |_, _| true);
         books.catch_up(&world, [RETIRING]);
@@ -114,7 +113,7 @@ fn a_shard_without_buckets_delays_no_denial_unless_it_has_been_sent_some() {
 #[test]
 fn the_empty_blocks_of_a_drained_shard_are_not_needed() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let never_sent = world.transfer(0, 1, 5, "").transfer;
     drain(&mut world, |_, _| true);
     books.catch_up(&world, SHARDS);
@@ -130,7 +129,7 @@ fn the_empty_blocks_of_a_drained_shard_are_not_needed() {
 #[test]
 fn a_history_that_the_retired_keys_signed_instead_of_the_true_one_is_not_taken_for_it() {
     let [mut world, mut forged] = [World::new(), World::new()];
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let paid = world.pay(world.wallet_in(RETIRING), WALLETS, 250, "");
     retire(&mut world);
     while forged.chain(RETIRING).tip().id().height < world.chain(RETIRING).tip().id().height {
@@ -199,20 +198,18 @@ fn are_gaps(refusals: [Option<Error>; 2]) -> bool {
 
 #[test]
 fn false_blocks_that_stop_short_of_the_notice_deny_no_fare_and_close_no_day() {
-    let server = Postgres::start();
     let judge = |books: &Books, world: &World, ask: &dyn Fn(&Books) -> [Option<Error>; 2]| {
         assert_eq!(close(books, world, IfMissing::Wait), Ok(false));
         assert!(are_behind(ask(books)), "{:?}", ask(books));
         assert_eq!(close(books, world, IfMissing::RecordGap), Ok(true));
         assert!(are_gaps(ask(books)), "{:?}", ask(books));
     };
-    assert_only_the_first_day_counts(Books::in_sqlite, false, judge);
-    assert_only_the_first_day_counts(|world| Books::at(server.location(), world), false, judge);
+    assert_only_the_first_day_counts(Books::new, false, judge);
 }
 
 #[test]
 fn false_blocks_that_contradict_the_notice_deny_no_fare_and_close_no_day() {
-    assert_only_the_first_day_counts(Books::in_sqlite, true, |books, world, ask| {
+    assert_only_the_first_day_counts(Books::new, true, |books, world, ask| {
         assert!(matches!(close(books, world, IfMissing::RecordGap), Err(Error::Damaged(_))));
         assert!(are_behind(ask(books)), "{:?}", ask(books));
     });
@@ -222,7 +219,7 @@ fn false_blocks_that_contradict_the_notice_deny_no_fare_and_close_no_day() {
 #[test]
 fn a_false_state_above_the_notice_denies_no_fare() {
     let [mut world, mut forged] = [World::new(), World::new()];
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     world.pass(DAY);
     let paid = world.pay(world.wallet_in(RETIRING), WALLETS, 250, "");
     retire(&mut world);
@@ -265,29 +262,26 @@ fn outgrow(world: &mut World, forged: &World) {
 /// The archive goes on from a true base, and is asked, or dies, before it has ended the shard.
 #[test]
 fn a_gap_takes_in_the_blocks_in_doubt_as_soon_as_it_is_recorded() {
-    let (server, rider) = (Postgres::start(), World::new().wallet_in(RETIRING));
-    for location in [None, Some(server.location())] {
-        let open = |world: &World| location.map_or_else(|| Books::in_sqlite(world), |it| Books::at(it, world));
-        let mut base = None;
-        let (world, mut books, _) = mislead(open, |world, forged| {
-            outgrow(world, forged);
-            base = Some(world.clone());
-        });
-        books.skip(&base.unwrap(), RETIRING).unwrap();
-        books.catch_up(&world, [RETIRING]);
+    let rider = World::new().wallet_in(RETIRING);
+    let mut base = None;
+    let (world, mut books, _) = mislead(Books::new, |world, forged| {
+        outgrow(world, forged);
+        base = Some(world.clone());
+    });
+    books.skip(&base.unwrap(), RETIRING).unwrap();
+    books.catch_up(&world, [RETIRING]);
 
-        let statement = books.money(rider, FIRST_DAY);
-        assert!(matches!(statement, Err(Error::Gap { shard: RETIRING, .. })), "{statement:?}");
-        assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
-        assert_eq!(books.money(rider, FIRST_DAY), statement);
-    }
+    let statement = books.money(rider, FIRST_DAY);
+    assert!(matches!(statement, Err(Error::Gap { shard: RETIRING, .. })), "{statement:?}");
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
+    assert_eq!(books.money(rider, FIRST_DAY), statement);
 }
 
 /// The thief's blocks obey governance's true order to drain, so they hand the rider on to a shard that is not in doubt.
 #[test]
 fn a_handover_that_is_in_doubt_closes_no_day() {
     let rider = World::new().wallet_in(RETIRING);
-    let (_, books, _) = mislead(Books::in_sqlite, |world, forged| {
+    let (_, books, _) = mislead(Books::new, |world, forged| {
         drain(forged, |_, _| true);
         outgrow(world, forged);
     });
@@ -301,7 +295,7 @@ fn a_handover_that_is_in_doubt_closes_no_day() {
 /// It has no checkpoint of the false blocks, so after the crash it executes the true ones. They lead to the notice's root.
 #[test]
 fn true_blocks_that_are_taken_after_a_crash_do_not_vouch_for_false_ones_below_them() {
-    let (world, mut books, paid) = mislead(Books::in_sqlite, |world, forged| outgrow(world, forged));
+    let (world, mut books, paid) = mislead(Books::new, |world, forged| outgrow(world, forged));
     books.crash(&world, RETIRING);
     let scribe = books.scribe(RETIRING);
     while let Some(run) = world.run_for(scribe, 9) {
@@ -315,104 +309,92 @@ fn true_blocks_that_are_taken_after_a_crash_do_not_vouch_for_false_ones_below_th
     assert!(matches!((&written, &ended), (Err(Error::Damaged(_)), Ok(false))), "{written:?}, {ended:?}");
 }
 
-fn in_both_databases(test: impl Fn(&dyn Fn(&World) -> Books)) {
-    test(&Books::in_sqlite);
-    let server = Postgres::start();
-    test(&|world| Books::at(server.location(), world));
-}
-
 /// The archive goes on from a later state before it hears of the retirement, so it is in no doubt yet.
 #[test]
 fn a_gap_from_before_the_doubt_takes_in_the_blocks_in_doubt() {
-    in_both_databases(|open| {
-        let mut world = World::new();
-        let (mut books, mut forged, rider) = (open(&world), world.clone(), world.wallet_in(RETIRING));
-        world.pay(rider, WALLETS, 250, "");
-        [&mut world, &mut forged].into_iter().for_each(|it| it.pass(2 * DAY));
-        world.move_to(rider, SHARDS[1]);
-        outgrow(&mut world, &forged);
-        books.catch_up(&forged, [RETIRING]);
-        books.skip(&world, RETIRING).unwrap();
-        retire(&mut world);
-        books.catch_up(&world, OTHERS);
+    let mut world = World::new();
+    let (mut books, mut forged, rider) = (Books::new(&world), world.clone(), world.wallet_in(RETIRING));
+    world.pay(rider, WALLETS, 250, "");
+    [&mut world, &mut forged].into_iter().for_each(|it| it.pass(2 * DAY));
+    world.move_to(rider, SHARDS[1]);
+    outgrow(&mut world, &forged);
+    books.catch_up(&forged, [RETIRING]);
+    books.skip(&world, RETIRING).unwrap();
+    retire(&mut world);
+    books.catch_up(&world, OTHERS);
 
-        assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
-        let statement = books.money(rider, FIRST_DAY);
-        assert!(matches!(statement, Err(Error::Gap { shard: RETIRING, .. })), "{statement:?}");
-    });
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
+    let statement = books.money(rider, FIRST_DAY);
+    assert!(matches!(statement, Err(Error::Gap { shard: RETIRING, .. })), "{statement:?}");
 }
 
 /// The thief's state is at an odd height, so no peak of its history is its own block. A second archive has the true blocks.
 #[test]
 fn true_blocks_do_not_vouch_for_a_false_state_at_the_end_of_a_gap() {
-    in_both_databases(|open| {
-        let mut world = World::new();
-        let (mut books, mut forged) = (open(&world), world.clone());
-        forged.block(RETIRING, []);
-        world.pay(world.wallet_in(RETIRING), WALLETS, 250, "");
-        world.block(RETIRING, []);
-        books.skip(&forged, RETIRING).unwrap();
+    let mut world = World::new();
+    let (mut books, mut forged) = (Books::new(&world), world.clone());
+    forged.block(RETIRING, []);
+    world.pay(world.wallet_in(RETIRING), WALLETS, 250, "");
+    world.block(RETIRING, []);
+    books.skip(&forged, RETIRING).unwrap();
 
-        let mut second = Indexer::new(books.database.clone(), world.opening(RETIRING));
-        take(&mut second, world.run_after(RETIRING, Height(0), 9).unwrap()).unwrap();
-        assert!(matches!(second.write(), Err(Error::Damaged(_))));
-    });
+    let mut second = Indexer::new(books.database.clone(), world.opening(RETIRING));
+    take(&mut second, world.run_after(RETIRING, Height(0), 9).unwrap()).unwrap();
+    assert!(matches!(second.write(), Err(Error::Damaged(_))));
 }
 
 /// Nobody lies. Two archives share a database. Each lags, crashes and goes on from later states at random.
 #[test]
 fn an_honest_retirement_ends_whatever_befalls_the_archives() {
     for seed in 0..6 {
-        in_both_databases(|open| {
-            let (mut rng, mut world) = (fastrand::Rng::with_seed(seed), World::new());
-            let (mut books, mut paid, loses_blocks) = (open(&world), Vec::new(), seed % 2 == 1);
-            let mut standby = Indexer::new(books.database.clone(), world.opening(RETIRING));
-            let mut stumble = |books: &mut Books, world: &World, rng: &mut fastrand::Rng| {
-                match rng.u8(..12) {
-                    0 => books.crash(world, RETIRING),
-                    1 => books.scribe(RETIRING).checkpoint().unwrap(),
-                    2 => std::mem::swap(books.scribe(RETIRING), &mut standby),
-                    3 if !world.directory().is_retired(RETIRING) => confirm(books),
-                    4 if loses_blocks && !world.directory().is_retired(RETIRING) => {
-                        let skipped = books.skip(world, RETIRING);
-                        assert!(matches!(skipped, Ok(()) | Err(Error::Behind { .. })), "seed {seed}: {skipped:?}");
-                    }
-                    _ => {
-                        let scribe = books.scribe(RETIRING);
-                        world.run_for(scribe, rng.usize(1..3)).into_iter().for_each(|run| take(scribe, run).unwrap());
-                        scribe.write().unwrap();
-                    }
+        let (mut rng, mut world) = (fastrand::Rng::with_seed(seed), World::new());
+        let (mut books, mut paid, loses_blocks) = (Books::new(&world), Vec::new(), seed % 2 == 1);
+        let mut standby = Indexer::new(books.database.clone(), world.opening(RETIRING));
+        let mut stumble = |books: &mut Books, world: &World, rng: &mut fastrand::Rng| {
+            match rng.u8(..12) {
+                0 => books.crash(world, RETIRING),
+                1 => books.scribe(RETIRING).checkpoint().unwrap(),
+                2 => std::mem::swap(books.scribe(RETIRING), &mut standby),
+                3 if !world.directory().is_retired(RETIRING) => confirm(books),
+                4 if loses_blocks && !world.directory().is_retired(RETIRING) => {
+                    let skipped = books.skip(world, RETIRING);
+                    assert!(matches!(skipped, Ok(()) | Err(Error::Behind { .. })), "seed {seed}: {skipped:?}");
                 }
-                close(books, world, IfMissing::Wait).unwrap()
-            };
+                _ => {
+                    let scribe = books.scribe(RETIRING);
+                    world.run_for(scribe, rng.usize(1..3)).into_iter().for_each(|run| take(scribe, run).unwrap());
+                    scribe.write().unwrap();
+                }
+            }
+            close(books, world, IfMissing::Wait).unwrap()
+        };
+        world.deliver();
+        assert!(world.order(Action::Retire { shard: RETIRING }));
+        while !world.directory().is_retired(RETIRING) {
+            for _ in 0..3 {
+                let (payer, payee) = (rng.u64(..WALLETS), rng.u64(..WALLETS));
+                paid.extend(world.holder(payer).map(|_| world.pay(payer, payee, 1, "")));
+            }
+            stumble(&mut books, &world, &mut rng);
             world.deliver();
-            assert!(world.order(Action::Retire { shard: RETIRING }));
-            while !world.directory().is_retired(RETIRING) {
-                for _ in 0..3 {
-                    let (payer, payee) = (rng.u64(..WALLETS), rng.u64(..WALLETS));
-                    paid.extend(world.holder(payer).map(|_| world.pay(payer, payee, 1, "")));
-                }
-                stumble(&mut books, &world, &mut rng);
-                world.deliver();
-            }
-            world.pass(2 * DAY);
-            books.catch_up(&world, OTHERS);
-            assert!((0..2000).any(|_| stumble(&mut books, &world, &mut rng)), "seed {seed}: it never ends the shard");
+        }
+        world.pass(2 * DAY);
+        books.catch_up(&world, OTHERS);
+        assert!((0..2000).any(|_| stumble(&mut books, &world, &mut rng)), "seed {seed}: it never ends the shard");
 
-            let is_fine = |error: Option<Error>| error.is_none_or(|it| loses_blocks && matches!(it, Error::Gap { .. }));
-            for receipt in &paid {
-                let answer = look_up(&books, receipt);
-                assert!(answer != Ok(None) && is_fine(answer.clone().err()), "seed {seed}: {answer:?}");
-            }
-            for wallet in 0..WALLETS {
-                let statement = books.money(wallet, FIRST_DAY);
-                assert!(is_fine(statement.clone().err()), "seed {seed}: {statement:?}");
-                let history = books.history(wallet, &ReadToken::default()).unwrap();
-                let feed = books.archive.feed(fixtures::address(wallet), Cursor::START, 999).unwrap();
-                assert_eq!(feed.items, history, "seed {seed}");
-                assert!(loses_blocks || history.iter().all(|it| it.transfer().is_some()), "seed {seed}");
-            }
-        });
+        let is_fine = |error: Option<Error>| error.is_none_or(|it| loses_blocks && matches!(it, Error::Gap { .. }));
+        for receipt in &paid {
+            let answer = look_up(&books, receipt);
+            assert!(answer != Ok(None) && is_fine(answer.clone().err()), "seed {seed}: {answer:?}");
+        }
+        for wallet in 0..WALLETS {
+            let statement = books.money(wallet, FIRST_DAY);
+            assert!(is_fine(statement.clone().err()), "seed {seed}: {statement:?}");
+            let history = books.history(wallet, &ReadToken::default()).unwrap();
+            let feed = books.archive.feed(fixtures::address(wallet), Cursor::START, 999).unwrap();
+            assert_eq!(feed.items, history, "seed {seed}");
+            assert!(loses_blocks || history.iter().all(|it| it.transfer().is_some()), "seed {seed}");
+        }
     }
 }
 
@@ -442,45 +424,43 @@ fn assert_not_shown(books: &Books, wallets: [u64; 2], receipt: &Verified<Receipt
 #[test]
 fn the_false_transfers_of_a_retired_shard_are_not_shown() {
     for (has_true_base, amounts) in [(false, [5, 7]), (true, [5, 7]), (false, [98, 99]), (true, [98, 99])] {
-        in_both_databases(|open| {
-            let mut world = World::new();
-            let (mut books, [rider, shop, _]) = (open(&world), SHARDS.map(|shard| world.wallet_in(shard)));
-            let early = world.pay(rider, shop, 1, "early");
-            books.catch_up(&world, SHARDS);
-            confirm(&books);
-            let mut forged = world.clone();
-            let [lie, _] = amounts.map(|amount| forged.pay(rider, shop, amount, "forged"));
-            world.pay(rider, shop, 5, "lost");
-            outgrow(&mut world, &forged);
-            let base = world.clone();
-            let late = world.pay(rider, shop, 7, "late");
-            world.deliver();
-            world.pass(2 * DAY);
-            retire(&mut world);
-            books.catch_up(&forged, [RETIRING]);
-            books.catch_up(&world, OTHERS);
-            if amounts == [5, 7] {
-                let shown = all_that_is_shown(&books, [rider, shop], &lie);
-                assert!(shown.iter().all(|(_, text)| text.contains("forged")), "it has not heard yet: {shown:?}");
-            } else {
-                assert!(matches!(books.history(shop, &ReadToken::default()), Err(Error::Damaged(_))));
-            }
+        let mut world = World::new();
+        let (mut books, [rider, shop, _]) = (Books::new(&world), SHARDS.map(|shard| world.wallet_in(shard)));
+        let early = world.pay(rider, shop, 1, "early");
+        books.catch_up(&world, SHARDS);
+        confirm(&books);
+        let mut forged = world.clone();
+        let [lie, _] = amounts.map(|amount| forged.pay(rider, shop, amount, "forged"));
+        world.pay(rider, shop, 5, "lost");
+        outgrow(&mut world, &forged);
+        let base = world.clone();
+        let late = world.pay(rider, shop, 7, "late");
+        world.deliver();
+        world.pass(2 * DAY);
+        retire(&mut world);
+        books.catch_up(&forged, [RETIRING]);
+        books.catch_up(&world, OTHERS);
+        if amounts == [5, 7] {
+            let shown = all_that_is_shown(&books, [rider, shop], &lie);
+            assert!(shown.iter().all(|(_, text)| text.contains("forged")), "it has not heard yet: {shown:?}");
+        } else {
+            assert!(matches!(books.history(shop, &ReadToken::default()), Err(Error::Damaged(_))));
+        }
 
-            assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
-            assert_not_shown(&books, [rider, shop], &lie);
-            if has_true_base {
-                books.skip(&base, RETIRING).unwrap();
-                books.catch_up(&world, [RETIRING]);
-            }
-            assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));
-            assert_not_shown(&books, [rider, shop], &lie);
+        assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
+        assert_not_shown(&books, [rider, shop], &lie);
+        if has_true_base {
+            books.skip(&base, RETIRING).unwrap();
+            books.catch_up(&world, [RETIRING]);
+        }
+        assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));
+        assert_not_shown(&books, [rider, shop], &lie);
 
-            let credits = books.history(shop, &ReadToken::default()).unwrap();
-            let origins = Vec::from_iter(credits.iter().map(|it| it.transfer().map(|it| &it.transfer)));
-            assert_eq!(origins, [Some(&early.transfer), None, has_true_base.then_some(&late.transfer)]);
-            assert_eq!(books.archive.feed(fixtures::address(shop), Cursor::START, 9).unwrap().items, credits);
-            assert!(books.money(shop, FIRST_DAY).is_ok());
-        });
+        let credits = books.history(shop, &ReadToken::default()).unwrap();
+        let origins = Vec::from_iter(credits.iter().map(|it| it.transfer().map(|it| &it.transfer)));
+        assert_eq!(origins, [Some(&early.transfer), None, has_true_base.then_some(&late.transfer)]);
+        assert_eq!(books.archive.feed(fixtures::address(shop), Cursor::START, 9).unwrap().items, credits);
+        assert!(books.money(shop, FIRST_DAY).is_ok());
     }
 }
 
@@ -488,7 +468,7 @@ fn the_false_transfers_of_a_retired_shard_are_not_shown() {
 #[test]
 fn a_false_forward_names_no_payer() {
     let mut world = World::new();
-    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(RETIRING));
+    let (mut books, rider) = (Books::new(&world), world.wallet_in(RETIRING));
     let (shop, payer) = (world.wallet_in(SHARDS[1]), world.wallet_in(SHARDS[2]));
     world.deliver();
     let mut forged = world.clone();
@@ -517,7 +497,7 @@ fn a_false_forward_names_no_payer() {
 #[test]
 fn false_transfers_above_the_notice_are_not_shown() {
     let [mut world, mut forged] = [World::new(), World::new()];
-    let (mut books, [rider, shop, _]) = (Books::in_sqlite(&world), SHARDS.map(|shard| world.wallet_in(shard)));
+    let (mut books, [rider, shop, _]) = (Books::new(&world), SHARDS.map(|shard| world.wallet_in(shard)));
     retire(&mut world);
     books.catch_up(&world, SHARDS);
     outgrow(&mut forged, &world);
@@ -533,7 +513,7 @@ fn false_transfers_above_the_notice_are_not_shown() {
 #[test]
 fn a_feed_does_not_pass_blocks_that_are_in_doubt() {
     let rider = World::new().wallet_in(RETIRING);
-    let (mut world, mut books, _) = mislead(Books::in_sqlite, |world, forged| {
+    let (mut world, mut books, _) = mislead(Books::new, |world, forged| {
         drain(forged, |_, _| true);
         outgrow(world, forged);
     });
@@ -549,86 +529,83 @@ fn false_rows_do_not_keep_out_the_true_ones_after_a_gap() {
 }
 
 fn assert_true_rows_follow_the_gap(has_heard: bool) {
-    in_both_databases(|open| {
-        let mut world = World::new();
-        let (mut books, [rider, shop, _]) = (open(&world), SHARDS.map(|shard| world.wallet_in(shard)));
-        let mut forged = world.clone();
-        forged.pay(rider, shop, 99, "forged");
-        drain(&mut forged, |_, _| true);
-        outgrow(&mut world, &forged);
-        let base = world.clone();
-        let paid = world.pay(rider, shop, 5, "");
-        retire(&mut world);
-        books.catch_up(&forged, [RETIRING]);
-        if has_heard {
-            assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
-        }
+    let mut world = World::new();
+    let (mut books, [rider, shop, _]) = (Books::new(&world), SHARDS.map(|shard| world.wallet_in(shard)));
+    let mut forged = world.clone();
+    forged.pay(rider, shop, 99, "forged");
+    drain(&mut forged, |_, _| true);
+    outgrow(&mut world, &forged);
+    let base = world.clone();
+    let paid = world.pay(rider, shop, 5, "");
+    retire(&mut world);
+    books.catch_up(&forged, [RETIRING]);
+    if has_heard {
+        assert_eq!(close(&books, &world, IfMissing::Wait), Ok(false));
+    }
 
-        books.skip(&base, RETIRING).unwrap();
-        // A new connection checks that no table has lost all its rows by accident.
-        assert!(Archive::new(books.location.clone(), world.genesis.clone()).progress().is_ok());
-        books.catch_up(&world, SHARDS);
-        assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
-        let credit = books.history(shop, &ReadToken::default()).unwrap().remove(0);
-        assert_eq!(credit.transfer().map(|it| &it.transfer), Some(&paid.transfer));
-    });
+    books.skip(&base, RETIRING).unwrap();
+    // A new connection checks that no table has lost all its rows by accident.
+    assert!(Archive::new(books.location.clone(), world.genesis.clone()).progress().is_ok());
+    books.catch_up(&world, SHARDS);
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
+    let credit = books.history(shop, &ReadToken::default()).unwrap().remove(0);
+    assert_eq!(credit.transfer().map(|it| &it.transfer), Some(&paid.transfer));
 }
 
 /// Nobody lies. A second archive on the database has not heard that the shard is ended, and goes on from a later state.
 #[test]
 fn a_gap_that_comes_after_the_end_denies_no_fare() {
-    in_both_databases(|open| {
-        let mut world = World::new();
-        let (mut books, rider) = (open(&world), world.wallet_in(RETIRING));
-        let paid = world.pay(rider, WALLETS, 250, "");
-        world.pass(2 * DAY);
-        retire(&mut world);
-        books.catch_up(&world, SHARDS);
-        assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
-        let ask = |books: &Books| (look_up(books, &paid).map(|it| it.is_some()), books.money(rider, FIRST_DAY));
-        let before = ask(&books);
-        assert!(matches!(before, (Ok(true), Ok(_))), "{before:?}");
+    let mut world = World::new();
+    let (mut books, rider) = (Books::new(&world), world.wallet_in(RETIRING));
+    let paid = world.pay(rider, WALLETS, 250, "");
+    world.pass(2 * DAY);
+    retire(&mut world);
+    books.catch_up(&world, SHARDS);
+    assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
+    let ask = |books: &Books| (look_up(books, &paid).map(|it| it.is_some()), books.money(rider, FIRST_DAY));
+    let before = ask(&books);
+    assert!(matches!(before, (Ok(true), Ok(_))), "{before:?}");
 
-        world.block(RETIRING, []);
-        books.skip(&world, RETIRING).unwrap();
-        assert_eq!(ask(&books), before);
-    });
+    world.block(RETIRING, []);
+    books.skip(&world, RETIRING).unwrap();
+    assert_eq!(ask(&books), before);
 }
 
 /// A second archive on the database has not heard of the retirement, so it believes the thief.
 #[test]
 fn no_block_is_written_after_the_end() {
-    in_both_databases(|open| {
-        let mut world = World::new();
-        let (mut books, [rider, shop, _]) = (open(&world), SHARDS.map(|shard| world.wallet_in(shard)));
-        let mut forged = world.clone();
-        let lie = forged.pay(rider, shop, 99, "forged");
-        world.pay(rider, shop, 5, "lost");
-        retire(&mut world);
-        books.catch_up(&world, OTHERS);
-        assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));
+    let mut world = World::new();
+    let (mut books, [rider, shop, _]) = (Books::new(&world), SHARDS.map(|shard| world.wallet_in(shard)));
+    let mut forged = world.clone();
+    let lie = forged.pay(rider, shop, 99, "forged");
+    world.pay(rider, shop, 5, "lost");
+    retire(&mut world);
+    books.catch_up(&world, OTHERS);
+    assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));
 
-        books.catch_up(&forged, [RETIRING]);
-        assert_not_shown(&books, [rider, shop], &lie);
-        assert_eq!(books.scribe(RETIRING).checkpoint(), Err(Error::Rewound(RETIRING)), "it must not sign for them");
-    });
+    books.catch_up(&forged, [RETIRING]);
+    assert_not_shown(&books, [rider, shop], &lie);
+    assert_eq!(books.scribe(RETIRING).checkpoint(), Err(Error::Rewound(RETIRING)), "it must not sign for them");
 }
 
 /// The thief's blocks send a credit on, at a place in the stream that the true blocks never reach.
 #[test]
 fn a_false_forward_is_not_awaited_for_ever() {
-    assert_false_forward_is_not_awaited("");
+    assert_false_forward_is_not_awaited(|_| ());
 }
 
 /// A thief's state can list any shards. These are the rows that its blocks would then give.
 #[test]
 fn nor_is_one_to_a_shard_that_does_not_exist() {
-    assert_false_forward_is_not_awaited("UPDATE forwards SET receiver = 9");
+    assert_false_forward_is_not_awaited(|harm| harm.forward_to(ShardId(9)));
 }
 
 #[test]
 fn nor_is_a_handover_to_such_a_shard() {
-    assert_false_forward_is_not_awaited("UPDATE forwards SET receiver = 9; UPDATE owners SET shard = 9");
+    assert_false_forward_is_not_awaited(|harm| {
+        harm.forward_to(ShardId(9));
+        harm.hand_over_to(ShardId(9));
+    });
 }
 
 /// The thief's blocks give the rider to one shard, and the true ones to the other. The archive is behind with that one.
@@ -644,7 +621,7 @@ fn nor_does_the_owner_that_a_false_state_names() {
 
 fn assert_true_owner_is_awaited(mislead: impl FnOnce(&mut Books, &World)) {
     let mut world = World::new();
-    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(RETIRING));
+    let (mut books, rider) = (Books::new(&world), world.wallet_in(RETIRING));
     let mut forged = world.clone();
     forged.move_to(rider, SHARDS[1]);
     world.move_to(rider, SHARDS[2]);
@@ -664,9 +641,9 @@ fn assert_true_owner_is_awaited(mislead: impl FnOnce(&mut Books, &World)) {
     assert_eq!(books.money(rider, SECOND_DAY).map(|lines| lines.len()), Ok(3));
 }
 
-fn assert_false_forward_is_not_awaited(amendment: &str) {
+fn assert_false_forward_is_not_awaited(amend: fn(Harm)) {
     let mut world = World::new();
-    let (mut books, rider, payer) = (Books::in_sqlite(&world), world.wallet_in(RETIRING), world.wallet_in(SHARDS[2]));
+    let (mut books, rider, payer) = (Books::new(&world), world.wallet_in(RETIRING), world.wallet_in(SHARDS[2]));
     world.deliver();
     let mut forged = world.clone();
     let paid = world.pay(payer, rider, 3, "");
@@ -679,7 +656,7 @@ fn assert_false_forward_is_not_awaited(amendment: &str) {
     outgrow(&mut world, &forged);
     retire(&mut world);
     books.catch_up(&forged, [RETIRING]);
-    rusqlite::Connection::open(books.location.to_string()).unwrap().execute_batch(amendment).unwrap();
+    amend(books.harm());
     books.catch_up(&world, OTHERS);
 
     assert_eq!(close(&books, &world, IfMissing::RecordGap), Ok(true));
@@ -709,16 +686,14 @@ fn end_after_false_state(
 
 #[test]
 fn a_false_state_after_the_true_blocks_denies_no_fare() {
-    in_both_databases(|open| {
-        let mut world = World::new();
-        let (mut books, forged) = (open(&world), world.clone());
-        world.pass(DAY);
-        let paid = world.pay(world.wallet_in(RETIRING), WALLETS, 250, "");
-        end_after_false_state(&mut world, &mut books, false, forged, |_| {});
+    let mut world = World::new();
+    let (mut books, forged) = (Books::new(&world), world.clone());
+    world.pass(DAY);
+    let paid = world.pay(world.wallet_in(RETIRING), WALLETS, 250, "");
+    end_after_false_state(&mut world, &mut books, false, forged, |_| {});
 
-        let answer = look_up(&books, &paid);
-        assert!(matches!(answer, Err(Error::Gap { shard: RETIRING, .. })), "{answer:?}");
-    });
+    let answer = look_up(&books, &paid);
+    assert!(matches!(answer, Err(Error::Gap { shard: RETIRING, .. })), "{answer:?}");
 }
 
 /// In the thief's state the rider has gone to the wrong shard, or has not left.
@@ -726,7 +701,7 @@ fn a_false_state_after_the_true_blocks_denies_no_fare() {
 fn nor_does_it_hide_the_riders_later_fares() {
     for is_moved in [true, false] {
         let mut world = World::new();
-        let (mut books, mut forged, rider) = (Books::in_sqlite(&world), world.clone(), world.wallet_in(RETIRING));
+        let (mut books, mut forged, rider) = (Books::new(&world), world.clone(), world.wallet_in(RETIRING));
         if is_moved {
             forged.move_to(rider, SHARDS[1]);
         }
@@ -748,7 +723,7 @@ fn nor_does_it_hide_the_riders_later_fares() {
 fn nor_is_a_credit_shown_that_lands_after_it() {
     let mut world = World::new();
     let (mut books, forged, [rider, payer, _]) =
-        (Books::in_sqlite(&world), world.clone(), SHARDS.map(|shard| world.wallet_in(shard)));
+        (Books::new(&world), world.clone(), SHARDS.map(|shard| world.wallet_in(shard)));
     end_after_false_state(&mut world, &mut books, true, forged, |forged| {
         forged.pay(payer, rider, 99, "forged");
         forged.deliver();
@@ -761,7 +736,7 @@ fn nor_is_a_credit_shown_that_lands_after_it() {
 #[test]
 fn a_gap_across_the_notices_height_does_not_prove_the_state_at_its_end() {
     let mut world = World::new();
-    let (mut books, rider) = (Books::in_sqlite(&world), world.wallet_in(RETIRING));
+    let (mut books, rider) = (Books::new(&world), world.wallet_in(RETIRING));
     let paid = world.pay(rider, WALLETS, 250, "");
     world.block(RETIRING, []);
     retire(&mut world);
@@ -772,13 +747,9 @@ fn a_gap_across_the_notices_height_does_not_prove_the_state_at_its_end() {
     books.catch_up(&world, OTHERS);
     books.skip(&forged, RETIRING).unwrap();
     // These are the rows that a state with such peaks would give.
-    let mut whole = Books::in_sqlite(&world);
+    let mut whole = Books::new(&world);
     whole.catch_up(&world, [RETIRING]);
-    let copy = format!(
-        "ATTACH '{}' AS whole; INSERT OR REPLACE INTO subtrees SELECT * FROM whole.subtrees WHERE level > 0",
-        whole.location
-    );
-    rusqlite::Connection::open(books.location.to_string()).unwrap().execute_batch(&copy).unwrap();
+    books.harm().put(whole.harm().rows(Kept::Subtrees));
     assert!(end.0 % 2 == 1, "the root must not need the last block's own hash");
 
     assert_eq!(close(&books, &world, IfMissing::Wait), Ok(true));
@@ -790,7 +761,7 @@ fn a_gap_across_the_notices_height_does_not_prove_the_state_at_its_end() {
 #[test]
 fn a_gap_after_the_confirmed_end_stops_no_later_denial() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     drain(&mut world, |_, _| true);
     world.deliver();
     books.catch_up(&world, SHARDS);
@@ -833,22 +804,20 @@ fn assert_next_fare_is_awaited(world: &mut World, books: &mut Books, rider: u64)
 /// The thief's handover has the key of the account's second true one.
 #[test]
 fn a_false_state_does_not_move_the_account_of_another_shard() {
-    in_both_databases(|open| {
-        let mut world = World::new();
-        let (mut books, forged, rider) = (open(&world), world.clone(), world.wallet_in(SHARDS[1]));
-        mislead_about_a_stranger(&mut world, &mut books, forged, |forged| forged.move_to(rider, SHARDS[1]));
-        world.move_to(rider, SHARDS[2]);
-        books.catch_up(&world, OTHERS);
-        assert_next_fare_is_awaited(&mut world, &mut books, rider);
-        world.move_to(rider, SHARDS[1]);
-        books.catch_up(&world, OTHERS);
-    });
+    let mut world = World::new();
+    let (mut books, forged, rider) = (Books::new(&world), world.clone(), world.wallet_in(SHARDS[1]));
+    mislead_about_a_stranger(&mut world, &mut books, forged, |forged| forged.move_to(rider, SHARDS[1]));
+    world.move_to(rider, SHARDS[2]);
+    books.catch_up(&world, OTHERS);
+    assert_next_fare_is_awaited(&mut world, &mut books, rider);
+    world.move_to(rider, SHARDS[1]);
+    books.catch_up(&world, OTHERS);
 }
 
 #[test]
 fn nor_does_it_delete_another_shards_handover() {
     let mut world = World::new();
-    let (mut books, forged, rider) = (Books::in_sqlite(&world), world.clone(), world.wallet_in(SHARDS[1]));
+    let (mut books, forged, rider) = (Books::new(&world), world.clone(), world.wallet_in(SHARDS[1]));
     world.move_to(rider, SHARDS[2]);
     world.move_to(rider, SHARDS[1]);
     books.catch_up(&world, OTHERS);
@@ -869,23 +838,21 @@ fn nor_do_its_movements_keep_out_another_shards() {
         assert_eq!(paid.settlement.position.height, HEIGHT);
         paid
     };
-    in_both_databases(|open| {
-        let mut world = World::new();
-        let (mut books, forged, rider) = (open(&world), world.clone(), world.wallet_in(SHARDS[1]));
-        mislead_about_a_stranger(&mut world, &mut books, forged, |forged| drop(pay_at_height(forged, rider)));
-        world.move_to(rider, SHARDS[2]);
-        let paid = pay_at_height(&mut world, rider);
-        books.catch_up(&world, [SHARDS[1]]);
+    let mut world = World::new();
+    let (mut books, forged, rider) = (Books::new(&world), world.clone(), world.wallet_in(SHARDS[1]));
+    mislead_about_a_stranger(&mut world, &mut books, forged, |forged| drop(pay_at_height(forged, rider)));
+    world.move_to(rider, SHARDS[2]);
+    let paid = pay_at_height(&mut world, rider);
+    books.catch_up(&world, [SHARDS[1]]);
 
-        let scribe = books.scribe(SHARDS[2]);
-        while let Some(run) = world.run_for(scribe, 999) {
-            take(scribe, run).unwrap();
-        }
-        assert!(matches!(scribe.write(), Err(Error::Database(_))), "the keys are not the same");
-        assert_eq!(scribe.write(), Ok(()));
-        let history = books.history(rider, &ReadToken::default()).unwrap();
-        assert_eq!(Vec::from_iter(history.iter().map(|it| it.transfer().unwrap().settlement)), [paid.settlement]);
-    });
+    let scribe = books.scribe(SHARDS[2]);
+    while let Some(run) = world.run_for(scribe, 999) {
+        take(scribe, run).unwrap();
+    }
+    assert!(matches!(scribe.write(), Err(Error::Database(_))), "the keys are not the same");
+    assert_eq!(scribe.write(), Ok(()));
+    let history = books.history(rider, &ReadToken::default()).unwrap();
+    assert_eq!(Vec::from_iter(history.iter().map(|it| it.transfer().unwrap().settlement)), [paid.settlement]);
 }
 
 /// Nobody lies. The archive is behind with the shard that the credit was sent on to.
@@ -893,7 +860,7 @@ fn nor_do_its_movements_keep_out_another_shards() {
 fn a_true_forward_is_still_awaited_after_the_end() {
     for ends_with_gap in [false, true] {
         let mut world = World::new();
-        let mut books = Books::in_sqlite(&world);
+        let mut books = Books::new(&world);
         let [shop, rider, _] = SHARDS.map(|shard| world.wallet_in(shard));
         let paid = world.pay(rider, shop, 5, "");
         drain(&mut world, |from, to| (from, to) != (SHARDS[1], RETIRING));
@@ -922,7 +889,7 @@ fn a_true_forward_is_still_awaited_after_the_end() {
 fn no_answer_is_wrong_at_any_step_of_an_honest_retirement() {
     for seed in 16..18 {
         let (mut rng, mut world, loses_blocks) = (fastrand::Rng::with_seed(seed), World::new(), seed % 2 == 1);
-        let (mut books, mut whole) = (Books::in_sqlite(&world), Books::in_sqlite(&world));
+        let (mut books, mut whole) = (Books::new(&world), Books::new(&world));
         let (mut paid, mut states) = (Vec::new(), Vec::new());
         for round in 0.. {
             if round == 3 {
@@ -1040,9 +1007,7 @@ fn proves_old_receipts(books: impl FnOnce(&World) -> Books) {
 
 #[test]
 fn the_block_of_every_archived_receipt_is_proven_in_the_retired_shards_history() {
-    let server = Postgres::start();
-    proves_old_receipts(Books::in_sqlite);
-    proves_old_receipts(|world| Books::at(server.location(), world));
+    proves_old_receipts(Books::new);
 }
 
 /// X5: an archive executes blocks as validators do.
@@ -1083,7 +1048,7 @@ fn count_invoices(books: &Books, shop: u64, token: &ReadToken) -> Result<usize, 
 #[test]
 fn a_debit_that_was_seen_in_a_balance_is_awaited_after_the_payee_has_moved_and_settled() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let [shop, rider, _] = SHARDS.map(|shard| world.wallet_in(shard));
     world.pay(rider, shop, 5, "invoice");
     world.move_to(shop, SHARDS[2]);
@@ -1099,7 +1064,7 @@ fn a_debit_that_was_seen_in_a_balance_is_awaited_after_the_payee_has_moved_and_s
 #[test]
 fn a_token_that_has_forgotten_a_retired_shard_still_awaits_its_debits() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let [rider, shop, _] = SHARDS.map(|shard| world.wallet_in(shard));
     let mut token = token_of(&world.pay(rider, shop, 5, "invoice"));
     books.catch_up(&world, OTHERS);
@@ -1120,7 +1085,7 @@ fn a_token_that_has_forgotten_a_retired_shard_is_never_shown_less_than_it_has_se
     let mut answered = 0;
     for seed in 0..3 {
         let (mut rng, mut world) = (fastrand::Rng::with_seed(seed), World::new());
-        let mut books = Books::in_sqlite(&world);
+        let mut books = Books::new(&world);
         world.deliver();
         assert!(world.order(Action::Retire { shard: RETIRING }));
         let mut seen = Vec::new();

@@ -210,7 +210,7 @@ async fn assert_later_fare_is_found(mid_move: usize, blocks_between: usize, busy
     world.deliver_until(deaf_to_governance, |directory| route(directory).shard == SHARDS[1]);
     assert!(world.order_move(rider, A));
     world.deliver_until(deaf_to_governance, |directory| route(directory).shard == A);
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     assert!(matches!(books.skip(&world, A), Err(Error::Behind { .. })), "no gap can end at the base");
     let base = world.chain(A).snapshot().unwrap();
 
@@ -356,7 +356,7 @@ async fn a_base_from_clocks_that_were_a_little_ahead_is_waited_for_though_its_sh
         world.block(A, []);
         made = Some(([world.chain(A).snapshot().unwrap()], world.pay(rider, rider, 7, "")));
     });
-    let ((saved, paid), mut books) = (made.unwrap(), Books::in_sqlite(&world));
+    let ((saved, paid), mut books) = (made.unwrap(), Books::new(&world));
     retire(&mut world, &mut books);
     assert_found(&world, listeners, &books, |_| &saved, all_busy_for(0), &paid).await;
 }
@@ -555,7 +555,7 @@ async fn an_archive_does_not_sign_for_blocks_that_are_in_doubt() {
 fn retire_ahead_of_the_archive() -> ([World; 2], Vec<TcpListener>, Books, Verified<Receipt>, [Snapshot; 2]) {
     let (mut world, listeners) = found_with(day(FIRST_DAY).start, &[A, ShardId::GOVERNANCE]);
     world.deliver();
-    let (base, mut books) = (world.chain(A).snapshot().unwrap(), Books::in_sqlite(&world));
+    let (base, mut books) = (world.chain(A).snapshot().unwrap(), Books::new(&world));
     books.catch_up(&world, [A]);
     books.scribe(A).checkpoint().unwrap();
     let paid = world.pay(world.wallet_in(A), WALLETS, 7, "");
@@ -669,18 +669,20 @@ fn goes_on_soon<'a, 'c>(
     runtime.block_on(follow(world, listeners, books, (saved_by, |_| &governed), busy, Duration::from_secs(40))).0
 }
 
-/// One seat has the base. The database refuses the gap more often than that seat has tries.
+/// One seat has the base. The record refuses the gap more often than that seat has tries.
 #[tokio::test]
-async fn a_database_that_fails_for_a_while_does_not_widen_the_gap() {
+async fn a_disk_that_fails_for_a_while_does_not_widen_the_gap() {
     let (mut world, listeners) = found(day(FIRST_DAY).start);
     world.deliver();
     let base = world.chain(A).snapshot().unwrap();
     let (books, paid, present) = pay(&mut world);
-    let database = rusqlite::Connection::open(books.location.to_string()).unwrap();
-    let seconds = "CAST(strftime('%s', 'now') AS INTEGER)";
-    let until: i64 = database.query_row(&format!("SELECT {seconds} + 35"), [], |row| row.get(0)).unwrap();
-    let refusal = format!("WHEN {seconds} < {until} BEGIN SELECT RAISE(ABORT, 'the disk is full'); END");
-    database.execute_batch(&format!("CREATE TRIGGER is_full BEFORE INSERT ON gaps {refusal}")).unwrap();
+    // A file lies where the folder of the snapshots belongs.
+    let in_the_way = books.location.record().unwrap().join("snapshots").join(A.to_string());
+    std::fs::create_dir_all(in_the_way.parent().unwrap()).and_then(|()| std::fs::write(&in_the_way, "")).unwrap();
+    tokio::spawn(async move {
+        tokio::time::sleep(Duration::from_secs(35)).await;
+        std::fs::remove_file(in_the_way).unwrap();
+    });
     let saved = [base, present];
     assert_found(&world, listeners, &books, |seat| &saved[seat.index().min(1)..], all_busy_for(0), &paid).await;
 }
@@ -854,7 +856,7 @@ async fn an_archive_whose_shard_another_has_ended_signs_for_it_once_it_hears() {
 #[tokio::test]
 async fn a_block_that_cannot_be_written_does_not_keep_a_thiefs_fare_on_show() {
     let (mut world, mut listeners) = found_with(day(FIRST_DAY).start, &[A, ShardId::GOVERNANCE]);
-    let (mut books, mut forged, rider) = (Books::in_sqlite(&world), world.clone(), world.wallet_in(SHARDS[1]));
+    let (mut books, mut forged, rider) = (Books::new(&world), world.clone(), world.wallet_in(SHARDS[1]));
     let reach = |world: &mut World, shard, height| {
         while world.chain(shard).tip().id().height < Height(height) {
             world.block(shard, []);
@@ -995,7 +997,7 @@ fn an_archive_that_is_dropped_lets_its_runtime_end() {
 fn pay_ahead_of_the_archive() -> (World, Vec<TcpListener>, Books, Verified<Receipt>, [Snapshot; 2]) {
     let (mut world, listeners) = found(day(FIRST_DAY).start);
     world.deliver();
-    let (base, mut books) = (world.chain(A).snapshot().unwrap(), Books::in_sqlite(&world));
+    let (base, mut books) = (world.chain(A).snapshot().unwrap(), Books::new(&world));
     books.catch_up(&world, [A]);
     books.scribe(A).checkpoint().unwrap();
     let paid = world.pay(world.wallet_in(A), WALLETS, 7, "");
@@ -1040,7 +1042,7 @@ fn pay(world: &mut World) -> (Books, Verified<Receipt>, Snapshot) {
     let rider = world.wallet_in(A);
     let paid = world.pay(rider, rider, 7, "");
     world.deliver();
-    let mut books = Books::in_sqlite(world);
+    let mut books = Books::new(world);
     books.catch_up(world, [SHARDS[1], SHARDS[2]]);
     (books, paid, world.chain(A).snapshot().unwrap())
 }
@@ -1091,8 +1093,10 @@ fn connector(world: &World, (directory, copy): (Directory, Option<Directory>), f
 }
 
 fn settings(books: &Books, key: Option<SecretKey>) -> Settings {
+    books.harm().hand_to_an_archive();
     Settings {
-        record: books.location.usual_record(Path::new("")).unwrap(),
+        listening: None,
+        record: books.location.record().unwrap(),
         store: None,
         database: books.location.clone(),
         share: "1/3".parse().unwrap(),

@@ -4,11 +4,13 @@ use chain::Chain;
 use client::ReadToken;
 use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
 use protocol::*;
+pub use ridgeline_archive::fixtures::{Harm, Kept};
 use ridgeline_archive::{
     Archive, Cursor, Database, Error, Grouping, Housekeeper, Indexer, Inquiry, Keeping, Layout, Location, Movement,
     calendar,
 };
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use tempfile::TempDir;
@@ -276,7 +278,7 @@ pub fn token_of(receipt: &Verified<Receipt>) -> ReadToken {
     token
 }
 
-/// An archive's database, with a scribe for each shard.
+/// An archive's index, with a scribe for each shard.
 pub struct Books {
     pub archive: Archive,
     pub database: Arc<Database>,
@@ -286,16 +288,10 @@ pub struct Books {
     _folder: Option<TempDir>,
 }
 
-pub fn in_both_databases(test: impl Fn(World, Books)) {
-    let (server, world) = (ridgeline_archive::fixtures::Postgres::start(), World::new());
-    test(world.clone(), Books::in_sqlite(&world));
-    test(world.clone(), Books::at(server.location(), &world));
-}
-
 impl Books {
-    pub fn in_sqlite(world: &World) -> Self {
+    pub fn new(world: &World) -> Self {
         let folder = TempDir::new().unwrap();
-        let books = Self::at(Location::Local(folder.path().join("archive.sqlite")), world);
+        let books = Self::at(Location::Local(folder.path().join("archive.index")), world);
         Self { _folder: Some(folder), ..books }
     }
 
@@ -312,17 +308,22 @@ impl Books {
         }
     }
 
-    /// As another program would.
-    pub fn execute(&self, statements: &str) {
-        match &self.location {
-            Location::Local(path) => rusqlite::Connection::open(path).unwrap().execute_batch(statements).unwrap(),
-            Location::Postgres(url) => ridgeline_archive::fixtures::execute_at(url, statements),
-        }
+    pub fn harm(&self) -> Harm<'_> {
+        Harm(&self.database, self.genesis.network)
+    }
+
+    pub fn count(&self, kept: Kept) -> usize {
+        self.harm().rows(kept).len()
+    }
+
+    pub fn housekeeper(&self, files: Option<&Path>, keep: Duration) -> Result<Housekeeper, Error> {
+        let keeping = Keeping { partition_size: 1, files: files.map(Into::into), keep };
+        Housekeeper::new(self.database.clone(), self.genesis.clone(), keeping, None)
     }
 
     /// Opens a new partition, unless the last has no transfer.
     pub fn roll(&self) -> Result<bool, Error> {
-        Housekeeper::new(self.database.clone(), Keeping { partition_size: 1, ..Keeping::default() }).roll()
+        self.housekeeper(None, DAY)?.roll()
     }
 
     pub fn scribe(&mut self, shard: ShardId) -> &mut Indexer {
@@ -345,7 +346,7 @@ impl Books {
         Ok(())
     }
 
-    /// The process dies, and another starts on the same database.
+    /// The process dies, and another starts on the same index.
     pub fn crash(&mut self, world: &World, shard: ShardId) {
         let resumed = Indexer::resume(self.database.clone(), world.genesis.clone(), shard).unwrap();
         *self.scribe(shard) = resumed.unwrap_or_else(|| Indexer::new(self.database.clone(), world.opening(shard)));

@@ -4,8 +4,7 @@ use crate::world::*;
 use client::ReadToken;
 use protocol::wire::{FinalRun, MAX_RUN_BLOCKS};
 use protocol::{Amount, Entry, Invalid, Kind, NetworkId, Signature, Statement, fixtures};
-use ridgeline_archive::fixtures::Postgres;
-use ridgeline_archive::{Absence, Database, Error, Indexer, Location};
+use ridgeline_archive::{Absence, Database, Error, Indexer};
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -13,7 +12,7 @@ use std::time::Duration;
 #[test]
 fn a_liars_blocks_change_nothing() {
     let mut world = World::new();
-    let (mut books, payer) = (Books::in_sqlite(&world), world.wallet_in(SHARDS[0]));
+    let (mut books, payer) = (Books::new(&world), world.wallet_in(SHARDS[0]));
     (0..3).for_each(|_| drop(world.pay(payer, payer, 5, "")));
     let honest = world.run_for(&books.scribes[0], 3).unwrap();
     let mut refuses = |why: Invalid, forge: &dyn Fn(&mut FinalRun)| {
@@ -51,7 +50,7 @@ fn a_liars_blocks_change_nothing() {
 #[test]
 fn a_run_of_true_blocks_that_is_longer_than_any_honest_one_is_not_executed() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     (0..=MAX_RUN_BLOCKS).for_each(|_| world.block(SHARDS[0], []));
     let run = world.run_for(&books.scribes[0], usize::MAX).unwrap();
     assert_eq!(take(&mut books.scribes[0], run), Err(Error::Forged(Invalid::TooLong)));
@@ -75,7 +74,7 @@ fn a_final_block_with_a_forged_payment_or_credit_is_not_archived() {
     };
     for forge in [forged_payment, forged_credit] {
         let mut world = World::new();
-        let (mut books, wallets) = (Books::in_sqlite(&world), SHARDS.map(|shard| world.wallet_in(shard)));
+        let (mut books, wallets) = (Books::new(&world), SHARDS.map(|shard| world.wallet_in(shard)));
         let entry = forge(&mut world, wallets);
         world.block(SHARDS[0], [entry]);
         assert_ne!(world.balance(wallets[0]), Amount(OPENING));
@@ -90,7 +89,7 @@ fn a_final_block_with_a_forged_payment_or_credit_is_not_archived() {
 #[test]
 fn a_run_longer_than_a_shards_memory_still_gives_receipts() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     let first = world.pay(0, 1, 5, "");
     for _ in 0..25 {
         world.time += Duration::from_secs(4);
@@ -108,15 +107,17 @@ fn a_run_longer_than_a_shards_memory_still_gives_receipts() {
     assert!(receipt.settlement == first.settlement && receipt.anchor.ancestor.is_some());
 }
 
-fn race_on_one_shard(world: &mut World, location: Location) {
+#[test]
+fn four_writers_on_one_shard_write_each_block_once() {
+    let world = &mut World::new();
+    let mut books = Books::new(world);
     let (payer, rounds) = (world.wallet_in(SHARDS[0]), 100);
     (0..rounds).for_each(|_| drop(world.pay(payer, payer, 1, "")));
     thread::scope(|scope| {
         for pace in 1..=4 {
-            let (world, location) = (&*world, location.clone());
+            let (world, database) = (&*world, books.database.clone());
             scope.spawn(move || {
-                let database = Database::for_writing(location, world.genesis.network).unwrap();
-                let mut scribe = Indexer::new(Arc::new(database), world.opening(SHARDS[0]));
+                let mut scribe = Indexer::new(database, world.opening(SHARDS[0]));
                 while let Some(run) = world.run_for(&scribe, pace) {
                     take(&mut scribe, run).unwrap();
                     if scribe.height().0.is_multiple_of(7) { scribe.checkpoint() } else { scribe.write() }.unwrap();
@@ -124,28 +125,20 @@ fn race_on_one_shard(world: &mut World, location: Location) {
             });
         }
     });
-    let mut books = Books::at(location, world);
     assert_eq!(books.history(payer, &ReadToken::default()).unwrap().len(), 2 * rounds);
     books.crash(world, SHARDS[0]);
     assert_eq!(books.scribes[0].height().0, 98);
 }
 
 #[test]
-fn four_archives_on_one_shard_of_an_empty_database_write_each_block_once() {
-    let (server, folder) = (Postgres::start(), tempfile::tempdir().unwrap());
-    race_on_one_shard(&mut World::new(), server.location());
-    race_on_one_shard(&mut World::new(), Location::Local(folder.path().join("archive.sqlite")));
-}
-
-#[test]
 fn a_database_that_has_gone_back_in_time_gets_no_hole() {
     let mut world = World::new();
-    let (mut books, payer) = (Books::in_sqlite(&world), world.wallet_in(SHARDS[0]));
+    let (mut books, payer) = (Books::new(&world), world.wallet_in(SHARDS[0]));
     world.pay(payer, payer, 1, "");
     books.catch_up(&world, SHARDS);
     world.pay(payer, payer, 2, "");
 
-    let mut restored = Books::in_sqlite(&world);
+    let mut restored = Books::new(&world);
     let mut scribe = Indexer::new(restored.database.clone(), books.scribes[0].chain().clone());
     assert_eq!(scribe.checkpoint(), Err(Error::Rewound(SHARDS[0])));
     let run = world.run_for(&scribe, 1).unwrap();
@@ -156,23 +149,10 @@ fn a_database_that_has_gone_back_in_time_gets_no_hole() {
     assert_eq!(restored.history(payer, &ReadToken::default()).unwrap().len(), 4);
 }
 
-/// Going back to the checkpoint would need blocks that nobody keeps for an archive without a key.
-#[test]
-fn a_crash_of_postgres_undoes_no_write() {
-    let (server, mut world) = (Postgres::start(), World::new());
-    let (mut books, payer) = (Books::at(server.location(), &world), world.wallet_in(SHARDS[0]));
-    for _ in 0..10 {
-        world.pay(payer, payer, 1, "");
-        books.catch_up(&world, [SHARDS[0]]);
-    }
-    server.crash();
-    server.restart();
-    assert_eq!(books.history(payer, &ReadToken::default()).unwrap().len(), 20);
-}
-
 #[test]
 fn another_networks_database_is_refused() {
-    let books = Books::in_sqlite(&World::new());
+    let books = Books::new(&World::new());
+    books.database.abandon();
     let refusal = Database::for_writing(books.location.clone(), NetworkId([9; 16])).err().unwrap();
     assert!(matches!(refusal, Error::Unfit(why) if why.contains(&fixtures::NETWORK.to_string())));
 }
@@ -180,61 +160,11 @@ fn another_networks_database_is_refused() {
 #[test]
 fn of_many_rejoins_only_the_latest_succession_is_kept() {
     let mut world = World::new();
-    let mut books = Books::in_sqlite(&world);
+    let mut books = Books::new(&world);
     for _ in 0..3 {
         world.end_epoch(SHARDS[0]);
         books.catch_up(&world, [SHARDS[0]]);
     }
     let kept = books.archive.introductions(SHARDS[0], protocol::Epoch(0)).unwrap();
     assert_eq!(kept.iter().map(|it| it.committee()).collect::<Vec<_>>(), [world.chain(SHARDS[0]).committee()]);
-}
-
-/// `pg_restore` makes the tables, fills them by their names' order, and makes the indexes last.
-#[test]
-fn a_database_whose_restore_has_not_ended_gives_no_answer() {
-    let (server, mut world) = (Postgres::start(), World::new());
-    let (mut books, payer) = (Books::at(server.location(), &world), world.wallet_in(SHARDS[0]));
-    let paid = world.pay(payer, payer, 1, "");
-    world.live(Duration::from_secs(300));
-    books.catch_up(&world, SHARDS);
-    let absence = Absence::Expired(paid.transfer.expiry);
-    let is_found =
-        || books.archive.transfer(paid.settlement.id, absence.clone(), &ReadToken::default()).map(|it| it.is_some());
-    assert_eq!(is_found(), Ok(true));
-
-    server.execute("CREATE TABLE dump AS TABLE transfers; DELETE FROM transfers; DROP INDEX transfers_by_id");
-    assert!(matches!(is_found(), Err(Error::Database(why)) if why.contains("restore")), "{:?}", is_found());
-    assert!(Database::for_writing(server.location(), world.genesis.network).is_err());
-
-    server.execute("INSERT INTO transfers TABLE dump; CREATE INDEX transfers_by_id ON transfers (id)");
-    assert_eq!(is_found(), Ok(true));
-}
-
-/// Without `--single-transaction`, `pg_restore` goes on after a table has failed. That table stays empty, and gets its indexes.
-#[test]
-fn a_database_of_which_one_table_was_not_restored_gives_no_answer() {
-    let (server, mut world) = (Postgres::start(), World::new());
-    let (mut books, payer) = (Books::at(server.location(), &world), world.wallet_in(SHARDS[0]));
-    let paid = world.pay(payer, world.wallet_in(SHARDS[1]), 1, "");
-    world.live(Duration::from_secs(300));
-    books.catch_up(&world, SHARDS);
-    let absence = Absence::Expired(paid.transfer.expiry);
-    let is_found =
-        || books.archive.transfer(paid.settlement.id, absence.clone(), &ReadToken::default()).map(|it| it.is_some());
-
-    for table in ["transfers", "ids", "blocks", "movements", "streams", "subtrees", "shards", "archive"] {
-        assert_eq!(is_found(), Ok(true));
-        server.execute(&format!("CREATE TABLE dump AS TABLE {table}; DELETE FROM {table}"));
-        assert!(
-            matches!(is_found(), Err(Error::Database(why)) if why.contains("restore")),
-            "{table}: {:?}",
-            is_found()
-        );
-        assert!(Database::for_writing(server.location(), world.genesis.network).is_err(), "{table}");
-        server.execute(&format!("INSERT INTO {table} TABLE dump; DROP TABLE dump"));
-    }
-
-    // A restore over the tables of another database adds to those that have no key.
-    server.execute("INSERT INTO archive TABLE archive");
-    assert!(matches!(is_found(), Err(Error::Database(why)) if why.contains("restore")), "{:?}", is_found());
 }
