@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
-"""How fast an archive writes and answers, on a PostgreSQL of its own, and how small its files are.
+"""How fast an archive writes and answers, and how small its files are.
 
     cargo build --release --bin ridgeline --example history_bench
     benchmarks/history.py --out DIR [--scale 0.1] [--steps generate,index,read,export,read]
 
-At scale 1 that is 30 million fares, a third of them to one merchant, with 8 GB of cache. It needs 80 GB of disk, and
-is meant for 8 cores: use `taskset`. The kernel is told every second to forget the database's files, so that its cache
-does not stand in for PostgreSQL's. No validators run, so no answer here reaches an account's newest movement.
-The figures are in docs/archive.md.
+At scale 1 that is ten minutes of 100,000 fares a second, a third of them to one merchant. It needs 70 GB of disk, and
+is meant for 8 cores: use `taskset`. The kernel is told every second to forget the index's files, so that its cache
+does not stand in for the archive's own memory. The step `index` asks while it writes. `read` then asks a gateway. No
+validators run, so those answers do not reach an account's newest movement. The figures are in docs/archive.md.
 """
 
 import argparse
@@ -21,7 +21,6 @@ import os
 import random
 import resource
 import shutil
-import signal
 import socket
 import subprocess
 import threading
@@ -30,8 +29,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-FULL_SIZE = {"fares": 30_000_000, "wallets": 10_000_000, "partition": 10_000_000, "cache_mb": 8192, "wal_mb": 16_384}
-NOBODY = 65_534
+FULL_SIZE = {"fares": 60_000_000, "wallets": 6_000_000}
 SAMPLES = 300
 
 
@@ -93,43 +91,22 @@ class Bench:
         self.options = options
         self.out: Path = options.out.resolve()
         self.size = {name: round(full * options.scale) for name, full in FULL_SIZE.items()}
-        self.server = self.out / "postgres"
-        self.url = f"postgres://ridgeline@/postgres?host={self.server}"
+        self.index_folder = self.out / "archive.index"
 
     def library(self, *arguments: object) -> list[Any]:
         command = [self.options.build / "examples/history_bench", self.out, *map(str, arguments)]
         return [json.loads(line) for line in subprocess.check_output(command).splitlines()]
 
     @contextlib.contextmanager
-    def postgres(self, anew: bool = False) -> Iterator[None]:
-        found = [*Path("/usr/lib/postgresql").glob("*/bin/initdb"), Path(shutil.which("initdb") or "initdb")]
-        programs, data = Path(found[0]).parent, self.server / "data"
-        # It refuses to run as root.
-        user = NOBODY if os.getuid() == 0 else None
-        if anew:
-            shutil.rmtree(self.server, ignore_errors=True)
-            self.server.mkdir(mode=0o700)
-            os.chown(self.server, user or -1, -1)
-            flags = ["--username=ridgeline", "--auth=trust", "--no-locale", "--data-checksums"]
-            subprocess.check_output([programs / "initdb", *flags, data], user=user, cwd=self.server)
-        settings = [f"--shared_buffers={self.size['cache_mb']}MB", f"--max_wal_size={self.size['wal_mb']}MB"]
-        command = [str(programs / "postgres"), f"-D{data}", f"-k{self.server}", "--listen_addresses=", *settings]
+    def uncached(self) -> Iterator[None]:
         stop = threading.Event()
-        with (
-            (self.out / "postgres.log").open("a") as log,
-            subprocess.Popen(command, user=user, cwd=self.server, stderr=log) as server,
-        ):
-            try:
-                while subprocess.call([programs / "pg_isready", "-q", "-h", self.server]) != 0:
-                    if server.poll() is not None:
-                        raise RuntimeError(f"PostgreSQL has ended: see {log.name}")
-                    time.sleep(0.2)
-                if not self.options.keep_kernel_cache:
-                    threading.Thread(target=keep_uncached, args=(data / "base", stop)).start()
-                yield
-            finally:
-                stop.set()
-                server.send_signal(signal.SIGINT)
+        if not self.options.keep_kernel_cache:
+            for folder in (self.index_folder / "tree", self.out / "files"):
+                threading.Thread(target=keep_uncached, args=(folder, stop)).start()
+        try:
+            yield
+        finally:
+            stop.set()
 
     def generate(self) -> None:
         with socket.create_server(("127.0.0.1", 0)) as free:
@@ -142,12 +119,12 @@ class Bench:
         subprocess.check_output([self.options.build / "ridgeline", "keygen", self.out / "access.key"])
 
     def index(self) -> None:
-        shutil.rmtree(self.out / "files", ignore_errors=True)
-        with self.postgres(anew=True):
+        for name in ("files", "archive.index", "archive.record"):
+            shutil.rmtree(self.out / name, ignore_errors=True)
+        with self.uncached():
             before = childrens_cpu_s()
-            partition = self.options.partition_size or self.size["partition"]
-            samples = self.library("index", self.url, partition, self.options.rate)
-            archives = childrens_cpu_s() - before
+            said = self.library("index", self.options.rate, self.size["fares"] // 2)
+        samples = [it for it in said if "fares" in it]
         fares = samples[-1]["fares"]
         marks = [next(it for it in samples if it["fares"] >= fares * sixth / 6.01) for sixth in range(1, 7)]
         spans = zip([{"fares": 0, "seconds": 0}, *marks], marks, strict=False)
@@ -157,25 +134,27 @@ class Bench:
             in_each_sixth=[
                 round((end["fares"] - it["fares"]) / (end["seconds"] - it["seconds"] or 0.5)) for it, end in spans
             ],
-            worst_lag_ms=max(it["lag_ms"] for it in samples),
-            archives_us_a_fare=round(1e6 * archives / fares, 1),
-            postgres_us_a_fare=round(1e6 * (childrens_cpu_s() - before - archives) / fares, 1),
-            bytes_a_fare=size_of(self.server / "data/base") // fares,
+            us_a_fare=round(1e6 * (childrens_cpu_s() - before) / fares, 1),
+            bytes_a_fare=size_of(self.index_folder) // fares,
+            index_mb=size_of(self.index_folder) >> 20,
+            peak_memory_mb=said[-1]["peak_memory_mb"],
         )
+        for answer in (it for it in said if "question" in it):
+            say(**answer)
 
     def export(self) -> None:
-        with self.postgres():
+        with self.uncached():
             began, fares = time.monotonic(), self.size["fares"]
-            self.library("export", self.url)
+            self.library("export")
             sizes = {it.name: size_of(it) // fares for it in (self.out / "files").iterdir() if it.is_dir()}
             say(exported_a_second=round(fares / (time.monotonic() - began)), bytes_a_fare=sum(sizes.values()), **sizes)
 
     def read(self) -> None:
-        flags = ["--json", "--listen=127.0.0.1:0", "--anonymous=history:all", f"--archive={self.url}"]
+        flags = ["--json", "--listen=127.0.0.1:0", "--anonymous=history:all", f"--archive={self.index_folder}"]
         command = [self.options.build / "ridgeline", "gateway", f"--dir={self.out}", *flags]
         traffic, refusing = json.loads((self.out / "traffic.json").read_text()), socket.socket()
         refusing.bind(("127.0.0.1", traffic["validators_port"]))
-        with refusing, self.postgres(), subprocess.Popen(command, stdout=subprocess.PIPE) as gateway:
+        with refusing, self.uncached(), subprocess.Popen(command, stdout=subprocess.PIPE) as gateway:
             try:
                 assert gateway.stdout
                 self.ask(json.loads(gateway.stdout.readline())["url"], traffic)
@@ -223,10 +202,9 @@ def main() -> None:
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--build", type=Path, default=Path("target/release"))
     parser.add_argument("--steps", default="generate,index,read,export,read")
-    parser.add_argument("--scale", type=float, default=1, help="of the fares, wallets, partitions, cache and log alike")
+    parser.add_argument("--scale", type=float, default=1, help="of the fares and the wallets")
     parser.add_argument("--shards", type=int, default=48)
-    parser.add_argument("--partition-size", type=int)
-    parser.add_argument("--rate", type=float, default=float("inf"), help="fares a second; by default all are waiting")
+    parser.add_argument("--rate", type=float, default=100_000, help="fares a second; with inf, all are waiting")
     parser.add_argument("--keep-kernel-cache", action="store_true")
     bench = Bench(parser.parse_args())
     steps = {step.__name__: step for step in (bench.generate, bench.index, bench.read, bench.export)}

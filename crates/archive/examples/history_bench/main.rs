@@ -1,28 +1,38 @@
 //! The parts of `benchmarks/history.py` that need the library. Each prints objects of JSON, one a line.
 //!
-//! Blocks come from files, so that no validator shares the cores. They are verified, executed and written as an archive's are.
+//! Blocks come from files, so that no validator shares the cores. They are verified, recorded, executed and indexed as an
+//! archive's are. Meanwhile a reader asks through the index's socket, as a gateway does.
 
+mod asking;
 mod traffic;
 
+use ridgeline_archive::record::{self, Writer};
 use chain::Chain;
 use protocol::wire::FinalRun;
 use protocol::{Entry, Genesis, ShardId, codec};
-use ridgeline_archive::{Database, Housekeeper, Indexer, Keeping, Location, calendar};
+use ridgeline_archive::{Archive, Database, Housekeeper, Indexer, Keeping, Location, calendar};
 use serde_json::json;
 use std::error::Error;
 use std::fs::{self, File};
 use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
-const USAGE: &str = "DIR generate FARES WALLETS SHARDS ENDPOINT | DIR index DATABASE PARTITION_SIZE FARES_A_SECOND | DIR export DATABASE";
+const USAGE: &str = "DIR generate FARES WALLETS SHARDS ENDPOINT | DIR index FARES_A_SECOND STATEMENT_AFTER_FARES | DIR export";
 /// Of those that an archive gets when it is up to date. They make about as much as a validator sends at once.
 const MAX_RUNS_AT_ONCE: usize = 12;
+/// As an archive's, for a state of this size.
+const CHECKPOINT_BYTES: usize = 64 << 20;
+const SYNC_INTERVAL: Duration = Duration::from_millis(50);
+const SEGMENT_BYTES: u64 = 64 << 20;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> Result {
     let arguments = Vec::from_iter(std::env::args().skip(1));
@@ -30,14 +40,18 @@ fn main() -> Result {
         [dir, "generate", fares, wallets, shards, endpoint] => {
             traffic::generate(dir.as_ref(), fares.parse()?, wallets.parse()?, shards.parse()?, endpoint)
         }
-        [dir, "index", database, size, rate] => Bench::open(dir, database)?.index(size.parse()?, rate.parse()?),
-        [dir, "export", database] => Bench::open(dir, database)?.export(),
+        [dir, "index", rate, fares] => Bench::open(dir)?.index(rate.parse()?, fares.parse()?),
+        [dir, "export"] => Bench::open(dir)?.export(),
         _ => Err(USAGE.into()),
     }
 }
 
 fn opening_file(dir: &Path, shard: ShardId) -> PathBuf {
     dir.join(format!("openings/shard-{shard}.bin"))
+}
+
+fn riders_file(dir: &Path) -> PathBuf {
+    dir.join("riders.bin")
 }
 
 /// Runs of blocks, each after its length.
@@ -51,42 +65,63 @@ struct Bench {
     location: Location,
     database: Arc<Database>,
     written: AtomicU64,
-    /// Since it was last printed.
-    worst_lag_ms: AtomicU64,
+    /// Of each run, from when its first block was final until it can be found.
+    lags: Mutex<Vec<Duration>>,
 }
 
 impl Bench {
-    fn open(dir: &str, database: &str) -> Result<Self> {
-        let (dir, location): (PathBuf, Location) = (dir.into(), database.parse()?);
+    fn open(dir: &str) -> Result<Self> {
+        let (dir, location): (PathBuf, Location) = (dir.into(), format!("{dir}/archive.index").parse()?);
         let genesis = Arc::new(serde_json::from_slice::<Genesis>(&fs::read(dir.join("genesis.json"))?)?);
         let database = Arc::new(Database::for_writing(location.clone(), genesis.network)?);
-        Ok(Self { dir, genesis, location, database, written: 0.into(), worst_lag_ms: 0.into() })
+        Ok(Self { dir, genesis, location, database, written: 0.into(), lags: Mutex::default() })
     }
 
     fn shards(&self) -> impl Iterator<Item = ShardId> {
         (1..=self.genesis.openings.len()).map(ShardId::from_slot)
     }
 
-    fn index(&self, partition_size: u64, rate: f64) -> Result {
-        let (housekeeper, began) =
-            (Housekeeper::new(self.database.clone(), Keeping { partition_size, ..Keeping::default() }), Instant::now());
-        let interval = Duration::from_secs_f64((traffic::FARES_PER_RUN * self.genesis.openings.len()) as f64 / rate);
+    fn index(&self, rate: f64, statement_after: u64) -> Result {
+        let writer = &Writer::open(&self.location.record()?, None, self.genesis.network)?.ok_or("the record is in use")?;
+        let open = |shard| Ok(Chain::from_genesis(self.genesis.clone(), shard, &fs::read(opening_file(&self.dir, shard))?)?);
+        let chains = self.shards().map(open).collect::<Result<Vec<_>>>()?;
+        chains.iter().try_for_each(|chain| writer.begin(chain))?;
+        let interval = Duration::from_secs_f64((traffic::FARES_PER_RUN * chains.len()) as f64 / rate);
+        let (archive, riders) = (Archive::new(self.location.clone(), self.genesis.clone()), fs::read(riders_file(&self.dir))?);
+        let (began, is_done) = (Instant::now(), AtomicBool::new(false));
         thread::scope(|scope| {
-            let followers =
-                Vec::from_iter(self.shards().map(|shard| scope.spawn(move || self.follow(shard, began, interval))));
+            let followers = Vec::from_iter(chains.into_iter().map(|it| scope.spawn(move || self.follow(it, writer, began, interval))));
+            let is_on = |fares| {
+                while self.written.load(Relaxed) < fares && !is_done.load(Relaxed) {
+                    thread::sleep(SYNC_INTERVAL);
+                }
+                !is_done.load(Relaxed)
+            };
+            let (archive, riders) = (&archive, &riders);
+            let askers = [
+                scope.spawn(move || asking::riders(archive, codec::decode(riders)?, || is_on(statement_after / 2))),
+                scope.spawn(move || if is_on(statement_after) { asking::statement(archive) } else { Ok(()) }),
+            ];
             while !followers.iter().all(|it| it.is_finished()) {
-                thread::sleep(Duration::from_millis(500));
-                housekeeper.roll()?;
-                let (fares, lag_ms) = (self.written.load(Relaxed), self.worst_lag_ms.swap(0, Relaxed));
-                println!("{}", json!({ "seconds": began.elapsed().as_secs_f64(), "fares": fares, "lag_ms": lag_ms }));
+                thread::sleep(SYNC_INTERVAL);
+                if writer.sync()? >= SEGMENT_BYTES {
+                    writer.seal()?;
+                }
+                println!("{}", json!({ "seconds": began.elapsed().as_secs_f64(), "fares": self.written.load(Relaxed) }));
             }
-            followers.into_iter().try_for_each(|it| it.join().expect("it does not panic"))
-        })
+            is_done.store(true, Relaxed);
+            asking::report("a fare can be found", std::mem::take(&mut self.lags.lock().expect("nothing panics")));
+            followers.into_iter().chain(askers).try_for_each(|it| it.join().expect("it does not panic"))
+        })?;
+        let status = fs::read_to_string("/proc/self/status")?;
+        let peak = status.split("VmHWM:").nth(1).and_then(|rest| rest.split_whitespace().next()?.parse::<u64>().ok());
+        Ok(println!("{}", json!({ "peak_memory_mb": peak.map(|kb| kb >> 10) })))
     }
 
     /// A run becomes final after each `interval`.
-    fn follow(&self, shard: ShardId, began: Instant, interval: Duration) -> Result {
-        let chain = Chain::from_genesis(self.genesis.clone(), shard, &fs::read(opening_file(&self.dir, shard))?)?;
+    fn follow(&self, chain: Chain, writer: &Writer, began: Instant, interval: Duration) -> Result {
+        let shard = chain.shard();
+        let mut since_checkpoint = CHECKPOINT_BYTES / 128 * usize::from(shard.0 % 64);
         let (committee, mut file) =
             (chain.committee().clone(), BufReader::new(File::open(blocks_file(&self.dir, shard))?));
         let (mut indexer, mut length) = (Indexer::new(self.database.clone(), chain), [0; 4]);
@@ -98,28 +133,32 @@ impl Bench {
                 let mut bytes = vec![0; u32::from_le_bytes(length) as usize];
                 file.read_exact(&mut bytes)?;
                 runs.push(codec::decode(&bytes)?);
-                due += interval;
+                (due, since_checkpoint) = (due + interval, since_checkpoint + bytes.len());
             }
             let Some(certificate) = runs.last().map(|last| last.certificate.clone()) else { return Ok(()) };
             let blocks = Vec::from_iter(runs.into_iter().flat_map(|run| run.blocks));
             let fares =
                 blocks.iter().flat_map(|it| &it.body.entries).filter(|it| matches!(it, Entry::Transfer(_))).count();
-            indexer.take(FinalRun { certificate, blocks }, &committee).and_then(|()| indexer.write())?;
+            let run = FinalRun { certificate, blocks };
+            writer.append(shard, &record::Entry::Blocks { warrants: Vec::new(), run: run.clone() });
+            indexer.take(run, &committee).and_then(|()| indexer.write())?;
             self.written.fetch_add(fares as u64, Relaxed);
-            self.worst_lag_ms.fetch_max(oldest.elapsed().as_millis() as u64, Relaxed);
+            self.lags.lock().expect("nothing panics").push(oldest.elapsed());
+            if since_checkpoint >= CHECKPOINT_BYTES {
+                indexer.checkpoint().map(|()| since_checkpoint = 0)?;
+            }
         }
     }
 
     /// Of all that is written.
     fn export(&self) -> Result {
         let keeping = Keeping { partition_size: 1, files: Some(self.dir.join("files")), keep: Duration::ZERO };
-        let housekeeper = Housekeeper::new(self.database.clone(), keeping);
+        let housekeeper = Housekeeper::new(self.database.clone(), self.genesis.clone(), keeping, None)?;
         housekeeper.roll()?;
         for shard in self.shards().chain(self.shards()) {
             Indexer::mark(&self.database, shard, calendar::now(), (protocol::Height(u64::MAX), calendar::now()))?;
         }
-        let folder = housekeeper.take_folder(&self.location, &self.genesis, None)?.ok_or("the folder is in use")?;
-        while folder.export(&|span| span.is_zero())? || folder.merge(&|_| true)? {}
+        while housekeeper.export(&|span| span.is_zero())? {}
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Rush hour's blocks: 1,250 fares a second in each shard. A third go to one merchant, and the rest to 10,000, by Zipf's law.
 //! They end just before a midnight that has passed, and a few more follow it, so that the day is closed.
 
-use crate::{Result, blocks_file, opening_file};
+use crate::{Result, blocks_file, opening_file, riders_file};
 use chain::Chain;
 use protocol::wire::FinalRun;
 use protocol::*;
@@ -18,6 +18,7 @@ const FARES_PER_BLOCK: usize = 40;
 const BLOCKS_PER_RUN: usize = 8;
 pub const FARES_PER_RUN: usize = FARES_PER_BLOCK * BLOCKS_PER_RUN;
 const RUNS_PER_SLICE: usize = 3;
+const RIDERS_TO_ASK: usize = 50_000;
 const MERCHANTS: u64 = 10_000;
 /// Their blocks have a fare each, and are a second apart.
 const CLOSING_RUNS: usize = 6;
@@ -35,6 +36,9 @@ pub fn generate(dir: &Path, fares: usize, wallets: u64, shards: usize, endpoint:
     for key in (MERCHANTS..MERCHANTS + wallets).into_par_iter().map(fixtures::wallet).collect::<Vec<_>>() {
         riders[usize::from(placement.route(Address(key.public()).bucket()).shard.0)].push(key);
     }
+    // As often as they ride.
+    let some = riders.iter().flat_map(|all| (0..RIDERS_TO_ASK / shards).map(|_| Address(rider(all, &mut fastrand::Rng::new()).public())));
+    fs::write(riders_file(dir), codec::encode(&Vec::from_iter(some)))?;
     let mut openings = Vec::new();
     for (shard, riders) in (0..).map(ShardId).zip(&riders) {
         let accounts =
@@ -72,6 +76,10 @@ pub fn generate(dir: &Path, fares: usize, wallets: u64, shards: usize, endpoint:
     Ok(())
 }
 
+fn rider<'a>(all: &'a [SecretKey], random: &mut fastrand::Rng) -> &'a SecretKey {
+    &all[(random.f64().powi(2) * all.len() as f64) as usize]
+}
+
 fn slice(from: &Chain, to: &Chain) -> Option<Slice> {
     from.slice(to.shard(), to.tip().counts(from.shard()).received, to.tip().peer_committee(from.shard())?.epoch)
 }
@@ -87,7 +95,7 @@ impl Shard {
             };
             let time = self.chain.tip().time() + pause;
             let fare = |_| {
-                let rider = &self.riders[(random.f64().powi(2) * self.riders.len() as f64) as usize];
+                let rider = rider(&self.riders, &mut random);
                 let rank = if random.u8(..3) == 0 { 0 } else { (MERCHANTS as f64).powf(random.f64()) as usize };
                 let transfer = Transfer {
                     network: fixtures::NETWORK,
