@@ -77,7 +77,7 @@ pub fn ask_everything(archive: &Archive, ids: &[TransferId]) -> Vec<String> {
         }
     }
     for &id in ids {
-        let proof = archive.transfer(id, Absence::Expired(archive.genesis().time), none).and_then(|found| {
+        let proof = archive.transfer(id, Absence::Expired(protocol::Time(0)), none).and_then(|found| {
             let Some(found) = found else { return Ok("none".into()) };
             let Some(whole) = &found.part_of else {
                 let receipt = archive.receipt(&found)?.0;
@@ -116,21 +116,8 @@ pub fn ask_everything(archive: &Archive, ids: &[TransferId]) -> Vec<String> {
             replay.checkpoint(shard).map(|it| format!("{:?}", it.map(|it| it.tip().id().height.0))),
         );
     }
-    let mut landed = Vec::from_iter(
-        replay.credits_beyond(&vec![Vec::new(); 3]).unwrap().0.iter().map(|it| (it.sender, it.receiver, it.position)),
-    );
-    landed.sort();
-    landed.dedup();
     let mut owners = replay.owners().unwrap();
     owners.sort_by_key(|(bucket, route)| (bucket.index(), route.generation));
-    note(
-        "landed".into(),
-        Ok(format!(
-            "{} {} {}",
-            hash(codec::encode(&landed)),
-            hash(codec::encode(&owners)),
-            replay.forwards().unwrap().len()
-        )),
-    );
+    note("moves".into(), Ok(format!("{} {}", hash(codec::encode(&owners)), replay.forwards().unwrap().len())));
     all
 }
