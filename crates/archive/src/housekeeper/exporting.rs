@@ -7,10 +7,9 @@ use crate::index::keys::{Key, Parts, Rows, Table, key};
 use crate::index::rows::Moved;
 use crate::index::{View, next_page, under};
 use crate::progress::{Coverage, Progress};
-use crate::query::{Change, Searcher, StreamPlace, does_not_add_up, records_of};
+use crate::query::{Change, Searcher, StreamPlace, attest, does_not_add_up, records_of};
 use crate::sums::Sum;
 use crate::{ArchivedTransfer, Error, Origin};
-use protocol::merkle::Frontier;
 use protocol::{Address, Anchor, Height, Outcome, ShardId, StreamCounts, codec};
 use std::collections::HashSet;
 use std::ops::Range;
@@ -152,9 +151,9 @@ fn blocks_of(searcher: Searcher, keys: &mut Range<Key>) -> Result<Vec<(StoredBlo
         let (shard, height) = (parts.shard()?, Height(parts.number()?));
         if searcher.coverage.shows_block(shard, height.0) {
             let rows = searcher.in_blocks(shard, &(height..=height))?;
-            let records = records_of(&rows);
-            if Frontier::from_iter(records.iter().copied()).root() != codec::decode::<Anchor>(anchor)?.header().records
-            {
+            let own = records_of(&rows);
+            let records = searcher.records((shard, height), || Ok(own.clone()))?;
+            if own.is_empty() || !attest(codec::decode::<Anchor>(anchor)?.header(), &records, &own) {
                 return Err(Error::Damaged(format!("it has lost a transfer of block {height} of shard {shard}")));
             }
             let records = codec::encode(&records);

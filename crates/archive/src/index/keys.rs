@@ -24,6 +24,8 @@ pub(crate) enum Rows {
     Ids,
     /// The hash of a listing's name, the four numbers of a cursor, shard.
     Listed,
+    /// Shard, height: the hashes of such a block's records, if it also attests settlements of earlier blocks (M3, G2).
+    Records,
 }
 
 /// What is kept for all partitions.

@@ -208,8 +208,8 @@ impl Database {
     /// As if its process had been killed.
     #[cfg(feature = "fixtures")]
     pub fn abandon(&self) {
-        self.index.fail(Error::Database("it was abandoned".into()));
         self.server.close();
+        self.index.fail(Error::Database("it was abandoned".into()));
         self.index.folder.unlock();
     }
 

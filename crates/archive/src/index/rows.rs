@@ -121,6 +121,10 @@ pub(crate) fn key_of_anchor(partition: u64, shard: ShardId, height: Height) -> K
     key![partition, Rows::Anchors, shard, height]
 }
 
+pub(crate) fn key_of_records(partition: u64, shard: ShardId, height: Height) -> Key {
+    key![partition, Rows::Records, shard, height]
+}
+
 /// Of the value that has the transfer at this entry.
 pub(crate) fn key_of_transfers(partition: u64, shard: ShardId, height: Height, entry: u64) -> Key {
     key![partition, Rows::Transfers, shard, height, u64::from(entry as u32 / ENTRIES_PER_VALUE)]

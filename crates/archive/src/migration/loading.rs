@@ -9,13 +9,12 @@ use crate::catalog::{Contents, Filed, Heights};
 use crate::files::FileName;
 use crate::index::Pairs;
 use crate::index::keys::{Table, key};
-use crate::index::rows::{Cause, OwnerAfterGap, PartitionWriter, key_of_anchor};
+use crate::index::rows::{Cause, OwnerAfterGap, PartitionWriter, key_of_anchor, key_of_records};
 use crate::progress::{Gap, Marks, ShardState};
-use crate::query::{Change, StreamPlace, records_of};
+use crate::query::{Change, StreamPlace, attest, records_of};
 use crate::scribe::{add_forward, read_checkpoint};
 use crate::sums::{Run, Sum};
 use crate::{ArchivedTransfer, Cursor, Database, Direction, Error, holds, subtrees};
-use protocol::merkle::Frontier;
 use protocol::{Amount, Anchor, Hash, Height, Outcome, ShardId, TransferId};
 use std::collections::BTreeMap;
 
@@ -172,7 +171,8 @@ impl Loader<'_> {
         let (counts, partition) = (self.shards.entry(shard).or_default(), self.contents.dropped);
         if table == Old::Blocks {
             counts.blocks += 1;
-            return Ok(self.batch.push(&key_of_anchor(partition, shard, height), Some(&row.bytes()?)));
+            self.batch.push(&key_of_anchor(partition, shard, height), Some(&row.bytes()?));
+            return Ok(self.batch.push(&key_of_records(partition, shard, height), Some(&row.bytes()?)));
         }
         let (account, time, [generation, step, is_credit, amount, balance]) =
             (row.address()?, row.time()?, row.numbers()?);
@@ -192,8 +192,13 @@ impl Loader<'_> {
         let (mut transfers, partition) = (std::mem::take(&mut self.block), self.contents.dropped);
         transfers.sort_by_key(|it| (it.settlement.position, it.leg()));
         let Some(at) = transfers.first().map(|it| it.settlement.position) else { return Ok(()) };
-        let anchor: Option<Anchor> = self.database.view().get(key_of_anchor(partition, at.shard, at.height))?;
-        if anchor.is_none_or(|it| it.header().records != Frontier::from_iter(records_of(&transfers)).root()) {
+        let (view, key) = (self.database.view(), key_of_records(partition, at.shard, at.height));
+        let anchor: Option<Anchor> = view.get(key_of_anchor(partition, at.shard, at.height))?;
+        let (records, own): (Vec<Hash>, _) = (view.get(key.clone())?.unwrap_or_default(), records_of(&transfers));
+        if records == own {
+            self.batch.push(&key, None);
+        }
+        if anchor.is_none_or(|it| !attest(it.header(), &records, &own)) {
             return Err(damaged(format!(
                 "it does not have the transfers of block {} of shard {}",
                 at.height, at.shard

@@ -150,7 +150,7 @@ impl Source {
                 since(OPENING_AUTHORIZATIONS, "SELECT account, id, record FROM opening_authorizations"),
             ),
             (Table::Checkpoints, "SELECT shard, part, height, bytes FROM checkpoints".into()),
-            (Table::Blocks, "SELECT shard, height, anchor FROM blocks".into()),
+            (Table::Blocks, "SELECT shard, height, anchor, records FROM blocks".into()),
             (
                 Table::Transfers,
                 format!("SELECT t.shard, t.height, {transfer} FROM transfers t ORDER BY t.shard, t.height"),

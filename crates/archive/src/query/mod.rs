@@ -29,7 +29,7 @@ pub use operations::ArchivedAuthorization;
 pub(crate) use origins::StreamPlace;
 pub use replay::{Effective, Forward, Landed, Reach, Replay, Signed, Stretch, follows};
 pub(crate) use scanning::{Change, Scan};
-pub(crate) use searching::{Listing, Searcher, records_of};
+pub(crate) use searching::{Listing, Searcher, attest, records_of};
 pub use statement::Statement;
 pub use statement_lines::Layout;
 pub use totals::{Grouping, Totals};

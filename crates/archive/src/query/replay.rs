@@ -1,7 +1,8 @@
 //! D4: all that took effect in a stretch of a shard's blocks, each verified as a receipt is.
 
+use crate::catalog::Home;
 use super::searching::Searcher;
-use super::{Archive, ArchivedTransfer, records_of};
+use super::{Archive, ArchivedTransfer, attest, records_of};
 use crate::index::keys::{Parts, Table, key};
 use crate::index::rows::OwnerAfterGap;
 use crate::index::{View, under};
@@ -9,9 +10,8 @@ use crate::progress::{Coverage, Progress};
 use crate::scribe::read_checkpoint;
 use crate::{Error, subtrees};
 use chain::Chain;
-use protocol::merkle::Frontier;
 use protocol::{
-    AccountOperation, Address, Anchor, Authorization, Bucket, Committees, Credit, Generation, Hash, Height, Movement,
+    AccountOperation, Address, Authorization, Bucket, Credit, Generation, Hash, Height, Movement,
     Outcome, Route, Settlement, ShardId, Time, Transfer, Zip215, codec,
 };
 use std::collections::BTreeSet;
@@ -212,16 +212,28 @@ impl Replay {
         let committees = self.archive.committees(stretch.shard)?;
         for after in (stretch.after.0..stretch.until.0).step_by(BLOCKS_AT_ONCE as usize) {
             let heights = Height(after + 1)..=stretch.until.min(Height(after + BLOCKS_AT_ONCE));
-            let (rows, anchors) = self.ask(|view, coverage| {
-                let searcher = Searcher { view, coverage };
-                let rows = searcher.in_blocks(stretch.shard, &heights)?;
-                let blocks =
-                    Vec::from_iter(by_block(&rows).map(|it| (stretch.shard, it[0].settlement.position.height)));
-                Ok((rows, searcher.anchors(&blocks)?))
+            let found = self.ask(|view, coverage| {
+                let (searcher, shard) = (Searcher { view, coverage }, stretch.shard);
+                let rows = searcher.in_blocks(shard, &heights)?;
+                let blocks = Vec::from_iter(by_block(&rows).map(|it| (shard, it[0].settlement.position.height)));
+                let is_indexed = |it: &&(_, _)| matches!(coverage.catalog.home_of_block(it.0, it.1), Home::Partition(_));
+                if blocks.iter().filter(is_indexed).count() < searcher.count_indexed(shard, &heights)? {
+                    return Err(Error::Damaged(format!("it has lost a transfer of shard {shard}")));
+                }
+                let mut found = Vec::new();
+                for ((rows, anchor), block) in by_block(&rows).zip(searcher.anchors(&blocks)?).zip(blocks) {
+                    let own = records_of(rows);
+                    let records = searcher.records(block, || Ok(own.clone()))?;
+                    match anchor.verify(&committees, &Zip215) {
+                        Ok(anchor) if attest(anchor.header(), &records, &own) => {
+                            found.extend(effective(rows, anchor.header().time));
+                        }
+                        _ => return Err(Error::Damaged(format!("block {} of shard {shard} does not verify", block.1))),
+                    }
+                }
+                Ok(found)
             })?;
-            for (rows, anchor) in by_block(&rows).zip(anchors) {
-                verified(anchor, rows, &committees)?.into_iter().for_each(&mut *give);
-            }
+            found.into_iter().for_each(&mut *give);
         }
         Ok(())
     }
@@ -236,22 +248,15 @@ fn by_block(rows: &[ArchivedTransfer]) -> impl Iterator<Item = &[ArchivedTransfe
     rows.chunk_by(|a, b| a.settlement.position.height == b.settlement.position.height)
 }
 
-/// Those of a block's rows that took effect, in its order. It fails unless they are all that the block's header has.
-fn verified(anchor: Anchor, rows: &[ArchivedTransfer], committees: &Committees) -> Result<Vec<Effective>, Error> {
-    let at = rows[0].settlement.position;
-    let damaged = || Error::Damaged(format!("block {} of shard {} does not verify", at.height, at.shard));
-    let anchor = anchor.verify(committees, &Zip215).map_err(|_| damaged())?;
-    let header = anchor.header();
-    if Frontier::from_iter(records_of(rows)).root() != header.records {
-        return Err(damaged());
-    }
-    let whole = |legs: &[ArchivedTransfer]| {
+/// Those of a block's rows that took effect, in its order.
+fn effective(rows: &[ArchivedTransfer], time: Time) -> impl Iterator<Item = Effective> {
+    let whole = move |legs: &[ArchivedTransfer]| {
         let signed = match &legs[0].part_of {
             Some(whole) => Signed::Operation(whole.operation.clone()),
             None => Signed::Transfer(legs[0].transfer.clone()),
         };
         let changed = legs[0].part_of.iter().flat_map(|whole| &whole.changed).map(|&(record, _)| record).collect();
-        Effective::of(signed, legs.iter().map(|it| it.settlement).collect(), header.time, changed)
+        Effective::of(signed, legs.iter().map(|it| it.settlement).collect(), time, changed)
     };
-    Ok(rows.chunk_by(|a, b| a.settlement.position == b.settlement.position).filter_map(whole).collect())
+    rows.chunk_by(|a, b| a.settlement.position == b.settlement.position).filter_map(whole)
 }

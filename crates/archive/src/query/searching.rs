@@ -1,5 +1,6 @@
 //! Finds transfers by what they are listed under.
 
+use protocol::merkle::Frontier;
 use super::{Cursor, Freshness, Page};
 use crate::catalog::Home;
 use crate::files::{Reader, Volume, keys};
@@ -8,7 +9,7 @@ use crate::index::rows::{self, ID_BYTES, NAME_BYTES, decode_transfers};
 use crate::index::{View, under};
 use crate::progress::{Coverage, Progress};
 use crate::{ArchivedTransfer, Direction, Error};
-use protocol::{Address, Anchor, Hash, Height, OperationId, Position, Record, Reference, ShardId, TransferId, codec};
+use protocol::{Address, Anchor, Hash, Header, Height, OperationId, Position, Record, Reference, ShardId, TransferId, codec};
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
@@ -79,15 +80,32 @@ impl<'a> Searcher<'a> {
         homes.map(anchor).collect()
     }
 
-    /// The hashes of the records of a block that has transfers.
-    pub fn records(&self, shard: ShardId, height: Height) -> Result<Vec<Hash>, Error> {
+    /// The hashes of the records of a block that has transfers. `own` gives those, in their order.
+    pub fn records(
+        &self,
+        (shard, height): (ShardId, Height),
+        own: impl FnOnce() -> Result<Vec<Hash>, Error>,
+    ) -> Result<Vec<Hash>, Error> {
         match self.coverage.catalog.home_of_block(shard, height) {
-            Home::Partition(_) => Ok(records_of(&self.in_blocks(shard, &(height..=height))?)),
+            Home::Partition(number) => self.view.get(rows::key_of_records(number, shard, height))?.map_or_else(own, Ok),
             Home::Files(volume) => {
                 let block = self.read(volume).block(shard, height, true)?.ok_or_else(|| missing(shard, height))?;
                 Ok(codec::decode(&block.records)?)
             }
         }
+    }
+
+    /// How many of these blocks are in the index, are shown, and have transfers.
+    pub fn count_indexed(&self, shard: ShardId, heights: &RangeInclusive<Height>) -> Result<usize, Error> {
+        let (first, last, mut count) = (*heights.start(), *heights.end(), 0);
+        for partition in self.coverage.catalog.partitions() {
+            let bound = |height| rows::key_of_anchor(partition, shard, height);
+            for (key, _) in self.view.all(bound(first)..bound(last.next()))?.iter() {
+                let [_, height] = Parts::of_rows(key)?.numbers()?;
+                count += usize::from(self.coverage.shows_block(shard, height));
+            }
+        }
+        Ok(count)
     }
 
     /// None if it is not written so far.
@@ -247,6 +265,12 @@ impl<'a> Searcher<'a> {
 /// The hashes of a block's records, from all its transfers in their order.
 pub(crate) fn records_of(transfers: &[ArchivedTransfer]) -> Vec<Hash> {
     transfers.iter().map(|it| Record::Settlement(it.settlement).hash()).collect()
+}
+
+/// Whether these are the records of that header, and have all of `own` in its order.
+pub(crate) fn attest(header: &Header, records: &[Hash], own: &[Hash]) -> bool {
+    let mut rest = records.iter();
+    Frontier::from_iter(records.iter().copied()).root() == header.records && own.iter().all(|it| rest.any(|one| one == it))
 }
 
 fn missing(shard: ShardId, height: Height) -> Error {

@@ -2,7 +2,7 @@
 
 use super::account::Account;
 use super::owners::Owners;
-use super::searching::{Listing, Searcher};
+use super::searching::{Listing, Searcher, records_of};
 use super::{Archive, Cursor, Direction, Page};
 use crate::index::View;
 use crate::index::keys::{Table, after, key};
@@ -160,7 +160,8 @@ impl Archive {
         let damaged = |why: &dyn std::fmt::Display| Error::Damaged(format!("block {height} of shard {shard}: {why}"));
         let (anchor, records) = self.ask(|view, coverage| {
             let searcher = Searcher { view, coverage };
-            Ok((searcher.anchors(&[(shard, height)])?.remove(0), searcher.records(shard, height)?))
+            let own = || Ok(records_of(&searcher.in_blocks(shard, &(height..=height))?));
+            Ok((searcher.anchors(&[(shard, height)])?.remove(0), searcher.records((shard, height), own)?))
         })?;
 
         let log: Log = records.iter().copied().collect();

@@ -145,9 +145,11 @@ fn a_journal_that_is_damaged_or_cut_short_denies_no_paid_fare() {
 
 #[test]
 fn an_index_whose_damage_was_noticed_or_of_another_format_begins_again() {
-    for name in ["tree/tables/0", "tree/current", "format"] {
-        let Scene { world, books, ids, truth, .. } = Scene::new();
-        let file = books.location.index().unwrap().join(name);
+    for name in ["tree/tables", "tree/current", "format"] {
+        let scene = Scene::new();
+        let first_table = scene.files("tree/tables").remove(0);
+        let Scene { world, books, ids, truth, .. } = scene;
+        let file = Some(books.location.index().unwrap().join(name)).filter(|it| it.is_file()).unwrap_or(first_table);
         let mut bytes = fs::read(&file).unwrap();
         bytes[6] ^= 1;
         fs::write(file, bytes).unwrap();

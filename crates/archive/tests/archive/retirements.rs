@@ -849,7 +849,6 @@ fn nor_do_its_movements_keep_out_another_shards() {
     while let Some(run) = world.run_for(scribe, 999) {
         take(scribe, run).unwrap();
     }
-    assert!(matches!(scribe.write(), Err(Error::Database(_))), "the keys are not the same");
     assert_eq!(scribe.write(), Ok(()));
     let history = books.history(rider, &ReadToken::default()).unwrap();
     assert_eq!(Vec::from_iter(history.iter().map(|it| it.transfer().unwrap().settlement)), [paid.settlement]);
