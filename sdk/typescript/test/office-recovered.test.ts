@@ -56,7 +56,7 @@ test("a wage that was spent before its debit was lost cannot be spent again, and
   const inShard = (shard: number) => riders.filter((_, at) => read[at]?.reading.at.header.shard === shard);
   const [[boss, bearer], [worker, shop]] = [inShard(0), inShard(1)];
   assert.ok(boss && bearer && worker && shop);
-  const [lagging] = [1, 2].map((share) => network.start(`archive --database offsite.sqlite --share ${share}/2`));
+  const whole = network.start("archive --database offsite.sqlite");
   const archived = (id = "") =>
     eventually("it is archived", () =>
       network.run(`lookup ${id} --database offsite.sqlite`).then(Boolean, () => false),
@@ -64,7 +64,8 @@ test("a wage that was spent before its debit was lost cannot be spent again, and
   const [old, lines] = [new sdk.Office(client, PATIENT), [{ to: worker.address, amount: 1_200n }]];
   const plan = await old.preparePayout(lines, { from: boss, until: inAnHour() });
   await archived(plan.holds[0]);
-  await lagging?.stop();
+  await whole.stop();
+  network.start("archive --database offsite.sqlite --share 2/2");
   await old.runPayout(lines, plan, boss);
   const spent = await submit(worker, { kind: "debit", to: shop.address, amount: 10_700n });
   assert.ok(spent.outcome === "paid");

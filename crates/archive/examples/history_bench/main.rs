@@ -6,24 +6,25 @@
 mod asking;
 mod traffic;
 
-use ridgeline_archive::record::{self, Writer};
 use chain::Chain;
 use protocol::wire::FinalRun;
 use protocol::{Entry, Genesis, ShardId, codec};
+use ridgeline_archive::record::{self, Writer};
 use ridgeline_archive::{Archive, Database, Housekeeper, Indexer, Keeping, Location, calendar};
 use serde_json::json;
 use std::error::Error;
 use std::fs::{self, File};
 use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
-const USAGE: &str = "DIR generate FARES WALLETS SHARDS ENDPOINT | DIR index FARES_A_SECOND STATEMENT_AFTER_FARES | DIR export";
+const USAGE: &str =
+    "DIR generate FARES WALLETS SHARDS ENDPOINT | DIR index FARES_A_SECOND STATEMENT_AFTER_FARES | DIR export";
 /// Of those that an archive gets when it is up to date. They make about as much as a validator sends at once.
 const MAX_RUNS_AT_ONCE: usize = 12;
 /// As an archive's, for a state of this size.
@@ -82,15 +83,20 @@ impl Bench {
     }
 
     fn index(&self, rate: f64, statement_after: u64) -> Result {
-        let writer = &Writer::open(&self.location.record()?, None, self.genesis.network)?.ok_or("the record is in use")?;
-        let open = |shard| Ok(Chain::from_genesis(self.genesis.clone(), shard, &fs::read(opening_file(&self.dir, shard))?)?);
+        let writer =
+            &Writer::open(&self.location.record()?, None, self.genesis.network)?.ok_or("the record is in use")?;
+        let open =
+            |shard| Ok(Chain::from_genesis(self.genesis.clone(), shard, &fs::read(opening_file(&self.dir, shard))?)?);
         let chains = self.shards().map(open).collect::<Result<Vec<_>>>()?;
         chains.iter().try_for_each(|chain| writer.begin(chain))?;
         let interval = Duration::from_secs_f64((traffic::FARES_PER_RUN * chains.len()) as f64 / rate);
-        let (archive, riders) = (Archive::new(self.location.clone(), self.genesis.clone()), fs::read(riders_file(&self.dir))?);
+        let (archive, riders) =
+            (Archive::new(self.location.clone(), self.genesis.clone()), fs::read(riders_file(&self.dir))?);
         let (began, is_done) = (Instant::now(), AtomicBool::new(false));
         thread::scope(|scope| {
-            let followers = Vec::from_iter(chains.into_iter().map(|it| scope.spawn(move || self.follow(it, writer, began, interval))));
+            let followers = Vec::from_iter(
+                chains.into_iter().map(|it| scope.spawn(move || self.follow(it, writer, began, interval))),
+            );
             let is_on = |fares| {
                 while self.written.load(Relaxed) < fares && !is_done.load(Relaxed) {
                     thread::sleep(SYNC_INTERVAL);
@@ -107,7 +113,10 @@ impl Bench {
                 if writer.sync()? >= SEGMENT_BYTES {
                     writer.seal()?;
                 }
-                println!("{}", json!({ "seconds": began.elapsed().as_secs_f64(), "fares": self.written.load(Relaxed) }));
+                println!(
+                    "{}",
+                    json!({ "seconds": began.elapsed().as_secs_f64(), "fares": self.written.load(Relaxed) })
+                );
             }
             is_done.store(true, Relaxed);
             asking::report("a fare can be found", std::mem::take(&mut self.lags.lock().expect("nothing panics")));

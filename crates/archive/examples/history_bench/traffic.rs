@@ -37,7 +37,9 @@ pub fn generate(dir: &Path, fares: usize, wallets: u64, shards: usize, endpoint:
         riders[usize::from(placement.route(Address(key.public()).bucket()).shard.0)].push(key);
     }
     // As often as they ride.
-    let some = riders.iter().flat_map(|all| (0..RIDERS_TO_ASK / shards).map(|_| Address(rider(all, &mut fastrand::Rng::new()).public())));
+    let some = riders
+        .iter()
+        .flat_map(|all| (0..RIDERS_TO_ASK / shards).map(|_| Address(rider(all, &mut fastrand::Rng::new()).public())));
     fs::write(riders_file(dir), codec::encode(&Vec::from_iter(some)))?;
     let mut openings = Vec::new();
     for (shard, riders) in (0..).map(ShardId).zip(&riders) {

@@ -62,18 +62,19 @@ pub struct Settings {
     pub findings: Arc<Findings>,
 }
 
-/// Every `of`th shard, written `2/3`. Shards that are added later fall to the shares in the same way.
+/// Every `of`th shard, written `2/3`, or several such shares, written `1,2/3`. Shards that are added later fall to the shares in the same way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Share {
-    number: u16,
+    /// A bit for each.
+    numbers: u64,
     of: u16,
 }
 
 impl Share {
-    const ALL: Self = Self { number: 1, of: 1 };
+    const ALL: Self = Self { numbers: 1, of: 1 };
 
     pub(crate) fn has(self, shard: ShardId) -> bool {
-        shard != ShardId::GOVERNANCE && shard.0 % self.of == self.number - 1
+        shard != ShardId::GOVERNANCE && self.numbers >> (shard.0 % self.of) & 1 == 1
     }
 }
 
@@ -81,9 +82,13 @@ impl std::str::FromStr for Share {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse = |(number, of): (&str, &str)| Some(Self { number: number.parse().ok()?, of: of.parse().ok()? });
-        let share = text.split_once('/').and_then(parse).filter(|share| (1..=share.of).contains(&share.number));
-        share.ok_or("expected a share such as 1/3, 2/3 or 3/3")
+        let parse = |(numbers, of): (&str, &str)| {
+            let of = of.parse().ok().filter(|&it| it <= 64)?;
+            let bit =
+                |number: &str| number.parse::<u16>().ok().filter(|it| (1..=of).contains(it)).map(|it| 1 << (it - 1));
+            Some(Self { numbers: numbers.split(',').try_fold(0, |all, it| Some(all | bit(it)?))?, of })
+        };
+        text.split_once('/').and_then(parse).ok_or("expected a share such as 1/3 or 2,3/3, of at most 64")
     }
 }
 

@@ -56,7 +56,7 @@ const CLOSES_AFTER: Duration = CLOCK_TOLERANCE.saturating_mul(2);
 /// A reader of an archive's index. Clones share its links, and all calls block.
 #[derive(Clone)]
 pub struct Archive {
-    reader: Arc<Reader>,
+    pub(crate) reader: Arc<Reader>,
     genesis: Arc<Genesis>,
     /// The files of opening balances, by shard. They need not exist.
     openings: Arc<[PathBuf]>,

@@ -1,8 +1,8 @@
 //! D4: all that took effect in a stretch of a shard's blocks, each verified as a receipt is.
 
-use crate::catalog::Home;
 use super::searching::Searcher;
 use super::{Archive, ArchivedTransfer, attest, records_of};
+use crate::catalog::Home;
 use crate::index::keys::{Parts, Table, key};
 use crate::index::rows::OwnerAfterGap;
 use crate::index::{View, under};
@@ -11,8 +11,8 @@ use crate::scribe::read_checkpoint;
 use crate::{Error, subtrees};
 use chain::Chain;
 use protocol::{
-    AccountOperation, Address, Authorization, Bucket, Credit, Generation, Hash, Height, Movement,
-    Outcome, Route, Settlement, ShardId, Time, Transfer, Zip215, codec,
+    AccountOperation, Address, Authorization, Bucket, Credit, Generation, Hash, Height, Movement, Outcome, Route,
+    Settlement, ShardId, Time, Transfer, Zip215, codec,
 };
 use std::collections::BTreeSet;
 
@@ -216,7 +216,8 @@ impl Replay {
                 let (searcher, shard) = (Searcher { view, coverage }, stretch.shard);
                 let rows = searcher.in_blocks(shard, &heights)?;
                 let blocks = Vec::from_iter(by_block(&rows).map(|it| (shard, it[0].settlement.position.height)));
-                let is_indexed = |it: &&(_, _)| matches!(coverage.catalog.home_of_block(it.0, it.1), Home::Partition(_));
+                let is_indexed =
+                    |it: &&(_, _)| matches!(coverage.catalog.home_of_block(it.0, it.1), Home::Partition(_));
                 if blocks.iter().filter(is_indexed).count() < searcher.count_indexed(shard, &heights)? {
                     return Err(Error::Damaged(format!("it has lost a transfer of shard {shard}")));
                 }

@@ -1,6 +1,5 @@
 //! Finds transfers by what they are listed under.
 
-use protocol::merkle::Frontier;
 use super::{Cursor, Freshness, Page};
 use crate::catalog::Home;
 use crate::files::{Reader, Volume, keys};
@@ -9,7 +8,10 @@ use crate::index::rows::{self, ID_BYTES, NAME_BYTES, decode_transfers};
 use crate::index::{View, under};
 use crate::progress::{Coverage, Progress};
 use crate::{ArchivedTransfer, Direction, Error};
-use protocol::{Address, Anchor, Hash, Header, Height, OperationId, Position, Record, Reference, ShardId, TransferId, codec};
+use protocol::merkle::Frontier;
+use protocol::{
+    Address, Anchor, Hash, Header, Height, OperationId, Position, Record, Reference, ShardId, TransferId, codec,
+};
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
@@ -270,7 +272,8 @@ pub(crate) fn records_of(transfers: &[ArchivedTransfer]) -> Vec<Hash> {
 /// Whether these are the records of that header, and have all of `own` in its order.
 pub(crate) fn attest(header: &Header, records: &[Hash], own: &[Hash]) -> bool {
     let mut rest = records.iter();
-    Frontier::from_iter(records.iter().copied()).root() == header.records && own.iter().all(|it| rest.any(|one| one == it))
+    Frontier::from_iter(records.iter().copied()).root() == header.records
+        && own.iter().all(|it| rest.any(|one| one == it))
 }
 
 fn missing(shard: ShardId, height: Height) -> Error {

@@ -42,7 +42,7 @@ struct Args {
     /// The last gateway's gates send debits, in place of transfers
     #[arg(long)]
     debits: bool,
-    /// `sqlite`, `postgres` for a server of its own, or a URL of an empty database
+    /// The names of new archives, which follow one after another
     #[arg(long, value_delimiter = ',')]
     archive: Vec<String>,
     #[command(subcommand)]
@@ -69,9 +69,7 @@ enum Trial {
 
 fn measure_archive(stage: &Stage, kind: &str, fares: usize, until: Time) -> Result<()> {
     let Stage { binary, dir, network, .. } = stage;
-    let server = (kind == "postgres").then(archive::fixtures::Postgres::start);
-    let own = if kind == "sqlite" { dir.join("archive.sqlite").display().to_string() } else { kind.into() };
-    let (database, started) = (server.as_ref().map_or(own, |server| server.url()), Instant::now());
+    let (database, started) = (dir.join(kind).display().to_string(), Instant::now());
     let (process, _) = Process::start(binary, dir, &format!("archive --database {database}"))?;
     let archive = Archive::new(database.parse()?, network.genesis().clone());
     while !archive.progress().is_ok_and(|shards| shards.iter().all(|shard| shard.time > until)) {

@@ -1,5 +1,7 @@
 //! An archive's database is damaged or lost, and restored, while merchants ask.
 
+use crate::history::replace_database;
+use crate::indexes::{harm, index_of};
 use crate::rig::{Rig, eventually, now};
 use crate::service::{Service, gateway};
 use archive::calendar;
@@ -26,7 +28,7 @@ pub fn await_archived(rig: &Rig, database: &str) {
 #[test]
 fn a_lost_newest_row_is_noticed_by_the_balance_that_the_validators_prove() {
     let rig = Rig::start(2);
-    let _archive = Service::start(&rig, "archive");
+    let archive = Service::start(&rig, "archive");
     let (_gateway, api) = gateway(&rig, "--anonymous history:all --archive network/archive.sqlite");
     [111, 222].into_iter().for_each(|amount| pay(&rig, amount, "fare"));
     await_archived(&rig, "network/archive.sqlite");
@@ -36,8 +38,9 @@ fn a_lost_newest_row_is_noticed_by_the_balance_that_the_validators_prove() {
     let page = api.get(&history).json;
     let first = page["items"][1]["cursor"].as_str().unwrap();
 
-    let database = rusqlite::Connection::open(rig.shell.path("network/archive.sqlite")).unwrap();
-    database.execute("DELETE FROM movements WHERE amount = 222", []).unwrap();
+    archive.stop();
+    harm(&rig, "network/archive", |it| it.movements(|it| it.amount != 222));
+    let _archive = Service::start(&rig, "archive");
 
     // A loaded machine may not give the proof in time, and the answer then says so.
     for line in ["history m0".into(), format!("statement m0 {today}")] {
@@ -125,7 +128,7 @@ fn a_statement_that_a_proxy_ends_early_fails_and_has_no_half_line() {
 }
 
 #[test]
-fn one_command_restores_a_crashed_archive_under_a_running_gateway() {
+fn a_crashed_archive_is_restored_from_a_copy_under_a_running_gateway() {
     let rig = Rig::start(1);
     let [good, lost] = ["good", "lost"].map(|name| Service::start(&rig, &format!("archive --database {name}.sqlite")));
     let (_gateway, api) = gateway(&rig, "--anonymous history:all --archive lost.sqlite");
@@ -134,31 +137,17 @@ fn one_command_restores_a_crashed_archive_under_a_running_gateway() {
     pay(&rig, 1, "first");
     await_archived(&rig, "lost.sqlite");
     assert_eq!(fares(), 1);
-    let restore = "restore-archive good.sqlite --database lost.sqlite";
-    rig.shell.says(restore, 1, "in use by an archive");
 
     drop(lost);
-    fs::remove_file(rig.shell.path("lost.sqlite")).unwrap();
+    fs::remove_dir_all(index_of(&rig, "lost.sqlite")).unwrap();
     pay(&rig, 1, "second");
     await_archived(&rig, "good.sqlite");
     good.stop();
-    rig.shell.json(restore, 0);
+    replace_database(&rig, "lost.sqlite", Some("good.sqlite"));
     assert_eq!(fares(), 2);
 
     let _restored = Service::start(&rig, "archive --database lost.sqlite");
     pay(&rig, 1, "third");
     await_archived(&rig, "lost.sqlite");
     assert_eq!(fares(), 3);
-}
-
-/// So a file that is copied to its place by hand is whole too.
-#[test]
-fn an_archive_that_is_stopped_leaves_nothing_in_its_log_though_a_gateway_has_it_open() {
-    let rig = Rig::start(1);
-    let archive = Service::start(&rig, "archive");
-    let (_gateway, api) = gateway(&rig, "--anonymous history:all --archive network/archive.sqlite");
-    pay(&rig, 1, "fare");
-    api.get_patiently(&format!("/v1/accounts/{}/history", Merchant(0).address()));
-    archive.stop();
-    assert_eq!(rig.shell.path("network/archive.sqlite-wal").metadata().unwrap().len(), 0);
 }

@@ -1,17 +1,17 @@
 //! An archive that is killed or stopped, also while it moves its partitions to files.
 
 use crate::archives::assert_archived;
+use crate::indexes::reader;
 use crate::monitoring::Monitored;
 use crate::rig::{Rig, eventually};
 use crate::service::Service;
 use crate::two_archives::{self, status_says};
-use archive::fixtures::Postgres;
+use archive::fixtures::Peek;
 use std::fs;
 
 #[test]
 fn history_that_has_moved_to_files_is_found_and_a_lost_file_is_named() {
-    let (mut rig, server) = (Rig::start(2), Postgres::start());
-    let database = server.url();
+    let (rig, database) = (Rig::start(2), "network/archive");
     let line = format!("archive --database {database} --partition-size 150 --files old --keep 0s");
     let (mut archive, mut payments) = (Service::start(&rig, &line), Vec::new());
     for round in 1..=3 {
@@ -23,7 +23,7 @@ fn history_that_has_moved_to_files_is_found_and_a_lost_file_is_named() {
         drop(archive);
         archive = Service::start(&rig, &line);
     }
-    assert_archived(&rig, &database, &payments);
+    assert_archived(&rig, database, &payments);
     archive.stop();
 
     let lookup = format!("lookup {} --database {database}", payments[0].receipt().unwrap().settlement.id);
@@ -31,19 +31,8 @@ fn history_that_has_moved_to_files_is_found_and_a_lost_file_is_named() {
     fs::rename(rig.shell.path("old"), rig.shell.path("elsewhere")).unwrap();
     rig.shell.says(&lookup, 1, "old/keys/0000");
     rig.shell.says(&line, 1, "old/debits/0000");
-    let elsewhere = rig.shell.path("elsewhere");
-    rig.shell.env.push(("RIDGELINE_ARCHIVE_FILES", elsewhere.into()));
-    assert_eq!(rig.shell.json(&lookup, 0)["outcome"], "paid");
-}
-
-#[test]
-fn an_archive_ends_well_only_if_its_database_has_taken_the_last_checkpoint() {
-    let (rig, server) = (Rig::start(2), Postgres::start());
-    let mut archive = Service::start(&rig, &format!("archive --database {}", server.url()));
-    assert_archived(&rig, &server.url(), &rig.pay(&rig.fares(200)));
-    server.crash();
-    archive.signal(rustix::process::Signal::TERM);
-    assert_eq!(archive.child.wait().unwrap().code(), Some(1));
+    let _archive = Service::start(&rig, &line.replace("--files old", "--files elsewhere"));
+    eventually("it is found again", || rig.shell.command(&lookup).output().unwrap().status.success());
 }
 
 #[test]
@@ -53,10 +42,8 @@ fn damage_to_files_that_nobody_reads_is_shown_until_it_is_mended() {
     let _archive = Service::start(&rig, &line);
     rig.pay(&rig.fares(150));
     monitored.says("/ready", 200, "");
-    let database = rusqlite::Connection::open(rig.shell.path("network/archive.sqlite")).unwrap();
-    eventually("the rows are only in files", || {
-        database.query_row("SELECT purged > 0 FROM catalog", [], |row| row.get(0)).unwrap()
-    });
+    let index = Peek(reader(&rig, "network/archive"));
+    eventually("the rows are only in files", || index.dropped_partitions() > 0);
     assert_eq!(monitored.figure("ridgeline_archive_damaged_files"), 0.0);
     let files = ["blocks", "debits"].map(|kind| rig.shell.path(&format!("old/{kind}/000000-000000.parquet")));
     let sound = files.each_ref().map(|file| fs::read(file).unwrap());

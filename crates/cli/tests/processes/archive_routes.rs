@@ -2,10 +2,10 @@
 
 use crate::archive_damage::{await_archived, pay};
 use crate::databases::exit_code_within;
+use crate::indexes::{harm, relay};
 use crate::rig::{Rig, SHARD, eventually, now, seats_of};
 use crate::service::{Caller, Service, gateway};
 use archive::calendar;
-use archive::fixtures::Postgres;
 use fleet::Derived::{Merchant, Wallet};
 use rustix::process::Signal;
 use std::io::Read;
@@ -14,13 +14,17 @@ use std::time::{Duration, Instant};
 
 /// More than a statement's first piece.
 const FARES: usize = 4200;
+const MARKED: &str = "the-one-of-77";
 
 /// The last but 1,500 of them is the only one of 77.
 fn pay_many(rig: &Rig) {
-    for (count, amount) in [(FARES, 1), (1, 77), (1500, 1)] {
-        let fares = Vec::from_iter((0..count).map(|_| rig.fare(Wallet(1), Merchant(0), amount)));
+    let pay_ones = |count| {
+        let fares = Vec::from_iter((0..count).map(|_| rig.fare(Wallet(1), Merchant(0), 1)));
         assert!(rig.pay(&fares).iter().all(|payment| payment.word() == "paid"));
-    }
+    };
+    pay_ones(FARES);
+    pay(rig, 77, MARKED);
+    pay_ones(1500);
     pay(rig, 2, "last");
 }
 
@@ -34,19 +38,16 @@ fn begin_statement(api: &Caller) -> impl Read + use<> {
 
 #[test]
 fn slow_statements_begin_at_once_and_hold_up_no_look_up_or_list() {
-    let (server, rig) = (Postgres::start(), Rig::start(1));
-    let archive = Service::start(&rig, &format!("archive --database {}", server.url()));
+    let rig = Rig::start(1);
+    let _archive = Service::start(&rig, "archive");
     pay_many(&rig);
-    await_archived(&rig, &server.url());
-    drop(archive);
-    server.execute(
-        "ALTER TABLE transfers RENAME TO kept;
-         CREATE FUNCTION slowly(amount bigint) RETURNS bigint STABLE LANGUAGE plpgsql AS
-         $$ BEGIN IF amount = 77 THEN PERFORM pg_sleep(600); END IF; RETURN amount; END $$;
-         CREATE VIEW transfers AS SELECT shard, height, entry, time, id, payer, payee, slowly(amount) AS amount,
-                                         reference, nonce, settlement, operation FROM kept",
-    );
-    let (_gateway, api) = gateway(&rig, &format!("--anonymous history:all --archive {}", server.url()));
+    await_archived(&rig, "network/archive");
+    relay(&rig, "slow", "network/archive", |bytes| {
+        if bytes.windows(MARKED.len()).any(|it| it == MARKED.as_bytes()) {
+            thread::sleep(Duration::from_secs(600));
+        }
+    });
+    let (_gateway, api) = gateway(&rig, "--anonymous history:all --archive slow");
     let _stuck = Vec::from_iter((0..20).map(|_| begin_statement(&api)));
 
     let page = api.get(&format!("/v1/accounts/{}/history", Merchant(0).address()));
@@ -58,11 +59,12 @@ fn slow_statements_begin_at_once_and_hold_up_no_look_up_or_list() {
 #[test]
 fn a_statement_that_fails_half_way_does_not_look_complete() {
     let rig = Rig::start(1);
-    let _archive = Service::start(&rig, "archive");
+    let archive = Service::start(&rig, "archive");
     pay_many(&rig);
     await_archived(&rig, "network/archive.sqlite");
-    let database = rusqlite::Connection::open(rig.shell.path("network/archive.sqlite")).unwrap();
-    database.execute("DELETE FROM movements WHERE amount = 77", []).unwrap();
+    archive.stop();
+    harm(&rig, "network/archive", |it| it.movements(|it| it.amount != 77));
+    let _archive = Service::start(&rig, "archive");
     let is_broken_off = |text: &str| text.contains("opening") && !text.contains("so far") && !text.contains("closing");
 
     let (_gateway, api) = gateway(&rig, "--anonymous history:all --archive network/archive.sqlite");

@@ -4,7 +4,6 @@ use crate::admin::{self, admin};
 use crate::books::Books;
 use crate::rig::{DEADLINE, MERCHANTS, Rig, SHARD, eventually, now, seat, seats_of};
 use crate::service::{Caller, Service, add_token, decode, gateway};
-use archive::fixtures::Postgres;
 use client::{Payment, Question, ReadToken, Unknown};
 use fleet::Derived::{Merchant, Wallet};
 use fleet::Tuning;
@@ -53,13 +52,12 @@ pub fn assert_archived(rig: &Rig, database: &str, payments: &[Payment]) {
     }
 }
 
-/// Two archives share the shards, and are killed in turn while fares flow. A merchant follows its feed throughout.
-fn survives_crashes(database: &str, mut crash_database: impl FnMut()) {
-    let rig = Rig::start(2);
-    let start = |share| {
-        Service::start(&rig, &format!("archive --database {database} --share {share}/2 --checkpoint-every 100000"))
-    };
-    let mut archives = [start(1), start(2)];
+/// It is killed while fares flow, and once its index is lost too. A merchant follows its feed throughout.
+#[test]
+fn an_archive_survives_crashes_with_no_gap_and_no_double() {
+    let (rig, database) = (Rig::start(2), "archive.index");
+    let start = || Service::start(&rig, &format!("archive --database {database} --checkpoint-every 100000"));
+    let mut archive = start();
     let (_gateway, api) = gateway(&rig, &format!("--anonymous history:all --archive {database}"));
     let (mut payments, mut fed) = (Vec::new(), Vec::<Value>::new());
     let mut read_feed = |at_least: usize| {
@@ -74,42 +72,16 @@ fn survives_crashes(database: &str, mut crash_database: impl FnMut()) {
         let mut flying = rig.send(&rig.fares(600), DEADLINE);
         read_feed(round * 30 + 1);
         flying.wait_for(300);
-        archives[round % 2].signal(Signal::KILL);
-        archives[round % 2] = start(round % 2 + 1);
+        drop(archive);
         if round == 4 {
-            crash_database();
+            crate::history::replace_index(&rig, database, None);
         }
+        archive = start();
         payments.extend(flying.finish());
     }
     read_feed(8 * 30);
     assert_archived(&rig, database, &payments);
     assert_eq!(fed, history(&api, 0));
-    archives.into_iter().for_each(Service::stop);
-}
-
-#[test]
-fn archives_in_sqlite_survive_crashes_with_no_gap_and_no_double() {
-    survives_crashes("archive.sqlite", || ());
-}
-
-#[test]
-fn archives_in_postgres_survive_their_own_crashes_and_its() {
-    let server = Postgres::start();
-    survives_crashes(&server.url(), || {
-        server.crash();
-        server.restart();
-    });
-}
-
-#[test]
-fn an_archive_that_starts_while_postgres_is_down_waits_for_it() {
-    let (server, rig) = (Postgres::start(), Rig::start(1));
-    server.crash();
-    let archive = Service::start(&rig, &format!("archive --database {}", server.url()));
-    assert_eq!(archive.json()["event"], "started");
-    let payments = rig.pay(&rig.fares(100));
-    server.restart();
-    assert_archived(&rig, &server.url(), &payments);
     archive.stop();
 }
 
@@ -403,7 +375,7 @@ pub fn start_awaiting_an_archive(standbys: usize) -> Rig {
 #[test]
 fn history_follows_its_accounts_into_a_new_shard_and_out_of_a_retired_one() {
     let rig = start_awaiting_an_archive(8);
-    let _archives = [1, 2].map(|share| Service::start(&rig, &format!("archive --share {share}/2")));
+    let _archive = Service::start(&rig, "archive");
     let (changing, mut payments) = (AtomicBool::new(true), Vec::new());
     thread::scope(|scope| {
         scope.spawn(|| {

@@ -143,7 +143,7 @@ fn number(value: &Value) -> usize {
 
 /// What will be left. Each array says of each shard how many of all steps had been taken when that source ended.
 struct Remains {
-    archives: [Option<Service>; SHARDS],
+    archives: [Option<crate::indexes::Part>; SHARDS],
     archived: [usize; SHARDS],
     backed_up: [usize; SHARDS],
     exported: [usize; SHARDS],

@@ -1,11 +1,13 @@
 //! D5: a credit whose debit is in a gap counts once, also from a history file.
 
 use crate::archives::short_log;
+use crate::indexes::reader;
 use crate::lost_tails::{await_gone, balances, export, share, wallets};
 use crate::recipes::run;
 use crate::recovery::{ARCHIVE, await_archive};
 use crate::rig::{Rig, WALLETS, eventually, seats_of};
 use crate::service::Service;
+use archive::fixtures::Peek;
 use fleet::Derived;
 use protocol::ShardId;
 
@@ -13,10 +15,10 @@ const DATABASE: &str = "network/archive.sqlite";
 
 /// Until only files have the movements of more than 1.
 fn await_files(rig: &Rig) {
-    let (database, [a, b]) = (rusqlite::Connection::open(rig.shell.path(DATABASE)).unwrap(), wallets(rig, 2, 500));
+    let (database, [a, b]) = (Peek(reader(rig, DATABASE)), wallets(rig, 2, 500));
     eventually("they have left the database", || {
         rig.pay(&[rig.fare(a, b, 1), rig.fare(b, a, 1)]);
-        database.query_row("SELECT count(*) FROM movements WHERE amount > 1", [], |row| row.get(0)) == Ok(0)
+        database.movements().iter().all(|&(amount, _)| amount <= 1)
     });
 }
 
@@ -43,7 +45,7 @@ fn after_two_gaps(while_on_their_way: impl FnOnce(&Rig)) -> (Rig, [Derived; 3]) 
         archive.stop();
     }
     rig.restart(seats_of(stalled));
-    let archive = Service::start(&rig, "archive --files old --keep 0s --partition-size 100");
+    let archive = Service::start(&rig, "archive --accept-gaps --files old --keep 0s --partition-size 100");
     eventually("they have landed", || run(&rig, &format!("balance {shop}"), 0)["balance"] == 705);
     await_archive(&rig, DATABASE, &shards);
     share(&rig, "second.sqlite", 2, 3).stop();

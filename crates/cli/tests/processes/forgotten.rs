@@ -1,6 +1,7 @@
 //! I6, I7: nothing that was paid before rules 8 is paid again after them, and what the ledger has forgotten stops nobody.
 
 use crate::back_office::{PREPARE, RUN, at_once, books, till, with_archive};
+use crate::indexes::Part;
 use crate::recipes::{id_of, run};
 use crate::recovery::await_archive;
 use crate::rig::{DEADLINE, Rig, SHARD, eventually, now};
@@ -283,7 +284,7 @@ fn an_archive_that_lacks_a_refund_from_before_the_upgrade_gets_it_not_paid_again
 #[test]
 fn an_order_of_an_upgraded_network_needs_the_archive_of_its_own_shard_only() {
     let rig = started(Rig::opening_with(Rules::V5, |it| (it.shards, it.standbys) = (2, 7)));
-    let mut archives = Vec::from([1, 2].map(|share| Service::start(&rig, &format!("archive --share {share}/2"))));
+    let mut archives = Vec::from(Part::both(&rig, ""));
     await_archive(&rig, "network/archive.sqlite", &[0, 1].map(ShardId));
     archives.remove(1 - usize::from(rig.shard_of(Wallet(0)).0)).stop();
     upgrade(&rig);

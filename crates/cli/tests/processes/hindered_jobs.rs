@@ -1,6 +1,7 @@
 //! P13, P16, P17: what a back office's jobs do and say when an archive lags, a key changes or a limit is in the way.
 
 use crate::back_office::{PREPARE, RUN, at_once, books, with_archive};
+use crate::indexes::Part;
 use crate::recipes::{id_of, keygen, run};
 use crate::recovery::await_archive;
 use crate::rig::{DEADLINE, Rig, eventually, now};
@@ -34,9 +35,8 @@ fn first_hold(rig: &Rig, sum: u64) -> String {
 fn an_archive_that_lacks_the_shard_which_an_account_has_left_gets_no_payout_paid_again() {
     let (_archive, rig) = with_archive(2);
     keygen(&rig, "second.key");
-    let second =
-        |share| Service::start(&rig, &format!("archive --database second.sqlite --key second.key --share {share}"));
-    let (mut shares, home) = (Vec::from(["1/2", "2/2"].map(second)), rig.shard_of(Merchant(0)).0);
+    let second = Part::both(&rig, "--database second.sqlite --key second.key");
+    let (mut shares, home) = (Vec::from(second), rig.shard_of(Merchant(0)).0);
     await_archive(&rig, "second.sqlite", &[ShardId(0), ShardId(1)]);
     drop(shares.remove(home.into()));
     rig.shell.write("pay.csv", "w1,1200,wage\n");

@@ -2,12 +2,14 @@
 
 use crate::admin::{self, admin};
 use crate::archives::{assert_archived, has_first_block, short_log};
+use crate::indexes::index_of;
 use crate::rig::{DEADLINE, Rig, SHARD, eventually, seat, seats_of, supervise};
 use crate::service::Service;
 use client::Payment;
 use fleet::{Network, Tuning, ValidatorId};
 use node::NodeConfig;
 use protocol::{SecretKey, ShardId};
+use std::path::PathBuf;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -34,27 +36,24 @@ pub fn wait_for_archive(rig: &Rig, database: &str) {
     eventually("the archive is up to date", || rig.shell.command(&line).output().unwrap().status.code() == Some(9));
 }
 
-pub fn record_of(rig: &Rig, database: &str) -> std::path::PathBuf {
+pub fn record_of(rig: &Rig, database: &str) -> PathBuf {
     rig.shell.path(database).with_extension("record")
 }
 
 /// Of a database that nobody has open, with its record.
 pub fn replace_database(rig: &Rig, database: &str, copy_of: Option<&str>) {
-    let _ = fs::remove_dir_all(record_of(rig, database));
-    if let Some(original) = copy_of {
-        let mut copy = std::process::Command::new("cp");
-        assert!(copy.arg("-r").args([record_of(rig, original), record_of(rig, database)]).status().unwrap().success());
-    }
+    replace_folder(record_of(rig, database), copy_of.map(|it| record_of(rig, it)));
     replace_index(rig, database, copy_of);
 }
 
 pub fn replace_index(rig: &Rig, database: &str, copy_of: Option<&str>) {
-    for suffix in ["", "-wal", "-shm"] {
-        let path = |name| rig.shell.path(&format!("{name}{suffix}"));
-        let _ = fs::remove_file(path(database));
-        if let Some(original) = copy_of.map(path).filter(|original| original.exists()) {
-            fs::copy(original, path(database)).unwrap();
-        }
+    replace_folder(index_of(rig, database), copy_of.map(|it| index_of(rig, it)));
+}
+
+fn replace_folder(folder: PathBuf, copy_of: Option<PathBuf>) {
+    let _ = fs::remove_dir_all(&folder);
+    if let Some(original) = copy_of {
+        assert!(std::process::Command::new("cp").arg("-r").args([original, folder]).status().unwrap().success());
     }
 }
 
@@ -210,7 +209,7 @@ fn an_archive_that_loses_its_database_is_restored_from_the_other() {
 
     wait_for_archive(&rig, "second.sqlite");
     second.stop();
-    rig.shell.json("restore-archive second.sqlite", 0);
+    replace_folder(record_of(&rig, DATABASE), Some(record_of(&rig, "second.sqlite")));
     let _second = start(of_second);
     payments.extend((0..10).flat_map(|_| rig.pay(&rig.further_fares(200))));
     let _first = start("");

@@ -3,7 +3,6 @@
 use crate::archive_damage::{await_archived, pay};
 use crate::rig::{Rig, eventually};
 use crate::service::{Caller, Service, add_token, gateway};
-use archive::fixtures::Postgres;
 use fleet::Derived::Merchant;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -22,19 +21,13 @@ fn poll(api: &Caller, path: &str, headers: &str) -> impl FnOnce() -> String + us
 
 #[test]
 fn a_crowd_of_idle_polls_is_not_blamed_on_the_archive_and_one_with_news_gets_it() {
-    let (server, rig) = (Postgres::start(), Rig::start(1));
-    let _archive = Service::start(&rig, &format!("archive --database {}", server.url()));
+    let rig = Rig::start(1);
+    let _archive = Service::start(&rig, "archive");
     pay(&rig, 1, "first");
-    await_archived(&rig, &server.url());
-    // Each question of this role takes 50 ms, so a few hundred polls are a crowd.
-    server.execute(
-        "CREATE ROLE slow LOGIN; GRANT SELECT ON ALL TABLES IN SCHEMA public TO slow; CREATE SCHEMA AUTHORIZATION slow;
-         CREATE VIEW slow.owners AS TABLE public.owners UNION ALL SELECT it, it, it, it
-           FROM (SELECT length(pg_sleep(0.05)::text)::bigint - 1 AS it) late;
-         GRANT SELECT ON slow.owners TO slow",
-    );
-    let options = format!("--anonymous history:all --archive {}", server.url().replace("ridgeline@", "slow@"));
-    let (_gateway, api) = gateway(&rig, &options);
+    await_archived(&rig, "network/archive");
+    // Each question takes 50 ms or more, so a few hundred polls are a crowd.
+    crate::indexes::relay(&rig, "slow", "network/archive", |_| std::thread::sleep(std::time::Duration::from_millis(5)));
+    let (_gateway, api) = gateway(&rig, "--anonymous history:all --archive slow");
     let feed = |merchant, query: &str| format!("/v1/accounts/{}/feed?{query}", Merchant(merchant).address());
 
     let polls = Vec::from_iter((1..=200).map(|merchant| poll(&api, &feed(merchant, "wait_ms=2000"), "")));

@@ -2,11 +2,13 @@
 
 use crate::admin::{self, admin};
 use crate::archives::short_log;
+use crate::indexes::{Part, reader};
 use crate::recipes::{id_of, run};
 use crate::recovery::{ARCHIVE, TREASURY, await_archive, back_up, keep_only_the_newest_snapshot, pay};
 use crate::rig::{DEADLINE, Rig, WALLETS, eventually, seats_of};
 use crate::service::Service;
 use crate::shell::private_host;
+use archive::fixtures::{Kept, Peek};
 use client::{Question, Unknown};
 use fleet::Derived::{self, Wallet};
 use protocol::wire::Refusal;
@@ -37,10 +39,9 @@ pub fn balances(rig: &Rig, export: &str) -> impl Fn(Derived) -> u64 + use<> {
 }
 
 /// An archive of one of so many shards. A record has them all, so it gets its own, which no later archive reads.
-pub fn share(rig: &Rig, database: &str, shard: usize, shards: usize) -> Service {
-    let (record, share) = (format!("{}-{shard}.record", database.replace('/', "-")), shard + 1);
-    let archive =
-        Service::start(rig, &format!("archive --database {database} --record {record} --share {share}/{shards}"));
+pub fn share(rig: &Rig, database: &str, shard: usize, shards: usize) -> Part {
+    let options = format!("--database {database} --record {}-shares.record", database.replace('/', "-"));
+    let archive = Part::start(rig, &options, shard, shards);
     await_archive(rig, database, &[ShardId(shard as u16)]);
     archive
 }
@@ -139,8 +140,7 @@ fn a_retired_shard_whose_last_blocks_no_source_has_is_a_gap_unless_backups_hold_
     admin(&rig, "retire 1");
     rig.kill(seats_of(ShardId(1)).filter(|&it| rig.validators.pid(it).is_some()));
     let _archive = Service::start(&rig, "archive --accept-gaps --without 1");
-    let reader =
-        archive::Archive::new(shell.path(DATABASE).to_str().unwrap().parse().unwrap(), rig.network.genesis().clone());
+    let reader = reader(&rig, DATABASE);
     eventually("the archive has given the shard up", || reader.progress().is_ok_and(|all| all[1].retired));
     await_archive(&rig, DATABASE, &BOTH[..1]);
 
@@ -168,8 +168,7 @@ fn an_archive_that_ends_a_retired_shard_earlier_than_the_export_still_proves_its
     await_archive(&rig, "other.sqlite", &BOTH);
     other.stop();
     admin(&rig, "retire 1");
-    let reader =
-        archive::Archive::new(shell.path(DATABASE).to_str().unwrap().parse().unwrap(), rig.network.genesis().clone());
+    let reader = reader(&rig, DATABASE);
     eventually("the archive has ended the shard", || reader.progress().is_ok_and(|all| all[1].retired));
     await_archive(&rig, DATABASE, &BOTH[..1]);
     archive.stop();
@@ -558,7 +557,7 @@ fn a_credit_that_a_move_sent_on_is_counted_once_whichever_shard_loses_its_tail()
     let (payers, payees) = (wallets::<100>(&rig, 0, 0), wallets::<100>(&rig, 1, WALLETS));
     let mut archives = [0, 1].map(|lost| [0, 1, 2].map(|shard| Some(share(&rig, &format!("{lost}.sqlite"), shard, 3))));
     (0..2).for_each(|lost| archives[lost][lost] = None);
-    let (database, mut paid) = (rusqlite::Connection::open(rig.shell.path("0.sqlite")).unwrap(), 0);
+    let (database, mut paid) = (Peek(reader(&rig, "0.sqlite")), 0);
     eventually("shard 1 has sent a credit on", || {
         std::thread::scope(|scope| {
             let moving = scope.spawn(|| admin(&rig, "move --from 1 --to 2 --percent 100"));
@@ -567,10 +566,8 @@ fn a_credit_that_a_move_sent_on_is_counted_once_whichever_shard_loses_its_tail()
                 paid += rig.pay(&fares).iter().filter(|it| it.word() == "paid").count() as u64;
             }
         });
-        let landed = "SELECT count(*) FROM movements WHERE is_credit = 1";
-        let count = |query| database.query_row(query, [], |row| row.get::<_, i64>(0)).unwrap() as u64;
-        eventually("all have landed", || count(landed) == paid);
-        count("SELECT count(*) FROM forwards") > 0 || admin(&rig, "move --from 2 --to 1 --percent 100").is_null()
+        eventually("all have landed", || database.movements().iter().filter(|it| it.1).count() as u64 == paid);
+        database.count(Kept::Forwards) > 0 || admin(&rig, "move --from 2 --to 1 --percent 100").is_null()
     });
     await_archive(&rig, "1.sqlite", &[0, 2].map(ShardId));
     await_archive(&rig, "0.sqlite", &[1, 2].map(ShardId));
@@ -605,10 +602,10 @@ fn all_that_follows_an_accepted_gap_is_listed_even_from_history_files() {
     }
     run(&rig, &format!("close {card} --signer {payer}"), 0);
     await_archive(&rig, DATABASE, &BOTH);
-    let (database, [a, b]) = (rusqlite::Connection::open(shell.path(DATABASE)).unwrap(), wallets(&rig, 1, 500));
+    let (database, [a, b]) = (Peek(reader(&rig, DATABASE)), wallets(&rig, 1, 500));
     eventually("they have left the database", || {
         rig.pay(&[rig.fare(a, b, 1), rig.fare(b, a, 1)]);
-        database.query_row("SELECT count(*) FROM movements WHERE amount > 1", [], |row| row.get(0)) == Ok(0)
+        database.movements().iter().all(|&(amount, _)| amount <= 1)
     });
     archive.stop();
 
@@ -638,7 +635,7 @@ fn equal_fares_in_a_gap_and_after_it_are_each_kept_whether_files_or_the_database
     let archive = Service::start(&rig, "archive --accept-gaps --files old --keep 0s --partition-size 100");
     await_archive(&rig, DATABASE, &BOTH);
     fares(2);
-    let (database, [a, b]) = (rusqlite::Connection::open(rig.shell.path(DATABASE)).unwrap(), wallets(&rig, 1, 500));
+    let (database, [a, b]) = (Peek(reader(&rig, DATABASE)), wallets(&rig, 1, 500));
     let await_landing = |sum: u64| {
         eventually("they have landed", || run(&rig, &format!("balance {shop}"), 0)["balance"] == sum);
         await_archive(&rig, DATABASE, &BOTH);
@@ -646,7 +643,7 @@ fn equal_fares_in_a_gap_and_after_it_are_each_kept_whether_files_or_the_database
     await_landing(49);
     eventually("they have left the database", || {
         rig.pay(&[rig.fare(a, b, 1), rig.fare(b, a, 1)]);
-        database.query_row("SELECT count(*) FROM movements WHERE amount > 1", [], |row| row.get(0)) == Ok(0)
+        database.movements().iter().all(|&(amount, _)| amount <= 1)
     });
     archive.stop();
     let archive = Service::start(&rig, "archive --files old --keep 99years");

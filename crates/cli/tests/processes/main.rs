@@ -38,6 +38,7 @@ mod history;
 mod hostile_peers;
 mod hosts;
 mod idempotency_keys;
+mod indexes;
 mod interrupted;
 mod long_logs;
 mod long_polls;

@@ -1,6 +1,7 @@
 //! M2, M4: nothing that `pay` says or forgets leads its user to pay twice.
 
 use crate::admin;
+use crate::indexes::silent;
 use crate::lost_tails::open_anew;
 use crate::recovery::await_archive;
 use crate::rig::{Rig, SHARD, eventually, now, seats_of};
@@ -256,8 +257,8 @@ fn an_order_that_several_folders_run_at_once_is_paid_once_and_stays_so_through_a
 
 #[test]
 fn a_new_transfer_is_sent_without_asking_an_archive_that_may_hang() {
-    let (rig, frozen) = (Rig::start(1), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let database = format!("postgres://archive@{}/archive", frozen.local_addr().unwrap());
+    let rig = Rig::start(1);
+    let (frozen, database) = (silent(&rig, "frozen"), "frozen");
     rig.shell.json(&format!("pay --from w0 --to m0 --amount 250 --timeout 100 --database {database}"), 0);
     frozen.set_nonblocking(true).unwrap();
     assert!(frozen.accept().is_err(), "it has asked the archive");
@@ -266,8 +267,8 @@ fn a_new_transfer_is_sent_without_asking_an_archive_that_may_hang() {
 /// The search would take 30 s, which is as long as a debit lives.
 #[test]
 fn an_archive_that_hangs_neither_expires_an_order_nor_outlasts_its_timeout() {
-    let (rig, frozen) = (Rig::start(1), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let database = format!("postgres://archive@{}/archive?connect_timeout=100", frozen.local_addr().unwrap());
+    let rig = Rig::start(1);
+    let (_frozen, database) = (silent(&rig, "frozen"), "frozen");
     let began = Instant::now();
     rig.shell.json(&format!("debit --signer w0 --to m0=250 --reference a --timeout 16 --database {database}"), 0);
     assert!(began.elapsed().as_secs() < 28, "it took {:?}", began.elapsed());

@@ -1,6 +1,7 @@
 //! P16 to P18, in networks that continue another.
 
 use crate::back_office::{PREPARE, RUN, till, with_archive};
+use crate::indexes::Part;
 use crate::lost_tails::{export, rewrite_in_layout_5};
 use crate::recipes::{id_of, keygen, run};
 use crate::recovery::{ARCHIVE, await_archive};
@@ -63,10 +64,10 @@ fn through_two_recoveries_old_jobs_go_on_and_pay_nothing_again() {
 }
 
 /// After `before`, only `lost.sqlite` gets the blocks of m0's shard. Gives a wallet of that shard, and one of the other.
-fn losing_after(before: impl FnOnce(&Rig, Derived)) -> (Vec<Service>, Rig, [Derived; 2]) {
+fn losing_after(before: impl FnOnce(&Rig, Derived)) -> ((Vec<Part>, Service), Rig, [Derived; 2]) {
     let rig = Rig::start(2);
-    let lines = ["--share 1/2", "--share 2/2", "--database lost.sqlite"];
-    let mut archives = Vec::from(lines.map(|it| Service::start(&rig, &format!("archive {it}"))));
+    let (mut archives, lost) =
+        (Vec::from(Part::both(&rig, "")), Service::start(&rig, "archive --database lost.sqlite"));
     let home = rig.shard_of(Merchant(0));
     let wallets =
         [true, false].map(|is_near| (0..).map(Wallet).find(|&it| (rig.shard_of(it) == home) == is_near).unwrap());
@@ -75,7 +76,7 @@ fn losing_after(before: impl FnOnce(&Rig, Derived)) -> (Vec<Service>, Rig, [Deri
     await_archive(&rig, "network/archive.sqlite", &[ShardId(0), ShardId(1)]);
     await_archive(&rig, "lost.sqlite", &[ShardId(0), ShardId(1)]);
     drop(archives.remove(home.0.into()));
-    (archives, rig, wallets)
+    ((archives, lost), rig, wallets)
 }
 
 fn await_credits(rig: &Rig, payee: Derived) {

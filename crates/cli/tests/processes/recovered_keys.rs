@@ -2,6 +2,7 @@
 //! to ask, so its answers are the ledger's.
 
 use crate::admin::{self, admin};
+use crate::indexes::Part;
 use crate::lost_tails::{export, open_anew, rows, share, wallets};
 use crate::recipes::run;
 use crate::recovery::{ARCHIVE, await_archive, back_up, exported};
@@ -189,8 +190,7 @@ fn the_payers_of_a_lost_tail_get_gap_until_they_have_reconciled_also_after_a_sec
     assert_eq!(third.send(payer, pay("lost", payee, 700)).first(), Some(lost));
 
     // Its reconciling was of the first loss, and does not cover another.
-    let lagging = Service::start(&rig, "archive --dir third --share 1/2");
-    let _other = Service::start(&rig, "archive --dir third --share 2/2");
+    let [lagging, _other] = Part::both(&rig, "--dir third");
     let has = |account: Derived, amount: u64| {
         let listed = shell.command(&format!("history {account} --dir third --json")).output().unwrap().stdout;
         String::from_utf8_lossy(&listed).contains(&format!("\"amount\":{amount},"))

@@ -1,8 +1,11 @@
 //! D1 to D7: suspending a network, exporting it, and opening another with its money.
 
+use crate::history::replace_index;
+use crate::indexes::{Part, harm};
 use crate::rig::{DEADLINE, Rig, WALLETS, eventually, now, seats_of};
 use crate::service::Service;
 use crate::shell::{BINARY, private_host};
+use archive::fixtures::{Harm, Kept};
 use client::{Client, Payment, ReadToken, Unknown};
 use fleet::Derived::{self, Merchant, Wallet};
 use fleet::{Export, Network};
@@ -95,10 +98,9 @@ fn a_suspended_network_takes_no_new_payment_and_keeps_its_leaders_until_it_is_re
 }
 
 #[test]
-fn validators_backups_and_both_kinds_of_archive_give_the_same_export() {
-    let (rig, postgres) = (Rig::start(2), archive::fixtures::Postgres::start());
-    let _archives =
-        ["archive".into(), format!("archive --database {}", postgres.url())].map(|it| Service::start(&rig, &it));
+fn validators_backups_and_two_archives_give_the_same_export() {
+    let rig = Rig::start(2);
+    let _archives = ["archive", "archive --database second"].map(|it| Service::start(&rig, it));
     let (shell, rider, legs) =
         (&rig.shell, wallet_in(&rig, 0), [(Merchant(0).address(), 30), (Merchant(1).address(), 12)]);
     let card = operate(&rig, rider, rider, Authorize { period_s: 86_400, ..fixtures::card(CARD.address().0, 1000) });
@@ -118,7 +120,7 @@ fn validators_backups_and_both_kinds_of_archive_give_the_same_export() {
     operate(&rig, rider, CARD, fixtures::debit(Some(card), &legs));
     pay(&rig, 300);
     shell.events("admin suspend", 0);
-    ["network/archive.sqlite", &postgres.url()].into_iter().for_each(|it| await_archive(&rig, it, &SHARDS));
+    ["network/archive.sqlite", "second"].into_iter().for_each(|it| await_archive(&rig, it, &SHARDS));
     (0..2).for_each(|shard| back_up(&rig, shard, &format!("backup-{shard}")));
 
     assert_eq!(shell.json("export live", 0)["authorizations"], 2);
@@ -128,7 +130,7 @@ fn validators_backups_and_both_kinds_of_archive_give_the_same_export() {
     assert_eq!(balance(&live, rider), read.balance().0);
     let sources = [
         ARCHIVE.into(),
-        format!("--archive {}", postgres.url()),
+        "--archive second".into(),
         format!("--from earlier {ARCHIVE}"),
         "--backups backup-0 backup-1".into(),
         "--from earlier --backups backup-0 backup-1".into(),
@@ -230,7 +232,7 @@ fn the_runbook_takes_a_network_that_dies_in_mid_move_to_one_that_pays() {
 fn a_payee_keeps_a_credit_whose_debit_the_archive_lacks_and_a_later_source_finds_the_debit() {
     let rig = Rig::start(2);
     let (shell, payer, payee, shop) = (&rig.shell, wallet_in(&rig, 0), wallet_in(&rig, 1), Wallet(WALLETS + 1));
-    let [lagging, _other] = ["1/2", "2/2"].map(|share| Service::start(&rig, &format!("archive --share {share}")));
+    let [lagging, _other] = Part::both(&rig, "");
     await_archive(&rig, "network/archive.sqlite", &SHARDS);
     drop(lagging);
     let mut token = ReadToken::default();
@@ -266,7 +268,7 @@ fn a_payout_a_collection_and_a_capture_whose_debits_were_lost_pay_once_when_they
     let mut others = (0..).map(Wallet).filter(|&it| rig.shard_of(it) == SHARDS[1]);
     let [worker, bus, shop] = [(); 3].map(|()| others.next().unwrap());
     let run = |line: &str| shell.json(&format!("{line} --timeout 100"), 0);
-    let [lagging, _other] = ["1/2", "2/2"].map(|share| Service::start(&rig, &format!("archive --share {share}")));
+    let [lagging, _other] = Part::both(&rig, "");
     await_archive(&rig, "network/archive.sqlite", &SHARDS);
     shell.write("wages.csv", &format!("{worker},10,wage\n").repeat(10));
     run(&format!("payout prepare wages.csv --signer {payer} --plan plan"));
@@ -323,20 +325,25 @@ fn damaged_false_and_ill_fitting_sources_are_refused_and_leave_nothing() {
     fs::rename(shell.path("network/openings"), shell.path("openings")).unwrap();
     refuses("--from base --backups late", "no source goes on from height");
     fs::rename(shell.path("openings"), shell.path("network/openings")).unwrap();
-    let one = "id = (SELECT min(id) FROM transfers)";
-    for (number, (harm, why)) in [
-        (format!("DELETE FROM ids WHERE {one}; DELETE FROM transfers WHERE {one}"), "100 debits"),
-        (format!("UPDATE transfers SET amount = 99 WHERE {one}"), "is not as it was written"),
-        ("UPDATE blocks SET records = x'00000000'".into(), "does not verify"),
-        ("UPDATE subtrees SET hash = zeroblob(32)".into(), "has other blocks of shard 0"),
-    ]
-    .into_iter()
-    .enumerate()
-    {
-        let open = |name: &str| rusqlite::Connection::open(shell.path(name)).unwrap();
-        let copy = format!("{number}.sqlite");
-        open("network/archive.sqlite").execute("VACUUM INTO $1", [shell.path(&copy).to_str()]).unwrap();
-        open(&copy).execute_batch(&harm).unwrap();
+    let is_lost = |it: &archive::ArchivedTransfer| it.transfer.payer == Wallet(0).address();
+    let harms: [(&dyn Fn(Harm), _); 4] = [
+        (&|it| it.transfers(|it| !is_lost(it)), "damaged"),
+        (
+            &|it| {
+                it.transfers(|it| {
+                    it.transfer.amount.0 += u64::from(is_lost(it));
+                    true
+                })
+            },
+            "does not verify",
+        ),
+        (&|it| it.overwrite(Kept::Anchors, &[0; 4]), "damaged"),
+        (&|it| it.overwrite(Kept::Subtrees, &[0; 32]), "has other blocks of shard 0"),
+    ];
+    for (number, (change, why)) in harms.into_iter().enumerate() {
+        let copy = number.to_string();
+        replace_index(&rig, &copy, Some("network/archive"));
+        harm(&rig, &copy, change);
         refuses(&format!("--archive {copy} {ARCHIVE}"), why);
     }
     shell.says(&format!("export good {ARCHIVE}"), 1, "needs a new folder");

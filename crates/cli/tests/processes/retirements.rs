@@ -713,9 +713,8 @@ fn an_archive_notes_how_far_it_had_come_while_the_shard_still_served() {
     let rig = admin::start(1, 0);
     let _archive = Service::start(&rig, "archive");
     await_archived(&rig, Height(1));
-    let database = rusqlite::Connection::open(rig.shell.path("network/archive.sqlite")).unwrap();
-    let query = "SELECT height FROM marks WHERE shard = 0 AND is_confirmed = 1";
-    eventually("a mark is confirmed", || database.query_row(query, [], |row| row.get(0)).is_ok_and(|it: i64| it > 0));
+    let index = archive::fixtures::Peek(crate::indexes::reader(&rig, "network/archive"));
+    eventually("a mark is confirmed", || index.confirmed_mark(SHARD) > Some(Height(0)));
 }
 
 /// No archive was listed, so the shard has retired without one. Only the thief still answers at its addresses.

@@ -1,5 +1,6 @@
 //! M2: how far the archive keeps a second folder from paying an order again.
 
+use crate::indexes::{harm, silent};
 use crate::recovery::await_archive;
 use crate::rig::{Rig, SHARD};
 use crate::service::Service;
@@ -41,8 +42,8 @@ fn an_order_that_has_just_been_paid_is_never_paid_again_in_silence() {
 
 #[test]
 fn the_wait_for_a_stopped_archive_is_not_taken_from_a_transfers_life() {
-    let (rig, frozen) = (Rig::start(1), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let database = format!("--database postgres://archive@{}/archive", frozen.local_addr().unwrap());
+    let rig = Rig::start(1);
+    let (frozen, database) = (silent(&rig, "frozen"), "--database frozen");
     std::thread::spawn(move || frozen.accept().map(|_connection| std::thread::sleep(Duration::from_secs(2))));
     let began = crate::rig::now();
     rig.shell.says(&format!("{PAY} {database} --expires-in 100 --save-transfer fare.json"), 0, "cannot search");
@@ -65,8 +66,7 @@ fn an_order_does_not_read_all_that_its_payer_has_sent_to_others_with_that_refere
     await_archive(&rig, DATABASE, &[SHARD]);
     archive.stop();
     // A search that came as far as this row would fail.
-    let damage = "UPDATE transfers SET amount = 9999 WHERE amount = 60; VACUUM";
-    rusqlite::Connection::open(rig.shell.path(DATABASE)).unwrap().execute_batch(damage).unwrap();
+    harm(&rig, DATABASE, |it| it.transfers(|it| it.transfer.amount.0 != 60));
     rig.shell.says(PAY, 1, "the archive shows");
     let new = rig.shell.command(&PAY.replace("w1", "m1")).output().unwrap();
     assert_eq!((new.status.code(), &*String::from_utf8_lossy(&new.stderr)), (Some(0), ""), "its search has failed");

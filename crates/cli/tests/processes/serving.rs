@@ -186,7 +186,7 @@ fn a_log_that_nobody_reads_stops_neither_a_validator_nor_a_gateway() {
     rig.wait_until_all_are_current(crate::rig::SHARD);
     validator.says("this is build");
 
-    let options = format!("--anonymous pay,history:all --cores 1 --archive postgres://reader@{host}:7601/none");
+    let options = "--anonymous pay,history:all --cores 1 --archive none";
     let front = Unread::start(&rig, &format!("gateway --listen {host}:7600 {options}"));
     eventually("it listens", || TcpStream::connect((&*host, 7600)).is_ok());
     let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).timeout_global(Some(DEADLINE));

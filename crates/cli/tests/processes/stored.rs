@@ -38,7 +38,6 @@ impl Stored {
         shell.env = vec![
             ("LD_PRELOAD", shell.path("elsewhere.so").into()),
             ("STORED_HOST", host.clone().into()),
-            ("RIDGELINE_ARCHIVE_FILES", shell.path("history").into()),
             (node::MEMORY_VARIABLE, shell.path("bookmarks").into()),
         ];
         Self { expected: serde_json::from_str(&shell.read("expected.json")).unwrap(), shell, host }
@@ -69,9 +68,16 @@ impl Stored {
         keyed.map(|folder| Service::spawn(self.shell.command("node").arg(folder))).collect()
     }
 
-    fn start_archives(&self, postgres: &Postgres) -> [Service; 2] {
-        let second = format!("archive --sign-after 1 --key postgres.key --database {}", postgres.url());
-        [self.start("archive --sign-after 1"), self.start(&second)]
+    pub fn migrate(&self, options: &str) {
+        assert_eq!(self.shell.json(&format!("migrate-archive {options}"), 0)["event"], "migrated");
+    }
+
+    /// The first migrates its SQLite file by itself.
+    fn start_archives(&self) -> [Service; 2] {
+        let postgres = Postgres::start();
+        postgres.execute(&self.shell.read("postgres.sql"));
+        self.migrate(&format!("{} --database second", postgres.url()));
+        ["", "--key postgres.key --database second"].map(|it| self.start(&format!("archive --sign-after 1 {it}")))
     }
 
     /// The running test once more, as the lab: only a new process can be given this copy's address.
@@ -171,11 +177,10 @@ fn assert_keeps(now: &Value, then: &Value) {
 
 #[test]
 fn it_finishes_its_orders_takes_fares_and_has_all_its_money_and_history() {
-    let (stored, postgres) = (Stored::unpack(4), Postgres::start());
+    let stored = Stored::unpack(4);
     let shell = &stored.shell;
-    postgres.execute(&shell.read("postgres.sql"));
     let _validators = stored.start_validators();
-    let _archives = stored.start_archives(&postgres);
+    let _archives = stored.start_archives();
 
     stored.let_the_orders_finish();
     stored.read_the_balances(stored.each("balances"));
@@ -189,7 +194,7 @@ fn it_finishes_its_orders_takes_fares_and_has_all_its_money_and_history() {
     shell.events(&format!("admin set-policy step_bytes=400000 --timeout {WAIT_S}"), 0);
 
     stored.read_the_archive("network/archive.sqlite", &fare);
-    stored.read_the_archive(&postgres.url(), &fare);
+    stored.read_the_archive("second", &fare);
     let resend = format!("pay --resend network/client/unsettled/{} --timeout {WAIT_S}", stored.unsettled());
     assert_eq!(shell.json(&resend, 0)["amount"], 5);
 }
@@ -200,11 +205,10 @@ fn it_is_upgraded_under_load_and_all_that_was_saved_goes_on_working() {
     if let Ok(line) = std::env::var(LOAD_VARIABLE) {
         return offer_load(&line);
     }
-    let (stored, postgres) = (Stored::unpack(4), Postgres::start());
+    let stored = Stored::unpack(4);
     let shell = &stored.shell;
-    postgres.execute(&shell.read("postgres.sql"));
     let validators = stored.start_validators();
-    let _archives = stored.start_archives(&postgres);
+    let _archives = stored.start_archives();
     stored.let_the_orders_finish();
     shell.says("status", 0, "Rules: 4. `ridgeline admin upgrade`");
     assert_eq!(stored.layouts(), BTreeSet::from([4]), "the last release could not take over again");
@@ -233,7 +237,7 @@ fn it_is_upgraded_under_load_and_all_that_was_saved_goes_on_working() {
     stored.read_the_balances(json!({ stored.text("alice"): 893 }).as_object().unwrap());
     assert_eq!(shell.json(&format!("audit --timeout {WAIT_S}"), 0)["outcome"], "balanced");
     stored.read_the_archive("network/archive.sqlite", &fare);
-    stored.read_the_archive(&postgres.url(), &fare);
+    stored.read_the_archive("second", &fare);
 }
 
 fn offer_load(line: &str) {
@@ -299,6 +303,8 @@ fn its_archive_and_its_backups_give_the_same_export_which_carries_its_receipts_o
         shell.run(&format!("backup network/validators/shard-{shard}-seat-1 {shard}"), 0);
     }
     shell.run("export states --backups 0 1 2", 0);
+    shell.says("export last --archive network/archive.sqlite", 1, "`ridgeline migrate-archive network/archive.sqlite`");
+    stored.migrate("network/archive.sqlite");
     shell.run("export last --archive network/archive.sqlite --backups backups/shard-1-seat-0", 0);
     assert_eq!(shell.read("last/balances.csv"), shell.read("states/balances.csv"));
     // The script's count includes the unsettled fare of 5, which never ran.

@@ -67,6 +67,7 @@ fn admits_whom_it_did(stored: &Stored) {
 fn its_export_opens_a_network_and_is_what_its_archive_and_history_files_give() {
     let stored = Stored::unpack(5);
     let shell = &stored.shell;
+    stored.migrate(&format!("{DATABASE} --files history"));
     assert_eq!(shell.json(&format!("export again --archive {DATABASE}"), 0)["authorizations"], 5);
     let [then, now] = ["export", "again"].map(|it| fleet::Export::read(&shell.path(it), &|_| ()).unwrap());
     assert_eq!((then.balances, then.records), (now.balances, now.records));
@@ -77,10 +78,12 @@ fn its_export_opens_a_network_and_is_what_its_archive_and_history_files_give() {
 
 /// `tests/stored/make_postgres_5.py` wrote it.
 #[test]
-fn a_postgres_archive_of_that_release_gives_its_balances_and_history_and_then_notices_a_lost_row() {
+fn a_postgres_archive_of_that_release_gives_its_balances_and_history() {
     let (stored, postgres) = (Stored::of("postgres-5.tar.xz"), Postgres::start());
-    let (shell, url) = (&stored.shell, postgres.url());
+    let (shell, url) = (&stored.shell, "migrated");
     postgres.execute(&shell.read("postgres.sql"));
+    stored.migrate(&format!("{} --database {url} --files history", postgres.url()));
+    drop(postgres);
     assert_eq!(shell.json(&format!("export last --archive {url}"), 0)["completeness"], "whole");
     let exported = shell.read("last/balances.csv");
     stored.each("balances").iter().for_each(|(account, due)| assert!(exported.contains(&format!("{account},{due}\n"))));
@@ -88,16 +91,10 @@ fn a_postgres_archive_of_that_release_gives_its_balances_and_history_and_then_no
     let _validators = stored.start_validators();
     let _archive = stored.start(&format!("archive --database {url} --sign-after 1 --files history --keep 99years"));
     let fare = shell.json(&format!("pay --from w2 --to m1 --amount 7 --timeout {WAIT_S}"), 0);
-    stored.read_the_history(&url, &fare);
+    stored.read_the_history(url, &fare);
 
     let search = |reference| format!("history m0 --reference {reference} --database {url} --timeout {WAIT_S}");
     for (reference, count) in [("early", 5), ("split", 1), ("capture", 1)] {
         assert_eq!(shell.json(&search(reference), 0)["items"].as_array().unwrap().len(), count, "{reference}");
     }
-    let lose_it_once_it_is_listed = "DELETE FROM transfers t WHERE reference = 'capture'
-        AND EXISTS (SELECT FROM ids WHERE shard = t.shard + 65536 AND height = t.height)";
-    eventually("the search notices", || {
-        postgres.execute(lose_it_once_it_is_listed);
-        String::from_utf8(shell.command(&search("capture")).output().unwrap().stderr).unwrap().contains("lost a line")
-    });
 }

@@ -140,6 +140,7 @@ fn after_an_upgrade_nothing_is_paid_or_refunded_again_and_its_plan_settles() {
 fn its_export_opens_a_network_and_is_a_base_and_neither_forgets_an_order() {
     let stored = Stored::on_the_next_day();
     let shell = &stored.shell;
+    stored.migrate(&format!("{DATABASE} --files history"));
     assert_eq!(shell.json(&format!("export last --from export --archive {DATABASE}"), 0)["completeness"], "whole");
     shell.run("export states --backups backups/shard-0-seat-0 backups/shard-1-seat-0", 0);
     for exported in ["last", "states"].map(|it| shell.read(&format!("{it}/balances.csv"))) {

@@ -1,14 +1,16 @@
 //! P18, for tills with cards of their own.
 
 use crate::back_office::{at_once, books, till, with_archive};
+use crate::indexes::{Part, harm};
 use crate::recipes::{id_of, keygen, run};
 use crate::rig::Rig;
 use crate::service::Service;
+use archive::fixtures::Kept;
 use std::thread;
 use std::time::{Duration, Instant};
 
-fn archives_by_shard(rig: &Rig) -> Vec<Service> {
-    let archives = [1, 2].map(|share| Service::start(rig, &format!("archive --share {share}/2")));
+fn archives_by_shard(rig: &Rig) -> Vec<Part> {
+    let archives = Part::both(rig, "");
     crate::recovery::await_archive(rig, "network/archive.sqlite", &[0, 1].map(protocol::ShardId));
     archives.into()
 }
@@ -119,9 +121,6 @@ fn other_debits_under_its_card_do_not_hold_up_a_refund() {
     });
 }
 
-/// They would give a forged row away.
-const HIDE_MOVEMENTS: &str = "DELETE FROM movements WHERE (shard, height, entry) IN (SELECT shard, height, entry FROM transfers WHERE reference = x'00')";
-
 #[test]
 fn an_archive_that_hides_a_refund_or_a_payout_gets_neither_paid_again() {
     let (archive, rig) = with_archive(1);
@@ -133,13 +132,17 @@ fn an_archive_that_hides_a_refund_or_a_payout_gets_neither_paid_again() {
     }
     run(&rig, "history m0", 0);
     archive.stop();
-    let database = rusqlite::Connection::open(rig.shell.path("network/archive.sqlite")).unwrap();
-    let hidden = database.execute("UPDATE transfers SET reference = x'00' WHERE length(reference) > 32", []).unwrap();
-    assert_eq!(hidden, 2);
-    database.execute_batch(HIDE_MOVEMENTS).unwrap();
-    // That takes away the second entry of each listed row, and the pages' checksums.
-    database.execute_batch("DELETE FROM ids WHERE shard >= 65536; VACUUM").unwrap();
-    drop(database);
+    harm(&rig, "network/archive", |it| {
+        it.lose(Kept::Listed);
+        // Those of the refund and the wage would give it away.
+        let mut debits = 0;
+        it.movements(|it| {
+            let is_the_fares = it.amount == 250 && it.balance == if it.is_credit { 100_000_250 } else { 9_750 };
+            debits += u32::from(!is_the_fares && !it.is_credit);
+            is_the_fares
+        });
+        assert_eq!(debits, 2);
+    });
 
     let _archive = Service::start(&rig, "archive");
     rig.shell.says(&format!("{refund} --timeout 100"), 0, "and not again");

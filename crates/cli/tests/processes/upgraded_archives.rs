@@ -6,6 +6,7 @@ use crate::forgotten::{
     APART, archive_apart, at, by_m0, flood_with_refunds, old_hold, old_order, old_refund, paid_by_w0, spend, started,
     upgrade,
 };
+use crate::indexes::{Part, silent};
 use crate::recipes::{id_of, run};
 use crate::recovery::await_archive;
 use crate::rig::{Rig, SHARD, eventually, seats_of};
@@ -66,12 +67,12 @@ fn an_archive_with_a_gap_lets_no_older_payout_or_refund_be_paid_again() {
 
 #[test]
 fn an_order_that_needs_an_archive_that_hangs_ends_unpaid_and_in_time() {
-    let (rig, frozen) = (at(Rules::V5), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let rig = at(Rules::V5);
     upgrade(&rig);
-    let database = format!("postgres://archive@{}/archive?connect_timeout=100", frozen.local_addr().unwrap());
+    let _frozen = silent(&rig, "frozen");
     let began = Instant::now();
-    let pay = format!("pay --from w0 --to m0 --amount 250 --reference a --timeout 10 --database {database}");
-    assert_eq!(rig.shell.json(&pay, 1)["code"], "gap");
+    let pay = "pay --from w0 --to m0 --amount 250 --reference a --timeout 10 --database frozen";
+    assert_eq!(rig.shell.json(pay, 1)["code"], "gap");
     assert!(began.elapsed().as_secs() < 25, "it took {:?}", began.elapsed());
     assert_eq!(paid_by_w0(&rig), 0);
 }
@@ -80,7 +81,7 @@ fn an_order_that_needs_an_archive_that_hangs_ends_unpaid_and_in_time() {
 #[test]
 fn a_refund_counts_the_return_of_a_till_whose_shard_the_archive_lacks() {
     let rig = started(Rig::opening_with(Rules::V7, |plan| plan.shards = 2));
-    let mut archives = Vec::from([1, 2].map(|share| Service::start(&rig, &format!("archive --share {share}/2"))));
+    let mut archives = Vec::from(Part::both(&rig, ""));
     let ours = rig.shard_of(Merchant(0));
     let in_ours = |is: bool| (0..).find(|&it| (rig.shard_of(Wallet(it)) == ours) == is).unwrap();
     let (rider, gate) = (in_ours(true), in_ours(false));

@@ -131,17 +131,18 @@ fn an_upgrade_is_refused_by_name_while_anyone_is_too_old_and_lists_the_silent() 
 }
 
 #[test]
-fn an_archive_of_another_format_is_refused() {
+fn an_index_of_another_format_is_not_read_until_its_archive_has_made_it_again() {
     let rig = Rig::stopped(1, |_| ());
     let archive = Service::start(&rig, "archive");
-    let path = rig.shell.path("network/archive.sqlite");
-    let raise = || rusqlite::Connection::open(&path)?.execute("UPDATE archive SET format = 99", []);
-    eventually("it has made its database", || path.exists() && raise() == Ok(1));
+    let path = rig.shell.path("network/archive.index/format");
+    eventually("it has made its index", || path.metadata().is_ok_and(|it| it.len() > 0));
     drop(archive);
+    let ours = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, ours.replacen("index ", "index 9", 1)).unwrap();
 
-    for command in ["archive", "history m0"] {
-        rig.shell.says(command, 1, "it has format 99, and this build reads format");
-    }
+    rig.shell.says("history m0", 1, "it has another build's format");
+    let _archive = Service::start(&rig, "archive");
+    eventually("it has made it again", || std::fs::read_to_string(&path).is_ok_and(|it| it == ours));
 }
 
 #[test]

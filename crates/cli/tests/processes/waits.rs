@@ -5,7 +5,6 @@ use crate::databases::exit_code_within;
 use crate::rig::{Rig, eventually, seats_of};
 use crate::service::Service;
 use crate::shell::private_host;
-use archive::fixtures::Postgres;
 use fleet::ValidatorId;
 use protocol::ShardId;
 use rustix::process::Signal;
@@ -14,6 +13,7 @@ use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -91,18 +91,26 @@ fn no_command_waits_for_ever_for_another_in_its_folder() {
 
 /// The command is held up at its warning, which comes after its question, and before it looks for advice to add.
 #[test]
-fn a_database_that_freezes_after_saying_behind_is_not_waited_for() {
-    let (server, rig) = (Postgres::start(), Rig::stopped(1, |_| ()));
-    archive::Database::for_writing(server.location(), rig.network.genesis().network).unwrap();
+fn an_archive_that_freezes_after_saying_behind_is_not_waited_for() {
+    static IS_FROZEN: AtomicBool = AtomicBool::new(false);
+    let rig = Rig::stopped(1, |_| ());
+    let location = archive::Location::Local(rig.shell.path("empty"));
+    let _index = archive::Database::for_writing(location, rig.network.genesis().network).unwrap();
+    crate::indexes::relay(&rig, "relay", "empty", |_| {
+        while IS_FROZEN.load(Ordering::Relaxed) {
+            thread::park();
+        }
+    });
     let (mut errors, mut reader) = UnixStream::pair().unwrap();
     errors.set_nonblocking(true).unwrap();
     while errors.write(&[0; 4096]).is_ok() {}
     errors.set_nonblocking(false).unwrap();
-    let line = format!("lookup {} --timeout 0 --database {}", "0".repeat(64), server.url());
+    let line = format!("lookup {} --timeout 0 --database relay", "0".repeat(64));
     let mut lookup = rig.shell.command(&line).stderr(OwnedFd::from(errors)).spawn().unwrap();
     thread::sleep(Duration::from_secs(2));
 
-    let (_frozen, began) = (server.freeze(), std::time::Instant::now());
+    IS_FROZEN.store(true, Ordering::Relaxed);
+    let began = std::time::Instant::now();
     io::copy(&mut reader, &mut io::sink()).unwrap();
     assert!(matches!(lookup.wait().unwrap().code(), Some(1 | 6)));
     assert!(began.elapsed().as_secs() < 15, "it took {:?}", began.elapsed());

@@ -34,7 +34,8 @@ pub fn remove_data(out: &Path) -> Result<()> {
     let disks =
         validators.flat_map(|folder| [node::DATA_FOLDER, SAVED_DISK, LOST_DISK].map(|name| folder.path().join(name)));
     let files = fs::read_dir(network(out)).into_iter().flatten().flatten();
-    let databases = files.filter(|file| file.file_name().to_string_lossy().contains(".sqlite")).map(|file| file.path());
+    let databases =
+        files.map(|it| it.path()).filter(|it| it.extension().is_some_and(|it| it == "index" || it == "record"));
     disks.chain(databases).chain([network(out).join("openings")]).try_for_each(|path| remove(&path))
 }
 
