@@ -1,19 +1,27 @@
-//! A gate's side of the gateways: its connection, and the spare that it turns to when its own gateway fails it.
+//! A gate's side of the gateways: its home, and the spare that it turns to when that fails it. It does what the real gates
+//! do (`docs/gates.md`).
 
 use crate::workload::{Party, Sites};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use rustix::io::Errno;
 use std::io;
-use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 
 /// The name in the gateways' certificate.
 pub const SERVER_NAME: &str = "localhost";
+/// What a gate sends to have a connection ready, with its credential shown.
+const WARMING: (&str, &str, &str) = ("GET /v1/shards/0/committees?after=0", "none", "");
+const WARM_EVERY: Duration = Duration::from_secs(55);
+const HOME: usize = 0;
 
 /// What all the gates of a run have in common.
 #[derive(Default)]
@@ -26,6 +34,8 @@ pub struct Front {
     pub bearers: Vec<String>,
     /// None for gates that wait for their own gateway for as long as the connection stands.
     pub spare_after: Option<Duration>,
+    /// Otherwise a gate connects to its spare only when it needs to.
+    pub keeps_spares: bool,
     pub gates_made: AtomicUsize,
 }
 
@@ -37,14 +47,47 @@ pub struct Troubles {
     pub failovers: AtomicU64,
 }
 
-/// It has one connection, and one request at a time.
+/// It serves one rider at a time.
 pub struct Gate {
     number: usize,
     site: usize,
+    /// To its home, and to its spare.
+    lines: [Line; 2],
+    /// Which of them it asks first.
+    current: usize,
+    warm_at: Instant,
+}
+
+struct Line {
     gateway: usize,
-    spare: usize,
     /// None while a request is under way, so that one which is given up takes its connection with it.
     connection: Option<Connection>,
+    /// A request that no rider waits for. It is left to end, so that a slow shard causes no handshakes.
+    draining: Option<JoinHandle<Result<Option<(Connection, Reply)>>>>,
+}
+
+impl Gate {
+    fn keep(&mut self, line: usize, answer: Option<(Connection, Reply)>) -> Option<Reply> {
+        let (connection, reply) = answer.unzip();
+        self.lines[line].connection = connection;
+        reply
+    }
+}
+
+impl Line {
+    /// Says whether a request that was left to end has been answered with success.
+    fn has_drained(&mut self) -> bool {
+        let ended = self.draining.take_if(|it| it.is_finished()).and_then(FutureExt::now_or_never);
+        let Some(Ok(Ok(Some((connection, reply))))) = ended else { return false };
+        self.connection = Some(connection);
+        reply.is_success
+    }
+
+    fn take(&mut self) -> Option<Connection> {
+        self.has_drained();
+        self.draining.take().inspect(JoinHandle::abort);
+        self.connection.take()
+    }
 }
 
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -52,11 +95,12 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 type Connection = BufReader<Box<dyn Stream>>;
 
-/// The gateway that gave it, and the connection to that.
-struct Reply {
-    gateway: usize,
-    connection: Connection,
-    body: Vec<u8>,
+pub struct Reply {
+    is_success: bool,
+    /// It has no receipt, so another gateway may do better.
+    is_unknown: bool,
+    pub retry_after: Option<Duration>,
+    pub body: Vec<u8>,
 }
 
 impl Front {
@@ -64,72 +108,106 @@ impl Front {
     pub async fn connect_gate(&self, site: usize, nth: usize) -> Result<Gate> {
         let number = self.gates_made.fetch_add(1, Ordering::Relaxed);
         let (near, far): (Vec<_>, Vec<_>) = (0..self.addresses.len()).partition(|&it| self.site_of(it) == site);
-        let gateway = near[nth % near.len()];
+        let home = near[nth % near.len()];
         let spare = if far.is_empty() { near[(nth + 1) % near.len()] } else { far[nth % far.len()] };
-        let connection = self.connect(gateway).await.context("cannot connect a gate: see --gates and ulimit -n")?;
-        Ok(Gate { number, site, gateway, spare, connection: Some(connection) })
+        let mut lines = [home, spare].map(|gateway| Line { gateway, connection: None, draining: None });
+        for line in &mut lines[..1 + usize::from(self.keeps_spares)] {
+            let connecting = self.connect(line.gateway);
+            let mut connection = connecting.await.context("cannot connect a gate: see --gates and ulimit -n")?;
+            // A real gate has shown its credential long before the rider comes.
+            if self.tls.is_some() {
+                let reply = send_and_read(&mut connection, &self.request(number, WARMING)).await?;
+                ensure!(reply.is_success, "a gate was not let in: {}", String::from_utf8_lossy(&reply.body));
+            }
+            line.connection = Some(connection);
+        }
+        let warm_at = Instant::now() + WARM_EVERY.mul_f32(fastrand::f32());
+        Ok(Gate { number, site, lines, current: HOME, warm_at })
     }
 
-    /// Returns the body of the first answer, or none if neither gateway can be reached. The gate stays with the one that answered.
+    /// Returns the first answer that ends the matter, or else the last. None if neither gateway can be reached.
+    /// The gate stays with the one that gave it, until its home answers again.
     pub async fn exchange(
-        &self,
+        self: &Arc<Self>,
         gate: &mut Gate,
-        (line, read_token, body): (&str, &str, &str),
-        troubles: &Troubles,
-    ) -> Result<Option<Vec<u8>>> {
-        let (bearer, length) = (&self.bearers[gate.number % self.bearers.len()], body.len());
-        let request = format!(
-            "{line} HTTP/1.1\r\nHost: lab\r\nAuthorization: Bearer {bearer}\r\nRead-Token: {read_token}\r\n\
-             Content-Length: {length}\r\n\r\n{body}"
-        );
-        let Gate { site, gateway, spare, .. } = *gate;
-        let ask = |gateway, connection| self.ask((site, gateway), connection, &request, troubles);
-        let mut own = pin!(ask(gateway, gate.connection.take()));
-        let early = match self.spare_after.filter(|_| spare != gateway) {
-            Some(patience) => tokio::time::timeout(patience, &mut own).await.ok(),
+        request: (&str, &str, &str),
+        troubles: &Arc<Troubles>,
+    ) -> Result<Option<Reply>> {
+        if gate.lines[HOME].has_drained() {
+            gate.current = HOME;
+        }
+        let (request, site, first, second) =
+            (self.request(gate.number, request), gate.site, gate.current, 1 - gate.current);
+        let ask = |line: &mut Line, request: &Arc<str>| {
+            Box::pin(self.clone().ask((site, line.gateway), line.take(), request.clone(), troubles.clone()))
+        };
+        if (self.keeps_spares || second == HOME) && gate.warm_at <= Instant::now() {
+            let warming = ask(&mut gate.lines[second], &self.request(gate.number, WARMING));
+            (gate.lines[second].draining, gate.warm_at) = (Some(tokio::spawn(warming)), Instant::now() + WARM_EVERY);
+        }
+        let has_spare = gate.lines[first].gateway != gate.lines[second].gateway;
+        let mut own = ask(&mut gate.lines[first], &request);
+        let early = match self.spare_after.filter(|_| has_spare) {
+            Some(patience) => timeout(patience, &mut own).await.ok(),
             None => Some(own.as_mut().await),
         };
-        let reply = match early.transpose()? {
-            Some(Some(reply)) => Some(reply),
-            Some(None) => ask(spare, None).await?,
-            None => match select(own, pin!(ask(spare, None))).await {
-                Either::Left((Ok(None), other)) | Either::Right((Ok(None), other)) => other.await?,
-                Either::Left((reply, _)) | Either::Right((reply, _)) => reply?,
+        let (mut from, answer, other) = match early {
+            Some(answer) => (first, answer?, None),
+            None => match select(own, ask(&mut gate.lines[second], &request)).await {
+                Either::Left((answer, other)) => (first, answer?, Some(other)),
+                Either::Right((answer, other)) => (second, answer?, Some(other)),
             },
         };
-        let Some(reply) = reply else { return Ok(None) };
-        if reply.gateway != gateway {
-            (gate.gateway, gate.spare) = (spare, gateway);
-            troubles.failovers.fetch_add(1, Ordering::Relaxed);
+        let mut reply = gate.keep(from, answer);
+        // A shard that is overloaded is so behind every gateway.
+        let tries_spare = has_spare && self.spare_after.is_some();
+        if reply.as_ref().is_none_or(|it| tries_spare && it.is_unknown && it.retry_after.is_none()) {
+            from = 1 - from;
+            let answer = other.unwrap_or_else(|| ask(&mut gate.lines[from], &request)).await?;
+            reply = gate.keep(from, answer).or(reply);
+        } else {
+            gate.lines[1 - from].draining = other.map(tokio::spawn).or(gate.lines[1 - from].draining.take());
         }
-        gate.connection = Some(reply.connection);
-        Ok(Some(reply.body))
+        if from != first && reply.as_ref().is_some_and(|it| !it.is_unknown) {
+            gate.current = from;
+            troubles.failovers.fetch_add(u64::from(from != HOME), Ordering::Relaxed);
+        }
+        Ok(reply)
+    }
+
+    fn request(&self, gate: usize, (line, read_token, body): (&str, &str, &str)) -> Arc<str> {
+        let (bearer, length) = (&self.bearers[gate % self.bearers.len()], body.len());
+        let request = format!(
+            "{line} HTTP/1.1\r\nHost: lab\r\nAuthorization: Bearer {bearer}\r\nRead-Token: {read_token}\r\n\
+             Prefer: return=minimal\r\nContent-Length: {length}\r\n\r\n{body}"
+        );
+        request.into()
     }
 
     /// None if the gateway refuses or breaks the connection. An error is the lab's own.
     async fn ask(
-        &self,
+        self: Arc<Self>,
         (site, gateway): (usize, usize),
         connection: Option<Connection>,
-        request: &str,
-        troubles: &Troubles,
-    ) -> Result<Option<Reply>> {
+        request: Arc<str>,
+        troubles: Arc<Troubles>,
+    ) -> Result<Option<(Connection, Reply)>> {
         let exchange = async {
             let mut connection = match connection {
                 Some(connection) => connection,
                 None => {
                     // TCP and TLS 1.3 take a round trip each.
                     self.travel(site, gateway, if self.tls.is_some() { 4 } else { 2 }).await;
-                    self.connect(gateway).await?
+                    Box::pin(self.connect(gateway)).await?
                 }
             };
             self.travel(site, gateway, 1).await;
-            let body = send_and_read(&mut connection, request).await?;
+            let reply = send_and_read(&mut connection, &request).await?;
             self.travel(site, gateway, 1).await;
-            io::Result::Ok(Reply { gateway, connection, body })
+            io::Result::Ok((connection, reply))
         };
         match exchange.await {
-            Ok(reply) => Ok(Some(reply)),
+            Ok(answer) => Ok(Some(answer)),
             Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::ADDRNOTAVAIL)) => {
                 Err(error).context("cannot connect a gate: see --gates and ulimit -n")
             }
@@ -161,21 +239,24 @@ impl Front {
     }
 }
 
-/// Returns the body of the answer.
-async fn send_and_read(connection: &mut Connection, request: &str) -> io::Result<Vec<u8>> {
+async fn send_and_read(connection: &mut Connection, request: &str) -> io::Result<Reply> {
     connection.write_all(request.as_bytes()).await?;
     connection.flush().await?;
-    let (mut line, mut length) = (String::new(), 0);
+    let (mut line, mut status, mut length, mut retry_after) = (String::new(), 0, 0, None);
+    let number = |text: &str| text.split_whitespace().next().unwrap_or_default().parse().map_err(io::Error::other);
     while line != "\r\n" {
         line.clear();
         if connection.read_line(&mut line).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        if let Some(given) = line.strip_prefix("content-length: ") {
-            length = given.trim().parse().map_err(io::Error::other)?;
+        match line.split_once(' ') {
+            Some(("HTTP/1.1", given)) => status = number(given)?,
+            Some(("content-length:", given)) => length = number(given)?,
+            Some(("retry-after:", given)) => retry_after = Some(Duration::from_secs(number(given)?)),
+            _ => {}
         }
     }
-    let mut body = vec![0; length];
+    let mut body = vec![0; length as usize];
     connection.read_exact(&mut body).await?;
-    Ok(body)
+    Ok(Reply { is_success: status == 200, is_unknown: status == 504, retry_after, body })
 }

@@ -12,7 +12,7 @@ use crate::wrapped::access_key_of_site;
 use anyhow::{Context, Result};
 use fleet::Network;
 use protocol::SEATS;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Signal, getrlimit, kill_process};
 use serde_json::Value;
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -25,6 +25,8 @@ const CORES: &str = "RIDGELINE_GATEWAY_CORES";
 const TOKENS_FILE: &str = "tokens.json";
 /// Below the ports that the system gives to connections, so that a gateway finds its own free when it starts again.
 const FIRST_PORT: u16 = 8000;
+/// What the lab has open besides its gates' connections, with 16 shards.
+const OTHER_FILES: u64 = 3000;
 
 /// None, until they are started.
 #[derive(Default)]
@@ -45,7 +47,15 @@ impl Gateways {
     /// They are dealt round the sites.
     pub fn start(&self, options: &Options, network: &Path, sites: &Sites, spare_after: Option<Duration>) -> Result<()> {
         let (program, count) = (std::path::absolute(options.program()?)?, options.gateways);
-        let mut front = Front { sites: sites.clone(), spare_after, ..Front::default() };
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let has_files = 2 * u64::from(count) * u64::from(options.gates) + OTHER_FILES <= files;
+        if spare_after.is_some() && !has_files {
+            eprintln!(
+                "warning: `ulimit -n` is too low for two connections a gate, so a spare is dialled only when it is needed"
+            );
+        }
+        let keeps_spares = spare_after.is_some() && has_files && count > 1;
+        let mut front = Front { sites: sites.clone(), spare_after, keeps_spares, ..Front::default() };
         let (files, security) = if options.https {
             front.tls = Some(https::make_certificate(network)?);
             // Each thread rounds its share of the gates up.

@@ -47,7 +47,7 @@ pub struct Connections {
     committees: Mutex<Committees>,
     verifier: Remembering,
     ended: mpsc::UnboundedSender<(u64, Done)>,
-    troubles: Troubles,
+    troubles: Arc<Troubles>,
     /// A gate could not connect again, or got an answer that it cannot use.
     failure: Mutex<Option<anyhow::Error>>,
 }
@@ -62,20 +62,12 @@ impl Connections {
             committees: Mutex::new(Committees::new(genesis)),
             verifier: Remembering((!manner.verify_each).then(Mutex::default)),
             ended,
-            troubles: Troubles::default(),
+            troubles: Arc::default(),
             failure: Mutex::default(),
             manner,
         };
         let Manner { front, site, gates, .. } = &this.manner;
-        let connect = async |nth| {
-            let mut gate = front.connect_gate(*site, nth).await?;
-            // A real gate has shown its credential long before the rider comes.
-            if front.tls.is_some() {
-                let answer = this.exchange(&mut gate, ("GET /v1/shards/0/committees?after=0", "none", "")).await?;
-                ensure!(answer.as_ref().is_some_and(|it| it.status == 0), "a gate was not let in: {answer:?}");
-            }
-            Ok(gate)
-        };
+        let connect = |nth| front.connect_gate(*site, nth);
         let connected = stream::iter(0..*gates).map(connect).buffered(CONNECTING_AT_ONCE).try_collect().await?;
         *lock(&this.idle) = connected;
         Ok((Arc::new(this), results))
@@ -94,7 +86,7 @@ impl Connections {
 
     /// Returns how many connections broke or were refused, and how often a gate went over to its spare gateway.
     pub fn verdict(&self) -> Result<(u64, u64)> {
-        let Troubles { broken_connections, failovers } = &self.troubles;
+        let Troubles { broken_connections, failovers } = &*self.troubles;
         let failure = lock(&self.failure).take().map(|why| why.context("a gateway failed a gate"));
         failure.map_or(Ok((broken_connections.load(Ordering::Relaxed), failovers.load(Ordering::Relaxed))), Err)
     }
@@ -118,7 +110,10 @@ impl Connections {
                     Some(done) => return Ok(done),
                     None => (Unknown::TimedOut, deadline),
                 },
-                Some(answer) if answer.reason == "busy" => (Unknown::Overloaded, busy_deadline),
+                Some(answer) if answer.reason == "busy" => {
+                    pause = pause.max(answer.retry_after.unwrap_or_default());
+                    (Unknown::Overloaded, busy_deadline)
+                }
                 _ => (Unknown::TimedOut, deadline),
             };
             if Instant::now() + pause >= limit {
@@ -195,8 +190,8 @@ impl Connections {
 
     /// None if no gateway could be reached.
     async fn exchange(&self, gate: &mut Gate, request: (&str, &str, &str)) -> Result<Option<Answer>> {
-        let body = self.manner.front.exchange(gate, request, &self.troubles).await?;
-        Ok(body.map(|body| serde_json::from_slice(&body)).transpose()?)
+        let Some(reply) = self.manner.front.exchange(gate, request, &self.troubles).await? else { return Ok(None) };
+        Ok(Some(Answer { retry_after: reply.retry_after, ..serde_json::from_slice(&reply.body)? }))
     }
 }
 
@@ -205,6 +200,8 @@ impl Connections {
 #[serde(default)]
 struct Answer {
     status: u16,
+    #[serde(skip)]
+    retry_after: Option<Duration>,
     outcome: String,
     reason: String,
     #[serde(rename = "detail")]

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
-const SPARE_AFTER_MS: u64 = 200;
+const SPARE_AFTER_MS: u64 = 150;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -33,7 +33,7 @@ pub struct Options {
     /// Gates use TLS, and each has a credential of its own
     #[arg(long, help_heading = "Load", requires = "gateways")]
     pub https: bool,
-    /// A gate without an answer by then asks its spare gateway too [default: 200 if a fault hits a gateway, or else never]
+    /// A gate without an answer by then asks its spare gateway too [default: 150 if a fault hits a gateway, or else never]
     #[arg(long, value_name = "MS", help_heading = "Load", requires = "gateways")]
     pub spare_after_ms: Option<u64>,
     /// A rider who has queued so long for a free gate walks away, and the fare is unknown
