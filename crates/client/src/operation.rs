@@ -177,6 +177,8 @@ pub enum Unknown {
     TooLarge,
     #[error("this client has too many operations under way; try again shortly")]
     Overloaded,
+    #[error("shard {0} is overloaded; try again in a second")]
+    Shed(ShardId),
     #[error("this client has stopped")]
     Stopped,
     #[error("no proof came that a top-up has reached the payer's shard, so the transfer was held back this time")]

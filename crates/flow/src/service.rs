@@ -200,7 +200,7 @@ impl Service {
     /// M4, after a `Busy`: at what age a fare that is turned away is given up. On the leader's word alone it never is. It
     /// takes three followers, of whom one is honest, or receipts that show an overload for all of the caller's `patience`.
     pub fn judge_busy(&mut self, patience: Duration, now: Moment) -> Option<Duration> {
-        let follows_stall = now < self.catches_up_until;
+        let follows_stall = self.follows_stall(now);
         let is_shown =
             |it: &&mut Overload| it.is_proven || !self.is_gaining && it.outlasts(patience, follows_stall, now);
         if let Some(overload) = self.overload.as_mut().filter(is_shown) {
@@ -213,6 +213,11 @@ impl Service {
         // When a stall ends, their word may outrun the first receipt.
         let span = self.receipt_at.map_or(Duration::ZERO, |_| BUSY_LASTS);
         (self.followers_say_busy(span, now) && !has_receipts).then_some(patience)
+    }
+
+    /// Whether the shard may still be catching up.
+    pub fn follows_stall(&self, now: Moment) -> bool {
+        now < self.catches_up_until
     }
 
     /// A wait beyond this is unusual.

@@ -95,10 +95,10 @@ impl Gateway {
         archive: Option<Archive>,
         cores: NonZeroUsize,
     ) -> io::Result<Self> {
-        let options = Options { check_signatures: false, max_pending: MAX_PENDING, ..Options::default() };
+        let options = Options { max_pending: MAX_PENDING, ..Options::of_gateway() };
         let fares = Arc::default();
         let threads = Threads::start(cores, &fares)?;
-        let payers = Payers::start(&connector, &options, &fares, &threads.paying);
+        let payers = Payers::start(&connector, &options, &threads.paying);
         let first = threads.http[0].clone();
         let _on_it = first.enter();
         let reader = connector.connect(options);

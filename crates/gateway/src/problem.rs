@@ -84,6 +84,8 @@ pub(crate) struct Body {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     read_token: Option<String>,
+    #[serde(skip)]
+    asks_to_wait: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
@@ -119,6 +121,7 @@ impl Problem {
             reason: None,
             receipt: None,
             read_token: None,
+            asks_to_wait: status == 503,
         }))
     }
 
@@ -140,7 +143,7 @@ impl Problem {
 impl From<Unknown> for Problem {
     fn from(unknown: Unknown) -> Self {
         let reason = match unknown {
-            Unknown::Refused(Refusal::Busy) | Unknown::Overloaded => Reason::Busy,
+            Unknown::Refused(Refusal::Busy) | Unknown::Overloaded | Unknown::Shed(_) => Reason::Busy,
             Unknown::Refused(Refusal::PastGrace) => Reason::PastGrace,
             Unknown::Refused(Refusal::TooEarly) => Reason::TooEarly,
             Unknown::Unreachable(_) => Reason::Unreachable,
@@ -151,6 +154,7 @@ impl From<Unknown> for Problem {
         };
         let mut problem = Self::new(Kind::Unknown, unknown);
         (problem.0.reason, problem.0.code) = (Some(reason), ErrorCode::from(unknown).word());
+        problem.0.asks_to_wait = matches!(unknown, Unknown::Shed(_));
         problem
     }
 }
@@ -178,11 +182,11 @@ impl From<archive::Error> for Problem {
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.0.status).expect("every kind has a valid status");
+        let asks_to_wait = self.0.asks_to_wait;
         let mut response = (status, [(header::CONTENT_TYPE, MEDIA_TYPE)], Json(self.0)).into_response();
         let hint = match status {
             StatusCode::UNAUTHORIZED => Some((header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))),
-            StatusCode::SERVICE_UNAVAILABLE => Some((header::RETRY_AFTER, HeaderValue::from(1))),
-            _ => None,
+            _ => asks_to_wait.then(|| (header::RETRY_AFTER, HeaderValue::from(1))),
         };
         response.headers_mut().extend(hint);
         response

@@ -2,12 +2,12 @@
 //!
 //! What is put together here is judged like any receipt (M5). If anything is lacking, the leader's whole receipt follows.
 
-use super::{Output, Sender, Session};
+use super::{Sender, Session};
 use protocol::merkle::Proof;
-use protocol::wire::{Reply, Request};
+use protocol::wire::Reply;
 use protocol::{
     Anchor, BallotBox, BlockId, Certificate, Committee, FinalHeader, Header, Invalid, Kind, MAX_LEGS, Moment, Now,
-    PublicKey, QUORUM, SEATS, Seat, Settlement, ShardId, SignedStatement, TransferId, Verified, WINDOW, codec,
+    PublicKey, QUORUM, SEATS, Seat, Settlement, ShardId, SignedStatement, Verified, WINDOW, codec,
 };
 use std::collections::VecDeque;
 
@@ -16,8 +16,6 @@ const MAX_PROPOSED: usize = 2 * WINDOW;
 const MAX_PROPOSED_BYTES: usize = 1 << 20;
 
 pub(super) struct Assembly {
-    /// By which the leader tells its followers that we wait. None until our first fare in this shard.
-    name: Option<u64>,
     ballots: BallotBox,
     /// The keys by which those have been checked.
     keys: [PublicKey; SEATS],
@@ -36,27 +34,11 @@ struct Proposed {
 impl Assembly {
     pub fn new(committee: &Committee) -> Self {
         let (ballots, proposed) = Default::default();
-        Self { name: None, ballots, keys: committee.keys(), proposed, certified: None }
+        Self { ballots, keys: committee.keys(), proposed, certified: None }
     }
 }
 
 impl Session {
-    /// A fare's id is as good as a random number, and sessions that share a name only get each other's ballots.
-    pub(super) fn subscribe(&mut self, shard: ShardId, first_fare: TransferId) {
-        let name = &mut self.shards[shard.slot()].assembly.name;
-        if self.options.direct_ballots && name.is_none() {
-            *name = first_fare.0.first_chunk().copied().map(u64::from_le_bytes);
-            Seat::all().for_each(|seat| self.tell_name(Sender { shard, seat }));
-        }
-    }
-
-    pub(super) fn tell_name(&mut self, to: Sender) {
-        let state = &self.shards[to.shard.slot()];
-        if let Some(name) = state.assembly.name.filter(|_| state.is_up(to.seat)) {
-            self.outputs.push(Output::Send(state.committee.key(to.seat), Request::Subscribe { name }));
-        }
-    }
-
     pub(super) fn on_ballot(&mut self, from: Sender, ballot: SignedStatement, now: Now) {
         self.shards[from.shard.slot()].assembly.ballots.add(from.seat, ballot, false);
         self.assemble(from.shard, ballot.statement.block, now);
@@ -101,9 +83,9 @@ impl Session {
             let Proposed { header, settlements, .. } =
                 state.assembly.proposed[seat.index()].remove(at).expect("it was just found");
             let certified = FinalHeader { header, certificate: Certificate::clone(&certificate) };
-            let (sender, anchor) = (state.committee.key(seat), Box::new(Anchor { certified, ancestor: None }));
+            let (sender, anchor) = (Sender { shard, seat }, Box::new(Anchor { certified, ancestor: None }));
             state.assembly.certified = Some(certificate);
-            self.handle_reply(sender, Reply::Settled { anchor, settlements }, now);
+            self.take_reply(sender, Reply::Settled { anchor, settlements }, now);
             self.shards[shard.slot()].assembly.certified = None;
         }
     }

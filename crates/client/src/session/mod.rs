@@ -12,6 +12,7 @@ mod pay;
 mod query;
 mod read;
 mod shard;
+mod subscription;
 mod trust;
 mod vouching;
 
@@ -19,10 +20,10 @@ pub use checkpoint::Checkpoint;
 
 use crate::{Done, OpId, Operation, Unknown};
 use foldhash::HashMap;
-use pay::{Copies, Fare};
+use pay::{Copies, Fare, Unanswered};
 use protocol::wire::{Refusal, Reply, Request};
 use protocol::{
-    Committees, Directory, Genesis, Height, Member, Moment, NetworkId, Now, PublicKey, Reading, Seat, ShardId,
+    Address, Committees, Directory, Genesis, Height, Member, Moment, NetworkId, Now, PublicKey, Reading, Seat, ShardId,
     Transaction, TransferId, Verifier,
 };
 use query::Query;
@@ -41,12 +42,18 @@ pub struct Options {
     /// L1: ask validators for their ballots, and make receipts of those. It saves one trip across the network, and costs
     /// up to seven more packets for each block that holds a transfer of this session.
     pub direct_ballots: bool,
+    /// Ballots are not asked of a shard whose receipts come sooner than this without them, unless this session
+    /// brings a sixth of its transfers.
+    pub unnoticed_wait: Duration,
     /// The least time for which one validator is left alone with a request. It grows when a shard is slow.
     pub hedge_after: Duration,
     /// M4: once receipts have shown a shard to be overloaded for this long, a transfer that it refuses as busy ends as
     /// unknown at once, so that the shard can recover. One that still serves two thirds gets twice as long. When three
     /// followers say busy too, or its payer is over its rate, a refused transfer ends at this age. The leader's word alone ends none.
     pub busy_patience: Duration,
+    /// M4: while a leader serves as many as usual and refuses twice as many, send it only what it takes, riders first. The rest end at once
+    /// as [`Unknown::Shed`]. It is for a session whose callers decide themselves whether to try again.
+    pub sheds_load: bool,
     /// G4: a transfer for a shard that the directory marks as stalled ends as unknown once it is this old.
     pub stalled_patience: Duration,
     /// Q4: a reading whose header is older, or as far in the future, is refused. It must allow for the error of this
@@ -65,13 +72,22 @@ impl Default for Options {
             verify_each: false,
             check_signatures: true,
             direct_ballots: true,
+            unnoticed_wait: Duration::ZERO,
             hedge_after: Duration::from_millis(120),
             busy_patience: Duration::from_secs(1),
+            sheds_load: false,
             stalled_patience: Duration::from_secs(1),
             max_header_age: Duration::from_secs(10),
             max_pending: 1 << 20,
             trust_genesis: false,
         }
+    }
+}
+
+impl Options {
+    /// A gateway is one of many, and has gates that decide for how long to try.
+    pub fn of_gateway() -> Self {
+        Self { sheds_load: true, unnoticed_wait: Duration::from_millis(60), ..Self::default() }
     }
 }
 
@@ -158,9 +174,14 @@ pub struct Session {
     /// By slot.
     shards: Vec<Shard>,
     senders: BTreeMap<PublicKey, Sender>,
-    /// The order of these two differs from run to run, so nothing may act in it.
+    /// Until the next poll.
+    arrivals: Vec<(OpId, Box<Fare>)>,
+    /// The order of these four differs from run to run, so nothing may act in it.
     fares: HashMap<OpId, Box<Fare>>,
     fares_by_id: HashMap<TransferId, Copies>,
+    /// How many of `fares` each has signed.
+    signers: HashMap<Address, u32>,
+    unanswered: Unanswered,
     queries: BTreeMap<OpId, Box<Query>>,
     timers: Timers,
     last_op: OpId,
@@ -185,8 +206,11 @@ impl Session {
             governed_height: Height(0),
             shards: genesis.directory.committees.iter().map(|it| Shard::new(it.clone(), options.hedge_after)).collect(),
             senders: BTreeMap::new(),
+            arrivals: Vec::new(),
             fares: HashMap::default(),
             fares_by_id: HashMap::default(),
+            signers: HashMap::default(),
+            unanswered: Unanswered::default(),
             queries: BTreeMap::new(),
             timers: Timers::default(),
             last_op: OpId(0),
@@ -267,6 +291,13 @@ impl Session {
     /// The link has proven that the sender holds `from`.
     pub fn handle_reply(&mut self, from: PublicKey, reply: Reply, now: Now) {
         let Some(&from) = self.senders.get(&from) else { return };
+        if let Reply::Settled { anchor, settlements } = &reply {
+            self.time_receipts(from.shard, anchor.header().height, settlements, now.moment);
+        }
+        self.take_reply(from, reply, now);
+    }
+
+    fn take_reply(&mut self, from: Sender, reply: Reply, now: Now) {
         if !self.shards[from.shard.slot()].peer_mut(from.seat).is_heard(&reply, now.moment) {
             return;
         }
@@ -313,6 +344,7 @@ impl Session {
     }
 
     pub fn poll(&mut self, now: Now) -> Vec<Output> {
+        self.admit_arrivals(now.moment);
         while let Some(timer) = self.timers.pop_due(now.moment) {
             match timer {
                 Timer::Fare(op) => self.on_fare_timer(op, now.moment),
@@ -326,12 +358,12 @@ impl Session {
 
     /// When to poll again if nothing arrives.
     pub fn deadline(&self) -> Moment {
-        if self.outputs.is_empty() { self.timers.next() } else { Moment(0) }
+        if self.outputs.is_empty() && self.arrivals.is_empty() { self.timers.next() } else { Moment(0) }
     }
 
     /// Operations under way, its own fetches of the directory among them.
     pub fn pending(&self) -> usize {
-        self.fares.len() + self.queries.len()
+        self.arrivals.len() + self.fares.len() + self.queries.len()
     }
 
     /// The newest that it has verified.

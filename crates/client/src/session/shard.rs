@@ -2,6 +2,8 @@
 
 use super::ballots::Assembly;
 use super::leader::LeaderGuess;
+use super::pay::Shedding;
+use super::subscription::Subscription;
 use crate::{OpId, Unknown};
 use flow::{RetryBudget, Service, TokenBucket};
 use protocol::wire::Reply;
@@ -98,6 +100,8 @@ pub(super) struct Shard {
     /// The target to which all of `fares` have been offered.
     pub followed: Option<(Seat, Link)>,
     pub service: Service,
+    pub shedding: Shedding,
+    pub subscription: Subscription,
     pub assembly: Assembly,
     /// Whether a receipt has been dropped because its committee could not be proven.
     pub has_dropped_receipts: bool,
@@ -133,6 +137,8 @@ impl Shard {
             leader: LeaderGuess::default(),
             followed: None,
             service: Service::new(least_wait),
+            shedding: Shedding::default(),
+            subscription: Subscription::default(),
             has_dropped_receipts: false,
             fares: BTreeSet::new(),
             to_hedge: BTreeSet::new(),

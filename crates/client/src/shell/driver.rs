@@ -18,12 +18,15 @@ const MAX_SLEEP: Duration = Duration::from_secs(3600);
 
 #[expect(clippy::large_enum_variant, reason = "nearly every command is the large one")]
 pub(super) enum Command {
-    Start(Operation, Duration, Caller),
+    /// With the caller's patience, and since when that has run.
+    Start(Operation, Duration, Instant, Caller),
     Visit(Box<dyn FnOnce(&mut Driver) + Send>),
 }
 
 pub(super) enum Caller {
     Waiting(oneshot::Sender<Done>),
+    /// With something that is dropped only when the operation ends, even if the caller has left.
+    Holding(oneshot::Sender<Done>, Box<dyn Send>),
     Lane(u64, mpsc::UnboundedSender<(u64, Done)>),
 }
 
@@ -111,7 +114,8 @@ impl Driver {
 
     fn obey(&mut self, command: Command, now: Now) {
         match command {
-            Command::Start(operation, patience, caller) => {
+            Command::Start(operation, patience, since, caller) => {
+                let patience = patience.saturating_sub(self.began + now.moment.since(Moment(0)) - since);
                 self.callers.insert(self.session.start(operation, patience, now), caller);
                 self.starts_since_sweep += 1;
                 if self.starts_since_sweep >= STARTS_PER_SWEEP.max(self.callers.len() / 4) {
@@ -181,6 +185,10 @@ impl Driver {
                 // A caller may have stopped listening.
                 Output::Done(op, done) => match self.callers.remove(&op).expect("every operation has a caller") {
                     Caller::Waiting(caller) => drop(caller.send(done)),
+                    Caller::Holding(caller, held) => {
+                        drop(held);
+                        let _ = caller.send(done);
+                    }
                     Caller::Lane(tag, lane) => drop(lane.send((tag, done))),
                 },
             }

@@ -27,12 +27,13 @@ use governance::Decision;
 use protocol::wire::{FinalRun, PartId, Refusal, Reply, Status};
 use protocol::{
     Address, Committees, Directory, Epoch, Genesis, Height, Introduction, Lineage, PublicKey, Seat, SecretKey, ShardId,
-    SignedCommand, SignedOperation, SignedTransfer, Time, Verified, Zip215,
+    SignedCommand, SignedOperation, SignedTransfer, Time, Transaction, Verified, Zip215,
 };
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::time::Instant;
 
 const QUEUED_COMMANDS: usize = 1 << 16;
 const OF_ITS_KIND: &str = "a session hands out only the kind of reply that was asked for";
@@ -121,6 +122,20 @@ impl Client {
             Some(Done::Submit(submission)) => submission,
             _ => Submission::Unknown(Unknown::Stopped),
         }
+    }
+
+    /// As [`Self::pay`] or [`Self::submit`]. It keeps `permit` for as long as it sees the fare through, which may be after
+    /// the future has been dropped.
+    pub async fn pay_with_permit(
+        &self,
+        signed: Transaction,
+        permit: Box<dyn Send>,
+        patience: Duration,
+    ) -> Option<Done> {
+        let (caller, done) = oneshot::channel();
+        let start = Command::Start(signed.into(), patience, Instant::now(), Caller::Holding(caller, permit));
+        self.commands.send(start).await.ok()?;
+        done.await.ok()
     }
 
     /// With what is available, and the account's authorizations. Includes all that `token` has seen, and adds to the token
@@ -331,7 +346,7 @@ impl Client {
 
     async fn run(&self, operation: Operation, patience: Duration) -> Option<Done> {
         let (caller, done) = oneshot::channel();
-        self.commands.send(Command::Start(operation, patience, Caller::Waiting(caller))).await.ok()?;
+        self.commands.send(Command::Start(operation, patience, Instant::now(), Caller::Waiting(caller))).await.ok()?;
         done.await.ok()
     }
 
@@ -357,7 +372,9 @@ impl Lane {
     /// Never blocks, and works from any thread.
     pub fn start(&self, tag: u64, operation: Operation, patience: Duration) {
         match self.commands.try_reserve() {
-            Ok(place) => place.send(Command::Start(operation, patience, Caller::Lane(tag, self.done.clone()))),
+            Ok(place) => {
+                place.send(Command::Start(operation, patience, Instant::now(), Caller::Lane(tag, self.done.clone())))
+            }
             Err(error) => {
                 let why = if error == TrySendError::Full(()) { Unknown::Overloaded } else { Unknown::Stopped };
                 let _ = self.done.send((tag, operation.unanswered(why)));

@@ -147,3 +147,18 @@ fn proofs_that_nobody_awaits_are_looked_through_once() {
     cast(&mut stage, statement(Kind::Vote, 0, &block.header), 0..7);
     assert_eq!(stage.done(late), None, "they were kept");
 }
+
+#[test]
+fn a_gateway_with_few_of_a_shards_fares_subscribes_only_while_receipts_are_slow() {
+    let (mut stage, mut number) = (Stage::with(Options::of_gateway()), 0);
+    let names_after = [30, 100, 30].map(|wait_ms| {
+        for _ in 0..30 {
+            number += 1;
+            stage.pay(&fare(number));
+            stage.wait_ms(wait_ms);
+            stage.reply(A, 0, Settled::new(header(A, 10 * number), &[fare(number)], |_| Outcome::Declined).fast());
+        }
+        Vec::from_iter(stage.subscriptions.drain(..).map(|(_, name)| name != wire::NO_NAME))
+    });
+    assert_eq!(names_after, [vec![], vec![true; SEATS], vec![false; SEATS]]);
+}

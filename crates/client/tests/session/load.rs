@@ -6,7 +6,7 @@ use protocol::wire::Refusal;
 use protocol::*;
 
 /// Each fare has a nonce of its own, and its payers take turns.
-fn fares_of(payers: usize) -> impl Iterator<Item = SignedTransfer> {
+pub fn fares_of(payers: usize) -> impl Iterator<Item = SignedTransfer> {
     let (model, directory) = (fare(0).transfer, Stage::new().session.directory().clone());
     let wallets = (0..).map(|it| SecretKey::derived("rider", it));
     let keys = Vec::from_iter(wallets.filter(|key| directory.shard_of(&Address(key.public())) == A).take(payers));

@@ -10,6 +10,7 @@ mod noise;
 mod reads;
 mod receipts;
 mod saved;
+mod shedding;
 mod stage;
 mod superseded;
 mod top_ups;

@@ -11,7 +11,7 @@ use crate::problem::{Kind, Problem};
 use axum::extract::{FromRequest, Request, State};
 use axum::response::{IntoResponse, Response};
 use client::{ReadToken, Unknown, fresh};
-use protocol::{AccountAction, Invalid, Signature, Transaction};
+use protocol::{AccountAction, Invalid, Signature, Transaction, Verifier, Zip215};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -234,7 +234,7 @@ async fn await_credits(
     token: &mut ReadToken,
     patience: Duration,
 ) -> Result<Option<Duration>, Unknown> {
-    if !gateway.payers.is_well_signed(signed.clone()).await? {
+    if !Zip215.all_valid(&[signed.check()]) {
         return Ok(None);
     }
     gateway.reader.await_credits_for(signed, token, patience).await.map(Some)

@@ -12,7 +12,7 @@ use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use client::Unknown;
-use protocol::{NetworkId, Receipt, Signature, SignedTransfer};
+use protocol::{NetworkId, Receipt, Signature, SignedTransfer, Verifier, Zip215};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Instant;
@@ -125,7 +125,7 @@ pub async fn look_up(
     let mut balance = None;
     if let Some(signature) = signature {
         let signed = SignedTransfer { transfer: receipt.transfer.clone(), signature };
-        if !gateway.payers.is_well_signed(signed.into()).await? {
+        if !Zip215.all_valid(&[signed.check()]) {
             return Err(Problem::malformed("Transfer-Signature", "it is not the payer's signature of this transfer"));
         }
         balance = receipt.settlement.balance.open(&signature);

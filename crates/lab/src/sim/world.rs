@@ -65,9 +65,11 @@ impl World {
         let machines = Machine::all(&mix, &cast.genesis);
         let mut holders = BTreeMap::<_, Vec<_>>::new();
         machines.iter().for_each(|machine| holders.entry(machine.who.key).or_default().push(machine.who.machine));
-        let mut options =
-            || client::Options { verify_each: rng.bool(), check_signatures: rng.bool(), ..Default::default() };
-        let gates = (0..mix.gates).map(|_| Gate::new(&cast.genesis, verifier.clone(), options())).collect();
+        let mut options = |nth| {
+            let usual = if nth == 1 { client::Options::of_gateway() } else { client::Options::default() };
+            client::Options { verify_each: rng.bool(), check_signatures: rng.bool(), ..usual }
+        };
+        let gates = (0..mix.gates).map(|nth| Gate::new(&cast.genesis, verifier.clone(), options(nth))).collect();
         let rushing = machines.iter().filter(|it| mix.liars_rush && it.who.role == Role::Liar);
         Self {
             agenda: Agenda::default(),

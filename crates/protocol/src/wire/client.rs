@@ -75,6 +75,7 @@ pub enum Request {
         word: Witnessed,
     },
     /// L1: send me your ballots for the blocks that hold my transfers. It goes to all seven, under one name.
+    /// [`NO_NAME`](super::NO_NAME) ends that.
     Subscribe {
         name: u64,
     },

@@ -29,6 +29,8 @@ pub const MAX_REQUEST_BYTES: usize = 32 << 10;
 pub const CONNECTION_BITS: u32 = 40;
 /// L1: the most clients that one [`Audience`] names.
 pub const MAX_SUBSCRIBERS: usize = 256;
+/// L1: a client that subscribes under this wants no more ballots. Before link version 7 it was a name like any other.
+pub const NO_NAME: u64 = 0;
 
 /// L4: the most that a [`FinalRun`] holds. No validator holds more than this above its final block, so every log has
 /// final certificates at most this far apart, and can be served in runs that fit a frame.

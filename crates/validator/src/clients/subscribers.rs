@@ -4,7 +4,7 @@ use crate::ClientId;
 use crate::outbox::Outbox;
 use chain::{Chain, Executed};
 use consensus::Mark;
-use protocol::wire::{MAX_SUBSCRIBERS, Reply, Subscriber};
+use protocol::wire::{MAX_SUBSCRIBERS, NO_NAME, Reply, Subscriber};
 use protocol::{Kind, SignedStatement, TransferId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -28,9 +28,11 @@ pub struct Subscribers {
 impl Subscribers {
     pub fn subscribe(&mut self, client: ClientId, name: u64) {
         self.forget(client);
-        let subscriber = Subscriber { access_key: client.key(), name };
-        self.names.insert(client, subscriber);
-        self.connections.insert((subscriber, client));
+        if name != NO_NAME {
+            let subscriber = Subscriber { access_key: client.key(), name };
+            self.names.insert(client, subscriber);
+            self.connections.insert((subscriber, client));
+        }
     }
 
     pub fn forget(&mut self, client: ClientId) {

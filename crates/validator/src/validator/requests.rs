@@ -146,6 +146,10 @@ impl Validator {
 
     fn on_read(&mut self, read: Read, now: Moment) -> Result<(), Refusal> {
         self.ready(now)?;
+        // M7: a leader that is turning riders away leaves reads to its followers.
+        if self.clients.pool.limit.is_overloaded(now) {
+            return Err(Refusal::Busy);
+        }
         self.clients.afford(read.client, Work::Read, now)?;
         self.clients.access.note_floor(read.client, &read.floor);
         self.clients.reads.ask(read, self.blocks.chain(), now, &mut self.out);

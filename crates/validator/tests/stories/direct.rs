@@ -1,7 +1,7 @@
 //! L1: ballots that skip the leader, and what becomes of a fare when they do not arrive.
 
 use crate::stage::{Shard, key, own_transfer};
-use protocol::wire::{ConsensusMessage, MAX_SUBSCRIBERS, PeerMessage, Reply, Request};
+use protocol::wire::{ConsensusMessage, MAX_SUBSCRIBERS, NO_NAME, PeerMessage, Reply, Request};
 use protocol::{Kind, SEATS, SignedTransfer};
 use ridgeline_validator::{ClientId, Input};
 use std::cell::RefCell;
@@ -39,6 +39,11 @@ fn only_a_subscriber_of_the_payers_access_key_gets_votes_and_the_whole_receipt_f
     shard.submit(&own_transfer(1), [0]);
     shard.wait(Duration::from_millis(200));
     assert_eq!((votes_for(&shard, gate), votes_for(&shard, stranger), shard.settlements.len()), (SEATS, 0, 2));
+
+    (0..SEATS).for_each(|seat| _ = shard.flood(seat, [Input::Request(gate, Request::Subscribe { name: NO_NAME })]));
+    shard.submit(&own_transfer(2), [0]);
+    shard.wait(Duration::from_millis(200));
+    assert_eq!((votes_for(&shard, gate), shard.settlements.len()), (SEATS, 3));
 }
 
 #[test]

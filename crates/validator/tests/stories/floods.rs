@@ -199,6 +199,24 @@ fn one_connection_cannot_take_all_the_places_for_reads_that_wait() {
 }
 
 #[test]
+fn a_leader_that_turns_riders_away_leaves_reads_to_its_followers() {
+    let mut shard = Shard::honest_with(Config { shard_rate: 2, ..Config::default() });
+    shard.wait(Duration::from_millis(100));
+    let rider = |number| Input::Request(ClientId(0), Request::Pay(own_transfer(number)));
+    let read = |ticket| Input::Request(ClientId(0), Request::Read { ticket, account: None, floor: Floor::default() });
+
+    shard.flood(0, [read(1)].into_iter().chain((0..4).map(rider)).chain([read(2)]));
+    shard.flood(1, [read(3)]);
+
+    let answers = shard.meddling.replies.iter().filter_map(|(_, reply)| match reply {
+        Reply::Reading { ticket, .. } => Some((*ticket, None)),
+        Reply::Refused { ticket, why } => Some((*ticket, Some(*why))),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(answers), [(1, None), (2, Some(Refusal::Busy)), (3, None)]);
+}
+
+#[test]
 fn a_liar_that_keeps_asking_for_slices_does_not_use_up_the_answers_for_its_shard() {
     let mut shard = Shard::honest();
     shard.wait(Duration::from_millis(100));

@@ -4,8 +4,12 @@
 //! shard, which refill slowly by themselves and faster as receipts arrive. So a censored fare soon reaches the
 //! followers, who hold the leader to it (L3), while a dead or overloaded shard gets little more than it got before.
 
+mod arrivals;
 mod receipts;
 mod sending;
+mod shedding;
+
+pub(super) use shedding::{Shedding, Unanswered};
 
 use super::detour::Detour;
 use super::{Options, Sender, Session, Timer};
@@ -17,7 +21,9 @@ use protocol::{
     Anchor, Invalid, Moment, OperationReceipt, Receipt, SEATS, Settlement, ShardId, Transaction, TransferId, Verified,
     Verifier,
 };
+use shedding::Priority;
 use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 /// The first pause after the leader's refusal.
@@ -38,6 +44,7 @@ pub(super) struct Fare {
     pub signed: Transaction,
     id: TransferId,
     signature_checked: bool,
+    priority: Priority,
     pub shard: ShardId,
     pub detour: Option<Detour>,
     /// Whether the directory marks its shard as stalled.
@@ -116,10 +123,11 @@ impl Fare {
 
 impl Session {
     pub(super) fn start_fare(&mut self, op: OpId, signed: Transaction, shard: ShardId, give_up: Moment, now: Moment) {
-        let mut fare = Box::new(Fare {
+        let fare = Box::new(Fare {
             id: signed.id(),
             signed,
             signature_checked: false,
+            priority: Priority::Low,
             shard,
             detour: None,
             stalled: false,
@@ -141,16 +149,10 @@ impl Session {
         if fare.signed.is_of_another_network(self.network) {
             return self.finish(op, fare.unknown(Unknown::OtherNetwork));
         }
-        let mut validity = fare.signed.check_form(self.network);
-        if self.options.check_signatures {
-            validity = validity.and_then(|()| fare.check_signature(&*self.verifier));
+        match fare.signed.check_form(self.network) {
+            Ok(()) => self.arrivals.push((op, fare)),
+            Err(invalid) => self.finish(op, fare.invalid(invalid)),
         }
-        if let Err(invalid) = validity {
-            return self.finish(op, fare.invalid(invalid));
-        }
-        self.fares_by_id.entry(fare.id).or_default().push(op);
-        self.fares.insert(op, fare);
-        self.enter_shard(op, shard, now);
     }
 
     /// After a change of directory.
@@ -196,6 +198,9 @@ impl Session {
                 (fare.overdue, fare.busy) = (true, why == Refusal::Busy);
                 if fare.busy {
                     state.busy_until = now + NO_ROOM_FOR;
+                    if self.options.sheds_load && fare.priority == Priority::Rider && fare.copies == 1 {
+                        state.shedding.record_busy(state.fares.len() - 1, now);
+                    }
                 } else {
                     fare.rejected = true;
                     state.to_hedge.insert(op);
@@ -218,6 +223,10 @@ impl Session {
         let (state, patience) = (&mut self.shards[from.shard.slot()], self.options.busy_patience);
         state.service.record_busy(from.seat, from.seat == state.target(), now);
         let verdict = state.service.judge_busy(patience, now);
+        if verdict == Some(Duration::ZERO) {
+            state.shedding.record_proof();
+        }
+        let verdict = if state.shedding.is_on(now) { Some(Duration::ZERO) } else { verdict };
         let is_over_its_rate = state.service.is_busy_payer(&self.fares[&op].signed.signer(), now);
         if std::mem::replace(&mut state.busy_patience, verdict) != verdict && verdict.is_some() {
             for waiting in state.fares.clone() {
@@ -232,7 +241,9 @@ impl Session {
         let fare = self.fares.get_mut(&op).expect("a fare's timer ends with it");
         let (shard, started) = (fare.shard, fare.started);
         let state = &mut self.shards[shard.slot()];
-        let is_load = state.service.is_busy_payer(&fare.signed.signer(), now) && !fare.rejected
+        let is_shed = state.shedding.is_on(now) && fare.busy;
+        let is_load = is_shed
+            || state.service.is_busy_payer(&fare.signed.signer(), now) && !fare.rejected
             || state.service.seems_overloaded(now) && fare.busy;
         // A shard that sends receipts is where the directory says, however long its queue.
         let unexplained_since = if is_load { now } else { started };
@@ -246,7 +257,11 @@ impl Session {
             // Under overload every other fare may end here, and "busy" is no sign of a bad signature.
             let is_busy = unknown == Unknown::Refused(Refusal::Busy);
             let validity = if is_busy { Ok(()) } else { fare.check_signature(&*self.verifier) };
+            let unknown = if is_busy && is_shed { Unknown::Shed(shard) } else { unknown };
             let done = validity.map_or_else(|invalid| fare.invalid(invalid), |()| fare.unknown(unknown));
+            if self.options.sheds_load {
+                self.unanswered.insert(fare.id);
+            }
             self.end_fare(op, done);
             return self.doubt_directory(shard, if stalled { Moment(0) } else { unexplained_since }, now);
         }
@@ -283,7 +298,7 @@ impl Session {
         let fare = self.fare(op);
         (fare.shard, fare.stalled) = (shard, stalled);
         let id = fare.id;
-        self.subscribe(shard, id);
+        self.weigh_ballots(shard, id, now);
         self.offer(op, now);
     }
 
@@ -302,6 +317,12 @@ impl Session {
         if copies.len() > 1 {
             copies.retain(|other| *other != op);
             self.fares_by_id.insert(fare.id, copies);
+        }
+        if let Entry::Occupied(mut open) = self.signers.entry(fare.signed.signer()) {
+            *open.get_mut() -= 1;
+            if *open.get() == 0 {
+                open.remove();
+            }
         }
         self.timers.set(Timer::Fare(op), &mut fare.due, Moment::NEVER);
         self.finish(op, done);

@@ -95,5 +95,11 @@ impl Session {
             Some(_) => Effort::Insisted,
         };
         state.service.record_receipt(fare.signed.signer(), effort, records, fare.started, now);
+        if fare.hedged_at.is_none() {
+            state.shedding.record_receipt(now);
+            if !state.service.follows_stall(now) {
+                state.shedding.judge(state.to_resend.len(), now);
+            }
+        }
     }
 }

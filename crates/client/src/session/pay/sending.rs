@@ -15,6 +15,7 @@ impl Session {
         let target = Some((state.target(), state.link(state.target())));
         if std::mem::replace(&mut state.followed, target) != target {
             state.service.record_new_leader();
+            state.shedding.record_new_leader();
             state.to_hedge.clear();
             state.to_resend.clear();
             for op in state.fares.clone() {

@@ -7,6 +7,8 @@ mod bounds;
 mod credits;
 mod figures;
 #[cfg(test)]
+mod gateways;
+#[cfg(test)]
 mod loads;
 mod options;
 mod processors;
@@ -114,7 +116,7 @@ impl Options {
             verify_each: self.load.verify_each,
             check_signatures: false,
             busy_patience: ms(self.load.busy_patience_ms),
-            ..Default::default()
+            ..if self.as_gateways { client::Options::of_gateway() } else { client::Options::default() }
         };
         world.gates.fill_with(|| Gate::new(&world.cast.genesis, world.verifier.clone(), options.clone()));
         Ok(world)

@@ -18,6 +18,9 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = 12, help_heading = "Load")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=100))]
     pub gateways: u16,
+    /// They behave as `ridgeline gateway` does: they shed an overload, and go without ballots where nobody would notice
+    #[arg(long)]
+    pub as_gateways: bool,
 
     /// A faults.csv, in place of the workload's own
     #[arg(long, value_name = "FILE", help_heading = "Validators")]

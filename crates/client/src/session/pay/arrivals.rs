@@ -1,0 +1,78 @@
+//! A turn's new fares. An overloaded shard's excess is refused first, since that costs nothing, and the signatures of the
+//! rest are checked together. Validators charge a forgery to its connection (M7), which at a gateway is everybody's.
+
+use super::{Fare, Priority};
+use crate::session::Session;
+use crate::{OpId, Unknown};
+use protocol::{Invalid, Moment, ShardId};
+use std::collections::BTreeMap;
+
+impl Session {
+    pub(in crate::session) fn admit_arrivals(&mut self, now: Moment) {
+        let mut waiting = std::mem::take(&mut self.arrivals);
+        // The directory may have changed since they came.
+        for (_, fare) in &mut waiting {
+            fare.shard = self.directory.shard_of(&fare.signed.account());
+        }
+        // The places that forgeries took are offered again.
+        while !waiting.is_empty() {
+            let mut entering = BTreeMap::new();
+            let admitted = Vec::from_iter(waiting.extract_if(.., |(_, fare)| self.has_room(fare, &mut entering, now)));
+            if admitted.is_empty() {
+                break;
+            }
+            self.check_and_enter(admitted, now);
+        }
+        for (op, fare) in waiting {
+            if self.priority(&fare) == Priority::Rider {
+                self.shards[fare.shard.slot()].shedding.record_refusal(now);
+            }
+            self.unanswered.insert(fare.id);
+            self.finish(op, fare.unknown(Unknown::Shed(fare.shard)));
+        }
+    }
+
+    fn has_room(&self, fare: &Fare, entering: &mut BTreeMap<ShardId, usize>, now: Moment) -> bool {
+        let state = &self.shards[fare.shard.slot()];
+        // A copy of an open fare is not sent.
+        if !state.shedding.is_on(now) || self.awaits(fare.id) {
+            return true;
+        }
+        let entering = entering.entry(fare.shard).or_default();
+        let has_room = state.shedding.admits(self.priority(fare), state.fares.len() + *entering, now);
+        *entering += usize::from(has_room);
+        has_room
+    }
+
+    /// Of a fare that is not open yet.
+    fn priority(&self, fare: &Fare) -> Priority {
+        let is_low = self.signers.contains_key(&fare.signed.signer()) || self.unanswered.contains(fare.id);
+        if is_low { Priority::Low } else { Priority::Rider }
+    }
+
+    fn check_and_enter(&mut self, fares: Vec<(OpId, Box<Fare>)>, now: Moment) {
+        let verdicts = self
+            .options
+            .check_signatures
+            .then(|| self.verifier.each_valid(&Vec::from_iter(fares.iter().map(|(_, it)| it.signed.check_by(it.id)))));
+        for (at, (op, mut fare)) in fares.into_iter().enumerate() {
+            if verdicts.as_ref().is_some_and(|verdicts| !verdicts[at]) {
+                self.finish(op, fare.invalid(Invalid::BadSignature));
+                continue;
+            }
+            (fare.signature_checked, fare.priority) = (verdicts.is_some(), self.priority(&fare));
+            let copies = self.fares_by_id.entry(fare.id).or_default();
+            // Whoever holds the first will answer for both, so a retry adds nothing to a slow shard's load.
+            if let Some(first) = copies.first().map(|first| &self.fares[first])
+                && (first.shard, first.signed.signature()) == (fare.shard, fare.signed.signature())
+            {
+                fare.given = first.given;
+            }
+            copies.push(op);
+            *self.signers.entry(fare.signed.signer()).or_default() += 1;
+            let shard = fare.shard;
+            self.fares.insert(op, fare);
+            self.enter_shard(op, shard, now);
+        }
+    }
+}
