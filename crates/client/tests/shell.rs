@@ -141,3 +141,45 @@ async fn reads_whose_callers_have_gone_do_not_fill_the_session() {
     }
     assert_eq!(client.status(SHARD, SEAT, PATIENCE).await, Err(Unknown::Refused(Refusal::NotReady)));
 }
+
+#[tokio::test]
+async fn the_time_in_the_queue_counts_towards_the_patience() {
+    let ((genesis, _silent), patience) = (network(), Duration::from_secs(4));
+    let (lane, mut done) = Client::new(&genesis, fixtures::access_key(), options()).lane();
+    lane.start(1, Operation::Pay(fixtures::transfer(0, 1, 5, 0)), patience);
+    // The client's task shares this thread.
+    std::thread::sleep(patience);
+
+    let taken_at = std::time::Instant::now();
+    assert!(matches!(done.recv().await, Some((1, Done::Pay(Payment::Unknown(_))))));
+    assert!(taken_at.elapsed() < patience * 3 / 4, "it has waited {:?} more", taken_at.elapsed());
+}
+
+/// On a gateway's busy core, each of this task's turns stands for one of thousands of connections.
+#[tokio::test]
+async fn a_long_queue_is_served_in_a_few_turns_of_the_other_tasks() {
+    let (genesis, _silent) = network();
+    let (lane, done) = Client::new(&genesis, fixtures::access_key(), options()).lane();
+    let fare = fixtures::transfer(0, 1, 5, 0);
+    (0..4096).for_each(|tag| lane.start(tag, Operation::Pay(fare.clone()), Duration::ZERO));
+
+    let mut turns = 0;
+    while done.len() < 4096 {
+        tokio::task::yield_now().await;
+        turns += 1;
+    }
+    assert!(turns <= 4, "{turns} turns");
+}
+
+#[tokio::test]
+async fn a_fare_keeps_its_permit_after_its_caller_has_left() {
+    let (genesis, listener) = network();
+    let (client, (permit, mut released)) =
+        (Client::new(&genesis, fixtures::access_key(), options()), tokio::sync::oneshot::channel::<()>());
+    let paying = client.pay_with_permit(fixtures::transfer(0, 1, 5, 0).into(), Box::new(permit), PATIENCE);
+    assert!(tokio::time::timeout(Duration::from_millis(50), paying).await.is_err());
+    assert_eq!(released.try_recv(), Err(tokio::sync::oneshot::error::TryRecvError::Empty));
+
+    tokio::spawn(serve(listener, 0));
+    assert!(released.await.is_err());
+}

@@ -162,7 +162,7 @@ impl Front {
         // A shard that is overloaded is so behind every gateway.
         let tries_spare = has_spare && self.spare_after.is_some();
         if reply.as_ref().is_none_or(|it| tries_spare && it.is_unknown && it.retry_after.is_none()) {
-            from = 1 - from;
+            from = if has_spare { 1 - from } else { from };
             let answer = other.unwrap_or_else(|| ask(&mut gate.lines[from], &request)).await?;
             reply = gate.keep(from, answer).or(reply);
         } else {
