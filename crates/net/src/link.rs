@@ -1,6 +1,7 @@
 //! One TLS connection and its two buffers. Neither buffer holds any memory while the link is idle (N2).
 
 use crate::LinkError;
+use rustix::event::{PollFd, PollFlags};
 use rustls::Connection;
 use std::io::{self, BufRead, IoSlice, Write};
 use std::mem;
@@ -66,6 +67,11 @@ impl Link {
 
     pub fn unsent_bytes(&self) -> usize {
         self.outbox.len() + self.leaving_bytes
+    }
+
+    /// Ready when there is something to read, or room for what is unsent.
+    pub fn poll_fd(&self) -> PollFd<'_> {
+        PollFd::new(&self.socket, if self.unsent_bytes() > 0 { PollFlags::IN | PollFlags::OUT } else { PollFlags::IN })
     }
 
     /// Takes all the `pieces`, behind what is queued, and flushes.

@@ -122,6 +122,26 @@ async fn frames_of_every_size_arrive_in_order_and_the_answer_takes_the_same_link
 }
 
 #[tokio::test]
+async fn only_the_named_validators_end_a_sleep() {
+    let (mut a, mut b) = two_validators();
+    let mut client = connected_client(&mut a).await;
+    b.links.send(a.remote(), b"hello");
+    until([&mut a, &mut b], |[a, _]| !a.frames.is_empty()).await;
+    let slept = |longest| {
+        let began = std::time::Instant::now();
+        a.links.sleep_but_for(&[b.member.key], longest).unwrap();
+        began.elapsed()
+    };
+
+    client.links.send(a.remote(), b"fare");
+    client.links.flush();
+    assert!(slept(Duration::from_millis(50)) >= Duration::from_millis(50));
+    b.links.send(a.remote(), b"vote");
+    b.links.flush();
+    assert!(slept(PATIENCE) < PATIENCE);
+}
+
+#[tokio::test]
 async fn waiting_alone_is_enough_to_be_woken() {
     let (mut a, mut b) = two_validators();
     let (to_b, mut heard) = (b.remote(), 0);

@@ -16,8 +16,6 @@ use validator::{Core, Input, Output, WriteId};
 
 const MAX_NEWS: usize = 64;
 const MIN_REST: Duration = Duration::from_millis(1);
-/// A read may have to wait this long.
-const MAX_REST: Duration = Duration::from_millis(12);
 
 /// From other threads to the loop.
 pub(crate) enum News {
@@ -186,11 +184,8 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
 
     /// At rush hour a fare arrives every millisecond, and waking for it costs more than taking it in.
     fn rest(&mut self, until_deadline: Duration) -> bool {
-        let rests = until_deadline > MIN_REST && self.core.can_rest() && self.network.can_rest();
-        if rests {
-            std::thread::sleep(until_deadline.min(MAX_REST));
-        }
-        rests
+        let longest = self.core.longest_rest().min(until_deadline);
+        longest > MIN_REST && !self.syncer.is_lent() && self.network.rest(longest)
     }
 
     fn carry_out(&mut self, output: Output) -> Result<(), store::Error> {

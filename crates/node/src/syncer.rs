@@ -78,6 +78,11 @@ impl Syncer {
         self.jobs.push(job);
     }
 
+    /// Whether the end of a sync will come as news.
+    pub fn is_lent(&self) -> bool {
+        self.writer.is_none()
+    }
+
     /// Whether [`Self::work`] would do anything.
     pub fn has_work(&self) -> bool {
         self.writer.as_ref().is_some_and(|it| !self.jobs.is_empty() || !it.writer.is_idle())

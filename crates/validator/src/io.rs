@@ -4,6 +4,7 @@ use crate::Event;
 use chain::Snapshot;
 use protocol::wire::{PartId, PeerMessage, Reply, Request};
 use protocol::{Height, Member, Moment, Now, PublicKey, Rules};
+use std::time::Duration;
 
 /// What a shell drives. It hands over every input that is ready, polls once, carries out the outputs in order, and
 /// sleeps until the next input or the deadline.
@@ -15,10 +16,10 @@ pub trait Core {
     /// When to poll again if nothing arrives.
     fn deadline(&self) -> Moment;
 
-    /// Whether no fare would gain by any input's being handled before the deadline. The shell may then let inputs
-    /// gather for a few milliseconds, and wake once for them all.
-    fn can_rest(&self) -> bool {
-        false
+    /// For how long inputs may gather, so that the shell wakes once for them all. The deadline ends a rest, and so does
+    /// anything from the validator's own committee.
+    fn longest_rest(&self) -> Duration {
+        Duration::ZERO
     }
 }
 

@@ -35,6 +35,7 @@ use fastrand::Rng;
 use protocol::wire::Request;
 use protocol::{Moment, Now, PublicKey, SecretKey, Transaction};
 use stage::Stage;
+use std::time::Duration;
 use validator::{ClientId, Core, Input, Output, Validator};
 
 /// One way of lying. Whatever a method returns goes on to the validator inside, or out to the world.
@@ -153,8 +154,8 @@ impl Core for Liar {
         self.tactics.iter().map(|tactic| tactic.deadline()).fold(self.stage.validator.deadline(), Moment::min)
     }
 
-    fn can_rest(&self) -> bool {
-        self.tactics.is_empty() && self.stage.validator.can_rest()
+    fn longest_rest(&self) -> Duration {
+        if self.tactics.is_empty() { self.stage.validator.longest_rest() } else { Duration::ZERO }
     }
 }
 

@@ -20,7 +20,6 @@ use validator::{Acquaintances, Config, Core, Event, Input, Output, Setup, Valida
 
 /// As in the node's loop.
 const MIN_REST: Duration = ms(1);
-const MAX_REST: Duration = ms(12);
 
 /// The standbys that follow no shard yet count as one of their own, so that faults hit them too.
 pub const SPARE: ShardId = ShardId(u16::MAX - 1);
@@ -89,6 +88,7 @@ pub struct Process {
     inbox: Vec<Input>,
     /// Until when it lets inputs gather, since its core has said that it can.
     rests_until: Moment,
+    busy_until: Moment,
     pub links: Links,
 }
 
@@ -192,12 +192,22 @@ impl World {
         };
         self.trace.note(now, Party::Machine(index), format_args!("starts at {:?}", validator.chain().tip()));
         self.checks.observe(Seen::Started(&who, &validator));
-        let (paused, syncs, sync_is_lent, inbox, rests_until, links) = Default::default();
+        let (paused, syncs, sync_is_lent, inbox, rests_until, busy_until, links) = Default::default();
         let mut core = Liar::new(validator, key, self.rng.u64(..));
         let machine = &mut self.machines[index];
         std::mem::swap(core.memory(), &mut machine.memory);
-        machine.process =
-            Some(Process { core, storage, paused, syncs, sync_is_lent, began: now, inbox, rests_until, links });
+        machine.process = Some(Process {
+            core,
+            storage,
+            paused,
+            syncs,
+            sync_is_lent,
+            began: now,
+            inbox,
+            rests_until,
+            busy_until,
+            links,
+        });
         (machine.has_power, machine.life) = (true, machine.life + 1);
         machine.taint.restarted();
         machine.alarm.set(now, Party::Machine(index), &mut self.agenda);
@@ -241,7 +251,13 @@ impl World {
     pub fn give(&mut self, index: usize, input: Input) {
         let machine = &mut self.machines[index];
         let Some(process) = &mut machine.process else { return };
-        if process.inbox.is_empty() || matches!(input, Input::Synced(_)) {
+        let committee = process.core.validator().replica().committee();
+        let ends_rest = process.rests_until > self.agenda.now()
+            && matches!(&input, Input::Message(from, _) | Input::LinkDown(from) if committee.seat_of(from).is_some());
+        if ends_rest {
+            process.rests_until = self.agenda.now();
+        }
+        if process.inbox.is_empty() || ends_rest || matches!(input, Input::Synced(_)) {
             let delay = Duration::from_micros(self.rng.u64(1..=self.mix.wake_up.as_micros() as u64));
             machine.alarm.set(self.agenda.now() + delay, Party::Machine(index), &mut self.agenda);
         }
@@ -267,8 +283,9 @@ impl World {
         let (party, now, machine) = (Party::Machine(index), self.now(), &mut self.machines[index]);
         let is_blocked = |process: &Process| process.paused || syncs_block && process.storage.is_syncing();
         let Some(process) = machine.process.as_mut().filter(|it| !is_blocked(it)) else { return };
-        if now < process.rests_until {
-            return machine.alarm.set(process.rests_until, party, &mut self.agenda);
+        let free_at = process.rests_until.max(process.busy_until);
+        if now < free_at {
+            return machine.alarm.set(free_at, party, &mut self.agenda);
         }
         if !self.claim_processor(index) {
             return;
@@ -286,10 +303,10 @@ impl World {
 
         let Machine { process: Some(process), alarm, .. } = &mut self.machines[index] else { return };
         let deadline = Moment(process.began.0.saturating_add(process.core.deadline().0));
-        if deadline.since(now) > MIN_REST && process.core.can_rest() && !process.storage.is_syncing() {
-            process.rests_until = deadline.min(now + MAX_REST);
+        if deadline.since(now) > MIN_REST && !process.storage.is_syncing() {
+            process.rests_until = deadline.min(now + process.core.longest_rest());
         }
-        process.rests_until = process.rests_until.max(busy_until);
+        process.busy_until = busy_until;
         alarm.set(deadline.max(now + Duration::from_micros(1)), party, &mut self.agenda);
     }
 

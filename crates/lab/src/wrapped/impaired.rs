@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use validator::{Core, Input, Output};
 
+/// An input's delay runs from when it is read, so a rest lengthens it as no real network would.
+const MAX_DISTANT_REST: Duration = Duration::from_millis(3);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Impairments {
     /// Added to all that it sends.
@@ -156,9 +159,8 @@ impl<C: Core> Core for Impaired<C> {
         self.deadline_but_for_fares().min(self.arriving.next_due())
     }
 
-    /// An input's delay runs from when it is handed over, so resting would lengthen it.
-    fn can_rest(&self) -> bool {
-        self.distances.are_all_zero() && self.core.can_rest()
+    fn longest_rest(&self) -> Duration {
+        self.core.longest_rest().min(if self.distances.are_all_zero() { Duration::MAX } else { MAX_DISTANT_REST })
     }
 }
 

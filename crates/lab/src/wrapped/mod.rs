@@ -102,7 +102,7 @@ impl Core for Steered {
         if fares_can_wait { self.core.deadline_but_for_fares() } else { self.core.deadline() }
     }
 
-    fn can_rest(&self) -> bool {
-        self.core.can_rest()
+    fn longest_rest(&self) -> Duration {
+        self.core.longest_rest()
     }
 }

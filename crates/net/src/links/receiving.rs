@@ -5,11 +5,13 @@ use super::silence::{Pulse, Silence};
 use super::{Event, Links, Open, Remote};
 use crate::LinkError;
 use crate::wakeups::Source;
+use protocol::PublicKey;
 use protocol::codec::Malformed;
 use protocol::wire::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES};
 use std::future::poll_fn;
-use std::mem;
 use std::task::{Context, Poll};
+use std::time::Duration;
+use std::{io, mem};
 use tokio::time::Instant;
 
 pub(super) const READ_BYTES: usize = 64 << 10;
@@ -27,6 +29,17 @@ impl Links {
         } else {
             poll_fn(|context| self.wakeups.poll_any(context)).await;
         }
+    }
+
+    /// Blocks the thread for at most so long. Only the links to these validators end that early, and other sockets cost no
+    /// wake-up, which they would in the runtime.
+    pub fn sleep_but_for(&self, validators: &[PublicKey], longest: Duration) -> io::Result<()> {
+        let ids = validators.iter().filter_map(|key| self.peers.get(key)).flat_map(|peer| &peer.links);
+        // Another link may be left unread, and would end every sleep.
+        let listed = ids.map(|id| &self.open[id]).filter(|open| open.is_listed_validator);
+        let mut sockets = Vec::from_iter(listed.map(|open| open.link.poll_fd()));
+        rustix::event::poll(&mut sockets, Some(&longest.try_into().map_err(io::Error::other)?))?;
+        Ok(())
     }
 
     /// Whether anything is known to be waiting for [`receive`](Self::receive).

@@ -8,6 +8,7 @@ use net::{Event, LinkError, Links, Remote};
 use protocol::wire::{CatchUp, ConsensusMessage, Membership, PeerMessage, Relay};
 use protocol::{Moment, PublicKey, codec};
 use std::collections::HashSet;
+use std::time::Duration;
 use validator::{ClientId, Input, Output};
 
 pub(crate) use thread::SocketThread;
@@ -19,8 +20,8 @@ pub(crate) trait Network {
 
     fn flush(&mut self, now: Moment);
 
-    /// Whether the loop may let inputs gather, to save wake-ups.
-    fn can_rest(&self) -> bool;
+    /// Lets inputs gather for at most so long, or until the committee speaks. Says whether it has.
+    fn rest(&mut self, longest: Duration) -> bool;
 
     /// Waits until there may be something to receive. It is safe to cancel.
     async fn ready(&mut self);
@@ -36,12 +37,15 @@ pub(crate) struct Sockets {
     refusing: HashSet<PublicKey>,
     /// Those of governance that have not answered a report. The next goes to another, and counts against these too.
     reported_to: HashSet<PublicKey>,
+    /// Those who have spoken of agreement on their present links. Every seat does as soon as it has one.
+    colleagues: Vec<PublicKey>,
     clock: Clock,
 }
 
 impl Sockets {
     pub fn new(links: Links, clock: Clock) -> Self {
-        Self { links, floor_links: FloorLinks::default(), refusing: HashSet::new(), reported_to: HashSet::new(), clock }
+        let (floor_links, refusing, reported_to, colleagues) = Default::default();
+        Self { links, floor_links, refusing, reported_to, colleagues, clock }
     }
 
     /// Each input comes with the size of its frame.
@@ -52,6 +56,9 @@ impl Sockets {
                 Event::Frame(Remote::Validator(key), bytes) => {
                     let message = codec::decode(bytes)?;
                     self.floor_links.carried(key, &message);
+                    if matches!(message, PeerMessage::Consensus(_)) && !self.colleagues.contains(&key) {
+                        self.colleagues.push(key);
+                    }
                     Input::Message(key, message)
                 }
                 Event::Frame(Remote::Client(id), bytes) => Input::Request(ClientId(id), codec::decode(bytes)?),
@@ -71,6 +78,7 @@ impl Sockets {
                     } else {
                         tracing::debug!("no link to the validator {key:?}: {why}");
                     }
+                    self.colleagues.retain(|&other| other != key);
                     Input::LinkDown(key)
                 }
             };
@@ -128,9 +136,9 @@ impl Network for Sockets {
         self.floor_links.take_unneeded(now).into_iter().for_each(|key| self.links.hang_up(key));
     }
 
-    /// A flood would not be read as fast as it comes.
-    fn can_rest(&self) -> bool {
-        !self.links.has_unread()
+    fn rest(&mut self, longest: Duration) -> bool {
+        // A flood would not be read as fast as it comes.
+        !self.links.has_unread() && self.links.sleep_but_for(&self.colleagues, longest).is_ok()
     }
 
     async fn ready(&mut self) {

@@ -133,7 +133,7 @@ impl Network for SocketThread {
     }
 
     /// With cores to spare, fares are better admitted and verified before their block is due.
-    fn can_rest(&self) -> bool {
+    fn rest(&mut self, _: Duration) -> bool {
         false
     }
 

@@ -121,7 +121,7 @@ impl Core for Watched {
         self.validator.deadline()
     }
 
-    fn can_rest(&self) -> bool {
-        self.validator.can_rest()
+    fn longest_rest(&self) -> Duration {
+        self.validator.longest_rest()
     }
 }

@@ -45,6 +45,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+/// A read may have to wait this long for a leader that gathers fares.
+const MAX_REST: Duration = Duration::from_millis(12);
 
 pub struct Validator {
     key: PublicKey,
@@ -183,9 +185,8 @@ impl Core for Validator {
         self.duties_due.unwrap_or_else(|| self.next_duty()).min(self.next_block())
     }
 
-    /// A leader between blocks, whose next one is already due at a set time.
-    fn can_rest(&self) -> bool {
-        self.proposer.pacer.is_idle() && self.is_gathering_fares()
+    fn longest_rest(&self) -> Duration {
+        if self.is_gathering_fares() { MAX_REST } else { Duration::ZERO }
     }
 }
 
