@@ -4,7 +4,7 @@ use crate::ClientId;
 use crate::outbox::Outbox;
 use chain::Chain;
 use protocol::wire::{Refusal, Reply};
-use protocol::{Address, Floor, Height, Moment, ShardId};
+use protocol::{Address, BlockId, Floor, Height, Moment, ShardId};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -91,9 +91,11 @@ impl Reads {
         self.awaited.retain(|_, (_, until)| now < *until);
     }
 
-    /// X3: the shards whose credits a read is waiting for. Every poll asks, so it must not walk the reads.
-    pub fn awaited(&self) -> impl Iterator<Item = ShardId> {
-        self.awaited.keys().copied()
+    /// X3: the shards whose credits a read is waiting for, and that no block up to `head` has. Every poll asks, so it
+    /// must not walk the reads.
+    pub fn awaited(&self, chain: &Chain, head: BlockId) -> impl Iterator<Item = ShardId> {
+        let received = move |peer| chain.get(&head.hash).unwrap_or(chain.tip()).counts(peer).received;
+        self.awaited.iter().filter(move |&(&peer, &(most, _))| received(peer) < most).map(|(&peer, _)| peer)
     }
 
     pub fn deadline(&self) -> Moment {

@@ -374,7 +374,8 @@ impl Validator {
         let chain = blocks.chain();
         relay.advance(replica, chain, next_block, now, out);
         clients.reads.expire(now, out);
-        clients.reads.awaited().for_each(|peer| relay.hurry(peer, chain, now, out));
+        let head = top_ups::branch(replica, blocks).head;
+        clients.reads.awaited(chain, head).for_each(|peer| relay.hurry(peer, chain, now, out));
         let listed = blocks.successors.as_ref();
         let committee = listed.filter(|listed| listed.epoch > chain.committee().epoch).unwrap_or(chain.committee());
         let is_stalled = self.bulletins.directory(chain).is_stalled(chain.shard());
