@@ -59,11 +59,11 @@ pub trait DiskFile: Sized {
     /// zeros. Otherwise, or if that fails, it does nothing.
     fn reserve(&self, _pages: u64) {}
 
-    /// Returns once both writes are durable. Until then the disk may take them in any order. The second must fall
-    /// within pages of its file that have been written and synced before. Only the first is sure to get a sync of
-    /// its own file, so the loss of the second must cost nothing by itself.
-    fn write_both_synced(writes: [Write<Self>; 2]) -> io::Result<()> {
-        write_in_turn(writes)
+    /// Returns once both `writes` are durable. Until then the disk may take them, and the `note`, in any order. All but
+    /// the first must fall within pages that have been written and synced before. Only the first is sure to get a sync of
+    /// its own file, so the loss of the others must cost nothing by itself.
+    fn write_both_synced(writes: [Write<Self>; 2], note: Option<Write<Self>>) -> io::Result<()> {
+        write_in_turn(writes, note)
     }
 }
 
@@ -74,7 +74,14 @@ pub struct Write<'a, F> {
     pub pages: &'a [Page],
 }
 
-pub(crate) fn write_in_turn(writes: [Write<impl DiskFile>; 2]) -> io::Result<()> {
+impl<F: DiskFile> Write<'_, F> {
+    pub(crate) fn unsynced(&self) -> io::Result<()> {
+        self.file.write(self.at, self.pages)
+    }
+}
+
+pub(crate) fn write_in_turn<F: DiskFile>(writes: [Write<F>; 2], note: Option<Write<F>>) -> io::Result<()> {
+    note.iter().try_for_each(Write::unsynced)?;
     writes.into_iter().try_for_each(|Write { file, at, pages }| file.write_synced(at, pages))
 }
 

@@ -3,10 +3,12 @@
 use crate::disk::write_in_turn;
 use crate::error::Doing;
 use crate::ext4::{self, Device};
-use crate::{Disk, DiskFile, Error, PAGE_BYTES, Page, Write};
+use crate::ring;
+use crate::{Disk, DiskFile, END_FILES, Error, FileKind, PAGE_BYTES, Page, Write};
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, thread};
@@ -45,12 +47,25 @@ impl Folder {
         let lock = File::options().append(true).create(true).open(path.join(LOCK_FILE)).doing("lock", &name)?;
         for _ in 0..LOCK_ATTEMPTS {
             match lock.try_lock() {
-                Ok(()) => return Ok(Self { path: path.to_owned(), _lock: Arc::new(Lock(lock)) }),
+                Ok(()) => {
+                    let folder = Self { path: path.to_owned(), _lock: Arc::new(Lock(lock)) };
+                    return folder.await_stray_writes().doing("lock", &name).map(|()| folder);
+                }
                 Err(TryLockError::WouldBlock) => thread::sleep(LOCK_PAUSE),
                 Err(TryLockError::Error(error)) => return Err(error).doing("lock", &name),
             }
         }
         Err(Error::InUse(path.to_owned()))
+    }
+
+    /// See [`FolderFile::pin`]. A file that cannot be opened is for the log to judge.
+    fn await_stray_writes(&self) -> io::Result<()> {
+        let is_log =
+            |name: &String| FileKind::of(name) == Some(FileKind::Segment) || END_FILES.contains(&name.as_str());
+        // NFS gives this lock only to a writer.
+        let open = |name| File::options().write(true).open(self.path.join(name));
+        let files = self.list()?.into_iter().filter(is_log).flat_map(open);
+        files.map(Lock).try_for_each(|lock| lock.0.lock())
     }
 
     pub fn is_locked(path: &Path) -> bool {
@@ -63,7 +78,7 @@ impl Folder {
         // A file system that refuses direct I/O goes through the page cache, which is slower and as durable.
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
-        Ok(FolderFile { file, flush_group: OnceLock::new() })
+        Ok(FolderFile { file, flush_group: OnceLock::new(), is_pinned: AtomicBool::new(false) })
     }
 }
 
@@ -105,9 +120,16 @@ impl Disk for Folder {
 pub struct FolderFile {
     file: File,
     flush_group: OnceLock<Option<Device>>,
+    is_pinned: AtomicBool,
 }
 
 impl FolderFile {
+    /// A write in a ring may outlive its process, and so the folder's lock. But it keeps its file open, and with it this
+    /// lock, for which the next owner of the folder waits.
+    fn pin(&self) -> io::Result<()> {
+        if self.is_pinned.swap(true, Relaxed) { Ok(()) } else { self.file.lock_shared() }
+    }
+
     /// Whether a sync of this file also makes durable what has been overwritten in the other.
     fn syncs_for(&self, other: &Self) -> bool {
         let [ours, theirs] = [self, other].map(|it| *it.flush_group.get_or_init(|| ext4::flush_group(&it.file)));
@@ -156,12 +178,15 @@ impl DiskFile for FolderFile {
     }
 
     /// One flush for both, where that is sound. Flushes are what logs that share a disk queue for.
-    fn write_both_synced(writes: [Write<Self>; 2]) -> io::Result<()> {
+    fn write_both_synced(writes: [Write<Self>; 2], note: Option<Write<Self>>) -> io::Result<()> {
         let [first, second] = &writes;
         if !first.file.syncs_for(second.file) {
-            return write_in_turn(writes);
+            return write_in_turn(writes, note);
         }
-        writes.iter().try_for_each(|write| write.file.write(write.at, write.pages))?;
+        let all = Vec::from_iter(writes.iter().chain(&note));
+        all.iter().try_for_each(|write| write.file.pin())?;
+        let direct = all.iter().map(|it| (&it.file.file, offset(it.at), bytemuck::cast_slice(it.pages)));
+        ring::write_all(&Vec::from_iter(direct))?;
         // Not `write_synced`, which may take its own pages through the cache and flush no others.
         first.file.sync()
     }
@@ -180,6 +205,20 @@ mod tests {
         drop(folder);
 
         assert!(!Folder::is_locked(dir.path()));
+    }
+
+    #[test]
+    fn a_new_owner_waits_for_a_write_that_has_outlived_the_last() {
+        let dir = tempfile::tempdir().unwrap();
+        let in_flight = Folder::lock(dir.path()).unwrap().create(END_FILES[1]).unwrap();
+        in_flight.pin().unwrap();
+
+        thread::scope(|scope| {
+            let next = scope.spawn(|| Folder::lock(dir.path()).unwrap());
+            thread::sleep(Duration::from_millis(100));
+            assert!(!next.is_finished());
+            drop(in_flight);
+        });
     }
 
     #[test]

@@ -12,6 +12,7 @@ mod log;
 #[cfg(feature = "fixtures")]
 mod memory;
 mod page;
+mod ring;
 mod snapshot;
 
 pub use disk::{Disk, DiskFile, FileKind, PAGE_BYTES, Page, Write};

@@ -324,11 +324,12 @@ impl DiskFile for MemoryFile {
         Ok(())
     }
 
-    /// Four changes. From one call to the next, either write may come first, and either sync.
-    fn write_both_synced(mut writes: [Write<Self>; 2]) -> io::Result<()> {
+    /// From one call to the next, any write may come first, and either sync.
+    fn write_both_synced(mut writes: [Write<Self>; 2], note: Option<Write<Self>>) -> io::Result<()> {
         let mut order = Rng::with_seed(writes[0].file.disk.changes());
-        order.shuffle(&mut writes);
-        writes.iter().try_for_each(|write| write.file.write(write.at, write.pages))?;
+        let mut all = Vec::from_iter(writes.iter().chain(&note));
+        order.shuffle(&mut all);
+        all.into_iter().try_for_each(Write::unsynced)?;
         order.shuffle(&mut writes);
         writes.iter().try_for_each(|write| write.file.sync())
     }

@@ -151,7 +151,7 @@ fn newest_segment(siege: &Siege, id: ValidatorId) -> Option<PathBuf> {
 
 #[test]
 fn flipped_bits_in_a_snapshot_or_in_old_batches_cost_no_vote_and_at_the_logs_end_a_rejoin() {
-    let siege = siege_with_small_segments();
+    let siege = siege_with_small_segments().start();
     siege.under_load(15, |_| {
         for (id, prefixes, to_the_end) in [
             (seat(0), &["snapshot"][..], false),
@@ -256,11 +256,10 @@ fn restart(siege: &Siege, id: ValidatorId) -> String {
 }
 
 fn siege_with_small_segments() -> Siege {
-    let siege = Siege::prepare(|config| {
+    Siege::prepare(|config| {
         config.validator.snapshot_every_bytes = 100_000;
         (config.store.segment_bytes, config.store.retain_bytes) = (256 << 10, 0);
-    });
-    siege.start()
+    })
 }
 
 const TAKES_ITS_DISK_FOR_LOST: &str = "the disk is empty, damaged or old; signing nothing until a rejoin";
@@ -269,7 +268,7 @@ const TAKES_ITS_DISK_FOR_LOST: &str = "the disk is empty, damaged or old; signin
 /// nothing signed from it, and so nothing to lose. Then the disk is left unharmed, and there is another kill.
 #[test]
 fn one_flipped_bit_in_the_newest_vote_costs_a_rejoin_only_if_its_copy_is_harmed_too() {
-    let siege = siege_with_small_segments();
+    let siege = siege_with_small_segments().start();
     siege.under_load(15, |_| {
         for (id, with_snapshots, with_copies) in
             [(seat(2), false, true), (seat(4), true, true), (seat(5), false, false)]
@@ -307,7 +306,7 @@ fn flipped_bits_after_a_kill_at_a_rollover_cost_a_rejoin_if_they_cost_a_vote() {
     const FIRST_IS_WRITTEN: u32 = 1;
     const FIRST_IS_SYNCED: u32 = 3;
     const SECOND_IS_SYNCED: u32 = 7;
-    let siege = siege_with_small_segments();
+    let siege = siege_with_small_segments().without_rings().start();
     siege.under_load(15, |_| {
         for (id, prefixes, moment, rejoins) in [
             (seat(0), &["snapshot"][..], FIRST_IS_WRITTEN, Some(false)),

@@ -2,6 +2,7 @@
 // that are added to the calendar clock, and the error with which every write and sync fails from then on, if not 0.
 // A third number has the process killed after that many writes, counted from the first batch of its log's next segment.
 // A negative error makes syncs slow, and fails those that the validator then leaves to its second thread.
+// If there is a file of that name with `.no-rings` after it, io_uring is refused, as in a container. Only then can writes be counted.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -54,13 +55,13 @@ int fdatasync(int file) {
 }
 
 // The store makes some system calls without the C library, so they are failed in the kernel.
-static void fail_calls(int error, int syncs_too) {
+static void fail_calls(int write_call, int error, int syncs_too) {
 #define FAIL(call, is_on) \
     BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1), \
     BPF_STMT(BPF_RET | BPF_K, is_on ? SECCOMP_RET_ERRNO | error : SECCOMP_RET_ALLOW)
     struct sock_filter rules[] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
-        FAIL(SYS_pwritev2, 1), FAIL(SYS_fdatasync, syncs_too), FAIL(SYS_fsync, syncs_too),
+        FAIL(write_call, 1), FAIL(SYS_fdatasync, syncs_too), FAIL(SYS_fsync, syncs_too),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
     };
     struct sock_fprog program = {sizeof rules / sizeof *rules, rules};
@@ -75,10 +76,10 @@ static void *watch(void *path) {
         if (!file) continue;
         if (fscanf(file, "%ld %d %d", &seconds, &error, &last) >= 2) skew = seconds;
         fclose(file);
-        if (error > 0) fail_calls(error, 1);
+        if (error > 0) fail_calls(SYS_pwritev2, error, 1);
         if (error < 0) lent_error = -error;
         // Without that call, the store writes through the C library and then syncs.
-        if (last || error < 0) fail_calls(ENOSYS, 0);
+        if (last || error < 0) fail_calls(SYS_pwritev2, ENOSYS, 0);
         last_write = last;
     }
     return NULL;
@@ -87,5 +88,8 @@ static void *watch(void *path) {
 __attribute__((constructor)) static void begin(void) {
     pthread_t thread;
     true_clock = dlsym(RTLD_NEXT, "clock_gettime");
+    char path[4096];
+    snprintf(path, sizeof path, "%s.no-rings", getenv("MISHAPS"));
+    if (!access(path, F_OK)) fail_calls(SYS_io_uring_setup, EPERM, 0);
     pthread_create(&thread, NULL, watch, getenv("MISHAPS"));
 }

@@ -68,6 +68,12 @@ impl Siege {
         Self { validators: validators.unwrap(), network, rig }
     }
 
+    /// See mishaps.c.
+    pub fn without_rings(self) -> Self {
+        (0..Seat::COUNT).for_each(|it| fs::write(self.network.folder(seat(it)).join("mishaps.no-rings"), "").unwrap());
+        self
+    }
+
     pub fn start(self) -> Self {
         self.validators.start_all(&|_| ()).and_then(|()| self.validators.wait_ready(DEADLINE, &|_| ())).unwrap();
         self

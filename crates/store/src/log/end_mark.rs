@@ -170,7 +170,14 @@ impl<D: Disk> EndMark<D> {
     }
 
     /// Makes this write of a batch to its segment, and returns once both it and a mark of it are durable.
-    pub fn write_marked(&mut self, disk: &D, segment: &str, write: Write<D::File>, batch: &Batch) -> Result<(), Error> {
+    pub fn write_marked(
+        &mut self,
+        disk: &D,
+        segment: &str,
+        write: Write<D::File>,
+        note: Option<Write<D::File>>,
+        batch: &Batch,
+    ) -> Result<(), Error> {
         if let (Some(file), Some(place)) = (&self.file, self.next_copy)
             && write.pages.len() as u64 <= COPY_PAGES
         {
@@ -178,8 +185,9 @@ impl<D: Disk> EndMark<D> {
             pages.resize(pages.len().max(2), pages[0]);
             self.next_copy = Some(1 - place);
             let copy = Write { file, at: first_page_of(place), pages: &pages };
-            return D::File::write_both_synced([write, copy]).doing("write and sync", segment);
+            return D::File::write_both_synced([write, copy], note).doing("write and sync", segment);
         }
+        note.iter().try_for_each(Write::unsynced).doing("write", super::last_begun::NAME)?;
         write.file.write_synced(write.at, write.pages).doing("write and sync", segment)?;
         self.advance(disk, batch.label.batch + 1)
     }

@@ -9,7 +9,7 @@
 use crate::disk::sync_names;
 use crate::error::Doing;
 use crate::page::{self, Home, Label, Scan};
-use crate::{Disk, DiskFile, Error, Page};
+use crate::{Disk, DiskFile, Error, Page, Write};
 use protocol::version::FIRST_LAYOUT;
 use std::io::ErrorKind;
 
@@ -19,6 +19,7 @@ const HOME: Home = Home { magic: *b"RB", number: 0 };
 pub(super) struct LastBegun<D: Disk> {
     /// None while there is no file with its page.
     file: Option<D::File>,
+    page: Vec<Page>,
 }
 
 fn page_of(batch: u64) -> Vec<Page> {
@@ -29,12 +30,12 @@ impl<D: Disk> LastBegun<D> {
     /// With the number. All batches before it had been synced.
     pub fn read(disk: &D) -> Result<(Self, u64), Error> {
         let file = match disk.open(NAME) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok((Self { file: None }, 0)),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok((Self { file: None, page: Vec::new() }, 0)),
             opened => opened.doing("open", NAME)?,
         };
         let pages = file.pages().doing("read", NAME)?.min(1);
         let found = Scan::new(disk.open(NAME).doing("open", NAME)?, NAME.into(), HOME, 0..pages).next()?;
-        Ok((Self { file: (pages > 0).then_some(file) }, found.map_or(0, |it| it.label.batch)))
+        Ok((Self { file: (pages > 0).then_some(file), page: Vec::new() }, found.map_or(0, |it| it.label.batch)))
     }
 
     /// Goes back to the last batch that the end mark has counted, since a later one was torn. A disk without the room
@@ -55,7 +56,9 @@ impl<D: Disk> LastBegun<D> {
         }
     }
 
-    pub fn note(&self, batch: u64) -> Result<(), Error> {
-        self.file.iter().try_for_each(|file| file.write(0, &page_of(batch))).doing("write", NAME)
+    /// What is to be written with that batch.
+    pub fn note(&mut self, batch: u64) -> Option<Write<'_, D::File>> {
+        self.page = page_of(batch);
+        self.file.as_ref().map(|file| Write { file, at: 0, pages: &self.page })
     }
 }

@@ -113,12 +113,12 @@ impl<D: Disk> Log<D> {
         let first_claimed = self.first_needed(self.config.retain_bytes.min(MAX_CLAIMED_BYTES));
         self.next.claim = self.next.claim.max(first_claimed.first_batch);
 
-        self.last_begun.note(self.next.batch).inspect_err(|_| self.stopped = true)?;
+        let note = self.last_begun.note(self.next.batch);
         let batch = Batch { label: self.next, bytes };
         let segment = self.segments.back_mut().expect("there is always a segment");
         let pages = &page::pack(segment::home(segment.number), batch.label, &batch.bytes);
         let write = Write { file: &self.file, at: segment.used, pages };
-        let written = self.end_mark.write_marked(&self.disk, &segment::name(segment.number), write, &batch);
+        let written = self.end_mark.write_marked(&self.disk, &segment::name(segment.number), write, note, &batch);
         written.inspect_err(|_| self.stopped = true)?;
         self.last_batch_pages = length;
         segment.note_batch(segment.used..segment.used + length, &batch.bytes);
