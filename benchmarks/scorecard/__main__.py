@@ -83,7 +83,11 @@ def play_once(chosen: Table, seed: int, args: argparse.Namespace, case: Case) ->
                 results[row.name] = Result([value], [phase if row.case == case.name else case.name])
             except (CannotPlay, Failed) as why:
                 results[row.name] = without_figure(why)
-        notes = figures.run.report.get("warnings", [])
+        report = figures.run.report
+        notes = report.get("warnings", [])
+        if report.get("sync_ms", {}).get("count"):
+            steal = max((second["steal"] for second in report["busy_cores"]), default=0)
+            notes = [f"syncs: p99 {report['sync_ms']['p99']:.1f} ms; steal: at most {steal:.1f} cores", *notes]
     except (CannotPlay, Failed) as why:
         results, notes = {row.name: without_figure(why) for row in rows}, [str(why)]
     finally:

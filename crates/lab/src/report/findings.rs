@@ -46,6 +46,8 @@ pub struct Findings {
     pub largest_rss_bytes: Option<u64>,
     pub closing_pss_bytes: Option<u64>,
     pub lab_rss_bytes: Option<u64>,
+    /// Of the wrapped validators, under load.
+    pub syncs_us: Vec<u64>,
     /// By M4's words.
     pub resent_at_close: BTreeMap<String, u64>,
     pub void: Vec<String>,
@@ -72,6 +74,7 @@ impl Findings {
             largest_rss_bytes: None,
             closing_pss_bytes: None,
             lab_rss_bytes: None,
+            syncs_us: Vec::new(),
             resent_at_close: BTreeMap::new(),
             void: Vec::new(),
             warnings: Vec::new(),

@@ -41,6 +41,7 @@ pub struct Report {
     pub wait_ms_by_op: BTreeMap<&'static str, Percentiles>,
     pub credit_ms: Percentiles,
     pub read_ms: Percentiles,
+    pub sync_ms: Percentiles,
     pub archive_lag_ms: Option<ArchiveLag>,
     /// From the tap until the client gave up, of the pays that got no receipt.
     pub given_up_ms: Percentiles,
@@ -186,6 +187,7 @@ impl Report {
             wait_ms_by_op: figures::waits_by_op(&fares),
             credit_ms: cursors.waits(&fares),
             read_ms: figures::read_waits(answers),
+            sync_ms: Percentiles::of(findings.syncs_us.iter().copied().map(Wait).collect()),
             archive_lag_ms: ArchiveLag::of(&fares, &findings.archives, findings.began),
             cpu_us_per_transfer: Cpu::of(&findings, pays.receipts()),
             given_up_ms: figures::given_up(&fares),

@@ -65,7 +65,16 @@ impl Report {
         let archives = self.archive_lag_ms.iter();
         let archives =
             archives.flat_map(|it| [("Archived", it.kept.to_string()), ("Indexed", it.searchable.to_string())]);
-        archives.chain(self.governed()).chain(restarts).chain(unknown).chain(warnings).chain(void).chain(violations)
+        let syncs = (self.sync_ms.count > 0).then(|| ("Syncs", self.sync_ms.to_string()));
+        syncs
+            .into_iter()
+            .chain(archives)
+            .chain(self.governed())
+            .chain(restarts)
+            .chain(unknown)
+            .chain(warnings)
+            .chain(void)
+            .chain(violations)
     }
 
     fn governed(&self) -> impl Iterator<Item = (&'static str, String)> {

@@ -189,6 +189,9 @@ impl Run<'_> {
             findings.largest_rss_bytes = meter.peaks_of_rss_bytes().max();
             let pids = testbed.supervisor.running().into_iter().filter_map(|id| testbed.supervisor.pid(id));
             findings.closing_pss_bytes = Some(pids.filter_map(super::meter::pss_of).sum());
+            let (network, load) = (testbed.supervisor.network(), findings.began..=calendar());
+            let syncs = |id| crate::wrapped::sync_waits(&network.folder(id), load.clone());
+            findings.syncs_us = network.validators().into_iter().flat_map(syncs).collect();
         }
         let Counts { started, stopped, .. } = &gates.counts;
         Ok((clock, if stopped.load(Ordering::Relaxed) { started.load(Ordering::Relaxed) as usize } else { rows.len() }))

@@ -3,12 +3,14 @@
 
 mod distances;
 mod impaired;
+mod syncs;
 #[cfg(test)]
 mod tests;
 mod wires;
 
 pub use distances::{Distances, access_key_of_site};
 pub use impaired::{Impaired, Impairments, is_fast_receipt};
+pub use syncs::sync_waits;
 
 use crate::lie::Liar;
 use crate::workload::{Lie, Sites};
@@ -20,6 +22,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 use std::{io, thread};
+use syncs::SyncWaits;
 use validator::{Core, Input, Output};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +58,7 @@ pub fn run_steered(folder: &Path) -> Result<()> {
         });
         let distances = Distances::new(&first.sites, &validator.chain().genesis().directory, key.public());
         let core = Impaired::new(Liar::new(validator, key, fastrand::u64(..)), distances);
-        let mut steered = Steered { core, clock_offset_ms: 0, changes };
+        let mut steered = Steered { core, clock_offset_ms: 0, changes, syncs: SyncWaits::new(folder) };
         steered.obey(first);
         steered
     })?;
@@ -70,6 +73,7 @@ struct Steered {
     core: Impaired<Liar>,
     clock_offset_ms: i64,
     changes: Receiver<Conditions>,
+    syncs: SyncWaits,
 }
 
 impl Steered {
@@ -87,6 +91,7 @@ impl Steered {
 
 impl Core for Steered {
     fn handle(&mut self, input: Input, now: Now) {
+        self.syncs.note_input(&input, now);
         self.core.handle(input, self.skewed(now));
     }
 
@@ -94,7 +99,9 @@ impl Core for Steered {
         while let Ok(conditions) = self.changes.try_recv() {
             self.obey(conditions);
         }
-        self.core.poll(self.skewed(now))
+        let outputs = self.core.poll(self.skewed(now));
+        self.syncs.note_outputs(&outputs);
+        outputs
     }
 
     fn deadline(&self) -> Moment {

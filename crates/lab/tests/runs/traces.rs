@@ -43,4 +43,5 @@ fn a_round_trip_is_added_to_every_link() {
     assert!(report["read_ms"]["p50"].as_f64().unwrap() >= 60.0, "{}", report["read_ms"]);
     assert!(report["wait_ms"]["p50"].as_f64().unwrap() >= 90.0, "{}", report["wait_ms"]);
     assert_eq!(report["setup"]["wrapped_processes"], 21);
+    assert!(report["sync_ms"]["max"].as_f64().unwrap() > 0.0, "{}", report["sync_ms"]);
 }
