@@ -45,6 +45,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+/// A read may have to wait this long for a leader that gathers fares.
+const MAX_REST: Duration = Duration::from_millis(12);
 
 pub struct Validator {
     key: PublicKey,
@@ -183,9 +185,8 @@ impl Core for Validator {
         self.duties_due.unwrap_or_else(|| self.next_duty()).min(self.next_block())
     }
 
-    /// A leader between blocks, whose next one is already due at a set time.
-    fn can_rest(&self) -> bool {
-        self.proposer.pacer.is_idle() && self.is_gathering_fares()
+    fn longest_rest(&self) -> Duration {
+        if self.is_gathering_fares() { MAX_REST } else { Duration::ZERO }
     }
 }
 
@@ -373,7 +374,8 @@ impl Validator {
         let chain = blocks.chain();
         relay.advance(replica, chain, next_block, now, out);
         clients.reads.expire(now, out);
-        clients.reads.awaited().for_each(|peer| relay.hurry(peer, chain, now, out));
+        let head = top_ups::branch(replica, blocks).head;
+        clients.reads.awaited(chain, head).for_each(|peer| relay.hurry(peer, chain, now, out));
         let listed = blocks.successors.as_ref();
         let committee = listed.filter(|listed| listed.epoch > chain.committee().epoch).unwrap_or(chain.committee());
         let is_stalled = self.bulletins.directory(chain).is_stalled(chain.shard());
