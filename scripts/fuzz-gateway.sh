@@ -21,7 +21,7 @@ host=127.$((RANDOM % 254 + 1)).$((RANDOM % 254 + 1)).$((RANDOM % 254 + 1))
 "$binary" init --shards 2 --wallets 100 --merchants 2 --host "$host" --archive --ignore-size >/dev/null
 token=$("$binary" token add fuzzer --scope pay,balance:all,history:all,operate)
 export RIDGELINE_LOG=warn
-for service in up archive "gateway --riders --listen $host:8080 --archive network/archive.sqlite"; do
+for service in up archive "gateway --riders --listen $host:8080 --archive network/archive.index"; do
   # shellcheck disable=SC2086
   "$binary" $service >/dev/null &
   started+=($!)

@@ -26,8 +26,8 @@ impl Old {
         let (folder, stored) =
             (TempDir::new().unwrap(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/archives-7.tar.xz"));
         assert!(Command::new("tar").args(["-xf", stored]).current_dir(&folder).status().unwrap().success());
-        let (genesis, ids) = codec::decode(&fs::read(folder.path().join("genesis-and-ids")).unwrap()).unwrap();
-        Self { folder, genesis: Arc::new(genesis), ids }
+        let [genesis, ids] = ["genesis", "ids"].map(|name| fs::read(folder.path().join(name)).unwrap());
+        Self { folder, genesis: Arc::new(codec::decode(&genesis).unwrap()), ids: codec::decode(&ids).unwrap() }
     }
 
     fn path(&self, name: &str) -> PathBuf {

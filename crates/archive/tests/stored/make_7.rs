@@ -69,7 +69,8 @@ fn make() {
         let ids = tell(&mut world, &mut books, &out.join(format!("{name}-files")));
         let answers = crate::questions::ask_everything(&Archive::new(location, world.genesis.clone()), &ids);
         fs::write(out.join(format!("{name}.answers")), answers.join("\n")).unwrap();
-        fs::write(out.join("genesis-and-ids"), codec::encode(&(&*world.genesis, ids))).unwrap();
+        fs::write(out.join("genesis"), codec::encode(&*world.genesis)).unwrap();
+        fs::write(out.join("ids"), codec::encode(&ids)).unwrap();
         // The blocks after the checkpoints, as validators would still have them.
         let after = [SHARDS[1], SHARDS[2]].map(|shard| {
             books.crash(&world, shard);

@@ -1,4 +1,4 @@
-//! N4: an archive's index, as readers reach it and as it is made again. And ways to hold back, slow down or harm one.
+//! N3: an archive's index, as readers reach it and as it is made again. And ways to hold back, slow down or harm one.
 
 use crate::archive_damage::{await_archived, pay};
 use crate::archives::assert_archived;
