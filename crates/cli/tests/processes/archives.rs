@@ -9,7 +9,6 @@ use fleet::Derived::{Merchant, Wallet};
 use fleet::Tuning;
 use protocol::wire::{Archived, Refusal};
 use protocol::{Committees, Height, Receipt, SecretKey, TransferId, Zip215};
-use rustix::process::Signal;
 use serde_json::Value;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -5,7 +5,6 @@ use crate::indexes::Part;
 use crate::recipes::{id_of, keygen, run};
 use crate::recovery::await_archive;
 use crate::rig::{DEADLINE, Rig, eventually, now};
-use crate::service::Service;
 use fleet::Derived::{Merchant, Wallet};
 use office::payout::Plan;
 use office::{Authority, Office};

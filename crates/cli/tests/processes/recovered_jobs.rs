@@ -208,7 +208,7 @@ fn a_kept_credit_stands_for_one_lost_payment_and_for_none_that_is_counted() {
     let (mut archives, rig, [_, far]) = losing_after(|rig, far| drop(run(rig, &top_up(far, "a"), 0)));
     run(&rig, &top_up(far, "b"), 0);
     await_credits(&rig, far);
-    archives.clear();
+    drop(archives);
     run(&rig, &top_up(far, "c"), 0);
     export(&rig, &format!("new-export {ARCHIVE}"));
     let _new = open(&rig, "new");
