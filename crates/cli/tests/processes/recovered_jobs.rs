@@ -205,7 +205,7 @@ fn a_lost_refund_or_order_is_named_from_the_books_and_a_split_payment_shows_the_
 #[test]
 fn a_kept_credit_stands_for_one_lost_payment_and_for_none_that_is_counted() {
     let top_up = |to: Derived, key: &str| format!("top-up --from m0 --to {to} --amount 2000 --idempotency-key {key}");
-    let (mut archives, rig, [_, far]) = losing_after(|rig, far| drop(run(rig, &top_up(far, "a"), 0)));
+    let (archives, rig, [_, far]) = losing_after(|rig, far| drop(run(rig, &top_up(far, "a"), 0)));
     run(&rig, &top_up(far, "b"), 0);
     await_credits(&rig, far);
     drop(archives);
