@@ -32,6 +32,8 @@ pub enum Error {
     Predates { opened: Time },
     #[error("there is no statement of that day: {0}")]
     NoSuchDay(String),
+    #[error("that cursor is another network's. Begin anew from `start`")]
+    OtherNetworksCursor,
     #[error("{0} is an operation, and not a plain transfer")]
     IsOperation(TransferId),
     #[error("{0} is a plain transfer, and not an operation")]
@@ -78,6 +80,7 @@ impl Error {
             Self::NoSuchDay(_) | Self::TooManyPrefixes(_) | Self::IsOperation(_) | Self::IsTransfer(_) => {
                 ErrorCode::Malformed
             }
+            Self::OtherNetworksCursor => ErrorCode::Malformed,
             Self::Gap { .. } | Self::Predates { .. } => ErrorCode::Gap,
             Self::Busy => ErrorCode::Busy,
             _ => ErrorCode::ArchiveDown,

@@ -40,6 +40,7 @@ pub use query::{
     Movement, Newest, Origin, PROOF_PATIENCE, Page, ProvenBalance, Statement, Totals,
 };
 pub use query::{Effective, Forward, Landed, Reach, Replay, Signed, Stretch, Unplaced, follows};
+pub use query::{EventCursor, Events};
 pub use scribe::{IfMissing, Indexer};
 pub use sql::{Database, Location, MAX_READERS, MIN_PATIENCE, restore, time_left, within};
 pub use watch::{Findings, Watch};

@@ -135,6 +135,7 @@ enum Command {
     History(history::HistoryArgs),
     Lookup(history::LookupArgs),
     Feed(history::FeedArgs),
+    Events(history::EventsArgs),
     Statement(history::StatementArgs),
     Totals(history::TotalsArgs),
 }
@@ -210,6 +211,7 @@ fn main() -> ExitCode {
         Command::RestoreArchive(args) => restore_archive::run(args, &terminal),
         Command::History(args) => history::history(args, &terminal),
         Command::Lookup(args) => history::lookup(args, &terminal).and_then(delivered),
+        Command::Events(args) => history::events(args, &terminal),
         Command::Feed(args) => history::feed(args, &terminal),
         Command::Statement(args) => history::statement(args, &terminal),
         Command::Totals(args) => history::totals(args, &terminal),

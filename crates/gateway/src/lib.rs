@@ -31,6 +31,7 @@ pub use grant::{Grant, Scope};
 pub use listing::BadListing;
 pub use origin::Origin;
 pub use pages::{BadPages, Pages};
+pub use routes::events::EventPage;
 pub use routes::openapi;
 pub use routes::unused_fares::Refunds;
 pub use server::{BadTls, DEFAULT_IDLE_TIMEOUT, DEFAULT_STOP_DELAY, Listener, Tls};

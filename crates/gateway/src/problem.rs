@@ -164,6 +164,7 @@ impl From<archive::Error> for Problem {
         match error {
             _ if error.code() == ErrorCode::Behind => Self::new(Kind::Behind, error),
             archive::Error::Busy => Unknown::Overloaded.into(),
+            archive::Error::OtherNetworksCursor => Self::malformed("cursor", error),
             archive::Error::NoSuchDay(_) => Self::malformed("day", error),
             archive::Error::TooManyPrefixes(_) => Self::malformed("delimiter", error),
             archive::Error::IsOperation(id) => Self::malformed("id", format!("{error}. Ask /v1/operations/{id}")),

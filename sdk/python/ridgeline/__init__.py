@@ -1,13 +1,14 @@
 """Pays and reads on a Ridgeline network, and verifies every receipt and balance."""
 
 from ._native import Key, Signed
-from .archive import Archive, ArchivedTransfer, Movement, Page, StatementLine
+from .archive import Archive, ArchivedLeg, ArchivedOperation, ArchivedTransfer, Event, Movement, Page, StatementLine
 from .client import Authority, Client
 from .errors import Error
 from .payment import Payment
 from .proofs import Authorization, Balance, Leg, Receipt, Verifier
 
 __all__ = [
-    "Archive", "ArchivedTransfer", "Authority", "Authorization", "Balance", "Client", "Error", "Key", "Leg",
-    "Movement", "Page", "Payment", "Receipt", "Signed", "StatementLine", "Verifier",
+    "Archive", "ArchivedLeg", "ArchivedOperation", "ArchivedTransfer", "Authority", "Authorization", "Balance",
+    "Client", "Error", "Event", "Key", "Leg", "Movement", "Page", "Payment", "Receipt", "Signed", "StatementLine",
+    "Verifier",
 ]

@@ -53,6 +53,35 @@ class Page(Generic[T]):
 
 
 @dataclass(frozen=True)
+class ArchivedLeg:
+    payee: str
+    amount: int
+    reference: str
+
+
+@dataclass(frozen=True)
+class ArchivedOperation:
+    id: str
+    account: str
+    action: str
+    outcome: Literal["paid", "done", "declined", "denied", "expired"]
+    denial: str | None
+    authorization: str | None
+    legs: list[ArchivedLeg]
+    time: datetime
+
+
+@dataclass(frozen=True)
+class Event:
+    """It has a transfer or an operation, whatever its outcome was."""
+
+    shard: int
+    height: int
+    transfer: ArchivedTransfer | None
+    operation: ArchivedOperation | None
+
+
+@dataclass(frozen=True)
 class StatementLine:
     time: datetime
     kind: Literal["opening", "debit", "credit", "closing", "so far"]
@@ -76,10 +105,14 @@ def record(kind: type[T], sent: dict[str, Any]) -> T:
     def typed(name: str, value: Any) -> Any:
         if value is None:
             return None
-        if name in ("leg", "amount", "balance", "debit", "credit"):
+        if name in ("shard", "height", "leg", "amount", "balance", "debit", "credit"):
             return int(value)
         if name in ("time", "as_of", "whole_since", "paid_at"):
             return datetime.fromisoformat(value)
+        if name == "legs":
+            return [record(ArchivedLeg, leg) for leg in value]
+        if name == "operation":
+            return record(ArchivedOperation, value)
         return record(ArchivedTransfer, value) if isinstance(value, dict) else value
 
     return kind(**{name: typed(name, sent.get(name)) for name in kind.__annotations__})
@@ -132,6 +165,23 @@ class Archive:
             yield from page.items
             cursor = page.next or cursor
             if not page.items:
+                time.sleep(IDLE_PAUSE_S)
+
+    def events(self, *, cursor: str | None = None, accept_gaps: bool = False) -> Iterator[tuple[list[Event], str]]:
+        """Every account's transfers and operations once, in batches, without end. Store the cursor of each batch.
+
+        The cursor `now` leaves out the past. It takes the scope `history:all`, and raises as `feed` does.
+        """
+        while True:
+            with self._gateway.get("events", cursor=cursor, accept_gaps=json.dumps(accept_gaps)) as answer:
+                page = json.load(answer)
+            self._link.hear(page["read_token"])
+            cursor = page["next"]
+            if page["items"]:
+                yield [record(Event, item) for item in page["items"]], page["next"]
+            elif not page["more"]:
+                if page["behind"]:
+                    raise Error("behind", f"this archive has nothing after {page['as_of']}; go on later")
                 time.sleep(IDLE_PAUSE_S)
 
     def search(

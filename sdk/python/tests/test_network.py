@@ -94,6 +94,10 @@ class Network(unittest.TestCase):
         fed = list(islice(client.archive.feed(shop.address), 15))
         fed += islice(client.archive.feed(shop.address, cursor=fed[-1].cursor), 25)
         self.assertEqual(fed, history[::-1])
+        events, _ = next(client.archive.events())
+        transfers = (it.transfer for batch, _ in client.archive.events() for it in batch if it.transfer)
+        to_shop = islice((it for it in transfers if it.payee == shop.address), 40)
+        self.assertEqual((type(events[0].height), set(to_shop)), (int, {it.transfer for it in fed}))
         lines = list(client.archive.statement(shop.address, fed[0].time.date(), last_day=fed[-1].time.date()))
         self.assertEqual((len(lines), lines[-1].credit, lines[-1].balance), (42, 820, 100_000_820))
 

@@ -2,7 +2,15 @@
 
 export { type Address, addressOf, parseAddress } from "./account.js";
 export type { Archive, ArchivedAuthorization, Paging, Period } from "./archive/index.js";
-export type { ArchivedTransfer, Movement, Page, StatementLine, Total } from "./archive/shapes.js";
+export type {
+  ArchivedEvent,
+  ArchivedTransfer,
+  EventPage,
+  Movement,
+  Page,
+  StatementLine,
+  Total,
+} from "./archive/shapes.js";
 export { AttestedBalance, verifyAttestedBalance } from "./attested.js";
 export { type Authorization, isKeyDeposit, kindOf, remainingOf } from "./authorization.js";
 export type { Balance } from "./balance.js";

@@ -111,6 +111,20 @@ test("a batch leaves a gateway that is silent, stops half-way or hangs up, and i
   assert.deepEqual([outcomes, calls >= 3], [Array(3).fill("paid"), true]);
 });
 
+test("the feed of all events goes on from a page's cursor, with transfers and operations", async () => {
+  const to = merchant(8).address;
+  await client.payAll(fares(to, 5), () => {}, PATIENT);
+  await submit(rider(0), { kind: "debit", to, amount: 6n });
+  const amounts: bigint[] = [];
+  for (let cursor: string | undefined; amounts.length < 6; ) {
+    const [page] = await all(client.archive.events({ ...PATIENT, cursor, limit: 50 }), 1);
+    const paid = page?.items.flatMap((it) => (it.transfer ? [it.transfer] : (it.operation?.legs ?? []))) ?? [];
+    amounts.push(...paid.filter((it) => it.payee === to).map((it) => it.amount));
+    cursor = page?.next;
+  }
+  assert.deepEqual(amounts.sort(), [1n, 2n, 3n, 4n, 5n, 6n]);
+});
+
 test("another client goes on from the feed's cursor, and hears news", async () => {
   const [to, stop] = [merchant(1).address, new AbortController()];
   await client.payAll(fares(to, 7), () => {}, PATIENT);

@@ -9,6 +9,7 @@ mod damage;
 mod denials;
 mod edges;
 mod encryption;
+mod events;
 mod exported_keys;
 mod exports;
 mod files;

@@ -1,12 +1,14 @@
 //! `ridgeline history`, `lookup` and `feed`: a merchant's questions to an archive.
 
 mod books;
+mod events;
 mod remote;
 mod shown;
 mod source;
 
 pub use archive::patiently;
 pub use books::{StatementArgs, TotalsArgs, statement, totals};
+pub use events::{EventsArgs, events};
 
 pub use source::code_of;
 

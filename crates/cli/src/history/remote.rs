@@ -188,8 +188,22 @@ impl Remote {
     }
 
     fn get(&self, account: Address, path: &str, query: Query, is_download: bool) -> Result<Response<Body>> {
-        let seen = self.tokens.as_ref().map(TokenFile::read).transpose()?.unwrap_or_default();
-        self.link.get(&format!("accounts/{account}/{path}"), query, &seen, is_download)
+        self.link.get(&format!("accounts/{account}/{path}"), query, &self.seen()?, is_download)
+    }
+
+    fn seen(&self) -> Result<ReadToken> {
+        Ok(self.tokens.as_ref().map(TokenFile::read).transpose()?.unwrap_or_default())
+    }
+
+    /// A page of them. Unless it `waits`, the gateway is not to wait for news.
+    pub fn events(&self, query: Query, waits: bool) -> Result<Value> {
+        let (link, seen) = (&self.link, self.seen()?);
+        let asked = match waits {
+            true => link.get("events", query, &seen, false),
+            false => link.judge(link.send("events", &query, &seen, false, Duration::ZERO)),
+        };
+        let page: Value = json_of(&mut asked?)?;
+        self.remember(page["read_token"].as_str()).map(|()| page)
     }
 
     /// Q2: before anything is shown.

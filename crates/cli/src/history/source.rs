@@ -9,7 +9,7 @@ use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result};
 use archive::{Archive, Cursor, Direction, Error, Newest, PROOF_PATIENCE, patiently};
 use client::{ErrorCode, ReadToken};
-use protocol::{Address, Reference, Time};
+use protocol::{Address, Genesis, Reference, Time};
 use serde_json::json;
 use std::time::{Duration, Instant};
 
@@ -41,13 +41,17 @@ pub enum Source<'a> {
     Gateway(&'a Remote),
 }
 
-impl Source<'_> {
+impl<'a> Source<'a> {
+    fn genesis(self) -> &'a Genesis {
+        match self {
+            Self::Gateway(remote) => &remote.genesis,
+            Self::Database(reader) => reader.gate.genesis(),
+        }
+    }
+
     /// When the network opened.
     pub fn opened(self) -> Time {
-        match self {
-            Self::Gateway(remote) => remote.genesis.time,
-            Self::Database(reader) => reader.gate.genesis().time,
-        }
+        self.genesis().time
     }
 
     pub fn run(
@@ -56,12 +60,19 @@ impl Source<'_> {
         terminal: &Terminal,
         work: impl FnOnce(Source, Address) -> Result<Code>,
     ) -> Result<Code> {
+        Self::run_for_all(args, terminal, |source| work(source, account.address(source.genesis())?))
+    }
+
+    pub fn run_for_all(
+        args: SourceArgs,
+        terminal: &Terminal,
+        work: impl FnOnce(Source) -> Result<Code>,
+    ) -> Result<Code> {
         let Some(url) = &args.remote.gateway else {
-            let work = |reader: &Reader| work(Source::Database(reader), account.address(reader.gate.genesis())?);
-            return Reader::run(args.reader, terminal, work);
+            return Reader::run(args.reader, terminal, |reader| work(Source::Database(reader)));
         };
         let remote = Remote::open(url, &args.remote, &args.reader.gate)?;
-        work(Source::Gateway(&remote), account.address(&remote.genesis)?).or_else(|error| match error.downcast_ref() {
+        work(Source::Gateway(&remote)).or_else(|error| match error.downcast_ref() {
             Some(Problem { name, .. }) if name == "behind" || name == "gap" => Ok(cannot_tell(name, &error, terminal)),
             _ => Err(error),
         })

@@ -25,6 +25,7 @@ mod databases;
 mod deploying;
 mod disasters;
 mod disks;
+mod events;
 mod example_gate;
 mod exports;
 mod filed_credits;

@@ -4,6 +4,7 @@ mod absences;
 mod archived_operations;
 mod asking;
 mod balances;
+pub mod events;
 mod history;
 mod history_proofs;
 pub(crate) mod network;
@@ -68,6 +69,7 @@ fn api() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(history_proofs::prove_block))
         .routes(routes!(history::history))
         .routes(routes!(history::feed))
+        .routes(routes!(events::events))
         .routes(routes!(history::by_reference))
         .routes(routes!(statements::statement))
         .routes(routes!(statements::totals))

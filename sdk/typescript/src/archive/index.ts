@@ -12,6 +12,7 @@ import { parseExactly } from "../json.js";
 import { Operation } from "../operation.js";
 import {
   ArchivedTransfer,
+  EventPage,
   flag,
   Movement,
   type Page,
@@ -122,6 +123,27 @@ export class Archive {
       yield* page.items;
       cursor = page.next ?? cursor;
       if (page.items.length === 0) await new Promise((resolve) => setTimeout(resolve, IDLE_PAUSE_MS));
+    }
+  }
+
+  /**
+   * Every account's transfers and operations once, in pages, until `signal` aborts. Store each page's `next` as you handle it;
+   * the cursor `now` leaves out the past. It takes `history:all`, and throws as `feed` does.
+   */
+  async *events(steps: Steps & { acceptGaps?: boolean } = {}): AsyncGenerator<EventPage> {
+    const current: Shape<EventPage> = (json) => {
+      const page = EventPage(json);
+      if (page.items.length > 0 || page.more || !page.behind) return page;
+      throw new Unknown("behind", "the archive may lack newer events. Go on from the last cursor later");
+    };
+    for (let { cursor } = steps; !steps.signal?.aborted; ) {
+      const query = { cursor, limit: steps.limit, accept_gaps: steps.acceptGaps };
+      const asked = this.#get(current, withQuery("/v1/events", query), steps);
+      const page = await asked.catch((error) => (steps.signal?.aborted ? null : Promise.reject(error)));
+      if (page === null) return;
+      if (page.items.length > 0) yield page;
+      else if (!page.more) await new Promise((resolve) => setTimeout(resolve, IDLE_PAUSE_MS));
+      cursor = page.next;
     }
   }
 

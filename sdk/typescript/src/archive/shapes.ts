@@ -86,13 +86,50 @@ export interface Page<T> {
   unchecked: boolean;
 }
 
-export function pageOf<T>(item: Shape<T>): Shape<Page<T>> {
-  const items = (json: unknown) => {
+const listOf =
+  <T>(item: Shape<T>): Shape<T[]> =>
+  (json) => {
     ensure(Array.isArray(json), "Malformed", ODD);
     return json.map(item);
   };
+
+export function pageOf<T>(item: Shape<T>): Shape<Page<T>> {
+  const items = listOf(item);
   return fields({ items, next: orNull(text), asOf: time, wholeSince: orNull(time), behind: flag, unchecked: flag });
 }
+
+const ArchivedEvent = fields({
+  shard: count,
+  height: whole,
+  /** It has this or `operation`, whatever its outcome was. */
+  transfer: orNull(ArchivedTransfer),
+  operation: orNull(
+    fields({
+      id: text,
+      account: text,
+      action: text,
+      outcome: among("paid", "done", "declined", "denied", "expired"),
+      denial: orNull(text),
+      /** The one that it uses or closes. */
+      authorization: orNull(text),
+      /** They were paid only if its outcome is `paid`. */
+      legs: listOf(fields({ payee: text, amount: whole, reference: text })),
+      time,
+    }),
+  ),
+});
+export type ArchivedEvent = ReturnType<typeof ArchivedEvent>;
+
+export const EventPage = fields({
+  items: listOf(ArchivedEvent),
+  /** The cursor from which to go on. */
+  next: text,
+  /** Whether the archive has more already. */
+  more: flag,
+  asOf: time,
+  behind: flag,
+});
+export type EventPage = ReturnType<typeof EventPage>;
 
 export const StatementLine = fields({
   time,
