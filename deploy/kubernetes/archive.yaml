@@ -1,6 +1,7 @@
-# Archive ${number}. It needs the secret `${name}`, with genesis.json, access.key, archive.key and database, a postgres:// URL.
-# The key is number ${number} of the topology's `archive_keys`. Its record is on its volume, unless the secret
-# `${name}-store` sets RIDGELINE_STORE and the AWS_ variables. No other archive may use that store or database, or their disks.
+# Archive ${number}. It needs the secret `${name}`, with genesis.json, access.key and archive.key, which is number ${number} of the
+# topology's `archive_keys`. Its record and its index are on its volume. The secret `${name}-settings` is its environment:
+#   RIDGELINE_ARCHIVE_LISTEN=0.0.0.0:8446, and RIDGELINE_ARCHIVE_READERS with the public keys of the gateways' access.key;
+#   RIDGELINE_STORE and the AWS_ variables, to move the record to S3. No other archive may use that bucket.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: { name: ${name}, namespace: ${namespace} }
@@ -26,6 +27,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       initContainers:
         # The openings are too large for a secret. Copy them to another name and then rename, so that they come whole.
+        # `database` is the postgres:// URL of an archive of an earlier release.
         - name: keys
           image: "${image}"
           command:
@@ -35,6 +37,10 @@ spec:
               install -m 600 /secret/genesis.json /secret/access.key /secret/archive.key .
               ln -sf /secret/contacts contacts
               until [ -d openings ]; do sleep 2; done
+              if [ -f /secret/database ] && [ ! -f migrated ]; then
+                RIDGELINE_ARCHIVE="`cat /secret/database`" ridgeline migrate-archive
+                touch migrated
+              fi
           volumeMounts:
             - { name: state, mountPath: /var/lib/ridgeline }
             - { name: secret, mountPath: /secret, readOnly: true }
@@ -44,13 +50,10 @@ spec:
           image: "${image}"
           command: [ridgeline, archive, --monitor, "0.0.0.0:8445"]
           envFrom:
-            - secretRef: { name: ${name}-store, optional: true }
-          env:
-            - name: RIDGELINE_ARCHIVE
-              valueFrom:
-                secretKeyRef: { name: ${name}, key: database }
+            - secretRef: { name: ${name}-settings, optional: true }
           ports:
             - { name: monitor, containerPort: 8445 }
+            - { name: readers, containerPort: 8446 }
           resources:
             requests: { cpu: "1", memory: 1Gi }
           livenessProbe: { httpGet: { path: /health, port: monitor }, timeoutSeconds: 5 }

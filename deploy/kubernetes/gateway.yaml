@@ -1,5 +1,5 @@
 # It needs the secret `gateway`, with genesis.json, access.key, tokens.json, tls.crt and tls.key. For history, add `database`:
-# a postgres:// URL with a role of its own, which may only read. A gateway faces the public, so never give it an archive's role.
+# ridgeline://KEY@archive-0.archive-pods:8446,KEY2@archive2-0.archive-pods:8446?key=access.key, with each archive's public key.
 apiVersion: v1
 kind: Service
 metadata: { name: gateway, namespace: ${namespace} }

@@ -2,12 +2,10 @@
 
 import codecs
 import collections
-import contextlib
 import pathlib
 import random
 import shutil
 import signal
-import sqlite3
 import time
 
 from harness import RIDGELINE, Network, Process
@@ -24,14 +22,21 @@ def stop_cleanly(archive: Process) -> None:
     until(f"{archive.name} has stopped", lambda: not archive.runs())
 
 
-def delete_database(network: Network) -> None:
-    for file in pathlib.Path(network.folder, "network").glob("archive.sqlite*"):
-        file.unlink()
+def delete_archive(network: Network) -> None:
+    for name in "archive.record", "archive.index":
+        shutil.rmtree(pathlib.Path(network.folder, "network", name))
+
+
+def restore_from(network: Network, record: str) -> None:
+    """As the runbook says: only the finished files, while their archive runs."""
+    for name in "segments", "snapshots":
+        to = pathlib.Path(network.folder, "network/archive.record", name)
+        shutil.copytree(pathlib.Path(network.folder, record, name), to)
 
 
 @story
 def two_archives(network: Network) -> tuple[bool, str]:
-    """On a real network, an archive loses its database after blocks have gone. It is restored from the other."""
+    """On a real network, an archive loses its disk after blocks have gone. It is restored from the other."""
     small = {"retain_bytes": 100_000, "segment_bytes": 65_536, "snapshot_every_bytes": 100_000}
     network.start(1, archive=True, real=True, recent_blocks_bytes=100_000, **small)
     keys = next(row["answer"]["archives"] for row in network.rows if row.get("line", "").startswith("init"))
@@ -51,39 +56,30 @@ def two_archives(network: Network) -> tuple[bool, str]:
     until("a validator has dropped blocks", lambda: not all(file.exists() for file in early))
     network.note("fault", kind="lost-database", victims=["archive"])
     network.archive.kill()
-    delete_database(network)
+    delete_archive(network)
     time.sleep(3)
-    stop_cleanly(second)
-    network.must("restore-archive second.sqlite --database network/archive.sqlite")
-    second.start()
+    restore_from(network, "second.record")
     network.archive.start()
     time.sleep(5)
     return judge(network, broken, "the gateway was not restarted")
 
 
-def flip_bits(database: pathlib.Path, rng: random.Random) -> None:
-    data = bytearray(database.read_bytes())
-    for _ in range(40):
-        data[rng.randrange(4096, len(data))] ^= 1 << rng.randrange(8)
-    database.write_bytes(data)
+def flip_bits(index: pathlib.Path, rng: random.Random) -> None:
+    files = sorted(file for file in index.rglob("*") if file.is_file() and file.stat().st_size > 4096)
+    for file in rng.choices(files, [file.stat().st_size for file in files], k=40):
+        data = bytearray(file.read_bytes())
+        data[rng.randrange(len(data))] ^= 1 << rng.randrange(8)
+        file.write_bytes(data)
 
 
-def edit_movements(database: pathlib.Path, rng: random.Random) -> None:
-    """Without page checksums, as in an older database. Each account has one movement lost or changed."""
-    with contextlib.closing(sqlite3.connect(database, isolation_level=None)) as old:
-        old.execute("VACUUM")
-        for name in ACCOUNTS:
-            query = "SELECT account, generation, height, step FROM movements WHERE account = ? ORDER BY 2, 3, 4"
-            if rows := old.execute(query, [KEYS[name].key]).fetchall():
-                edits = "amount = amount + 1", "balance = balance + 1", "is_credit = 1 - is_credit"
-                edit = rng.choice(["DELETE FROM movements"] * 3 + [f"UPDATE movements SET {it}" for it in edits])
-                row = rng.choice((rows[0], rng.choice(rows), rows[-1]))
-                old.execute(f"{edit} WHERE (account, generation, height, step) = (?, ?, ?, ?)", row)
+def cut_short(index: pathlib.Path, rng: random.Random) -> None:
+    file = max((file for file in index.rglob("*") if file.is_file()), key=lambda file: file.stat().st_size)
+    file.write_bytes(file.read_bytes()[: rng.randrange(file.stat().st_size)])
 
 
 @story
 def damaged_lists(network: Network) -> tuple[bool, str]:
-    """Bits of the archive's file are flipped, and rows lost or changed. A list is true, an error, or `unchecked`."""
+    """Bits of the archive's index are flipped, and a file is cut short. A list is true, an error, or `unchecked`."""
     network.start(2, archive=True)
     network.load(12, 0.02)
     time.sleep(10)
@@ -93,15 +89,12 @@ def damaged_lists(network: Network) -> tuple[bool, str]:
         return verdict(network, found)
     network.gateways[0].kill()
     stop_cleanly(network.archive)
-    database, good = pathlib.Path(network.folder, "network/archive.sqlite"), pathlib.Path(network.folder, "good")
-    with contextlib.closing(sqlite3.connect(database)) as whole:
-        if whole.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
-            raise Unfit("the database is still in use")
-    shutil.copy(database, good)
+    database, good = pathlib.Path(network.folder, "network/archive.index"), pathlib.Path(network.folder, "good")
+    shutil.copytree(database, good, ignore=shutil.ignore_patterns("socket"))
     clerk, answers, wrong = Client(network, None), collections.Counter(), []
-    for harm, archive_runs in (None, False), (flip_bits, False), (edit_movements, False), (edit_movements, True):
-        delete_database(network)
-        shutil.copy(good, database)
+    for harm, archive_runs in (None, False), (flip_bits, False), (cut_short, False), (flip_bits, True):
+        shutil.rmtree(database)
+        shutil.copytree(good, database)
         if harm:
             network.note("fault", kind=harm.__name__)
             harm(database, rng)

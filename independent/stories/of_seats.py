@@ -70,10 +70,8 @@ def lose_the_archives_disk(network, *options, real=False):
     time.sleep(12 + 30)  # it signs for what it has held for 30 s
     kill_at_once([network.archive, *network.gateways])
     network.note("archive-lost")
-    for name in os.listdir(folder := os.path.join(network.folder, "network")):
-        if name.startswith("archive.sqlite"):
-            os.remove(os.path.join(folder, name))
-    shutil.rmtree(os.path.join(folder, "archive.record"))
+    for name in "archive.record", "archive.index":
+        shutil.rmtree(os.path.join(network.folder, "network", name))
     network.archive.start(*options)
     time.sleep(2)
     network.gateways[0].start()

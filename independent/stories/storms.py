@@ -3,8 +3,8 @@
 import contextlib
 import os
 import random
+import shutil
 import signal
-import sqlite3
 import threading
 import time
 
@@ -149,16 +149,17 @@ class Storm:
             victim.start()
 
     def roll_back_the_archive(self, span):
-        """Puts back a backup of its database that is some seconds old, under the running gateways."""
-        path = os.path.join(self.network.folder, "network", "archive.sqlite")
-        with (
-            contextlib.closing(sqlite3.connect(path, 60)) as live,
-            contextlib.closing(sqlite3.connect(":memory:")) as old,
-        ):
-            live.backup(old)
-            time.sleep(span)
-            self.network.archive.kill()
-            old.backup(live)
+        """Puts back a snapshot of its disk that is some seconds old, under the running gateways."""
+        folders = [os.path.join(self.network.folder, "network", name) for name in ("archive.record", "archive.index")]
+        self.network.archive.kill()
+        for folder in folders:
+            shutil.copytree(folder, folder + ".old", ignore=shutil.ignore_patterns("socket"))
+        self.network.archive.start()
+        time.sleep(span)
+        self.network.archive.kill()
+        for folder in folders:
+            shutil.rmtree(folder)
+            os.rename(folder + ".old", folder)
         self.network.archive.start()
 
     def operate(self, seed):

@@ -121,7 +121,7 @@ fn the_example_has_two_whole_archives_and_a_topology_with_fewer_is_warned_of() {
     let clustered = Topology::parse(start.to_owned() + &end.replace("# ", "")).unwrap();
     for name in ["archive", "archive2"] {
         let manifest = file(&clustered, &format!("{name}.yaml"));
-        assert!(manifest.contains("replicas: 1") && manifest.contains(&format!("{{ name: {name}, key: database }}")));
+        assert!(manifest.contains("replicas: 1") && manifest.contains(&format!("{{ secretName: {name} }}")));
     }
 
     let one = format!("archive_keys = ['{}']", Address(SecretKey::derived("archive", 0).public()));

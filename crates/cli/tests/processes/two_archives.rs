@@ -7,7 +7,6 @@ use crate::monitoring::Monitored;
 use crate::rig::{DEADLINE, MERCHANTS, Rig, SHARD, WALLETS, eventually, seat, seats_of};
 use crate::service::Service;
 use crate::shell::Shell;
-use archive::fixtures::Postgres;
 use client::{Payment, Question, Unknown};
 use fleet::{Accounts, Derived};
 use node::NodeConfig;
@@ -188,29 +187,6 @@ fn an_archive_signs_again_after_a_restart_though_the_other_is_down() {
     eventually("it signs again", || front.figure(NOT_APART) == 0.0);
 }
 
-#[test]
-fn a_record_does_not_go_on_from_a_database_whose_server_has_stopped_syncing() {
-    let (rig, server) = (start(2), Postgres::start());
-    let set_fsync = |to: &str| {
-        server.execute(&format!("ALTER SYSTEM SET fsync = {to}"));
-        server.execute("SELECT pg_reload_conf()");
-    };
-    set_fsync("off");
-    let earlier = Service::start(&rig, &format!("{} --record lost", archive(1, &server.url())));
-    let mut payments = pay_for_several_snapshots(&rig);
-    wait_for_archive(&rig, &server.url());
-    earlier.stop();
-    let _archives = [archive(1, &server.url()), archive(0, "first.sqlite")].map(|line| Service::start(&rig, &line));
-    wait_for_archive(&rig, "first.sqlite");
-    std::thread::sleep(protocol::wire::ArchiveReport::LIFETIME);
-    payments.extend(pay_for_several_snapshots(&rig));
-    assert_nothing_is_dropped(&rig);
-
-    set_fsync("on");
-    pay_until_first_block_is_gone(&rig, &mut payments);
-    assert_archived(&rig, &server.url(), &payments);
-}
-
 fn start_together(rig: &Rig, databases: [&str; 2]) -> ([Service; 2], Vec<Payment>) {
     let archives = [0, 1].map(|number| Service::start(rig, &archive(number, databases[number as usize])));
     let mut payments = pay_for_several_snapshots(rig);
@@ -306,6 +282,25 @@ fn an_archive_that_crashes_goes_on_although_two_others_have_released_the_blocks_
     assert_archived(&rig, "2.sqlite", &payments);
 }
 
+/// It follows docs/runbooks.md, "An archive has lost its record".
+#[test]
+fn an_archive_that_has_lost_its_disk_is_restored_from_the_finished_files_of_one_that_runs() {
+    let (rig, mut payments) = (start(2), Vec::new());
+    let [first, _second] = [(0, DATABASE), (1, "second")].map(|(key, at)| Service::start(&rig, &archive(key, at)));
+    pay_until_first_block_is_gone(&rig, &mut payments);
+    drop(first);
+    replace_database(&rig, DATABASE, None);
+    payments.extend(pay_for_several_snapshots(&rig));
+
+    fs::create_dir(rig.shell.path("network/archive.record")).unwrap();
+    let mut copy = std::process::Command::new("cp");
+    copy.args(["-r", "second.record/segments", "second.record/snapshots", "network/archive.record"]);
+    assert!(copy.current_dir(rig.shell.path("")).status().unwrap().success());
+    let _first = Service::start(&rig, &archive(0, DATABASE));
+    pay_until_the_log_has_turned_over(&rig, &mut payments);
+    assert_archived(&rig, DATABASE, &payments);
+}
+
 #[test]
 fn the_last_two_archives_are_not_removed_without_a_word() {
     let rig = start(3);
@@ -346,18 +341,6 @@ fn two_keys_cannot_share_a_file_but_a_copy_is_separate_and_a_key_can_be_changed(
     one_key_signs_for_a_database(&rig, DATABASE, "alias.sqlite", || {
         replace_database(&rig, "copy.sqlite", Some(DATABASE));
         "copy.sqlite".into()
-    });
-}
-
-#[test]
-fn two_keys_cannot_share_a_postgres_database_but_a_copy_is_separate_and_a_key_can_be_changed() {
-    let (rig, server) = (start(2), Postgres::start());
-    server.execute("CREATE ROLE archive LOGIN");
-    server.execute("CREATE DATABASE one OWNER archive");
-    let url = |user, name| server.url().replace("ridgeline@/postgres", &format!("{user}@/{name}"));
-    one_key_signs_for_a_database(&rig, &url("archive", "one"), &url("ridgeline", "one"), || {
-        server.execute("CREATE DATABASE two OWNER archive TEMPLATE one");
-        url("archive", "two")
     });
 }
 
