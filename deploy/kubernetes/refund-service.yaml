@@ -1,6 +1,6 @@
 # A merchant's, so `ridgeline deploy` does not write it. Put in your image, and see docs/gates.md.
 # It needs the secret `refund-service`, with genesis.json, access.key, till.key, tokens.json, tls.crt and tls.key; `merchant`; and
-# `card`, the id of the merchant's card for till.key. For old fares, add `database`: a postgres:// URL whose role may only read.
+# `card`, the id of the merchant's card for till.key. For old fares, add `database`: a ridgeline:// address, as a gateway's.
 apiVersion: v1
 kind: Service
 metadata: { name: refund-service }

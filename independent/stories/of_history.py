@@ -14,7 +14,7 @@ from harness import RIDGELINE, Network, Process
 from holders import Holders
 from judge import close, verdict
 from of_operating import judge
-from of_records import delete_database, stop_cleanly
+from of_records import delete_archive, restore_from, stop_cleanly
 from of_riders import disturb
 from riders import Client
 from telling import Unfit, story, until, wait_for
@@ -44,8 +44,8 @@ def two_of_three_archives(network: Network) -> tuple[bool, str]:
     have_gone = wait_for(lambda: early and not any(file.exists() for file in early), 90)
     broken["P116 an archive that is down holds blocks"] = [] if have_gone else [len(early)]
     stop_cleanly(third)
-    delete_database(network)
-    network.must("restore-archive third.sqlite --database network/archive.sqlite")
+    delete_archive(network)
+    restore_from(network, "third.record")
     network.archive.start()
     return judge(network, broken, f"{len(early)} early segments were watched")
 

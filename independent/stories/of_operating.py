@@ -170,11 +170,11 @@ def third_seat(network):
 
 @story
 def shared_archive(network):
-    """Two archives share the shards, and a third stands by for all. They are killed in turn, while accounts move."""
+    """Two processes stand by for the archive. They are killed in turn, while accounts move."""
     network.start(2, archive=True)
     network.load(12, 0.05)
     network.spawn(Client(network, None).follow, "m0", True)
-    shares = [Process(network, f"share-{k}", [RIDGELINE, "archive", "--share", f"{k}/2"]).start() for k in (1, 2)]
+    shares = [Process(network, f"standby-{k}", [RIDGELINE, "archive"]).start() for k in (1, 2)]
     network.others += shares
     rng, rider, missed = random.Random(network.options.seed), Client(network, "rider"), []
     for n in range(16):

@@ -46,6 +46,7 @@ pub use query::{
     PROOF_PATIENCE, Page, ProvenBalance, Statement, Totals,
 };
 pub use query::{Effective, Forward, Landed, Reach, Replay, Signed, Stretch, Unplaced, follows};
+pub use query::{EventCursor, Events};
 pub use scribe::{IfMissing, Indexer};
 pub use watch::{Findings, Watch};
 

@@ -42,7 +42,7 @@ pub struct Args {
     folders: FolderArgs,
     /// Also answer readers on other machines here, over TLS. They name it as ridgeline://KEY@HOST:PORT?key=FILE, with this
     /// archive's public key and a file with their own
-    #[arg(long, value_name = "ADDRESS", requires = "readers")]
+    #[arg(long, env = "RIDGELINE_ARCHIVE_LISTEN", value_name = "ADDRESS", requires = "readers")]
     listen: Option<SocketAddr>,
     /// The public keys of those readers, from `ridgeline keygen`. Each can read all history
     #[arg(long = "reader", env = "RIDGELINE_ARCHIVE_READERS", value_name = "KEYS", value_delimiter = ',')]

@@ -1,11 +1,8 @@
 //! What hosts do to Ridgeline's processes and files, and the units that they are given.
 
 use crate::books::Books;
-use crate::rig::{Rig, SHARD, eventually, seats_of};
-use crate::service::Service;
+use crate::rig::{Rig, SHARD, seats_of};
 use rustix::process::{Pid, Signal, kill_process};
-use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
 
 #[test]
 fn validators_ignore_sighup() {
@@ -14,21 +11,6 @@ fn validators_ignore_sighup() {
         kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::HUP).unwrap();
     }
     Books::open().pay_until_all_seven_sign(&rig);
-}
-
-#[test]
-fn a_chmod_of_a_running_archives_database_reaches_its_side_files() {
-    let rig = Rig::start(1);
-    let _archive = Service::start(&rig, "archive");
-    let path = |suffix| rig.shell.path(&format!("network/archive.sqlite{suffix}"));
-    let have = |mode| {
-        ["-wal", "-shm"].iter().all(|it| path(*it).metadata().is_ok_and(|it| it.permissions().mode() & 0o777 == mode))
-    };
-    eventually("they are made for their owner alone", || have(0o600));
-    for mode in [0o644, 0o600] {
-        fs::set_permissions(path(""), Permissions::from_mode(mode)).unwrap();
-        eventually("they follow the database", || have(mode));
-    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use crate::rig::{DEADLINE, Rig, SHARD, eventually, seats_of};
 use crate::service::Service;
 use crate::shell::{BINARY, private_host};
 use crate::two_archives::pay_for_several_snapshots;
-use archive::fixtures::{BUCKET, Postgres, S3, S3_KEY};
+use archive::fixtures::{BUCKET, S3, S3_KEY};
 use client::{Payment, Question, Unknown};
 use protocol::wire::Refusal;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
@@ -56,14 +56,13 @@ fn suspend_and_export(rig: &Rig) -> String {
 }
 
 #[test]
-fn validators_free_their_logs_while_the_database_is_down() {
-    let (rig, server, mut payments) = (start(1), Postgres::start(), Vec::new());
-    let _archive = Service::start(&rig, &format!("{ARCHIVE} --database {}", server.url()));
-    wait_for_archive(&rig, &server.url());
-    server.crash();
-    pay_until_the_newest_block_is_gone(&rig, &mut payments);
-    server.restart();
-    assert_archived(&rig, &server.url(), &payments);
+fn validators_free_their_logs_however_far_behind_the_index_is() {
+    let (rig, mut payments) = (start(1), Vec::new());
+    let archive = Service::start(&rig, &format!("{ARCHIVE} --share 2/2"));
+    pay_until_first_block_is_gone(&rig, &mut payments);
+    drop(archive);
+    let _archive = Service::start(&rig, ARCHIVE);
+    assert_archived(&rig, DATABASE, &payments);
 }
 
 #[test]
@@ -90,25 +89,21 @@ fn a_lost_index_is_made_again_from_a_copy_of_the_record_with_the_same_cursors() 
     assert_eq!(history(), before);
 }
 
-/// So does the database of an earlier release, which has no record.
 #[test]
-fn a_new_record_goes_on_from_the_database_and_does_not_pass_for_all_the_history() {
+fn an_archive_that_has_lost_its_record_signs_for_nothing_that_only_its_index_has() {
     let (rig, mut payments) = (start(1), Vec::new());
     let archive = Service::start(&rig, ARCHIVE);
     pay_until_first_block_is_gone(&rig, &mut payments);
     wait_for_archive(&rig, DATABASE);
     archive.stop();
-    fs::remove_dir_all(record_of(&rig, DATABASE)).unwrap();
+    fs::rename(record_of(&rig, DATABASE), rig.shell.path("backup")).unwrap();
     let archive = Service::start(&rig, ARCHIVE);
+    assert_nothing_more_is_signed(&rig, &mut payments);
+    drop(archive);
+
+    let _archive = Service::start(&rig, &format!("{ARCHIVE} --record backup"));
     pay_until_the_newest_block_is_gone(&rig, &mut payments);
     assert_archived(&rig, DATABASE, &payments);
-    let live = suspend_and_export(&rig);
-    archive.stop();
-
-    replace_index(&rig, DATABASE, None);
-    rig.shell.says(ARCHIVE, 1, "the database lacks the history before that");
-    rig.shell.run("export recovered --record network/archive.record", 0);
-    assert_eq!(rig.shell.read("recovered/balances.csv"), live);
 }
 
 #[test]
