@@ -19,3 +19,6 @@ The cost is one more read of each row of `transfers`, after the next start, at a
 **What stays.** Two lost writes that hit both copies of one transfer still hide it, as with the two tables of ids. Any number of copies has that limit. A row that was lost before it had a second entry leaves no trace.
 
 **Tests.** Two that begin `a_write_that_the_disk_has_lost_hides_no_`, and `rows_that_postgres_has_lost_hide_no_order_…`, in `archive/checksums.rs`. `archive/relisting.rs` has those of older rows. The expected failure is `two_writes_that_the_disk_has_lost_hide_no_order`.
+
+**The ending.** The [new index](../../decisions/index-engine.md) overwrites nothing, so a lost write leaves no older page with a good checksum. It leaves a bad block, or an older list of tables, which is an earlier index that catches up from the record.
+The second entries are gone, with their tests. `archive/damage.rs` has the new ones.

@@ -11,3 +11,5 @@ By the code, larger ones also cost a page of each column for each credit. The si
 **A fix** would gather a partition's wanted rows first, and read them in the files' order. That is work on speed, and was not tried.
 
 **Test.** `a_partition_moves_without_reading_the_earlier_files_over_and_over`, in `archive/capacity.rs`, is expected to fail.
+
+**The ending. Fixed** by the [new index](../../decisions/index-engine.md). A partition stays there for days after its files are written, so a late credit finds its transfer with one look-up. The test passes.

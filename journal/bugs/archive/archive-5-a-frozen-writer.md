@@ -16,3 +16,6 @@ would corrupt the file once the other went on. `a_writer_that_is_frozen_in_sqlit
 
 **The argument was checked.** It holds for the lock, but "nothing but its holder's end" leaves a fix: both run on one machine, so the standby could kill the holder. That was not built.
 The holder may be an operator's `sqlite3`, or an archive in a long migration, and a process in another container or in a hung write cannot be killed. Nothing is lost meanwhile, and the promise of a takeover is for PostgreSQL.
+
+**The ending.** There is no shared database now, and no lock between archives. The standby is another archive, and [readers turn to it](../../decisions/index-readers.md) when the first is silent:
+`a_reader_turns_to_the_next_archive_when_one_stops_or_is_silent`, in `archive/links.rs`. A second process on the same folders still waits until the first has ended.
