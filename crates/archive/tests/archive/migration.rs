@@ -191,7 +191,7 @@ fn a_copy_of_rows_that_the_record_has_lost_or_changed_gives_no_index() {
     assert_eq!(kept.len(), 12);
     for file in kept {
         let mut bytes = fs::read(&file).unwrap();
-        fs::remove_dir_all(old.path("archive.index")).unwrap();
+        let _ = fs::remove_dir_all(old.path("archive.index"));
         bytes[40] ^= 1;
         fs::remove_file(&file).and_then(|()| fs::write(&file, &bytes)).unwrap();
         assert!(matches!(old.open(), Err(Error::File { .. })), "{}", file.display());

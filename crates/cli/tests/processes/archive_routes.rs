@@ -23,7 +23,7 @@ fn pay_many(rig: &Rig) {
         assert!(rig.pay(&fares).iter().all(|payment| payment.word() == "paid"));
     };
     pay_ones(FARES);
-    pay(rig, 77, MARKED);
+    rig.shell.json(&format!("pay --from w2 --to m0 --amount 77 --reference {MARKED} --timeout 100"), 0);
     pay_ones(1500);
     pay(rig, 2, "last");
 }
