@@ -159,7 +159,7 @@ impl Pass<'_> {
         }
         let mut reader = start.map_or_else(|| self.record.read_after(None), Ok)?;
         let (first, mut looked_at) = (reader.segment(), Instant::now());
-        let behind = self.record.sealed()?.map_or(0, |sealed| sealed.end().saturating_sub(first));
+        let behind = self.record.sealed().unwrap_or_default().map_or(0, |sealed| sealed.end().saturating_sub(first));
         std::thread::scope(|scope| {
             let (mut lanes, mut ended, mut complaints) = (BTreeMap::new(), Ok(()), Complaints::default());
             while !self.is_over() && ended.is_ok() {
