@@ -1,7 +1,7 @@
 //! How an archive is named.
 
 use crate::Error;
-use protocol::PublicKey;
+use protocol::{Address, PublicKey};
 use std::fmt;
 use std::path::{Path, PathBuf};
 
@@ -32,7 +32,7 @@ impl Remote {
         let archive = |text: &str| {
             let (key, endpoint) = text.split_once('@')?;
             endpoint.rsplit_once(':')?.1.parse::<u16>().ok()?;
-            Some((key.parse().ok()?, endpoint.into()))
+            Some((key.parse().or_else(|_| key.parse().map(|Address(key)| key)).ok()?, endpoint.into()))
         };
         let parsed = || {
             let (archives, key_file) = url.strip_prefix(SCHEME)?.split_once("?key=")?;

@@ -46,6 +46,7 @@ pub struct Args {
     listen: Option<SocketAddr>,
     /// The public keys of those readers, from `ridgeline keygen`. Each can read all history
     #[arg(long = "reader", env = "RIDGELINE_ARCHIVE_READERS", value_name = "KEYS", value_delimiter = ',')]
+    #[arg(value_parser = crate::keys::public_key)]
     readers: Vec<PublicKey>,
     /// Only make the index again from the record, and end. A damaged or lost one is made again without this
     #[arg(long, conflicts_with = "reopen_days")]

@@ -7,6 +7,7 @@ pub(crate) mod keys;
 mod pairs;
 pub(crate) mod rows;
 mod tree;
+mod turns;
 mod view;
 
 pub(crate) use answering::Index;
@@ -27,6 +28,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 const COMPACTORS: usize = 2;
+const COMPACTORS_NICENESS: i32 = 10;
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 /// So much at most is indexed again after a power cut.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(600);
@@ -39,6 +41,7 @@ pub struct Database {
     shards: Mutex<HashMap<ShardId, Arc<Mutex<()>>>>,
     /// The newest partition. Shards' writers share it, and whoever changes the catalog has it alone.
     partition: RwLock<u64>,
+    pub(crate) turns: turns::Turns,
     server: Server,
     stop: Arc<Stop>,
     threads: Vec<JoinHandle<()>>,
@@ -101,6 +104,7 @@ impl Database {
             index,
             shards: Mutex::default(),
             partition: RwLock::default(),
+            turns: Default::default(),
             stop: Arc::default(),
             threads: Vec::new(),
         };
@@ -117,7 +121,7 @@ impl Database {
 
     fn start_upkeep(&mut self) {
         let mut flushed_at = Instant::now();
-        self.repeat("index-flush", move |index| {
+        self.repeat("index-flush", 0, move |index| {
             let is_due = index.tree.is_flush_due() || flushed_at.elapsed() > FLUSH_INTERVAL;
             if is_due {
                 flushed_at = Instant::now();
@@ -125,13 +129,20 @@ impl Database {
             }
             Ok(is_due)
         });
-        (0..COMPACTORS).for_each(|_| self.repeat("index-compact", |index| index.tree.compact()));
+        (0..COMPACTORS).for_each(|_| self.repeat("index-compact", COMPACTORS_NICENESS, |index| index.tree.compact()));
     }
 
     /// `chore` says whether it found something to do.
-    fn repeat(&mut self, name: &str, mut chore: impl FnMut(&Index) -> Result<bool, Error> + Send + 'static) {
+    fn repeat(
+        &mut self,
+        name: &str,
+        niceness: i32,
+        mut chore: impl FnMut(&Index) -> Result<bool, Error> + Send + 'static,
+    ) {
         let (index, stop) = (self.index.clone(), self.stop.clone());
         let work = move || {
+            // Readers are only slower if this is refused.
+            let _ = rustix::process::nice(niceness);
             while !stop.is_asked() && index.require_sound().is_ok() {
                 if !chore(&index).map_err(|why| index.fail(why)).unwrap_or(false) {
                     stop.sleep(LOOK_INTERVAL);
@@ -167,6 +178,7 @@ impl Database {
         while self.index.require_sound().map(|()| self.index.tree.is_crowded())? {
             std::thread::sleep(LOOK_INTERVAL / 5);
         }
+        let _turn = self.turns.take();
         if batch.0.is_empty() { Ok(()) } else { self.index.tree.write(batch).map_err(|why| self.index.fail(why)) }
     }
 

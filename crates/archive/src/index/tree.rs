@@ -7,8 +7,9 @@ use super::keys::{Key, Table, key};
 use crate::{Error, lock};
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy, PinningPolicy};
-use lsm_tree::{AbstractTree, AnyTree, Cache, CompressionType, Config, InternalValue, Memtable, ValueType};
+use lsm_tree::{AbstractTree, AnyTree, Cache, CompressionType, Config, InternalValue, Memtable, Slice, ValueType};
 use protocol::codec;
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -23,6 +24,9 @@ const USUAL_RUNS: u8 = 8;
 const MAX_RUNS: usize = 24;
 /// No version of a key but the last is needed: a snapshot keeps the tables that it began with.
 const KEEP_NO_OLD_VERSION: u64 = u64::MAX;
+
+/// Every question reads these, and every batch writes one, so each table and memtable has old versions of them.
+const HOT: Range<&[u8]> = &[Table::Shards as u8]..&[Table::Catalog as u8];
 
 pub(super) const TABLES: &str = "tree";
 pub(super) const JOURNAL: &str = "journal";
@@ -53,14 +57,25 @@ impl Version {
 pub(crate) struct Snapshot {
     version: Version,
     next: u64,
+    /// A copy of what is under the [`HOT`] keys.
+    hot: Arc<BTreeMap<Slice, Slice>>,
 }
 
 impl Snapshot {
     pub fn range(&self, keys: Range<&[u8]>) -> Entries {
-        if keys.is_empty() { Box::new(std::iter::empty()) } else { (self.version.range)(keys, self.next) }
+        if keys.is_empty() {
+            return Box::new(std::iter::empty());
+        }
+        if keys.start < HOT.start || keys.end > HOT.end {
+            return (self.version.range)(keys, self.next);
+        }
+        let copy = |(key, value): (&Slice, &Slice)| {
+            Ok(InternalValue::from_components(key.clone(), value.clone(), 0, ValueType::Value))
+        };
+        Box::new(Vec::from_iter(self.hot.range(Slice::from(keys.start)..keys.end.into()).map(copy)).into_iter())
     }
 
-    pub fn get(&self, key: &[u8]) -> Result<Option<lsm_tree::Slice>, Error> {
+    pub fn get(&self, key: &[u8]) -> Result<Option<Slice>, Error> {
         Ok(self.range(key..&[key, &[0]].concat()).next().transpose()?.map(|it| it.value))
     }
 }
@@ -87,10 +102,12 @@ impl Tree {
     pub fn open(folder: &Path, writes: bool) -> Result<Self, Error> {
         require_sound_manifest(&folder.join(TABLES))?;
         let tree = config(folder).open()?;
-        let mut shown = Snapshot { version: Version::latest(&tree), next: u64::MAX };
+        let mut shown = Snapshot { version: Version::latest(&tree), next: u64::MAX, hot: Arc::default() };
         let flushed = shown.get(&key![Table::Flushed])?.map_or(Ok(0), |it| codec::decode::<u64>(&it))?;
         let apply = |number, batch: &Pairs| insert(&shown.version.memtable, number, batch);
         shown.next = journal::replay(&folder.join(JOURNAL), flushed + 1, apply)?;
+        let hot = (shown.version.range)(HOT, shown.next).map(|entry| entry.map(|it| (it.key.user_key, it.value)));
+        shown.hot = Arc::new(hot.collect::<Result<_, _>>()?);
         let journal = writes.then(|| Journal::open(folder.join(JOURNAL), shown.next)).transpose()?;
         Ok(Self {
             folder: folder.into(),
@@ -118,8 +135,15 @@ impl Tree {
             number
         };
         insert(&self.snapshot().version.memtable, number, batch);
+        let hot = Vec::from_iter(batch.entries().filter(|(key, _)| HOT.contains(key)));
         let earlier_are_shown = self.was_shown.wait_while(lock(&self.shown), |shown| shown.next < number);
-        earlier_are_shown.expect("nothing panics under this lock").next += 1;
+        let mut shown = earlier_are_shown.expect("nothing panics under this lock");
+        for (key, value) in hot {
+            let copy = Arc::make_mut(&mut shown.hot);
+            _ = if let Some(value) = value { copy.insert(key.into(), value.into()) } else { copy.remove(key) };
+        }
+        shown.next += 1;
+        drop(shown);
         self.was_shown.notify_all();
         Ok(())
     }
@@ -138,7 +162,7 @@ impl Tree {
     pub fn flush(&self) -> Result<(), Error> {
         let flushing = self.tree.get_flush_lock();
         let last = {
-            let (_sealing, Snapshot { version, next }) = (self.sealing.write(), self.snapshot());
+            let (_sealing, Snapshot { version, next, .. }) = (self.sealing.write(), self.snapshot());
             if !version.memtable.is_empty() {
                 let mut note = Pairs::default();
                 note.put(&key![Table::Flushed], &(next - 1));

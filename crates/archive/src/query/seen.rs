@@ -4,7 +4,7 @@ use super::account::{Account, Walk};
 use super::{Archive, ArchivedTransfer, Cursor, Movement, Searcher};
 use crate::Error;
 use client::ReadToken;
-use protocol::{Address, Outcome, Settlement};
+use protocol::{Address, Position};
 use std::collections::BTreeMap;
 
 /// Q6: a token remembers the payees of only its latest credits. These many movements are searched for them.
@@ -63,27 +63,17 @@ impl Account<'_> {
     }
 }
 
-/// A shard's later transfer to the same shard stands for its earlier ones.
-fn last_of_each_stream(shown: &[&ArchivedTransfer]) -> Vec<Settlement> {
-    let (mut last, place) = (BTreeMap::new(), |it: &ArchivedTransfer| (it.settlement.position.height, it.entry()));
-    for &archived in shown {
-        let Settlement { outcome, position, .. } = archived.settlement;
-        let receiver = if let Outcome::Paid(credit) = outcome { Some(credit.shard) } else { None };
-        let kept = last.entry((position.shard, receiver)).or_insert(archived);
-        if place(kept) < place(archived) {
-            *kept = archived;
-        }
-    }
-    last.into_values().map(|it| it.settlement).collect()
-}
-
 fn token_of(searcher: Searcher, shown: &[&ArchivedTransfer]) -> Result<ReadToken, Error> {
-    let mut token = ReadToken::default();
-    let settlements = last_of_each_stream(shown);
-    let blocks = Vec::from_iter(settlements.iter().map(|it| (it.position.shard, it.position.height)));
-    for (settlement, anchor) in settlements.iter().zip(searcher.anchors(&blocks)?) {
-        token.observe_settlement(settlement, anchor.header());
+    // Q5: the causes of a shard's later block stand for those of its earlier ones.
+    let mut last = BTreeMap::new();
+    for Position { shard, height, .. } in shown.iter().map(|it| it.settlement.position) {
+        last.entry(shard).and_modify(|it| *it = height.max(*it)).or_insert(height);
     }
-    shown.iter().for_each(|it| token.observe_payee(it.transfer.payee, &it.settlement, it.time));
+    let anchors = searcher.anchors(&Vec::from_iter(last.clone()))?;
+    let (anchors, mut token) = (BTreeMap::from_iter(last.into_keys().zip(anchors)), ReadToken::default());
+    for ArchivedTransfer { transfer, settlement, time, .. } in shown {
+        token.observe_settlement(settlement, anchors[&settlement.position.shard].header());
+        token.observe_payee(transfer.payee, settlement, *time);
+    }
     Ok(token)
 }

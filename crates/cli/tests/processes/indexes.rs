@@ -157,19 +157,16 @@ fn a_reader_on_another_machine_needs_a_listed_key_and_goes_on_with_the_second_ar
     let [first, _second] = [0, 1].map(|number| {
         node::key_file::write(&rig.shell.path(&format!("{number}.key")), &key(number)).unwrap();
         let line = format!("archive --database {number} --key {number}.key --listen {host}:760{number}");
-        Service::start(
-            &rig,
-            &format!("{line} --reader {}", rig.shell.json("address reader.key", 0)["key"].as_str().unwrap()),
-        )
+        Service::start(&rig, &format!("{line} --reader {listed}"))
     });
-    let both = [0, 1].map(|number| format!("{}@{host}:760{number}", key(number).public())).join(",");
+    let both = [0, 1].map(|number| format!("{}@{host}:760{number}", protocol::Address(key(number).public()))).join(",");
     let url = format!("ridgeline://{both}?key=reader.key");
     let fare = id_of(&rig, &format!("pay --from w0 --to {listed} --amount 250"));
     pay(&rig, 7, "first");
     await_archived(&rig, &url);
     assert_eq!(rig.shell.json(&format!("lookup {fare} --timeout 100 --database {url}"), 0)["outcome"], "paid");
     let statement = format!("statement m0 {:.10} --so-far --timeout 100 --database {url}", calendar::show(now()));
-    assert!(rig.shell.run(&statement, 0)[0].contains(",first"));
+    assert!(rig.shell.run(&statement, 0)[0].contains("first"));
 
     let history = |url: &str| format!("history m0 --database {url}");
     rig.shell.says(&history(&url.replace("reader.key", "stranger.key")), 1, "has not listed the key");

@@ -249,8 +249,10 @@ fn order(payee: Derived, amount: u64, reference: &str) -> Pay {
 
 /// Its exports are read as they are, and its networks run by the true clock.
 fn stored(format: u16) -> Shell {
-    let mut shell = Stored::unpack(format).shell;
-    shell.env.retain(|(name, _)| *name == "RIDGELINE_ARCHIVE_FILES");
+    let stored = Stored::unpack(format);
+    stored.migrate(&format!("{DATABASE} --files history"));
+    let mut shell = stored.shell;
+    shell.env.clear();
     shell
 }
 
