@@ -158,8 +158,9 @@ class Storm:
         time.sleep(span)
         self.network.archive.kill()
         for folder in folders:
-            shutil.rmtree(folder)
+            os.rename(folder, folder + ".lost")
             os.rename(folder + ".old", folder)
+            shutil.rmtree(folder + ".lost", ignore_errors=True)
         self.network.archive.start()
 
     def operate(self, seed):
