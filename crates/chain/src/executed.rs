@@ -29,7 +29,7 @@ pub struct Executed {
     /// What it appended to the streams.
     pub(crate) sent: Sent,
     /// N3: what it did to the accounts.
-    pub edits: Arc<ledger::Edits>,
+    pub(crate) edits: Arc<ledger::Edits>,
     /// It and those of its ancestors that were not final when it was executed, oldest first.
     pub(crate) branch: Vec<Arc<Trace>>,
 }

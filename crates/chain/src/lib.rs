@@ -54,5 +54,5 @@ pub use keys::MAX_SWEPT;
 pub use ledger::Pipeline;
 pub use memory::{MAX_RENEWED, MAX_STEP, MAX_STEP_WHILE_AHEAD, PROBATION, Recalled};
 pub use skimming::Skimmable;
-pub use snapshot::{Restore, Snapshot, Unpacked};
+pub use snapshot::{Changes, LogNote, Preface, Restore, Snapshot, Unpacked, Unsaved, Update};
 pub use streams::{Acknowledged, LONG_BACKLOG, MAX_BACKLOG, MAX_TOTAL_BACKLOG};

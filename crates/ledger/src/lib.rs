@@ -28,7 +28,7 @@ pub use fingerprints::FingerprintTable;
 pub use operations::{Allowed, Clocks, NotAllowed, judge, may_see_balance, set_key_deposit};
 pub use pieces::{BadPiece, Built, Cutting, Import, Outline, PIECE_ACCOUNTS, Piece, PieceRecords};
 pub use pipeline::Pipeline;
-pub use rows::{BuiltRows, RowCutting, RowImport, RowPiece, Rows};
+pub use rows::{BuiltRows, RowCutting, RowEdit, RowImport, RowPiece, Rows};
 pub use version::{TooLittle, Version};
 
 use accounts::Accounts;

@@ -2,18 +2,21 @@
 //! tasks and a rest in between, so that it hogs neither this thread nor a disk that other validators sync on.
 
 use crate::shell::Waker;
-use chain::Snapshot;
+use chain::{Changes, Snapshot};
 use protocol::Height;
 use protocol::wire::PartId;
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use store::{Chore, ChoreDone, Disk, LogRead, SnapshotWriter};
+use store::{Chore, ChoreDone, Disk, LogRead, SegmentSurvey, SnapshotWriter};
 use validator::{Input, ReadId};
 
 /// The rest after a part is this many times as long as its write, so a busy disk slows snapshots down by itself.
 const REST_FACTOR: u32 = 3;
+/// And at least this long for each byte: 32 MB a second, which holds up no vote even on a disk that many share.
+const REST_PER_BYTE: Duration = Duration::from_nanos(32);
 const MAX_REST: Duration = Duration::from_millis(100);
 /// For a snapshot that its validator's votes wait for.
 const ALL_RESTS_IF_AWAITED: Duration = Duration::from_millis(500);
@@ -23,6 +26,10 @@ pub(crate) enum Task<D: Disk> {
     Segment(Chore<D>),
     Read(ReadId, LogRead<D>),
     Snapshot(Snapshot),
+    Changes(Changes),
+    /// A quick restart is not worth a refused transfer.
+    DropChanges,
+    Survey(SegmentSurvey<D>),
     ReadSnapshot(ReadId, PartId),
     PruneSnapshots(Height),
 }
@@ -75,10 +82,10 @@ struct Worker<D: Disk> {
 
 struct Saving<D: Disk> {
     height: Height,
+    is_whole: bool,
     parts: Box<dyn Iterator<Item = Vec<u8>>>,
     file: SnapshotWriter<D>,
     max_rest: Duration,
-    rests_until: Instant,
 }
 
 impl<D: Disk> Worker<D> {
@@ -87,11 +94,12 @@ impl<D: Disk> Worker<D> {
         #[cfg(target_os = "linux")]
         let _ = rustix::process::nice(10);
 
-        let mut saving: Option<Saving<D>> = None;
+        let (mut snapshot, mut changes) = (None::<Saving<D>>, None::<Saving<D>>);
+        let (mut waiting, mut rests_until) = (VecDeque::new(), Instant::now());
         loop {
-            let task = match &saving {
-                Some(saving) => self.queue.recv_timeout(saving.rests_until.saturating_duration_since(Instant::now())),
-                None => self.queue.recv().map_err(RecvTimeoutError::from),
+            let task = match snapshot.is_some() || changes.is_some() {
+                true => self.queue.recv_timeout(rests_until.saturating_duration_since(Instant::now())),
+                false => self.queue.recv().map_err(RecvTimeoutError::from),
             };
             match task {
                 Ok(Task::Segment(chore)) => drop(self.segment_done.send(chore.run())),
@@ -111,15 +119,31 @@ impl<D: Disk> Worker<D> {
                         tracing::warn!("an old snapshot stays for now: {error}");
                     }
                 }
-                Ok(Task::Snapshot(snapshot)) => {
-                    assert!(saving.is_none(), "only one snapshot is under way at a time");
-                    saving = self.begin(snapshot);
+                Ok(Task::Snapshot(next)) => {
+                    assert!(snapshot.is_none(), "only one snapshot is under way at a time");
+                    snapshot = self.begin(next);
                 }
+                Ok(Task::Changes(next)) => waiting.push_back(next),
+                Ok(Task::DropChanges) => {
+                    (changes, waiting) = Default::default();
+                    if let Err(error) = store::prune_changes(&self.disk, Height(u64::MAX)) {
+                        tracing::warn!("saved changes stay for now: {error}");
+                    }
+                }
+                Ok(Task::Survey(survey)) => self.waker.input(Input::Surveyed(survey.run())),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
-            if let Some(rested) = saving.take_if(|saving| saving.rests_until <= Instant::now()) {
-                saving = self.go_on(rested);
+            // Changes are small and go first, but not ahead of a snapshot that votes wait for.
+            let is_awaited = snapshot.as_ref().is_some_and(|it| it.max_rest < MAX_REST);
+            let next = if changes.is_some() && !is_awaited { &mut changes } else { &mut snapshot };
+            if let Some(rested) = next.take_if(|_| rests_until <= Instant::now()) {
+                *next = self.go_on(rested, &mut rests_until);
+            }
+            while changes.is_none()
+                && let Some(next) = waiting.pop_front()
+            {
+                changes = self.begin_changes(next);
             }
         }
     }
@@ -139,29 +163,43 @@ impl<D: Disk> Worker<D> {
         let height = snapshot.height();
         let file = SnapshotWriter::begin(&self.disk, height, snapshot.parts());
         let file = file.map(|file| file.of_rules(snapshot.rules()));
-        let file = file.inspect_err(|error| self.give_up(height, error)).ok()?;
+        let file = file.inspect_err(|error| self.give_up(height, true, error)).ok()?;
         let share = if snapshot.is_awaited { ALL_RESTS_IF_AWAITED / snapshot.parts() } else { MAX_REST };
         let parts = Box::new(snapshot.into_parts());
-        Some(Saving { height, parts, file, max_rest: share.min(MAX_REST), rests_until: Instant::now() })
+        Some(Saving { height, is_whole: true, parts, file, max_rest: share.min(MAX_REST) })
+    }
+
+    fn begin_changes(&self, changes: Changes) -> Option<Saving<D>> {
+        let height = changes.height();
+        let file = SnapshotWriter::begin_changes(&self.disk, height, changes.parts());
+        let file = file.inspect_err(|error| self.give_up(height, false, error)).ok()?.of_rules(changes.rules());
+        Some(Saving { height, is_whole: false, parts: Box::new(changes.into_parts()), file, max_rest: MAX_REST })
     }
 
     /// Returns what is left to do.
-    fn go_on(&self, mut saving: Saving<D>) -> Option<Saving<D>> {
-        let height = saving.height;
+    fn go_on(&self, mut saving: Saving<D>, rests_until: &mut Instant) -> Option<Saving<D>> {
+        let Saving { height, is_whole, .. } = saving;
         let Some(part) = saving.parts.next() else {
-            saving.file.finish().inspect_err(|error| self.give_up(height, error)).ok()?;
-            tracing::info!("saved the snapshot of height {height}");
-            self.waker.input(Input::SnapshotSaved(height));
+            saving.file.finish().inspect_err(|error| self.give_up(height, is_whole, error)).ok()?;
+            if is_whole {
+                tracing::info!("saved the snapshot of height {height}");
+                self.waker.input(Input::SnapshotSaved(height));
+            }
             return None;
         };
         let began = Instant::now();
-        saving.file.add(&part).inspect_err(|error| self.give_up(height, error)).ok()?;
-        saving.rests_until = Instant::now() + (REST_FACTOR * began.elapsed()).min(saving.max_rest);
+        saving.file.add(&part).inspect_err(|error| self.give_up(height, is_whole, error)).ok()?;
+        let rest = (REST_FACTOR * began.elapsed()).max(REST_PER_BYTE * part.len() as u32);
+        *rests_until = Instant::now() + rest.min(saving.max_rest);
         Some(saving)
     }
 
-    fn give_up(&self, height: Height, error: &store::Error) {
-        tracing::warn!("the snapshot of height {height} is not saved, so the log is kept: {error}");
-        self.waker.input(Input::SnapshotFailed(height));
+    fn give_up(&self, height: Height, is_whole: bool, error: &store::Error) {
+        if is_whole {
+            tracing::warn!("the snapshot of height {height} is not saved, so the log is kept: {error}");
+            self.waker.input(Input::SnapshotFailed(height));
+        } else {
+            tracing::warn!("the changes up to height {height} are not saved, so a restart is slower for now: {error}");
+        }
     }
 }

@@ -21,6 +21,7 @@ mod backup_replay;
 mod backup_votes;
 mod bookmark;
 mod breather;
+mod changes;
 mod chores;
 mod clock;
 mod config;
@@ -49,6 +50,7 @@ pub use backup::{Backup, back_up, restore};
 pub use backup_replay::{ReplayStart, replay_backup};
 pub use backup_votes::{Voted, Votes};
 pub use bookmark::{Age, Bookmark, LogEnd, MEMORY_VARIABLE, bookmark_path};
+pub use changes::{ChangeFiles, save_changes};
 pub use config::NodeConfig;
 pub use error::Error;
 pub use folder::{

@@ -12,7 +12,7 @@ use std::thread;
 /// Less takes a third of a second on one thread, and dozens of such validators may be starting on this machine.
 const MIN_SHARED_BYTES: u64 = 48 << 20;
 /// With more, they would only wait for the disk.
-const MAX_THREADS: usize = 4;
+const MAX_THREADS: usize = 8;
 const ITEMS_AHEAD: usize = 4 * MAX_THREADS;
 
 pub(crate) struct Loader(RefCell<Breather>);

@@ -98,7 +98,10 @@ pub fn run_with<C: Core>(
         Some(file) => file.change(|it| found.judge(it))?,
         None => found.judge(&mut Bookmark::default()),
     };
-    let Recovered { log, mut replay, damage, unread, .. } = found;
+    let Recovered { log, mut replay, damage, unread, changes, .. } = found;
+    if changes.taken > 0 {
+        tracing::info!("took {} files of changes in place of their log", changes.taken);
+    }
     #[cfg(target_os = "linux")]
     crate::huge_pages::take_the_last();
     if let Some(damage) = damage {

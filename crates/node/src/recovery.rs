@@ -1,6 +1,7 @@
 //! R2, R3: from a disk to a validator. It has no sockets, threads or clocks, so the simulator starts up the same way.
 
-use crate::{Age, Bookmark, Error, LogEnd, Unread};
+use crate::changes::SavedChanges;
+use crate::{Age, Bookmark, ChangeFiles, Error, LogEnd, Unread};
 use chain::{Chain, Pipeline, Restore, Unpacked};
 use protocol::{Address, Amount, Genesis, Height, ShardId, Zip215};
 use std::ops::RangeBounds;
@@ -18,6 +19,7 @@ pub struct Recovered<D: Disk> {
     /// R5: for the bookmark to judge.
     pub end: LogEnd,
     pub unread: Vec<Unread>,
+    pub changes: ChangeFiles,
 }
 
 impl<D: Disk> Recovered<D> {
@@ -41,8 +43,8 @@ pub fn format(disk: impl Disk, config: Config) -> Result<LogEnd, Error> {
     Ok(LogEnd::new(log.batches(), &first.bytes))
 }
 
-/// Replays the log on the newest good snapshot, or if there is none, on what `opening` gives. A validator that began
-/// as a standby has no `shard`, and needs no opening.
+/// Replays the log on the newest good snapshot, or if there is none on what `opening` gives, and on the changes that follow.
+/// A validator that began as a standby has no `shard`, and needs no opening.
 pub fn recover<D: Disk>(
     disk: D,
     config: Config,
@@ -52,15 +54,17 @@ pub fn recover<D: Disk>(
     pipeline: impl Pipeline,
 ) -> Result<Recovered<D>, Error> {
     let replay = |skims| replay_disk(disk.clone(), config.clone(), genesis, shard, &opening, &pipeline, skims);
-    let mut skimmed = replay(true)?;
-    if skimmed.replay.seal() {
+    if let Some(mut skimmed) = replay(true)?
+        && skimmed.replay.seal()
+    {
         return Ok(skimmed);
     }
-    drop(skimmed);
-    tracing::warn!("the log does not lead to the state that its last block names; executing every block in full");
-    replay(false)
+    tracing::warn!("the disk does not lead to the state that its last block names; executing every block in full");
+    let changes = ChangeFiles { taken: 0, passed_over: store::changes(&disk)?.len() };
+    Ok(Recovered { changes, ..replay(false)?.expect("only changes can fail so") })
 }
 
+/// With `skims`, it takes the saved changes too. None if those lead to another state than they name.
 fn replay_disk<D: Disk>(
     disk: D,
     config: Config,
@@ -69,7 +73,7 @@ fn replay_disk<D: Disk>(
     opening: impl Fn() -> Result<Chain, Error>,
     pipeline: &impl Pipeline,
     skims: bool,
-) -> Result<Recovered<D>, Error> {
+) -> Result<Option<Recovered<D>>, Error> {
     let has_log = || disk.list().is_ok_and(|names| names.iter().any(|it| FileKind::of(it) == Some(FileKind::Segment)));
     let mut unread = Vec::new();
     let (mut replay, bad_opening) = match (newest_snapshot(&disk, genesis, shard, .., pipeline, &mut unread)?, shard) {
@@ -85,11 +89,21 @@ fn replay_disk<D: Disk>(
     let (base, snapshots) = (replay.chain().tip().id().height, store::snapshots(&disk)?);
     // N3: the archives may still need all that follows the oldest snapshot.
     let covered = snapshots.last().map(|&oldest| oldest.min(base));
+    let mut changes = if skims { SavedChanges::list(&disk)? } else { SavedChanges::default() };
+    // A standby may have founded its shard, whose first state is empty.
+    let has_base = replay.chain().has_state() || shard.is_none();
+    if let Some(update) = has_base.then(|| changes.read(&disk, replay.chain(), shard, pipeline)).flatten() {
+        let Ok(chain) = update.apply(replay.into_chain(), pipeline) else { return Ok(None) };
+        replay = Replay::updated(chain, base, changes.log_bytes(base));
+    }
+    let start = replay.chain().tip().id().height;
+    // N3: one that was still fetching blocks for the archives must know at once which it lacks.
+    let vouched = changes.vouched(start);
     replay.snapshots(snapshots);
     let (bytes, mut last_record) = (replay.chain().rough_weight() * size_of::<(Address, Amount)>() as u64, Vec::new());
     let read = |give: &mut dyn FnMut(Vec<Vec<u8>>)| {
         let (mut records, mut gathered) = (Vec::new(), 0);
-        let opened = Log::open_above(disk, config, covered, |_, record| {
+        let opened = Log::open_above(disk, config, covered, vouched, |_, record| {
             if gathered >= RECORD_BYTES_AT_ONCE {
                 give(std::mem::take(&mut records));
                 gathered = 0;
@@ -102,8 +116,9 @@ fn replay_disk<D: Disk>(
         opened
     };
     let decode =
-        |records: Vec<Vec<u8>>| Vec::from_iter(records.iter().map(|it| Decoded::new(it, skims.then_some(base))));
+        |records: Vec<Vec<u8>>| Vec::from_iter(records.iter().map(|it| Decoded::new(it, skims.then_some(start))));
     let (log, damage) = pipeline.run(bytes, read, decode, |all| all.into_iter().for_each(|it| replay.take(it)))?;
+    replay.leave_unread(log.unread_up_to());
     unread.extend(log.unreadable_files().iter().cloned().map(Unread::Data));
     if let Some(Error::File { path, cause, .. }) = &bad_opening
         && cause.raw_os_error().is_some()
@@ -120,7 +135,14 @@ fn replay_disk<D: Disk>(
     if damage.as_ref().is_some_and(|damage| !damage.spares_the_newest) {
         replay.distrust();
     }
-    Ok(Recovered { end: LogEnd::new(log.batches(), &last_record), log, replay, damage, unread })
+    Ok(Some(Recovered {
+        end: LogEnd::new(log.batches(), &last_record),
+        log,
+        replay,
+        damage,
+        unread,
+        changes: changes.1,
+    }))
 }
 
 /// Peers have all that a snapshot holds, so a bad one costs only time.

@@ -198,6 +198,8 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
             Output::Send(..) | Output::Reply(..) | Output::Roster(_) => self.network.send(output),
             Output::Write(id, records) => self.syncer.give(Job::Write(id, records)),
             Output::SaveSnapshot(snapshot) => self.syncer.give(Job::Snapshot(snapshot)),
+            Output::SaveChanges(changes) => self.syncer.give(Job::Changes(changes)),
+            Output::SurveyLog => self.syncer.give(Job::Survey),
             Output::Prune(height) => self.syncer.give(Job::Prune(height)),
             Output::ReadLog { id, from, max_bytes } => self.syncer.give(Job::Read { id, from, max_bytes }),
             Output::ReadSnapshot(id, part) => self.syncer.give(Job::ReadSnapshot(id, part)),

@@ -4,7 +4,7 @@ use crate::bookmark::{BookmarkFile, LogEnd};
 use crate::chores::{Chores, Task};
 use crate::folder::OLD_COPY_FILE;
 use crate::shell::Waker;
-use chain::Snapshot;
+use chain::{Changes, Snapshot};
 use protocol::Height;
 use protocol::wire::PartId;
 use std::time::{Duration, Instant};
@@ -16,6 +16,8 @@ const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) enum Job {
     Write(WriteId, Vec<LogRecord>),
     Snapshot(Snapshot),
+    Changes(Changes),
+    Survey,
     Prune(Height),
     Read { id: ReadId, from: Height, max_bytes: usize },
     ReadSnapshot(ReadId, PartId),
@@ -94,6 +96,9 @@ impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
                 Job::Prune(height) => self.chores.give(Task::PruneSnapshots(height)),
                 Job::ReadSnapshot(id, part) => self.chores.give(Task::ReadSnapshot(id, part)),
                 Job::Snapshot(snapshot) => self.chores.give(Task::Snapshot(snapshot)),
+                Job::Changes(_) if self.disk_low => {}
+                Job::Changes(changes) => self.chores.give(Task::Changes(changes)),
+                Job::Survey => self.chores.give(Task::Survey(self.log.survey())),
                 Job::Read { id, from, max_bytes } => self.chores.give(Task::Read(id, self.log.read(from, max_bytes))),
             }
         }
@@ -129,6 +134,9 @@ impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
         self.space_check_due = now + SPACE_CHECK_INTERVAL;
         let low = self.log.disk_is_low().inspect_err(|error| tracing::debug!("{error}")).ok()?;
         self.room = Some(self.log.room());
+        if low && !self.disk_low {
+            self.chores.give(Task::DropChanges);
+        }
         (std::mem::replace(&mut self.disk_low, low) != low).then_some(Input::DiskLow(low))
     }
 

@@ -18,7 +18,7 @@ mod snapshot;
 pub use disk::{Disk, DiskFile, FileKind, PAGE_BYTES, Page, Write};
 pub use error::Error;
 pub use folder::{Folder, FolderFile};
-pub use log::{Chore, ChoreDone, Config, Damage, END_FILES, Log, LogRead};
+pub use log::{Chore, ChoreDone, Config, Damage, END_FILES, Log, LogRead, SegmentSurvey};
 #[cfg(feature = "fixtures")]
 pub use memory::{MemoryDisk, MemoryFile};
-pub use snapshot::{SnapshotReader, SnapshotWriter, prune_snapshots, snapshot_part, snapshots};
+pub use snapshot::{SnapshotReader, SnapshotWriter, changes, prune_changes, prune_snapshots, snapshot_part, snapshots};

@@ -4,7 +4,7 @@
 //! | Bytes | |
 //! |---|---|
 //! | 0..4 | CRC-32 of the rest of the page |
-//! | 4..6 | `RL` in the log, `RE` and `RC` in its end mark, `RS` in a snapshot |
+//! | 4..6 | `RL` in the log, `RE` and `RC` in its end mark, `RS` in a snapshot, `RD` in changes |
 //! | 6..8 | the number of the layout. Up to here, all layouts are the same |
 //! | 8..16 | the number in the file's name |
 //! | 16..24 | the batch's number. With `RE`, how many the log has had |

@@ -1,4 +1,5 @@
 //! A snapshot is one file, named by its height, with one batch for each part. It gets that name only once it is whole.
+//! A file of changes is the same under another name.
 
 use crate::disk::{numbered, numbers, sync_names};
 use crate::error::Doing;
@@ -8,26 +9,54 @@ use protocol::version::FIRST_LAYOUT;
 use protocol::{Height, Rules};
 
 pub(crate) const PREFIX: &str = "snapshot";
-const UNFINISHED: &str = "snapshot-unfinished";
+const SNAPSHOT: Kind = Kind { prefix: PREFIX, unfinished: "snapshot-unfinished", magic: *b"RS" };
+const CHANGES: Kind = Kind { prefix: "changes", unfinished: "changes-unfinished", magic: *b"RD" };
 /// Where writes are cached, one sync at the end would flush the whole file at once, ahead of the logs' syncs.
 const SYNC_EVERY_PAGES: u64 = 1024;
 
-fn home(height: Height) -> Home {
-    Home { magic: *b"RS", number: height.0 }
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Kind {
+    prefix: &'static str,
+    unfinished: &'static str,
+    magic: [u8; 2],
+}
+
+impl Kind {
+    fn home(self, height: Height) -> Home {
+        Home { magic: self.magic, number: height.0 }
+    }
+
+    fn list(self, disk: &impl Disk) -> Result<Vec<Height>, Error> {
+        Ok(numbers(disk, self.prefix)?.into_iter().rev().map(Height).collect())
+    }
+
+    fn prune(self, disk: &impl Disk, kept: Height) -> Result<(), Error> {
+        for older in self.list(disk)?.into_iter().filter(|&height| height < kept) {
+            let name = numbered(self.prefix, older.0);
+            disk.remove(&name).doing("remove", &name)?;
+        }
+        Ok(())
+    }
 }
 
 /// The heights of the snapshots on a disk, newest first.
 pub fn snapshots(disk: &impl Disk) -> Result<Vec<Height>, Error> {
-    Ok(numbers(disk, PREFIX)?.into_iter().rev().map(Height).collect())
+    SNAPSHOT.list(disk)
+}
+
+/// The same of the files of changes.
+pub fn changes(disk: &impl Disk) -> Result<Vec<Height>, Error> {
+    CHANGES.list(disk)
 }
 
 /// Removes those that are older than the one of this height, which must be durable.
 pub fn prune_snapshots(disk: &impl Disk, kept: Height) -> Result<(), Error> {
-    for older in snapshots(disk)?.into_iter().filter(|&height| height < kept) {
-        let name = numbered(PREFIX, older.0);
-        disk.remove(&name).doing("remove", &name)?;
-    }
-    Ok(())
+    SNAPSHOT.prune(disk, kept)
+}
+
+/// Removes those below this height.
+pub fn prune_changes(disk: &impl Disk, kept: Height) -> Result<(), Error> {
+    CHANGES.prune(disk, kept)
 }
 
 /// One part, without reading those before it. It is an error if the snapshot has no such part.
@@ -39,17 +68,18 @@ pub fn snapshot_part<D: Disk>(disk: &D, height: Height, index: u32) -> Result<Ve
     let (mut low, mut high) = (0, pages);
     while low < high {
         let middle = low.midpoint(high);
-        let mut scan = Scan::new(open()?, name.clone(), home(height), middle..middle + 1);
+        let mut scan = Scan::new(open()?, name.clone(), SNAPSHOT.home(height), middle..middle + 1);
         let found = scan.next()?.ok_or_else(|| scan.explain(damaged()))?;
         (low, high) = if found.label.batch < part { (middle + 1, high) } else { (low, middle) };
     }
-    let scan = Scan::new(open()?, name.clone(), home(height), low..pages);
+    let scan = Scan::new(open()?, name.clone(), SNAPSHOT.home(height), low..pages);
     SnapshotReader::<D> { scan, name: name.clone(), parts_read: part, parts: None }.next_part()?.ok_or_else(damaged)
 }
 
-/// Writes a part at a time, so that its owner sets the pace. A disk can have one under way. Dropping it unfinished
+/// Writes a part at a time, so that its owner sets the pace. A disk can have one of each kind under way. Dropping it unfinished
 /// gives the space back.
 pub struct SnapshotWriter<D: Disk> {
+    kind: Kind,
     disk: D,
     file: D::File,
     height: Height,
@@ -62,8 +92,17 @@ pub struct SnapshotWriter<D: Disk> {
 
 impl<D: Disk> SnapshotWriter<D> {
     pub fn begin(disk: &D, height: Height, parts: u32) -> Result<Self, Error> {
-        let file = disk.create(UNFINISHED).doing("make", UNFINISHED)?;
+        Self::of_kind(SNAPSHOT, disk, height, parts)
+    }
+
+    pub fn begin_changes(disk: &D, height: Height, parts: u32) -> Result<Self, Error> {
+        Self::of_kind(CHANGES, disk, height, parts)
+    }
+
+    fn of_kind(kind: Kind, disk: &D, height: Height, parts: u32) -> Result<Self, Error> {
+        let file = disk.create(kind.unfinished).doing("make", kind.unfinished)?;
         Ok(Self {
+            kind,
             disk: disk.clone(),
             file,
             height,
@@ -89,26 +128,34 @@ impl<D: Disk> SnapshotWriter<D> {
     pub fn add(&mut self, part: &[u8]) -> Result<(), Error> {
         let index = self.next_part().expect("no more parts than were announced");
         let pages = page::pack(
-            home(self.height),
+            self.kind.home(self.height),
             Label { batch: index.into(), claim: self.parts.into(), layout: self.layout },
             part,
         );
         let (start, end) = (self.pages_written, self.pages_written + pages.len() as u64);
-        self.file.write(start, &pages).doing("write", UNFINISHED)?;
+        self.file.write(start, &pages).doing("write", self.kind.unfinished)?;
         if start / SYNC_EVERY_PAGES != end / SYNC_EVERY_PAGES {
-            self.file.sync().doing("sync", UNFINISHED)?;
+            self.file.sync().doing("sync", self.kind.unfinished)?;
         }
         (self.parts_written, self.pages_written) = (index + 1, end);
         Ok(())
     }
 
-    /// Makes it durable. The older ones stay until they are [pruned](prune_snapshots).
+    /// Makes it durable. The older ones stay until they are [pruned](prune_snapshots). The changes that lead to a snapshot go,
+    /// but for the last, which still tells of the log. What fails to go now goes with the next.
     pub fn finish(mut self) -> Result<(), Error> {
         assert_eq!(self.next_part(), None, "all parts come before the end");
-        self.file.sync().doing("sync", UNFINISHED)?;
-        self.disk.rename(UNFINISHED, &numbered(PREFIX, self.height.0)).doing("rename", UNFINISHED)?;
+        self.file.sync().doing("sync", self.kind.unfinished)?;
+        self.disk
+            .rename(self.kind.unfinished, &numbered(self.kind.prefix, self.height.0))
+            .doing("rename", self.kind.unfinished)?;
         self.finished = true;
-        sync_names(&self.disk)
+        sync_names(&self.disk)?;
+        if self.kind == SNAPSHOT {
+            let last = changes(&self.disk).unwrap_or_default().into_iter().find(|&it| it <= self.height);
+            last.map(|last| prune_changes(&self.disk, last));
+        }
+        Ok(())
     }
 }
 
@@ -116,7 +163,7 @@ impl<D: Disk> Drop for SnapshotWriter<D> {
     fn drop(&mut self) {
         if !self.finished {
             // If this fails, the next snapshot replaces the file.
-            let _ = self.disk.remove(UNFINISHED);
+            let _ = self.disk.remove(self.kind.unfinished);
         }
     }
 }
@@ -130,10 +177,18 @@ pub struct SnapshotReader<D: Disk> {
 
 impl<D: Disk> SnapshotReader<D> {
     pub fn open(disk: &D, height: Height) -> Result<Self, Error> {
-        let name = numbered(PREFIX, height.0);
+        Self::of_kind(SNAPSHOT, disk, height)
+    }
+
+    pub fn open_changes(disk: &D, height: Height) -> Result<Self, Error> {
+        Self::of_kind(CHANGES, disk, height)
+    }
+
+    fn of_kind(kind: Kind, disk: &D, height: Height) -> Result<Self, Error> {
+        let name = numbered(kind.prefix, height.0);
         let file = disk.open(&name).doing("open", &name)?;
         let pages = file.pages().doing("read", &name)?;
-        Ok(Self { scan: Scan::new(file, name.clone(), home(height), 0..pages), name, parts_read: 0, parts: None })
+        Ok(Self { scan: Scan::new(file, name.clone(), kind.home(height), 0..pages), name, parts_read: 0, parts: None })
     }
 
     /// None after the last. A part that is damaged or cut off is an error.

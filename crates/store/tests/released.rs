@@ -1,4 +1,4 @@
-//! R2: a start does not read the log that is only retained.
+//! R2: a start does not read the log that is only retained, or that saved changes stand for.
 
 use protocol::Height;
 use ridgeline_store::{Config, Disk, Error, Log, MemoryDisk};
@@ -20,7 +20,8 @@ fn append(log: &mut Log<MemoryDisk>, mut heights: Range<u64>) -> Result<(), Erro
 /// The log, the heights that were replayed, and whether it is damaged.
 fn open(disk: &MemoryDisk, covered: u64) -> (Log<MemoryDisk>, Vec<u64>, bool) {
     let mut heights = Vec::new();
-    let opened = Log::open_above(disk.clone(), config(), Some(Height(covered)), |height, _| heights.push(height.0));
+    let opened =
+        Log::open_above(disk.clone(), config(), Some(Height(covered)), None, |height, _| heights.push(height.0));
     let (log, damage) = opened.unwrap();
     (log, heights, damage.is_some())
 }
@@ -62,6 +63,30 @@ fn what_a_start_has_not_read_is_still_served_and_goes_in_its_turn() {
     append(&mut log, 9001..16_000).unwrap();
     assert!(!disk.list().unwrap().contains(&"log-000000000010".into()));
     assert_eq!(log.read(Height(4000), 1).run().unwrap(), [record(4000)]);
+}
+
+#[test]
+fn what_is_vouched_for_is_left_to_a_survey_which_finds_its_damage_and_what_is_filed_apart() {
+    let (disk, apart) = (MemoryDisk::default(), Height(7).apart());
+    let mut log = open(&disk, 0).0;
+    append(&mut log, 1..300).and_then(|()| log.append([(apart, &record(0)[..])])).unwrap();
+    append(&mut log, 300..6000).unwrap();
+    disk.flip_bit("log-000000000005", 100);
+
+    let mut heights = Vec::new();
+    let opened = Log::open_above(disk.clone(), config(), None, Some(Height(5900)), |it, _| heights.push(it.0));
+    let (mut log, damage) = opened.unwrap();
+    let first = heights[0];
+    assert!(damage.is_none() && first > 3000 && heights == Vec::from_iter(first..6000), "from {first}");
+    assert!((Some(Height(first))..=Some(Height(5900))).contains(&log.unread_up_to()));
+
+    // Nothing that the start has not read goes before a snapshot covers it.
+    log.prune(Height(1));
+    append(&mut log, 6000..20_000).unwrap();
+    let surveyed = Vec::from_iter(std::iter::from_fn(|| log.survey().run()).flatten());
+    assert_eq!((1..first).filter(|&it| !surveyed.contains(&record(it))).count(), 1);
+    assert_eq!((log.read(apart, 1).run().unwrap(), log.unread_up_to()), (vec![record(0)], None));
+    assert_eq!(log.read(Height(2000), 1).run().unwrap(), [record(2000)]);
 }
 
 /// An archive may lag behind the snapshot.

@@ -28,7 +28,7 @@ pub struct Config {
     /// M8: the most entries a second that the shard takes. It bounds what a lying leader can cost in memory and on
     /// disk. A leader that has a higher one than its followers is deposed when it uses it.
     pub shard_rate: u32,
-    /// N3: about how much log is written between snapshots.
+    /// N3: about how much log is written between whole snapshots. For a state of over 250 MB it is more, in proportion.
     pub snapshot_every_bytes: u64,
     /// L4: how much of the newest final blocks stays in memory for peers that are behind. The rest comes from disk.
     pub recent_blocks_bytes: usize,

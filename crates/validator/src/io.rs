@@ -1,7 +1,7 @@
 //! All that passes between a validator and its shell: the node in production, the simulator in tests.
 
 use crate::Event;
-use chain::Snapshot;
+use chain::{Changes, Snapshot};
 use protocol::wire::{PartId, PeerMessage, Reply, Request};
 use protocol::{Height, Member, Moment, Now, PublicKey, Rules};
 use std::time::Duration;
@@ -70,6 +70,8 @@ pub enum Input {
     SnapshotFailed(Height),
     /// Empty if those records are gone or cannot be read.
     LogRead(ReadId, Vec<Vec<u8>>),
+    /// The readable records of one more segment. None after the last.
+    Surveyed(Option<Vec<Vec<u8>>>),
     /// None if that part is gone or cannot be read.
     SnapshotRead(ReadId, Option<Vec<u8>>),
     /// Before the result of a read that the disk failed, in whole or in part. What that lacks may still be there.
@@ -89,6 +91,10 @@ pub enum Output {
     Write(WriteId, Vec<LogRecord>),
     /// Write it off the voting path. Only one is under way at a time.
     SaveSnapshot(Snapshot),
+    /// R2: write them off the voting path too, if there is room. They only make a restart quicker, so nothing is answered.
+    SaveChanges(Changes),
+    /// R2: read the next segment that the start has left unread. Only one is under way at a time.
+    SurveyLog,
     /// The archives cover the saved snapshot of this height. Older snapshots go, and records up to it may, as the
     /// retention setting allows.
     Prune(Height),

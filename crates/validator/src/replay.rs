@@ -5,8 +5,9 @@ use crate::storage::block_tree::BlockTree;
 use crate::storage::budget::Budget;
 use crate::storage::holdings::Holdings;
 use crate::storage::record::Stored;
+use crate::storage::survey::Survey;
 use crate::{Config, Core, Input, Validator};
-use chain::{Chain, Skimmable};
+use chain::{Chain, Skimmable, Unsaved};
 use consensus::{Blocks, Replica, VotingState};
 use protocol::wire::Archived;
 use protocol::{AlreadyChecked, Block, Certificate, Height, Now, SecretKey, Verifier, codec};
@@ -86,10 +87,15 @@ pub struct Replay {
     distrusted: bool,
     admitted: bool,
     doubted: bool,
+    /// The height of the whole snapshot that it began with.
     base: Height,
+    /// That of the state on which the records are executed, and how much log lies between the two.
+    start: (Height, u64),
+    unsaved: Unsaved,
+    unread_up_to: Option<Height>,
     /// The highest block that the records call final, whether or not they lead to it.
     named_final: Height,
-    bytes_since_base: u64,
+    bytes_since_start: u64,
     holdings: Holdings,
     budget: Budget,
     archived: Vec<Archived>,
@@ -100,6 +106,9 @@ impl Replay {
     pub fn new(base: Chain) -> Self {
         Self {
             base: base.tip().id().height,
+            start: (base.tip().id().height, 0),
+            unsaved: Unsaved::after(&base),
+            unread_up_to: None,
             named_final: Height(0),
             chain: base,
             voting: None,
@@ -110,12 +119,22 @@ impl Replay {
             distrusted: false,
             admitted: false,
             doubted: false,
-            bytes_since_base: 0,
+            bytes_since_start: 0,
             holdings: Holdings::default(),
             budget: Budget::default(),
             archived: Vec::new(),
             older_snapshots: BTreeSet::new(),
         }
+    }
+
+    /// R2: on a state that changes have brought from the snapshot of height `base`, in place of so much log.
+    pub fn updated(chain: Chain, base: Height, logged_bytes: u64) -> Self {
+        Self { base, start: (chain.tip().id().height, logged_bytes), ..Self::new(chain) }
+    }
+
+    /// R2: it is not given all the records up to this height.
+    pub fn leave_unread(&mut self, top: Option<Height>) {
+        self.unread_up_to = top;
     }
 
     /// G3: for a validator without a snapshot whose shard is not in the genesis. Governance will say which it is.
@@ -137,8 +156,8 @@ impl Replay {
         let chain = &mut self.chain;
         let Some(stored) = stored else { return self.distrust() };
         self.holdings.replay(&stored);
-        if chain.tip().id().height > self.base {
-            self.bytes_since_base += bytes;
+        if chain.tip().id().height > self.start.0 {
+            self.bytes_since_start += bytes;
         }
         match stored {
             Stored::Born => self.born = true,
@@ -174,7 +193,7 @@ impl Replay {
                     && let Ok(certificate) = certificate.verify(chain.committee(), &AlreadyChecked)
                 {
                     let finalize = if is_skimmed { Chain::finalize_unsealed } else { Chain::finalize };
-                    finalize(chain, &certificate);
+                    self.unsaved.add(&finalize(chain, &certificate));
                 }
             }
         }
@@ -229,7 +248,7 @@ impl Replay {
         Stored::Voting(Box::new(voting))
     }
 
-    pub fn finish(self, setup: Setup, now: Now) -> Validator {
+    pub fn finish(mut self, setup: Setup, now: Now) -> Validator {
         let lost = self.distrusted || (self.voting.is_none() && !self.born && !self.admitted);
         let found = Found { voting: self.voting, lost, admitted: self.admitted, doubted: self.doubted };
         let mut blocks = BlockTree::new(self.chain);
@@ -238,8 +257,13 @@ impl Replay {
             blocks.keep_branch(block.header.id(), vec![block]);
         }
         let retention = Retention::new(&self.archived, self.older_snapshots);
-        let mut validator = Validator::new(setup, blocks, found, retention, self.standby, self.bytes_since_base, now)
-            .holding(self.holdings, self.budget);
+        let survey = self.unread_up_to.map(|top| Survey::begin(top, &mut self.holdings, now.moment));
+        let mut validator = Validator::new(setup, blocks, found, retention, self.standby, now).holding(
+            self.holdings,
+            survey,
+            self.budget,
+        );
+        validator.snapshots().resume(self.start.1 + self.bytes_since_start, self.bytes_since_start, self.unsaved);
         // N3: a base above the genesis is a saved snapshot. A validator that refuses transfers is long in making another.
         if self.base > Height(0) {
             validator.handle(Input::SnapshotSaved(self.base), now);

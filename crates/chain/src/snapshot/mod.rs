@@ -8,11 +8,15 @@
 //! A chain that has no final block yet has a snapshot too, of height 0. It needs no certificate, because the genesis
 //! fixes its roots. The standbys of a rescue start from it when no survivor holds a final certificate (G5).
 
+mod changes;
 mod restore;
 mod unpacked;
+mod update;
 
+pub use changes::{Changes, LogNote, Preface, Unsaved};
 pub use restore::Restore;
 pub use unpacked::Unpacked;
+pub use update::Update;
 
 use crate::backlog::Entries;
 use crate::duties::Duties;
@@ -23,7 +27,7 @@ use crate::memory::{BlockResults, Horizon};
 use crate::state::State;
 use crate::{Acknowledged, Chain};
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Authorized, Cutting, Outline, Piece, PieceRecords, RowCutting, RowPiece};
+use ledger::{Authorized, BucketEdits, Cutting, Outline, Piece, PieceRecords, RowCutting, RowEdit, RowPiece};
 use protocol::codec::{encode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
 use protocol::{
@@ -116,6 +120,10 @@ enum Item {
     Rows(RowPiece),
     /// The same as `AccountsWithRecords`, in two thirds of the bytes.
     PackedAccounts(Piece, PieceRecords),
+    /// This and the next two are only in [`Changes`].
+    AccountEdits(BucketEdits),
+    RowEdits(Vec<RowEdit>),
+    FingerprintEdit(Bucket, Option<Arc<Fingerprints>>),
 }
 
 /// An item that is yet to be copied out of the state.
@@ -179,6 +187,8 @@ struct Taken {
     /// Newest first.
     blocks: Vec<Arc<BlockResults>>,
     history: Frontier,
+    /// Some if it holds only changes. Its state then has no accounts.
+    changes: Option<Unsaved>,
     /// The parts after the pages. Worked out by whoever first asks, so that taking a snapshot need not.
     plan: OnceLock<Vec<Vec<Source>>>,
 }
@@ -192,6 +202,10 @@ struct TakenStream {
 impl Chain {
     /// Of the tip. None if the chain has no state.
     pub fn snapshot(&self) -> Option<Snapshot> {
+        self.snapshot_of(None)
+    }
+
+    fn snapshot_of(&self, changes: Option<Unsaved>) -> Option<Snapshot> {
         if !self.has_state {
             return None;
         }
@@ -203,8 +217,12 @@ impl Chain {
             TakenStream { forgotten: backlog.forgotten(), entries: Arc::new(backlog.entries().clone()), runs }
         });
         // A tree of its own, or all later blocks would have to remember the way back to it.
-        let machine =
-            self.ledger().map_or_else(|| self.tip.state.machine.clone(), |ledger| Machine::Ledger(ledger.into()));
+        let machine = match &self.tip.state.machine {
+            Machine::Ledger(_) if changes.is_some() => Machine::Ledger(Default::default()),
+            Machine::Ledger(version) => Machine::Ledger(version.ledger().into()),
+            governance => governance.clone(),
+        };
+        let since = changes.as_ref().map_or(Height(0), Unsaved::since);
         let mut rest = self.lineage.unfold(Epoch(0), Epoch(0));
         let mut pages = vec![take_page(&mut rest)];
         while is_full_page(&pages[pages.len() - 1]) {
@@ -216,8 +234,9 @@ impl Chain {
             tip: self.final_header.clone().map(Box::new).map_or(Tip::Genesis(self.shard()), Tip::Final),
             pages,
             streams: streams.collect(),
-            blocks: self.memory.newest_first().cloned().collect(),
+            blocks: self.memory.newest_first().take_while(|it| it.header.height > since).cloned().collect(),
             history: self.memory.history().forgotten(),
+            changes,
             plan: OnceLock::new(),
         });
         Some(Snapshot { taken, is_awaited: false })
@@ -300,13 +319,24 @@ impl Taken {
             sources
                 .extend(runs.iter().map(|(run, proof)| Source::Entries(proof.clone(), entries.clone(), run.clone())));
         }
-        match &self.state.machine {
-            Machine::Governance(governance) => sources.push(Source::Ready(Item::Governance(encode(governance)))),
-            Machine::Ledger(version) => {
-                let ledger = version.ledger();
-                sources.push(Source::Ready(Item::Outline(ledger.outline())));
-                sources.extend(ledger.cuttings().map(Source::Accounts));
-            }
+        if let Machine::Governance(governance) = &self.state.machine {
+            sources.push(Source::Ready(Item::Governance(encode(governance))));
+        }
+        match &self.changes {
+            Some(changes) => sources.extend(changes.sources(&self.state)),
+            None => self.add_accounts(&mut sources),
+        }
+        sources.extend(self.blocks.iter().cloned().map(Source::Block));
+        sources.extend(self.tip.header().map(|_| Source::Ready(Item::History(self.history.clone()))));
+        sources
+    }
+
+    /// With their fingerprints and rows.
+    fn add_accounts(&self, sources: &mut Vec<Source>) {
+        if let Machine::Ledger(version) = &self.state.machine {
+            let ledger = version.ledger();
+            sources.push(Source::Ready(Item::Outline(ledger.outline())));
+            sources.extend(ledger.cuttings().map(Source::Accounts));
         }
         let fingerprints = &self.state.fingerprints;
         sources.extend(
@@ -314,9 +344,6 @@ impl Taken {
         );
         sources.extend(fingerprints.iter().map(|(_, kept)| Source::Ready(Item::Fingerprints(kept.clone()))));
         sources.extend(self.state.rows.cuttings().map(Source::Rows));
-        sources.extend(self.blocks.iter().cloned().map(Source::Block));
-        sources.extend(self.tip.header().map(|_| Source::Ready(Item::History(self.history.clone()))));
-        sources
     }
 }
 

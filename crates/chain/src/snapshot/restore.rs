@@ -14,7 +14,7 @@ use crate::streams::{Sent, Streams};
 use crate::{BadSnapshot, Chain, Executed, extension};
 use governance::Governance;
 use ledger::opening::Remembered;
-use ledger::{Import, PieceRecords, RowImport, Version};
+use ledger::{FingerprintTable, Import, Ledger, PieceRecords, RowImport, Rows, Version};
 use protocol::codec::{decode, encoded_len};
 use protocol::merkle::{Frontier, Proof};
 use protocol::version::{self, SNAPSHOT_LAYOUT};
@@ -46,7 +46,7 @@ pub struct Restore {
     fingerprints: Arrival,
     rows: RowImport,
     /// Newest first, each with its hash.
-    blocks: Vec<(Hash, BlockResults)>,
+    blocks: Vec<(Hash, Arc<BlockResults>)>,
     forgotten: Option<Frontier>,
 }
 
@@ -213,7 +213,7 @@ impl Restore {
         Ok(())
     }
 
-    fn add_item(&mut self, item: Item, hashed: Hashed, verifier: &dyn Verifier) -> Result<(), BadSnapshot> {
+    pub(super) fn add_item(&mut self, item: Item, hashed: Hashed, verifier: &dyn Verifier) -> Result<(), BadSnapshot> {
         if let Trust::Paging(paging) = &mut self.trust {
             let Item::Introductions(page) = item else { return Err(BadSnapshot::OutOfOrder) };
             paging.committees.admit_page(paging.shard, &page, paging.known.as_deref(), verifier)?;
@@ -247,12 +247,19 @@ impl Restore {
                 | Item::Accounts(_)
                 | Item::AccountsWithRecords(..)
                 | Item::PackedAccounts(..)
+                | Item::AccountEdits(_)
+                | Item::RowEdits(_)
+                | Item::FingerprintEdit(..)
                 | Item::Introductions(_),
                 _,
             ) => {
                 return Err(BadSnapshot::OutOfOrder);
             }
-            (Item::Block(header, _), _) => self.add_block(*header, *hashed.block.expect("it was unpacked"))?,
+            (Item::Block(header, _), _) => {
+                let minutes = hashed.block.expect("it was unpacked");
+                certified(minutes.header == *header, "memory")?;
+                self.add_block(minutes)?
+            }
             (Item::FingerprintOutline(outline), _) => {
                 self.fingerprints.begin(outline, self.head.extension.fingerprints)?
             }
@@ -300,11 +307,10 @@ impl Restore {
         self.blocks.last().map(|(_, minutes)| &minutes.header)
     }
 
-    fn add_block(&mut self, header: Header, minutes: BlockResults) -> Result<(), BadSnapshot> {
+    pub(super) fn add_block(&mut self, minutes: Arc<BlockResults>) -> Result<(), BadSnapshot> {
         let tip = self.header().ok_or(BadSnapshot::OutOfOrder)?;
         let expected = self.oldest_header().map_or_else(|| tip.id(), Header::parent_id);
-        certified(header.id() == expected && expected.height >= self.head.horizon.first_remembered, "memory")?;
-        certified(minutes.header == header, "memory")?;
+        certified(minutes.header.id() == expected && expected.height >= self.head.horizon.first_remembered, "memory")?;
         self.blocks.push((expected.hash, minutes));
         Ok(())
     }
@@ -330,19 +336,38 @@ impl Restore {
             && (self.forgotten.is_some() || self.header().is_none())
     }
 
-    pub fn finish(self) -> Result<Chain, BadSnapshot> {
+    pub fn finish(mut self) -> Result<Chain, BadSnapshot> {
         if self.next != Some(self.parts()) || !self.is_whole() {
             return Err(BadSnapshot::Incomplete);
         }
-        let Self { genesis, trust, head, streams, machine, fingerprints, rows, blocks, forgotten, .. } = self;
+        let ledger = match std::mem::replace(&mut self.machine, Arriving::Nothing) {
+            Arriving::Ledger(import) => import.finish(),
+            other => {
+                self.machine = other;
+                None
+            }
+        };
+        let rows = std::mem::replace(&mut self.rows, RowImport::begin(None)).finish();
+        let fingerprints = std::mem::take(&mut self.fingerprints.table);
+        self.finish_with(ledger, fingerprints, rows)
+    }
+
+    /// The same, with large state that has come by another way.
+    pub(super) fn finish_with(
+        self,
+        ledger: Option<Ledger>,
+        fingerprints: FingerprintTable,
+        rows: Rows,
+    ) -> Result<Chain, BadSnapshot> {
+        certified(self.has_streams(), "streams")?;
+        let Self { genesis, trust, head, streams, machine, blocks, forgotten, .. } = self;
         let Trust::Vouched(lineage) = trust else { return Err(BadSnapshot::Incomplete) };
         let lineage = *lineage;
         let machine = match machine {
-            Arriving::Nothing => None,
-            Arriving::Ledger(import) => import.finish().map(|ledger| Machine::Ledger(ledger.into())),
             Arriving::Governance(governance) => Some(Machine::Governance(governance)),
+            _ => ledger.map(|ledger| Machine::Ledger(ledger.into())),
         };
-        let (fingerprints, rows) = (fingerprints.table, rows.finish());
+        certified(fingerprints.root() == head.extension.fingerprints, "fingerprints")?;
         let Tip::Final(tip) = head.tip else {
             let (swept, fingerprints_since) = (head.extension.swept, head.extension.fingerprints_since);
             let carried = Remembered { rows, swept, fingerprints, fingerprints_since };
@@ -354,7 +379,7 @@ impl Restore {
         memory.tombstones.lack(&head.horizon.closed, tip.header.time);
         for (hash, minutes) in blocks.into_iter().rev() {
             history.push(hash);
-            memory.push(hash, Arc::new(minutes));
+            memory.push(hash, minutes);
         }
         let (frontiers, backlogs): (Vec<_>, Vec<_>) = streams.into_iter().unzip();
         let mut streams = Streams::default();
@@ -377,7 +402,7 @@ impl Restore {
             history,
         };
         let roots = state.seal();
-        assert_eq!(roots, head.roots, "a state made of verified parts has the certified roots");
+        certified(roots == head.roots, "roots")?;
 
         let (header, minutes) = (&tip.header, memory.newest_first().next().cloned());
         let (id, time) = (header.id(), header.time);

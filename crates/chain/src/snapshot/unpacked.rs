@@ -6,6 +6,7 @@ use crate::memory::BlockResults;
 use ledger::{Built, BuiltRows, PieceRecords};
 use protocol::Header;
 use protocol::codec::decode;
+use std::sync::Arc;
 
 /// A part that is decoded and hashed.
 pub struct Unpacked {
@@ -20,7 +21,7 @@ pub(super) struct Hashed {
     /// It has taken the item's rows.
     pub rows: BuiltRows,
     /// It has taken the item's records.
-    pub block: Option<Box<BlockResults>>,
+    pub block: Option<Arc<BlockResults>>,
 }
 
 impl Unpacked {
@@ -42,7 +43,7 @@ fn hash(mut item: Item) -> (Item, Hashed) {
         Item::Rows(piece) => hashed.rows = piece.build(),
         Item::Block(header, records) => {
             let header = |records| Header { records, ..Header::clone(header) };
-            hashed.block = Some(Box::new(BlockResults::new(std::mem::take(records), header)));
+            hashed.block = Some(Arc::new(BlockResults::new(std::mem::take(records), header)));
         }
         _ => {}
     }

@@ -4,7 +4,7 @@ use crate::heap::held_bytes;
 use crate::network::*;
 use protocol::fixtures::{self, START};
 use protocol::*;
-use ridgeline_chain::{BadSnapshot, Chain, Rejected, Restore};
+use ridgeline_chain::{BadSnapshot, Chain, Finalized, Rejected, Restore, Unpacked, Unsaved, Update};
 use std::sync::Arc;
 
 /// Shard A with something in every part of its state, and a transfer that it still remembers.
@@ -35,6 +35,32 @@ fn a_restored_chain_is_the_same_and_goes_on_the_same() {
     a.commit_at(seconds(200), [signed(&Transfer { expiry: seconds(200), ..fare })]);
     copy.adopt(copy.execute(copy.tip(), block(a.tip()), &Zip215).unwrap());
     assert_eq!(parts(&copy), parts(&a));
+}
+
+#[test]
+fn changes_bring_a_copy_up_to_date_or_are_refused_whatever_bit_is_changed() {
+    let (mut a, fare) = eventful();
+    let (base, mut unsaved) = (restore(A, &parts(&a)).unwrap(), Unsaved::after(&a));
+    for nonce in 0..2 {
+        a.commit([signed(&Transfer { expiry: fare.expiry, ..transfer((A, 2), (A, 3), 7, nonce) })]);
+        unsaved.add(&Finalized { blocks: vec![a.tip().clone()], abandoned: Vec::new() });
+    }
+    let changes = Vec::from_iter(unsaved.take(&a, Default::default()).unwrap().into_parts());
+    let [preface, head, items] = &changes[..] else { panic!("{} parts", changes.len()) };
+    let updated = |base: &Chain, items: &[u8]| {
+        let restore = Restore::begin(genesis(), A, head, &AlreadyChecked)?;
+        let mut update = Update::begin(&codec::decode(preface)?, restore);
+        update.add(a.tip().id().height, Unpacked::new(items)?)?;
+        update.apply(base.clone(), &|| ()).map(|it| parts(&it))
+    };
+    let expected = parts(&a);
+    assert_eq!(updated(&base, items).unwrap(), expected);
+    assert!(updated(&open(A), items).is_err());
+    for at in 0..items.len() {
+        let mut changed = items.clone();
+        changed[at] ^= 1 << (at % 8);
+        assert!(updated(&base, &changed).ok().is_none_or(|it| it == expected), "byte {at}");
+    }
 }
 
 #[test]

@@ -361,6 +361,8 @@ impl World {
             Output::Roster(roster) => self.set_roster(index, &roster),
             Output::Write(..)
             | Output::SaveSnapshot(_)
+            | Output::SaveChanges(_)
+            | Output::SurveyLog
             | Output::Prune(_)
             | Output::ReadLog { .. }
             | Output::ReadSnapshot(..) => {

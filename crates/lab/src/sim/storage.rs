@@ -22,6 +22,8 @@ pub struct Storage {
     writing: Option<Batch>,
     waiting: Option<Batch>,
     saving: Option<Snapshot>,
+    /// They are written with the next batch.
+    changes: Vec<chain::Changes>,
     /// The snapshots below this height are about to be removed.
     pruning: Option<Height>,
     /// The height of a peer's snapshot, until one that covers it is saved.
@@ -64,6 +66,8 @@ impl Storage {
         now: Now,
     ) -> Result<(Validator, Self), node::Error> {
         let (mut found, mut bookmark) = (Self::read(machine, mix, cast)?, machine.bookmark);
+        let is_sound = found.changes.passed_over == 0 || machine.taint != Taint::Clean;
+        assert!(is_sound, "{:?} passes over changes that nothing has harmed", machine.who);
         // A traitor that was in doubt would only be silent.
         if machine.who.role != Role::Honest || !mix.has_reboots && machine.taint != Taint::Clean {
             bookmark.after_sync(found.end);
@@ -71,10 +75,22 @@ impl Storage {
             found.judge(&mut bookmark);
         }
         let Recovered { log, replay, .. } = found;
-        let (writing, waiting, saving, pruning, installed, chore, chore_done) = Default::default();
+        let (writing, waiting, saving, changes, pruning, installed, chore, chore_done) = Default::default();
         Ok((
             replay.finish(setup, now),
-            Self { log, bookmark, writing, waiting, saving, pruning, installed, chore, chore_done, slowness: 1 },
+            Self {
+                log,
+                bookmark,
+                writing,
+                waiting,
+                saving,
+                changes,
+                pruning,
+                installed,
+                chore,
+                chore_done,
+                slowness: 1,
+            },
         ))
     }
 
@@ -95,6 +111,8 @@ impl Storage {
         marks.mark(Mark::CrashedWhilePruning, self.prune_snapshots(disk).is_err());
         disk.fail_after(rng.u64(..9));
         self.saving.inspect(|snapshot| drop(save(snapshot, disk)));
+        disk.fail_after(self.log.batches() % 8);
+        self.changes.into_iter().for_each(|changes| drop(node::save_changes(disk, changes)));
         disk.revive();
         self.bookmark
     }
@@ -144,6 +162,11 @@ impl World {
                         world.after_syncs(index, 30, move |world| world.finish_snapshot(index));
                     }
                 });
+            }
+            Output::SaveChanges(changes) => storage.changes.push(changes),
+            Output::SurveyLog => {
+                let survey = storage.log.survey();
+                self.after_syncs(index, 30, move |world| world.give(index, Input::Surveyed(survey.run())));
             }
             Output::Prune(height) => {
                 storage.log.prune(height);
@@ -199,6 +222,9 @@ impl World {
     }
 
     fn finish_batch(&mut self, index: usize) {
+        for changes in std::mem::take(&mut self.storage(index).expect("it is running").changes) {
+            node::save_changes(&self.machines[index].disk, changes).ok();
+        }
         let storage = self.storage(index).expect("it is running");
         match storage.append() {
             Ok(written) => {

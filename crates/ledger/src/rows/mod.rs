@@ -1,9 +1,11 @@
 //! I2: the rows of a shard's buckets. They lie beside the accounts' pages, so a plain fare never meets them.
 
 mod backing;
+mod edits;
 mod pieces;
 mod tree;
 
+pub use edits::RowEdit;
 pub use pieces::{BuiltRows, RowCutting, RowImport, RowPiece};
 
 use crate::Account;

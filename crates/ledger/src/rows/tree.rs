@@ -118,6 +118,11 @@ impl Tree {
         self.0.as_ref().map_or(Summary::EMPTY, |node| node.summary)
     }
 
+    /// Whether the two share their root.
+    pub fn is_same(&self, other: &Self) -> bool {
+        self.0.as_ref().map(Arc::as_ptr) == other.0.as_ref().map(Arc::as_ptr)
+    }
+
     pub fn halves(&self) -> Option<&[Self; 2]> {
         if let Shape::Fork(halves) = &self.0.as_ref()?.shape { Some(halves) } else { None }
     }

@@ -1,8 +1,9 @@
 //! R2, R3: what a node makes of the disk that it finds.
 
 use crate::shard::Shard;
-use protocol::SEATS;
-use ridgeline_node::{DATA_FOLDER, Options};
+use chain::Chain;
+use protocol::{SEATS, ShardId};
+use ridgeline_node::{ChangeFiles, DATA_FOLDER, Options};
 use std::fs;
 use std::path::Path;
 
@@ -68,6 +69,49 @@ async fn a_damaged_snapshot_is_passed_over() {
     shard.stop(5);
     shard.stop(6);
     shard.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn changes_lead_to_the_same_state_as_the_log_and_any_that_is_damaged_or_lost_costs_only_time() {
+    let mut shard = seasoned_shard().await;
+    let after_snapshot = |shard: &Shard| {
+        let height = |path: &Path| path.to_string_lossy().rsplit('-').next().unwrap().to_owned();
+        let base = height(&shard.files(3, "snapshot-0").pop().unwrap());
+        Vec::from_iter(shard.files(3, "changes-0").into_iter().filter(|it| height(it) > base))
+    };
+    let files = loop {
+        shard.pay(3).await;
+        shard.stop(3);
+        match after_snapshot(&shard) {
+            files if files.len() >= 2 => break files,
+            _ => shard.start(3),
+        }
+        shard.epoch_when_active(3).await;
+    };
+    let (genesis, id) = (std::sync::Arc::new(shard.genesis.clone()), ShardId(0));
+    let recover = || {
+        let disk = store::Folder::lock(&shard.folder(3).join(DATA_FOLDER)).unwrap();
+        let opening = || Ok(Chain::stateless(genesis.clone(), id));
+        let found = ridgeline_node::recover(disk, Default::default(), &genesis, Some(id), opening, || ()).unwrap();
+        (Vec::from_iter(found.replay.chain().snapshot().unwrap().into_parts()), found.changes)
+    };
+    let (state, used) = recover();
+    assert_eq!(used, ChangeFiles { taken: files.len(), passed_over: 0 });
+
+    for (taken, file) in files.iter().enumerate().rev() {
+        let intact = fs::read(file).unwrap();
+        for page in (0..intact.len()).step_by(store::PAGE_BYTES) {
+            let mut flipped = intact.clone();
+            flipped[page + 100] ^= 1;
+            for harmed in [&flipped, &intact[..page]] {
+                fs::write(file, harmed).unwrap();
+                let (found, used) = recover();
+                assert!(found == state && used == ChangeFiles { taken, passed_over: 1 }, "{file:?}, {page}: {used:?}");
+            }
+        }
+        fs::remove_file(file).unwrap();
+        assert!(recover() == (state.clone(), ChangeFiles { taken, passed_over: 0 }));
+    }
 }
 
 #[tokio::test]

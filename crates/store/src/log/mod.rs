@@ -13,11 +13,13 @@ mod read;
 mod recovery;
 mod released;
 mod segment;
+mod survey;
 
 pub use chores::{Chore, ChoreDone};
 pub use read::LogRead;
 pub use recovery::Damage;
 pub(crate) use segment::PREFIX as SEGMENT_PREFIX;
+pub use survey::SegmentSurvey;
 
 use crate::error::Doing;
 use crate::page::{self, Label};
@@ -93,6 +95,7 @@ pub struct Log<D: Disk> {
     /// Since the start. A quota, or a `min_free_bytes` of 0, hides that from the measure of free space.
     was_full: bool,
     unreadable_files: Vec<String>,
+    survey: Option<survey::Finding>,
 }
 
 impl<D: Disk> Log<D> {
@@ -170,6 +173,11 @@ impl<D: Disk> Log<D> {
     /// The segments of which the start could not read every page.
     pub fn unreadable_files(&self) -> &[String] {
         &self.unreadable_files
+    }
+
+    /// No block in the segments that the start left unread is higher. None if it left none.
+    pub fn unread_up_to(&self) -> Option<Height> {
+        self.segments.iter().filter(|it| it.is_unread).filter_map(|it| it.highest).max()
     }
 
     /// How many appends there have been since the log was made.

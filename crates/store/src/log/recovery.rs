@@ -56,15 +56,16 @@ impl<D: Disk> Log<D> {
     /// Hands every readable record to `replay`, in the order in which they were written. All of them are durable by the
     /// time that it returns. On a disk without a log, it starts one.
     pub fn open(disk: D, config: Config, replay: impl FnMut(Height, &[u8])) -> Result<(Self, Option<Damage>), Error> {
-        Self::open_above(disk, config, None, replay)
+        Self::open_above(disk, config, None, None, replay)
     }
 
     /// The same, but of the records up to `covered` it may leave out those that were [pruned](Self::prune) and are
-    /// only retained. Reads still find them.
+    /// only retained, and any up to `vouched`. Reads still find them.
     pub fn open_above(
         disk: D,
         config: Config,
         covered: Option<Height>,
+        vouched: Option<Height>,
         mut replay: impl FnMut(Height, &[u8]),
     ) -> Result<(Self, Option<Damage>), Error> {
         let next = Label { batch: 0, claim: 0, layout: FIRST_LAYOUT };
@@ -78,8 +79,9 @@ impl<D: Disk> Log<D> {
             unreadable_files: Vec::new(),
         };
         let numbers = numbers(&disk, segment::PREFIX)?;
-        if let Some(covered) = covered {
-            survey.segments.extend(released::find(&disk, &numbers, covered)?);
+        if covered.or(vouched).is_some() {
+            let (unread, next_batch) = released::find(&disk, &numbers, [covered, vouched])?;
+            (survey.segments, survey.next.batch) = (unread.into(), next_batch);
         }
         for &number in &numbers[survey.segments.len()..] {
             survey.read_segment(&disk, number, &mut replay)?;
@@ -146,6 +148,7 @@ impl<D: Disk> Log<D> {
             stopped: false,
             was_full: false,
             unreadable_files,
+            survey: None,
         };
         // A full disk must still start, and does this when it has found room.
         log.finish_start().or_else(|error| if error.is_full_disk() { Ok(()) } else { Err(error) })?;

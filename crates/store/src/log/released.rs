@@ -1,10 +1,11 @@
-//! R2: the segments that are kept only for whoever is catching up. A start reads one page of each, so that it takes no
-//! longer however much is retained.
+//! R2: the segments that a start needs nothing of. It reads one page of each, so that it takes no longer however long the
+//! log is. A [survey](super::survey) reads them later.
 
+use super::MAX_CLAIMED_BYTES;
 use super::segment::{self, Segment};
 use crate::error::Doing;
 use crate::page::{Label, Scan};
-use crate::{Disk, DiskFile, Error};
+use crate::{Disk, DiskFile, Error, PAGE_BYTES};
 use protocol::wire::MAX_RUN_BLOCKS;
 use protocol::{Height, WINDOW};
 use std::ops::Range;
@@ -23,19 +24,29 @@ struct Head {
     height: Option<Height>,
 }
 
-/// The oldest of these segments, as far as no batch claims them and they hold nothing above `covered`.
-pub(super) fn find(disk: &impl Disk, numbers: &[u64], covered: Height) -> Result<Vec<Segment>, Error> {
+/// The oldest of these segments, as far as they hold nothing above `covered` and no batch claims them, or hold nothing
+/// above `vouched` and are far from the end. With them comes the number of the first batch after them.
+pub(super) fn find(
+    disk: &impl Disk,
+    numbers: &[u64],
+    [covered, vouched]: [Option<Height>; 2],
+) -> Result<(Vec<Segment>, u64), Error> {
     let found: Vec<_> = numbers.iter().map(|&number| glance_at(disk, number)).collect::<Result<_, _>>()?;
     // The newest may be of a torn batch, whose claim counts for nothing.
     let claim = found.iter().filter_map(|(_, head)| *head).nth_back(1).map_or(0, |head| head.label.claim);
-    let ends_them =
-        |head: Head| head.label.batch <= claim && head.height.is_some_and(|it| it.0 + MAX_DESCENT <= covered.0);
-    let count = found.iter().rposition(|(_, head)| head.is_some_and(ends_them)).unwrap_or(0);
+    let mut bytes = 0;
+    let count = found.iter().rposition(|&(pages, head)| {
+        bytes += pages * PAGE_BYTES as u64;
+        let Some(Head { label, height: Some(height) }) = head else { return false };
+        let top = Some(Height(height.0 + MAX_DESCENT));
+        label.batch <= claim && top <= covered || bytes >= MAX_CLAIMED_BYTES && top <= vouched
+    });
+    let Some(count @ 1..) = count else { return Ok((Vec::new(), 0)) };
     let unread = |at: usize| {
         let next = found[at + 1..].iter().find_map(|(_, head)| head.as_ref()?.height).expect("one ends them");
-        Segment::unread(numbers[at], found[at].0, Height(next.0 + USUAL_DESCENT))
+        Segment::unread(numbers[at], found[at].0, Height(next.0 + USUAL_DESCENT), Height(next.0 + MAX_DESCENT))
     };
-    Ok((0..count).map(unread).collect())
+    Ok(((0..count).map(unread).collect(), found[count].1.map_or(0, |head| head.label.batch)))
 }
 
 /// With the segment's length.

@@ -31,7 +31,7 @@ pub(super) struct Segment {
     pub used: u64,
     pub first_batch: u64,
     pub highest: Option<Height>,
-    /// It was [released](super::released) before the start, and has one span for all its pages.
+    /// The start [left it unread](super::released), so it has one span for all its pages.
     pub is_unread: bool,
     /// The page at which each run of batches starts, and the highest record in it. Heights may go down as well as up,
     /// as they do after a view change.
@@ -54,9 +54,15 @@ impl Segment {
         }
     }
 
-    pub fn unread(number: u64, length: u64, highest: Height) -> Self {
-        let (highest, empty) = (Some(highest), Self::new(number, length, 0));
-        Self { used: length, highest, is_unread: true, spans: vec![(0, highest)], ..empty }
+    /// Reads look in it for heights up to `likely`, and it stays until a snapshot covers `at_most`.
+    pub fn unread(number: u64, length: u64, likely: Height, at_most: Height) -> Self {
+        let empty = Self::new(number, length, 0);
+        Self { used: length, highest: Some(at_most), is_unread: true, spans: vec![(0, Some(likely))], ..empty }
+    }
+
+    /// Takes in what a survey has found. Pages that could not be read may hold anything.
+    pub fn learn(&mut self, found: Self, is_whole: bool) {
+        if is_whole { *self = found } else { self.apart = found.apart }
     }
 
     /// Some pages could not be read, and may be next time. Reads look in all of them for heights up to `likely`, and the

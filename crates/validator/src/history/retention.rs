@@ -77,11 +77,6 @@ impl Retention {
         self.missing
     }
 
-    /// Whether snapshots are piling up for the archives.
-    pub fn is_far_behind(&self) -> bool {
-        self.snapshots.len() >= FAR_BEHIND
-    }
-
     pub fn on_snapshot_saved(&mut self, height: Height, out: &mut Outbox) {
         self.snapshots.insert(height);
         if self.missing > 0 {

@@ -8,6 +8,7 @@ use crate::outbox::Outbox;
 use crate::storage::RUN_BYTES;
 use crate::storage::block_tree::BlockTree;
 use crate::storage::holdings::Holdings;
+use crate::storage::survey::Survey;
 use crate::{ClientId, Output, ReadId};
 use chain::{Chain, Finalized};
 use consensus::Blocks;
@@ -66,6 +67,8 @@ pub enum Want {
 pub struct Server {
     recent: Recent,
     pub holdings: Holdings,
+    /// Until it ends, some of those are only presumed.
+    pub survey: Option<Survey>,
     /// For our committee, for other validators and for clients, served in turns. Agreement waits for the first, and
     /// only two of its askers can be hostile.
     lanes: [Lane; 3],
@@ -237,7 +240,11 @@ impl Server {
             if let (Asker::Peer { key, is_member: true }, Some(certificate)) = (asker, newest) {
                 out.send(key, PeerMessage::Consensus(ConsensusMessage::Certificate(certificate.clone())));
             }
-            asker.refuse(if self.failed_read == Some(id) { Refusal::NotReady } else { Refusal::Gone }, out);
+            // One that catches up loses nothing if it turns to a snapshot.
+            let is_unread =
+                self.survey.as_ref().is_some_and(|it| it.covers(from)) && !matches!(asker, Asker::Peer { .. });
+            asker
+                .refuse(if self.failed_read == Some(id) || is_unread { Refusal::NotReady } else { Refusal::Gone }, out);
         }
     }
 

@@ -3,12 +3,12 @@
 use crate::storage::pieces::Piece;
 use crate::storage::record::Stored;
 use protocol::wire::MAX_RUN_BLOCKS;
-use protocol::{BlockId, Hash, Height};
+use protocol::{BlockId, Hash, Header, Height};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 /// It does not forget what the log drops, which no archive needs.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Holdings {
     /// The first and the last height of each stretch. No two touch.
     stretches: BTreeMap<Height, Height>,
@@ -20,6 +20,7 @@ pub struct Holdings {
     parents: BTreeMap<BlockId, BlockId>,
 }
 
+#[derive(Clone)]
 struct Span {
     first: Height,
     /// The height of its certificate.
@@ -29,11 +30,10 @@ struct Span {
 impl Holdings {
     pub fn replay(&mut self, stored: &Stored) {
         match stored {
-            Stored::Block(block) => drop(self.parents.insert(block.header.id(), block.header.parent_id())),
+            Stored::Block(block) => self.replay_block(&block.header),
             Stored::Final(certificate) => {
                 let last = certificate.block();
-                let ancestry = std::iter::successors(Some(last), |block| self.parents.get(block).copied());
-                self.add(&Vec::from_iter(ancestry));
+                self.add_ancestors(last);
                 self.parents.retain(|block, _| block.height > last.height);
             }
             Stored::Backfilled(piece) => {
@@ -44,10 +44,35 @@ impl Holdings {
         }
     }
 
-    /// Takes consecutive blocks, newest first, and after them the parent of the oldest.
-    pub fn add(&mut self, ancestry: &[BlockId]) {
-        let [newest, .., parent] = ancestry else { return };
-        let (mut first, mut last) = (parent.height.next(), newest.height);
+    pub fn replay_block(&mut self, header: &Header) {
+        self.parents.insert(header.id(), header.parent_id());
+    }
+
+    fn add_ancestors(&mut self, last: BlockId) {
+        self.add(&Vec::from_iter(std::iter::successors(Some(last), |block| self.parents.get(block).copied())));
+    }
+
+    /// Until a [survey](super::survey) has shown which of them it holds.
+    pub fn presume_up_to(&mut self, top: Height) {
+        self.join(Height(1), top);
+    }
+
+    /// With what the survey has found.
+    pub fn replace_up_to(&mut self, top: Height, mut found: Self) {
+        // The start may have read the certificate of the last unread blocks.
+        let below =
+            |first: &Height| found.edges.range(..first).next_back().map(|(&height, &hash)| BlockId { height, hash });
+        Vec::from_iter(found.stretches.keys().filter_map(below)).into_iter().for_each(|it| found.add_ancestors(it));
+        for (&first, &last) in self.stretches.iter().filter(|&(_, &last)| last > top) {
+            found.join(first.max(top.next()), last);
+        }
+        found.pieces.append(&mut self.pieces);
+        found.edges.append(&mut self.edges);
+        *self = found;
+    }
+
+    /// Returns the stretch of which they are now a part.
+    fn join(&mut self, mut first: Height, mut last: Height) -> (Height, Height) {
         while let Some((&from, &until)) = self.stretches.range(..=last.next()).next_back()
             && until.next() >= first
         {
@@ -55,6 +80,13 @@ impl Holdings {
             self.stretches.remove(&from);
         }
         self.stretches.insert(first, last);
+        (first, last)
+    }
+
+    /// Takes consecutive blocks, newest first, and after them the parent of the oldest.
+    pub fn add(&mut self, ancestry: &[BlockId]) {
+        let [newest, .., parent] = ancestry else { return };
+        let (first, last) = self.join(parent.height.next(), newest.height);
         let reach = Height(first.0 + MAX_RUN_BLOCKS as u64);
         self.edges.extend(ancestry.iter().map(|block| (block.height, block.hash)));
         if reach <= last {

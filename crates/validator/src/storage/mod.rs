@@ -6,6 +6,8 @@ pub mod durability;
 pub mod holdings;
 pub mod pieces;
 pub mod record;
+pub mod snapshots;
+pub mod survey;
 
 /// A run is no longer than this, unless its first certificate is further on.
 pub const RUN_BYTES: usize = 256 << 10;

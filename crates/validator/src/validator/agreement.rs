@@ -83,6 +83,7 @@ impl Validator {
             }
             finalized.abandoned.iter().for_each(|block| self.give_back(block, now));
             self.server.finalized(&finalized, &certificate);
+            self.durability.snapshots.unsaved.add(&finalized);
             if finalized.blocks.iter().any(|block| self.known.may_change_with(block)) {
                 self.heed_directory();
             }

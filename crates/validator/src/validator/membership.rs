@@ -184,7 +184,7 @@ impl Validator {
             let is_stored = self.durability.has_synced() && self.durability.leads_to_tip();
             let caught_up = chain.final_header().is_some() && is_current && is_stored;
             // It waits for every peer: the one whose seat it takes may be silent, and hold the last copy.
-            let is_busy = self.backfill.is_busy(&self.unarchived(), &self.server.holdings);
+            let is_busy = self.presumes_past() || self.backfill.is_busy(&self.unarchived(), &self.server.holdings);
             return Some(if caught_up && (is_busy || self.is_finishing_backfill()) {
                 Condition::Backfilling
             } else {
@@ -200,6 +200,7 @@ impl Validator {
         let holds_unarchived = self.replica.is_active()
             && self.durability.has_synced()
             && !self.has_past_in_memory_only()
+            && !self.presumes_past()
             && self.backfill.is_complete(&self.unarchived(), &self.server.holdings);
         let set_aside = chain.set_aside().filter(|it| chain.committee().seat_of(&it.leaving).is_some()).map(Box::new);
         let seated = self.unlisted_committee().map(Box::new);
@@ -227,6 +228,11 @@ impl Validator {
     /// N3: it has yet to store blocks that it has fetched, or to fetch a base for them.
     fn is_finishing_backfill(&self) -> bool {
         self.has_past_in_memory_only() || (self.lacks_base_below().is_some() && !self.base.has_tried_all())
+    }
+
+    /// N3: it has yet to read some of the blocks that the archives may need.
+    fn presumes_past(&self) -> bool {
+        self.server.survey.as_ref().is_some_and(|survey| survey.covers(*self.unarchived().start()))
     }
 
     /// N3: unarchived blocks that were backfilled, and that a crash would lose.

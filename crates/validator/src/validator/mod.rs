@@ -33,6 +33,8 @@ use crate::storage::budget::Budget;
 use crate::storage::durability::Durability;
 use crate::storage::holdings::Holdings;
 use crate::storage::pieces::Unwritten;
+use crate::storage::snapshots::Snapshots;
+use crate::storage::survey::Survey;
 use crate::{ClientId, Core, Event, Input, Output, Setup};
 use chain::{Chain, MAX_OPTIONAL_REJOINS};
 use consensus::{Blocks, Replica};
@@ -129,13 +131,16 @@ impl Core for Validator {
             }
             Input::Synced(write) => {
                 self.durability.on_synced(write, now.moment).inspect(|&took| self.replica.detector_mut().synced(took));
-                self.server.on_synced(self.durability.synced_final());
+                let synced = self.durability.synced_final();
+                self.server.on_synced(synced);
+                self.durability.snapshots.on_synced(synced, &mut self.out);
             }
             Input::SnapshotSaved(height) => {
                 self.durability.on_snapshot_saved(height);
                 self.retention.on_snapshot_saved(height, &mut self.out);
             }
-            Input::SnapshotFailed(_) => self.durability.on_snapshot_failed(now.moment),
+            Input::SnapshotFailed(_) => self.durability.snapshots.on_failed(now.moment),
+            Input::Surveyed(records) => self.on_surveyed(records, now.moment),
             Input::LogRead(read, records) => {
                 self.server.on_log_read(read, &records, self.blocks.tip_certificate(), &mut self.out)
             }
@@ -197,7 +202,6 @@ impl Validator {
         found: Found,
         retention: Retention,
         standby: bool,
-        logged_bytes: u64,
         now: Now,
     ) -> Self {
         let chain = blocks.chain();
@@ -223,7 +227,7 @@ impl Validator {
             lookout: Lookout::new(now.moment),
             floor_calls: None,
             start_calls: None,
-            durability: Durability::new(config.snapshot_every_bytes, logged_bytes, entropy[0]),
+            durability: Durability::new(Snapshots::new(config.snapshot_every_bytes, chain, entropy[0])),
             retention,
             archive_reports: ArchiveReports::default(),
             clients: ClientService::new(config.payer_rate, config.shard_rate),
@@ -254,9 +258,25 @@ impl Validator {
         validator
     }
 
-    pub(crate) fn holding(mut self, holdings: Holdings, budget: Budget) -> Self {
-        (self.server.holdings, self.budget) = (holdings, budget);
+    pub(crate) fn holding(mut self, holdings: Holdings, survey: Option<Survey>, budget: Budget) -> Self {
+        (self.server.holdings, self.server.survey, self.budget) = (holdings, survey, budget);
         self
+    }
+
+    pub(crate) fn snapshots(&mut self) -> &mut Snapshots {
+        &mut self.durability.snapshots
+    }
+
+    fn on_surveyed(&mut self, records: Option<Vec<Vec<u8>>>, now: Moment) {
+        if let Some((survey, records)) = self.server.survey.as_mut().zip(records) {
+            let scope = self.blocks.chain().committee().scope;
+            for word in survey.take(&records, now) {
+                let _ = self.retention.on_archived(&word, &scope, &protocol::AlreadyChecked, &mut self.out);
+            }
+        } else if let Some(survey) = self.server.survey.take() {
+            survey.finish(&mut self.server.holdings);
+            self.backfill = Backfill::default();
+        }
     }
 
     fn next_block(&self) -> Moment {
@@ -275,6 +295,7 @@ impl Validator {
             self.pieces.deadline(),
             self.base.deadline(),
             self.server.deadline(),
+            self.server.survey.as_ref().map_or(Moment::NEVER, Survey::deadline),
             self.durability.deadline(),
             self.rejoin_due,
             self.floor_deadline(),
@@ -390,11 +411,17 @@ impl Validator {
         let wanted = if has_room { first..=*unarchived.end() } else { Height(1)..=Height(0) };
         self.backfill.advance(&wanted, &self.server.holdings, blocks.chain().lineage(), &contacts, now, out);
         self.server.advance(blocks, now, out);
-        self.durability.save_if_idle(|| self.base.take_fetched(now), out);
-        self.durability.snapshot_if_due(chain, &self.retention, now, out);
+        self.server.survey.iter_mut().for_each(|survey| survey.advance(now, out));
+        self.durability.snapshots.save_if_idle(|| self.base.take_fetched(now), out);
         if now >= self.sweep_due {
             self.sweep_due = now + SWEEP_INTERVAL;
             clients.sweep(now, out);
+        }
+        let is_awaited = !self.durability.leads_to_tip();
+        if self.durability.snapshots.is_due(is_awaited, now) {
+            self.digest_final_blocks(now);
+            let is_log_whole = !self.is_backfilling();
+            self.durability.snapshots.take(self.blocks.chain(), is_awaited, is_log_whole, now, &mut self.out);
         }
     }
 

@@ -69,6 +69,8 @@ impl Storage {
                 return Some(Input::SnapshotRead(id, store::snapshot_part(&self.disk, part.height, part.index).ok()));
             }
             Output::SaveSnapshot(snapshot) => assert!(self.saving.replace(snapshot).is_none()),
+            Output::SaveChanges(changes) => node::save_changes(&self.disk, changes).unwrap(),
+            Output::SurveyLog => return Some(Input::Surveyed(self.log.survey().run())),
             Output::Prune(height) => {
                 self.log.prune(height);
                 store::prune_snapshots(&self.disk, height).unwrap();
