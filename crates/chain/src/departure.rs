@@ -9,6 +9,8 @@ use std::collections::BTreeSet;
 
 /// Passing over a record of another bucket costs about this many times less than sending one.
 pub const READ_PER_SENT: usize = 128;
+/// Small batches go on until about so many rows or settlements are unacknowledged, which is some 100 KB.
+const LEAST_WINDOW: u64 = 1024;
 /// A step may weigh this much for each settlement of its batch, which makes it twice the policy's `step_bytes`.
 const STEP_BYTES_PER_SETTLEMENT: usize = 180;
 const ACCOUNT_BYTES: usize = 40;
@@ -52,7 +54,11 @@ impl Departures {
 
 impl State {
     fn may_send(&self, departure: &Departure) -> bool {
-        self.streams.peer(departure.to).is_some_and(|peer| peer.acknowledged.entries >= departure.sent_until[0])
+        let ([earlier, last], batch) = (departure.sent_until, u64::from(departure.batch));
+        // Each batch is an entry or more, so there are no more of them on their way than entries.
+        let window = if self.extension.rules() >= Rules::SMALL_BATCHES { LEAST_WINDOW / batch } else { 0 };
+        let has_room = |acknowledged| acknowledged >= earlier || acknowledged + window > last;
+        self.streams.peer(departure.to).is_some_and(|peer| has_room(peer.acknowledged.entries))
     }
 
     /// Whether even an empty child would take a departure further.

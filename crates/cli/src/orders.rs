@@ -25,8 +25,9 @@ pub fn pending(state: &Governance) -> Vec<Order> {
     };
 
     let moves = state.moves().iter().map(|it| {
-        let what =
-            format!("move {} of {} buckets from shard {} to {}", grouped(it.left()), grouped(it.total), it.from, it.to);
+        let of = if it.is_cancelled() { "the last".into() } else { format!("{} of", grouped(it.left())) };
+        let count = grouped(if it.is_cancelled() { it.left() } else { it.total });
+        let what = format!("move {of} {count} buckets from shard {} to {}", it.from, it.to);
         let waits_for = it.under_way.map_or("its turn".into(), |run| format!("{run} to arrive"));
         Order { buckets_left: it.left(), ..order(Some(it.decision), vec![it.from, it.to], what, waits_for) }
     });

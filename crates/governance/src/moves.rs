@@ -2,7 +2,7 @@
 
 use crate::{Governance, Role, Verdict};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Bucket, Change, DEFAULT_LIFETIME, GRACE, Generation, MAX_LEGS, Order, Route, Run, ShardId};
+use protocol::{Bucket, Change, DEFAULT_LIFETIME, GRACE, Generation, MAX_LEGS, Order, Route, Rules, Run, ShardId};
 
 const ACCOUNT_BYTES: u64 = 40;
 const SETTLEMENT_BYTES: u64 = 90;
@@ -16,7 +16,7 @@ pub struct Move {
     pub from: ShardId,
     pub to: ShardId,
     pub decision: u64,
-    /// How many buckets it began with.
+    /// How many buckets it began with. Zero once it is [cancelled](Move::is_cancelled).
     pub total: u32,
     /// They go from the end of the last run.
     pub waiting: Vec<Run>,
@@ -28,6 +28,11 @@ impl Move {
     /// How many of its buckets the directory does not give to their new owner yet.
     pub fn left(&self) -> u32 {
         count(&self.waiting) + count(self.under_way.as_slice())
+    }
+
+    /// Whether it ends with the buckets that its old owner is sending now.
+    pub fn is_cancelled(&self) -> bool {
+        self.total == 0
     }
 
     fn take_step(&mut self, most: u16) -> Option<Run> {
@@ -69,13 +74,22 @@ impl Governance {
     }
 
     pub(crate) fn cancel_moves(&mut self, is_cancelled: impl Fn(&Move) -> bool) {
-        // A drain plans anew for whatever has not left.
-        let is_of_a_drain =
-            |it: &Move| self.shard(it.from).role.is_draining() && self.shard(it.from).decision == it.decision;
-        let dropped = self.moves.iter().filter(|it| is_cancelled(it) && !it.waiting.is_empty() && !is_of_a_drain(it));
+        let dropped =
+            self.moves.iter().filter(|it| is_cancelled(it) && !it.waiting.is_empty() && !self.is_of_a_drain(it));
         self.call_off(dropped.map(|it| it.decision).collect::<Vec<_>>());
-        self.moves.iter_mut().filter(|it| is_cancelled(it)).for_each(|it| it.waiting.clear());
+        let marks = self.rules() >= Rules::WAITING_RESTS;
+        for cancelled in self.moves.iter_mut().filter(|it| is_cancelled(it)) {
+            cancelled.waiting.clear();
+            if marks {
+                cancelled.total = 0;
+            }
+        }
         self.moves.retain(|it| it.left() > 0);
+    }
+
+    /// A drain plans anew for whatever has not left.
+    fn is_of_a_drain(&self, it: &Move) -> bool {
+        self.shard(it.from).role.is_draining() && self.shard(it.from).decision == it.decision
     }
 
     pub(crate) fn advance_moves(&mut self) {
@@ -143,9 +157,15 @@ impl Governance {
             let Some(run) = under_way.filter(is_confirmed) else { continue };
             self.settling.add_step(Run { len: buckets.len() as u16, ..run }, from);
             // The old owner has kept what did not fit.
-            self.moves[index].under_way = Run::covering(run.buckets().skip(buckets.len())).pop();
-            if let Some(rest) = self.moves[index].under_way {
+            self.moves[index].under_way = None;
+            let Some(rest) = Run::covering(run.buckets().skip(buckets.len())).pop() else { continue };
+            if self.rules() < Rules::WAITING_RESTS {
+                self.moves[index].under_way = Some(rest);
                 self.order_step(rest, from, to);
+            } else if !self.moves[index].is_cancelled() {
+                self.moves[index].waiting.push(rest);
+            } else if !self.is_of_a_drain(&self.moves[index]) {
+                self.call_off([self.moves[index].decision]);
             }
         }
         self.moves.retain(|it| it.left() > 0);

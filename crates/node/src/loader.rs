@@ -15,10 +15,10 @@ const MIN_SHARED_BYTES: u64 = 48 << 20;
 const MAX_THREADS: usize = 8;
 const ITEMS_AHEAD: usize = 4 * MAX_THREADS;
 
-pub(crate) struct Loader(RefCell<Breather>);
+pub struct Loader(RefCell<Breather>);
 
-impl Loader {
-    pub fn new() -> Self {
+impl Default for Loader {
+    fn default() -> Self {
         Self(RefCell::new(Breather::new()))
     }
 }
@@ -75,7 +75,7 @@ mod tests {
         };
         for bytes in [0, MIN_SHARED_BYTES] {
             let mut taken = Vec::new();
-            (&Loader::new()).run(bytes, |give| (0..100).for_each(give), slowly, |it| taken.push(it));
+            (&Loader::default()).run(bytes, |give| (0..100).for_each(give), slowly, |it| taken.push(it));
             assert_eq!(taken, Vec::from_iter((0..200).step_by(2)));
         }
     }

@@ -167,7 +167,7 @@ pub fn run_with<C: Core>(
 }
 
 fn load(folder: &Path, config: &NodeConfig, genesis: &Arc<Genesis>, disk: &Folder) -> Result<Recovered<Folder>, Error> {
-    let loader = &Loader::new();
+    let loader = &Loader::default();
     let is_large =
         |shard: &ShardId| genesis.openings.get(usize::from(shard.0)).is_some_and(|it| it.accounts >= LARGE_OPENING);
     let is_empty = disk.list().is_ok_and(|names| names.iter().all(|name| FileKind::of(name).is_none()));

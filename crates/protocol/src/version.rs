@@ -79,6 +79,10 @@ impl Rules {
     pub const KEYS: Self = Self::V8;
     /// P15: a snapshot holds its authorizations packed.
     pub const PACKED_RECORDS: Self = Self::V8;
+    /// G2: small batches do not wait for each other's acknowledgements.
+    pub const SMALL_BATCHES: Self = Self::V8;
+    /// G2: the rest of a step that was cut short waits like any other, and can be called off.
+    pub const WAITING_RESTS: Self = Self::V8;
 }
 
 impl fmt::Display for Rules {

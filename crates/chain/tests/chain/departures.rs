@@ -73,6 +73,19 @@ fn no_block_sends_more_than_a_batch_of_one_payers_settlements_and_none_is_left_o
 }
 
 #[test]
+fn small_batches_do_not_wait_for_each_other_until_a_thousand_settlements_are_on_their_way() {
+    let mut all = Parties::new();
+    all.command(Action::SetPolicy { policy: Policy { step_bytes: 720, ..Policy::default() } }, START);
+    settle(&mut all.a, 0..2_000);
+    all.order(B, seconds(1));
+    deliver(&all.governance, &mut all.a, START);
+    while all.a.tip().has_batch_due() {
+        all.a.commit([]);
+    }
+    assert_eq!(on_their_way(&all.a, B), 1024);
+}
+
+#[test]
 fn rules_5_still_send_all_in_the_block_of_the_order() {
     let all = departing(ordered(), 10_000);
     assert_eq!((on_their_way(&all.a, B), all.a.balance(&address(RIDER))), (10_000, None));
@@ -167,9 +180,9 @@ fn a_cancellation_calls_off_the_rest_of_a_step_that_was_cut_short() {
         moved.push(run.buckets().filter(|&it| all.governance.directory().placement.route(it).shard == B).count());
     }
     assert!((1..1024).contains(&moved[0]), "the step was not cut short: {moved:?}");
-    fixtures::expected_failure("moves-x3", "more have left", || {
-        assert!(moved[1] == moved[0], "more have left: {moved:?}")
-    });
+    assert!(moved[1] == moved[0], "more have left: {moved:?}");
+    let state = all.governance.governance().unwrap();
+    assert!(state.moves().is_empty() && (1..=state.totals().decisions).any(|it| state.is_called_off(it)));
 }
 
 #[test]

@@ -54,10 +54,12 @@ impl Departures {
         *known = slice.link.counts.received.max(*known);
     }
 
-    /// Whether two of its batches are not acknowledged.
-    pub fn must_wait(&self, departure: &Departure) -> bool {
+    /// Whether two of its batches are not acknowledged. Under rules 8 it also takes so many entries, up to its last, as 1,024 results make batches.
+    pub fn must_wait(&self, departure: &Departure, rules: Rules) -> bool {
         let acknowledged = self.acknowledged.get(&departure.to).copied().unwrap_or(0);
+        let entries = departure.lengths.last().map_or(0, |last| last.saturating_sub(acknowledged)) as usize;
         departure.lengths.iter().filter(|&&length| length > acknowledged).count() >= 2
+            && (rules < Rules::V8 || entries >= 1024 / departure.most)
     }
 }
 

@@ -312,7 +312,7 @@ impl Books<'_> {
 
     fn advance_departures(&mut self) {
         for mut departure in std::mem::take(&mut self.departures.pending) {
-            if !self.departures.must_wait(&departure) {
+            if !self.departures.must_wait(&departure, self.rules) {
                 let batch = departure.next_batch(&self.memory, &mut self.table, |it| (it.id, it.bucket, it.position));
                 if batch.is_last {
                     self.hand_over(departure.run, departure.to, &departure.positions);

@@ -18,6 +18,14 @@ fn seeds_with_keys_pass_and_reach_their_marks() {
     assert!(due.all(|mark| campaign.marks.contains_key(mark)), "{campaign}");
 }
 
+/// An account with over a thousand rows moves in steps of 700 bytes, over slow links and under a lying leader.
+#[test]
+fn many_rows_move_in_time_though_their_steps_are_small() {
+    for seed in [303_006_184, 303_010_753] {
+        play_seeds(seed..seed + 1, Disks::Usual);
+    }
+}
+
 fn busy_and_governed(storm_ms: u64) -> Mix {
     Mix { has_keys: true, between_taps: ms(10), ..governed(2, 0, ms(storm_ms)) }
 }

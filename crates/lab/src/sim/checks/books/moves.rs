@@ -28,7 +28,7 @@ impl Books {
     pub(super) fn advance_departures(&mut self, header: &Header) -> Verdict {
         let Some(mut departures) = self.departures.remove(&header.shard) else { return Ok(()) };
         for mut departure in std::mem::take(&mut departures.pending) {
-            if !departures.must_wait(&departure) {
+            if !departures.must_wait(&departure, self.rules(header.shard)) {
                 let describe = |id| (id, self.fates[&id].payer.bucket(), self.fates[&id].position);
                 let table = &mut self.shelves.entry(header.shard).or_default().table;
                 let batch = departure.next_batch(&self.memories[&header.shard], table, describe);
