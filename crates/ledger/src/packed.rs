@@ -118,7 +118,7 @@ fn take_record(bytes: &mut &[u8]) -> Option<Authorization> {
 }
 
 /// Only the shortest spelling passes, so that all validators hold the same bytes.
-#[inline]
+#[inline(always)]
 fn take_number(bytes: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
     for shift in (0..u64::BITS).step_by(7) {

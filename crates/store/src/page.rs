@@ -155,6 +155,7 @@ impl<F: DiskFile> Scan<F> {
         if index == 0 {
             self.gathering = Some((label, at));
             self.gathered.clear();
+            self.gathered.reserve(length.min(self.buffer.len() * 2 * ROOM));
         }
         let in_turn = self.gathering == at.checked_sub(index.into()).map(|start| (label, start))
             && self.gathered.len() == index as usize * ROOM;
