@@ -1,11 +1,14 @@
 //! G2: a bucket's payers may have millions of rows and remembered settlements. So these go ahead, a bounded batch in each block, while
 //! the old owner still serves the bucket. The block whose batch reaches its own last record hands the bucket over.
+//!
+//! A bucket with more accounts than a step first sends copies of them likewise. Every block sends anew those that it has changed.
 
 use crate::execution::Execution;
 use crate::state::State;
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{Bucket, Height, MAX_BLOCK_ENTRIES, Record, Row, Rules, Run, Settlement, ShardId, TransferId};
+use protocol::{Bucket, Height, MAX_BLOCK_ENTRIES, Place, Record, Row, Rules, Run, Settlement, ShardId, TransferId};
 use std::collections::BTreeSet;
+use std::io;
 
 /// Passing over a record of another bucket costs about this many times less than sending one.
 pub const READ_PER_SENT: usize = 128;
@@ -22,8 +25,7 @@ const FINGERPRINT_BYTES: usize = 20;
 pub(crate) struct Departure {
     run: Run,
     to: ShardId,
-    /// A batch ends with the transfer or debit that brings it to this many settlements.
-    batch: u32,
+    pace: Pace,
     ordered_at: Height,
     /// The block and the record with which the next batch begins. Before the first it is height 0, and the number of rows that
     /// are still to go ahead of all settlements.
@@ -31,6 +33,34 @@ pub(crate) struct Departure {
     /// The length of the stream after each of the last two batches. The next waits until the earlier one is acknowledged,
     /// so that credits to the same shard never queue behind more.
     sent_until: [u64; 2],
+}
+
+#[derive(Clone, Copy)]
+struct Pace {
+    /// A batch ends with the transfer or debit that brings it to this many settlements.
+    batch: u32,
+    /// If the run is one crowded bucket: its accounts below this rank have been copied.
+    copied: Option<u64>,
+}
+
+/// U2: a bit of `batch` says that `copied` follows, so that it takes no bytes while there is none.
+const HAS_COPIES: u32 = 1 << 31;
+
+impl BorshSerialize for Pace {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self.copied {
+            None => self.batch.serialize(writer),
+            Some(rank) => (self.batch | HAS_COPIES, rank).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Pace {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let batch = u32::deserialize_reader(reader)?;
+        let copied = (batch & HAS_COPIES != 0).then(|| u64::deserialize_reader(reader)).transpose()?;
+        Ok(Self { batch: batch & !HAS_COPIES, copied })
+    }
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -54,7 +84,7 @@ impl Departures {
 
 impl State {
     fn may_send(&self, departure: &Departure) -> bool {
-        let ([earlier, last], batch) = (departure.sent_until, u64::from(departure.batch));
+        let ([earlier, last], batch) = (departure.sent_until, u64::from(departure.pace.batch));
         // Each batch is an entry or more, so there are no more of them on their way than entries.
         let window = if self.extension.rules() >= Rules::SMALL_BATCHES { LEAST_WINDOW / batch } else { 0 };
         let has_room = |acknowledged| acknowledged >= earlier || acknowledged + window > last;
@@ -74,7 +104,10 @@ impl Execution<'_> {
             if self.state.extension.rules() >= Rules::SHORTENED_STEPS { self.start_that_fits(run, batch) } else { run };
         let rows = run.buckets().map(|bucket| self.state.rows.count(bucket)).sum::<u64>();
         let next = (Height(0), rows.try_into().unwrap_or(u32::MAX));
-        let departure = Departure { run, to, batch, ordered_at, next, sent_until: [0; 2] };
+        let (accounts, records) = self.state.machine.ledger_mut().size_of(run.first);
+        let is_crowded = accounts * ACCOUNT_BYTES + records * RECORD_BYTES > batch as usize * STEP_BYTES_PER_SETTLEMENT;
+        let pace = Pace { batch, copied: (is_crowded && self.state.extension.rules() >= Rules::COPIES).then_some(0) };
+        let departure = Departure { run, to, pace, ordered_at, next, sent_until: [0; 2] };
         self.state.extension.departures.0.push(departure);
     }
 
@@ -94,6 +127,12 @@ impl Execution<'_> {
 
     /// After the last entry, once the balances are sealed, and before the block forgets anything.
     pub(crate) fn advance_departures(&mut self) {
+        for Departure { run, to, pace, .. } in self.state.extension.departures.0.clone() {
+            if let Some((below, parent)) = pace.copied.zip(self.parent_ledger.as_ref()) {
+                let changed = self.state.machine.ledger_mut().changed_copies(parent, run.first, below);
+                self.send_copies(to, &changed);
+            }
+        }
         if self.state.has_batch_due() {
             let mut all = std::mem::take(&mut self.state.extension.departures);
             all.0.retain_mut(|departure| !(self.state.may_send(departure) && self.send_batch(departure)));
@@ -103,7 +142,17 @@ impl Execution<'_> {
 
     /// Says whether it was the last.
     fn send_batch(&mut self, departure: &mut Departure) -> bool {
-        let rows = self.send_rows(departure.run, departure.to, departure.batch as usize) as u32;
+        if let Some(from) = departure.pace.copied.filter(|&it| it < Place::RANKS) {
+            let bytes = departure.pace.batch as usize * STEP_BYTES_PER_SETTLEMENT / 2;
+            let (copies, next) = self.state.machine.ledger_mut().next_copies(departure.run.first, from, bytes);
+            departure.pace.copied = Some(next);
+            if !copies.is_empty() {
+                self.send_copies(departure.to, &copies);
+                departure.sent_until = [departure.sent_until[1], self.state.streams.counts(departure.to).sent];
+            }
+            return false;
+        }
+        let rows = self.send_rows(departure.run, departure.to, departure.pace.batch as usize) as u32;
         let mut batch = match departure.next {
             (Height(0), ahead) if ahead > rows => {
                 departure.next.1 -= rows;
@@ -112,9 +161,9 @@ impl Execution<'_> {
             _ => self.read_batch(departure),
         };
         batch.retain(|settlement| !self.state.horizon.release(settlement, self.time));
-        let is_last = departure.next.0 > self.height() && rows < departure.batch;
+        let is_last = departure.next.0 > self.height() && rows < departure.pace.batch;
         if is_last {
-            self.hand_over(departure.run, departure.to, &batch);
+            self.hand_over(departure.run, departure.to, &batch, departure.pace.copied.is_some());
         } else if !batch.is_empty() || rows > 0 {
             self.send_memory(departure.to, &batch);
             departure.sent_until = [departure.sent_until[1], self.state.streams.counts(departure.to).sent];
@@ -124,7 +173,7 @@ impl Execution<'_> {
 
     /// M3: whatever was forgotten before its turn came has a closed expiry, or is among the records of a later block.
     fn read_batch(&self, departure: &mut Departure) -> Vec<Settlement> {
-        let (mut batch, mut seen, mut read, most) = (Vec::new(), BTreeSet::new(), 0, departure.batch as usize);
+        let (mut batch, mut seen, mut read, most) = (Vec::new(), BTreeSet::new(), 0, departure.pace.batch as usize);
         let (height, record) = departure.next.max((self.state.horizon.first_remembered, 0));
         departure.next = (height, record);
         for height in (height.0..=self.height().0).map(Height) {

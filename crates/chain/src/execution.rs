@@ -35,6 +35,8 @@ pub(crate) struct Execution<'a> {
     parent: BlockId,
     parent_log_bytes: usize,
     parent_rules: Rules,
+    /// G2: its parent's accounts, while any bucket is leaving.
+    pub parent_ledger: Option<Version>,
     pub time: Time,
     /// The ancestors that are not final, oldest first.
     pub branch: Vec<Arc<Trace>>,
@@ -81,6 +83,12 @@ impl<'a> Execution<'a> {
             parent: parent.id,
             parent_log_bytes: parent.log_bytes,
             parent_rules: parent.rules(),
+            parent_ledger: parent
+                .state
+                .machine
+                .ledger()
+                .filter(|_| !parent.state.extension.departures.is_empty())
+                .cloned(),
             time,
             branch: branch.to_vec(),
             state: parent.state.clone(),

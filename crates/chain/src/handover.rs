@@ -5,17 +5,24 @@ use crate::Effect;
 use crate::execution::Execution;
 use ledger::Account;
 use protocol::{
-    Bucket, Confirmation, Day, Height, Owners, Parcel, Record, Route, Rules, Run, Settlement, ShardId, StreamEntry,
+    AccountCopy, Bucket, Confirmation, Day, Height, Owners, Parcel, Record, Route, Rules, Run, Settlement, ShardId,
+    StreamEntry,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 impl Execution<'_> {
-    /// `memory` is all that the new owner must remember, and has not been sent yet.
-    pub(crate) fn hand_over(&mut self, run: Run, to: ShardId, memory: &[Settlement]) {
+    /// `memory` is all that the new owner must remember, and has not been sent yet. If `is_copied`, it has the accounts already.
+    pub(crate) fn hand_over(&mut self, run: Run, to: ShardId, memory: &[Settlement], is_copied: bool) {
         let (mut accounts, mut records, mut buckets) = (Vec::new(), Vec::new(), Vec::new());
         for bucket in run.buckets() {
-            let (mut owners, mut balances, authorized) = self.state.machine.ledger_mut().give_up(bucket);
+            let (mut owners, mut balances, authorized) = if is_copied {
+                let (owners, value) = self.state.machine.ledger_mut().give_up_copied(bucket);
+                self.send_parcel(to, Parcel::Claim(bucket, value));
+                (owners, Vec::new(), Vec::new())
+            } else {
+                self.state.machine.ledger_mut().give_up(bucket)
+            };
             owners.hand_to(to);
             let route = Route { shard: to, generation: owners.generation };
             Arc::make_mut(&mut self.state.duties).departed.insert(bucket, route);
@@ -44,6 +51,12 @@ impl Execution<'_> {
         self.send_memory(to, memory);
         let fingerprints_since = self.state.extension.fingerprints_since;
         self.send_parcel(to, Parcel::Title { closed, steady_time, buckets, fingerprints_since });
+    }
+
+    pub(crate) fn send_copies(&mut self, to: ShardId, copies: &[AccountCopy]) {
+        for some in pack(copies.chunks(1), |it| it[0].bytes(), self.capacity(Parcel::MAX_COPY_BYTES)) {
+            self.send_parcel(to, Parcel::Copies(some));
+        }
     }
 
     fn send_fingerprints(&mut self, run: Run, to: ShardId) {
@@ -107,6 +120,8 @@ impl Execution<'_> {
             Parcel::Authorizations(accounts) => {
                 accounts.iter().for_each(|(address, records)| version.stow_records(&Account::new(*address), records));
             }
+            Parcel::Copies(copies) => copies.iter().for_each(|copy| version.keep_copy(copy)),
+            Parcel::Claim(bucket, _) => version.claim(*bucket),
             Parcel::Fingerprints(of) => {
                 of.iter().for_each(|(bucket, some)| self.fingerprints_mut(*bucket).append(some))
             }

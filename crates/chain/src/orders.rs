@@ -110,7 +110,7 @@ impl Execution<'_> {
         match order {
             &Order::HandOver { run, to } => {
                 let memory = self.remembered(run);
-                self.hand_over(run, to, &memory);
+                self.hand_over(run, to, &memory, false);
             }
             &Order::HandOverInBatches { run, to, batch } => self.begin_departure(run, to, batch),
             Order::Seat { sitting, seat, member, rejoin } if **sitting == self.state.committee.keys() => {

@@ -65,6 +65,8 @@ impl Holdings<'_> {
                 Parcel::Fingerprints(of) => of.iter().all(|&(bucket, _)| self.generation(bucket).is_none()),
                 Parcel::Authorizations(of) => of.iter().all(|(it, _)| self.generation(it.bucket()).is_none()),
                 Parcel::Rows { rows, .. } => rows.iter().all(|row| self.generation(row.bucket()).is_none()),
+                Parcel::Copies(copies) => copies.iter().all(|it| self.generation(it.address.bucket()).is_none()),
+                Parcel::Claim(bucket, _) => self.generation(*bucket).is_none(),
                 Parcel::Memory(_) => true,
                 Parcel::Title { buckets, .. } => {
                     buckets.iter().all(|(bucket, owners)| !self.change(*bucket, Some(owners.generation)))

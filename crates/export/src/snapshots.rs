@@ -5,7 +5,9 @@ use crate::histories;
 use anyhow::{Context, Result, ensure};
 use chain::Chain;
 use fleet::{Carried, ExportKeys, KeptHistory, ShardEnd, StreamPlace};
-use protocol::{Bucket, Directory, Fingerprints, Height, Parcel, Rules, ShardId, StreamCounts, StreamEntry};
+use protocol::{
+    AccountCopy, Address, Bucket, Directory, Fingerprints, Height, Parcel, Rules, ShardId, StreamCounts, StreamEntry,
+};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -17,6 +19,8 @@ pub(crate) struct Remainder {
     counts: Vec<StreamCounts>,
     /// By slot, the last entries of each stream.
     kept: Vec<Vec<StreamEntry>>,
+    /// G2: of the buckets that are coming to it. They are money only if their claim is on its way.
+    copies: BTreeMap<Address, AccountCopy>,
     pub directory: Arc<Directory>,
     fingerprints: Vec<(Bucket, Fingerprints)>,
     keys: ExportKeys,
@@ -31,6 +35,7 @@ impl Remainder {
             end: end_of(chain),
             history: histories::of_state(chain),
             kept: kept.collect(),
+            copies: chain.ledger().iter().flat_map(|it| it.copies()).map(|it| (it.address, it)).collect(),
             counts,
             directory: chain.directory().clone(),
             fingerprints: chain.fingerprints().map(|(bucket, it)| (bucket, it.clone())).collect(),
@@ -99,6 +104,7 @@ pub(crate) fn fit<'a>(books: Books, states: impl IntoIterator<Item = &'a Remaind
     for (sender, receiver) in states.values().flat_map(|sender| states.values().map(move |it| (sender, it))) {
         let apart =
             || format!("the states of shards {} and {} are from different moments", sender.shard, receiver.shard);
+        let mut newer_copies = BTreeMap::new();
         let positions = receiver.counts(sender.shard).received..;
         for (position, entry) in positions.zip(sender.undelivered(receiver).with_context(apart)?) {
             match entry {
@@ -115,6 +121,18 @@ pub(crate) fn fit<'a>(books: Books, states: impl IntoIterator<Item = &'a Remaind
                     Parcel::Rows { rows, swept } => {
                         books.add_keys(ExportKeys { rows: rows.clone(), swept: *swept, fingerprints_since: None })
                     }
+                    Parcel::Copies(all) => newer_copies.extend(all.iter().map(|it| (it.address, it))),
+                    Parcel::Claim(bucket, value) => {
+                        let older = receiver.copies.values().filter(|it| !newer_copies.contains_key(&it.address));
+                        let all = older.chain(newer_copies.values().copied());
+                        let mut sum = 0;
+                        for copy in all.filter(|it| it.address.bucket() == *bucket && it.balance.0 > 0) {
+                            books.credit(copy.address, copy.balance);
+                            books.authorize(copy.address, copy.records.clone());
+                            sum += u128::from(copy.balance.0);
+                        }
+                        ensure!(sum == value.0.into(), "shard {} lacks accounts of bucket {bucket}", receiver.shard);
+                    }
                     Parcel::Memory(_) | Parcel::Title { .. } => {}
                 },
                 StreamEntry::Change(_) | StreamEntry::Order(_) | StreamEntry::Confirmation(_) => {}
@@ -126,4 +144,31 @@ pub(crate) fn fit<'a>(books: Books, states: impl IntoIterator<Item = &'a Remaind
     let owners = Bucket::all().map(|it| directory.placement.route(it)).collect();
     let carried = Carried { in_flight, received, owners, ..Carried::default() };
     Ok(Base { books, ends, histories, carried, ..Base::default() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{Amount, Hash, Opening, fixtures};
+
+    #[test]
+    fn copies_count_only_with_their_claim_and_the_last_of_each_counts() {
+        let genesis =
+            Arc::new(fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }; 2]));
+        let (address, shards) = (fixtures::address(0), [ShardId(0), ShardId(1)]);
+        let copy = |balance| AccountCopy { address, balance: Amount(balance), records: Vec::new() };
+        let claim = |value| Parcel::Claim(address.bucket(), Amount(value));
+        let counted = |parcels: Vec<Parcel>| {
+            let [mut old, mut new] = shards.map(|it| Remainder::of(&Chain::stateless(genesis.clone(), it)));
+            new.copies.insert(address, copy(5));
+            old.counts[new.shard.slot()].sent = parcels.len() as u64;
+            old.kept[new.shard.slot()] = parcels.into_iter().map(|it| StreamEntry::Parcel(Box::new(it))).collect();
+            fit(Books::default(), [&old, &new])
+                .ok()
+                .map(|base| base.books.sums.finish().iter().map(|it| it.1).sum::<i128>())
+        };
+        let newer = || Parcel::Copies(vec![copy(7)]);
+        let cases = [vec![newer()], vec![claim(5)], vec![newer(), claim(7)], vec![claim(7)]];
+        assert_eq!(cases.map(counted), [Some(0), Some(5), Some(7), None]);
+    }
 }

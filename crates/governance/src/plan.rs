@@ -166,7 +166,8 @@ impl Governance {
     fn plan_cancellation(&self) -> Plan {
         let draining = self.ledger_shards().filter(|&shard| self.shard(shard).role.is_draining());
         // The old owner may have cut a step short.
-        let may_have_rest = |it: &crate::Move| !it.is_cancelled() && it.left() > 1 && self.rules() >= Rules::WAITING_RESTS;
+        let may_have_rest =
+            |it: &crate::Move| !it.is_cancelled() && it.left() > 1 && self.rules() >= Rules::WAITING_RESTS;
         let cancellation =
             self.moves.iter().any(|it| !it.waiting.is_empty() || may_have_rest(it)).then_some(Act::CancelMoves);
         // A shard that stays filling would order its moves anew.

@@ -28,7 +28,7 @@ pub struct BucketEdits(Bucket, Vec<u8>);
 
 /// The edits of many blocks, by bucket.
 #[derive(Default)]
-pub struct Patch(BTreeMap<Bucket, Vec<u8>>);
+pub struct Patch(BTreeMap<Bucket, Vec<Vec<u8>>>);
 
 /// None if they are malformed.
 fn decode<T: BorshDeserialize>(mut bytes: &[u8]) -> Option<Vec<T>> {
@@ -48,10 +48,20 @@ impl Edits {
         append(&(bucket, edit), &mut self.0);
     }
 
+    /// Those that it changes in a bucket, perhaps several times.
+    pub(crate) fn accounts_of(&self, bucket: Bucket) -> Vec<Address> {
+        let ours = self.iter().filter(|it| it.0 == bucket);
+        ours.filter_map(|(_, edit)| if let Edit::Account(address, ..) = edit { Some(address) } else { None }).collect()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (Bucket, Edit)> {
+        decode(&self.0).expect("they are our own").into_iter()
+    }
+
     /// Those of consecutive blocks, with one edit for each account.
     pub fn merge<'a>(blocks: impl Iterator<Item = &'a Self>) -> Vec<BucketEdits> {
         let (mut patch, mut latest) = (Patch::default(), HashMap::<_, _, foldhash::fast::RandomState>::default());
-        for (bucket, edit) in blocks.flat_map(|it| decode::<(Bucket, Edit)>(&it.0).expect("they are our own")) {
+        for (bucket, edit) in blocks.flat_map(Self::iter) {
             match edit {
                 Edit::Account(address, balance, records) => {
                     let (_, last_balance, last_records) = latest.entry(address).or_insert((bucket, None, None));
@@ -69,18 +79,19 @@ impl Edits {
         for (&address, (bucket, balance, records)) in accounts {
             patch.push(*bucket, &Edit::Account(address, *balance, records.take()));
         }
-        patch.0.into_iter().map(|(bucket, bytes)| BucketEdits(bucket, bytes)).collect()
+        patch.0.into_iter().map(|(bucket, runs)| BucketEdits(bucket, runs.concat())).collect()
     }
 }
 
 impl Patch {
     pub(crate) fn push(&mut self, bucket: Bucket, edit: &Edit) {
-        append(edit, self.0.entry(bucket).or_default());
+        let runs = self.0.entry(bucket).or_insert_with(|| vec![Vec::new()]);
+        append(edit, runs.last_mut().expect("a bucket has a run"));
     }
 
     /// Later ones than all before.
-    pub fn add(&mut self, BucketEdits(bucket, bytes): &BucketEdits) {
-        self.0.entry(*bucket).or_default().extend_from_slice(bytes);
+    pub fn add(&mut self, BucketEdits(bucket, bytes): BucketEdits) {
+        self.0.entry(bucket).or_default().push(bytes);
     }
 
     /// It changes the ledger in place, unless that is shared. The result is sealed. None if an edit is malformed.
@@ -95,9 +106,9 @@ impl Patch {
                 give(work.split_off(work.len().saturating_sub(BUCKETS_AT_ONCE)));
             }
         };
-        let edit = |some: Vec<(Bucket, Option<Holding>, Vec<u8>)>| {
+        let edit = |some: Vec<(Bucket, Option<Holding>, Vec<Vec<u8>>)>| {
             Option::<Vec<_>>::from_iter(
-                some.into_iter().map(|(bucket, old, edits)| Some((bucket, edited(old, &edits)?))),
+                some.into_iter().map(|(bucket, old, edits)| Some((bucket, edited(old, &edits.concat())?))),
             )
         };
         let mut is_sound = true;

@@ -1,4 +1,4 @@
-//! G2: buckets leave a ledger whole, and arrive in parts. The parts wait in the tree itself, as a bucket without
+//! G2: buckets leave a ledger at once, and arrive in parts. The parts wait in the tree itself, as a bucket without
 //! owners, so that snapshots and audits need know nothing of them.
 
 use crate::edits::Edit;
@@ -10,14 +10,18 @@ use triomphe::Arc;
 impl Version {
     /// Removes a bucket, and returns its owners, its accounts and their records. Panics unless it is held here.
     pub fn give_up(&mut self, bucket: Bucket) -> (Owners, Vec<(Address, Amount)>, Authorized) {
-        let contents = self.rearrange(|ledger| {
-            let Holding { owners, accounts } = ledger.served(bucket).expect("only its owner hands a bucket over");
-            let contents = (Owners::clone(owners), accounts.iter().collect(), accounts.copy_records());
+        let Holding { owners, accounts } = self.remove(bucket);
+        (Owners::clone(&owners), accounts.iter().collect(), accounts.copy_records())
+    }
+
+    pub(crate) fn remove(&mut self, bucket: Bucket) -> Holding {
+        let holding = self.rearrange(|ledger| {
+            let holding = ledger.served(bucket).expect("only its owner hands a bucket over").clone();
             ledger.buckets.remove(bucket);
-            contents
+            holding
         });
         self.edits.push(bucket, &Edit::Gone);
-        contents
+        holding
     }
 
     /// How many accounts with money a bucket has here, and how many records.
@@ -36,7 +40,7 @@ impl Version {
         self.put_arriving(account, None, Some(Records::of(records)));
     }
 
-    fn put_arriving(&mut self, account: &Account, balance: Option<Amount>, records: Option<Records>) {
+    pub(crate) fn put_arriving(&mut self, account: &Account, balance: Option<Amount>, records: Option<Records>) {
         let packed = records.as_ref().map(Records::packed);
         self.rearrange(|ledger| ledger.arriving(account.bucket()).accounts.put(account, balance, packed));
         self.edits.push(account.bucket(), &Edit::Account(account.address, balance, records));
@@ -44,8 +48,7 @@ impl Version {
 
     /// From now on the bucket is held here, with the accounts that were stowed.
     pub fn take_title(&mut self, bucket: Bucket, owners: &Owners) {
-        self.rearrange(|ledger| ledger.arriving(bucket).owners = Arc::new(owners.clone()));
-        self.edits.push(bucket, &Edit::Owners(owners.clone()));
+        self.set_arriving_owners(bucket, owners.clone());
     }
 
     /// Q3: forgets the bucket's earlier owners, if it is held here.
@@ -59,7 +62,7 @@ impl Version {
 }
 
 impl Ledger {
-    fn arriving(&mut self, bucket: Bucket) -> &mut Holding {
+    pub(crate) fn arriving(&mut self, bucket: Bucket) -> &mut Holding {
         let holding = self.buckets.entry(bucket);
         assert!(holding.owners.is_empty(), "bucket {bucket} has two owners");
         holding

@@ -7,6 +7,7 @@
 mod accounts;
 mod buckets;
 mod carried;
+mod copies;
 mod edits;
 mod fingerprints;
 mod handover;
@@ -145,7 +146,7 @@ impl Ledger {
 
     /// How many accounts have money.
     pub fn accounts(&self) -> u64 {
-        self.holdings().map(|(_, holding)| holding.accounts.len() as u64).sum()
+        self.owned().map(|accounts| accounts.len() as u64).sum()
     }
 
     /// P15: its size in accounts, if each authorization counts as the several whose room it takes.
@@ -155,13 +156,13 @@ impl Ledger {
 
     /// Every account that has authorizations, with its balance, bucket by bucket.
     pub fn authorized(&self) -> impl Iterator<Item = (Address, Amount, Vec<Authorization>)> {
-        let all = self.holdings().flat_map(|(_, holding)| holding.accounts.authorized());
+        let all = self.owned().flat_map(Accounts::authorized);
         all.map(|(address, balance, records)| (address, balance, records.to_vec()))
     }
 
     /// Every account that has money, bucket by bucket.
     pub fn balances(&self) -> impl Iterator<Item = (Address, Amount)> {
-        self.holdings().flat_map(|(_, holding)| holding.accounts.iter())
+        self.owned().flat_map(Accounts::iter)
     }
 
     /// X6: the sum of all balances, added up afresh.
@@ -172,6 +173,11 @@ impl Ledger {
     /// G2: a bucket that is still arriving is in the tree, and counts in the totals, but is not held yet.
     fn served(&self, bucket: Bucket) -> Option<&Holding> {
         self.buckets.get(bucket).filter(|holding| !holding.owners.is_empty())
+    }
+
+    /// Of every bucket but those of [copies](copies).
+    fn owned(&self) -> impl Iterator<Item = &Accounts> {
+        self.holdings().filter(|(_, holding)| !holding.is_copy()).map(|(_, holding)| &holding.accounts)
     }
 
     fn holdings(&self) -> impl Iterator<Item = (Bucket, &Holding)> {

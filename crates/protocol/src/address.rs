@@ -46,6 +46,13 @@ impl std::hash::Hash for Place {
 
 impl Place {
     pub const BITS: usize = 256;
+    /// Every [rank](Place::rank) is below it.
+    pub const RANKS: u64 = 1 << 63;
+
+    /// G2: where it comes within its bucket. It is the 63 bits after the bucket's.
+    pub fn rank(&self) -> u64 {
+        (u128::from_be_bytes(self.0.0.as_chunks().0[0]) << Bucket::BITS >> 65) as u64
+    }
 
     #[inline]
     pub fn bucket(&self) -> Bucket {

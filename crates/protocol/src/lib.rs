@@ -89,7 +89,7 @@ pub use keys::{PublicKey, SecretKey, Signature};
 pub use once::{Fingerprint, Hour, ListId, NO_AUTHORIZATION, Once, Second, Serial, once_only, once_since, since_of};
 pub use operation::{AccountAction, AccountOperation, Authorize, Debit, Leg, MAX_LEGS, OperationId, SignedOperation};
 pub use operation_receipt::OperationReceipt;
-pub use order::{Confirmation, Order, Parcel, Swap};
+pub use order::{AccountCopy, Confirmation, Order, Parcel, Swap};
 pub use pages::{is_full_page, take_page};
 pub use placement::{Placement, Route, Run};
 pub use process::{BuildId, Process, ProcessId};

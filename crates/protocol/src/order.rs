@@ -128,6 +128,25 @@ pub enum Parcel {
         /// I4: the sender has swept refunds up to this last day, so the receiver must not take them either.
         swept: Day,
     },
+    /// Accounts of a crowded bucket that the sender still serves. Each replaces any earlier one, and carries no money.
+    Copies(Vec<AccountCopy>),
+    /// In place of `Accounts` and `Authorizations`: the bucket's copies are now its accounts, and hold this much money.
+    Claim(Bucket, Amount),
+}
+
+/// G2: all of one account. A zero balance says that it is gone.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountCopy {
+    pub address: Address,
+    pub balance: Amount,
+    pub records: Vec<Authorization>,
+}
+
+impl AccountCopy {
+    /// What it counts towards a step.
+    pub fn bytes(&self) -> usize {
+        size_of::<(Address, Amount)>() * (1 + crate::DEPOSIT.0 as usize * self.records.len())
+    }
 }
 
 /// U2: a title that has `fingerprints_since` is stored as a variant of its own.
@@ -141,6 +160,8 @@ impl BorshSerialize for Parcel {
             }
             Self::Authorizations(of) => (3u8, of).serialize(writer),
             Self::Fingerprints(of) => (4u8, of).serialize(writer),
+            Self::Copies(copies) => (7u8, copies).serialize(writer),
+            Self::Claim(bucket, value) => (8u8, bucket, value).serialize(writer),
             Self::Rows { rows, swept } => (6u8, rows, swept).serialize(writer),
             Self::Title { closed, steady_time, buckets, fingerprints_since: Some(since) } => {
                 (5u8, closed, steady_time, buckets, since).serialize(writer)
@@ -157,6 +178,8 @@ impl BorshDeserialize for Parcel {
             3 => Vec::deserialize_reader(reader).map(Self::Authorizations),
             4 => Vec::deserialize_reader(reader).map(Self::Fingerprints),
             6 => BorshDeserialize::deserialize_reader(reader).map(|(rows, swept)| Self::Rows { rows, swept }),
+            7 => Vec::deserialize_reader(reader).map(Self::Copies),
+            8 => BorshDeserialize::deserialize_reader(reader).map(|(bucket, value)| Self::Claim(bucket, value)),
             tag @ (2 | 5) => {
                 let (closed, steady_time, buckets) = BorshDeserialize::deserialize_reader(reader)?;
                 let fingerprints_since = (tag == 5).then(|| Second::deserialize_reader(reader)).transpose()?;
@@ -173,6 +196,8 @@ impl Parcel {
     pub const MAX_AUTHORIZATIONS: usize = 384;
     pub const MAX_FINGERPRINTS: usize = 4096;
     pub const MAX_ROWS: usize = 1024;
+    /// By [`AccountCopy::bytes`].
+    pub const MAX_COPY_BYTES: usize = 80 << 10;
 
     /// How much of such a `most` a parcel holds under these rules. A block cannot take part of a parcel, and its leader
     /// must get six copies out before it is found silent (L3).
@@ -186,6 +211,7 @@ impl Parcel {
             Self::Title { fingerprints_since: Some(_), .. } => Rules::FINGERPRINT_LISTS,
             Self::Accounts(_) | Self::Title { .. } => Rules::OLDEST,
             Self::Rows { .. } => Rules::KEYS,
+            Self::Copies(_) | Self::Claim(..) => Rules::COPIES,
             Self::Authorizations(_) => Rules::OPERATIONS,
             Self::Fingerprints(of) => of.iter().map(|(_, it)| it.rules()).fold(Rules::FINGERPRINTS, Rules::max),
             Self::Memory(settlements) => settlements.iter().map(Settlement::rules).fold(Rules::OLDEST, Rules::max),
@@ -194,7 +220,12 @@ impl Parcel {
 
     /// X6. It saturates only for a forged parcel, since the supply fits.
     pub fn value(&self) -> Amount {
-        let Self::Accounts(accounts) = self else { return Amount::ZERO };
-        Amount(accounts.iter().fold(0, |sum, (_, balance)| sum.saturating_add(balance.0)))
+        match self {
+            Self::Accounts(accounts) => {
+                Amount(accounts.iter().fold(0, |sum, (_, balance)| sum.saturating_add(balance.0)))
+            }
+            Self::Claim(_, value) => *value,
+            _ => Amount::ZERO,
+        }
     }
 }

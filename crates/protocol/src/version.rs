@@ -83,6 +83,8 @@ impl Rules {
     pub const SMALL_BATCHES: Self = Self::V8;
     /// G2: the rest of a step that was cut short waits like any other, and can be called off.
     pub const WAITING_RESTS: Self = Self::V8;
+    /// G2: the accounts of a crowded bucket go ahead of it as copies.
+    pub const COPIES: Self = Self::V8;
 }
 
 impl fmt::Display for Rules {

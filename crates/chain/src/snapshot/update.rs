@@ -39,7 +39,7 @@ impl Update {
     pub fn add(&mut self, height: Height, part: Unpacked) -> Result<(), BadSnapshot> {
         for (item, hashed) in part.items {
             match item {
-                Item::AccountEdits(edits) => self.accounts.add(&edits),
+                Item::AccountEdits(edits) => self.accounts.add(edits),
                 Item::RowEdits(edits) => self.rows.extend(edits),
                 Item::FingerprintEdit(bucket, kept) => self.fingerprints.push((bucket, kept)),
                 Item::Block(header, _) => {

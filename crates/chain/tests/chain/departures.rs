@@ -135,6 +135,7 @@ fn move_crowded(run: Run, accounts: usize, step_bytes: u32) -> usize {
     let (mut all, crowd) = order_crowded(run, accounts, step_bytes);
     let count = |entry: &StreamEntry| match entry {
         StreamEntry::Parcel(parcel) if let Parcel::Accounts(accounts) = &**parcel => accounts.len(),
+        StreamEntry::Parcel(parcel) if let Parcel::Copies(copies) = &**parcel => copies.len(),
         _ => 0,
     };
     let mut most = 0;
@@ -162,7 +163,34 @@ fn no_block_hands_over_much_more_than_a_step_of_accounts() {
 #[test]
 fn nor_does_it_if_they_crowd_one_bucket() {
     let sent = move_crowded(Run::of(Bucket::new(0)), 60, 800);
-    fixtures::expected_failure("moves-x1", "in one block", || assert!(sent <= 40, "{sent} accounts in one block"));
+    assert!(sent <= 40, "{sent} accounts in one block");
+}
+
+#[test]
+fn a_crowded_bucket_is_served_while_it_is_copied_and_its_money_counts_once_throughout() {
+    let (mut all, crowd) = order_crowded(Run::of(address(RIDER).bucket()), 60, 800);
+    let (time, mut paid) = (seconds(1), 0);
+    deliver(&all.governance, &mut all.a, time);
+    while all.a.balance(&crowd[0]).is_some() {
+        paid += 1;
+        let fares = crowd.iter().map(|&payee| unsigned(Transfer { payee, amount: Amount(1), ..fare(paid) }));
+        let mut draft = all.a.draft(all.a.tip(), time, Seat::new(0));
+        let refused = fares.filter(|fare| draft.add(fare.clone(), &AlreadyChecked).is_err()).count();
+        paid -= u64::from(refused > 0);
+        all.a.adopt(draft.finish());
+        if paid % 2 == 0 {
+            deliver(&all.a, &mut all.b, time);
+        }
+        (all.a, all.b) = (restore(A, &parts(&all.a)).unwrap(), restore(B, &parts(&all.b)).unwrap());
+        assert_eq!(all.money(), u128::from(genesis().supply().0));
+        if refused > 0 {
+            round_trip(&mut all.a, &mut all.b, time);
+        }
+    }
+    finish_move(&mut all.a, &mut all.b, time);
+    assert!(paid > 3 && crowd.iter().all(|it| all.b.balance(it) == Some(Amount(1 + paid))), "{paid}");
+    assert_eq!((all.b.holds(RIDER), all.b.ledger().unwrap().copies().count()), (OPENING - 60 * (1 + paid), 0));
+    assert_eq!(all.money(), u128::from(genesis().supply().0));
 }
 
 #[test]

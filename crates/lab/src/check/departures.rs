@@ -1,9 +1,10 @@
 //! G2, done again by hand: which rows and results each block sends ahead of their buckets, and which block hands those over.
 
+use super::copies::{Contents, Copied};
 use super::keys::Table;
 use super::memory::Memory;
 use chain::READ_PER_SENT;
-use protocol::{Bucket, MAX_BLOCK_ENTRIES, Parcel, Position, Row, Rules, Run, ShardId, Slice, TransferId};
+use protocol::{AccountCopy, Bucket, MAX_BLOCK_ENTRIES, Parcel, Position, Row, Rules, Run, ShardId, Slice, TransferId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Of one shard.
@@ -29,6 +30,8 @@ pub struct Departure {
     pub positions: Vec<u64>,
     /// All that its batches have held.
     pub carried: BTreeSet<TransferId>,
+    /// If it is one crowded bucket.
+    pub copied: Option<Copied>,
 }
 
 pub struct Batch {
@@ -39,10 +42,12 @@ pub struct Batch {
 }
 
 impl Departures {
-    pub fn begin(&mut self, run: Run, to: ShardId, batch: u32, table: &Table) {
+    /// `first` is the number of funded accounts and of records in its first bucket.
+    pub fn begin(&mut self, run: Run, to: ShardId, batch: u32, table: &Table, rules: Rules, first: (usize, usize)) {
         let rows_ahead = run.buckets().map(|bucket| table.count(bucket)).sum();
         let (most, (lengths, positions, carried)) = ((batch as usize).clamp(1, MAX_BLOCK_ENTRIES), Default::default());
-        self.pending.push(Departure { run, to, most, rows_ahead, passed: 0, lengths, positions, carried });
+        let copied = (rules >= Rules::V8 && 40 * first.0 + 200 * first.1 > 180 * most).then(Copied::default);
+        self.pending.push(Departure { run, to, most, rows_ahead, passed: 0, lengths, positions, carried, copied });
     }
 
     pub fn contain(&self, bucket: Bucket) -> bool {
@@ -64,6 +69,11 @@ impl Departures {
 }
 
 impl Departure {
+    /// Its next batch, if that is of copies.
+    pub fn next_copies(&mut self, now: impl FnOnce() -> Contents) -> Option<Vec<Vec<AccountCopy>>> {
+        self.copied.as_mut().filter(|it| !it.is_complete()).map(|it| it.next_batch(&now(), self.most))
+    }
+
     /// That of the block in hand, after its last entry.
     pub fn next_batch<T: Copy>(
         &mut self,

@@ -23,12 +23,12 @@ impl Arrivals {
         }
     }
 
-    /// The rows and settlements that went ahead of their buckets, at these positions.
+    /// The rows, settlements and copies that went ahead of their buckets, at these positions.
     pub fn ahead<'a>(&'a self, from: ShardId, positions: &[u64]) -> impl Iterator<Item = &'a Parcel> {
         positions
             .iter()
             .filter_map(move |&at| self.0.get(&(from, at)))
-            .filter(|it| matches!(it, Parcel::Memory(_) | Parcel::Rows { .. }))
+            .filter(|it| matches!(it, Parcel::Memory(_) | Parcel::Rows { .. } | Parcel::Copies(_)))
     }
 
     /// The parcels from a position on, up to the first title, or up to whatever is no parcel.
@@ -53,6 +53,26 @@ pub struct Owed {
     pub swept: Day,
 }
 
+/// The same parcels, with the accounts that a claim stands for in its place. They must hold the money that it names.
+fn claimed(parcels: &[&Parcel], faults: &mut Vec<String>) -> Vec<Parcel> {
+    let (mut copies, mut plain) = (BTreeMap::new(), Vec::new());
+    for &parcel in parcels {
+        match parcel {
+            Parcel::Copies(some) => copies.extend(some.iter().map(|it| (it.address, it))),
+            Parcel::Claim(bucket, value) => {
+                let funded = || copies.values().filter(|it| it.balance.0 > 0 && it.address.bucket() == *bucket);
+                let accounts = Parcel::Accounts(funded().map(|it| (it.address, it.balance)).collect());
+                faults
+                    .extend((accounts.value() != *value).then(|| format!("it claims {value}, and its copies differ")));
+                let records = funded().filter(|it| !it.records.is_empty()).map(|it| (it.address, it.records.clone()));
+                plain.extend([accounts, Parcel::Authorizations(records.collect())]);
+            }
+            other => plain.push(other.clone()),
+        }
+    }
+    plain
+}
+
 impl Owed {
     /// All that is wrong with `parcels`.
     pub fn faults(self, parcels: &[&Parcel]) -> Vec<String> {
@@ -62,8 +82,10 @@ impl Owed {
         let (mut faults, mut carried) = (Vec::new(), HashSet::new());
         let (mut rows, mut swept) = (BTreeMap::from_iter(self.rows.iter().map(|it| (Place::of_row(it), it))), Day(0));
         let mut refused = &ClosedExpiries::default();
-        for parcel in parcels {
+        let plain = claimed(parcels, &mut faults);
+        for parcel in &plain {
             match parcel {
+                Parcel::Copies(_) | Parcel::Claim(..) => unreachable!("they have been turned into accounts"),
                 Parcel::Accounts(shown) => {
                     faults.extend(shown.iter().filter_map(|(account, shown)| match accounts.remove(account) {
                         Some(held) if held == *shown => None,

@@ -9,6 +9,7 @@ mod anchors;
 pub(crate) mod authorizations;
 mod certificates;
 mod claims;
+pub(crate) mod copies;
 pub(crate) mod departures;
 mod executions;
 mod handovers;

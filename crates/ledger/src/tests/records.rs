@@ -56,7 +56,7 @@ fn every_version_proves_its_own_records_whatever_came_before_or_after() {
             let root = version.seal();
             assert_eq!(root, built(&model).seal());
             let mut patch = Patch::default();
-            Edits::merge([&version.take_edits()].into_iter()).iter().for_each(|it| patch.add(it));
+            Edits::merge([&version.take_edits()].into_iter()).into_iter().for_each(|it| patch.add(it));
             assert_eq!(patch.apply(built(&versions[parent].1), &|| ()).unwrap().seal(), root);
             versions.push((version, model));
         }

@@ -23,8 +23,8 @@ use crate::record::Record;
 use anyhow::Result;
 use protocol::merkle::Frontier;
 use protocol::{
-    Address, Amount, Authorization, Block, Bucket, Change, Credit, CreditRoute, Entry, Generation, Height, NetworkId,
-    Order, Parcel, Route, Rules, Run, Settlement, ShardId, Slice, StreamEntry, Time, TransferId,
+    AccountCopy, Address, Amount, Authorization, Block, Bucket, Change, Credit, CreditRoute, Entry, Generation, Height,
+    NetworkId, Order, Parcel, Route, Rules, Run, Settlement, ShardId, Slice, StreamEntry, Time, TransferId,
 };
 use rayon::prelude::*;
 use std::collections::{HashMap, HashSet};
@@ -102,6 +102,7 @@ pub fn all(
             holdings: Holdings::new(log.shard, genesis.directory.placement.clone(), opening),
             arriving: HashMap::new(),
             arriving_records: HashMap::new(),
+            copies: Default::default(),
             table: Table::default(),
             first_rules: genesis.rules(),
             memories: Vec::new(),
@@ -133,6 +134,7 @@ struct Books<'a> {
     /// By sender: the accounts whose title has not come yet.
     arriving: HashMap<ShardId, Vec<(Address, Amount)>>,
     arriving_records: HashMap<ShardId, Vec<(Address, Vec<Authorization>)>>,
+    copies: std::collections::BTreeMap<protocol::Address, AccountCopy>,
     table: Table,
     first_rules: Rules,
     /// The results that came with buckets.
@@ -301,7 +303,8 @@ impl Books<'_> {
                             .contents(bucket)
                             .map_or((0, 0, 0), |it| (it.accounts.len(), it.records.values().map(Vec::len).sum(), 0))
                     };
-                    self.departures.begin(leaving(run, batch, self.rules, &self.table, size), to, batch, &self.table)
+                    let (leaving, first) = (leaving(run, batch, self.rules, &self.table, size), size(run.first));
+                    self.departures.begin(leaving, to, batch, &self.table, self.rules, (first.0, first.1))
                 }
                 _ => {}
             },
@@ -311,14 +314,24 @@ impl Books<'_> {
     }
 
     fn advance_departures(&mut self) {
-        for mut departure in std::mem::take(&mut self.departures.pending) {
-            if !self.departures.must_wait(&departure, self.rules) {
+        let (mut pending, parcel) = (
+            std::mem::take(&mut self.departures.pending),
+            Crossing { height: self.height, amount: Amount::ZERO, payee: None },
+        );
+        for departure in &mut pending {
+            let copies = departure.copied.as_mut().map(|it| it.refresh(&self.contents(departure.run.first)));
+            departure.positions.extend(copies.iter().flatten().map(|_| self.append(departure.to, parcel)));
+        }
+        for mut departure in pending {
+            let (bucket, may_send) = (departure.run.first, !self.departures.must_wait(&departure, self.rules));
+            if may_send && let Some(copies) = departure.next_copies(|| self.contents(bucket)) {
+                departure.sent_at(copies.iter().map(|_| self.append(departure.to, parcel)).collect());
+            } else if may_send {
                 let batch = departure.next_batch(&self.memory, &mut self.table, |it| (it.id, it.bucket, it.position));
                 if batch.is_last {
                     self.hand_over(departure.run, departure.to, &departure.positions);
                     continue;
                 }
-                let parcel = Crossing { height: self.height, amount: Amount::ZERO, payee: None };
                 departure.sent_at(
                     (0..batch.rows.len() + batch.parcels.len()).map(|_| self.append(departure.to, parcel)).collect(),
                 );
@@ -327,7 +340,19 @@ impl Books<'_> {
         }
     }
 
-    /// G2. Rows and settlements have gone `ahead` at those positions.
+    fn contents(&self, bucket: Bucket) -> super::copies::Contents {
+        let held = self.holdings.contents(bucket);
+        super::copies::contents(held.iter().flat_map(|held| {
+            let records = |address| held.records.get(&address).cloned().unwrap_or_default();
+            held.accounts.iter().map(move |(&address, &balance)| AccountCopy {
+                address,
+                balance,
+                records: records(address),
+            })
+        }))
+    }
+
+    /// G2. Rows, settlements and copies have gone `ahead` at those positions.
     fn hand_over(&mut self, run: Run, to: ShardId, ahead: &[u64]) {
         let (from, buckets) = (self.replay.shard, self.holdings.release(run, to));
         let (Some(receiver), false) = (self.logs.get(to.slot()), buckets.is_empty()) else {
@@ -354,6 +379,19 @@ impl Books<'_> {
             Parcel::Accounts(accounts) => self.arriving.entry(from).or_default().extend(accounts),
             Parcel::Authorizations(of) => self.arriving_records.entry(from).or_default().extend_from_slice(of),
             Parcel::Fingerprints(_) => {}
+            Parcel::Copies(copies) => self.copies.extend(copies.iter().map(|it| (it.address, it.clone()))),
+            Parcel::Claim(bucket, _) => {
+                let claimed = self.copies.extract_if(.., |address, _| address.bucket() == *bucket);
+                for AccountCopy { address, balance, records } in
+                    claimed.map(|it| it.1).filter(|it| it.balance > Amount::ZERO)
+                {
+                    self.arriving.entry(from).or_default().push((address, balance));
+                    self.arriving_records
+                        .entry(from)
+                        .or_default()
+                        .extend((!records.is_empty()).then_some((address, records)));
+                }
+            }
             Parcel::Rows { rows, swept } => {
                 self.table.receive(rows, *swept).unwrap_or_else(|seen| self.violation(Promise::OneOutcome, seen));
             }

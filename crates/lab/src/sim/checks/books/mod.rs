@@ -87,6 +87,8 @@ pub enum Item {
     Credit(Credit, TransferId),
     Accounts(BTreeMap<Address, Amount>),
     Authorizations(Vec<(Address, Vec<Authorization>)>),
+    Copies(Vec<protocol::AccountCopy>),
+    Claim(protocol::Bucket, Amount),
     /// How many each of its lists has.
     Fingerprints(Vec<(protocol::Bucket, usize)>),
     /// With how far their sender has swept.
@@ -102,7 +104,13 @@ impl Item {
         match self {
             Self::Credit(credit, _) => credit.amount.0.into(),
             Self::Accounts(balances) => balances.values().map(|balance| u128::from(balance.0)).sum(),
-            Self::Authorizations(_) | Self::Fingerprints(_) | Self::Rows(..) | Self::Memory(..) | Self::Title(..) => 0,
+            Self::Claim(_, value) => value.0.into(),
+            Self::Copies(_)
+            | Self::Authorizations(_)
+            | Self::Fingerprints(_)
+            | Self::Rows(..)
+            | Self::Memory(..)
+            | Self::Title(..) => 0,
         }
     }
 }
@@ -342,6 +350,8 @@ impl Books {
             (Parcel::Accounts(found), Item::Accounts(due)) => {
                 found.len() == due.len() && found.iter().copied().collect::<BTreeMap<_, _>>() == *due
             }
+            (Parcel::Copies(found), Item::Copies(due)) => found == due,
+            (Parcel::Claim(bucket, value), Item::Claim(due, due_value)) => (bucket, value) == (due, due_value),
             (Parcel::Authorizations(found), Item::Authorizations(due)) => found == due,
             (Parcel::Fingerprints(found), Item::Fingerprints(due)) => {
                 found.iter().map(|(bucket, it)| (*bucket, it.count())).eq(due.iter().copied())
@@ -385,7 +395,12 @@ impl Books {
                     self.set(&account, header.shard, header.height, Some(balance));
                 }
             }
-            Item::Accounts(_) | Item::Authorizations(_) | Item::Fingerprints(_) | Item::Memory(..) => {}
+            Item::Copies(_)
+            | Item::Claim(..)
+            | Item::Accounts(_)
+            | Item::Authorizations(_)
+            | Item::Fingerprints(_)
+            | Item::Memory(..) => {}
         }
         Ok(())
     }

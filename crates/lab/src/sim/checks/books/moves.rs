@@ -1,9 +1,10 @@
 //! G2: what a handover must send, and in which blocks.
 
 use super::{Books, Item};
+use crate::check::copies::{Contents, contents};
 use crate::check::departures::{leaving, parcels};
 use crate::sim::checks::Verdict;
-use protocol::{Amount, Day, Generation, Header, Parcel, Route, Row, Run, ShardId, TransferId};
+use protocol::{AccountCopy, Amount, Bucket, Day, Generation, Header, Parcel, Route, Row, Run, ShardId, TransferId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -21,14 +22,23 @@ impl Books {
         }
         let (rules, table) = (self.rules(header.shard), &self.shelves.entry(header.shard).or_default().table);
         let run = leaving(run, batch, rules, table, |it| sizes.get(&it).copied().unwrap_or_default());
-        self.departures.entry(header.shard).or_default().begin(run, to, batch, table);
+        let first = sizes.get(&run.first).map_or((0, 0), |it| (it.0, it.1));
+        self.departures.entry(header.shard).or_default().begin(run, to, batch, table, rules, first);
     }
 
     /// After a block's last entry.
     pub(super) fn advance_departures(&mut self, header: &Header) -> Verdict {
         let Some(mut departures) = self.departures.remove(&header.shard) else { return Ok(()) };
+        for departure in &mut departures.pending {
+            let copies = departure.copied.as_mut().map(|it| it.refresh(&self.contents(departure.run.first, header)));
+            copies.into_iter().flatten().for_each(|some| _ = self.send(Item::Copies(some), header, departure.to));
+        }
         for mut departure in std::mem::take(&mut departures.pending) {
-            if !departures.must_wait(&departure, self.rules(header.shard)) {
+            let (bucket, may_send) = (departure.run.first, !departures.must_wait(&departure, self.rules(header.shard)));
+            if may_send && let Some(copies) = departure.next_copies(|| self.contents(bucket, header)) {
+                departure
+                    .sent_at(copies.into_iter().map(|it| self.send(Item::Copies(it), header, departure.to)).collect());
+            } else if may_send {
                 let describe = |id| (id, self.fates[&id].payer.bucket(), self.fates[&id].position);
                 let table = &mut self.shelves.entry(header.shard).or_default().table;
                 let batch = departure.next_batch(&self.memories[&header.shard], table, describe);
@@ -36,7 +46,15 @@ impl Books {
                 let items =
                     batch.parcels.into_iter().map(|it| Item::Memory(it.len(), Arc::new(BTreeSet::from_iter(it))));
                 if batch.is_last {
-                    self.hand_over(departure.run, departure.to, items.collect(), &departure.carried, header)?;
+                    let is_copied = departure.copied.is_some();
+                    self.hand_over(
+                        departure.run,
+                        departure.to,
+                        items.collect(),
+                        &departure.carried,
+                        is_copied,
+                        header,
+                    )?;
                     continue;
                 }
                 positions.extend(items.map(|item| self.send(item, header, departure.to)));
@@ -46,6 +64,13 @@ impl Books {
         }
         self.departures.insert(header.shard, departures);
         Ok(())
+    }
+
+    fn contents(&self, bucket: Bucket, at: &Header) -> Contents {
+        contents(self.accounts().filter(|it| it.bucket() == bucket).filter_map(|&address| {
+            let balance = self.holding(&address, at.shard, at.height)?.1;
+            Some(AccountCopy { address, balance, records: self.records(&address, usize::MAX).to_vec() })
+        }))
     }
 
     fn send_rows(&mut self, parcels: Vec<Vec<Row>>, from: &Header, to: ShardId) -> Vec<u64> {
@@ -64,7 +89,7 @@ impl Books {
         let memories =
             parcels(entries, |legs| legs.len(), Parcel::capacity(Parcel::MAX_SETTLEMENTS, self.rules(header.shard)));
         let memories = memories.into_iter().map(|some| Item::Memory(some.concat().len(), memory.clone()));
-        self.hand_over(run, to, memories.collect(), &memory, header)
+        self.hand_over(run, to, memories.collect(), &memory, false, header)
     }
 
     /// `memories` go with the buckets. `carried` is all that they hold, and all that went ahead.
@@ -74,6 +99,7 @@ impl Books {
         to: ShardId,
         memories: Vec<Item>,
         carried: &BTreeSet<TransferId>,
+        is_copied: bool,
         header: &Header,
     ) -> Verdict {
         let (&Header { shard, height, .. }, mut balances) = (header, BTreeMap::new());
@@ -100,14 +126,15 @@ impl Books {
             .map(Item::Authorizations);
         let accounts =
             funded.chunks(capacity(Parcel::MAX_ACCOUNTS)).map(|some| Item::Accounts(some.iter().copied().collect()));
+        let claim = Item::Claim(run.first, Amount(funded.iter().map(|it| it.1.0).sum()));
+        let accounts = if is_copied { vec![claim] } else { accounts.chain(records).collect() };
         let title = Item::Title(run, forgotten, self.memories[&shard].steady_time(), balances);
         let shelf = self.shelf(shard);
         let (rows, swept) = (shelf.table.send(run, usize::MAX), shelf.table.swept);
         shelf.table.give_up(run);
         shelf.buckets -= usize::from(run.len);
         let rows = rows.into_iter().chain((swept > Day(0)).then(Vec::new)).map(|rows| Item::Rows(rows, swept));
-        for item in
-            accounts.chain(records).chain(self.orders.items(run, rules)).chain(rows).chain(memories).chain([title])
+        for item in accounts.into_iter().chain(self.orders.items(run, rules)).chain(rows).chain(memories).chain([title])
         {
             self.send(item, header, to);
         }
