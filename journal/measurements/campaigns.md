@@ -132,3 +132,5 @@ Neither move was stuck, but we did not play them on until they ended. In the sec
 The default step is 400,000 bytes, or 4,444 rows a batch. At that seed's pace a million rows would take four minutes, during which the old owner serves the account.
 
 Either rows should go ahead in a wider window, or the mix should give such seeds a larger step, as it does those with large bursts. The seeds, the mix and the limit are unchanged.
+
+**Later,** small batches got [a wider window](../decisions/crowded-buckets.md#small-batches), and both seeds became a test.

@@ -7,3 +7,5 @@
 No fix was built. To count them unread would have a validator claim copies that it may lack, and governance lets the last holder go on such claims. To read them at the start would undo quick restarts. It needs the background reading of [K54](K54-a-start-reads-all-unarchived-log.md).
 
 **Test.** `an_archive_that_is_listed_after_a_restart_has_no_retained_block_fetched_again`, in `processes/long_logs.rs`, is expected to fail.
+
+**Mended** by [the survey](../../decisions/saving-changes.md#the-log-that-is-not-read), which reads the retained log too. The test is an ordinary one.

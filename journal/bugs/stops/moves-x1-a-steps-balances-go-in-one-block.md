@@ -15,3 +15,5 @@ An export would then have to piece it together from two shards' cuts, and a mist
 **Cost.** A round through governance for each further part of a heavy step.
 
 **Tests.** `no_block_hands_over_much_more_than_a_step_of_accounts`, in `chain/tests/chain/departures.rs`, was the expected failure, and now sees the move through. `nor_does_it_if_they_crowd_one_bucket` is one now.
+
+**Mended** (rules 8). A crowded bucket [sends copies ahead](../../decisions/crowded-buckets.md). Both tests are ordinary ones.
