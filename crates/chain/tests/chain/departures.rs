@@ -142,8 +142,10 @@ fn move_crowded(run: Run, accounts: usize, step_bytes: u32) -> usize {
     for _ in 0..10 {
         if !all.governance.governance().unwrap().moves().is_empty() {
             deliver(&all.governance, &mut all.a, seconds(1));
-            most = most.max(all.a.unacknowledged(B).map(count).sum());
-            round_trip(&mut all.a, &mut all.b, seconds(1));
+            while all.a.unacknowledged(B).next().is_some() {
+                most = most.max(all.a.unacknowledged(B).map(count).sum());
+                round_trip(&mut all.a, &mut all.b, seconds(1));
+            }
             deliver(&all.b, &mut all.governance, seconds(1));
         }
     }
