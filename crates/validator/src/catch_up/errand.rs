@@ -3,7 +3,7 @@
 use super::{BULK_PATIENCE, Contacts};
 use consensus::Replica;
 use flow::Patience;
-use protocol::{FAULTS, Height, Moment, PublicKey, Seat};
+use protocol::{FAULTS, Height, Moment, PublicKey, SEATS, Seat};
 use std::time::Duration;
 
 /// Runs and parts are cut at about this size.
@@ -42,7 +42,9 @@ impl Errand {
         let reachable = others
             .clone()
             .filter(|&seat| contacts.is_newcomer(seat, replica) || !replica.peers().is_link_down(seat) && suits(seat));
-        self.seat = reachable.chain(others).next()?;
+        // Whoever has no seat dials only those whom it asks, so a link that has closed would stay down for good.
+        let tries_all = replica.seat().is_none() && self.tries / SEATS % 2 == 1;
+        self.seat = reachable.filter(|_| !tries_all).chain(others).next()?;
         // Whoever has no seat gets no heartbeats. Only a late answer tells it a slow link from silent peers.
         if self.least.replace(least).is_some() && (replica.seat().is_some() || std::mem::take(&mut self.was_late)) {
             self.patience.ran_out();
