@@ -63,11 +63,11 @@ struct Line {
     /// None while a request is under way, so that one which is given up takes its connection with it.
     connection: Option<Connection>,
     /// A request that no rider waits for. It is left to end, so that a slow shard causes no handshakes.
-    draining: Option<JoinHandle<Result<Option<(Connection, Reply)>>>>,
+    draining: Option<JoinHandle<Result<Answer>>>,
 }
 
 impl Gate {
-    fn keep(&mut self, line: usize, answer: Option<(Connection, Reply)>) -> Option<Reply> {
+    fn keep(&mut self, line: usize, answer: Answer) -> Option<Reply> {
         let (connection, reply) = answer.unzip();
         self.lines[line].connection = connection;
         reply
@@ -94,6 +94,9 @@ trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 type Connection = BufReader<Box<dyn Stream>>;
+
+/// None if the gateway refused or broke the connection.
+type Answer = Option<(Connection, Reply)>;
 
 pub struct Reply {
     is_success: bool,
@@ -184,14 +187,14 @@ impl Front {
         request.into()
     }
 
-    /// None if the gateway refuses or breaks the connection. An error is the lab's own.
+    /// An error is the lab's own.
     async fn ask(
         self: Arc<Self>,
         (site, gateway): (usize, usize),
         connection: Option<Connection>,
         request: Arc<str>,
         troubles: Arc<Troubles>,
-    ) -> Result<Option<(Connection, Reply)>> {
+    ) -> Result<Answer> {
         let exchange = async {
             let mut connection = match connection {
                 Some(connection) => connection,
