@@ -32,3 +32,24 @@ Newest first makes an unlucky gate wait out its 3 s and dial again, and 19,836 t
 The gain that is shown is the connected gates'. The aims of 10 s and 100 ms are yet to be measured on idle cores, with a release build.
 
 Sessions are not resumed across gateways. That needs a shared ticket key, and is a matter of cost.
+
+## A storm that still never ended
+
+`front_bench storm` has 16,000 gates arrive within a second, each of which must get a verified receipt. They dial again within 0.1 s of a failure. With RSA on two idle cores, that storm was still going after four minutes,
+with two million strangers turned out. **"The line needs no bound of its own" was wrong.** Strangers had 8,192 places, and each who came back turned out the oldest. That included those who had been signed for
+and had not yet sent a request, so the work was thrown away, and the door spent its time on the same callers.
+
+| Change | Why |
+|---|---|
+| The line sheds its own oldest, before it fills the strangers' places | half of the places that are kept for strangers stay with those who have had their handshake |
+| Strangers have 16,384 places | a storm that the gateway has room for turns nobody out |
+| No session tickets | they resumed only the last 256 sessions, at the same gateway |
+| AES-128 with SHA-256 is preferred | SHA-384 was 9% of a storm's samples. It did not show in the time: 7.6 s of CPU before and after |
+| The signing threads have niceness 5 | six busy threads shared two cores equally. With ECDSA, connected gates' p99 went from 172 ms to 77, in one run each |
+
+The first three were one build, and ended the storm in 8.8 s with RSA and 3.7 with ECDSA. [Sizing](../../docs/sizing.md#a-storm) has the later runs.
+
+We also thought of a door that stops accepting while the line is long. The kernel's backlog is then the line, oldest first, which is the design that collapsed.
+
+With ECDSA a gate costs about 0.4 ms: the signing threads take 35% of that, the door 23%, its credential 12%, and its fare the rest. ML-KEM, which the gates offer, is kept. Credentials could be verified in batches, and are not.
+With 20,000 files a gateway holds 15,958 gates, so the last 342 of the storm replace idle ones.

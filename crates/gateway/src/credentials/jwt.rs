@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// It has room for 20 payees, and leaves a fare a plain request.
+/// It has room for 20 payees, and leaves a fare under the 8 KB that make a connection heavy.
 pub const MAX_CREDENTIAL_BYTES: usize = 3072;
 /// Of `iss`, `sub` and `jti`. The cache keeps the last two.
 pub const MAX_NAME_BYTES: usize = 128;

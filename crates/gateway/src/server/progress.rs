@@ -29,6 +29,7 @@ struct State {
     stage: Stage,
     /// Of requests. Only hyper knows where one ends that was not read to its end.
     unfinished_bodies: usize,
+    requests: u64,
     answers: u64,
 }
 
@@ -53,7 +54,7 @@ impl Progress {
 
     pub fn begin(self: &Arc<Self>, body: Incoming) -> Body {
         let mut state = self.state();
-        state.stage = Stage::Answering;
+        (state.stage, state.requests) = (Stage::Answering, state.requests + 1);
         if body.is_end_stream() {
             return Body::empty();
         }
@@ -62,7 +63,7 @@ impl Progress {
     }
 
     pub fn answer(self: &Arc<Self>, body: Body) -> Answer {
-        Answer(body, self.clone())
+        Answer(body, self.clone(), self.state().requests)
     }
 }
 
@@ -83,7 +84,8 @@ impl HttpBody for Asked {
     }
 }
 
-pub(super) struct Answer(Body, Arc<Progress>);
+/// With the number of its request.
+pub(super) struct Answer(Body, Arc<Progress>, u64);
 
 impl HttpBody for Answer {
     type Data = Bytes;
@@ -104,7 +106,11 @@ impl HttpBody for Answer {
 
 impl Drop for Answer {
     fn drop(&mut self) {
-        self.1.state().stage = Stage::Buffered;
+        let mut state = self.1.state();
+        // Hyper may have begun the next request by now.
+        if state.requests == self.2 {
+            state.stage = Stage::Buffered;
+        }
     }
 }
 
