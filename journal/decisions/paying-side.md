@@ -77,7 +77,7 @@ Waits were hundreds of milliseconds and more, and in two rounds some fares timed
 | 1,500 a second | 136, 133, 143 | 124, 128, 132 | 4 to 9% |
 | 4,000 a second | 89, 91 | 85, 85 | 4 to 7% |
 
-**The fast path** (`gateway/src/express`). A connection begins in a loop of our own around httparse, which is hyper's parser. It builds no header map, boxes no future, hashes the token once, and writes each answer
+**The fast path** (`gateway/src/express`, [since deleted](one-http-server.md)). A connection begins in a loop of our own around httparse, which is hyper's parser. It builds no header map, boxes no future, hashes the token once, and writes each answer
 in one piece. It refuses no request as bad HTTP: at anything unusual it hands the connection and the unread bytes to hyper, so the two cannot disagree on where a request ends. That is for good, since hyper does not say when a connection is
 idle. So the short reads that a gate makes stay on the fast path too, by way of the router.
 

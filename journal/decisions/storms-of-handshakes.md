@@ -51,5 +51,8 @@ The first three were one build, and ended the storm in 8.8 s with RSA and 3.7 wi
 
 We also thought of a door that stops accepting while the line is long. The kernel's backlog is then the line, oldest first, which is the design that collapsed.
 
+**The aim of 10 s with RSA is missed without IFMA,** at 12.7 to 15.3 s. There RSA adds about 1.2 ms to each gate, and 16,000 of those are 9.6 s of two cores by themselves. With IFMA it took 8.5 to 10.7 s.
+ECDSA took 3.3, 5.2 and 3.4 s on the quiet machine, against an aim of 4. The slow run used hardly more CPU, so probably a few gates reached their 3 s and dialled again; that was not traced.
+
 With ECDSA a gate costs about 0.4 ms: the signing threads take 35% of that, the door 23%, its credential 12%, and its fare the rest. ML-KEM, which the gates offer, is kept. Credentials could be verified in batches, and are not.
 With 20,000 files a gateway holds 15,958 gates, so the last 342 of the storm replace idle ones.
