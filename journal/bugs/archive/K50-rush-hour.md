@@ -6,3 +6,5 @@ No fix was tried, since any is work on speed. The fix of [K20](K20-a-lost-write.
 
 **Test.** `the_default_database_is_written_as_fast_as_rush_hour_pays`, in `archive/capacity.rs`, is expected to fail. It times SQLite's one writer. PostgreSQL needs the benchmark.
 Its first form wrote 10,000 fares in one transaction a shard, and once passed on an idle machine. With rush hour's small commits, a second's fares take over 4 s.
+
+**Validators no longer wait for the database.** They wait for [the record](../../decisions/the-record.md), whose keeper caught up at 260,000 fares a second from 48 shards. An index that is behind now delays only answers.

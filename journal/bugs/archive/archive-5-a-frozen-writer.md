@@ -16,3 +16,5 @@ would corrupt the file once the other went on. `a_writer_that_is_frozen_in_sqlit
 
 **The argument was checked.** It holds for the lock, but "nothing but its holder's end" leaves a fix: both run on one machine, so the standby could kill the holder. That was not built.
 The holder may be an operator's `sqlite3`, or an archive in a long migration, and a process in another container or in a hung write cannot be killed. Nothing is lost meanwhile, and the promise of a takeover is for PostgreSQL.
+
+**With [the record](../../decisions/the-record.md),** a standby waits for the lock on its folder, whatever the database. So a frozen archive holds it up until it is killed. Three archives, each with its own record, need no standby.

@@ -20,9 +20,10 @@ const MAX_SEGMENT_SPAN: Duration = Duration::from_secs(60);
 const STORE_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const TURNS_PER_MARK: usize = 5;
-/// It reads a year of rush hour in months, and most records in hours.
+/// Faster than a nation's rush hour writes.
 const SCRUB_BYTES_PER_SECOND: f64 = 32e6;
 const MIN_BETWEEN_SCRUBS: Duration = Duration::from_secs(5);
+const MAX_BETWEEN_SCRUBS: Duration = Duration::from_secs(30 * 86_400);
 /// It rests so many times as long as a pass has taken, since a store charges for each read.
 const SCRUB_REST: u32 = 20;
 
@@ -182,6 +183,6 @@ fn keep_scrubbing(record: &crate::record::Record, findings: &crate::Findings, st
         if let Err(why) = scrubbed {
             complaints.make(format_args!("cannot check the record: {why}"));
         }
-        stop.sleep((began.elapsed() * SCRUB_REST).max(MIN_BETWEEN_SCRUBS));
+        stop.sleep((began.elapsed() * SCRUB_REST).clamp(MIN_BETWEEN_SCRUBS, MAX_BETWEEN_SCRUBS));
     }
 }

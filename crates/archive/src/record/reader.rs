@@ -21,8 +21,7 @@ impl Record {
     /// From the beginning, or after a frame that was read before. If the record does not have that frame, as after a
     /// restore, reading fails with [`Error::Replaced`].
     pub fn read_after(&self, last: Option<Position>) -> Result<Reader, Error> {
-        let first = || Ok::<_, Error>(self.sealed()?.map_or(0, |all| *all.start()));
-        Ok(Reader { last, ..self.read_segment(last.map_or_else(first, |last| Ok(last.segment))?) })
+        Ok(Reader { last, ..self.read_segment(last.map_or(0, |last| last.segment)) })
     }
 
     /// It gives all of the shard's frames that have this height or a greater one, and some earlier ones.

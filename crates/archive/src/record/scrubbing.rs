@@ -12,7 +12,8 @@ const FILES_IN_A_ROW: usize = 1_000;
 impl Record {
     /// Reads every sealed file. `found` is told of each, with its size or what is wrong with it, and says whether to go on.
     pub fn scrub(&self, mut found: impl FnMut(PathBuf, Result<u64, String>) -> bool) -> Result<(), Error> {
-        let mut files = Vec::from_iter(self.sealed()?.into_iter().flatten().map(|it| (segment_name(it), it)));
+        let numbers = self.sealed()?.into_iter().flat_map(|found| 0..=*found.end());
+        let mut files = Vec::from_iter(numbers.map(|it| (segment_name(it), it)));
         for folder in self.list(SNAPSHOTS)? {
             files
                 .extend(self.list(&folder)?.into_iter().filter_map(|it| Some((it.clone(), block_in(&it)?.0.height.0))));

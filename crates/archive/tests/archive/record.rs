@@ -206,7 +206,8 @@ fn any_damage_to_a_sealed_file_is_named_and_none_is_passed_over() {
 
     let snapshot = fs::read_dir(folder.path().join("snapshots/0")).unwrap().next().unwrap().unwrap().path();
     fs::File::options().write(true).open(&snapshot).unwrap().set_len(100).unwrap();
-    assert_eq!(damaged(&world, folder.path()), [snapshot]);
+    fs::remove_file(segment(folder.path(), 0)).unwrap();
+    assert_eq!(damaged(&world, folder.path()), [segment(folder.path(), 0), snapshot]);
 }
 
 #[test]
