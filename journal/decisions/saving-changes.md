@@ -27,7 +27,14 @@ A snapshot was also written in a burst, and now takes at least 32 ns a byte.
 
 ## A start
 
-LOAD_FIGURES
+That disk, with 8 MiB of log after its last changes, loaded on eight cores of a Zen 5 whose disk was shared with builds. The profile was `measure`. The time to a vote, with catching up, was not measured.
+
+| | Three runs, s | Peak memory |
+|---|---|---|
+| The first version | 5.1, 3.4, 3.9 | 1.97 GB |
+| Edits stay in the pieces in which they were read, and a part is given its room at once | 3.6, 2.2, 2.2 | 1.76 GB |
+
+The state itself is about 1.3 GB. The rest is the edits, which wait until all are read. Each first run was the slowest, perhaps by the host's cache.
 
 **A wrong guess:** that the hashing would bind. SHA-256 was an eighth of the work. The thread that reads bound the first version: it copied each file's edits into one list for each bucket, and met the page faults of that growth.
 
