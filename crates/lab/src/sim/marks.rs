@@ -168,6 +168,8 @@ pub enum Mark {
     DepositReleased,
     /// An account moved with rows that had deposits
     DepositsMoved,
+    /// A crowded bucket moved as copies, and was claimed
+    CopiesClaimed,
 }
 
 #[derive(Default)]
@@ -244,6 +246,7 @@ impl Marks {
         let is_deposited =
             |item: &Item| matches!(item, Item::Rows(rows, _) if rows.iter().any(|it| it.backing == Backing::Deposit));
         self.mark(Mark::DepositsMoved, books.items().any(is_deposited));
+        self.mark(Mark::CopiesClaimed, books.items().any(|it| matches!(it, Item::Claim(..))));
         for memory in books.memories() {
             self.mark(Mark::TimeWentBack, memory.tally.setbacks > 0);
             self.mark(Mark::TransferForgotten, memory.tally.forgotten > 0);

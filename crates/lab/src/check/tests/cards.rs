@@ -93,6 +93,42 @@ impl Journey {
 }
 
 #[test]
+fn a_true_journey_passes_while_its_crowded_bucket_is_copied() {
+    let mut it = Journey::begin();
+    (0..10).for_each(|limit| _ = it.submit(it.ann, card(address(CARD).0, 1 + limit)));
+    it.story.command(Action::SetPolicy { policy: Policy { step_bytes: 720, ..Policy::default() } });
+    it.story.command(Action::MoveRun { run: Run::of(address(it.ann).bucket()), to: WEST });
+    it.story.relay(ShardId::GOVERNANCE, EAST, 0);
+    it.story.relay(EAST, WEST, 0);
+    assert_eq!(it.story.chain(WEST).ledger().unwrap().copies().count(), 1);
+    it.split();
+    while it.story.chain(EAST).tip().has_batch_due() {
+        it.story.block(EAST, []);
+    }
+    it.story.relay(EAST, WEST, 0);
+    it.story.relay(WEST, ShardId::GOVERNANCE, 0);
+    assert_eq!(it.submit(OFFICE, it.capture(250)).outcome.word(), "paid");
+    it.story.close();
+    assert_passes(&it.story);
+
+    let blocks = it.story.blocks.iter_mut().flat_map(|it| &mut it.block.body.entries);
+    let slices = blocks.filter_map(|it| if let Entry::Slice(slice) = it { Some(&mut slice.entries) } else { None });
+    let copies = slices.flatten().filter_map(|entry| match entry {
+        StreamEntry::Parcel(parcel) => {
+            if let Parcel::Copies(copies) = &mut **parcel {
+                Some(copies)
+            } else {
+                None
+            }
+        }
+        _ => None,
+    });
+    copies.last().unwrap()[0].records.pop();
+    it.story.collude();
+    assert_breaks(&it.story, &[(Money, "other authorizations")]);
+}
+
+#[test]
 fn a_true_journey_passes_with_a_split_a_move_and_a_lost_card() {
     let mut it = Journey::begin();
     it.split();

@@ -9,7 +9,7 @@ use clap::ValueEnum;
 use protocol::{Parcel, ShardId};
 
 /// Too rare to be certain in so few seeds. The stories below reach them.
-const RARE: [Mark; 3] = [Mark::RepeatedAfterRescue, Mark::DepositReleased, Mark::DepositsMoved];
+const RARE: [Mark; 4] = [Mark::CopiesClaimed, Mark::RepeatedAfterRescue, Mark::DepositReleased, Mark::DepositsMoved];
 
 #[test]
 fn seeds_with_keys_pass_and_reach_their_marks() {
