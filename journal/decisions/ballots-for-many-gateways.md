@@ -39,6 +39,9 @@ A gateway subscribes while it **brings a sixth of the shard's fares, or its rece
 The decision is the client's, from the leader's own receipts, which come either way, so subscribing does not move what it measures. It needs no new message: name 0 ends a subscription, and an older validator takes that for a name.
 Clients that talk to validators themselves always subscribe, as before.
 
+Three later runs of that rule gave the validators 912, 913 and 1,074 µs a fare with one gateway, and 1,018, 968 and 1,073 with 48. That is **1.12, 1.06 and 1.00**, the last on a disturbed host.
+p99 was 45 to 47 ms with one, and 68 to 74 with 48. The cost is highest with four to six gateways, which all subscribe: the relay's 1.17 stands for that.
+
 **The price** is 10 ms for a fare through one of many gateways, while it waits under 60 ms. The relay avoids that, and has the better waits. It lost on the validators' CPU and on what it lacks: gateways would have to find, trust and watch each other, and one lost gateway would stop a shard for its whole site.
 
 **One result speaks for the relay.** With 48 shards, 12 gateways and 40,000 fares a second for 5 s, which fills that machine, p99 was 442, 571 and 529 ms with it, and 880, 821 and 705 without. Gateways took 126 to 131 µs against 135 to 143.

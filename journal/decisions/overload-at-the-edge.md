@@ -24,12 +24,25 @@ One shard with a rate of 2,500, offered 25,000 through four gateways in the four
 | a large block with a fare that was sent after the refusals began | 1,618 | the quick rule never held, and the old one did the work |
 | the same, or a large block one usual wait later | 1,573 | **the wrong guess:** at that rate no block has 64 records. And a shard that caught up after a stall had 2,067 fares shed |
 | served as usual, one usual wait after the refusals began | 462 | the queue stretches the usual wait |
-| served as usual, after 32 refusals (chosen) | CHOSEN | no fare is shed after stalls of 1 to 2.2 s, or under any of the lab's lies |
+| served as usual, after 32 refusals (chosen) | 21, and 31 with 48 gateways | no fare is shed after stalls of 1 to 2.2 s, or under any of the lab's lies |
 
 With real processes, the first version missed the onset at one gateway of four, and then had the old trouble for good: waits of 9 s. So a backlog that has not shrunk for a second now counts as refusals.
 The usual rate first began at zero, which let a liar that served 30% be believed in a session's first seconds. A test caught that.
 
+## With real processes
+
+Two shards with a rate of 2,500 each, four gateways with 3,000 gates each in the four sites, and 50,000 fares a second for 4 s. Three runs on 32 EPYC cores without IFMA, `--profile measure`. The old build was not run beside them.
+
+| | Each run |
+|---|---|
+| Until the excess hears `busy`, ms: p99; longest | 34, 35, 35; 46, 43, 72 |
+| Changes of leader | 0 |
+| p99 of those served: in the first second; after it | 757, 700, 400; at most 194 |
+| p99 in the first second after the overload; in the next | 110 to 123; 43 |
+
+The overload was cut from 8 s to 4, since the lab resends every refused fare at the shard's rate before it closes. The full 8 s ran on the virtual clock, with no change of leader.
+
 ## What is left
 
 - A leader takes a burst of one second before it refuses anyone. Those fares are paid, and wait that long.
-- After 10 s a session no longer excuses its leader, and shows a few refused fares to the followers. What they make of that is theirs to judge (L3).
+- After 10 s a session no longer excuses its leader, and shows a few refused fares to the followers. On the virtual clock, an overload of 14 s then cost one honest leader (L3).

@@ -37,3 +37,21 @@ The one whole run, of `68d6fbe2`, passed the checker with every fare paid:
 So the target of 500 ms is missed by a factor of 3.6, with half of the machine idle, and the archives cannot follow a third of rush hour.
 
 A small run, of two shards, showed one more thing. With seats 0 and 4 cut off for 3 s, the archives' lag rose to 3.4 s. They seem to wait for the validator that they follow, and not to turn to another.
+
+## With a spare that is kept connected
+
+The lab's gates hedged worse than a real gate may. Each hedge dialled and shook hands, and closed the loser's connection, so the next one dialled again. A gate also stayed with a far gateway for good.
+They now do [what the real gates do](../../docs/gates.md): they keep both connections, hedge after 150 ms, let the loser's answer drain, and go home once home answers. A gate has two connections at most, so no run was void.
+
+The same 16 shards and sites, with 2,000 gates for each gateway, HTTPS and **no archives**. The fault lasts from the 5th second to the 15th of 20. Three runs on 32 EPYC cores without IFMA, `--profile measure`; the old build was not run beside them.
+All nine paid every fare and passed the checker. In the third of each row the host withheld its processors for 341 s in all, against 5 and 25.
+
+| | p99, ms | The longest wait | Gates that went to their spare |
+|---|---|---|---|
+| the site's validators and its gateway, one core a gateway | 331; 194; 1,790 | 768; 342; 2,211 | 2,213; 2,120; 6,723 |
+| the same, two cores a gateway | 166; 166; 959 | 314; 350; 1,366 | 2,086; 2,094; 5,687 |
+| its validators alone, one core | 111; 115; 668 | 300; 294; 998 | 91; 87; 725 |
+
+- **No fare over 500 ms holds with two cores a gateway on a calm host,** and in one of two runs with one. A fare costs a gateway 150 to 160 µs, and three gateways must carry 6,700 a second each, which is all of one core.
+- **The worst moment is the return, and not the loss.** In every run with a lost gateway that missed, the slowest second came after the 15th. The likely cause is that all 2,000 gates go home as soon as it has answered their old fares, while it is still catching up. Hedges then add to what is late. Neither was traced or mended.
+- **The validators' loss misses its 75 and 200 ms.** p99 was already 91 to 97 before the fault. In the second of the fault and the one before it was 200 to 220. A client moves its fares as soon as three seats name the new view, and that was not changed.
