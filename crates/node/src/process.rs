@@ -98,7 +98,10 @@ pub fn run_with<C: Core>(
         Some(file) => file.change(|it| found.judge(it))?,
         None => found.judge(&mut Bookmark::default()),
     };
-    let Recovered { log, mut replay, damage, unread, .. } = found;
+    let Recovered { log, mut replay, damage, unread, changes, .. } = found;
+    if changes.taken > 0 {
+        tracing::info!("took {} files of changes in place of their log", changes.taken);
+    }
     #[cfg(target_os = "linux")]
     crate::huge_pages::take_the_last();
     if let Some(damage) = damage {
@@ -164,7 +167,7 @@ pub fn run_with<C: Core>(
 }
 
 fn load(folder: &Path, config: &NodeConfig, genesis: &Arc<Genesis>, disk: &Folder) -> Result<Recovered<Folder>, Error> {
-    let loader = &Loader::new();
+    let loader = &Loader::default();
     let is_large =
         |shard: &ShardId| genesis.openings.get(usize::from(shard.0)).is_some_and(|it| it.accounts >= LARGE_OPENING);
     let is_empty = disk.list().is_ok_and(|names| names.iter().all(|name| FileKind::of(name).is_none()));

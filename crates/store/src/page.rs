@@ -4,7 +4,7 @@
 //! | Bytes | |
 //! |---|---|
 //! | 0..4 | CRC-32 of the rest of the page |
-//! | 4..6 | `RL` in the log, `RE` and `RC` in its end mark, `RS` in a snapshot |
+//! | 4..6 | `RL` in the log, `RE` and `RC` in its end mark, `RS` in a snapshot, `RD` in changes |
 //! | 6..8 | the number of the layout. Up to here, all layouts are the same |
 //! | 8..16 | the number in the file's name |
 //! | 16..24 | the batch's number. With `RE`, how many the log has had |
@@ -155,6 +155,7 @@ impl<F: DiskFile> Scan<F> {
         if index == 0 {
             self.gathering = Some((label, at));
             self.gathered.clear();
+            self.gathered.reserve(length.min(self.buffer.len() * 2 * ROOM));
         }
         let in_turn = self.gathering == at.checked_sub(index.into()).map(|start| (label, start))
             && self.gathered.len() == index as usize * ROOM;

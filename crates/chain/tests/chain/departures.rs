@@ -73,6 +73,19 @@ fn no_block_sends_more_than_a_batch_of_one_payers_settlements_and_none_is_left_o
 }
 
 #[test]
+fn small_batches_do_not_wait_for_each_other_until_a_thousand_settlements_are_on_their_way() {
+    let mut all = Parties::new();
+    all.command(Action::SetPolicy { policy: Policy { step_bytes: 720, ..Policy::default() } }, START);
+    settle(&mut all.a, 0..2_000);
+    all.order(B, seconds(1));
+    deliver(&all.governance, &mut all.a, START);
+    while all.a.tip().has_batch_due() {
+        all.a.commit([]);
+    }
+    assert_eq!(on_their_way(&all.a, B), 1024);
+}
+
+#[test]
 fn rules_5_still_send_all_in_the_block_of_the_order() {
     let all = departing(ordered(), 10_000);
     assert_eq!((on_their_way(&all.a, B), all.a.balance(&address(RIDER))), (10_000, None));
@@ -122,14 +135,17 @@ fn move_crowded(run: Run, accounts: usize, step_bytes: u32) -> usize {
     let (mut all, crowd) = order_crowded(run, accounts, step_bytes);
     let count = |entry: &StreamEntry| match entry {
         StreamEntry::Parcel(parcel) if let Parcel::Accounts(accounts) = &**parcel => accounts.len(),
+        StreamEntry::Parcel(parcel) if let Parcel::Copies(copies) = &**parcel => copies.len(),
         _ => 0,
     };
     let mut most = 0;
     for _ in 0..10 {
         if !all.governance.governance().unwrap().moves().is_empty() {
             deliver(&all.governance, &mut all.a, seconds(1));
-            most = most.max(all.a.unacknowledged(B).map(count).sum());
-            round_trip(&mut all.a, &mut all.b, seconds(1));
+            while all.a.unacknowledged(B).next().is_some() {
+                most = most.max(all.a.unacknowledged(B).map(count).sum());
+                round_trip(&mut all.a, &mut all.b, seconds(1));
+            }
             deliver(&all.b, &mut all.governance, seconds(1));
         }
     }
@@ -149,7 +165,34 @@ fn no_block_hands_over_much_more_than_a_step_of_accounts() {
 #[test]
 fn nor_does_it_if_they_crowd_one_bucket() {
     let sent = move_crowded(Run::of(Bucket::new(0)), 60, 800);
-    fixtures::expected_failure("moves-x1", "in one block", || assert!(sent <= 40, "{sent} accounts in one block"));
+    assert!(sent <= 40, "{sent} accounts in one block");
+}
+
+#[test]
+fn a_crowded_bucket_is_served_while_it_is_copied_and_its_money_counts_once_throughout() {
+    let (mut all, crowd) = order_crowded(Run::of(address(RIDER).bucket()), 60, 800);
+    let (time, mut paid) = (seconds(1), 0);
+    deliver(&all.governance, &mut all.a, time);
+    while all.a.balance(&crowd[0]).is_some() {
+        paid += 1;
+        let fares = crowd.iter().map(|&payee| unsigned(Transfer { payee, amount: Amount(1), ..fare(paid) }));
+        let mut draft = all.a.draft(all.a.tip(), time, Seat::new(0));
+        let refused = fares.filter(|fare| draft.add(fare.clone(), &AlreadyChecked).is_err()).count();
+        paid -= u64::from(refused > 0);
+        all.a.adopt(draft.finish());
+        if paid % 2 == 0 {
+            deliver(&all.a, &mut all.b, time);
+        }
+        (all.a, all.b) = (restore(A, &parts(&all.a)).unwrap(), restore(B, &parts(&all.b)).unwrap());
+        assert_eq!(all.money(), u128::from(genesis().supply().0));
+        if refused > 0 {
+            round_trip(&mut all.a, &mut all.b, time);
+        }
+    }
+    finish_move(&mut all.a, &mut all.b, time);
+    assert!(paid > 3 && crowd.iter().all(|it| all.b.balance(it) == Some(Amount(1 + paid))), "{paid}");
+    assert_eq!((all.b.holds(RIDER), all.b.ledger().unwrap().copies().count()), (OPENING - 60 * (1 + paid), 0));
+    assert_eq!(all.money(), u128::from(genesis().supply().0));
 }
 
 #[test]
@@ -167,9 +210,9 @@ fn a_cancellation_calls_off_the_rest_of_a_step_that_was_cut_short() {
         moved.push(run.buckets().filter(|&it| all.governance.directory().placement.route(it).shard == B).count());
     }
     assert!((1..1024).contains(&moved[0]), "the step was not cut short: {moved:?}");
-    fixtures::expected_failure("moves-x3", "more have left", || {
-        assert!(moved[1] == moved[0], "more have left: {moved:?}")
-    });
+    assert!(moved[1] == moved[0], "more have left: {moved:?}");
+    let state = all.governance.governance().unwrap();
+    assert!(state.moves().is_empty() && (1..=state.totals().decisions).any(|it| state.is_called_off(it)));
 }
 
 #[test]
