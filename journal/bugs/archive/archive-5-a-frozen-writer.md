@@ -19,3 +19,4 @@ The holder may be an operator's `sqlite3`, or an archive in a long migration, an
 
 **The ending.** There is no shared database now, and no lock between archives. The standby is another archive, and [readers turn to it](../../decisions/index-readers.md) when the first is silent:
 `a_reader_turns_to_the_next_archive_when_one_stops_or_is_silent`, in `archive/links.rs`. A second process on the same folders still waits until the first has ended.
+**With [the record](../../decisions/the-record.md),** a standby waits for the lock on its folder, whatever the database. So a frozen archive holds it up until it is killed. Three archives, each with its own record, need no standby.

@@ -9,13 +9,21 @@ use clap::ValueEnum;
 use protocol::{Parcel, ShardId};
 
 /// Too rare to be certain in so few seeds. The stories below reach them.
-const RARE: [Mark; 3] = [Mark::RepeatedAfterRescue, Mark::DepositReleased, Mark::DepositsMoved];
+const RARE: [Mark; 4] = [Mark::CopiesClaimed, Mark::RepeatedAfterRescue, Mark::DepositReleased, Mark::DepositsMoved];
 
 #[test]
 fn seeds_with_keys_pass_and_reach_their_marks() {
     let campaign = play_seeds(FIRST_WITH_KEYS..FIRST_WITH_KEYS + 300, Disks::Usual);
     let mut due = Mark::value_variants().iter().filter(|&mark| *mark >= Mark::KeyRepeated && !RARE.contains(mark));
     assert!(due.all(|mark| campaign.marks.contains_key(mark)), "{campaign}");
+}
+
+/// An account with over a thousand rows moves in steps of 700 bytes, over slow links and under a lying leader.
+#[test]
+fn many_rows_move_in_time_though_their_steps_are_small() {
+    for seed in [303_006_184, 303_010_753] {
+        play_seeds(seed..seed + 1, Disks::Usual);
+    }
 }
 
 fn busy_and_governed(storm_ms: u64) -> Mix {
