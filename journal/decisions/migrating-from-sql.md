@@ -8,7 +8,7 @@ The databases kept no payers' signatures, so no blocks can be made from them. Ye
 | Move all rows to Parquet first | Needs the old writer, which was to go. Holds, marks and checkpoints have no place there |
 | Keep a dump of the rows in the record, and load it into every new index | Chosen. A migration and a rebuild are the same code |
 
-The old Parquet files are copied into the record too, and read as they are. The dump is listed last, and only once it has loaded, so a failed migration leaves nothing.
+The old Parquet files are copied into the record too, and read as they are. The dump is listed last, and only once it has loaded, so a failed migration leaves only unused files.
 
 **Checked on the way:** the pages' checksums and seals of the old formats, each block's transfers against its header, each transfer against its id, and the count of debits.
 

@@ -8,7 +8,7 @@ use crate::{Database, Error, Folders, Housekeeper, IfMissing, Indexer, Location,
 use chain::Chain;
 use protocol::{Directory, Genesis, Height, ShardId};
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::time::{Duration, Instant};
 
@@ -95,7 +95,8 @@ fn keep_indexing(shared: &Shared, record: &Record, stop: &Stop) -> Result<(), Er
     let (chores_end, has_failed) = (Stop::default(), AtomicBool::new(false));
     std::thread::scope(|scope| {
         chores::start(scope, &housekeeper, &settings.findings, &chores_end);
-        let ended = Pass { genesis, process: Some(shared), database, record, stop, has_failed, show }.run();
+        let ended =
+            Pass { genesis, process: Some(shared), database, record, stop, has_failed, show, owed: 0.into() }.run();
         chores_end.ask();
         ended
     })
@@ -108,7 +109,7 @@ pub fn catch_up(folders: Folders, database: Database, show: Show) -> Result<(), 
 
 fn run_once(Folders { genesis, record, .. }: Folders, database: &Arc<Database>, show: Show) -> Result<(), Error> {
     let (stop, has_failed) = (&Stop::default(), AtomicBool::new(false));
-    Pass { genesis, process: None, database, record, stop, has_failed, show }.run()
+    Pass { genesis, process: None, database, record, stop, has_failed, show, owed: 0.into() }.run()
 }
 
 /// D4: fills a new index from a record, up to its end. Each shard begins at its last snapshot that is not above its
@@ -136,6 +137,8 @@ struct Pass<'a> {
     show: Show<'a>,
     stop: &'a Stop,
     has_failed: AtomicBool,
+    /// Of the frames that an index which is made again must take before it answers, those that lanes still have.
+    owed: AtomicUsize,
 }
 
 impl Pass<'_> {
@@ -160,6 +163,15 @@ impl Pass<'_> {
         let mut reader = start.map_or_else(|| self.record.read_after(None), Ok)?;
         let (first, mut looked_at) = (reader.segment(), Instant::now());
         let behind = self.record.sealed().unwrap_or_default().map_or(0, |sealed| sealed.end().saturating_sub(first));
+        let folder = &self.database.index.folder;
+        let mut is_rebuilding = folder.require_rebuilt().is_err();
+        let mut is_owed = is_rebuilding;
+        let mut let_readers_in = |is_owed: bool| {
+            let is_done = is_rebuilding && !is_owed && self.owed.load(Ordering::Acquire) == 0;
+            is_rebuilding &= !is_done;
+            // Or a power cut might take it back to where it was refused.
+            if is_done { self.database.flush().and_then(|()| folder.set_rebuilding(false)) } else { Ok(()) }
+        };
         std::thread::scope(|scope| {
             let (mut lanes, mut ended, mut complaints) = (BTreeMap::new(), Ok(()), Complaints::default());
             while !self.is_over() && ended.is_ok() {
@@ -167,15 +179,19 @@ impl Pass<'_> {
                 if looked_at.elapsed() > RETRY_PAUSE {
                     (ended, looked_at) = (self.database.require_sound(), Instant::now());
                 }
-                match reader.next_frame() {
+                ended = ended.and_then(|()| let_readers_in(is_owed));
+                let next = reader.next_frame();
+                is_owed &= !matches!(next, Ok(None));
+                match next {
                     Ok(Some(frame)) if share.has(frame.shard) => {
                         let (sender, _) = lanes.entry(frame.shard).or_insert_with(|| {
                             let ((sender, positions), shard) = (mpsc::sync_channel(MAX_WAITING_FRAMES), frame.shard);
                             let fail = |_: &Error| self.has_failed.store(true, Ordering::Relaxed);
                             (sender, scope.spawn(move || Lane::run(self, shard, &positions).inspect_err(fail)))
                         });
-                        // The thread of a shard that has ended has gone.
-                        let _ = sender.send(frame.position);
+                        self.owed.fetch_add(is_owed.into(), Ordering::Relaxed);
+                        // A thread that has failed has gone.
+                        let _ = sender.send((frame.position, is_owed));
                     }
                     Ok(Some(_)) => {}
                     Ok(None) if self.process.is_none() || self.stop.was_asked(5 * POLL_INTERVAL) => break,
@@ -193,7 +209,8 @@ impl Pass<'_> {
             let threads = Vec::from_iter(lanes.into_values().map(|(_, thread)| thread));
             let results = threads.into_iter().map(|thread| thread.join().expect("no thread panics"));
             results.chain([ended]).filter_map(Result::err).min_by_key(may_pass).map_or(Ok(()), Err)
-        })
+        })?;
+        let_readers_in(is_owed)
     }
 
     fn directory(&self) -> Arc<Directory> {
@@ -215,17 +232,19 @@ struct Lane<'a> {
 }
 
 impl<'a> Lane<'a> {
-    fn run(pass: &'a Pass<'a>, shard: ShardId, positions: &mpsc::Receiver<Position>) -> Result<(), Error> {
-        if Indexer::has_ended(pass.database, shard)? {
-            return Ok(());
-        }
-        let indexer = Indexer::resume(pass.database.clone(), pass.genesis.clone(), shard)?;
+    fn run(pass: &'a Pass<'a>, shard: ShardId, positions: &mpsc::Receiver<(Position, bool)>) -> Result<(), Error> {
+        let has_ended = Indexer::has_ended(pass.database, shard)?;
+        let indexer =
+            if has_ended { None } else { Indexer::resume(pass.database.clone(), pass.genesis.clone(), shard)? };
         let (checkpoint, complaints) = (Checkpoint::now(), Complaints::default());
-        let mut lane = Self { pass, shard, indexer, checkpoint, complaints, snapshot_at: None, has_ended: false };
-        while !pass.is_over() && !lane.has_ended {
-            let Ok(position) = positions.recv() else { break };
-            let frame = lane.patiently(|lane| lane.pass.record.frame_at(position))?;
-            lane.take(&frame)?;
+        let mut lane = Self { pass, shard, indexer, checkpoint, complaints, snapshot_at: None, has_ended };
+        while !pass.is_over() {
+            let Ok((position, is_owed)) = positions.recv() else { break };
+            if !lane.has_ended {
+                let frame = lane.patiently(|lane| lane.pass.record.frame_at(position))?;
+                lane.take(&frame)?;
+            }
+            pass.owed.fetch_sub(is_owed.into(), Ordering::Release);
         }
         if lane.has_ended || pass.has_failed.load(Ordering::Relaxed) {
             return Ok(());
@@ -315,6 +334,7 @@ impl<'a> Lane<'a> {
     fn retire(&mut self, directory: &Directory, if_missing: IfMissing, frame: &Frame) -> Result<(), Error> {
         let (database, shard) = (self.pass.database, self.shard);
         self.has_ended = Indexer::retire(database, directory, shard, if_missing, frame.clock)?;
+        self.indexer.take_if(|_| self.has_ended);
         Ok(())
     }
 }

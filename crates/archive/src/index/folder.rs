@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 const WHOLE: &str = "format";
 /// The archive locks it first, which keeps new readers out while it waits for the others.
 const WRITER: &str = "writer";
+/// While it is there, the index is being made again, and no reader is let in: lists would lack what they had before.
+const REBUILDING: &str = "rebuilding";
 const SOCKET: &str = "socket";
 /// Where history files lie, unless the operator names another folder.
 pub(crate) const FILES: &str = "files";
@@ -87,6 +89,21 @@ impl Folder {
 
     pub fn is_whole(&self) -> bool {
         self.path.join(WHOLE).exists()
+    }
+
+    pub fn require_rebuilt(&self) -> Result<(), Error> {
+        let is_rebuilding = self.path.join(REBUILDING).exists();
+        if is_rebuilding {
+            Err(Error::Database("its index is being made again from its record".into()))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn set_rebuilding(&self, is_so: bool) -> Result<(), Error> {
+        let path = self.path.join(REBUILDING);
+        let set = if is_so { fs::write(&path, "") } else { unless_missing(fs::remove_file(&path)) };
+        set.and_then(|()| self.handle.sync_all()).map_err(failed(&path))
     }
 
     pub(super) fn open_tree(&self, network: NetworkId, writes: bool) -> Result<Tree, Error> {

@@ -245,5 +245,6 @@ impl Drop for Database {
 /// An index that no archive has open, for one who holds its folder.
 pub(crate) fn open_stopped(folder: &Folder, network: NetworkId) -> Result<Arc<Index>, Error> {
     let unlocked = Folder::open(&folder.path).map_err(folder::failed(&folder.path))?;
-    Ok(Index::new(folder.open_tree(network, false)?, unlocked))
+    let tree = folder.open_tree(network, false)?;
+    folder.require_rebuilt().map(|()| Index::new(tree, unlocked))
 }

@@ -131,7 +131,7 @@ impl Reader {
         loop {
             let folder = Folder::open(&path).map_err(|why| self.missing(&why))?;
             match UnixStream::connect(folder.socket()).map(|socket| self.greet(Stream::plain(socket.into()))) {
-                // The archive may be just stopping.
+                // The archive may be just stopping, or soon done with its index.
                 Ok(Err(Error::Database(_))) => {}
                 Ok(greeted) => return greeted.map(Way::Link).inspect(|_| *lock(&self.stopped) = None),
                 Err(why) if why.kind() == ErrorKind::PermissionDenied => return Err(self.missing(&why)),
@@ -139,7 +139,7 @@ impl Reader {
                 Err(_) => {}
             }
             if Instant::now() > deadline {
-                return Err(Error::no_answer());
+                return folder.require_rebuilt().and(Err(Error::no_answer()));
             }
             std::thread::sleep(START_PAUSE);
         }
@@ -156,8 +156,13 @@ impl Reader {
         let (name, index) = (&self.location, self.location.index().unwrap_or_default());
         let has = |path: Result<std::path::PathBuf, _>| path.is_ok_and(|it| it.exists());
         Error::Database(match why.kind() {
-            ErrorKind::NotFound if let Some(old) = name.old_file().filter(|_| !has(name.record())) => {
-                format!("{0} is of an earlier release; `ridgeline migrate-archive {0}` converts it", old.display())
+            ErrorKind::NotFound if let Some(old) = name.old_file() => {
+                let or = if has(name.record()) {
+                    ". If that was done, `ridgeline archive` makes its lost index again"
+                } else {
+                    ""
+                };
+                format!("{0} is of an earlier release; `ridgeline migrate-archive {0}` converts it{or}", old.display())
             }
             ErrorKind::NotFound if has(name.record()) => {
                 format!(

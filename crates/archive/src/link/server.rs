@@ -163,7 +163,9 @@ impl Server {
             }
         };
         // First, so that no frame of a stranger's is ever read.
-        reply(&mut stream, Ok(Pairs(codec::encode(&Hello::of(self.network))))).map(|()| stream)
+        let hello = self.index.folder.require_rebuilt().map(|()| Pairs(codec::encode(&Hello::of(self.network))));
+        let ended = if hello.is_ok() { Ok(()) } else { Err(io::ErrorKind::ResourceBusy.into()) };
+        reply(&mut stream, hello).and(ended).map(|()| stream)
     }
 }
 

@@ -41,6 +41,7 @@ impl Folders<'_> {
             return self.migrate(&Location::Local(old), show);
         }
         Database::open(Folder::take_for_writing(&self.location.index()?)?, self.genesis.network, |database| {
+            database.index.folder.set_rebuilding(!self.record.shards()?.is_empty())?;
             dump::listed(self.record, &database.index.folder.path)?
                 .map_or(Ok(()), |pieces| loading::load(database, self, &pieces, show))
         })

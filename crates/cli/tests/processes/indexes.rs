@@ -138,8 +138,8 @@ fn an_index_that_is_lost_or_damaged_is_made_again_with_the_same_answers_under_a_
         archive.stop();
         harm();
         archive = Service::start(&rig, "archive");
+        assert_eq!(history(), truth, "its first answer is whole");
         assert_archived(&rig, DATABASE, &payments);
-        assert_eq!(history(), truth);
     }
 
     rig.shell.says("archive --reindex", 1, "Stop it first");

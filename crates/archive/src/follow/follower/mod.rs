@@ -154,7 +154,7 @@ impl<'a> Follower<'a> {
             (Some(Inheritance::State(chain)), _) if is_new || self.source.has_dropped_them() || self.is_retired => {
                 self.writer.begin(&chain)?;
                 let (shard, height) = (self.shard, self.height());
-                tracing::warn!("only the database has shard {shard} up to height {height}, so go on backing it up");
+                tracing::info!("the segments of shard {shard} go on from its migrated history, at height {height}");
                 self.source.succeeded();
             }
             (Some(Inheritance::Ended), Some(directory)) => self.append_urgently(&Entry::End(directory)),

@@ -7,7 +7,7 @@ use crate::Error;
 use address::Address;
 use futures_util::TryStreamExt;
 use std::error::Error as _;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio_postgres::Client;
 use tokio_postgres::types::Type;
@@ -23,7 +23,6 @@ const WRITER_PATIENCE: Duration = Duration::from_secs(2);
 pub(super) struct Postgres {
     client: Client,
     runtime: Runtime,
-    began: Instant,
 }
 
 impl Postgres {
@@ -33,9 +32,14 @@ impl Postgres {
             Builder::new_current_thread().enable_all().build().map_err(|why| Error::Database(why.to_string()))?;
         let (client, connection) = runtime.block_on(config.connect(tls)).map_err(not_connected)?;
         runtime.spawn(connection);
-        runtime.block_on(client.batch_execute(BEGIN))?;
-        let mut this = Self { client, runtime, began: Instant::now() };
-        if this.last(HAS_KEYS)?.is_some() { Ok(this) } else { Err(unfinished()) }
+        let mut this = Self { client, runtime };
+        if this.last(HAS_KEYS)?.is_none() {
+            return Err(unfinished());
+        }
+        let before = this.last(HEIGHTS)?;
+        std::thread::sleep(WRITER_PATIENCE);
+        this.runtime.block_on(this.client.batch_execute(BEGIN))?;
+        if this.last(HEIGHTS)? == before { Ok(this) } else { Err(in_use()) }
     }
 
     fn last(&mut self, query: &str) -> Result<Option<Vec<Cell>>, Error> {
@@ -65,7 +69,6 @@ impl Connection for Postgres {
     fn require_unchanged(&mut self) -> Result<(), Error> {
         let copied = self.last(HEIGHTS)?;
         self.runtime.block_on(self.client.batch_execute("ROLLBACK"))?;
-        std::thread::sleep(WRITER_PATIENCE.saturating_sub(self.began.elapsed()));
         if self.last(HEIGHTS)? == copied { Ok(()) } else { Err(in_use()) }
     }
 }
