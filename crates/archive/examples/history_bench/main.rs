@@ -30,6 +30,8 @@ const MAX_RUNS_AT_ONCE: usize = 12;
 /// As an archive's, for a state of this size.
 const CHECKPOINT_BYTES: usize = 64 << 20;
 const SYNC_INTERVAL: Duration = Duration::from_millis(50);
+/// A run at a given rate ends when it is so far behind.
+const MAX_LAG: Duration = Duration::from_secs(120);
 const SEGMENT_BYTES: u64 = 64 << 20;
 
 #[global_allocator]
@@ -138,6 +140,9 @@ impl Bench {
         loop {
             thread::sleep(due.saturating_duration_since(Instant::now()));
             let (oldest, mut runs) = (due - interval, Vec::<FinalRun>::new());
+            if !interval.is_zero() && oldest.elapsed() > MAX_LAG {
+                return Ok(());
+            }
             while runs.len() < MAX_RUNS_AT_ONCE && due <= Instant::now() && file.read_exact(&mut length).is_ok() {
                 let mut bytes = vec![0; u32::from_le_bytes(length) as usize];
                 file.read_exact(&mut bytes)?;
