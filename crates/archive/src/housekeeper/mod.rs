@@ -63,14 +63,15 @@ impl Housekeeper {
             contents.name_folder(named)?;
         }
         let (index, path) = (&database.index.folder.path, contents.folder(&database.index.folder.path));
-        make_folder(&path)?;
-        let lock = contents.folder.is_some().then(|| owner::take(&path, genesis.network, key, index)).transpose()?;
-        let is_moved = Contents::load(&database.view())?.folder != contents.folder;
-        // Readers must not be sent to a folder that lacks the files so far.
-        for file in contents.volumes.iter().flat_map(|it| it.files).filter(|_| is_moved) {
+        // Readers must not be sent to a folder that lacks the files so far, such as one whose disk is not mounted.
+        let is_unowned = contents.folder.is_some() && !path.join("owner").exists();
+        let is_another = is_unowned || Contents::load(&database.view())?.folder != contents.folder;
+        for file in contents.volumes.iter().flat_map(|it| it.files).filter(|_| is_another) {
             let file = file.volume.path(&path, file.kind);
             file.metadata().map_err(failed(&file))?;
         }
+        make_folder(&path)?;
+        let lock = contents.folder.is_some().then(|| owner::take(&path, genesis.network, key, index)).transpose()?;
         // Other programs would count their rows twice.
         for (volume, kind) in volumes_in(&path)? {
             if !contents.volumes.iter().any(|it| it.volume() == volume) {
