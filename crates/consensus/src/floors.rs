@@ -3,6 +3,10 @@
 use protocol::wire::{FloorCheck, Outsider};
 use protocol::{Floor, Height, PublicKey, QUORUM, SEATS, Seat, ShardId, StreamCounts, WEAK_QUORUM};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// R10: a whole shard that restarts beside its bookmarks waits this long for another's floors.
+pub const FLOOR_PATIENCE_AT_START: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default)]
 pub struct Floors {

@@ -11,7 +11,7 @@ mod restart;
 mod start;
 mod voting;
 
-pub use floors::Floors;
+pub use floors::{FLOOR_PATIENCE_AT_START, Floors};
 pub use peers::Peers;
 pub use ready::{Note, Outgoing, Ready, Reason};
 pub use replica::{Replica, Timing};

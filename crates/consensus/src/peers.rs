@@ -148,20 +148,22 @@ impl Peers {
     }
 
     /// The most by which recent round trips to two peers, the leader apart, have exceeded the network's share.
-    /// One that is gone is the slowest of all: with two gone, any leader needs every other vote.
-    pub(crate) fn second_worst_delay(&self, leader: Seat, now: Moment) -> Duration {
+    /// One that is gone, or has been silent since `called_at`, is the slowest of all:
+    /// with two gone, any leader needs every other vote.
+    pub(crate) fn second_worst_delay(&self, leader: Seat, called_at: Moment, now: Moment) -> Duration {
         let delay = |peer: &Peer| Some(peer.samples.into_iter().max()?.saturating_sub(peer.round_trip?.least));
         let mut delays = [Duration::ZERO; SEATS];
         for seat in Seat::all().filter(|&seat| seat != leader) {
+            let is_gone = self.is_gone(seat, now) || self.heard_at(seat) < called_at;
             delays[seat.index()] =
-                if self.is_gone(seat, now) { Duration::MAX } else { delay(&self.0[seat.index()]).unwrap_or_default() };
+                if is_gone { Duration::MAX } else { delay(&self.0[seat.index()]).unwrap_or_default() };
         }
         delays.sort_unstable();
         delays[SEATS - 2]
     }
 
     /// Whether no leader can count on its votes: it has missed a heartbeat, or floods us, as only a liar does.
-    fn is_gone(&self, seat: Seat, now: Moment) -> bool {
+    pub(crate) fn is_gone(&self, seat: Seat, now: Moment) -> bool {
         let peer = &self.0[seat.index()];
         let is_recent = |at| now.since(at) <= GONE_AFTER;
         peer.link_down || !is_recent(peer.heard_at) || peer.flooded_at.is_some_and(is_recent)

@@ -7,7 +7,7 @@
 
 use crate::tuning::LONG_TIMEOUT;
 use crate::{Backoff, TokenBucket};
-use protocol::Moment;
+use protocol::{FAULTS, Moment};
 use std::time::Duration;
 
 /// Time is counted in these steps. One in which we do the leader's work for it counts against it.
@@ -25,8 +25,7 @@ const MAX_DOUBLINGS: u32 = 3;
 const DOUBLING_LAPSES: Duration = Duration::from_secs(60);
 /// So many fares, with no gap of [`STEP_LAPSES`], are no accident.
 const MIN_RUN: usize = 8;
-/// Two liars may lead in turn.
-const HASTY_CHANGES: u32 = protocol::FAULTS as u32;
+/// Two liars may lead in turn, so two hasty changes may be outstanding.
 const HASTY_CHANGE_LAPSES: Duration = Duration::from_secs(30);
 
 /// A time in which most of the fares that were paid had been brought to us.
@@ -83,14 +82,14 @@ impl Detours {
     /// Whether most fares have come through us for longer than a `timeout`.
     pub fn are_the_rule(&self, timeout: Duration, now: Moment) -> bool {
         let is_long = |run: &Run| run.brought >= MIN_RUN && run.last.since(run.began) > timeout;
-        let may_hurry = self.hasty_changes.debt(now) <= HASTY_CHANGE_LAPSES * (HASTY_CHANGES - 1);
+        let may_hurry = self.hasty_changes.debt(now) <= HASTY_CHANGE_LAPSES * (FAULTS as u32 - 1);
         may_hurry && self.run.as_ref().is_some_and(|run| is_long(run) && now.since(run.last) < STEP_LAPSES)
     }
 
     pub fn begin_view(&mut self, now: Moment) {
         if self.run.take().is_some_and(|run| run.brought >= MIN_RUN && run.last > run.began) {
             self.hasty_changes.charge(HASTY_CHANGE_LAPSES, now);
-            self.hasty_changes.cap_debt(HASTY_CHANGE_LAPSES * HASTY_CHANGES, now);
+            self.hasty_changes.cap_debt(HASTY_CHANGE_LAPSES * FAULTS as u32, now);
         }
         // Others may have come to the limit a little before us.
         if std::mem::take(&mut self.steps).debt(now) > self.borne() / 2 {

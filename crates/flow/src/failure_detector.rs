@@ -1,14 +1,13 @@
 //! L3: what a leader owes, and by when. See `journal/decisions/failure-detector.md`.
 //!
-//! Every deadline follows from the network's round trip and from the delays that this validator has met itself. So a
-//! machine that is slow for load grows patient, and nothing that a leader keeps back makes anyone wait longer for it.
+//! Every deadline follows from the network's round trip and from the delays that this validator has met itself, however
+//! the pacer spaces its blocks. So a machine that is slow for load grows patient, and nothing that a leader keeps back makes anyone wait longer for it.
 
-use crate::Backoff;
 use crate::detours::Detours;
 use crate::peak::Peak;
-use crate::tempo::Tempo;
 use crate::tuning::*;
-use protocol::{Height, Moment, SEATS};
+use crate::{Backoff, Pressure, TokenBucket};
+use protocol::{FAULTS, Height, Moment, SEATS};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -51,9 +50,10 @@ pub struct FailureDetector {
     crawling_syncs: u32,
     /// Whether every quorum needs a disk that crawls. No other leader would then be quicker.
     quorum_crawls: bool,
-    loaded: Tempo,
-    busy: Tempo,
-    brisk: Tempo,
+    /// Each block that we sign adds [`QUIET_INTERVAL`].
+    blocks: TokenBucket,
+    /// How far blocks had gained on that interval, at the last one.
+    gained: Duration,
     /// What clients cause must never lengthen the timeout for silence, so there are two of these.
     views: Backoff,
     inclusion: Backoff,
@@ -75,18 +75,19 @@ impl FailureDetector {
         Self {
             least_timeout,
             round_trip: RoundTrip::default(),
-            delays: Peak::new(DELAYS_REMEMBERED, DELAY_AT_START, now),
+            // Processes that start together are slow together.
+            delays: Peak::new(LONG_TIMEOUT / 5, now),
             signed_at: None,
             ballot_times: Default::default(),
             followers_delay: Duration::ZERO,
             hold_by_rate: Duration::ZERO,
             crawling_syncs: 0,
             quorum_crawls: false,
-            loaded: Tempo::new(LOADED_BLOCK_INTERVAL),
-            busy: Tempo::new(BUSY_BLOCK_INTERVAL),
-            brisk: Tempo::new(BRISK_BLOCK_INTERVAL),
-            views: Backoff::new(FREE_FAILURES, MAX_DOUBLINGS),
-            inclusion: Backoff::new(FREE_FAILURES, MAX_DOUBLINGS),
+            blocks: TokenBucket::default(),
+            gained: Duration::ZERO,
+            // Two liars can fail two views in a row, and that says nothing about the network.
+            views: Backoff::new(FAULTS as u32, MAX_DOUBLINGS),
+            inclusion: Backoff::new(FAULTS as u32, MAX_DOUBLINGS),
             detours: Detours::new(least_timeout),
             view_began: now,
             is_opening: false,
@@ -117,25 +118,17 @@ impl FailureDetector {
         self.delays.get().max(self.round_trip.usual.saturating_sub(self.round_trip.least))
     }
 
-    /// For how long the leader may be silent. That of a brisk shard sends its heartbeat sooner, and has no less of a margin.
+    /// For how long the leader may be silent: until its heartbeat is due, and a margin.
     fn silence_timeout(&self) -> Duration {
-        if self.is_brisk() {
-            let interval = brisk_heartbeat_interval(self.undisturbed());
-            let for_a_stall = self.worst_delay() + MAX_BRISK_MARGIN;
-            self.views.apply(interval * 3).max(interval + self.allowance().min(for_a_stall))
-        } else if self.loaded.is_reached() {
-            let unhurried = heartbeat_interval(self.grace() / 2) + self.allowance();
-            unhurried.clamp(self.short_timeout(), self.timeout())
-        } else {
-            self.timeout()
-        }
+        let least = self.views.apply(self.undisturbed() * 3 / 4);
+        if self.is_busy() { least.max(self.undisturbed() / 2 + self.allowance()) } else { self.long_timeout() }
     }
 
     /// A new leader on a full machine has all the fares and slices that have waited, and is slower than its followers
     /// can tell. Its successor would have more still. It earns this with its first final block.
     fn backlog_margin(&self) -> Duration {
         let is_new = self.progress_at < self.backlog_until && !self.is_opening;
-        if is_new { (self.allowance() * 2).min(MAX_BACKLOG_MARGIN) } else { Duration::ZERO }
+        if is_new { self.allowance().min(LONG_TIMEOUT) * 2 } else { Duration::ZERO }
     }
 
     /// For all that no rider waits for.
@@ -148,22 +141,33 @@ impl FailureDetector {
         if self.is_busy() { self.short_timeout() } else { self.long_timeout() }
     }
 
-    fn is_busy(&self) -> bool {
-        self.busy.is_reached()
+    pub fn view_began(&self) -> Moment {
+        self.view_began
     }
 
-    pub fn is_brisk(&self) -> bool {
-        self.brisk.is_reached()
+    pub fn is_busy(&self) -> bool {
+        self.gained > QUIET_INTERVAL * 8
     }
 
-    /// As leader: for how long we may send nothing. The fuller the machine, the further apart its blocks, and the longer that is.
-    pub fn max_silence(&self) -> Duration {
-        if self.brisk.is_near() { brisk_heartbeat_interval(self.least_timeout) } else { self.max_unannounced() }
+    /// A leader hurries well before its followers expect it to.
+    fn may_seem_busy(&self) -> bool {
+        self.gained > QUIET_INTERVAL * 4
+    }
+
+    /// As leader: for how long we may send nothing. With room for the packets, we keep a wider margin.
+    pub fn max_silence(&self, pressure: Pressure) -> Duration {
+        match pressure {
+            _ if !self.may_seem_busy() => self.max_unannounced(),
+            Pressure::Low => self.least_timeout / 4,
+            Pressure::Moderate => self.least_timeout / 2 + self.worst_delay().max(self.least_timeout / 12),
+            Pressure::High => self.least_timeout / 2 + (self.worst_delay() * 2).max(self.least_timeout / 12),
+        }
     }
 
     /// As leader: for how long we may keep a final certificate to ourselves.
     pub fn max_unannounced(&self) -> Duration {
-        heartbeat_interval(if self.busy.is_near() { self.least_timeout } else { self.grace() / 2 })
+        let busy = heartbeat_interval(self.least_timeout) + self.worst_delay() * 3;
+        if self.may_seem_busy() { busy } else { heartbeat_interval(self.grace() / 2) }
     }
 
     /// What each of our last few ballots has taken to reach the disk.
@@ -199,7 +203,7 @@ impl FailureDetector {
     /// So many peers say that their disks crawl, and so many more are `gone`. Of three, one is honest.
     pub fn set_crawling_peers(&mut self, count: usize, gone: usize) {
         let crawling = count + usize::from(self.disk_crawls());
-        self.quorum_crawls = gone <= protocol::FAULTS && crawling + gone >= protocol::WEAK_QUORUM;
+        self.quorum_crawls = gone <= FAULTS && crawling + gone >= protocol::WEAK_QUORUM;
     }
 
     pub fn quorum_crawls(&self) -> bool {
@@ -233,6 +237,12 @@ impl FailureDetector {
         self.heard_at = now;
     }
 
+    /// The leader has proposed a block, which takes its processor and its link a while.
+    pub fn heard_of_block(&mut self, entries: usize, now: Moment) {
+        let takes = LEADERS_TIME_PER_ENTRY * entries.saturating_sub(USUAL_ENTRIES) as u32;
+        self.delays.record(takes.min(LONG_TIMEOUT / DELAYS_PER_TIMEOUT), now);
+    }
+
     /// G2: the leader has proposed so many bytes of parcels. It cannot cut one up, however slow its link.
     pub fn heard_of_parcels(&mut self, bytes: usize, now: Moment) {
         if bytes > 0 {
@@ -245,13 +255,9 @@ impl FailureDetector {
         self.signed_at.get_or_insert(now);
         if self.unfinished.back().is_none_or(|&(last, _)| last < height) {
             self.unfinished.push_back((height, now));
-            self.loaded.count_block(now);
-            self.busy.count_block(now);
-            self.brisk.count_block(now);
-            // By now we have timed dozens of ballots under load.
-            if self.is_brisk() {
-                self.delays.drop_assumption();
-            }
+            self.blocks.charge(QUIET_INTERVAL, now);
+            self.blocks.cap_debt(QUIET_INTERVAL * 12, now);
+            self.gained = self.blocks.debt(now);
         }
     }
 
@@ -305,7 +311,7 @@ impl FailureDetector {
         // If it lives, it answers our news of the view within a round trip.
         self.heard_at = heard_at.max(now + self.timeout() / 2 - self.silence_timeout());
         (self.view_began, self.is_opening, self.sends_until) = (now, true, Moment(0));
-        self.backlog_until = if self.loaded.is_reached() && !self.is_brisk() { now + BACKLOG_TIME } else { now };
+        self.backlog_until = if self.is_busy() { now + SETTLING_TIME * 3 / 4 } else { now };
     }
 
     /// A round trip to the leader should take no longer.
@@ -340,8 +346,8 @@ impl FailureDetector {
     /// The duty that the leader is failing, of those that are timed here.
     pub fn verdict(&self, leading: bool, now: Moment) -> Option<Duty> {
         let overdue = self.deadlines(leading).into_iter().find(|&(_, due)| due <= now).map(|(duty, _)| duty);
-        let is_bypassed = self.detours.are_too_many(now)
-            || self.loaded.is_reached() && self.detours.are_the_rule(self.timeout(), now);
+        let is_bypassed =
+            self.detours.are_too_many(now) || self.is_busy() && self.detours.are_the_rule(self.timeout(), now);
         overdue.or((!leading && is_bypassed && !self.quorum_crawls).then_some(Duty::Service))
     }
 

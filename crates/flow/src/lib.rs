@@ -1,7 +1,6 @@
 //! Decisions about speed. Measurements and `now` come in, and decisions go out. No safety rule depends on any of them.
 
 mod backoff;
-mod congestion;
 mod detours;
 mod ewma;
 mod failure_detector;
@@ -10,21 +9,21 @@ mod parcel_window;
 mod patience;
 mod peak;
 mod queue_limit;
+mod restraint;
 mod retry_budget;
 mod saturation;
 mod service;
-mod tempo;
 mod token_bucket;
 pub mod tuning;
 
 pub use backoff::Backoff;
-pub use congestion::{Congestion, Restraint};
 pub use ewma::Ewma;
 pub use failure_detector::{Duty, FailureDetector, RoundTrip};
-pub use pacer::{Pacer, Rounds, Spacing};
+pub use pacer::{Pacer, Pressure, Spacing};
 pub use parcel_window::ParcelWindow;
 pub use patience::Patience;
 pub use queue_limit::QueueLimit;
+pub use restraint::Restraint;
 pub use retry_budget::RetryBudget;
 pub use saturation::Saturation;
 pub use service::{Effort, Service};

@@ -1,34 +1,37 @@
 use protocol::Moment;
 use std::time::Duration;
 
-/// The greatest sample of the present period and the one before. A mean would say nothing of the tail.
+const PERIOD: Duration = Duration::from_millis(300);
+
+/// The worst delay that is likely soon. A mean would say nothing of the tail, and one stall says nothing of the next.
+/// So it is the greatest sample of the last two periods, or the greatest that has recurred in three of the last sixteen.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Peak {
-    period: Duration,
     began: Moment,
-    assumed: Duration,
-    earlier: Option<Duration>,
-    present: Duration,
+    /// The greatest of each period, newest first.
+    periods: [Duration; 16],
+    recurring: Duration,
 }
 
 impl Peak {
-    /// It is `assumed` for one period at most.
-    pub fn new(period: Duration, assumed: Duration, now: Moment) -> Self {
-        Self { period, began: now, assumed, earlier: None, present: Duration::ZERO }
-    }
-
-    pub fn drop_assumption(&mut self) {
-        self.assumed = Duration::ZERO;
+    /// It is `assumed` for the first two seconds.
+    pub fn new(assumed: Duration, now: Moment) -> Self {
+        let periods = std::array::from_fn(|age| if (7..10).contains(&age) { assumed } else { Duration::ZERO });
+        Self { began: now, periods, recurring: assumed }
     }
 
     pub fn record(&mut self, sample: Duration, now: Moment) {
-        if now.since(self.began) >= self.period {
-            (self.began, self.earlier) = (now, Some(std::mem::take(&mut self.present)));
+        if now.since(self.began) >= PERIOD {
+            let mut sorted = self.periods;
+            sorted[15] = Duration::ZERO;
+            sorted.sort_unstable_by(|a, b| b.cmp(a));
+            self.periods.rotate_right(1);
+            (self.began, self.periods[0], self.recurring) = (now, Duration::ZERO, sorted[2]);
         }
-        self.present = self.present.max(sample);
+        self.periods[0] = self.periods[0].max(sample);
     }
 
     pub fn get(&self) -> Duration {
-        self.earlier.unwrap_or(self.assumed).max(self.present)
+        self.recurring.max(self.periods[0]).max(self.periods[1])
     }
 }

@@ -5,24 +5,21 @@ use crate::tuning::throttled_interval;
 use protocol::Moment;
 use std::time::Duration;
 
-/// A queue that has stood for the first span holds what the shard's rate (M8) takes in the second.
-const AT_THE_RATE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(80));
-/// One that has stood for this long is no stall. It holds no more than the machines finish in a block.
+/// How long a fare may queue once the queue has stood for as long.
+const SHORT_WAIT: Duration = Duration::from_millis(60);
+/// How long the last fare of a burst may queue. Its caller might otherwise leave before it ran.
+const BURST_WAIT: Duration = Duration::from_secs(1);
+/// A leader that has made no block for this long is stalled, and one that has refused nobody is no longer overloaded.
 const LASTING: Duration = Duration::from_millis(250);
-/// Smaller blocks would cost more for each fare, just when processors are short.
-const MIN_QUEUE: usize = 128;
-/// A burst holds what the shard's rate takes in this time. The callers of any more might leave before their fares ran.
-const LONGEST_BURST: Duration = Duration::from_secs(1);
-/// A shard that has run dry, and made no block for this long, is not overloaded, however recently it cut a burst short.
-const LULL: Duration = Duration::from_millis(20);
-/// A leader that makes no block at all is stalled, and not overloaded. It holds so many for each connection.
+/// To refuse shortens no wait in a stall, so a stalled leader holds this many for each connection.
 const WHILE_STALLED: usize = 256;
 
+#[derive(Default)]
 pub struct QueueLimit {
-    for_rate: usize,
-    for_burst: usize,
-    /// The pacer's word on how many transfers make a block due at once.
-    pub full_block: usize,
+    /// M8: what each entry takes at the shard's rate.
+    per_entry: Duration,
+    /// The pacer's word on how many entries the machines serve in a round. A short queue takes half of that.
+    pub window: usize,
     /// M8: whether the rate has no room left for a burst. A queue then stands from the start.
     pub is_throttled: bool,
     /// Whether all that it has admitted is final.
@@ -34,21 +31,7 @@ pub struct QueueLimit {
 
 impl QueueLimit {
     pub fn new(shard_rate: u32) -> Self {
-        let taken_in = |span: Duration| ((span * shard_rate).as_secs() as usize).max(1);
-        // The rest of that block is for what followers forward, which would otherwise put the queue's end off by a block.
-        let one_block = throttled_interval(Duration::from_secs(1) / shard_rate.max(1)) * 4 / 5;
-        let (for_rate, for_burst) = (taken_in(AT_THE_RATE.1.max(one_block)), taken_in(LONGEST_BURST));
-        let (is_throttled, has_run_dry, stands_since, last_block, refused_at) = Default::default();
-        Self {
-            for_rate,
-            for_burst,
-            full_block: usize::MAX,
-            is_throttled,
-            has_run_dry,
-            stands_since,
-            last_block,
-            refused_at,
-        }
+        Self { per_entry: Duration::from_secs(1) / shard_rate.max(1), window: usize::MAX, ..Self::default() }
     }
 
     pub fn begin_view(&mut self) {
@@ -57,21 +40,23 @@ impl QueueLimit {
 
     /// Whether a transfer may join the queue with so many `ahead` of it, of which some are its connection's `own`.
     pub fn admits(&mut self, ahead: usize, own: usize, now: Moment) -> bool {
-        if std::mem::take(&mut self.has_run_dry) && now.since(self.last_block) >= LULL {
+        // A shard that has run dry, and rested since, is not overloaded, however recently it cut a burst short.
+        if std::mem::take(&mut self.has_run_dry) && now.since(self.last_block) >= SHORT_WAIT / 3 {
             self.stands_since = None;
         }
         let since = *self.stands_since.get_or_insert(now);
         // Only a block that leaves transfers behind shows that the queue stands.
         let served = self.last_block.max(since);
-        let limit = match served.since(since) {
-            stood if stood > LASTING => self.for_rate.min(self.full_block.max(MIN_QUEUE)),
-            stood if stood > AT_THE_RATE.0 || self.is_throttled => self.for_rate,
-            _ => self.for_burst,
-        };
+        let at_the_rate = self.per_entry * ahead as u32;
+        // At a low rate it holds most of one block. The rest of that is for what followers forward.
+        let longest = SHORT_WAIT.max(throttled_interval(self.per_entry) * 4 / 5);
+        let is_short = at_the_rate < longest && ahead < self.window / 2;
         let admits = if now.since(served) > LASTING {
-            own < WHILE_STALLED.min(self.for_burst) || ahead < self.for_rate
+            is_short || own < WHILE_STALLED && self.per_entry * (own as u32) < BURST_WAIT
+        } else if served.since(since) > SHORT_WAIT || self.is_throttled {
+            is_short
         } else {
-            ahead < limit
+            at_the_rate < BURST_WAIT
         };
         if !admits {
             self.refused_at = Some(now);
@@ -103,8 +88,8 @@ mod tests {
 
     #[test]
     fn a_burst_gets_in_and_a_standing_queue_shrinks_until_nobody_has_been_refused_for_a_while() {
-        let mut limit = QueueLimit { full_block: 200, ..QueueLimit::new(10_000) };
-        assert_eq!([0, 50, 51, 251].map(|millis| longest_queue(&mut limit, millis)), [5_000, 5_000, 800, 200]);
+        let mut limit = QueueLimit { window: 400, ..QueueLimit::new(10_000) };
+        assert_eq!([0, 50, 61, 251].map(|millis| longest_queue(&mut limit, millis)), [5_000, 5_000, 200, 200]);
         let after_draining = [300, 550].map(|millis| {
             limit.served(0, Moment(1_000 * millis));
             longest_queue(&mut limit, millis)
@@ -115,7 +100,7 @@ mod tests {
     #[test]
     fn a_burst_gets_in_whole_after_a_lull_though_the_last_one_was_cut() {
         let mut limit = QueueLimit::new(10_000);
-        assert_eq!([0, 51].map(|millis| longest_queue(&mut limit, millis)), [5_000, 800]);
+        assert_eq!([0, 61].map(|millis| longest_queue(&mut limit, millis)), [5_000, 600]);
         limit.served(0, Moment(100_000));
         limit.has_run_dry = true;
         assert!((0..5_000).all(|ahead| limit.admits(ahead, ahead, Moment(120_000))));

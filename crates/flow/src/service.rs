@@ -18,6 +18,8 @@ const STREAK_AFTER: Duration = Duration::from_millis(80);
 /// A liar can fill its blocks itself. So a leader is excused for this long at a stretch, and one part in so many of all time.
 const MAX_EXCUSED: Duration = Duration::from_secs(10);
 const EXCUSED_ONE_IN: u32 = 4;
+/// A receipt this often is over twice what a gateway asks of a shard at rush hour. Whoever gets that is not being starved.
+const AMPLE_SERVICE: Duration = Duration::from_millis(4);
 /// For this long, a follower's `Busy` backs that of the others.
 const BUSY_LASTS: Duration = Duration::from_secs(1);
 /// Followers that have said it over this span have seen more than one burst fill the shard.
@@ -66,6 +68,8 @@ pub struct Service {
     /// Each payer's receipts. Only looked up, or walked in a way that does not depend on its order.
     payers: HashMap<Address, Streak>,
     sweep_due: Moment,
+    /// Each receipt adds [`AMPLE_SERVICE`].
+    receipts: TokenBucket,
     excuses: TokenBucket,
     excused_at: Moment,
 }
@@ -147,6 +151,8 @@ impl Service {
         }
         if matches!(effort, Effort::SentOnce | Effort::Resent) {
             self.served = Some((now, self.served.map_or(started, |(_, youngest)| youngest.max(started))));
+            self.receipts.charge(AMPLE_SERVICE, now);
+            self.receipts.cap_debt(BUSY_LASTS, now);
             self.large_block_at = (records >= LARGE_BLOCK).then_some(now).or(self.large_block_at);
         }
         if effort == Effort::SentOnce {
@@ -257,6 +263,10 @@ impl Service {
     pub fn excuse(&mut self, now: Moment) -> bool {
         // Each excuse puts a fare off for the usual wait.
         let span = now.since(std::mem::replace(&mut self.excused_at, now)).min(self.usual_wait());
+        // A liar that fills the shard's rate and serves us so well does no more harm than another client's flood.
+        if self.is_backed(now) && self.receipts.debt(now) > BUSY_LASTS / 2 {
+            return true;
+        }
         let limit = MAX_EXCUSED * (EXCUSED_ONE_IN - 1);
         self.excuses.charge(span * EXCUSED_ONE_IN, now);
         self.excuses.cap_debt(limit + MAX_USUAL_WAIT, now);

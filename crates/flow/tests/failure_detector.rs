@@ -1,7 +1,7 @@
 //! L3, on lists of timestamps. All times are in milliseconds.
 
 use protocol::{Height, Moment};
-use ridgeline_flow::{Duty, FailureDetector, RoundTrip};
+use ridgeline_flow::{Duty, FailureDetector, Pressure, RoundTrip};
 use std::time::Duration;
 
 fn ms(count: u64) -> Duration {
@@ -29,6 +29,13 @@ impl Follower {
             self.now += ms(block_interval);
             self.vote(0);
             self.detector.finalized(self.height, self.now);
+        }
+    }
+
+    fn meet_delays(&mut self, delay: u64, span: u64) {
+        for _ in 0..span / 100 {
+            self.vote(delay);
+            self.follow(100 - delay, 10);
         }
     }
 
@@ -67,28 +74,24 @@ impl Follower {
 }
 
 #[test]
-fn silence_is_borne_for_three_round_trips_and_at_least_the_setting() {
-    let borne = [0, 2, 20, 60].map(|round_trip| Follower::new(round_trip, 15).wait(false));
-    assert_eq!(borne, [60, 60, 60, 180].map(|waited| (Duty::Heartbeat, waited)));
+fn silence_is_borne_for_three_quarters_of_the_timeout_however_blocks_are_spaced() {
+    for block_interval in [5, 15, 60] {
+        let borne = [0, 2, 20, 60].map(|round_trip| Follower::new(round_trip, block_interval).wait(false));
+        assert_eq!(borne, [45, 45, 45, 135].map(|waited| (Duty::Heartbeat, waited)));
+    }
 }
 
 #[test]
-fn a_brisk_shard_bears_three_quarters_of_that() {
-    let borne = [0, 2, 20, 60].map(|round_trip| Follower::new(round_trip, 5).wait(false));
-    assert_eq!(borne, [45, 45, 45, 135].map(|waited| (Duty::Heartbeat, waited)));
-}
-
-#[test]
-fn only_a_brisk_shard_bears_less_and_its_leader_keeps_its_margin() {
-    let borne_and_margin = |block_interval, delay| {
-        let mut follower = Follower::new(20, block_interval);
+fn a_leaders_margin_grows_with_the_delays_that_all_meet() {
+    let borne_and_margin = |pressure, delay| {
+        let mut follower = Follower::new(20, 10);
         follower.vote(delay);
-        follower.follow(100, block_interval);
+        follower.follow(100, 10);
         let borne = follower.wait(false).1;
-        (borne, borne - follower.detector.max_silence().as_millis() as u64)
+        (borne, borne - follower.detector.max_silence(pressure).as_millis() as u64)
     };
-    assert_eq!([0, 10, 30].map(|delay| borne_and_margin(5, delay)), [(45, 30), (55, 40), (135, 120)]);
-    assert_eq!([0, 10, 30].map(|delay| borne_and_margin(10, delay)), [(60, 20), (80, 40), (160, 120)]);
+    assert_eq!([0, 10, 30].map(|delay| borne_and_margin(Pressure::Low, delay)), [(45, 30), (70, 55), (150, 135)]);
+    assert_eq!([0, 10, 30].map(|delay| borne_and_margin(Pressure::High, delay)), [(45, 10), (70, 20), (150, 60)]);
 }
 
 #[test]
@@ -99,18 +102,18 @@ fn slow_followers_give_the_leader_longer_to_finish_a_block_but_not_to_be_silent(
         follower.vote(0);
         follower.wait(hears_leader)
     });
-    assert_eq!(waits, [(Duty::Finality, 480), (Duty::Heartbeat, 60)]);
+    assert_eq!(waits, [(Duty::Finality, 480), (Duty::Heartbeat, 45)]);
 }
 
 #[test]
-fn a_long_stall_counts_only_once_in_a_brisk_shard() {
-    let borne = [5, 15].map(|block_interval| {
-        let mut follower = Follower::new(20, block_interval);
+fn a_long_stall_is_soon_forgotten() {
+    let borne = [100, 700].map(|later| {
+        let mut follower = Follower::new(20, 5);
         follower.vote(86);
-        follower.follow(100, block_interval);
+        follower.follow(later, 5);
         follower.wait(false).1
     });
-    assert_eq!(borne, [15 + 86 + 90, 40 + 4 * 86]);
+    assert_eq!(borne, [30 + 4 * 86, 45]);
 }
 
 #[test]
@@ -119,23 +122,31 @@ fn a_full_machines_far_apart_blocks_do_not_make_its_shard_a_quiet_one() {
         let mut follower = Follower::new(20, 60);
         follower.vote(delay);
         follower.follow(60, 60);
-        assert_eq!(follower.detector.max_silence().as_millis(), 66);
         follower.wait(false).1
     });
-    assert_eq!(borne, [67 + 4 * 30, 40 + 4 * 100]);
+    assert_eq!(borne, [30 + 4 * 30, 30 + 4 * 100]);
+}
+
+#[test]
+fn a_large_block_earns_its_leader_time_but_no_more_than_the_long_timeout() {
+    let borne = [10, 100, 100_000].map(|entries| {
+        let mut follower = Follower::new(20, 5);
+        follower.detector.heard_of_block(entries, follower.now);
+        follower.wait(false).1
+    });
+    assert_eq!(borne, [45, 30 + 70, 30 + 200]);
 }
 
 #[test]
 fn a_new_leader_on_a_full_machine_gets_time_for_its_backlog_once_it_has_made_a_block_final() {
-    let borne = |block_interval, leads_for| {
-        let mut follower = Follower::new(20, block_interval);
-        follower.vote(30);
+    let borne = |leads_for| {
+        let mut follower = Follower::new(20, 10);
+        follower.meet_delays(30, 1_200);
         follower.detector.view_changed(Some(Duty::Heartbeat), follower.now, follower.now);
-        follower.follow(leads_for, block_interval);
+        follower.follow(leads_for, 40);
         follower.wait(false).1
     };
-    assert_eq!([0, 1_000, 2_000].map(|leads_for| borne(40, leads_for)), [160, 400, 160]);
-    assert_eq!(borne(5, 1_000), 135);
+    assert_eq!([0, 1_000, 2_000].map(borne), [150, 390, 150]);
 }
 
 #[test]
@@ -145,14 +156,14 @@ fn a_quiet_shard_and_a_new_process_are_in_no_hurry() {
 }
 
 #[test]
-fn a_new_process_goes_by_its_own_delays_as_soon_as_its_shard_is_brisk() {
-    let timeouts = [5, 30].map(|block_interval| {
+fn a_new_process_soon_goes_by_its_own_delays() {
+    let timeouts = [1_000, 2_400].map(|span| {
         let mut follower = Follower::new(20, 1_000);
         follower.detector = FailureDetector::new(ms(60), follower.now);
-        follower.follow(1_000, block_interval);
+        follower.follow(span, 5);
         follower.detector.timeout()
     });
-    assert_eq!(timeouts, [ms(60), ms(200)]);
+    assert_eq!(timeouts, [ms(200), ms(60)]);
 }
 
 #[test]
@@ -166,11 +177,14 @@ fn a_leaders_own_silences_teach_nothing() {
 }
 
 #[test]
-fn our_own_delays_make_us_patient_for_a_few_seconds() {
+fn our_own_recurring_delays_make_us_patient_for_a_few_seconds() {
     let disturbances: [fn(&mut Follower); 2] = [|it| it.vote(30), |it| it.detector.woke(ms(30), it.now)];
     for disturb in disturbances {
         let mut follower = Follower::new(20, 5);
-        disturb(&mut follower);
+        for _ in 0..3 {
+            follower.follow(400, 5);
+            disturb(&mut follower);
+        }
         follower.follow(2_400, 5);
         assert_eq!(follower.detector.timeout(), ms(160));
         follower.follow(2_700, 5);
@@ -253,9 +267,9 @@ fn a_leader_that_leaves_most_fares_to_its_followers_goes_at_once_but_only_twice_
 
 #[test]
 fn a_leader_sends_quick_heartbeats_only_while_its_followers_may_expect_them() {
-    let silences =
-        [5, 10, 45, 70, 1_000].map(|interval| Follower::new(20, interval).detector.max_silence().as_millis());
-    assert_eq!(silences, [15, 40, 40, 66, 66]);
+    let cases = [(5, Pressure::Low), (45, Pressure::Moderate), (70, Pressure::High), (1_000, Pressure::Low)];
+    let silences = cases.map(|(interval, it)| Follower::new(20, interval).detector.max_silence(it).as_millis());
+    assert_eq!(silences, [15, 35, 35, 66]);
 }
 
 #[test]

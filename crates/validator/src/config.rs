@@ -6,9 +6,8 @@ use std::time::Duration;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// L3: the least for which a leader of a busy shard may be silent before it is suspected. It grows by itself
-    /// on a wide network or a slow machine, and is at least 200 in a quiet shard. While blocks are under 10 ms apart,
-    /// heartbeats are quicker, and three quarters of it are enough.
+    /// L3: a leader of a busy shard may be silent for three quarters of this before it is suspected. It grows by itself
+    /// on a wide network or a slow machine, and is at least 200 in a quiet shard.
     pub leader_timeout_ms: u32,
     /// The longest that a leader waits for the last two votes before it starts the second round, when both came in
     /// time just before. At 0 the second round always runs.
@@ -86,18 +85,18 @@ impl Default for Config {
 }
 
 impl Config {
-    pub(crate) fn spacing(&self) -> flow::Spacing {
-        let (shortest, longest) = (millis(self.shortest_block_interval_ms), millis(self.longest_block_interval_ms));
-        flow::Spacing { factor: self.block_spacing_factor, shortest, longest }
-    }
-
     pub(crate) fn timing(&self) -> consensus::Timing {
         // L3: a fare that we forward may have to wait for the next block.
         let spacing = self.shortest_block_interval_ms.max(self.longest_block_interval_ms);
         let for_spacing = if spacing > 40 { spacing.min(100) * 2 } else { 10 };
+        let leader_timeout_ms = self.leader_timeout_ms.max(for_spacing);
+        // Clients turn to the followers after 500 ms at most, however long the timeout.
+        let [shortest, longest] = [self.shortest_block_interval_ms, self.longest_block_interval_ms]
+            .map(|setting| millis(setting.min((leader_timeout_ms / 2).clamp(40, 250))));
         consensus::Timing {
-            leader_timeout: millis(self.leader_timeout_ms.max(for_spacing)),
+            leader_timeout: millis(leader_timeout_ms),
             longest_lock_hold: millis(self.longest_lock_hold_ms),
+            spacing: flow::Spacing { factor: self.block_spacing_factor, shortest, longest },
         }
     }
 }

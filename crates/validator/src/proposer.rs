@@ -1,17 +1,18 @@
 //! L1: when a leader makes a block, and what goes in it.
 
-use crate::Config;
 use crate::clients::ClientService;
 use crate::outbox::Outbox;
 use crate::relay::{Relay, WithAttestations};
 use crate::storage::block_tree::BlockTree;
 use consensus::Replica;
-use flow::Pacer;
-use flow::tuning::EARLY_BLOCK_INTERVAL;
 use protocol::{AlreadyChecked, Entry, HintCollector, Moment, Now, Rejoin, SEATS, Verifier};
+use std::time::Duration;
 
+/// L2: between the blocks that go ahead of a view's first lock. All clients resend at once, and the first must not cost the rest a turn.
+const EARLY_BLOCK_INTERVAL: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
 pub struct Proposer {
-    pub pacer: Pacer,
     rejoins: [Option<Rejoin>; SEATS],
     /// L2: when the next block may go, for as long as the view is opening.
     early_turn: Moment,
@@ -25,14 +26,6 @@ pub struct Sources<'a> {
 }
 
 impl Proposer {
-    pub fn new(config: &Config) -> Self {
-        Self {
-            pacer: Pacer::new(config.spacing(), config.timing().leader_timeout),
-            rejoins: Default::default(),
-            early_turn: Moment(0),
-        }
-    }
-
     /// The rejoin's signature must have been checked.
     pub fn offer_rejoin(&mut self, rejoin: Rejoin) {
         let seat = rejoin.seat.index();
@@ -45,7 +38,7 @@ impl Proposer {
         let move_waits = blocks.chain().get(&parent.hash).is_some_and(|parent| parent.has_batch_due());
         let others_wait = move_waits || relay.has_arrivals() || self.rejoins.iter().any(Option::is_some);
         let work_at = if others_wait { Moment(0) } else { clients.pool.ready_at().min(clients.docket.ready_at()) };
-        let turn = self.pacer.next_turn(clients.pool.queued(), replica.rounds());
+        let turn = replica.pacer().next_turn(clients.pool.queued());
         let turn = if replica.voting().is_open() { turn } else { self.early_turn };
         work_at.max(turn).max(blocks.intake.next_turn()).min(replica.idle_block_due())
     }
@@ -62,11 +55,12 @@ impl Proposer {
         if now.moment < self.deadline(replica, blocks, clients, relay) {
             return;
         }
-        self.pacer.tried(now.moment);
+        replica.pacer_mut().tried(now.moment);
+        let pacer = replica.pacer();
         self.early_turn = now.moment + EARLY_BLOCK_INTERVAL;
-        clients.pool.throttle(self.pacer.is_congested(replica.rounds()), blocks.intake.spare_beside(0));
+        clients.pool.throttle(pacer.is_congested(), blocks.intake.spare_beside(0));
         clients.pool.limit.is_throttled = blocks.intake.is_strained() && clients.pool.saturation.is_reached(now.moment);
-        clients.pool.limit.full_block = self.pacer.full_block();
+        clients.pool.limit.window = pacer.window();
         let (Some(parent), Some(seat)) = (replica.next_parent(blocks), replica.seat()) else { return };
         clients.pool.end_grace_by(now.moment + replica.resend_interval().min(replica.timeout() / 4));
         let chain = blocks.chain();
@@ -75,7 +69,7 @@ impl Proposer {
         let collector = HintCollector::new(verifier);
         let (bringers, attestations) = relay.arrivals.attestations(chain, now.moment);
         let verifier = &WithAttestations::new(&collector, attestations);
-        let room = self.pacer.room().min(blocks.intake.room());
+        let room = pacer.room().min(blocks.intake.room());
         let mut taken = clients.take(room, verifier, now.moment, out);
         for (&forger, _) in bringers.iter().zip(verifier.verdicts()).filter(|(_, holds)| !**holds) {
             relay.arrivals.shun(forger, now.moment);
@@ -86,7 +80,7 @@ impl Proposer {
         if slices > 0 {
             let weight: usize = taken.iter().map(|(_, it)| it.weight()).sum();
             clients.pool.spare_at_least(blocks.intake.spare_beside(slices).transfers.saturating_sub(weight));
-            let more = self.pacer.room().min(blocks.intake.room_beside(slices)).saturating_sub(weight);
+            let more = pacer.room().min(blocks.intake.room_beside(slices)).saturating_sub(weight);
             taken.extend(clients.take(more, verifier, now.moment, out));
         }
         let entries: Vec<_> = taken.iter().map(|(_, transfer)| Entry::from(transfer.clone())).collect();
@@ -108,14 +102,12 @@ impl Proposer {
 
         if !draft.is_empty() || parent.has_batch_due() || now.moment >= replica.idle_block_due() {
             let executed = draft.finish();
-            let most = self.pacer.max_subscribers(replica.rounds());
+            let most = pacer.max_subscribers();
             let subscribers = clients.subscribers.name(&executed, |id| clients.pool.waiters(id), most);
             let block = blocks.hold(executed);
             blocks.intake.proposed(&block);
             relay.proposed(&block, now.moment);
-            self.pacer.proposed(block.header.height, block.body.weight(), now.moment);
-            let lock_waits_until = self.pacer.lock_waits_until(replica.rounds());
-            replica.propose(block, collector.finish(), subscribers, lock_waits_until, now.moment);
+            replica.propose(block, collector.finish(), subscribers, now.moment);
         }
     }
 }

@@ -73,7 +73,7 @@ fn a_splits_receipt_is_made_of_ballots_alone() {
     // L1: ballots go to clients only where that saves a long trip.
     network.machines.values_mut().for_each(|machine| machine.delay = millis(10));
     network.until("the leader has measured that", |it| {
-        it.validator(it.leader(A)).unwrap().replica().rounds().round_trip >= millis(20)
+        it.validator(it.leader(A)).unwrap().replica().peers().least_round_trip() >= millis(20)
     });
     network.retell = Box::new(|_, reply| if let Reply::Settled { .. } = reply { vec![] } else { vec![reply] });
     let fare = sign(&network, rider, CARD, split);

@@ -5,7 +5,6 @@
 
 use super::Replica;
 use super::follow::{MAX_WAITING, insert_bounded};
-use flow::tuning::FAR_ROUND_TRIP;
 use protocol::wire::{Audience, ConsensusMessage, MAX_SUBSCRIBERS, Subscriber};
 use protocol::{BallotBox, Height, Kind, Moment, QUORUM, Seat, SignedStatement, Statement};
 use std::collections::BTreeMap;
@@ -18,11 +17,6 @@ pub(super) struct Audiences {
 }
 
 impl Replica {
-    /// Whether a trip across the network takes longer than the extra packets that would save it.
-    pub(super) fn is_far(&self) -> bool {
-        self.peers.least_round_trip() >= FAR_ROUND_TRIP
-    }
-
     pub(super) fn name_audience(&mut self, audience: Audience) {
         self.send(self.others(), ConsensusMessage::Audience(audience.clone()));
         self.on_audience(self.leader(), audience);
@@ -53,7 +47,7 @@ impl Replica {
     pub(super) fn goes_to_all(&self, signed: &Statement) -> bool {
         match signed.kind {
             Kind::Vote => self.audience(signed).is_some_and(|audience| audience.all_seats),
-            Kind::Open => self.is_far(),
+            Kind::Open => self.pacer.is_far(),
             Kind::Commit | Kind::Propose => false,
         }
     }

@@ -5,9 +5,9 @@
 //! If those have all fallen back with it, only another shard can tell.
 
 use super::Replica;
+use crate::FLOOR_PATIENCE_AT_START;
 use crate::restart::RollCall;
 use crate::{Blocks, Floors};
-use flow::tuning::FLOOR_PATIENCE_AT_START;
 use protocol::wire::{ConsensusMessage, ValidatorState};
 use protocol::{BlockId, Height, Moment, Report, Seat, WEAK_QUORUM, WINDOW};
 use std::collections::BTreeSet;

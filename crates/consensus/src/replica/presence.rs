@@ -29,6 +29,7 @@ pub(super) struct Presence {
     pub due: Moment,
     roll_call_due: Moment,
     gossip_due: Moment,
+    greets_often_until: Moment,
     /// When all our followers last heard from us.
     pub led_at: Moment,
     /// When we last heard of a new final block.
@@ -60,6 +61,7 @@ impl Presence {
             due: Moment::NEVER,
             roll_call_due: now,
             gossip_due: now,
+            greets_often_until: now,
             led_at: now,
             final_at: now,
         }
@@ -79,9 +81,13 @@ impl Presence {
         self.phase = Phase::Done;
     }
 
-    /// L3: a leader that is sending anyway lets its followers time it, several times a second.
+    /// L3: a leader that is sending anyway lets its followers time it, several times a second. It is quickest while its
+    /// shard is brisk, and just after, since a leader that has turned slow looks like pressure at first.
     pub fn greet_now_and_then(&mut self, is_brisk: bool, now: Moment) {
-        let interval = GOSSIP_INTERVAL / if is_brisk { 25 } else { 5 };
+        if is_brisk {
+            self.greets_often_until = now + GOSSIP_INTERVAL / 2;
+        }
+        let interval = GOSSIP_INTERVAL / if now < self.greets_often_until { 25 } else { 5 };
         if self.gossip_due.since(now) < GOSSIP_INTERVAL - interval {
             self.gossip_due = now;
         }
@@ -287,6 +293,7 @@ impl Replica {
         self.peers.time_heartbeat(from, heartbeat, now);
         self.detector
             .set_round_trip(RoundTrip { usual: self.peers.round_trip(), least: self.peers.least_round_trip() });
+        self.pacer.set_round_trip(self.peers.least_round_trip());
         if heartbeat.epoch == self.voting.epoch() && heartbeat.view < self.voting.view() {
             self.show_view([from]);
         }
@@ -296,7 +303,7 @@ impl Replica {
     }
 
     fn heartbeat_due(&self) -> Moment {
-        let leader_due = self.presence.led_at + self.detector.max_silence();
+        let leader_due = self.presence.led_at + self.detector.max_silence(self.pacer.pressure());
         match self.seat {
             None => Moment::NEVER,
             Some(_) if self.is_leader() => self.presence.gossip_due.min(leader_due),

@@ -2,9 +2,11 @@
 //! lost disk (R4), so with intact disks it is as safe as a full one.
 
 use super::Replica;
-use flow::tuning::LEAVE_OUT_WHEN_SILENT_FOR;
 use protocol::{FAULTS, Moment, PublicKey, SEATS, Seat};
 use std::time::Duration;
+
+/// R8: a short muster leaves out a peer from which nothing has come for this long. One that runs speaks every second.
+const LEAVE_OUT_WHEN_SILENT_FOR: Duration = Duration::from_secs(10);
 
 /// A muster calls more often than this. So a longer step is a pause of our own, and no silence of a peer's.
 const MAX_STEP: Duration = Duration::from_millis(500);

@@ -63,7 +63,9 @@ impl Replica {
         if self.suspects(now).filter(|&(seat, _)| Some(seat) != self.seat).count() >= WEAK_QUORUM {
             self.change.conviction.get_or_insert(self.change.suspecting.unwrap_or(Reason::Joined));
         }
-        self.detector.set_followers_delay(self.peers.second_worst_delay(leader, now));
+        // Whoever runs speaks in a change of view.
+        let called_at = self.detector.view_began() - self.detector.timeout();
+        self.detector.set_followers_delay(self.peers.second_worst_delay(leader, called_at, now));
         let (crawling, gone) = self.peers.crawling_and_gone(self.others(), now);
         self.detector.set_crawling_peers(crawling, gone);
         let overdue = self.detector.verdict(leading, now).map(Reason::from);
@@ -83,7 +85,8 @@ impl Replica {
             let slow = slow && !self.detector.bears_with_crawling_leader();
             gone.then_some(Reason::Unreachable).or(slow.then_some(Reason::Slow)).filter(|_| judge_presence)
         };
-        self.change.conviction.or(evident).or(overdue).or(self.change.grievance)
+        let hands_back = self.wishes_to_hand_back(now).then_some(Reason::HandsBack);
+        self.change.conviction.or(evident).or(overdue).or(self.change.grievance).or(hands_back)
     }
 
     fn voice_suspicion(&mut self, reason: Reason, now: Moment) {
@@ -149,6 +152,7 @@ impl Replica {
             return;
         }
         self.evidence.end_turn(last_leader);
+        self.note_lost_leader(last_leader, now);
         let failed = self.change.suspecting.map_or(Some(Duty::Finality), Reason::duty);
         self.detector.view_changed(failed, self.peers.heard_at(self.leader()), now);
         self.announce_final();

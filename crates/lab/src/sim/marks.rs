@@ -267,7 +267,7 @@ impl Marks {
         let (voting, tip) = (validator.replica().voting(), validator.chain().tip());
         let watched = self.machines.entry(who.machine).or_default();
         (watched.is_open, watched.origin) = (voting.is_open(), Some(validator.chain().origin()));
-        self.mark(Mark::BriskViewChange, !voting.is_open() && validator.replica().detector().is_brisk());
+        self.mark(Mark::BriskViewChange, !voting.is_open() && validator.replica().detector().is_busy());
         self.mark(Mark::StoppedVoter, voting.has_stopped());
         self.mark(Mark::FullWindow, voting.is_open() && !voting.has_stopped() && voting.next_parent().is_none());
         let height = self.honest_height.entry(who.shard).or_default();

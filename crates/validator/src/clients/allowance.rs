@@ -1,7 +1,7 @@
 //! M7: how much of our time one client may take with work that makes no block.
 
+use crate::rations::RATE_LIMIT_BURST as BURST;
 use flow::TokenBucket;
-use flow::tuning::RATE_LIMIT_BURST as BURST;
 use protocol::Moment;
 use std::time::Duration;
 

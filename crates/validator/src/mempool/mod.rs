@@ -170,7 +170,9 @@ impl Mempool {
         self.len() + kept < CAPACITY
             && within_share
             && if self.is_leading {
-                self.limit.admits(ahead.min(self.ready.len()), own, now)
+                // Each of the other connections may have one more ahead of it.
+                let turns = self.ready.turns_per_turn_of(source);
+                self.limit.admits((ahead + turns.saturating_sub(1)).min(self.ready.len()), own, now)
             } else {
                 self.saturation.admits(client.key(), now)
             }

@@ -5,7 +5,7 @@ use super::{OVERLOADED_EXCESS, Relay};
 use crate::outbox::Outbox;
 use chain::Chain;
 use consensus::Replica;
-use protocol::wire::{self, PeerMessage};
+use protocol::wire::{self, Leadership, PeerMessage};
 use protocol::{FAULTS, Moment, PublicKey, Seat, ShardId, Verifier, ViewProof};
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ impl Relay {
 
     /// Asks the seats that would lead next, one at each review. Each may cost a handshake, so a slow machine does not.
     pub(super) fn ask_for_views(&mut self, replica: &Replica, chain: &Chain, now: Moment, out: &mut Outbox) {
-        if !replica.is_leader() || replica.rounds().congestion.excess() > OVERLOADED_EXCESS {
+        if !replica.is_leader() || replica.pacer().excess() > OVERLOADED_EXCESS {
             return;
         }
         for (&peer, outflow) in &mut self.outflows {
@@ -41,6 +41,19 @@ impl Relay {
                 let (epoch, view) = outflow.seen.max((committee.epoch, Default::default()));
                 out.send(committee.key(seat), PeerMessage::Relay(wire::Relay::WantView(epoch, view)));
             }
+        }
+    }
+
+    /// A new leader greets us. It is asked to prove its view, once for each view that we see.
+    pub fn ask_claimant(&mut self, (peer, seat, key): (ShardId, Seat, PublicKey), claim: Leadership, out: &mut Outbox) {
+        if let Some(outflow) = self.outflows.get_mut(&peer)
+            && claim.leader == seat
+            && (claim.epoch, claim.view) > outflow.seen.max((claim.epoch, Default::default()))
+            && outflow.claimants_asked[seat.index()].replace(outflow.seen) != Some(outflow.seen)
+        {
+            outflow.owes_view = Some(seat);
+            let (epoch, view) = outflow.seen.max((claim.epoch, Default::default()));
+            out.send(key, PeerMessage::Relay(wire::Relay::WantView(epoch, view)));
         }
     }
 

@@ -40,10 +40,9 @@ impl Validator {
             if !leads_on {
                 self.blocks.intake.begin_view();
                 if self.replica.is_leader() {
-                    self.relay.take_over(self.replica.rounds().congestion.excess(), now.moment);
+                    self.relay.take_over(self.replica.pacer().excess(), now.moment);
                 }
             }
-            self.proposer.pacer.begin_view();
             self.relay.begin_view(now.moment);
             self.rejoin_due = now.moment;
         }
@@ -89,9 +88,8 @@ impl Validator {
             }
         }
         self.retention.heed_rules(self.blocks.chain(), &mut self.out);
-        self.proposer.pacer.finalized(self.blocks.tip().height, self.replica.rounds(), now);
-        self.clients.pool.limit.has_run_dry = self.proposer.pacer.is_idle() && self.clients.pool.queued() == 0;
-        let interval = self.proposer.pacer.interval(self.replica.rounds());
+        self.clients.pool.limit.has_run_dry = self.replica.has_nothing_in_flight() && self.clients.pool.queued() == 0;
+        let interval = self.replica.pacer().interval();
         self.relay.block_interval = (!self.blocks.intake.is_strained()).then_some(interval);
         self.forwarder.finalized(&self.clients, &self.replica, self.blocks.chain(), now);
         self.clients.reads.retry(self.blocks.chain(), &mut self.out);

@@ -5,11 +5,7 @@ use crate::clients::Work;
 use crate::rations::Rationed;
 use crate::{ClientId, Event, Output};
 use chain::Chain;
-use consensus::Floors;
-use flow::tuning::{
-    FLOOR_CALL_INTERVAL, FLOOR_CALL_WHEN_STILL_FOR, FLOOR_PATIENCE, FLOOR_PATIENCE_AGAIN, FLOOR_PATIENCE_AT_START,
-    FLOOR_REFRESH_INTERVAL,
-};
+use consensus::{FLOOR_PATIENCE_AT_START, Floors};
 use protocol::wire::{FloorMessage, PeerMessage, Refusal, Reply, Witnessed};
 use protocol::{Committee, Height, Invalid, Moment, PublicKey, QUORUM, SEATS, Seat, ShardId, StreamCounts};
 use std::collections::{BTreeMap, VecDeque};
@@ -17,6 +13,17 @@ use std::time::Duration;
 
 /// After a general power cut every validator dials every other, so each calls only so many at a time.
 const CALLS_AT_A_TIME: usize = 4 * SEATS;
+/// R7: a validator in doubt calls for floors once nothing has become final for this long. An idle shard takes half of it.
+const FLOOR_CALL_WHEN_STILL_FOR: Duration = Duration::from_secs(2);
+/// R7: between two batches of calls for floors. The validators of 48 shards are all called within 2.4 s.
+const FLOOR_CALL_INTERVAL: Duration = Duration::from_millis(200);
+/// R7: how long silent shards and archives are waited for. It is what each of them, when down, adds to a power cut.
+const FLOOR_PATIENCE: Duration = Duration::from_secs(10);
+/// R7: the turn that those who were silent for all that time get in each later muster of the same doubt. An archive that is
+/// back speaks within 2 s of a shard's last block.
+const FLOOR_PATIENCE_AGAIN: Duration = Duration::from_secs(3);
+/// R7: while the doubt lasts, a validator that has answered is called again this often, since a slice may reach it later.
+const FLOOR_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The calls of one spell of doubt, in rounds.
 #[derive(Default)]

@@ -232,7 +232,7 @@ impl Validator {
             archive_reports: ArchiveReports::default(),
             clients: ClientService::new(config.payer_rate, config.shard_rate),
             arrived: Vec::new(),
-            proposer: Proposer::new(config),
+            proposer: Proposer::default(),
             forwarder: Forwarder::new(config),
             relay: Relay::new(millis(config.slice_interval_ms)),
             catch_up: CatchUp::new(config.catch_up_gently, chain),

@@ -12,7 +12,7 @@ use std::time::Duration;
 fn far_shard() -> Shard {
     let mut shard = Shard::honest();
     shard.tamper(|_, _, _| Some(Duration::from_millis(10)));
-    while shard.validator(0).replica().rounds().round_trip < Duration::from_millis(20) {
+    while shard.validator(0).replica().peers().least_round_trip() < Duration::from_millis(20) {
         shard.wait(Duration::from_secs(1));
     }
     shard

@@ -147,5 +147,5 @@ fn a_first_leader_that_is_back_from_a_restart_leads_again() {
     (0..3).for_each(|_| shard.wait(Duration::from_secs(20)));
     assert!(shard.validator(first.index()).replica().is_active());
     let leader = shard.status(1).leadership.leader;
-    fixtures::expected_failure("K48", "still leads", || assert!(leader == first, "{leader:?} still leads"));
+    assert!(leader == first, "{leader:?} still leads");
 }

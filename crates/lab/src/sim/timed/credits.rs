@@ -21,7 +21,5 @@ fn with_room_every_stream_is_served_sooner_than_the_setting_asks() {
 fn what_a_silent_leader_was_sent_goes_to_the_next_ahead_of_other_streams() {
     let spacing = "--set shortest_block_interval_ms=30 --set longest_block_interval_ms=30";
     let longest = credits("max", spacing, "1000,pause,0,leader,");
-    protocol::fixtures::expected_failure("timed-2", "the slowest credit", || {
-        assert!(longest <= 700.0, "the slowest credit takes {longest} ms");
-    });
+    assert!(longest <= 700.0, "the slowest credit takes {longest} ms");
 }

@@ -29,6 +29,8 @@ pub struct Counts {
     /// Of the ledger shards.
     blocks: BTreeSet<protocol::Hash>,
     views: BTreeSet<(ShardId, Epoch, View)>,
+    /// The pacer's, at each of those blocks.
+    windows: Vec<usize>,
     /// From a restart to the first vote, over the whole run.
     first_votes: Vec<(Moment, Wait)>,
 }
@@ -54,6 +56,8 @@ pub struct Figures {
     /// The views that any validator entered, whether or not a block became final in them.
     pub view_changes: u64,
     pub block_interval_ms: f64,
+    /// How many entries leaders let await their votes: the `least`, the `median` and the `most`, over all blocks.
+    pub window_entries: BTreeMap<&'static str, usize>,
     pub per_fare: BTreeMap<&'static str, f64>,
     /// The waits of the taps of each second of the load, the window or not.
     pub wait_ms_by_second: Vec<Percentiles>,
@@ -62,6 +66,7 @@ pub struct Figures {
 impl World {
     pub(super) fn watch_outputs(&mut self, machine: usize, outputs: &[Output]) {
         let (now, shard) = (self.now(), self.machines[machine].who.shard);
+        let entries = self.machines[machine].validator().map(|it| it.replica().pacer().window());
         let super::Timed { counts, wires, script, window, .. } = self.timed();
         let conditions = &mut wires.conditions[machine];
         conditions.is_mute |= conditions.gagged && outputs.iter().any(is_fast_receipt);
@@ -73,7 +78,8 @@ impl World {
                 Output::Send(_, PeerMessage::Consensus(ConsensusMessage::Proposal(it)))
                     if window.contains(&now) && shard != ShardId::GOVERNANCE =>
                 {
-                    counts.blocks.insert(it.ballot.statement.block.hash);
+                    let is_new = counts.blocks.insert(it.ballot.statement.block.hash);
+                    counts.windows.extend(entries.filter(|_| is_new));
                 }
                 Output::Send(_, PeerMessage::Consensus(ConsensusMessage::SignedStatement(it)))
                     if it.statement.kind == Kind::Vote =>
@@ -86,7 +92,7 @@ impl World {
     }
 
     pub(super) fn figures(mut self) -> Figures {
-        let super::Timed { window, counts, taps, script, .. } = *self.timed.take().expect("the run is timed");
+        let super::Timed { window, mut counts, taps, script, .. } = *self.timed.take().expect("the run is timed");
         let of = |is_wanted: fn(Op) -> bool| {
             Vec::from_iter(taps.ended.iter().filter(|it| is_wanted(it.op) && window.contains(&it.tapped)))
         };
@@ -111,7 +117,14 @@ impl World {
         let restarts = Vec::from_iter(
             votes.map(|(at, vote_ms)| Restart { started_ms: at.since(LOAD_BEGINS).as_millis() as u64, vote_ms }),
         );
+        counts.windows.sort_unstable();
+        let windows = [
+            ("least", counts.windows.first()),
+            ("median", counts.windows.get(counts.windows.len() / 2)),
+            ("most", counts.windows.last()),
+        ];
         Figures {
+            window_entries: windows.into_iter().filter_map(|(name, it)| Some((name, *it?))).collect(),
             verdict: if self.checks.violation.is_some() { Ruling::Violated } else { Ruling::Passed },
             violations: self.checks.violation.iter().map(ToString::to_string).collect(),
             pays: outcomes.into_iter().chain([("offered", pays.len() as u64)]).collect(),

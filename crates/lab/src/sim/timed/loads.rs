@@ -2,7 +2,6 @@
 
 use super::Figures;
 use super::tests::{figures, try_to_play};
-use protocol::fixtures::expected_failure;
 use std::fmt::Write;
 
 /// Of an upgraded network, which the busy payers below fill, and of a new one.
@@ -52,8 +51,8 @@ fn many_gateways_share_an_overloaded_shard_with_a_low_rate() {
     let options = "--shards 1 --set shard_rate=400 --wallets 10000 --rtt-ms 20 --rate 2000 --seconds 9 --from-ms 2000";
     let figures = try_to_play(options, "").unwrap();
     let p99 = figures.served_wait_ms.p99.ms().unwrap();
-    assert!(figures.violations.is_empty() && figures.final_per_s >= 360.0 && p99 <= 400.0, "{p99}\n{figures}");
-    expected_failure("surge-x1", "those served wait", || assert!(p99 <= 200.0, "those served wait {p99}"));
+    assert!(figures.violations.is_empty() && figures.final_per_s >= 360.0, "{figures}");
+    assert!(p99 <= 200.0, "those served wait {p99}");
 }
 
 #[test]
@@ -64,7 +63,7 @@ fn a_shard_with_a_low_rate_pays_every_fare_a_second_after_an_overload() {
     assert!(figures.wait_ms.p99.ms().unwrap() <= 200.0, "{figures}");
 }
 
-/// L3: clients excuse a leader for 10 s, since a liar can act an overload.
+/// L3: after 10 s clients ask the followers, since a liar can act an overload.
 #[test]
 fn a_long_overload_is_served_as_well_as_a_short_one() {
     let load = "--rate 6000 --seconds 17 --from-ms 9000";
@@ -72,9 +71,7 @@ fn a_long_overload_is_served_as_well_as_a_short_one() {
     let figures = try_to_play(&options, "").unwrap();
     assert!(figures.violations.is_empty(), "{figures}");
     assert_serves(2_700.0, &figures);
-    expected_failure("N4", "leaders were changed", || {
-        assert!(figures.view_changes == 0, "{} leaders were changed", figures.view_changes);
-    });
+    assert!(figures.view_changes == 0, "{} leaders were changed", figures.view_changes);
 }
 
 /// Two large batches outrun the rate. Those of 1,200 that follow, five times a second, are well within it.
@@ -93,17 +90,13 @@ fn batches_within_the_rate_are_paid_though_they_follow_an_overload() {
     assert!(figures.wait_ms.p99.ms().unwrap() <= 200.0, "{figures}");
 }
 
-/// The aim is 200 ms, and 280 holds what has been reached: see `journal/decisions/overload.md`.
 #[test]
 fn an_overloaded_machine_keeps_its_rate_and_its_leaders() {
     let [twice, five_times] =
         [12_000, 30_000].map(|rate| overloaded(&format!("--shards 1 --cores 1 --gateways 2 --rate {rate}")));
     assert!(five_times.final_per_s >= 0.9 * twice.final_per_s, "{twice}\n{five_times}");
     for served in [twice.served_wait_ms, five_times.served_wait_ms] {
-        assert!(served.p99.ms().unwrap() <= 280.0, "{served}");
-        expected_failure("timed-3", "those served wait", || {
-            assert!(served.p99.ms().unwrap() <= 200.0, "those served wait {served}");
-        });
+        assert!(served.p99.ms().unwrap() <= 200.0, "those served wait {served}");
     }
 }
 
@@ -131,7 +124,7 @@ fn a_shard_whose_syncs_are_slower_and_more_even_sends_its_locks_with_its_proposa
     let figures = figures(options, "1000,pause,all,4,");
     assert!(figures.view_changes == 0 && figures.wait_ms.max.ms().unwrap() < 600.0, "{figures}");
     for (name, bound) in [("syncs", 8.5), ("packets_between_validators", 45.0)] {
-        expected_failure("timed-1", "a block takes", || assert_a_block_takes_under(bound, name, &figures, 1.0));
+        assert_a_block_takes_under(bound, name, &figures, 1.0);
     }
 }
 
@@ -143,7 +136,7 @@ fn a_silent_follower_costs_a_full_machine_no_syncs_and_no_packets() {
     let figures = figures(options, "1000,pause,all,4,");
     assert!(figures.view_changes == 0 && figures.wait_ms.max.ms().unwrap() < 250.0, "{figures}");
     for (name, bound) in [("syncs", 7.5), ("packets_between_validators", 25.0)] {
-        expected_failure("timed-1", "a block takes", || assert_a_block_takes_under(bound, name, &figures, 3.0));
+        assert_a_block_takes_under(bound, name, &figures, 3.0);
     }
 }
 

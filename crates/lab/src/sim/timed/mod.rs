@@ -18,6 +18,8 @@ mod slowness;
 mod taps;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod windows;
 mod wires;
 
 pub use figures::Figures;

@@ -1,6 +1,6 @@
 //! L1, L3: disks and links that are far slower than advised cost time, and stop nothing.
 
-use super::tests::{figures, try_to_play};
+use super::tests::figures;
 use protocol::fixtures::expected_failure;
 
 /// Gates would otherwise give up early, as they do in any shard that is marked as stalled or says that it is busy.
@@ -29,11 +29,7 @@ fn so_are_they_if_fewer_crawl_and_the_rest_of_three_are_gone() {
 fn no_fare_is_given_up_when_a_site_is_lost_and_the_other_five_answer_unevenly() {
     let options = "--shards 1 --wallets 10000 --gateways 8 --rtt-ms 20 --rate 4200 --seconds 10 --from-ms 3000";
     figures(&format!("{options} --jitter-ms 2"), "3000,isolate,0,0+1,");
-    let figures = try_to_play(&format!("{options} --jitter-ms 20"), "3000,isolate,0,0+1,").unwrap();
-    assert!(figures.violations.is_empty(), "{figures}");
-    expected_failure("K45", "fares were given up", || {
-        assert!(figures.pays["unknown"] == 0, "{} fares were given up", figures.pays["unknown"]);
-    });
+    figures(&format!("{options} --jitter-ms 20"), "3000,isolate,0,0+1,");
 }
 
 /// The virtual clock has no shared disk. Syncs that take 40 ms for two seconds stand for one on which others save snapshots.
@@ -64,7 +60,7 @@ fn a_leader_that_hangs_just_after_slow_syncs_is_soon_replaced() {
     assert!(figures.wait_ms.max.ms().unwrap() < 2_000.0, "{figures}");
 }
 
-/// L3: followers allow a leader four times the worst delay that they have met lately.
+/// L3: followers allow a leader four times the worst delay that they keep meeting.
 #[test]
 fn one_slow_sync_does_not_lengthen_the_wait_for_a_paused_leader() {
     let options = "--shards 1 --wallets 10000 --merchants 500 --rtt-ms 20 --seconds 6 --from-ms 3800";
@@ -72,5 +68,5 @@ fn one_slow_sync_does_not_lengthen_the_wait_for_a_paused_leader() {
     let (disks, pause) = ("slow-disk,0,0+1+2+3+4+5+6", "4000,pause,0,leader,");
     assert!(longest(pause) <= 170.0);
     let wait = longest(&format!("3000,{disks},86 3050,{disks},0 {pause}"));
-    expected_failure("K59", "a fare waits", || assert!(wait <= 170.0, "a fare waits {wait} ms"));
+    assert!(wait <= 170.0, "a fare waits {wait} ms");
 }

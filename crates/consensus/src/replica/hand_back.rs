@@ -1,0 +1,51 @@
+//! L1: first leaders are spread over the servers, and their successors are not. So one that was lost gets the lead back.
+
+use super::Replica;
+use crate::Reason;
+use flow::Backoff;
+use protocol::{Moment, Seat};
+use std::time::Duration;
+
+/// For so long all seven must be well first. It doubles with each return, so a seat that keeps failing costs ever less.
+const WELL_FOR: Duration = Duration::from_secs(45);
+/// Views pass in turn, so it takes up to six changes. If too few of us wish for them, the wish lapses.
+const WISH_LASTS: Duration = Duration::from_secs(1);
+
+pub(super) struct HandBack {
+    owed_to: Option<Seat>,
+    well_since: Moment,
+    patience: Backoff,
+}
+
+impl Default for HandBack {
+    fn default() -> Self {
+        Self { owed_to: None, well_since: Moment(0), patience: Backoff::new(0, 8) }
+    }
+}
+
+impl Replica {
+    /// We are leaving a view. A leader that was there, and failed its duties, is owed nothing.
+    pub(super) fn note_lost_leader(&mut self, leader: Seat, now: Moment) {
+        let was_lost = matches!(self.change.suspecting, Some(Reason::Unreachable | Reason::Silent));
+        if was_lost && leader == self.committee.first_leader && self.hand_back.owed_to.is_none() {
+            (self.hand_back.owed_to, self.hand_back.well_since) = (Some(leader), now);
+        }
+    }
+
+    pub(super) fn wishes_to_hand_back(&mut self, now: Moment) -> bool {
+        let Some(seat) = self.hand_back.owed_to else { return false };
+        let is_well = |seat| self.peers.is_active(seat) && !self.peers.is_gone(seat, now);
+        let (all_are_well, has_the_lead) = (self.others().all(is_well), self.leader() == seat);
+        let state = &mut self.hand_back;
+        if !all_are_well {
+            state.well_since = now;
+        }
+        let due = state.well_since + state.patience.apply(WELL_FOR);
+        if has_the_lead || now >= due + WISH_LASTS {
+            state.owed_to = None;
+            state.patience.relax(WELL_FOR * 100, now);
+            state.patience.fail(now);
+        }
+        state.owed_to.is_some() && now >= due
+    }
+}

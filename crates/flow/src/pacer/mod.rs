@@ -1,0 +1,234 @@
+//! L1: the leader's one controller. It times the votes for its blocks, and decides how far apart blocks are, how much may
+//! be in flight, and where votes go. It takes nobody's word. See `journal/decisions/one-controller.md`.
+//!
+//! Each block costs seven syncs and a few dozen wake-ups, whatever is in it. So when disks and processors are busy, blocks
+//! go further apart. When they cannot keep up at all, the window fills, and the rest waits in the pool or is told `busy`.
+
+mod excess;
+mod window;
+
+use excess::Excess;
+use protocol::{Height, Moment, SEATS, Seat, WEAK_QUORUM, WINDOW};
+use std::collections::VecDeque;
+use std::time::Duration;
+use window::Window;
+
+/// No rider would notice closer blocks than this, and they would cost three times the processor time.
+const UNNOTICED: Duration = Duration::from_millis(4);
+/// From this much queueing on, the pressure is high.
+const LONG_QUEUE: Duration = Duration::from_micros(2_500);
+/// From this round trip on, ballots skip the leader. On a nearer network, the packets cost more than the trip saves.
+const FAR_ROUND_TRIP: Duration = Duration::from_millis(2);
+
+/// The operator's settings.
+#[derive(Clone, Copy, Debug)]
+pub struct Spacing {
+    /// Blocks are three times this, times the excess of a vote, apart. Beyond `longest`, twice this, times the queueing.
+    pub factor: u32,
+    pub shortest: Duration,
+    pub longest: Duration,
+}
+
+/// How short the shard is of processors and disks, and so what it spends on a shorter wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pressure {
+    /// Votes go to all seven at the first doubt.
+    Low,
+    /// They do so only while a seat is missing.
+    Moderate,
+    /// Spacing has run out. A block waits for the votes that are overdue, and its lock rides with the next proposal.
+    High,
+}
+
+pub struct Pacer {
+    spacing: Spacing,
+    /// To a quorum, by the network alone.
+    round_trip: Duration,
+    /// Of each follower's votes for our blocks.
+    votes: [Option<Excess>; SEATS],
+    /// Of our own ballots on their way to the disk. The network has no part in it.
+    own: Excess,
+    /// The third lowest of `votes`, which two liars can neither hide nor fake.
+    typical: Excess,
+    window: Window,
+    /// Our last few blocks, oldest first.
+    flights: VecDeque<Flight>,
+    answered: Height,
+    /// Whether some follower has voted for none of our last blocks.
+    lacks_a_seat: bool,
+    tried_at: Moment,
+}
+
+struct Flight {
+    height: Height,
+    proposed_at: Moment,
+    entries: usize,
+    /// Its own entries, and those that awaited their votes ahead of it.
+    load: usize,
+    has_voted: [bool; SEATS],
+}
+
+impl Pacer {
+    pub fn new(spacing: Spacing) -> Self {
+        let (round_trip, votes, own, typical, window, flights, answered, tried_at) = Default::default();
+        Self { spacing, round_trip, votes, own, typical, window, flights, answered, lacks_a_seat: false, tried_at }
+    }
+
+    pub fn set_round_trip(&mut self, to_quorum: Duration) {
+        self.round_trip = to_quorum;
+        if self.flights.is_empty() {
+            self.window.assume(to_quorum);
+        }
+    }
+
+    /// The blocks of the last view will get no more votes.
+    pub fn begin_view(&mut self) {
+        (self.votes, self.flights, self.answered) = Default::default();
+        self.window.begin_view();
+    }
+
+    /// A ballot of ours `took` so long to reach the disk.
+    pub fn released(&mut self, took: Duration, now: Moment) {
+        self.own.record(took, 0, now);
+        // A new leader has timed no votes, and must not take a full machine for an idle one.
+        if self.flights.is_empty() {
+            self.typical = Excess::like(&self.own);
+        }
+    }
+
+    /// It was time for a block, whether or not there was anything to put in it.
+    pub fn tried(&mut self, now: Moment) {
+        self.tried_at = now;
+    }
+
+    pub fn proposed(&mut self, height: Height, entries: usize, now: Moment) {
+        let load = self.load() + entries;
+        self.flights.push_back(Flight { height, proposed_at: now, entries, load, has_voted: [false; SEATS] });
+        self.flights.drain(..self.flights.len().saturating_sub(3 * WINDOW));
+    }
+
+    /// A follower's vote has come, in time or not.
+    pub fn voted(&mut self, seat: Seat, height: Height, now: Moment) {
+        let Some(flight) = self.flights.iter_mut().rfind(|flight| flight.height == height) else { return };
+        if std::mem::replace(&mut flight.has_voted[seat.index()], true) {
+            return;
+        }
+        let votes = self.votes[seat.index()].get_or_insert(Excess::like(&self.typical));
+        votes.record(now.since(flight.proposed_at), flight.entries, now);
+        let recent = self.flights.iter().rev().take(WINDOW);
+        let is_voting = |seat: &usize| recent.clone().any(|flight| flight.has_voted[*seat]);
+        let mut all = [None; SEATS];
+        (0..SEATS).filter(is_voting).for_each(|seat| all[seat] = self.votes[seat]);
+        all.sort_unstable_by_key(|it| it.map_or(Duration::MAX, |it| it.get()));
+        self.typical = all[WEAK_QUORUM - 1].unwrap_or(self.typical);
+        self.lacks_a_seat = all[SEATS - 2].is_none();
+    }
+
+    /// A quorum has voted for the block, and so for all below it.
+    pub fn answered(&mut self, height: Height, now: Moment) {
+        let flight = self.unanswered().find(|flight| flight.height == height);
+        if let Some(&Flight { load, proposed_at, .. }) = flight {
+            self.window.answered(load, now.since(proposed_at), now);
+        }
+        self.answered = self.answered.max(height);
+    }
+
+    fn unanswered(&self) -> impl Iterator<Item = &Flight> {
+        self.flights.iter().rev().take_while(|flight| flight.height > self.answered)
+    }
+
+    fn load(&self) -> usize {
+        self.unanswered().map(|flight| flight.entries).sum()
+    }
+
+    /// By how much a typical follower's vote is later than its quickest.
+    pub fn excess(&self) -> Duration {
+        self.typical.get()
+    }
+
+    /// As much of that as queues like our own explain. The rest is the network's jitter, which fewer blocks would not lessen.
+    fn queueing(&self) -> Duration {
+        self.excess().min(self.own.get() * 2)
+    }
+
+    /// The spacing that the machines ask for.
+    fn for_machines(&self) -> Duration {
+        let Spacing { factor, longest, .. } = self.spacing;
+        // Our ballots miss the wait to be woken, so they understate a queue. But if they meet none, most is the network's.
+        let ours = self.excess().min(self.own.get() * 4 + UNNOTICED / 4);
+        (ours * 3 * factor).min(longest).max((self.queueing() * 2 * factor).min(longest * 2))
+    }
+
+    pub fn interval(&self) -> Duration {
+        let closest = UNNOTICED.min(self.typical.quickest() * self.spacing.factor).min(self.spacing.longest);
+        // A window of blocks must last for a round trip.
+        let for_network = self.round_trip * 2 / WINDOW as u32;
+        // A block that needs a second round then waits for the next, so that must come sooner.
+        let is_chained = self.lacks_a_seat && self.pressure() == Pressure::High;
+        let for_machines = if is_chained { self.spacing.longest } else { self.for_machines() };
+        for_machines.max(closest).max(for_network).max(self.spacing.shortest)
+    }
+
+    pub fn pressure(&self) -> Pressure {
+        match self.for_machines().max(self.spacing.shortest) {
+            interval if interval <= 2 * UNNOTICED => Pressure::Low,
+            _ if self.queueing() < LONG_QUEUE => Pressure::Moderate,
+            _ => Pressure::High,
+        }
+    }
+
+    /// When a block may be made, if this many transfers wait.
+    pub fn next_turn(&self, waiting: usize) -> Moment {
+        let turn = self.tried_at + self.interval();
+        let is_overdue = |oldest: &Flight| oldest.proposed_at + self.round_trip <= turn;
+        // A sliver of a block would cost as much as a whole one.
+        if self.load() > 0 && self.room() < waiting.clamp(1, self.full_block()) {
+            Moment::NEVER
+        } else if waiting >= self.full_block() {
+            Moment(0)
+        } else if self.pressure() == Pressure::High && self.unanswered().last().is_some_and(is_overdue) {
+            Moment::NEVER
+        } else {
+            turn
+        }
+    }
+
+    /// Whether votes are late by a good part of the longest interval.
+    pub fn is_congested(&self) -> bool {
+        self.excess() > self.spacing.longest / 4
+    }
+
+    /// So many transfers wait for no interval.
+    fn full_block(&self) -> usize {
+        self.window.full_block()
+    }
+
+    /// How many transfers the next block may take.
+    pub fn room(&self) -> usize {
+        self.window.room(self.load())
+    }
+
+    /// How many entries may await their votes.
+    pub fn window(&self) -> usize {
+        self.window.limit()
+    }
+
+    /// Until when the newest block's lock waits for the next proposal, so that commits share the votes' syncs and packets.
+    pub fn lock_waits_until(&self) -> Option<Moment> {
+        (self.pressure() == Pressure::High).then(|| self.tried_at + self.interval())
+    }
+
+    /// Whether a trip across the network takes longer than the extra packets that would save it.
+    pub fn is_far(&self) -> bool {
+        self.round_trip >= FAR_ROUND_TRIP
+    }
+
+    /// To how many clients of a block the ballots may go. Each costs seven packets, which must not add to a machine's queues.
+    pub fn max_subscribers(&self) -> usize {
+        match self.interval() {
+            _ if !self.is_far() => 0,
+            interval if interval > self.round_trip => 2,
+            _ => usize::MAX,
+        }
+    }
+}

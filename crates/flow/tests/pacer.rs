@@ -1,0 +1,112 @@
+//! L1, on lists of timestamps. All times are in milliseconds.
+
+use protocol::{Height, Moment, Seat};
+use ridgeline_flow::{Pacer, Pressure, Spacing};
+use std::time::Duration;
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+struct Leader {
+    pacer: Pacer,
+    now: Moment,
+    height: Height,
+}
+
+impl Leader {
+    fn new(round_trip: u64) -> Self {
+        let mut pacer = Pacer::new(Spacing { factor: 6, shortest: ms(0), longest: ms(30) });
+        pacer.set_round_trip(ms(round_trip));
+        Self { pacer, now: Moment(0), height: Height(0) }
+    }
+
+    /// One block, for which each follower's vote takes so long.
+    fn round(&mut self, entries: usize, votes: [u64; 6]) {
+        self.height = self.height.next();
+        self.pacer.tried(self.now);
+        self.pacer.proposed(self.height, entries, self.now);
+        (1..).zip(votes).for_each(|(seat, took)| self.pacer.voted(Seat::new(seat), self.height, self.now + ms(took)));
+        let mut sorted = votes;
+        sorted.sort_unstable();
+        self.now += ms(sorted[3]);
+        self.pacer.answered(self.height, self.now);
+    }
+
+    /// Every second vote is `late`, and every second ballot of our own.
+    fn after(round_trip: u64, entries: usize, late: [u64; 6], own_late: u64) -> Self {
+        let mut leader = Self::new(round_trip);
+        for odd in (0..400).map(|it| it % 2) {
+            leader.round(entries, late.map(|it| round_trip + 2 + it * odd));
+            leader.pacer.released(ms(1 + own_late * odd), leader.now);
+        }
+        leader
+    }
+
+    /// The interval, and whether any number of clients get ballots.
+    fn decisions(&self) -> (u128, bool) {
+        (self.pacer.interval().as_millis(), self.pacer.max_subscribers() == usize::MAX)
+    }
+
+    /// The window after so many blocks that are as full as it allows.
+    fn fill(&mut self, blocks: usize, round: impl Fn(usize) -> u64) -> usize {
+        for _ in 0..blocks {
+            let entries = self.pacer.room();
+            self.round(entries, [round(entries); 6]);
+        }
+        self.pacer.window()
+    }
+}
+
+#[test]
+fn a_busier_machine_gets_fewer_blocks_and_fewer_packets() {
+    let decisions = [1, 3, 10, 24].map(|late| Leader::after(20, 10, [late; 6], late).decisions());
+    assert_eq!(decisions, [(5, true), (12, true), (51, false), (60, false)]);
+}
+
+#[test]
+fn queues_on_our_own_machine_space_blocks_further_than_the_networks_jitter() {
+    assert_eq!([0, 24].map(|own| Leader::after(20, 10, [24; 6], own).decisions().0), [18, 60]);
+}
+
+#[test]
+fn only_on_a_full_machine_does_a_block_wait_for_overdue_votes_and_a_lock_for_a_block() {
+    let waits = [(20, 1), (20, 24), (80, 24)].map(|(round_trip, late)| {
+        let Leader { mut pacer, now, height } = Leader::after(round_trip, 10, [late; 6], late);
+        pacer.tried(now);
+        pacer.proposed(height.next(), 10, now);
+        (pacer.pressure(), pacer.next_turn(1) == Moment::NEVER, pacer.lock_waits_until().is_some())
+    });
+    assert_eq!(waits, [(Pressure::Low, false, false), (Pressure::High, true, true), (Pressure::High, false, true)]);
+}
+
+#[test]
+fn two_liars_can_neither_fake_a_queue_nor_hide_one() {
+    let interval = |late| Leader::after(20, 10, late, 0).decisions().0;
+    assert_eq!([[0, 0, 0, 0, 90, 90], [24, 24, 24, 24, 0, 0]].map(interval), [5, 18]);
+}
+
+#[test]
+fn a_steady_sync_a_large_block_and_one_slow_round_are_no_congestion() {
+    let (mut steady, mut once_slow) = (Leader::new(20), Leader::after(20, 10, [0; 6], 0));
+    (0..400).for_each(|_| steady.round(10, [70; 6]));
+    once_slow.round(10, [90; 6]);
+    assert_eq!([steady, Leader::after(20, 200, [4; 6], 0), once_slow].map(|it| it.decisions()), [(5, true); 3]);
+}
+
+#[test]
+fn a_window_of_blocks_lasts_two_round_trips_and_a_near_network_needs_no_direct_ballots() {
+    assert_eq!([60, 1].map(|it| Leader::after(it, 10, [0; 6], 0).decisions()), [(15, true), (4, false)]);
+}
+
+#[test]
+fn rounds_that_others_make_slow_leave_room_for_a_share_of_rush_hour() {
+    let windows = [200, 1_000, 5_000].map(|round| Leader::new(20).fill(6, |_| round));
+    assert!(windows[0] >= 512 && windows[1] >= 1_600 && windows[2] >= 2_048, "{windows:?}");
+}
+
+#[test]
+fn rounds_that_our_load_makes_slow_shrink_the_window() {
+    let window = Leader::new(20).fill(6, |entries| 20 + entries as u64 / 2);
+    assert!(window <= 256, "{window}");
+}

@@ -1,0 +1,74 @@
+# One controller that noise does not fool
+
+**The problem.** The window shrank until a block became final within 50 ms of the network's least delay. A round that is slow for jitter, a disk or a longer path never gets there, so shards gave up half of their fares
+with no processor full ([K45](../bugs/stops/K45-slow-rounds-cap-a-shard.md)). And `flow`'s parts fed each other: the pacer set the block rate, the rate chose among three tempos, those set the timeouts, and one of them changed the pacer's signal.
+
+## The window
+
+| Option | |
+|---|---|
+| Aim at a multiple of what light rounds take, passively | tried earlier, three times. Under load there are no light rounds |
+| A rate from each vote, `entries / (time − least round trip)`, and the third highest | tried earlier. It mended five rows. A slow sync or a longer path looks like a low rate |
+| The same, less what each vote says that its sync took | not built. It needs a new field, a defence against liars, and still cannot tell a longer path from a full link |
+| **Cut when all rounds are slow, then time a light round before the cut stands** | chosen. One experiment covers jitter, disks and distance, and nobody reports anything |
+
+The window is what the shard has been seen to serve in two unloaded rounds and 23 ms. Only blocks without a quorum's votes count against it.
+
+The rows are those of `lab/src/sim/timed/windows.rs` and K45's test: one shard, round trips of 20 ms, seed 1. Waits are of those served, in ms.
+
+ROWS
+
+### What failed on the way
+
+Each is one or two seeds on the virtual clock.
+
+| Tried | What happened |
+|---|---|
+| One light probe, with full blocks right behind it | on one shared processor the probe queued behind them, and took 133 ms. The window took that for distance: p99 439. On full links, 4,344 |
+| Probes that go alone, and a second if the first is slow | p99 173, but only 4,309 fares a second, with one block in flight. Blocks of half a window gave 5,315 |
+| A pool that holds 60 ms of the measured rate | with syncs of 100 ms, blocks are 145 ms apart, so it held under one block's fares: 12,504 given up. It now holds half a window |
+| Growth on each quick round | one lucky round took the window from 426 to 1,156: p99 310. Two in a row must be quick |
+| Growth by the smaller of two rounds' *loads* | half-full blocks held it back, and a longer path cost p99 715 |
+| After a slow probe, go back to the old window | too small for the longer round: up to 7,859 given up. It is scaled by the new aim |
+| An aim of 1.5 unloaded rounds and 35 ms | a new leader that underestimated the round grew by 3% a round: 5,399 given up |
+| A first window of 512 | 7,343 given up after a change of view on a slow disk. 1,024 gave none |
+| Any load up to 128 counts as light | a longer path cost 197 for 469, but full links 2,056 for 255. Light is now at most an eighth of the window too |
+
+## The interval
+
+Each follower's votes are measured against its own quickest, and the third lowest mean counts. So the signal is the same whichever seats are gone or slow, and two liars can neither hide a queue nor fake one.
+Blocks are twelve times that apart. The old rule had slopes of 18, 4 and 12, and two allowances for jitter.
+
+From 2.5 ms of queueing, a block waits for overdue votes *and* locks ride with proposals. The second began at 7.5 ms, which is why [timed-1](../bugs/tests/timed-1-rounds-that-are-not-chained.md) counted unchained rounds.
+**That costs waits on the virtual clock:** three shards on one processor with a silent follower have p99 196 chained and 155 unchained, at 7.2 syncs a block for 11.6. On real processes the order was the reverse, in runs that their gateways spoilt (below).
+
+## Timeouts
+
+One tempo is left: a shard is quiet if its blocks are over 90 ms apart, which no spacing reaches. It takes a burst of eight blocks to end that. With four, and quick heartbeats after two, two stories of backfilling failed, since a newcomer took another peer's snapshot. The allowance is the worst delay of the last half second, or the worst that came three times in five seconds ([K59](../bugs/stops/K59-a-slow-sync-lengthens-the-timeout.md)).
+
+**A wrong guess: that the other tempos were only tuning.** They also hid two faults, because slow blocks made a shard "quiet", and so patient.
+
+- On full links a leader's heartbeats wait behind its blocks. With short timeouts, four to six honest leaders went in 7 s. A proposal now counts as a delay of 0.35 ms for each entry beyond 50. At 0.06 an entry the leaders still went, and at 0.2 from the first entry, a leader that was 30 ms late stayed. A liar gains at most 200 ms, which it could have before by spacing its blocks.
+- With two seats cut off and a third on a slow disk, the lead went round all seven before followers counted the two as gone. Whoever is silent through a change of view is now gone at once.
+
+## On real processes
+
+32 virtual EPYC cores without IFMA, `--profile measure`, 50,000 wallets a shard, **once each**. "Before" is `86fa36b7`. The others are [the trial](one-controller-trial.patch), whose window differs in detail from the one that was kept. Waits are p50 / p99 / longest.
+
+| 16 shards, four sites, four gateways on HTTPS | Healthy | Seats 0 and 4 cut off for 4 s | Blocks, ms apart |
+|---|---|---|---|
+| before | 63 / 125 / 176 | 65 / 201 / 283 | 19 to 22 |
+| a slope of 18 | 66 / 101 / 139 | 68 / 193 / 284 | 21 to 24 |
+| a slope of 9 | 60 / 101 / 135 | 67 / 181 / 258 | 18 to 20 |
+| 18, only as far as its own ballots queue, and direct ballots for four clients | 59 / 94 / 136 | 65 / 175 / 266 | 20 to 25 |
+
+So **the targets of 75 and 200 are missed,** and the slope hardly matters: closer blocks bring more queueing, and the spacing settles in the same place. The slope that was kept, 12, lies between two that were run.
+
+- **With `--noise 2`, half of all fares were given up,** before and after, while blocks came as usual. The likely cause is a gateway's one thread, which needs 0.7 of a core and gets a third. Scheduler slices of 0.5 ms for validators and gateways changed nothing.
+- **48 shards through 12 gateways** waited seconds in every variant, where they take 145 ms without gateways. With two seats killed, p99 was 4,311 before, 2,861 after, and 4,019 with locks that ride only from 6 ms.
+- **Five wallets that flood** 48 shards cost the riders p99 176 for 145, and no fare. Beside a lying leader and follower in every shard, 2,093 of 360,000 riders' fares went unanswered and the longest wait was 4.4 s.
+  The commonest suspicion was that clients go round the leader. That was not traced, nor run on the old build.
+
+## Constants
+
+CONSTANTS
