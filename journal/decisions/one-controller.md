@@ -25,7 +25,8 @@ Each is one or two seeds on the virtual clock.
 | Tried | What happened |
 |---|---|
 | One light probe, with full blocks right behind it | on one shared processor the probe queued behind them, and took 133 ms. The window took that for distance: p99 439. On full links, 4,344 |
-| Probes that go alone, and a second if the first is slow | p99 173, but only 4,309 fares a second, with one block in flight. Blocks of half a window gave 5,315 |
+| A second probe only if the first is slow | on full links a first one passed for quick, and left a window of 442: p99 1,888. Only the second counts now |
+| Probes that go alone | p99 173, but only 4,309 fares a second, with one block in flight. Blocks of half a window gave 5,315 |
 | A pool that holds 60 ms of the measured rate | with syncs of 100 ms, blocks are 145 ms apart, so it held under one block's fares: 12,504 given up. It now holds half a window |
 | Growth on each quick round | one lucky round took the window from 426 to 1,156: p99 310. Two in a row must be quick |
 | Growth by the smaller of two rounds' *loads* | half-full blocks held it back, and a longer path cost p99 715 |
@@ -37,7 +38,8 @@ Each is one or two seeds on the virtual clock.
 ## The interval
 
 Each follower's votes are measured against its own quickest, and the third lowest mean counts. So the signal is the same whichever seats are gone or slow, and two liars can neither hide a queue nor fake one.
-Blocks are twelve times that apart. The old rule had slopes of 18, 4 and 12, and two allowances for jitter.
+Blocks are 18 times that apart, as before, but at most 18 ms unless the leader's own ballots queue too. Without that limit, a leader that was only late spaced its blocks and dropped its direct ballots, and cost a fare 151 ms.
+A slope of 12 was tried and lost: followers that return read the pressure off the spacing, caught up too fast, and cost p99 223 ms.
 
 From 2.5 ms of queueing, a block waits for overdue votes *and* locks ride with proposals. The second began at 7.5 ms, which is why [timed-1](../bugs/tests/timed-1-rounds-that-are-not-chained.md) counted unchained rounds.
 **That costs waits on the virtual clock:** three shards on one processor with a silent follower have p99 196 chained and 155 unchained, at 7.2 syncs a block for 11.6. On real processes the order was the reverse, in runs that their gateways spoilt (below).
@@ -62,7 +64,7 @@ One tempo is left: a shard is quiet if its blocks are over 90 ms apart, which no
 | a slope of 9 | 60 / 101 / 135 | 67 / 181 / 258 | 18 to 20 |
 | 18, only as far as its own ballots queue, and direct ballots for four clients | 59 / 94 / 136 | 65 / 175 / 266 | 20 to 25 |
 
-So **the targets of 75 and 200 are missed,** and the slope hardly matters: closer blocks bring more queueing, and the spacing settles in the same place. The slope that was kept, 12, lies between two that were run.
+So **the targets of 75 and 200 are missed,** and the slope hardly matters: closer blocks bring more queueing, and the spacing settles in the same place.
 
 - **With `--noise 2`, half of all fares were given up,** before and after, while blocks came as usual. The likely cause is a gateway's one thread, which needs 0.7 of a core and gets a third. Scheduler slices of 0.5 ms for validators and gateways changed nothing.
 - **48 shards through 12 gateways** waited seconds in every variant, where they take 145 ms without gateways. With two seats killed, p99 was 4,311 before, 2,861 after, and 4,019 with locks that ride only from 6 ms.
@@ -71,4 +73,5 @@ So **the targets of 75 and 200 are missed,** and the slope hardly matters: close
 
 ## Constants
 
-CONSTANTS
+`flow` had 87 and has 60. **That misses the aim of half,** and ten of the 27 only moved to their one user: those of floors, the short muster, rations and early blocks.
+Of the 60, the pacer has 9 (it had 16), the queue 4 (6), and the client's `Service` and the rule on detours 22, which were not rebuilt.

@@ -74,3 +74,7 @@ Under 400, headers take over a tenth of the rate: 69 receipts a second at 100. B
 `many_gateways_share_an_overloaded_shard_with_a_low_rate` has surge-x1 as an expected failure. `a_leader_that_pays_itself_at_the_shards_rate_…`, in `validator/tests/sieges/starving.rs`, keeps a liar from gaining by it.
 
 **The tester's case, played again:** 380 receipts a second at a p99 of 0.19 s, while 386 riders a second were charged. `busy` took 10 ms at the median.
+
+## The ending
+
+surge-x1 is mended. A connection's share of the queue is now rounded down, so no fare waits for a second block: p99 is 173 ms for 302, at the same rate. Under a rate of 400, headers still take over a tenth of it.

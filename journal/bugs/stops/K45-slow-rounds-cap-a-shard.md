@@ -25,3 +25,7 @@ On full links its fares outlast their callers' 5 s, so riders are charged withou
 No run took 15 s to change its leader, as one shard of the fleet did (N4). With two seats gone that takes all five others, so one starved server would explain it.
 
 **Test.** `no_fare_is_given_up_when_a_site_is_lost_and_the_other_five_answer_unevenly`, in `lab/src/sim/timed/slowness.rs`, passes with 2 ms of jitter, and is an expected failure with 20.
+
+## The ending
+
+Mended by [one controller](../../decisions/one-controller.md). Before a deep cut stands, the leader times two light blocks, and so learns whether the delay is its load's. The test is an ordinary one, and `lab/src/sim/timed/windows.rs` has the other rows.

@@ -5,3 +5,16 @@
 **Cause.** Only first leaders are spread over the servers. A fault passes the lead to the next seat, and nothing hands it back. No promise says who leads, and no fix has been tried.
 
 **Test.** `a_first_leader_that_is_back_from_a_restart_leads_again` is an expected failure.
+
+## The ending
+
+A follower that lost its first leader, to silence or a closed link, waits until all seven have been well for 45 s. It then suspects each leader in turn until the first leads again (`consensus/replica/hand_back.rs`). The test is an ordinary one.
+
+| Option | |
+|---|---|
+| A `Suspect` for a later view, so that one change does | not built. A muster relies on each `Suspect` being for a view that is on disk (R6) |
+| An entry that ends the epoch and names the leader | not built. It changes the rules, and lets a liar ask for the lead |
+| **Up to six ordinary changes in a row** | chosen. No message or rule is new, and older builds join once three ask |
+
+Each return doubles the 45 s, so a seat that keeps failing, or a liar, costs ever less. What the six changes cost a fare was not measured; by count it is about that of a paused leader.
+Followers hold this in memory. So if fewer than three have run since the loss, as after a rolling restart of all seven, the lead stays where it is.

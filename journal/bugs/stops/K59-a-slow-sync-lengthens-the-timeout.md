@@ -6,3 +6,7 @@
 That margin keeps honest leaders on crowded hosts, and no fix has been tried. The credit that once took 1,516 ms is still not traced.
 
 **Test.** `one_slow_sync_does_not_lengthen_the_wait_for_a_paused_leader` is an expected failure.
+
+## The ending
+
+Mended with [one controller](../../decisions/one-controller.md). A delay counts for half a second, and for five only once it has come three times. A leader that is lost within that half second still costs the longer wait. The test is an ordinary one. The slow credit is still not traced.

@@ -17,3 +17,12 @@ A shorter excuse would depose more honest leaders, and a longer one would length
 
 **Test.** `a_long_overload_is_served_as_well_as_a_short_one` asserts the rate and the waits. That no leader changes is its expected failure.
 The 15 s that one shard took to change its leader after a site was lost are under [K45](K45-slow-rounds-cap-a-shard.md).
+
+## The ending
+
+The argument above holds, but asks too much. Nobody needs to tell the liar from the honest leader while the liar serves *well*: under an honest one, any holder of an access key could flood the shard, and leave a client only its share.
+So a client that gets 250 receipts a second, while three followers say that the shard is at its rate, excuses the leader for as long as that lasts. That is over twice what a gateway asks of a shard at rush hour.
+The liar of `starving.rs` serves four a second, and goes as soon as before. The test is an ordinary one.
+
+**What is left.** Leaders still change after 10 s if each client gets less, as at a low rate with many gateways, or if processors run out before the rate does, which followers do not back.
+**The cost:** a liar that pays itself at the shard's rate can hold each client to 250 receipts a second for good.

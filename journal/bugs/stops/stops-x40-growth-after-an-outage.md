@@ -9,3 +9,5 @@ It costs one view change each time.
 Followers could relent once three leaders in a row have grown alike, since one of those is honest. At that load this would save two of five view changes, and it was not built.
 
 **Test.** `an_honest_leader_is_not_deposed_for_the_fares_that_are_kept_after_an_outage` is an expected failure. Without the outage nobody is blamed.
+
+**Looked at again, and left open.** To count only transfers that have not expired would pass the test, and let a liar fill 4 GB in the quarter of an hour after a stall. A leader that steps down just before the bound would be blamed by nobody, and cost the same change of view.

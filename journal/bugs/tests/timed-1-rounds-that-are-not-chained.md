@@ -19,3 +19,8 @@ The first takes about 11 syncs and 60 packets a block, and the second about 13 a
 **Fix.** None was tried: it costs only work.
 
 **Tests.** `a_silent_follower_costs_a_full_machine_…` and `a_shard_whose_syncs_are_slower_…`. Each count is an expected failure of its own. The waits and view changes are ordinary assertions.
+
+## The ending
+
+The cause: locks rode with proposals only from 7.5 ms of queueing, and these workloads have less. With [one controller](../../decisions/one-controller.md) they do from 2.5 ms. The other packets were heartbeats and certificates between blocks that are far apart,
+and requests to attest that found no block to ride with, since none was due at a set time. All four counts are ordinary assertions. The first workload's p99 rose from about 155 ms to about 195 by it.

@@ -7,3 +7,9 @@
 **Cause.** Not found. [The page on slices](../../decisions/slices.md) has the three attempts, of which the best gave 935 ms.
 
 **Test.** `what_a_silent_leader_was_sent_goes_to_the_next_ahead_of_other_streams`, in `lab/src/sim/timed/credits.rs`, is back with its workload and bound, as an expected failure.
+
+## The ending
+
+The slowest credit waited for two turns of the streams, one under each leader, and the other shards learnt of the new leader only from its slices. Three changes were needed together:
+a new leader greets the other shards at once; one that is greeted asks for proof of the view; and after a change at either end, a stream's next slice waits for no turn. A congested new leader still holds back.
+With the greeting only at its next review, the credit took 999 ms. The test is an ordinary one.

@@ -13,3 +13,7 @@ So the promise P96 is broken when processors run out before the shard's rate doe
 **Cause and attempts.** See [overload](../../decisions/overload.md). Nothing more was tried.
 
 **Test.** `an_overloaded_machine_keeps_its_rate_and_its_leaders` has 200 ms as an expected failure at both loads, and 280 ms as an ordinary assertion.
+
+## The ending
+
+Mended by [one controller](../../decisions/one-controller.md). The window holds two blocks and a round of about 70 ms, and the pool half a window. The bound of 200 ms is an ordinary assertion at both loads.
