@@ -1,7 +1,8 @@
 //! The housekeeper's threads. A chore that fails is tried again, and stops no shard from being written.
 
 use super::Stop;
-use crate::{Error, Findings, Housekeeper, Pause};
+use crate::record::Record;
+use crate::{Database, Error, Findings, Housekeeper, Pause, migration};
 use std::thread::Scope;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ const MAX_RETRY_PAUSE: Duration = Duration::from_secs(300);
 /// They run until `stop` is asked. It is safe to end the process at any point.
 pub(super) fn start<'a>(
     scope: &'a Scope<'a, '_>,
-    housekeeper: &'a Housekeeper,
+    (housekeeper, record, database): (&'a Housekeeper, &'a Record, &'a Database),
     findings: &'a Findings,
     stop: &'a Stop,
 ) {
@@ -22,6 +23,8 @@ pub(super) fn start<'a>(
     scope.spawn(move || {
         repeat(stop, "check the files", |pause| housekeeper.scrub(findings, pause).map(|()| pause(BETWEEN_SCRUBS)))
     });
+    let scrub = move |pause: Pause| migration::scrub(record, database, findings, pause).map(|()| pause(BETWEEN_SCRUBS));
+    scope.spawn(move || repeat(stop, "check the migrated history", scrub));
 }
 
 /// `chore` says whether it found something to do.

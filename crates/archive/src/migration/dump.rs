@@ -12,7 +12,7 @@ use sha2::{Digest, Sha256};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-const LIST: &str = "migrated.list";
+pub(super) const LIST: &str = "migrated.list";
 /// Before it is compressed.
 const PIECE_BYTES: usize = 32 << 20;
 
@@ -76,7 +76,7 @@ impl<'a> Writer<'a> {
     }
 }
 
-fn name_of(piece: Hash) -> String {
+pub(super) fn name_of(piece: Hash) -> String {
     format!("migrated-{piece}.rows")
 }
 
@@ -91,7 +91,7 @@ fn fetch(record: &Record, scratch: &Path, name: &str) -> Result<Option<Vec<u8>>,
     record.fetch_file(name, file.path())?.then(|| fs::read(&file).map_err(failed(file.path()))).transpose()
 }
 
-fn unreadable(name: &str) -> Error {
+pub(super) fn unreadable(name: &str) -> Error {
     failed(Path::new(name))("the record has lost it, or it differs from its hash")
 }
 

@@ -7,9 +7,12 @@ mod dump;
 mod loading;
 mod postgres;
 mod row;
+mod scrubbing;
 mod source;
 mod sqlite;
 mod volumes;
+
+pub(crate) use scrubbing::scrub;
 
 use crate::index::Folder;
 use crate::record::Record;

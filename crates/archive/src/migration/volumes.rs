@@ -27,7 +27,7 @@ impl File {
     }
 
     /// In the record. Two databases may list other files under one name.
-    fn name(&self) -> String {
+    pub fn name(&self) -> String {
         let checksum = crc32fast::hash(&codec::encode(&self.checksums.blocks));
         format!("migrated-{}-{}-{checksum:08x}.parquet", self.kind.name(), self.volume.name())
     }
@@ -43,6 +43,15 @@ impl File {
         self.checksums.verify(&copy)?;
         std::fs::File::open(&copy).and_then(|it| it.sync_all()).map_err(failed(&copy))?;
         move_file(&copy, &path)
+    }
+
+    pub fn verify_kept(&self, record: &Record, scratch: &Path) -> Result<(), Error> {
+        if record.store().is_none() {
+            return self.checksums.verify(&record.path_of_file(&self.name()));
+        }
+        let copy = tempfile::NamedTempFile::new_in(scratch).map_err(failed(scratch))?;
+        record.fetch_file(&self.name(), copy.path())?;
+        self.checksums.verify(copy.path())
     }
 
     /// After a merge or a restore it may have been moved, or renamed.

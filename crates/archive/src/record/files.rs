@@ -121,6 +121,11 @@ impl Record {
         self.store().map(Path::new).or(self.folder.as_deref()).expect("it has one or the other").join(name)
     }
 
+    /// Of one that [`Record::keep_file`] has kept.
+    pub(crate) fn path_of_file(&self, name: &str) -> PathBuf {
+        self.path_of(&format!("{OTHERS}/{name}"))
+    }
+
     pub(super) fn missing(&self, name: &str) -> Error {
         Error::File { path: self.path_of(name), why: "it is missing".into() }
     }

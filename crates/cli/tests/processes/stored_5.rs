@@ -98,3 +98,24 @@ fn a_postgres_archive_of_that_release_gives_its_balances_and_history() {
         assert_eq!(shell.json(&search(reference), 0)["items"].as_array().unwrap().len(), count, "{reference}");
     }
 }
+
+#[test]
+fn damage_to_migrated_history_is_shown_before_an_index_needs_it() {
+    let stored = Stored::unpack(5);
+    stored.migrate(&format!("{DATABASE} --files history"));
+    let kept = stored.shell.path("network/archive.record/files").read_dir().unwrap().map(|it| it.unwrap().path());
+    let kept = Vec::from_iter(kept);
+    for kind in ["rows", "parquet"] {
+        let file = kept.iter().find(|it| it.extension().is_some_and(|it| it == kind)).unwrap();
+        let mut bytes = std::fs::read(file).unwrap();
+        let mut flip = || {
+            bytes[40] ^= 1;
+            std::fs::remove_file(file).and_then(|()| std::fs::write(file, &bytes)).unwrap();
+        };
+        flip();
+        let monitored = crate::monitoring::Monitored::anywhere();
+        let _archive = stored.start(&format!("archive --files history --monitor {}", monitored.0));
+        monitored.says("/metrics", 200, "ridgeline_archive_damaged_files 1\n");
+        flip();
+    }
+}

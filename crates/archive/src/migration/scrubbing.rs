@@ -1,0 +1,53 @@
+//! Migrated history is read only when an index is made again, which is too late to learn that it is damaged.
+
+use super::dump::{self, Table};
+use super::volumes::File;
+use crate::index::keys::{Table::Migrated, key};
+use crate::index::under;
+use crate::record::Record;
+use crate::{Database, Error, Findings, Pause, lock};
+use std::time::Instant;
+
+/// It reads for one part of its time, and rests for so many.
+const RESTS: u32 = 19;
+
+/// Reads all of it once, and notes what is damaged.
+pub(crate) fn scrub(record: &Record, database: &Database, findings: &Findings, pause: Pause) -> Result<(), Error> {
+    let scratch = &database.index.folder.path;
+    if database.view().first(under(key![Migrated]))?.first().is_none() {
+        return Ok(());
+    }
+    // Says whether to go on.
+    let check = |name: &str, read: &mut dyn FnMut() -> Result<(), Error>| {
+        let (began, path) = (Instant::now(), record.path_of_file(name));
+        match read() {
+            Ok(()) => _ = lock(&findings.damaged_record).remove(&path),
+            Err(Error::File { why, .. }) if lock(&findings.damaged_record).insert(path.clone()) => {
+                tracing::error!("{}", Error::File { path, why });
+            }
+            Err(Error::File { .. }) => {}
+            Err(why) => return Err(why),
+        }
+        Ok(pause(began.elapsed() * RESTS))
+    };
+    let (mut pieces, mut files) = (Vec::new(), Vec::new());
+    check(
+        dump::LIST,
+        &mut || Ok(pieces = dump::listed(record, scratch)?.ok_or_else(|| dump::unreadable(dump::LIST))?),
+    )?;
+    for piece in pieces {
+        let mut read = || {
+            let mut rows = dump::read(record, scratch, piece)?.into_iter().filter(|(table, _)| *table == Table::Files);
+            rows.try_for_each(|(_, mut row)| Ok(files.push(File::from_row(&mut row)?)))
+        };
+        if !check(&dump::name_of(piece), &mut read)? {
+            return Ok(());
+        }
+    }
+    for file in files {
+        if !check(&file.name(), &mut || file.verify_kept(record, scratch))? {
+            break;
+        }
+    }
+    Ok(())
+}
