@@ -14,7 +14,7 @@ ZERO = bytes(32)
 PAID, DECLINED, EXPIRED = "paid", "declined", "expired"
 DONE, DENIED = "done", "denied"
 DENIALS = "not-authorized not-permitted lapsed wrong-payees unexpected-total over-limit too-many not-overdue".split()
-DENIALS += "repeated forgotten repeated key-reused exceeds-fare too-old too-many-keys gap".split()
+DENIALS += "repeated forgotten repeated key-reused exceeds-fare too-old too-many-keys gap frozen not-controller".split()
 
 
 class Refused(Exception):
@@ -60,10 +60,11 @@ Settlement = namedtuple(
     defaults=[None, None],
 )
 Operation = namedtuple("Operation", "network account signer nonce expiry action id")
-Authorize = namedtuple("Authorize", "card key payees limit period_s until reserve reference once", defaults=[None])
+Authorize = namedtuple("Authorize", "card key payees limit period_s until reserve reference once shift", defaults=[None, None])
 Debit = namedtuple("Debit", "authorization expected close legs once is_all fare", defaults=[None, False, None])
 Idempotency = namedtuple("Idempotency", "key days past")
 Import = namedtuple("Import", "entries is_complete")
+Control = namedtuple("Control", "kind key reference")
 Leg = namedtuple("Leg", "payee amount reference")
 Close = namedtuple("Close", "authorization")
 OperationReceipt = namedtuple("OperationReceipt", "operation settlements certified ancestor")
@@ -158,6 +159,14 @@ class Decoder:
         self.take(32) if self.number(1, 2) == 0 else (self.take(30), self.flag())
         return self.fields("32sH")[1]
 
+    def control(self) -> Control:
+        kind = self.number(1, 4)
+        self.take(32 * (kind == 3))  # the mandate
+        key = self.option(self.hash) if kind == 1 else None if kind == 2 else self.hash()
+        if kind in (0, 2):
+            self.flag()
+        return Control(kind, key, self.reference())
+
     def action(self, kinds):
         require((kind := self.number(1)) in kinds, "Malformed")
         if kind in (3, 4):
@@ -170,9 +179,14 @@ class Decoder:
             return self.debit()._replace(fare=fare)
         if kind == 6:
             return Import(self.short_list(self.imported, 16), self.flag())
+        if kind == 7:
+            return self.control()
+        if kind == 8:
+            shift = self.number(2)
+            return self.authorize()._replace(shift=shift)
         return (self.authorize, self.debit, lambda: Close(self.hash()))[kind]()
 
-    def operation(self, kinds=range(7)):
+    def operation(self, kinds=range(9)):
         start = self.at
         return Operation(*self.fields("16s32s32s16sQ"), self.action(kinds), digest(43, self.since(start)))
 

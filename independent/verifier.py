@@ -12,6 +12,7 @@ from formats import (
     ZERO,
     Authorize,
     Committee,
+    Control,
     Debit,
     Import,
     Receipt,
@@ -142,6 +143,9 @@ class Verifier:
             keys = action.key, *action.payees
             require(action.limit > 0, "ZeroAmount")
             require(not (action.reserve and action.period_s), "BadTerms")
+            require(action.shift is None or 60 * action.shift < action.period_s, "BadTerms")
+        elif isinstance(action, Control):
+            keys = (action.key,) if action.key else ()
         elif isinstance(action, Import):
             require((action.entries or action.is_complete) and all(1 <= it <= 400 for it in action.entries), "BadTerms")
         require(not getattr(action, "once", None) or 1 <= action.once.days <= 400, "BadTerms")

@@ -8,6 +8,7 @@ import os
 import struct
 import time
 
+from control import CONTROL, rights
 from harness import Network
 from of_riders import own_verifier
 from riders import Client
@@ -74,11 +75,13 @@ def close(under: str) -> Action:
 class Holder(Client):
     """Sends operations, and keeps every proof that it gets."""
 
+    owners = OWNERS
+
     def __init__(self, network: Network, name: str | None) -> None:
         super().__init__(network, name, network.options.seed)
         self.decode = own_verifier(network)[0]
         self.proofs: list[tuple[str, tuple]] = []
-        self.signature = b""  # of the operation in hand
+        self.signature, self.account = b"", ""  # of the operation in hand
 
     def take_apart(self, receipt: dict | str) -> dict:
         from verifier import anchored, by_leg, opened
@@ -149,7 +152,8 @@ class Holder(Client):
             if mine and rng.random() < 0.1:
                 self.send(rng.choice(mine[-rng.choice((3, 30, 300)) :]), 500)
                 continue
-            account = mine[-1]["payer"] if mine and rng.random() < 0.5 else rng.choice(OWNERS)
+            account = mine[-1]["payer"] if mine and rng.random() < 0.5 else rng.choice(self.owners)
+            self.account = account
             if rng.random() < 0.6 and "records" in (row := self.read(account, 1000)):
                 known[account], data = row["records"], base64.b64decode(self.last_answer["reading"]["bytes"])
                 self.proofs.append(("reading", self.decode("reading", data)))
@@ -158,6 +162,32 @@ class Holder(Client):
             mine.append(signed := self.sign_operation(account, signer, action, rng.choice((30,) * 6 + (110, 2, 0.02))))
             made[signed["id"]] = signed
             self.send(signed, rng.choice((1500,) * 9 + (1,)))
+
+
+class Controller(Holder):
+    """Changes keys and controllers, and freezes, among a few accounts of its own. Old keys go on trying."""
+
+    owners = [f"w{n}" for n in range(12, 15)]
+
+    def draw(self, records: list[dict], made: dict[str, dict]) -> tuple[str | None, Action]:
+        rng, others = self.rng, [it for it in records if it["id"] != CONTROL]
+        key, controller, is_frozen = rights({it["id"]: it for it in records}, self.account)
+        if rng.random() < 0.7:
+            signer, (encoded, noted) = super().draw(others, made)
+            if noted.get("terms", {}).get("period_s") == 86_400:
+                minutes = int(time.time() // 60 + 1) % 1440
+                encoded, noted = b"\x08" + struct.pack("<H", minutes) + encoded[1:], noted | {"shift": minutes}
+            return signer if signer in SIGNERS else key if rng.random() < 0.8 else None, (encoded, noted)
+        new, keeps = rng.choice([*SIGNERS, *[KEYS[self.account].key.hex()] * 5]), rng.random() < 0.7
+        named, mandate = rng.choice((new, new, None)), rng.choice(others)["id"] if others else CONTROL
+        change, to, encoded = rng.choice((
+            ("key", new, b"\0" + bytes.fromhex(new) + bytes([keeps])),
+            ("controller", named, b"\1" + optional(named and bytes.fromhex(named))),
+            *[("frozen", not is_frozen, bytes([2, not is_frozen]))] * 2,
+            ("mandate", new, b"\3" + bytes.fromhex(mandate + new)),
+        ))
+        noted = {"action": "control", "under": None, "change": change, "to": to, "keeps": keeps, "mandate": mandate}
+        return controller if controller and rng.random() < 0.9 else key, (b"\7" + encoded + text(""), noted)
 
 
 class Holders:

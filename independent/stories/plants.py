@@ -67,6 +67,10 @@ def plants(rows: list[dict]) -> Iterator[tuple[str, str, list[dict]]]:
     archived = first(lambda it: it["what"] == "archived-authorization")
     yield "an archived total is wrong", "P106", changed(archived, total=archived["total"] + 1)
 
+    frozen = first(lambda it: ended(it, "done") and it.get("change") == "frozen" and it["to"])
+    yield "a freeze is not kept", "P10", changed(frozen, to=False)
+    yield "a stranger freezes", RULES, changed(frozen, signer="00" * 32)
+
     named = {row["id"] for row in rows if isinstance(row.get("detail"), str) and "settled" in row}
     again = first(lambda it: ended(it, "repeated") and it["id"] in named and "fare" not in it)
     yield "a new key is denied as repeated", RULES, changed(again, key="ff" * 16)

@@ -4,7 +4,7 @@ import base64
 import time
 
 from harness import Network
-from holders import Holder, Holders
+from holders import Controller, Holder, Holders
 from keyers import Keyer, Office, once_only
 from riders import Client, timestamp
 from wire import ACCOUNTS, KEYS, WALLETS
@@ -75,5 +75,8 @@ def start_repeaters(network: Network, holders: Holders) -> None:
         network.spawn(Orderer(network, f"orderer-{n}", network.options.seed).repeat, orders)
         holders.clients.append(keyer := Keyer(network, f"keyer-{n}", office))
         network.spawn(keyer.travel, holders.made)
+    for n in range(2):
+        holders.clients.append(controller := Controller(network, f"controller-{n}"))
+        network.spawn(controller.travel, holders.made)
     holders.clients.append(doubter := Doubter(network, "doubter"))
     network.spawn(doubter.doubt)

@@ -3,13 +3,13 @@
 import bisect
 import collections
 
+from control import CONTROL, Records, change, is_stopped, key_of, rights
 from once import STRANGER, Rows, subject_of
 from wire import KEYS, OPENING
 
 DEPOSIT, LONGEST_HOLD_US = 5, 48 * 3600 * 10**6
 KEY_DEPOSIT = "ff" * 32
 STATUS = {"paid": 200, "done": 200, "expired": 410}  # any other outcome has 402
-Records = dict[str, dict]  # the open authorizations by id, oldest first
 Findings = dict[str, list]
 
 
@@ -25,7 +25,9 @@ def locked(records: Records) -> int:
 
 
 def charged(record: dict, amount: int, time: int) -> dict:
-    period = time // 10**6 // record["period_s"] if record["period_s"] else 0
+    shift, period = record["period"] >> 48, record["period"]
+    if record["period_s"]:
+        period = (shift << 48) + (time // 10**6 - 60 * shift) // record["period_s"]
     return record | {"period": period, "used": amount + record["used"] * (period == record["period"])}
 
 
@@ -42,11 +44,14 @@ def authorize(records: Records, signed: dict, time: int, available: int) -> tupl
     changed = {card["id"]: charged(card, terms["limit"], time)} if card else {}
     if any(it["used"] > it["limit"] for it in changed.values()):
         return "over-limit", records
-    if len(records) >= 16 or card and sum(it["card"] == card["id"] for it in records.values()) >= 8:
+    if len(records.keys() - {CONTROL}) >= 16 or card and sum(it["card"] == card["id"] for it in records.values()) >= 8:
         return "too-many", records
     if DEPOSIT + terms["reserve"] * terms["limit"] > available:
         return "declined", records
-    made = terms | {"id": signed["id"], "card": signed["under"], "total": 0, "period": 0, "used": 0}
+    period = changed[card["id"]]["period"] + 1 if card else signed.get("shift", 0) << 48
+    made = terms | {"id": signed["id"], "card": signed["under"], "total": 0, "period": period, "used": 0}
+    if terms["key"] == signed["signer"] == rights(records, signed["payer"])[0]:
+        made["key"] = KEYS[signed["payer"]].key.hex()
     return "done", records | changed | {signed["id"]: made}
 
 
@@ -65,17 +70,21 @@ def debit(records: Records, signed: dict, time: int, available: int) -> tuple[st
     }
     if first := next((reason for reason, applies in obstacles.items() if applies), None):
         return first, records
-    return "paid", without(records, record) if signed["close"] else records | {record["id"]: after}
+    return "paid", without(records, after) if signed["close"] else records | {record["id"]: after}
 
 
 def without(records: Records, closed: dict) -> Records:
-    return {id: it for id, it in records.items() if it is not closed}
+    """A hold gives its card back what it has not paid, within the card's period."""
+    rest, card = {id: it for id, it in records.items() if id != closed["id"]}, records.get(closed["card"])
+    if card and card["period"] + 1 == closed["period"]:
+        rest[card["id"]] = card | {"used": card["used"] - closed["limit"] + closed["total"]}
+    return rest
 
 
 def close(records: Records, signed: dict, is_owner: bool, now: int) -> tuple[str, Records]:
     if not (record := records.get(signed["under"])):
         return "not-authorized", records
-    is_its_key = signed["signer"] == record["key"]
+    is_its_key = signed["signer"] == key_of(record, records, signed["payer"])
     if (is_its_key or record["until"] < now) if record["reserve"] else is_owner:
         return "done", without(records, record)
     return "not-overdue" if is_owner else "not-permitted" if is_its_key else "not-authorized", records
@@ -83,18 +92,26 @@ def close(records: Records, signed: dict, is_owner: bool, now: int) -> tuple[str
 
 def allowed(records: Records, signed: dict, time: int, balance: int) -> dict[str, Records]:
     """The right outcomes, each with the records after it. Only the close of a hold can have two."""
-    available = balance - locked(records)
+    available, (key, _, is_frozen) = balance - locked(records), rights(records, signed["payer"])
     if "action" not in signed:
-        outcomes = ["paid" if signed["amount"] <= available else "declined", "expired"]
+        may_pay = key == KEYS[signed["payer"]].key.hex() and not is_frozen
+        outcomes = ["paid" if may_pay and signed["amount"] <= available else "declined", "expired"]
         return dict.fromkeys(outcomes + ["repeated"] * bool(subject_of(signed)), records)  # see `check_once`
-    is_owner = signed["signer"] == KEYS[signed["payer"]].key.hex()
+    is_owner = signed["signer"] == key
     if time > signed["expiry"]:
         return {"expired": records}
     if signed["action"] == "close":  # no receipt shows the steady clock, which is at most the block's time
         return dict(close(records, signed, is_owner, now) for now in (0, time))
-    if not (records.get(signed["under"], {}).get("key") == signed["signer"] if signed["under"] else is_owner):
+    if signed["action"] == "control":
+        outcome, after = change(records, signed)
+        return {outcome: after} if locked(after) <= balance else {"declined": records}
+    named = records.get(signed["under"])
+    if not (named and key_of(named, records, signed["payer"]) == signed["signer"] if signed["under"] else is_owner):
         return {"not-authorized": records}
-    return dict([(debit if signed["action"] == "debit" else authorize)(records, signed, time, available)])
+    outcome, after = (debit if signed["action"] == "debit" else authorize)(records, signed, time, available)
+    if outcome in ("paid", "done", "declined") and is_stopped(records, signed):
+        return {"frozen" if "key" in signed or "shift" in signed else "declined": records}
+    return {outcome: after}
 
 
 class Books:
@@ -141,7 +158,8 @@ class Books:
             denial = self.denial(signed, allowed(records, signed, row.get("time", 0), fitting[0]))
             if row["detail"] != (denial and denial[1]):
                 self.found["I1, I4 a denial names another payment or sum"].append([denial, signed, row])
-            may_show = outcome in ("paid", "declined") and (not signed["under"] or is_card(records[signed["under"]]))
+            is_owner = signed["signer"] == rights(records, self.name)[0]
+            may_show = outcome in ("paid", "declined") and (is_owner or is_card(records[signed["under"]]))
             spent = sum(amount for payee, amount in legs_of(signed) if payee != self.name) * (outcome == "paid")
             if shown not in ([balance - spent for balance in fitting] if may_show else [None]):
                 self.found["P105 a receipt shows the wrong balance"].append([fitting, signed, row])
@@ -150,6 +168,8 @@ class Books:
                 self.rows.note(signed)
             self.changed_in.append(block)
             self.states.append(cases[fitting[0]][outcome])
+        elif shown is not None and rights(records, self.name)[0] != KEYS[self.name].key.hex():
+            self.found["C3 a replaced key is shown the balance"].append([signed, row])
 
     def check_locks(self) -> None:
         for block, balance in dict(zip(self.blocks, self.balances[1:], strict=True)).items():
@@ -159,7 +179,7 @@ class Books:
     def check_reading(self, row: dict) -> None:
         due = self.records_after((row["generation"], row["block"][1]))
         deposit = {it["id"]: it for it in row["records"] if it["id"] == KEY_DEPOSIT}  # `many-keys` checks its size
-        shown = [it | {"period": it["period"] * bool(it["used"])} for it in row["records"] if it["id"] not in deposit]
+        shown = [it for it in row["records"] if it["id"] not in deposit]
         if shown != list(due.values()) or row["available"] != row["balance"] - locked(due | deposit):
             self.found["P104 a reading has the wrong records"].append([row, due])
 

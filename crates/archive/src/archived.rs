@@ -83,6 +83,12 @@ impl ArchivedTransfer {
             .authorization()
     }
 
+    /// All under which it is listed. A change of control names none, and may close many.
+    pub(crate) fn authorizations(&self) -> impl Iterator<Item = OperationId> {
+        let control = self.part_of.iter().filter(|it| it.operation.action.control_change().is_some());
+        control.flat_map(|it| &it.changed).map(|(record, _)| record.id).chain(self.authorization())
+    }
+
     /// Empty for a plain transfer.
     pub(crate) fn encoded_operation(&self) -> Vec<u8> {
         self.part_of.as_ref().map_or(Vec::new(), |it| codec::encode(&(it.leg, &it.operation, &it.changed)))

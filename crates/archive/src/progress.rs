@@ -48,6 +48,16 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// Whether it has applied all that `sender` had sent to it by then.
+    pub fn has_received_all_of(&self, sender: &Self) -> bool {
+        self.retired || self.counts(sender.shard).received >= sender.counts(self.shard).sent
+    }
+
+    /// Whether no later movement of the shard can be dated before `time`.
+    pub fn has_closed(&self, time: Time) -> bool {
+        self.retired || self.passed >= time + 2 * protocol::CLOCK_TOLERANCE
+    }
+
     fn none(shard: ShardId) -> Self {
         let (height, time, epoch, directory_version, counts, flushed, closed) = Default::default();
         Self {

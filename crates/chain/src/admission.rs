@@ -44,8 +44,14 @@ impl Chain {
             Transaction::Transfer(signed) => signed.transfer.amount <= available[at],
             Transaction::Operation(signed) => ledger.is_some_and(|ledger| {
                 let (balance, records) = ledger.rough_account(&accounts[at]);
-                ledger::judge((ids[at], &signed.operation), balance, records, tip.state.horizon.clocks(tip.time))
-                    .is_ok()
+                ledger::judge(
+                    (ids[at], &signed.operation),
+                    balance,
+                    records,
+                    tip.state.horizon.clocks(tip.time),
+                    tip.rules(),
+                )
+                .is_ok()
             }),
         };
         let candidates = all.enumerate().map(|(at, it)| Candidate { id: ids[at], is_funded: is_funded(at, it) });
@@ -62,7 +68,14 @@ impl Chain {
             Transaction::Operation(signed) => {
                 let (balance, records) =
                     (ledger.balance(&account).unwrap_or_default(), ledger.authorizations(&account));
-                ledger::judge((id, &signed.operation), balance, records, block.state.horizon.clocks(block.time)).is_ok()
+                ledger::judge(
+                    (id, &signed.operation),
+                    balance,
+                    records,
+                    block.state.horizon.clocks(block.time),
+                    block.rules(),
+                )
+                .is_ok()
             }
         })
     }

@@ -53,8 +53,8 @@ impl Execution<'_> {
         let (Some(effects), Some(ledger)) = (&mut self.effects, self.state.machine.ledger()) else { return };
         let (before, account) = (ledger.authorizations(account), *account.address());
         let changed =
-            allowed.records.iter().filter(|it| !before.contains(it) && !it.is_key_deposit()).map(|&it| (it, true));
-        let all = changed.chain(allowed.closed.map(|it| (it, false)));
+            allowed.records.iter().filter(|it| !before.contains(it) && !it.is_internal()).map(|&it| (it, true));
+        let all = changed.chain(allowed.closed.iter().map(|&it| (it, false)));
         effects.extend(all.map(|(record, is_open)| Effect::Authorization { entry, account, record, is_open }));
     }
 

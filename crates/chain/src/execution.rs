@@ -326,7 +326,7 @@ impl<'a> Execution<'a> {
                 }
                 self.records.push(Record::Settlement(settlement));
                 self.transfers.insert(id);
-                if veto != Some(PayerBalance::Withheld) {
+                if settlement.balance.plain().is_some() {
                     self.seal_later(signature);
                 }
                 self.note_settled(&payer, payee);

@@ -282,7 +282,7 @@ impl Execution<'_> {
         let ledger = self.state.machine.ledger_mut();
         let (balance, records) = (ledger.balance(account).expect("it is held here"), &ledger.authorizations(account));
         let clocks = self.state.horizon.clocks(self.time);
-        let verdict = ledger::judge((operation.id(), operation), balance, records.clone(), clocks);
+        let verdict = ledger::judge((operation.id(), operation), balance, records.clone(), clocks, Rules::KEYS);
         match self.judge_rows(Case { account, operation, body: transfer.into(), records, verdict }) {
             Err(Refused::RepeatOf(_)) => Some(PayerBalance::Withheld),
             Err(Refused::NotAllowed(NotAllowed::Denied(why))) if why.is_repeat() || since_of(&nonce).is_some() => {

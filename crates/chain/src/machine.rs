@@ -105,7 +105,13 @@ impl Machine {
                 }
             }
         };
+        let is_of_replaced_key = !outcome.is_success() && balance != PayerBalance::Withheld && self.has_new_key(&payer);
+        let balance = if is_of_replaced_key { PayerBalance::FOR_REPLACED_KEY } else { balance };
         Settlement { id, expiry: transfer.expiry, position, outcome, balance, bucket: payer.bucket(), generation }
+    }
+
+    fn has_new_key(&self, account: &Account) -> bool {
+        self.ledger().is_some_and(|it| it.has_new_key(account))
     }
 
     /// A credit is applied if its bucket is held here, and sent on if not. It is never dropped.

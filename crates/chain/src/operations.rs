@@ -35,10 +35,11 @@ impl Execution<'_> {
         let may_see_balance = ledger::may_see_balance(operation, &records);
 
         let mut steps = [Step { outcome: Outcome::Done, payer_balance: balance, payee_balance: None }; MAX_LEGS];
-        let verdict = ledger::judge((id, operation), balance, records.clone(), self.state.horizon.clocks(self.time));
+        let (clocks, rules) = (self.state.horizon.clocks(self.time), self.state.extension.rules());
+        let verdict = ledger::judge((id, operation), balance, records.clone(), clocks, rules);
         let case = Case { account: &account, operation, body: operation.into(), records: &records, verdict };
         let (once, mut no_balance) = (self.heeded(operation.once()), PayerBalance::Withheld);
-        let has_keys = self.state.extension.rules() >= Rules::KEYS;
+        let has_keys = rules >= Rules::KEYS;
         let by_fingerprint = once.map(|it| (account.bucket(), it)).and_then(|it| {
             let of_earlier_rules = || self.denial_by_fingerprint(operation, it, case.is_of_stranger());
             self.answer_to_probe(operation, it).or_else(|| if has_keys { None } else { of_earlier_rules() })

@@ -53,12 +53,28 @@ pub enum Signer {
 impl Signer {
     pub fn key(&self, genesis: &Genesis) -> Result<SecretKey> {
         match self {
-            Self::KeyFile(path) => {
-                let is_address = path.to_str().is_some_and(|text| text.parse::<Address>().is_ok());
-                ensure!(!is_address, "an address cannot sign: name the account's key file");
-                Ok(node::key_file::read(path)?)
-            }
+            Self::KeyFile(path) => crate::signer_command::key_named(path),
             Self::Derived(account) => demo_key(*account, genesis),
+        }
+    }
+
+    /// With the account that it signs for, which is its own unless another is named.
+    pub fn open(&self, account: Option<Account>, genesis: &Genesis) -> Result<(Address, SecretKey)> {
+        let key = self.key(genesis)?;
+        Ok((account.map_or(Ok(Address(key.public())), |it| it.address(genesis))?, key))
+    }
+
+    /// If it was given as an address or a public key.
+    pub fn as_address(&self) -> Option<Address> {
+        let Self::KeyFile(path) = self else { return None };
+        crate::keys::public_key(path.to_str().filter(|_| !path.exists())?).ok().map(Address)
+    }
+
+    pub fn address(&self) -> Result<Address> {
+        match (self, self.as_address()) {
+            (_, Some(address)) => Ok(address.check()?),
+            (Self::KeyFile(path), _) => Ok(Address(node::key_file::read(path)?.public())),
+            (Self::Derived(account), _) => Ok(account.address()),
         }
     }
 }

@@ -35,9 +35,10 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let demo = if gate.genesis().derived_keys { " (a demo network)" } else { "" };
     let available = read.available();
     let locked = if available < balance { format!("\n  available {}", grouped(available.0)) } else { String::new() };
+    let frozen = if read.control().is_some_and(|it| it.is_frozen) { "\n  frozen   by its controller" } else { "" };
     terminal.answer(
         json!({ "outcome": "read", "address": address, "balance": balance, "available": available, "shard": shard, "height": height }),
-        format!("{}\n  account  {address}{demo}\n  proven   at height {height} of shard {shard}{locked}", grouped(balance.0)),
+        format!("{}\n  account  {address}{demo}\n  proven   at height {height} of shard {shard}{locked}{frozen}", grouped(balance.0)),
     )
 }
 

@@ -33,21 +33,15 @@ pub fn generate(args: KeygenArgs, terminal: &Terminal) -> Result<Code> {
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  ridgeline address alice.key\n  ridgeline address m0")]
 pub struct AddressArgs {
-    /// A key file, a demo account such as w0, or an address
+    /// A key file, a demo account such as w0, an address, or a public key in hexadecimal
     account: Signer,
 }
 
 pub fn show(args: AddressArgs, terminal: &Terminal) -> Result<Code> {
-    let address = match &args.account {
-        Signer::KeyFile(path) => match path.to_string_lossy().parse() {
-            Ok(address) => address,
-            Err(_) => Address(node::key_file::read(path)?.public()),
-        },
-        Signer::Derived(account) => {
-            terminal.warn(DEMO_KEYS);
-            account.address()
-        }
-    };
+    let address = args.account.address()?;
+    if let Signer::Derived(_) = args.account {
+        terminal.warn(DEMO_KEYS);
+    }
     let is_derived = matches!(args.account, Signer::Derived(_)) || fleet::Derived::of(address).is_some();
     terminal.answer(json!({ "address": address, "key": address.0, "derived_key": is_derived }), address)
 }

@@ -31,6 +31,7 @@ mod restore_archive;
 mod roll;
 mod saving;
 mod service;
+mod signer_command;
 mod standby;
 mod status;
 mod terminal;
@@ -87,6 +88,9 @@ struct Cli {
     /// Print results and errors as JSON on standard output, one object a line
     #[arg(long, global = true, display_order = 100)]
     json: bool,
+    /// Sign by this program, as for an HSM, wherever an address is given in place of a key file
+    #[arg(long, global = true, value_name = "PROGRAM", env = "RIDGELINE_SIGNER_COMMAND", display_order = 100)]
+    signer_command: Option<PathBuf>,
 }
 
 #[derive(Subcommand)]
@@ -99,6 +103,8 @@ enum Command {
     Address(keys::AddressArgs),
     Pay(pay::Args),
     TopUp(pay::top_up::Args),
+    CashOut(pay::cash_out::Args),
+    Account(operations::AccountArgs),
     Balance(balance::Args),
     Card(operations::CardArgs),
     Mandate(operations::MandateArgs),
@@ -138,6 +144,7 @@ enum Command {
     Events(history::EventsArgs),
     Statement(history::StatementArgs),
     Totals(history::TotalsArgs),
+    TrialBalance(history::trial_balance::Args),
 }
 
 #[derive(clap::Args)]
@@ -166,6 +173,9 @@ fn main() -> ExitCode {
         Err(error) => error.exit(),
     };
     let terminal = Terminal::new(cli.json);
+    if let Some(program) = cli.signer_command {
+        signer_command::set(program, &terminal);
+    }
     let delivered = |code| terminal.delivered(code);
     let ended = match cli.command {
         Command::Init(args) => init::run(args, &terminal),
@@ -176,6 +186,8 @@ fn main() -> ExitCode {
         Command::Address(args) => keys::show(args, &terminal),
         Command::Pay(args) => pay::run(args, &terminal),
         Command::TopUp(args) => pay::top_up::run(args, &terminal),
+        Command::CashOut(args) => pay::cash_out::run(args, &terminal),
+        Command::Account(args) => operations::account(args, &terminal),
         Command::Balance(args) => balance::run(args, &terminal),
         Command::Card(args) => operations::card(args, &terminal),
         Command::Mandate(args) => operations::mandate(args, &terminal),
@@ -215,6 +227,7 @@ fn main() -> ExitCode {
         Command::Feed(args) => history::feed(args, &terminal),
         Command::Statement(args) => history::statement(args, &terminal),
         Command::Totals(args) => history::totals(args, &terminal),
+        Command::TrialBalance(args) => history::trial_balance::run(args, &terminal),
     };
     monitor::flush_log();
     let code = ended.unwrap_or_else(|error| {

@@ -4,13 +4,13 @@ use crate::terminal::{Code, Terminal, grouped};
 use archive::calendar;
 use client::{AnyReceipt, ErrorCode};
 use protocol::{
-    AccountAction, Address, Amount, Genesis, OperationReceipt, Outcome, Receipt, Reference, SEATS, Settlement,
-    Strength, Time, Verified,
+    AccountAction, Address, Amount, ChangeControl, ControlChange, Genesis, OperationReceipt, Outcome, PayerBalance,
+    Receipt, Reference, SEATS, Settlement, Strength, Time, Verified,
 };
 use serde::Serialize;
 
 /// P14: a receipt shows the balance, which may be enough.
-const LOCKED: &str = "\nDeposits and holds are in the balance, but are not available. `ridgeline authorizations` lists them.\nA payment with an idempotency key or a reference may need up to 5 more, as the deposit of its key.";
+const LOCKED: &str = "\nDeposits and holds are in the balance, but are not available, and a frozen account pays nothing. `ridgeline authorizations` shows both.\nA payment with an idempotency key or a reference may need up to 5 more, as the deposit of its key.";
 
 /// What `verify` went by, to judge whether the receipt's keys still sit.
 #[derive(Clone, Copy)]
@@ -115,6 +115,12 @@ impl Described for Receipt {
             Outcome::Declined if self.is_repeat() => {
                 "declined: another payment has paid this order, or may have. This one moved no money.".into()
             }
+            Outcome::Declined | Outcome::Expired if settlement.balance == PayerBalance::FOR_REPLACED_KEY => {
+                format!(
+                    "{}: the account has a new key, and this one no longer pays. No money moved.",
+                    settlement.outcome.word()
+                )
+            }
             Outcome::Declined => format!("declined: too little is available to pay {amount}. No money moved.{LOCKED}"),
             Outcome::Expired => {
                 format!("expired: the transfer of {amount} came too late. No money moved, and none will.")
@@ -155,6 +161,11 @@ impl Described for OperationReceipt {
                 let sum = grouped(debit.legs.iter().map(|leg| u128::from(leg.amount.0)).sum::<u128>());
                 (format!("debit of {sum}"), format!("paid {sum}"))
             }
+            _ if let AccountAction::Control(ChangeControl { change, reference }) = &self.operation.action => {
+                lines.extend(change.new_key().map(|key| format!("  key       {}", Address(key))));
+                lines.extend(purpose(reference));
+                (change.word().into(), format!("done: {}", in_words(*change)))
+            }
             _ if matches!(self.operation.action, AccountAction::Import(_)) => {
                 ("import".into(), "done: the keys are written".into())
             }
@@ -173,6 +184,22 @@ impl Described for OperationReceipt {
             Outcome::Expired => format!("expired: the {asked} came too late. Nothing changed, and nothing will."),
         };
         [vec![headline], lines, vec![format!("  operation {}", settlement.id)]].concat()
+    }
+}
+
+fn in_words(change: ControlChange) -> String {
+    match change {
+        ControlChange::SetKey { keeps: true, .. } => {
+            "the account has a new key. Its cards, mandates and holds stay open".into()
+        }
+        ControlChange::SetKey { .. } => {
+            "the account has a new key, and no cards or mandates. Its holds stay open".into()
+        }
+        ControlChange::SetController(Some(_)) => "this key is the account's controller".into(),
+        ControlChange::SetController(None) => "the account has no controller".into(),
+        ControlChange::SetFrozen(true) => "the account is frozen. Holds for other keys can still be captured".into(),
+        ControlChange::SetFrozen(false) => "the account is not frozen".into(),
+        ControlChange::SetMandateKey { mandate, .. } => format!("the mandate {mandate} has a new key"),
     }
 }
 

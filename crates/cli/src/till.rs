@@ -35,8 +35,7 @@ pub struct TillArgs {
 impl TillArgs {
     /// With the merchant's address.
     pub fn open(&self, genesis: &Genesis) -> Result<(Till, Address)> {
-        let key = self.till.key(genesis)?;
-        let merchant = self.account.map_or(Ok(Address(key.public())), |it| it.address(genesis))?;
+        let (merchant, key) = self.till.open(self.account, genesis)?;
         Ok((Till { key, under: self.under }, merchant))
     }
 }

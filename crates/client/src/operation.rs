@@ -154,6 +154,11 @@ impl Read {
     pub fn authorizations(&self) -> &[Authorization] {
         self.reading.account.as_ref().map_or(&[], |proof| &proof.records.own)
     }
+
+    /// C1: None if the account's address is its key, and it has no controller.
+    pub fn control(&self) -> Option<protocol::Control> {
+        self.authorizations().iter().find_map(Authorization::control)
+    }
 }
 
 /// Why there is no answer. This is the last thing that went wrong, and proves nothing.

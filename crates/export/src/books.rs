@@ -187,6 +187,14 @@ impl Closed {
         records.map_or(0, |records| Authorization::covered(records) as i128)
     }
 
+    /// C6: for a change of control that a source shows beyond the cut. Its account may have had nothing until then.
+    pub fn records_of(&mut self, account: Address) -> &mut Records {
+        if let Err(at) = self.sums.binary_search_by_key(&account, |&(address, _)| address) {
+            self.sums.insert(at, (account, 0));
+        }
+        &mut self.buckets[account.bucket().index()]
+    }
+
     pub fn has_room_for_a_lien(&self, account: Address) -> bool {
         self.buckets[account.bucket().index()].authorized.get(&account).is_none_or(|it| it.len() < MAX_WITH_LIENS)
     }
@@ -211,7 +219,9 @@ impl Closed {
 }
 
 fn touches_records(operation: &AccountOperation) -> bool {
-    operation.authorization().is_some() || operation.action.terms().is_some()
+    operation.authorization().is_some()
+        || operation.action.terms().is_some()
+        || operation.action.control_change().is_some()
 }
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -1,6 +1,6 @@
 //! D4, D5: from a base through all that the sources prove, and on to what they only show.
 
-use crate::books::Base;
+use crate::books::{Base, Closed};
 use crate::debts::{self, Beyond};
 use crate::rolling::{self, Route, Source};
 use crate::sources::Sources;
@@ -89,6 +89,7 @@ pub(crate) fn count(
         let closed: HashSet<_> = after_gaps.iter().filter_map(closed_by).collect();
         books.buckets.par_iter_mut().for_each(|it| it.revoke(|id, _| closed.contains(&id)));
         sources.revoke_closed(&mut books, &starts, ends.len())?;
+        impose_changes_of_control(&mut books, &after_gaps);
     }
 
     let beyond = Beyond { orphans, after_gaps, cut_short, went_on, owners };
@@ -104,6 +105,16 @@ fn unreached(ends: &[ShardEnd]) -> BTreeSet<ShardId> {
         ends.get(usize::from(shard.0)).is_some_and(|end| !end.retired && end.height < height)
     };
     ends.iter().flat_map(|end| &end.follows).filter(is_unreached).map(|&(shard, _)| shard).collect()
+}
+
+/// C6: money that is lost can be borne, but a stolen key must not come back to life.
+fn impose_changes_of_control(books: &mut Closed, after_gaps: &[Effective]) {
+    let mut changes = Vec::from_iter(after_gaps.iter().filter_map(|it| match &it.signed {
+        Signed::Operation(operation) => operation.action.control_change().map(|_| (operation, &it.settlements[0])),
+        Signed::Transfer(_) => None,
+    }));
+    changes.sort_by_key(|(_, it)| (it.generation, it.position));
+    changes.into_iter().for_each(|(operation, it)| books.records_of(operation.account).impose(operation, it));
 }
 
 fn closed_by(effective: &Effective) -> Option<OperationId> {

@@ -70,7 +70,7 @@ fn legs(effective: &Effective, kind: DebtKind) -> impl Iterator<Item = Debt> {
 
 /// A lost debit is not in its authorization's total, so `payout run`, `collect` or `capture` makes it again.
 fn is_for_jobs(record: &Authorization) -> bool {
-    record.kind() != AuthorizationKind::Card
+    record.kind() != AuthorizationKind::Card && !record.is_internal()
 }
 
 type Payees = Option<protocol::Hash>;

@@ -6,8 +6,8 @@ use archive::{Effective, Signed};
 use fleet::{Debt, DebtKind};
 use ledger::Clocks;
 use protocol::{
-    AccountOperation, Address, Amount, Authorization, Authorize, Debit, Generation, Hash, Height, MAX_HOLDS_OF_A_CARD,
-    OperationId, Time,
+    AccountOperation, Address, Amount, Authorization, Authorize, Control, Debit, Generation, Hash, Height,
+    MAX_HOLDS_OF_A_CARD, OperationId, Rules, Settlement, Time,
 };
 use std::collections::{BTreeMap, HashMap};
 
@@ -19,6 +19,8 @@ pub(crate) struct Records {
     later: Vec<Effective>,
     /// Where each open one was made, unless the base has it.
     made: HashMap<OperationId, (Generation, Height)>,
+    /// C6: as of where each account's control is known, unless that is the base.
+    controlled: HashMap<Address, (Generation, Height)>,
     /// Lists of several payees, by their hash.
     pub payee_lists: HashMap<Option<Hash>, Vec<Address>>,
     /// How many operations did not follow from those before them.
@@ -32,8 +34,19 @@ pub(crate) struct Records {
 
 impl Default for Records {
     fn default() -> Self {
-        let (authorized, later, made, payee_lists, misfits, undone, lost, keys) = Default::default();
-        Self { authorized, generation: Generation(1), later, made, payee_lists, misfits, undone, lost, keys }
+        let (authorized, later, made, controlled, payee_lists, misfits, undone, lost, keys) = Default::default();
+        Self {
+            authorized,
+            generation: Generation(1),
+            later,
+            made,
+            controlled,
+            payee_lists,
+            misfits,
+            undone,
+            lost,
+            keys,
+        }
     }
 }
 
@@ -67,6 +80,31 @@ impl Records {
         });
     }
 
+    /// C6: takes an account's control from a state of its shard, if that is later than what is known.
+    pub fn adopt(&mut self, account: Address, control: Control, at: (Generation, Height), is_after_base: bool) {
+        if self.controlled.get(&account).map_or(is_after_base, |&known| known < at) {
+            self.controlled.insert(account, at);
+            self.edit(account, |records| ledger::set_control(account, records, control));
+        }
+    }
+
+    /// C6: makes a change of control that its shard has allowed, whatever is lost before it.
+    pub fn impose(&mut self, operation: &AccountOperation, settlement: &Settlement) {
+        let (account, at) = (operation.account, (settlement.generation, settlement.position.height));
+        if let Some(change) = operation.action.control_change()
+            && self.controlled.get(&account).is_none_or(|&known| known <= at)
+        {
+            self.controlled.insert(account, at);
+            self.edit(account, |records| drop(ledger::change_control(account, records, change)));
+        }
+    }
+
+    fn edit(&mut self, account: Address, change: impl FnOnce(&mut Vec<Authorization>)) {
+        let mut records = self.authorized.remove(&account).unwrap_or_default();
+        change(&mut records);
+        self.authorized.extend((!records.is_empty()).then_some((account, records)));
+    }
+
     fn apply(&mut self, effective: Effective, sums: &Sums) {
         let (Signed::Operation(operation), settlement) = (&effective.signed, effective.settlements[0]) else { return };
         self.generation = settlement.generation;
@@ -76,6 +114,9 @@ impl Records {
                 return self.undone.push(effective);
             }
             self.mend(operation, &effective);
+        }
+        if operation.action.control_change().is_some() {
+            self.controlled.insert(operation.account, (settlement.generation, settlement.position.height));
         }
         sums.count(&effective);
         Written::by(&effective).into_iter().for_each(|it| self.keys.count(it));
@@ -88,18 +129,21 @@ impl Records {
     }
 
     /// By the ledger's own rule. Its shard has found that the money was there, and that any hold was overdue.
-    fn judge(&mut self, operation: &AccountOperation, Effective { settlements, time, .. }: &Effective) -> bool {
+    fn judge(
+        &mut self,
+        operation: &AccountOperation,
+        Effective { settlements, time, changed, .. }: &Effective,
+    ) -> bool {
+        // P11: only a card's new hold depends on the rules, and it shows which they were.
+        let rules =
+            if changed.iter().any(|it| it.reserve && it.period > 0) { Rules::FAIR_LIMITS } else { Rules::OPERATIONS };
         let clocks = Clocks { block: *time, elapsed: Time(u64::MAX) };
         let before = self.authorized.get(&operation.account).cloned().unwrap_or_default();
-        let Ok(allowed) = ledger::judge((settlements[0].id, operation), Amount(u64::MAX), before, clocks) else {
+        let Ok(allowed) = ledger::judge((settlements[0].id, operation), Amount(u64::MAX), before, clocks, rules) else {
             return false;
         };
         allowed.closed.iter().for_each(|it| _ = self.made.remove(&it.id));
-        if allowed.records.is_empty() {
-            self.authorized.remove(&operation.account);
-        } else {
-            self.authorized.insert(operation.account, allowed.records);
-        }
+        self.edit(operation.account, |records| *records = allowed.records);
         true
     }
 
@@ -131,16 +175,16 @@ impl Records {
                     self.lost.insert(id, Debt { payee, ..debt });
                 } else {
                     // Its total would lack this debit, and a job would make it again.
-                    self.authorized.entry(account).or_default().retain(|it| it.id != record.id);
-                    self.authorized.retain(|_, records| !records.is_empty());
+                    self.edit(account, |records| records.retain(|it| it.id != record.id));
                     self.lost.extend([missing(record.id)]);
                 }
             }
             (_, Some(terms)) => {
-                let action = Authorize { card: None, ..terms.clone() }.into();
+                let action = Authorize { card: None, ..terms.clone() }.shifted(operation.action.shift_minutes());
+                let signer = Control::of(account, self.authorized.get(&account).map_or(&[], Vec::as_slice)).key;
                 let of_card = self.authorized.get(&account).into_iter().flatten().filter(|it| it.card == named);
                 if of_card.count() < MAX_HOLDS_OF_A_CARD
-                    && self.judge(&AccountOperation { action, signer: account.0, ..*operation }, effective)
+                    && self.judge(&AccountOperation { action, signer, ..*operation }, effective)
                 {
                     self.authorized.entry(account).or_default().last_mut().expect("it was just made").card = named;
                 } else {
@@ -148,6 +192,9 @@ impl Records {
                 }
                 self.lost.extend(named.filter(|_| record.is_none()).map(missing));
             }
+            _ if operation.action.control_change().is_some() => self.impose(operation, &effective.settlements[0]),
+            // The key that has closed it may be that of a lost change.
+            _ if record.is_some() => self.edit(account, |records| records.retain(|it| Some(it.id) != named)),
             _ => self.lost.extend(named.map(missing)),
         }
     }

@@ -178,6 +178,12 @@ impl<'a> Sources<'a> {
                     !open.contains(&id) && made.map_or(is_after_base, |at| at <= (generation, height))
                 });
             }
+            for (account, _, records) in ledger.authorized() {
+                let control = records.iter().find_map(protocol::Authorization::control);
+                if let Some((control, generation)) = control.zip(ledger.generation(account.bucket())) {
+                    books.records_of(account).adopt(account, control, (generation, height), is_after_base);
+                }
+            }
         };
         self.newest.iter().for_each(|(&shard, (height, ledger))| compare(shard, *height, ledger));
         for (archive, shard) in self.archives.iter().flat_map(|it| (0..shards as u16).map(move |n| (it, ShardId(n)))) {

@@ -46,6 +46,8 @@ impl Grant {
             _ if self.payees.is_some() => Err("operations other than debits and holds".into()),
             // A limit that is renewed has no sum.
             (_, Some(terms)) => self.permits_sum((terms.period_s == 0).then_some(terms.limit.0.into())),
+            // Nor has what a new key may spend.
+            _ if action.control_change().is_some_and(|it| it.new_key().is_some()) => self.permits_sum(None),
             _ => Ok(()),
         }
     }

@@ -8,7 +8,7 @@ use crate::extract::{Patience, Seen};
 use crate::grant::Scope;
 use axum::http::{HeaderMap, Uri};
 use client::{Client, ReadToken};
-use protocol::{Address, Authorization, AuthorizationKind, NetworkId, PublicKey, ShardId, Transaction};
+use protocol::{Address, Authorization, AuthorizationKind, Control, NetworkId, PublicKey, ShardId, Transaction};
 use serde::Deserialize;
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,15 +16,15 @@ use std::time::{Duration, Instant};
 use tokio::sync::{Mutex, Semaphore};
 
 const MAX_LIFETIME_S: u64 = 300;
-/// Requests whose signature is being checked; and for each shard, those whose card is being read.
+/// Requests whose signature is being checked; and for each shard, those whose account is being read.
 const MAX_CHECKS: usize = 1024;
-/// A request that is not to wait at all still needs its card read.
+/// A request that is not to wait at all still needs its account read.
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Riders {
     network: NetworkId,
     checks: Semaphore,
-    /// Apart, so that a stalled shard's cardholders take nobody else's places.
+    /// Apart, so that a stalled shard's riders take nobody else's places.
     reads: Mutex<HashMap<ShardId, Arc<Semaphore>>>,
     core: Arc<Mutex<()>>,
 }
@@ -49,13 +49,14 @@ impl Rider {
         (signed.account(), signed.signer().0) == (self.account, self.key)
     }
 
-    async fn is_card(&self, reader: &Client, mut seen: ReadToken, deadline: Instant) -> Result<bool, Refusal> {
+    async fn may_read(&self, reader: &Client, mut seen: ReadToken, deadline: Instant) -> Result<bool, Refusal> {
         let patience = deadline.saturating_duration_since(Instant::now());
         let read = reader.balance(self.account, &mut seen, patience).await.map_err(Refusal::Unread)?;
-        let now = read.reading.at.header.time;
-        let is_its_card =
-            |it: &Authorization| it.key == self.key && it.kind() == AuthorizationKind::Card && now <= it.until;
-        Ok(read.authorizations().iter().any(is_its_card))
+        let (now, control) = (read.reading.at.header.time, Control::of(self.account, read.authorizations()));
+        let is_its_card = |it: &Authorization| {
+            control.signer_of(self.account, it) == self.key && it.kind() == AuthorizationKind::Card && now <= it.until
+        };
+        Ok(control.key == self.key || read.authorizations().iter().any(is_its_card))
     }
 
     fn of(jwt: &[u8], key: PublicKey, network: NetworkId) -> Result<Self, String> {
@@ -91,7 +92,7 @@ impl Riders {
         verified.await.map_err(|_| Refusal::Busy)?.map_err(|why| refusal(&why))
     }
 
-    /// Lets a rider read its account, if its key is the owner's or an open card's. Any other caller stays as it is.
+    /// Lets a rider read its account, if its key is the owner's present one (C3) or an open card's. Any other caller stays as it is.
     pub async fn let_read(
         &self,
         mut caller: Caller,
@@ -99,26 +100,22 @@ impl Riders {
         uri: &Uri,
         headers: &HeaderMap,
     ) -> Result<Caller, Refusal> {
-        let Some(rider @ &Rider { account, key }) = caller.rider.as_deref() else { return Ok(caller) };
-        if key != account.0 {
-            let shard = reader.directory().await.map_err(Refusal::Unread)?.shard_of(&account);
-            let places =
-                self.reads.lock().await.entry(shard).or_insert_with(|| Semaphore::new(MAX_CHECKS).into()).clone();
-            let _place = places.try_acquire().map_err(|_| Refusal::Busy)?;
-            // If `wait_ms` or the token is malformed, the route says so.
-            let deadline =
-                Instant::now() + Patience::in_query(uri).map_or(LEAST_PATIENCE, |it| it.0.max(LEAST_PATIENCE));
-            let mut is_card = rider.is_card(reader, ReadToken::default(), deadline).await?;
-            // Q2: that validator may lag. The token comes only now, since it can make a read wait for other shards.
-            if !is_card
-                && let Ok(Seen(seen)) = Seen::of(headers)
-                && seen != ReadToken::default()
-            {
-                is_card = rider.is_card(reader, seen, deadline).await?;
-            }
-            if !is_card {
-                return Err(refusal("its key is neither the account's own nor an open card's"));
-            }
+        let Some(rider @ &Rider { account, .. }) = caller.rider.as_deref() else { return Ok(caller) };
+        let shard = reader.directory().await.map_err(Refusal::Unread)?.shard_of(&account);
+        let places = self.reads.lock().await.entry(shard).or_insert_with(|| Semaphore::new(MAX_CHECKS).into()).clone();
+        let _place = places.try_acquire().map_err(|_| Refusal::Busy)?;
+        // If `wait_ms` or the token is malformed, the route says so.
+        let deadline = Instant::now() + Patience::in_query(uri).map_or(LEAST_PATIENCE, |it| it.0.max(LEAST_PATIENCE));
+        let mut may_read = rider.may_read(reader, ReadToken::default(), deadline).await?;
+        // Q2: that validator may lag. The token comes only now, since it can make a read wait for other shards.
+        if !may_read
+            && let Ok(Seen(seen)) = Seen::of(headers)
+            && seen != ReadToken::default()
+        {
+            may_read = rider.may_read(reader, seen, deadline).await?;
+        }
+        if !may_read {
+            return Err(refusal("its key is neither the account's present key nor an open card's"));
         }
         Arc::make_mut(&mut caller.grant).scopes.extend([Scope::Balance(Some(account)), Scope::History(Some(account))]);
         Ok(caller)

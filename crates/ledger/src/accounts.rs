@@ -130,7 +130,7 @@ impl Accounts {
 
     pub fn funds(&self, account: &Account) -> Funds {
         let (balance, records) = self.get(account);
-        Funds { balance, locked: locked_by(records.iter()) }
+        Funds { balance, locked: locked_by(account, records.iter()) }
     }
 
     /// The account's page with its records, and the siblings on the way down to it.

@@ -8,6 +8,7 @@ mod accounts;
 mod buckets;
 mod carried;
 mod copies;
+mod control;
 mod edits;
 mod fingerprints;
 mod handover;
@@ -24,6 +25,7 @@ mod tier;
 mod undo;
 mod version;
 
+pub use control::{change_control, set_control};
 pub use edits::{BucketEdits, Edits, Patch};
 pub use fingerprints::FingerprintTable;
 pub use operations::{Allowed, Clocks, NotAllowed, judge, may_see_balance, set_key_deposit};

@@ -1,9 +1,10 @@
 //! P9 to P14: who may do what to an account. These rules see one account and the clocks, and move no money themselves.
 
+use crate::control::{change_control, judge_change};
 use protocol::AuthorizationKind::{Card, Hold};
 use protocol::{
-    AccountAction, AccountOperation, Amount, Authorization, Authorize, Debit, Denial, MAX_AUTHORIZATIONS,
-    MAX_CARD_HOLD, MAX_HOLDS_OF_A_CARD, MAX_WITH_LIENS, OperationId, Time,
+    AccountAction, AccountOperation, Amount, Authorization, Authorize, Control, Debit, Denial, MAX_AUTHORIZATIONS,
+    MAX_CARD_HOLD, MAX_HOLDS_OF_A_CARD, MAX_WITH_LIENS, OperationId, Rules, Time,
 };
 
 /// P13.
@@ -18,8 +19,8 @@ pub struct Clocks {
 pub struct Allowed {
     /// The account's, after it.
     pub records: Vec<Authorization>,
-    /// The one that it closes, with its last total.
-    pub closed: Option<Authorization>,
+    /// Those that it closes, with their last totals.
+    pub closed: Vec<Authorization>,
     /// How much more it could lock.
     spare: u128,
 }
@@ -39,7 +40,11 @@ impl Allowed {
         set_key_deposit(&mut records, rows);
         require(records.len() <= MAX_WITH_LIENS, Denial::TooManyKeys).map_err(NotAllowed::Denied)?;
         let more = Authorization::locked(&records) - Authorization::locked(&self.records);
-        Ok(Self { records, closed: self.closed, spare: self.spare.checked_sub(more).ok_or(NotAllowed::Declined)? })
+        Ok(Self {
+            records,
+            closed: self.closed.clone(),
+            spare: self.spare.checked_sub(more).ok_or(NotAllowed::Declined)?,
+        })
     }
 }
 
@@ -61,22 +66,37 @@ pub fn judge(
     balance: Amount,
     records: Vec<Authorization>,
     clocks: Clocks,
+    rules: Rules,
 ) -> Result<Allowed, NotAllowed> {
-    // D9: a lien stands in the way of no close, and of no debit under a hold.
-    let only_unlocks = matches!(operation.action, AccountAction::Close(_))
-        || records.iter().any(|it| it.reserve && Some(it.id) == operation.authorization());
-    let mut case = Case { operation, records, clocks };
-    let action = &operation.action;
+    let (action, control) = (&operation.action, Control::of(operation.account, &records));
+    let hold = records.iter().find(|it| it.reserve && Some(it.id) == operation.authorization());
+    let spends_nothing = matches!(action, AccountAction::Close(_) | AccountAction::Control(_));
+    // D9: a lien stands in the way of no close, no change of control, and no debit under a hold.
+    let only_unlocks = spends_nothing || hold.is_some();
+    // C4: a hold for another key was promised before the freeze. Otherwise a rider could freeze itself before the exit.
+    let is_stopped = control.is_frozen && !spends_nothing && hold.is_none_or(|it| it.key == operation.account.0);
+    let mut case = Case { operation, records, clocks, rules, control };
     let (closed, spent) = match (action.debit(), action.terms(), action) {
         (Some(debit), ..) => {
             let sum = debit.sum().ok_or(NotAllowed::Declined)?;
             (case.debit(debit, sum), sum)
         }
-        (_, Some(terms), _) => (case.authorize(id, terms).map(|()| None), Amount::ZERO),
-        (.., AccountAction::Close(id)) => (case.close(*id).map(Some), Amount::ZERO),
-        _ => (case.signed_under(None).map(|_| None), Amount::ZERO),
+        (_, Some(terms), _) => (case.authorize(id, terms).map(|()| Vec::new()), Amount::ZERO),
+        (.., AccountAction::Close(id)) => (case.close(*id), Amount::ZERO),
+        (.., AccountAction::Control(it)) => {
+            let allowed = judge_change(it.change, operation.signer, control, &case.records);
+            (allowed.map(|()| change_control(operation.account, &mut case.records, it.change)), Amount::ZERO)
+        }
+        _ => (case.signed_under(None).map(|_| Vec::new()), Amount::ZERO),
     };
     let closed = closed.map_err(NotAllowed::Denied)?;
+    if is_stopped {
+        return Err(if action.rules() < Rules::CONTROL {
+            NotAllowed::Declined
+        } else {
+            NotAllowed::Denied(Denial::Frozen)
+        });
+    }
     // M7: keys are free, so nothing succeeds without money. Only an import, and a debit of all that there is, could.
     if balance == Amount::ZERO || action.debit().is_some() && spent == Amount::ZERO {
         return Err(NotAllowed::Declined);
@@ -90,30 +110,38 @@ pub fn judge(
 /// V1: the owner and its cards may see the balance. A back office, which signs for holds and mandates, may not.
 pub fn may_see_balance(operation: &AccountOperation, records: &[Authorization]) -> bool {
     let named = records.iter().find(|it| Some(it.id) == operation.authorization());
-    operation.is_by_owner() || named.is_some_and(|it| it.key == operation.signer && it.kind() == Card)
+    let (&AccountOperation { account, signer, .. }, control) = (operation, Control::of(operation.account, records));
+    signer == control.key || named.is_some_and(|it| control.signer_of(account, it) == signer && it.kind() == Card)
 }
 
 struct Case<'a> {
     operation: &'a AccountOperation,
     records: Vec<Authorization>,
     clocks: Clocks,
+    rules: Rules,
+    control: Control,
 }
 
 impl Case<'_> {
     /// P9.
     fn authorize(&mut self, id: OperationId, terms: &Authorize) -> Result<(), Denial> {
         let (&Authorize { card, key, limit, period_s, until, reserve, .. }, now) = (terms, self.clocks.block);
+        let mut period = Authorization::first_period(self.operation.action.shift_minutes());
         if let Some(at) = self.signed_under(card)? {
             let card = &mut self.records[at];
             require(card.kind() == Card && reserve && until <= now + MAX_CARD_HOLD, Denial::NotPermitted)?;
             require(now <= card.until.min(until), Denial::Lapsed)?;
             use_limit(card, limit, now)?;
+            period = if self.rules >= Rules::FAIR_LIMITS { card.period + 1 } else { 0 };
         }
         require(now <= until, Denial::Lapsed)?;
         let of_card = self.records.iter().filter(|it| card.is_some() && it.card == card).count();
-        let open = self.records.iter().filter(|it| !it.is_key_deposit()).count();
+        let open = self.records.iter().filter(|it| !it.is_internal()).count();
         require(open < MAX_AUTHORIZATIONS && of_card < MAX_HOLDS_OF_A_CARD, Denial::TooMany)?;
         let (payees, total, used) = (Authorization::bind(&terms.payees), Amount::ZERO, Amount::ZERO);
+        // C3: only a key that has signed for it follows the account's. A rider could otherwise take an operator's key for a
+        // moment, and its holds with it.
+        let key = if self.is_by_owner() && key == self.control.key { self.operation.account.0 } else { key };
         self.records.push(Authorization {
             id,
             key,
@@ -124,17 +152,17 @@ impl Case<'_> {
             reserve,
             card,
             total,
-            period: 0,
+            period,
             used,
         });
         Ok(())
     }
 
     /// P10, P11. Returns the hold that it closes.
-    fn debit(&mut self, debit: &Debit, sum: Amount) -> Result<Option<Authorization>, Denial> {
+    fn debit(&mut self, debit: &Debit, sum: Amount) -> Result<Vec<Authorization>, Denial> {
         let lien = self.records.iter().position(|it| it.is_lien() && Some(it.id) == debit.authorization);
         let at = if lien.is_some() { lien } else { self.signed_under(debit.authorization)? };
-        let Some(at) = at else { return Ok(None) };
+        let Some(at) = at else { return Ok(Vec::new()) };
         // With a reference, a stranger could pass a repayment off as the payment of an order.
         let is_bare = || !debit.close && debit.legs.iter().all(|leg| leg.reference.as_str().is_empty());
         require(lien.is_none() || is_bare(), Denial::NotPermitted)?;
@@ -149,31 +177,49 @@ impl Case<'_> {
         use_limit(record, sum, now)?;
         record.total = record.total.checked_add(sum).ok_or(Denial::OverLimit)?;
         let is_repaid = lien.is_some() && record.total == record.limit;
-        Ok((debit.close || is_repaid).then(|| self.records.remove(at)))
+        Ok(if debit.close || is_repaid { self.remove(at) } else { Vec::new() })
     }
 
     /// P12.
-    fn close(&mut self, id: OperationId) -> Result<Authorization, Denial> {
+    fn close(&mut self, id: OperationId) -> Result<Vec<Authorization>, Denial> {
         let at = self.records.iter().position(|it| it.id == id).ok_or(Denial::NotAuthorized)?;
         let record = &self.records[at];
-        let (is_owner, is_its_key) = (self.operation.is_by_owner(), self.operation.signer == record.key);
+        let (is_owner, is_its_key) = (self.is_by_owner(), self.is_signed_by(record));
         if record.kind() == Hold {
             let why = if is_owner { Denial::NotOverdue } else { Denial::NotAuthorized };
             require(is_its_key || record.until < self.clocks.elapsed && !record.is_lien(), why)?;
         } else {
             require(is_owner, if is_its_key { Denial::NotPermitted } else { Denial::NotAuthorized })?;
         }
-        Ok(self.records.remove(at))
+        Ok(self.remove(at))
+    }
+
+    /// P11: what a hold has not paid goes back to its card, unless that has begun another period.
+    fn remove(&mut self, at: usize) -> Vec<Authorization> {
+        let closed = self.records.remove(at);
+        let counts_it = |it: &&mut Authorization| Some(it.id) == closed.card && it.period + 1 == closed.period;
+        if let Some(card) = self.records.iter_mut().find(counts_it) {
+            card.used = Amount(card.used.0.saturating_sub(closed.limit.0 - closed.total.0));
+        }
+        vec![closed]
     }
 
     /// The place of the named record, whose key must be the signer. If none is named, the owner must be. The owner cannot
     /// stand in for a record's key, or a rider could empty a hold before the exit.
     fn signed_under(&self, named: Option<OperationId>) -> Result<Option<usize>, Denial> {
         let Some(id) = named else {
-            return require(self.operation.is_by_owner(), Denial::NotAuthorized).map(|()| None);
+            return require(self.is_by_owner(), Denial::NotAuthorized).map(|()| None);
         };
-        let at = self.records.iter().position(|it| it.id == id && it.key == self.operation.signer);
+        let at = self.records.iter().position(|it| it.id == id && self.is_signed_by(it));
         at.map(Some).ok_or(Denial::NotAuthorized)
+    }
+
+    fn is_by_owner(&self) -> bool {
+        self.operation.signer == self.control.key
+    }
+
+    fn is_signed_by(&self, record: &Authorization) -> bool {
+        self.operation.signer == self.control.signer_of(self.operation.account, record)
     }
 }
 
@@ -184,6 +230,6 @@ fn use_limit(record: &mut Authorization, amount: Amount, now: Time) -> Result<()
     Ok(())
 }
 
-fn require(holds: bool, otherwise: Denial) -> Result<(), Denial> {
+pub(crate) fn require(holds: bool, otherwise: Denial) -> Result<(), Denial> {
     if holds { Ok(()) } else { Err(otherwise) }
 }

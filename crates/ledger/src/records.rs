@@ -3,6 +3,7 @@
 //! An account with records has a **row**: their digest, and where their [packed](crate::packed) bytes end. The rows come
 //! first and in the page's order, since its hash needs them all. No address is stored twice: a **slot** is a place in the page.
 
+use crate::Account;
 use crate::packed::Packed;
 use borsh::BorshSerialize;
 use protocol::{Address, Amount, Authorization, Domain, Hash, prefetch};
@@ -26,9 +27,14 @@ struct Summary {
     records: u32,
 }
 
-/// D9: with a lien, it may be more than the balance.
-pub(crate) fn locked_by(records: impl IntoIterator<Item = Authorization>) -> Amount {
-    let locked: u128 = records.into_iter().map(|it| Authorization::locked(&[it])).sum();
+/// What a plain transfer cannot spend. With a lien (D9), it may be more than the balance. After a freeze or a change of key
+/// (C3, C4) it is all that there can be, so a fare needs no other test.
+pub(crate) fn locked_by(account: &Account, records: impl IntoIterator<Item = Authorization>) -> Amount {
+    let locks = |it: Authorization| match it.control() {
+        Some(control) if !control.allows_transfers(account.address) => u64::MAX.into(),
+        _ => Authorization::locked(&[it]),
+    };
+    let locked: u128 = records.into_iter().map(locks).sum();
     Amount(locked.try_into().unwrap_or(u64::MAX))
 }
 

@@ -11,7 +11,7 @@ use crate::buckets::Subtree;
 use crate::records::locked_by;
 use crate::undo::{Undo, Values};
 use crate::{Account, Edits, Funds, Generations, Ledger};
-use protocol::{AccountProof, Amount, Authorization, Bucket, Generation, Hash, Plan};
+use protocol::{AccountProof, Amount, Authorization, Bucket, Control, Generation, Hash, Plan};
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
@@ -82,9 +82,15 @@ impl Version {
     pub fn available(&self, account: &Account) -> Option<Amount> {
         let (balance, locked) = match self.changes.get(account) {
             Some(change) => (change.after, change.locked),
-            None => (self.sealed.balance(account)?, locked_by(self.authorizations(account))),
+            None => (self.sealed.balance(account)?, locked_by(account, self.authorizations(account))),
         };
         Some(balance.checked_sub(locked).unwrap_or_default())
+    }
+
+    /// C3: whether another key than its address signs for it.
+    pub fn has_new_key(&self, account: &Account) -> bool {
+        self.changes.get(account).is_none_or(|it| it.locked == Amount(u64::MAX))
+            && Control::of(account.address, &self.authorizations(account)).key != account.address.0
     }
 
     /// P15: the account's open ones, oldest first.
@@ -173,7 +179,7 @@ impl Version {
     pub fn set_authorizations(&mut self, account: &Account, records: Vec<Authorization>) {
         let Change { after, locked, .. } = self.change(account);
         assert!(Authorization::available(*after, &records).is_some(), "no more is locked than there is");
-        *locked = locked_by(records.iter().copied());
+        *locked = locked_by(account, records.iter().copied());
         if self.records.is_empty() {
             self.records.reserve(self.changes.len() / 2);
         }
@@ -198,7 +204,7 @@ impl Version {
     fn change(&mut self, account: &Account) -> &mut Change {
         self.changes.entry(*account).or_insert_with(|| {
             let balance = self.sealed.balance(account).expect("only the owner of a bucket changes its accounts");
-            Funds { balance, locked: locked_by(self.sealed.records(account)) }.into()
+            Funds { balance, locked: locked_by(account, self.sealed.records(account)) }.into()
         })
     }
 

@@ -4,8 +4,8 @@ use crate::{Authority, Error, Office};
 use archive::{Absence, Archive, calendar};
 use client::{Read, ReadToken, Submission, Unknown, fresh, new_operation};
 use protocol::{
-    AccountAction, Address, Amount, Authorization, AuthorizationKind, DEPOSIT, Debit, Denial, Leg, OperationId,
-    Outcome, SecretKey, Settlement, Time,
+    AccountAction, Address, Amount, Authorization, AuthorizationKind, Control, DEPOSIT, Debit, Denial, Leg,
+    OperationId, Outcome, SecretKey, Settlement, Time,
 };
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,7 @@ pub(crate) struct Desk<'a> {
 
 /// A reading of an account that the office's token has seen.
 pub(crate) struct Proven {
+    account: Address,
     read: Read,
 }
 
@@ -30,8 +31,10 @@ impl Proven {
         self.read.authorizations()
     }
 
+    /// With the key that signs under it now (C3).
     pub fn find(&self, id: OperationId) -> Option<Authorization> {
-        self.open().iter().find(|it| it.id == id).copied()
+        let record = self.open().iter().find(|it| it.id == id)?;
+        Some(Authorization { key: Control::of(self.account, self.open()).signer_of(self.account, record), ..*record })
     }
 
     pub fn available(&self) -> Amount {
@@ -90,7 +93,7 @@ impl<'a> Desk<'a> {
     /// It may be seconds old, unless something was submitted before it.
     pub async fn read(&mut self, account: Address) -> Result<Proven, Error> {
         let patience = self.time_left()?;
-        Ok(Proven { read: self.office.client.balance(account, &mut self.office.token, patience).await? })
+        Ok(Proven { account, read: self.office.client.balance(account, &mut self.office.token, patience).await? })
     }
 
     /// A reading that is dated after this call began, so that it and all later ones have what was final by then.

@@ -16,6 +16,8 @@ pub const MAX_CARD_HOLD: Duration = Duration::from_secs(48 * 3600);
 pub const DEPOSIT: Amount = Amount(5);
 /// D9: so archives list liens among the holds that are overdue.
 const LIEN_UNTIL: Time = Time(1_000_000);
+/// P13: no number of a period reaches this bit.
+const SHIFT_BIT: u32 = 48;
 const KEY_DEPOSIT_ID: OperationId = TransferId([0xff; 32]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,7 +36,8 @@ pub struct Authorization {
     pub card: Option<OperationId>,
     /// All that was ever debited under it.
     pub total: Amount,
-    /// The number of the period in which it was last used.
+    /// The number of the period in which it was last used, below its [shift](Authorization::first_period). In a hold, it is one more
+    /// than its card's when it was made, or 0 if it gives no limit back (P11).
     pub period: u64,
     /// What counts against `limit` in that period: debits, and the holds that a card has made.
     pub used: Amount,
@@ -100,9 +103,16 @@ impl Authorization {
     ///
     /// Its own deposit counts towards them. So the deposit of a hold that closes pays for the row of its capture.
     pub fn key_deposit(rows: u32) -> Option<Self> {
-        let (id, limit) = (KEY_DEPOSIT_ID, Amount(u64::from(rows).saturating_sub(DEPOSIT.0)));
-        let nobodys = Self::lien(id, Address(PublicKey([0; 32])), limit);
-        (rows > 0).then_some(Self { until: Time::NEVER, card: None, ..nobodys })
+        (rows > 0).then(|| Self::nobodys(KEY_DEPOSIT_ID, Amount(u64::from(rows).saturating_sub(DEPOSIT.0))))
+    }
+
+    pub(crate) fn nobodys(id: OperationId, limit: Amount) -> Self {
+        Self { until: Time::NEVER, card: None, ..Self::lien(id, Address(PublicKey([0; 32])), limit) }
+    }
+
+    /// Whether it is the ledger's own bookkeeping, and no card, mandate or hold.
+    pub fn is_internal(&self) -> bool {
+        self.is_key_deposit() || self.control().is_some()
     }
 
     pub fn is_key_deposit(&self) -> bool {
@@ -114,9 +124,20 @@ impl Authorization {
         (!payees.is_empty()).then(|| Hash::of(Domain::Payees, payees))
     }
 
-    /// P13: periods are counted from 1970.
+    /// P13: the `period` of a new one whose periods begin so much later. Earlier releases must still decode the record.
+    pub fn first_period(shift_minutes: u16) -> u64 {
+        u64::from(shift_minutes) << SHIFT_BIT
+    }
+
+    pub fn shift_minutes(&self) -> u16 {
+        if self.reserve { 0 } else { (self.period >> SHIFT_BIT) as u16 }
+    }
+
+    /// P13: periods are counted from 1970, plus the shift. One without a `period_s` has only one.
     pub fn period_at(&self, time: Time) -> u64 {
-        time.since(Time(0)).as_secs().checked_div(self.period_s.into()).unwrap_or(0)
+        let shift = self.shift_minutes();
+        let seconds = time.since(Time(0)).as_secs().saturating_sub(60 * u64::from(shift));
+        seconds.checked_div(self.period_s.into()).map_or(self.period, |number| Self::first_period(shift) | number)
     }
 
     /// What is left of `limit` in a block of that time.
@@ -152,7 +173,7 @@ impl Authorization {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Denial {
     /// All that a stranger ever learns: it does not tell a closed authorization from another key's.
-    #[error("the account has no such open authorization for this signer")]
+    #[error("this signer is not the account's present key, or has no such open authorization")]
     NotAuthorized,
     #[error("a card makes only holds of up to 48 hours, and only the owner closes a card or a mandate")]
     NotPermitted,
@@ -188,6 +209,11 @@ pub enum Denial {
     TooManyKeys,
     #[error("a recovery may have lost this account's idempotency keys, and its owner has not reconciled them")]
     Gap,
+    /// What earlier rules could execute is declined instead, which older gates understand.
+    #[error("the account is frozen, and only its controller can unfreeze it")]
+    Frozen,
+    #[error("only the account's controller does this, and a frozen account keeps a controller")]
+    NotController,
 }
 
 impl Denial {
@@ -208,6 +234,8 @@ impl Denial {
             Self::TooOld => "too-old",
             Self::TooManyKeys => "too-many-keys",
             Self::Gap => "gap",
+            Self::Frozen => "frozen",
+            Self::NotController => "not-controller",
         }
     }
 
@@ -222,6 +250,7 @@ impl Denial {
             Self::Repeated | Self::Forgotten => Rules::FINGERPRINTS,
             Self::RepeatOf(_) | Self::KeyReused | Self::ExceedsFare(_) => Rules::KEYS,
             Self::TooOld | Self::TooManyKeys | Self::Gap => Rules::KEYS,
+            Self::Frozen | Self::NotController => Rules::CONTROL,
             _ => Rules::OPERATIONS,
         }
     }

@@ -6,6 +6,7 @@ use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use std::fmt;
+use std::panic::RefUnwindSafe;
 use std::sync::{Arc, LazyLock};
 
 hex_bytes!(
@@ -45,16 +46,30 @@ fn y_of(mut point: [u8; 32]) -> [u8; 32] {
 pub struct SecretKey(Arc<Secret>);
 
 struct Secret {
-    seed: [u8; 32],
-    pair: Ed25519KeyPair,
     public: PublicKey,
+    keeper: Keeper,
+}
+
+type Sign = dyn Fn(&[u8]) -> Signature + Send + Sync + RefUnwindSafe;
+
+enum Keeper {
+    Memory { seed: [u8; 32], pair: Ed25519KeyPair },
+    External(Box<Sign>),
 }
 
 impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
         let public = PublicKey(pair.public_key().as_ref().try_into().expect("public keys have 32 bytes"));
-        Self(Arc::new(Secret { seed, pair, public }))
+        Self(Arc::new(Secret { public, keeper: Keeper::Memory { seed, pair } }))
+    }
+
+    /// One that is kept elsewhere, as in an HSM. `sign` gives the Ed25519 signature of a message.
+    pub fn external(
+        public: PublicKey,
+        sign: impl Fn(&[u8]) -> Signature + Send + Sync + RefUnwindSafe + 'static,
+    ) -> Self {
+        Self(Arc::new(Secret { public, keeper: Keeper::External(Box::new(sign)) }))
     }
 
     /// A key that anyone can work out from its label and number: for demos, the lab and tests, never for money.
@@ -62,9 +77,10 @@ impl SecretKey {
         Self::from_seed(Hash::of(Domain::Derived, &(label, number)).0)
     }
 
-    /// The secret itself, for its key file and for TLS.
+    /// The secret itself, for its key file and for TLS. Panics if it is [external](Self::external).
     pub fn seed(&self) -> &[u8; 32] {
-        &self.0.seed
+        let Keeper::Memory { seed, .. } = &self.0.keeper else { panic!("an external key only signs") };
+        seed
     }
 
     pub fn public(&self) -> PublicKey {
@@ -72,7 +88,17 @@ impl SecretKey {
     }
 
     pub fn sign(&self, digest: &Hash) -> Signature {
-        Signature(self.0.pair.sign(&digest.0).as_ref().try_into().expect("signatures have 64 bytes"))
+        self.sign_message(&digest.0)
+    }
+
+    /// For a JWT, which is longer than any digest.
+    pub fn sign_message(&self, message: &[u8]) -> Signature {
+        match &self.0.keeper {
+            Keeper::Memory { pair, .. } => {
+                Signature(pair.sign(message).as_ref().try_into().expect("signatures have 64 bytes"))
+            }
+            Keeper::External(sign) => sign(message),
+        }
     }
 }
 

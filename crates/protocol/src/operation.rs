@@ -3,8 +3,9 @@
 use crate::codec::read_at_most;
 use crate::error::require;
 use crate::{
-    Address, Amount, AuthorizationKind, AuthorizeOnce, Check, Domain, Hash, Idempotency, Import, Invalid, NetworkId,
-    Pay, PublicKey, Reference, Refund, Rules, SecretKey, Signature, Time, TransferId, Verified, Verifier, payees,
+    Address, Amount, AuthorizationKind, AuthorizeOnce, ChangeControl, Check, ControlChange, Domain, Hash, Idempotency,
+    Import, Invalid, NetworkId, Pay, PublicKey, Reference, Refund, Rules, SecretKey, Signature, Time, TransferId,
+    Verified, Verifier, payees,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -18,7 +19,7 @@ pub type OperationId = TransferId;
 pub struct AccountOperation {
     pub network: NetworkId,
     pub account: Address,
-    /// The account's own key, its owner, or that of the authorization that the action names.
+    /// The account's present key, its owner; its controller; or the key of the authorization that the action names.
     pub signer: PublicKey,
     pub nonce: [u8; 16],
     pub expiry: Time,
@@ -35,6 +36,16 @@ pub enum AccountAction {
     AuthorizeOnce(Box<AuthorizeOnce>),
     Refund(Box<Refund>),
     Import(Import),
+    Control(ChangeControl),
+    AuthorizeShifted(Box<AuthorizeShifted>),
+}
+
+/// P13: a card or a mandate whose periods begin so much later, as a day does west of Greenwich.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AuthorizeShifted {
+    /// Less than a period.
+    pub shift_minutes: u16,
+    pub terms: Authorize,
 }
 
 /// P9. The fields are those of the [`Authorization`](crate::Authorization) that it makes.
@@ -75,10 +86,11 @@ pub struct Leg {
 impl AccountAction {
     pub fn word(&self) -> &'static str {
         match self {
-            Self::Authorize(_) | Self::AuthorizeOnce(_) => "authorize",
+            Self::Authorize(_) | Self::AuthorizeOnce(_) | Self::AuthorizeShifted(_) => "authorize",
             Self::Debit(_) | Self::Pay(_) | Self::Refund(_) => "debit",
             Self::Close(_) => "close",
             Self::Import(_) => "import",
+            Self::Control(it) => it.change.word(),
         }
     }
 
@@ -96,8 +108,17 @@ impl AccountAction {
         match self {
             Self::Authorize(terms) => Some(terms),
             Self::AuthorizeOnce(once) => Some(&once.terms),
+            Self::AuthorizeShifted(shifted) => Some(&shifted.terms),
             _ => None,
         }
+    }
+
+    pub fn shift_minutes(&self) -> u16 {
+        if let Self::AuthorizeShifted(it) = self { it.shift_minutes } else { 0 }
+    }
+
+    pub fn control_change(&self) -> Option<ControlChange> {
+        if let Self::Control(it) = self { Some(it.change) } else { None }
     }
 
     pub fn refund(&self) -> Option<&Refund> {
@@ -117,6 +138,8 @@ impl AccountAction {
         match self {
             Self::Authorize(_) | Self::Debit(_) | Self::Close(_) => Rules::OPERATIONS,
             Self::Pay(_) | Self::AuthorizeOnce(_) | Self::Refund(_) | Self::Import(_) => Rules::KEYS,
+            Self::Control(_) => Rules::CONTROL,
+            Self::AuthorizeShifted(_) => Rules::FAIR_LIMITS,
         }
     }
 }
@@ -145,6 +168,18 @@ impl From<Import> for AccountAction {
     }
 }
 
+impl From<ChangeControl> for AccountAction {
+    fn from(change: ChangeControl) -> Self {
+        Self::Control(change)
+    }
+}
+
+impl From<ControlChange> for AccountAction {
+    fn from(change: ControlChange) -> Self {
+        Self::Control(ChangeControl { change, reference: Reference::default() })
+    }
+}
+
 impl From<Authorize> for AccountAction {
     fn from(terms: Authorize) -> Self {
         Self::Authorize(terms)
@@ -158,6 +193,14 @@ impl From<Debit> for AccountAction {
 }
 
 impl Authorize {
+    /// In the oldest form that can say so.
+    pub fn shifted(self, shift_minutes: u16) -> AccountAction {
+        match shift_minutes {
+            0 => self.into(),
+            _ => AccountAction::AuthorizeShifted(Box::new(AuthorizeShifted { shift_minutes, terms: self })),
+        }
+    }
+
     pub fn kind(&self) -> AuthorizationKind {
         AuthorizationKind::of(self.reserve, !self.payees.is_empty())
     }
@@ -200,10 +243,6 @@ impl AccountOperation {
         SignedOperation { signature: signer.sign(&Hash(self.id().0)), operation: self }
     }
 
-    pub fn is_by_owner(&self) -> bool {
-        self.signer == self.account.0
-    }
-
     /// The one that it uses or closes.
     pub fn authorization(&self) -> Option<OperationId> {
         match &self.action {
@@ -236,8 +275,13 @@ impl AccountOperation {
         action.debit().map_or(Ok(()), |it| it.check_form(matches!(action, AccountAction::Pay(pay) if pay.all)))?;
         action.idempotency().map_or(Ok(()), |it| Idempotency::check_days(it.days))?;
         action.refund().map_or(Ok(()), |it| it.check_form(self.account))?;
-        if let AccountAction::Import(import) = action {
-            import.check_form()?;
+        match action {
+            AccountAction::Import(import) => import.check_form()?,
+            AccountAction::Control(it) => it.change.check_form()?,
+            AccountAction::AuthorizeShifted(it) => {
+                require(60 * u32::from(it.shift_minutes) < it.terms.period_s, Invalid::BadTerms)?;
+            }
+            _ => {}
         }
         require(!self.account.0.is_weak() && !self.signer.is_weak(), Invalid::WeakKey)
     }

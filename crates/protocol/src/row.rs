@@ -248,6 +248,7 @@ impl Unsigned<'_> {
                 Some(_) => None,
             },
             AccountAction::Authorize(_) | AccountAction::Close(_) | AccountAction::Import(_) => None,
+            AccountAction::Control(_) | AccountAction::AuthorizeShifted(_) => None,
         }
     }
 }

@@ -40,6 +40,9 @@ pub enum PayerBalance {
 }
 
 impl PayerBalance {
+    /// C3: what a transfer shows whose key has been replaced. No signature opens it. `Withheld` would mean a repeat.
+    pub const FOR_REPLACED_KEY: Self = Self::Sealed { check: [0; 16], masked: [0; 8] };
+
     pub fn sealed(balance: Amount, pad: &Pad) -> Self {
         Self::Sealed { check: pad.check(), masked: pad.mask(balance.0.to_le_bytes()) }
     }

@@ -2,8 +2,8 @@
 
 use crate::wire::Request;
 use crate::{
-    AccountAction, AccountOperation, Address, Amount, Check, Entry, Invalid, NetworkId, Outcome, Reference, Signature,
-    SignedOperation, SignedTransfer, Time, Transfer, TransferId, Verifier, Zip215,
+    AccountAction, AccountOperation, Address, Amount, Check, ControlChange, Entry, Invalid, NetworkId, Outcome,
+    Reference, Signature, SignedOperation, SignedTransfer, Time, Transfer, TransferId, Verifier, Zip215,
 };
 use std::sync::Arc;
 
@@ -77,9 +77,14 @@ impl Transaction {
         if let Self::Operation(signed) = self { signed.operation.weight() } else { 1 }
     }
 
-    /// Q6: whether it can be declined. A lost card is closed without waiting for a top-up.
+    /// Q6: whether it can be declined. A lost card is closed, and an account frozen, without waiting for a top-up.
     pub fn needs_money(&self) -> bool {
-        !matches!(self, Self::Operation(it) if matches!(it.operation.action, AccountAction::Close(_)))
+        let Self::Operation(signed) = self else { return true };
+        let action = &signed.operation.action;
+        !matches!(
+            (action, action.control_change()),
+            (AccountAction::Close(_), _) | (_, Some(ControlChange::SetFrozen(_)))
+        )
     }
 
     pub fn check_form(&self, network: NetworkId) -> Result<(), Invalid> {

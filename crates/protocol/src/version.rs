@@ -85,6 +85,10 @@ impl Rules {
     pub const WAITING_RESTS: Self = Self::V8;
     /// G2: the accounts of a crowded bucket go ahead of it as copies.
     pub const COPIES: Self = Self::V8;
+    /// C1 to C6: an account's key can change, and it may have a controller.
+    pub const CONTROL: Self = Self::V8;
+    /// P11, P13: a hold gives its card back what it did not pay, and a period may begin at any minute.
+    pub const FAIR_LIMITS: Self = Self::V8;
 }
 
 impl fmt::Display for Rules {

@@ -5,10 +5,10 @@ from .archive import Archive, ArchivedLeg, ArchivedOperation, ArchivedTransfer, 
 from .client import Authority, Client
 from .errors import Error
 from .payment import Payment
-from .proofs import Authorization, Balance, Leg, Receipt, Verifier
+from .proofs import Authorization, Balance, Control, Leg, Receipt, Verifier
 
 __all__ = [
     "Archive", "ArchivedLeg", "ArchivedOperation", "ArchivedTransfer", "Authority", "Authorization", "Balance",
-    "Client", "Error", "Event", "Key", "Leg", "Movement", "Page", "Payment", "Receipt", "Signed", "StatementLine",
+    "Client", "Control", "Error", "Event", "Key", "Leg", "Movement", "Page", "Payment", "Receipt", "Signed", "StatementLine",
     "Verifier",
 ]

@@ -25,10 +25,13 @@ UNPROVEN = "the gateway says that it never ran, and nothing proves that"
 
 @dataclass(frozen=True)
 class Authority:
-    """A card, a mandate or a hold, with its key. Its id is that of the operation that made it."""
+    """A card, a mandate or a hold, with its key. Its id is that of the operation that made it.
+
+    Without an id, it is the account's controller, or its owner after a change of key.
+    """
 
     account: str
-    id: str
+    id: str | None
     key: Key
 
 
@@ -100,12 +103,16 @@ class Client:
         payees: Sequence[str] | None = None,
         hold: bool = False,
         period_s: int = 0,
+        shift_minutes: int = 0,
         until: datetime | None = None,
         reference: str = "",
         idempotency_key: str | None = None,
         key_days: int | None = None,
     ) -> Signed:
-        """A card for the key with this address; with `payees`, a mandate; with `hold`, a hold."""
+        """A card for the key with this address; with `payees`, a mandate; with `hold`, a hold.
+
+        Its periods begin `shift_minutes` later than by UTC: 480 for a day at UTC-8.
+        """
         if hold and until is None:
             raise Error("malformed", "a hold needs `until`, or only its key could ever release the money")
         if payees is not None and not payees:
@@ -113,7 +120,7 @@ class Client:
         micros = until and round(until.timestamp() * 1e6)
         terms = {"key": key, "limit": limit, "payees": payees or (), "period_s": period_s, "reference": reference}
         more = {"reserve": hold, "until": micros, "keyed": keyed(idempotency_key, key_days)}
-        return self._sign(by, authorize=terms | more)
+        return self._sign(by, authorize=terms | more | {"shift_minutes": shift_minutes})
 
     def sign_debit(
         self,
@@ -170,6 +177,20 @@ class Client:
 
     def sign_close(self, by: Key | Authority, authorization: str) -> Signed:
         return self._sign(by, close=authorization)
+
+    def sign_set_key(self, by: Key | Authority, key: str, *, keep: bool = False, reference: str = "") -> Signed:
+        """By the account's controller, or its owner if it has none. It closes all cards and mandates, unless `keep`."""
+        return self._sign(by, control=({"key": (key, keep)}, reference))
+
+    def sign_set_controller(self, by: Key | Authority, controller: str | None, *, reference: str = "") -> Signed:
+        """From then on only the controller changes the account's control, and it can take the account over."""
+        return self._sign(by, control=({"controller": controller}, reference))
+
+    def sign_freeze(self, by: Authority, *, frozen: bool = True, reference: str = "") -> Signed:
+        return self._sign(by, control=({"frozen": frozen}, reference))
+
+    def sign_set_mandate_key(self, by: Key | Authority, mandate: str, key: str, *, reference: str = "") -> Signed:
+        return self._sign(by, control=({"mandate_key": (mandate, key)}, reference))
 
     def pay(self, signed: Signed) -> Payment:
         """Sends a transfer or an operation. However often it is sent, it runs at most once.

@@ -62,11 +62,21 @@ class Authorization:
 
 
 @dataclass(frozen=True)
+class Control:
+    """Who signs for an account, and who may freeze it. Keys are written as addresses."""
+
+    key: str
+    controller: str | None
+    frozen: bool
+
+
+@dataclass(frozen=True)
 class Balance:
     account: str
     balance: int
     available: int
     authorizations: list[Authorization]
+    control: Control
 
 
 def balance_of(text: str) -> Balance:
@@ -74,7 +84,8 @@ def balance_of(text: str) -> Balance:
         return Authorization(until=None if until is None else time_of(until), **rest)
 
     it = json.loads(text)
-    return Balance(it["account"], it["balance"], it["available"], [record(**each) for each in it["authorizations"]])
+    records = [record(**each) for each in it["authorizations"]]
+    return Balance(it["account"], it["balance"], it["available"], records, Control(**it["control"]))
 
 
 class Verifier:

@@ -3,7 +3,7 @@
 use crate::{Error, decode, malformed};
 use client::{AnyReceipt, ErrorCode, SavedReceipt};
 use protocol::{
-    Address, Amount, AttestedBalance, Authorization, Committees, Denial, Fare, Genesis, Introduction, Invalid,
+    Address, Amount, AttestedBalance, Authorization, Committees, Control, Denial, Fare, Genesis, Introduction, Invalid,
     NetworkId, OperationReceipt, Outcome, Reading, Receipt, Time, Zip215,
 };
 use pyo3::prelude::*;
@@ -15,13 +15,15 @@ pub fn invalid(why: Invalid) -> PyErr {
 }
 
 pub fn holdings(account: Address, balance: Amount, available: Amount, records: &[Authorization]) -> String {
+    let control = Control::of(account, records);
     let record = |it: &Authorization| {
         let kind = if it.is_key_deposit() { "key-deposit" } else { it.kind().word() };
-        let (key, until) = (Address(it.key), Some(it.until).filter(|&it| it != Time::NEVER));
+        let (key, until) = (Address(control.signer_of(account, it)), Some(it.until).filter(|&it| it != Time::NEVER));
         json!({ "id": it.id, "kind": kind, "key": key, "limit": it.limit, "period_s": it.period_s, "until": until, "total": it.total })
     };
-    let records = Vec::from_iter(records.iter().map(record));
-    json!({ "account": account, "balance": balance, "available": available, "authorizations": records }).to_string()
+    let records = Vec::from_iter(records.iter().filter(|it| it.control().is_none()).map(record));
+    let control = json!({ "key": Address(control.key), "controller": control.controller.map(Address), "frozen": control.is_frozen });
+    json!({ "account": account, "balance": balance, "available": available, "authorizations": records, "control": control }).to_string()
 }
 
 /// From the `proof` of a receipt's file, which has been verified.

@@ -4,8 +4,8 @@ use crate::proofs::fare_in;
 use crate::{decode, error, malformed};
 use client::ErrorCode;
 use protocol::{
-    AccountAction, Address, Amount, Authorize, AuthorizeOnce, DEFAULT_LIFETIME, Debit, Genesis, Idempotency,
-    IdempotencyKey, Leg, OperationId, Pay, Refund, SecretKey, Time, Transaction, Transfer,
+    AccountAction, Address, Amount, Authorize, AuthorizeOnce, ChangeControl, ControlChange, DEFAULT_LIFETIME, Debit,
+    Genesis, Idempotency, IdempotencyKey, Leg, OperationId, Pay, Refund, SecretKey, Time, Transaction, Transfer,
 };
 use pyo3::prelude::*;
 use std::path::PathBuf;
@@ -97,6 +97,7 @@ pub enum Intent {
         reserve: bool,
         reference: String,
         keyed: Keyed,
+        shift_minutes: u16,
     },
     Debit {
         legs: Vec<Line>,
@@ -112,15 +113,25 @@ pub enum Intent {
         key: String,
     },
     Close(OperationId),
+    Control(Change, String),
+}
+
+#[derive(serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    Key(Address, bool),
+    Controller(Option<Address>),
+    Frozen(bool),
+    MandateKey(OperationId, Address),
 }
 
 impl Intent {
-    /// `under` is the account and the authorization, unless `key` is the owner's.
+    /// `under` is the account and the authorization, unless `key` is the account's address.
     pub fn sign(
         self,
         genesis: &Genesis,
         key: &SecretKey,
-        under: Option<(Address, OperationId)>,
+        under: Option<(Address, Option<OperationId>)>,
     ) -> PyResult<Transaction> {
         let real = |address| match !genesis.derived_keys && fleet::Derived::of(address).is_some() {
             true => Err(malformed(format!(
@@ -131,7 +142,7 @@ impl Intent {
         let leg = |(payee, amount, reference): Line| {
             PyResult::Ok(Leg { payee: real(payee)?, amount, reference: reference.parse().map_err(malformed)? })
         };
-        let (account, authorization) = under.unzip();
+        let (account, authorization) = (under.map(|it| it.0), under.and_then(|it| it.1));
         let (network, account) = (genesis.network, account.unwrap_or(Address(key.public())));
         let action = match self {
             Self::Transfer(line) => {
@@ -141,13 +152,16 @@ impl Intent {
                     .sign(key)
                     .into());
             }
-            Self::Authorize { key, payees, limit, period_s, until, reserve, reference, keyed } => {
+            Self::Authorize { key, payees, limit, period_s, until, reserve, reference, keyed, shift_minutes } => {
                 let (key, payees) = (real(key)?.0, payees.into_iter().map(real).collect::<PyResult<_>>()?);
                 let (until, reference) = (until.unwrap_or(Time::NEVER), reference.parse().map_err(malformed)?);
                 let terms = Authorize { card: authorization, key, payees, limit, period_s, until, reserve, reference };
                 match idempotency_of(keyed)? {
+                    Some(_) if shift_minutes > 0 => {
+                        return Err(malformed("`shift_minutes` goes with no idempotency key"));
+                    }
                     Some(idempotency) => AuthorizeOnce { idempotency, terms }.into(),
-                    None => terms.into(),
+                    None => terms.shifted(shift_minutes),
                 }
             }
             Self::Debit { legs, expected, close, all, keyed } => {
@@ -168,6 +182,15 @@ impl Intent {
                 Refund::new(fare, amount, IdempotencyKey::of_text(&key), authorization).into()
             }
             Self::Close(id) => AccountAction::Close(id),
+            Self::Control(change, reference) => {
+                let change = match change {
+                    Change::Key(key, keeps) => ControlChange::SetKey { key: real(key)?.0, keeps },
+                    Change::Controller(key) => ControlChange::SetController(key.map(real).transpose()?.map(|it| it.0)),
+                    Change::Frozen(is_frozen) => ControlChange::SetFrozen(is_frozen),
+                    Change::MandateKey(mandate, key) => ControlChange::SetMandateKey { mandate, key: real(key)?.0 },
+                };
+                ChangeControl { change, reference: reference.parse().map_err(malformed)? }.into()
+            }
         };
         // Decoding holds it to the most legs and payees.
         let signed = client::new_operation(network, account, key.public(), action).sign(key);

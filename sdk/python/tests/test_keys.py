@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, chdir
 from pathlib import Path
 
-from ridgeline import Authority, Client, Error, Key, Leg
+from ridgeline import Authority, Client, Control, Error, Key, Leg
 from test_network import PATIENCE, private_host, run, start
 
 
@@ -55,6 +55,26 @@ class Keys(unittest.TestCase):
         self.assertEqual(run(f"{line} 18")["id"], pay(owner, "18").first)
         self.assertIn("deposit", client.pay(client.sign(owner, shop.address, 10**6, idempotency_key="19")).detail)
         self.assertEqual(client.balance(owner.address).balance, 7600)
+
+    def test_a_controller_freezes_an_account_and_gives_it_a_new_key(self):
+        (owner, shop), issuer, new = keys("w40", "m0"), Key.generate(), Key.generate()
+        controller, heir = (Authority(owner.address, None, it) for it in (issuer, new))
+
+        def pay(by, key):
+            paid = client.pay(client.sign(by, shop.address, 1, idempotency_key=key))
+            return paid.detail if paid.outcome == "denied" else paid.outcome
+
+        self.assertTrue(client.pay(client.sign_set_controller(owner, issuer.address)))
+        self.assertTrue(client.pay(client.sign_freeze(controller, reference="case-1")))
+        self.assertEqual((pay(owner, "a"), pay(owner, None)), ("frozen", "declined"))
+        self.assertTrue(client.pay(client.sign_set_key(controller, new.address)))
+        self.assertEqual(client.balance(owner.address).control, Control(new.address, issuer.address, True))
+        self.assertTrue(client.pay(client.sign_freeze(controller, frozen=False)))
+        self.assertEqual((pay(owner, "a"), pay(heir, "a")), ("not-authorized", "paid"))
+        mandate = client.sign_authorization(heir, shop.address, 9, payees=[shop.address], period_s=120, shift_minutes=1)
+        self.assertTrue(client.pay(mandate))
+        self.assertTrue(client.pay(client.sign_set_mandate_key(controller, mandate.id, issuer.address)))
+        self.assertEqual([it.key for it in client.balance(owner.address).authorizations], [issuer.address])
 
     def test_a_cash_out_empties_an_account_and_its_retry_is_a_repeat(self):
         owner, bank = keys("w1", "m0")

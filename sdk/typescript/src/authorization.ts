@@ -1,6 +1,7 @@
 // P9, P11, P14: the record by which another key may debit an account, within limits.
 
-import { Address } from "./account.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { Address, addressOf } from "./account.js";
 import { atMost, bool, option, struct, u32, u64, type Value } from "./borsh.js";
 import { Hash } from "./hash.js";
 
@@ -49,7 +50,9 @@ export const atLeastZero = (amount: bigint) => (amount > 0n ? amount : 0n);
 
 /** What is left of its limit in a block of that time. */
 export function remainingOf({ limit, periodS, period, used }: Authorization, time: bigint): bigint {
-  const present = periodS === 0 ? 0n : time / 1_000_000n / BigInt(periodS);
+  // P13: the top of `period` says by how many minutes its periods begin later.
+  const shift = period >> 48n;
+  const present = periodS === 0 ? period : (shift << 48n) + (time / 1_000_000n - 60n * shift) / BigInt(periodS);
   return atLeastZero(period === present ? limit - used : limit);
 }
 
@@ -60,6 +63,23 @@ export function availableOf(balance: bigint, records: Authorization[]): bigint {
 
 /** I3: the record that locks a unit for each of the account's idempotency keys that is not free. Nobody can use it. */
 export const isKeyDeposit = ({ id }: Pick<Authorization, "id">): boolean => id === "ff".repeat(32);
+
+/** C1: the record of an account's changed key or its controller, which `controlOf` reads. */
+export const isControl = ({ id }: Pick<Authorization, "id">): boolean => id === "fe".repeat(32);
+
+export interface Control {
+  /** The owner's present one. */
+  key: Address;
+  controller: Address | null;
+  isFrozen: boolean;
+}
+
+/** C1: who signs for an account with these records, and who may freeze it. */
+export function controlOf(account: Address, records: Authorization[]): Control {
+  const { card, payees, used } = records.find(isControl) ?? {};
+  const written = (key?: string | null) => (key ? addressOf(hexToBytes(key)) : null);
+  return { key: written(card) ?? account, controller: written(payees), isFrozen: Boolean(used) };
+}
 
 /** D9: a hold that a recovery has made, and that anyone may pay to its key. */
 export const isLien = ({ id, card }: Pick<Authorization, "id" | "card">): boolean => card === id;

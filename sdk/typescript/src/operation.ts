@@ -56,6 +56,18 @@ const Import = struct({
   isComplete: bool,
 });
 
+/** C1 to C5. */
+const Control = struct({
+  change: variants({
+    "set-key": struct({ key: Address, keeps: bool }),
+    "set-controller": struct({ key: option(Address) }),
+    "set-frozen": struct({ isFrozen: bool }),
+    "set-mandate-key": struct({ mandate: Hash, key: Address }),
+  }),
+  reference: Reference,
+});
+export type ControlChange = Value<typeof Control>["change"];
+
 /** A transfer or an operation without its signature. A signed one has this form too, as does its receipt. */
 export type Unsigned = { transfer: Transfer } | { operation: Operation };
 
@@ -73,10 +85,11 @@ export interface Refund {
 
 /** Every payment is a debit, with a key or without. With `all`, its amount is not among what a repeat must have the same. */
 export type Action =
-  | ({ kind: "authorize"; idempotency?: Idempotency } & Value<typeof Authorize>)
+  | ({ kind: "authorize"; idempotency?: Idempotency; shiftMinutes?: number } & Value<typeof Authorize>)
   | ({ kind: "debit"; idempotency?: Idempotency; all?: boolean; refund?: Refund } & Value<typeof Debit>)
   | { kind: "close"; authorization: Hex }
-  | ({ kind: "import" } & Value<typeof Import>);
+  | ({ kind: "import" } & Value<typeof Import>)
+  | ({ kind: "control" } & Value<typeof Control>);
 
 /** Every key in it is written as an address. */
 export interface Operation {
@@ -98,12 +111,15 @@ function operationWith(fare: Codec<Unsigned>): Codec<Operation> {
     authorizeOnce: struct({ idempotency: Idempotency, terms: Authorize }),
     refund: struct({ refund: struct({ key: IdempotencyKey, earlier, fare }), debit: Debit }),
     import: Import,
+    control: Control,
+    authorizeShifted: struct({ shiftMinutes: u16, terms: Authorize }),
   });
   const action = converted<Value<typeof encoded>, Action>(
     encoded,
     (it) => {
       if (it.kind === "pay") return { kind: "debit", ...it.debit, idempotency: it.idempotency, all: it.all };
       if (it.kind === "refund") return { kind: "debit", ...it.debit, refund: it.refund };
+      if (it.kind === "authorizeShifted") return { kind: "authorize", ...it.terms, shiftMinutes: it.shiftMinutes };
       return it.kind === "authorizeOnce" ? { kind: "authorize", ...it.terms, idempotency: it.idempotency } : it;
     },
     (it) => {
@@ -112,6 +128,8 @@ function operationWith(fare: Codec<Unsigned>): Codec<Operation> {
         return { kind: "pay", idempotency: it.idempotency, all: it.all ?? false, debit: it };
       if (it.kind === "authorize" && it.idempotency)
         return { kind: "authorizeOnce", idempotency: it.idempotency, terms: it };
+      if (it.kind === "authorize" && it.shiftMinutes !== undefined)
+        return { kind: "authorizeShifted", shiftMinutes: it.shiftMinutes, terms: it };
       return it;
     },
   );
@@ -180,6 +198,11 @@ export function verifyOperation({ operation, signature }: SignedOperation, netwo
     ensure(action.limit > 0n, "ZeroAmount");
     ensure(!action.reserve || action.periodS === 0, "BadTerms");
     requireUsable([action.key, ...action.payees]);
+    const { shiftMinutes } = action;
+    const fitsPeriod = shiftMinutes === undefined || (60 * shiftMinutes < action.periodS && !action.idempotency);
+    ensure(fitsPeriod, "BadTerms", "a shift is less than a period, and goes with no idempotency key");
+  } else if (action.kind === "control") {
+    requireUsable("key" in action.change && action.change.key ? [action.change.key] : []);
   } else if (action.kind === "import") {
     ensure(action.isComplete || action.entries.length > 0, "BadTerms", "an import has entries, or is complete");
   }

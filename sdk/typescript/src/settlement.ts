@@ -15,7 +15,7 @@ const Seal = struct({ check: hex(16), masked: u64 });
 const DENIALS = [
   ...(["not-authorized", "not-permitted", "lapsed", "wrong-payees", "unexpected-total", "over-limit"] as const),
   ...(["too-many", "not-overdue", "repeated", "forgotten", "repeat-of", "key-reused", "exceeds-fare"] as const),
-  ...(["too-old", "too-many-keys", "gap"] as const),
+  ...(["too-old", "too-many-keys", "gap", "frozen", "not-controller"] as const),
 ];
 const DenialTag = oneOf(DENIALS);
 /** docs/payments.md says what each means. */

@@ -11,6 +11,7 @@ import { idempotencyOf, type Keyed, keyOfText, type UNUSED } from "./idempotency
 import {
   type Action,
   accountOf,
+  type ControlChange,
   type EarlierRefunds,
   idOf,
   Operation,
@@ -48,6 +49,12 @@ export interface Authority {
   signer: OperationSigner;
 }
 
+/** An account's controller, or its owner after a change of key. */
+export interface ForAccount {
+  account: Address;
+  signer: OperationSigner;
+}
+
 interface Grant extends Keyed {
   /** The address of the key that may use it. */
   key: Address;
@@ -58,6 +65,8 @@ interface Allowance extends Grant {
   /** For each period, or without one for its whole life. */
   limit: bigint;
   periodS?: number;
+  /** Its periods begin so much later than by UTC: 480 for a day at UTC-8. */
+  shiftMinutes?: number;
   until?: Date;
 }
 
@@ -82,6 +91,11 @@ export type Intent = Lifetime & {
         earlier?: EarlierRefunds;
       }
     | { kind: "close"; authorization: Hex }
+    /** The controller signs these, or the owner if there is none. A new key closes all cards and mandates, unless it `keeps` them. */
+    | { kind: "set-key"; key: Address; keeps?: boolean; reference?: string }
+    | { kind: "set-controller"; key: Address | null; reference?: string }
+    | { kind: "freeze" | "unfreeze"; reference?: string }
+    | { kind: "set-mandate-key"; mandate: Hex; key: Address; reference?: string }
   );
 
 /** What `signer` may use once this card, mandate or hold is `done`. It takes the signed operation, or its receipt. */
@@ -108,12 +122,12 @@ export async function signTransfer(
 /** The same goes for an operation. `by` is the account's own key, or one that it has authorized. */
 export async function signOperation(
   genesis: Genesis,
-  by: OperationSigner | Authority,
+  by: OperationSigner | Authority | ForAccount,
   intent: Intent,
   now = Date.now(),
 ): Promise<SignedOperation> {
-  const [signer, account, under] =
-    "authorization" in by ? [by.signer, parseAddress(by.account), parseId(by.authorization)] : [by, by.address, null];
+  const [signer, account] = "signOperation" in by ? [by, by.address] : [by.signer, parseAddress(by.account)];
+  const under = "authorization" in by ? parseId(by.authorization) : null;
   const [head, action] = [newHead(genesis, intent, now), actionOf(genesis, intent, under)];
   const operation = { ...head, nonce: intent.nonce ?? head.nonce, account, signer: signer.address, action };
   // So that no card is asked to sign what has no encoding.
@@ -138,7 +152,19 @@ export function legOf(genesis: Genesis, { to, amount, reference = "" }: Share) {
 
 function actionOf(genesis: Genesis, intent: Intent, under: Hex | null): Action {
   const debit = { kind: "debit", authorization: under, expected: null, close: false } as const;
+  const reference = ("reference" in intent && intent.reference) || "";
+  const control = (change: ControlChange): Action => ({ kind: "control", change, reference });
+  const real = (key: Address) => realAddress(genesis, "key", key);
   switch (intent.kind) {
+    case "set-key":
+      return control({ kind: "set-key", key: real(intent.key), keeps: intent.keeps ?? false });
+    case "set-controller":
+      return control({ kind: "set-controller", key: intent.key === null ? null : real(intent.key) });
+    case "freeze":
+    case "unfreeze":
+      return control({ kind: "set-frozen", isFrozen: intent.kind === "freeze" });
+    case "set-mandate-key":
+      return control({ kind: "set-mandate-key", mandate: parseId(intent.mandate), key: real(intent.key) });
     case "close":
       return { kind: "close", authorization: parseId(intent.authorization) };
     case "debit":
@@ -160,22 +186,23 @@ function actionOf(genesis: Genesis, intent: Intent, under: Hex | null): Action {
     case "card":
     case "mandate":
     case "hold": {
-      const { kind, until, reference = "" } = intent;
+      const { kind, until } = intent;
       const payees = ("payees" in intent ? intent.payees : []).map((it) => realAddress(genesis, "payee", it));
       const isBound = payees.length > 0;
       ensure(kind === "hold" || isBound === (kind === "mandate"), "BadTerms", "a mandate has payees, and a card none");
       const isDated = until === undefined ? kind !== "hold" : until instanceof Date && until.getTime() >= 0;
       ensure(isDated, "BadTerms", "`until` must be a valid Date, and a hold needs one");
       return {
-        ...{ kind: "authorize", card: under, key: realAddress(genesis, "key", intent.key), payees },
+        ...{ kind: "authorize", card: under, key: real(intent.key), payees },
         ...(kind === "hold"
           ? { limit: intent.amount, periodS: 0 }
           : { limit: intent.limit, periodS: intent.periodS ?? 0 }),
         ...{ until: until ? BigInt(until.getTime()) * 1000n : NEVER, reserve: kind === "hold", reference },
+        ...(kind !== "hold" && intent.shiftMinutes ? { shiftMinutes: intent.shiftMinutes } : {}),
         ...idempotencyOf(intent),
       };
     }
     default:
-      throw new TypeError("an operation's kind is card, mandate, hold, debit, capture, cash-out, refund or close");
+      throw new TypeError("an operation's kind is card, mandate, hold, debit, capture, cash-out, refund, close, freeze, unfreeze, set-key, set-controller or set-mandate-key");
   }
 }

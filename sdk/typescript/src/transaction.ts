@@ -23,7 +23,9 @@ export function headOf(signed: Transaction): { network: Hex; account: Address; s
 
 /** Q6: whether it can be declined. A lost card is closed without waiting for a top-up. */
 export function needsMoney(signed: Transaction): boolean {
-  return "transfer" in signed || signed.operation.action.kind !== "close";
+  if ("transfer" in signed) return true;
+  const { action } = signed.operation;
+  return action.kind !== "close" && !(action.kind === "control" && action.change.kind === "set-frozen");
 }
 
 export function verifyTransaction(signed: Transaction, network: Hex): void {

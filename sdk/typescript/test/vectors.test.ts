@@ -194,6 +194,9 @@ test("the operations of rules 8 have the pinned bytes and ids", () => {
   const { action } = read(sdk.Operation, operations.pay.bytes);
   assert.equal("idempotency" in action && action.idempotency?.key, keyOfText(keys.of_text.text));
   assert.ok(sdk.isKeyDeposit(read(Authorization, authorizations.key_deposit_of_12_rows)));
+  const [key, controller] = [3, 4].map((it) => sdk.Wallet.demo({ derivedKeys: true }, "wallet", it).address);
+  const control = sdk.controlOf("", [read(Authorization, authorizations.control)]);
+  assert.deepEqual(control, { key, controller, isFrozen: true });
 });
 
 test("a refund pays back its fare's account, and holds no other refund", () => {

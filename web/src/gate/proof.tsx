@@ -53,6 +53,7 @@ function subjectOf(receipt: sdk.AnyReceipt): string {
   const action = "operation" in receipt ? receipt.operation.action : undefined;
   if (action?.kind === "authorize") return `A ${sdk.kindOf(action)} for up to ${grouped(action.limit)}`;
   if (action?.kind === "close") return "A close";
+  if (action?.kind === "control") return "A change of the account's key or control";
   if (action?.kind === "import") return "An import of idempotency keys";
   return `A ${action?.close ? "capture" : "fare"} of ${sdk
     .legsOf(receipt)

@@ -23,7 +23,7 @@ impl<'a> Listing<'a> {
         let reference = &archived.transfer.reference;
         let sides = [Direction::Debit, Direction::Credit].into_iter().filter(|_| !reference.as_str().is_empty());
         let listings = sides.map(|side| Self::Reference(archived.party(side), side, reference));
-        listings.chain(archived.authorization().map(Self::Authorization))
+        listings.chain(archived.authorizations().map(Self::Authorization))
     }
 
     pub fn has(&self, archived: &ArchivedTransfer) -> bool {
@@ -31,7 +31,7 @@ impl<'a> Listing<'a> {
             Self::Reference(account, side, text) => {
                 archived.party(side) == account && archived.transfer.reference == *text
             }
-            Self::Authorization(id) => archived.authorization() == Some(id),
+            Self::Authorization(id) => archived.authorizations().any(|it| it == id),
         }
     }
 

@@ -113,9 +113,9 @@ fn a_tap_in_holds_the_highest_fare_and_a_tap_out_takes_the_true_one() {
     assert_eq!(a.run(OFFICE, debit(hold, &[(BUS, 301)])), "over-limit");
     assert_eq!(a.run(OFFICE, Debit { close: true, ..debit(hold, &[(BUS, 50)]) }), "paid");
     assert_eq!((a.funds(), a.holds(BUS)), ((OPENING - 150, OPENING - 155), OPENING + 150));
-    assert_eq!(a.run(CARD, debit(card, &[(BUS, 101)])), "over-limit", "the hold counted in full");
-    assert_eq!(a.run(CARD, debit(card, &[(BUS, 100)])), "paid");
-    assert_eq!(a.rider().records.own[0].total, Amount(100));
+    assert_eq!(a.run(CARD, debit(card, &[(BUS, 351)])), "over-limit", "what the hold paid counts");
+    assert_eq!(a.run(CARD, debit(card, &[(BUS, 350)])), "paid");
+    assert_eq!(a.rider().records.own[0].total, Amount(350));
 }
 
 #[test]
@@ -294,7 +294,7 @@ fn sums_that_overflow_move_no_money() {
     let worn = Authorization { total: Amount(u64::MAX), period_s: 1, ..a.rider().records.own[0] };
     let (one_more, clocks) =
         (by(CARD, debit(id, &[(BUS, 1)])).operation, ledger::Clocks { block: START, elapsed: START });
-    let verdict = ledger::judge((one_more.id(), &one_more), Amount(OPENING), vec![worn], clocks);
+    let verdict = ledger::judge((one_more.id(), &one_more), Amount(OPENING), vec![worn], clocks, Rules::NEWEST);
     assert!(matches!(verdict, Err(ledger::NotAllowed::Denied(Denial::OverLimit))));
 }
 

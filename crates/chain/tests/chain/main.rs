@@ -7,6 +7,7 @@ mod backlog;
 mod blocks;
 mod branches;
 mod clocks;
+mod control;
 mod departures;
 mod epochs;
 mod fingerprints;

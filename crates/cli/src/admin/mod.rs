@@ -187,5 +187,5 @@ impl Admin<'_> {
 }
 
 fn read_keys(files: &[PathBuf]) -> Result<Vec<SecretKey>> {
-    files.iter().map(|file| Ok(node::key_file::read(file)?)).collect()
+    files.iter().map(|file| crate::signer_command::key_named(file)).collect()
 }

@@ -41,13 +41,20 @@ pub struct Folder {
 }
 
 impl Folder {
-    pub fn create(path: PathBuf, name: &str, issuer: &Issuer, key: &SecretKey, genesis: &Genesis) -> Result<Self> {
+    /// Without a `key`, the signer command has it.
+    pub fn create(
+        path: PathBuf,
+        name: &str,
+        issuer: &Issuer,
+        key: Option<&SecretKey>,
+        genesis: &Genesis,
+    ) -> Result<Self> {
         let is_used = fs::read_dir(&path).is_ok_and(|mut files| files.next().is_some());
         ensure!(!is_used, "{} is not empty. Name a new folder with --issuer", path.display());
         for folder in ["issued", "public"] {
             fs::create_dir_all(path.join(folder)).with_context(|| format!("cannot make {}", path.display()))?;
         }
-        node::key_file::write(&path.join("issuer.key"), key)?;
+        key.map(|key| node::key_file::write(&path.join("issuer.key"), key)).transpose()?;
         save_new(&path.join("genesis.json"), genesis)?;
         Issuers::edit(&path.join("issuer.json"), |own| own.add(name, issuer.clone()))?.map_err(Error::msg)?;
         let folder = Self::open(path)?;
@@ -61,7 +68,8 @@ impl Folder {
                 path.display()
             )
         })?;
-        let key = node::key_file::read(&path.join("issuer.key"))?;
+        let (file, external) = (path.join("issuer.key"), crate::signer_command::external(issuer.key));
+        let key = external.filter(|_| !file.exists()).map_or_else(|| node::key_file::read(&file), Ok)?;
         ensure!(key.public() == issuer.key, "in {}, issuer.key is not the key of issuer.json", path.display());
         let genesis = fs::read(path.join("genesis.json")).map_err(Error::from).and_then(|json| parse::<Genesis>(&json));
         let genesis = genesis.with_context(|| format!("cannot use genesis.json in {}", path.display()))?;

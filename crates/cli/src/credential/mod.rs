@@ -65,6 +65,9 @@ struct NewIssuer {
     /// The most that its devices may submit at once, in minor units [default: any]
     #[arg(long, value_name = "AMOUNT", value_parser = clap::value_parser!(u64).range(1..))]
     max_amount: Option<u64>,
+    /// The address of a key that --signer-command has [default: a new key, in the issuer's folder]
+    #[arg(long, value_name = "ADDRESS", value_parser = crate::keys::public_key)]
+    key: Option<protocol::PublicKey>,
     /// The file of issuers [default: issuers.json in the network's folder]
     #[arg(long, value_name = "FILE")]
     issuers: Option<PathBuf>,
@@ -135,7 +138,9 @@ fn version(folder: &Folder) -> Result<Version<'_>> {
 
 fn new_issuer(args: NewIssuer, folder: PathBuf, terminal: &Terminal) -> Result<()> {
     let (name, revocations) = (&args.name, &args.revocations);
-    let (network, key) = (Network::open(&args.network.dir)?, node::key_file::generate());
+    let external =
+        args.key.map(|it| crate::signer_command::external(it).context("--key needs --signer-command")).transpose()?;
+    let (network, key) = (Network::open(&args.network.dir)?, external.unwrap_or_else(node::key_file::generate));
     let payees =
         args.payees.map(|all| all.into_iter().map(|it| it.address(network.genesis())).collect()).transpose()?;
     let may_grant = Grant { scopes: args.scope, payees, max_amount: args.max_amount.map(Amount) };
@@ -144,7 +149,8 @@ fn new_issuer(args: NewIssuer, folder: PathBuf, terminal: &Terminal) -> Result<(
 
     // Tried first, so that a refusal leaves no folder behind.
     Issuers::load(&file)?.add(name, issuer.clone()).map_err(Error::msg)?;
-    let list = Folder::create(folder, name, &issuer, &key, network.genesis())?.list_file();
+    let list =
+        Folder::create(folder, name, &issuer, args.key.is_none().then_some(&key), network.genesis())?.list_file();
     Issuers::edit(&file, |all| all.add(name, issuer))?.map_err(Error::msg)?;
     let (list, file) = (list.to_string_lossy(), file.to_string_lossy());
     let text = format!("made the issuer {name}\nServe {list} at {revocations}, and then give {file} to every gateway.");

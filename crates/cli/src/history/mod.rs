@@ -5,6 +5,7 @@ mod events;
 mod remote;
 mod shown;
 mod source;
+pub mod trial_balance;
 
 pub use archive::patiently;
 pub use books::{StatementArgs, TotalsArgs, statement, totals};

@@ -4,6 +4,7 @@ mod findings;
 mod payout;
 pub mod reconcile;
 mod refund;
+mod refund_file;
 
 pub use payout::{PayoutArgs, payout};
 pub use refund::{RefundArgs, refund};

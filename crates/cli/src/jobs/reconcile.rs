@@ -9,7 +9,7 @@ use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Context, Error, Result, anyhow};
 use archive::Location;
 use client::{ErrorCode, ReadToken};
-use protocol::{Address, Leg, Rules, gist};
+use protocol::{Leg, Rules, gist};
 use serde_json::json;
 use std::fs;
 use std::path::PathBuf;
@@ -32,6 +32,9 @@ pub struct Args {
     /// The account's own key: a key file, or a demo account such as m0
     #[arg(long, value_name = "KEY")]
     owner: Signer,
+    /// The account's address, if its key has been changed
+    #[arg(long, value_name = "ADDRESS")]
+    account: Option<Account>,
     /// Receipts, saved payments and payout plans from before a recovery. Each plan's lines can then not be prepared again
     files: Vec<PathBuf>,
     /// A payment whose payee has kept the money, by its idempotency key or else its reference. Give it once for each
@@ -52,8 +55,8 @@ pub struct Args {
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let desk = Desk::open(args.desk, terminal)?;
-    let (gate, key) = (&desk.gate, args.owner.key(desk.gate.genesis())?);
-    let (account, networks) = (Address(key.public()), Earlier::all(&gate.network)?);
+    let (gate, (account, key)) = (&desk.gate, args.owner.open(args.account, desk.gate.genesis())?);
+    let networks = Earlier::all(&gate.network)?;
     let mut found = Findings::new(account, &networks);
     let mut knows_all_counted = networks.len() >= gate.genesis().continues.len();
     if !knows_all_counted {
@@ -101,7 +104,10 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     if !found.open.is_empty() && !args.nothing_else {
         return show(&found, &advanced, false, terminal).map(|_| Code::Unknown);
     }
-    desk.run(async |office| office.import(&key, &found.entries).await, |()| show(&found, &advanced, true, terminal))
+    desk.run(
+        async |office| office.import(account, &key, &found.entries).await,
+        |()| show(&found, &advanced, true, terminal),
+    )
 }
 
 fn show(found: &Findings, advanced: &[Advanced], is_done: bool, terminal: &Terminal) -> Result<Code> {

@@ -1,6 +1,6 @@
 //! `ridgeline refund` (P18).
 
-use super::{Desk, DeskArgs};
+use super::{Desk, DeskArgs, refund_file};
 use crate::operations::Party;
 use crate::pay::earlier_network::Earlier;
 use crate::pay::units;
@@ -11,6 +11,7 @@ use clap::builder::NonEmptyStringValueParser;
 use client::ReadToken;
 use office::{Error, Refunded, Spender, past};
 use protocol::{Address, Amount, Fare, OperationId, TransferId};
+use std::path::PathBuf;
 
 /// Pay back all or part of a fare, once, and never more than it paid
 ///
@@ -18,19 +19,24 @@ use protocol::{Address, Amount, Fare, OperationId, TransferId};
 /// within the fare, for 90 days, whoever sends them. The archive only supplies the fare, whose receipt is verified here.
 #[derive(clap::Args)]
 #[command(after_help = "\
-Example:
-  ridgeline refund FARE --account m0 --under CARD --signer till.key --amount 100 --idempotency-key case-881")]
+Examples:
+  ridgeline refund FARE --account m0 --under CARD --signer till.key --amount 100 --idempotency-key case-881
+  ridgeline refund --file disruption.csv --account m0 --under CARD --signer till.key --idempotency-key storm-31")]
 pub struct RefundArgs {
     /// The id of the transfer or the debit
-    fare: TransferId,
+    #[arg(required_unless_present = "file", requires = "amount")]
+    fare: Option<TransferId>,
+    /// Refund each fare of a CSV file with the columns `fare` and `amount`. It is safe to run again
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["fare", "old_database"])]
+    file: Option<PathBuf>,
     #[command(flatten)]
     party: Party,
     /// The id of a card of the merchant's, whose key signs, unless the owner does
     #[arg(long, value_name = "ID", requires = "account")]
     under: Option<OperationId>,
-    /// Whole minor units
+    /// Whole minor units. With --file, for the lines that have none
     #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
-    amount: Amount,
+    amount: Option<Amount>,
     /// Your name for this refund, such as its case's number. A fare is refunded once for each
     #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
     idempotency_key: String,
@@ -45,7 +51,11 @@ pub fn refund(args: RefundArgs, terminal: &Terminal) -> Result<Code> {
     let desk = Desk::open(args.desk, terminal)?;
     let (account, key) = args.party.open(desk.gate.genesis())?;
     let (by, name) = (Spender { account, under: args.under, key: &key }, &args.idempotency_key);
-    let old = args.old_database.map(|it| old_fare(&desk, it, account, args.fare)).transpose()?.flatten();
+    if let Some(file) = &args.file {
+        return refund_file::run(&desk, by, &refund_file::read(file, args.amount)?, name);
+    }
+    let (id, amount) = args.fare.zip(args.amount).context("name a fare and its --amount, or a --file")?;
+    let old = args.old_database.map(|it| old_fare(&desk, it, account, id)).transpose()?.flatten();
     let show = |it: Refunded| {
         let when = if it.is_new { "" } else { " before, and not again" };
         terminal.result(
@@ -56,8 +66,8 @@ pub fn refund(args: RefundArgs, terminal: &Terminal) -> Result<Code> {
     };
     desk.run(
         async |office| match old {
-            Some(fare) => office.refund_fare(by, fare, args.amount, name).await,
-            None => office.refund(by, args.fare, args.amount, name).await,
+            Some(fare) => office.refund_fare(by, fare, amount, name).await,
+            None => office.refund(by, id, amount, name).await,
         },
         show,
     )

@@ -5,10 +5,13 @@ use super::{Party, Sending, span};
 use crate::accounts::{Account, Signer};
 use crate::gate::{Gate, GateArgs};
 use crate::keys::public_key;
-use crate::pay::{Keying, units};
+use crate::pay::{Keying, top_up, units};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Result, ensure};
-use protocol::{Address, Amount, Authorize, Genesis, MAX_LEGS, OperationId, PublicKey, Reference, Time};
+use protocol::{
+    AccountAction, Address, Amount, Authorize, AuthorizeOnce, Genesis, MAX_LEGS, OperationId, PublicKey, Reference,
+    Time,
+};
 use std::time::Duration;
 
 const CARD_EXAMPLES: &str = "\
@@ -55,15 +58,24 @@ struct Grant {
     /// The account's own key: a key file, or a demo account such as w0
     #[arg(long, value_name = "KEY")]
     owner: Signer,
+    /// The account's address, if its key has been changed
+    #[arg(long, value_name = "ADDRESS")]
+    account: Option<Account>,
+    /// A key whose account pays the deposit of 5 units if this one lacks it, as a new one does
+    #[arg(long, value_name = "KEY")]
+    deposit_from: Option<Signer>,
     /// The key that may debit, as `ridgeline keygen` printed it
     #[arg(long, value_name = "ADDRESS", value_parser = public_key)]
     key: PublicKey,
     /// The most that it may debit, in minor units
     #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
     limit: Amount,
-    /// Renew the limit this often, such as 1day. Days begin at midnight UTC [default: never]
+    /// Renew the limit this often, such as 1day. [default: never]
     #[arg(long, value_name = "TIME", value_parser = period)]
     per: Option<Duration>,
+    /// Begin its days at midnight in this fixed time zone, such as -08:00 [default: +00:00]
+    #[arg(long, value_name = "OFFSET", value_parser = utc_offset, requires = "per", allow_hyphen_values = true)]
+    utc_offset: Option<i64>,
     /// [default: until it is closed]
     #[arg(long, value_name = "TIME", value_parser = span)]
     valid_for: Option<Duration>,
@@ -121,6 +133,17 @@ fn period(text: &str) -> Result<Duration, String> {
     span(text)
 }
 
+/// In minutes.
+fn utc_offset(text: &str) -> Result<i64, String> {
+    let parse = || {
+        let (sign, rest) = text.strip_prefix('+').map(|it| (1, it)).or(text.strip_prefix('-').map(|it| (-1, it)))?;
+        let (hours, minutes) = rest.split_once(':')?;
+        let (hours, minutes) = (hours.parse::<u8>().ok()?, minutes.parse::<u8>().ok()?);
+        (hours < 24 && minutes < 60).then(|| sign * (60 * i64::from(hours) + i64::from(minutes)))
+    };
+    parse().ok_or_else(|| "expected a sign, hours and minutes, such as -08:00 or +05:30".into())
+}
+
 pub fn card(args: CardArgs, terminal: &Terminal) -> Result<Code> {
     match args.command {
         CardCommand::Issue(new) => grant(new, &[], None, terminal),
@@ -133,12 +156,24 @@ pub fn mandate(args: MandateArgs, terminal: &Terminal) -> Result<Code> {
 }
 
 fn grant(args: Grant, payees: &[Account], lost: Option<OperationId>, terminal: &Terminal) -> Result<Code> {
-    let (gate, owner) = (Gate::open(args.gate)?, Party { signer: args.owner, account: None });
+    let (gate, owner) = (Gate::open(args.gate)?, Party { signer: args.owner, account: args.account });
     let terms = Authorize {
         period_s: args.per.map_or(0, |span| span.as_secs() as u32),
         ..terms(args.key, payees, args.limit, args.reference, gate.genesis())?
     };
-    let sign = || owner.sign_terms((terms.clone(), None), args.valid_for, gate.genesis());
+    let is_of_minutes = args.utc_offset.is_none() || terms.period_s.is_multiple_of(60);
+    ensure!(is_of_minutes, "with --utc-offset, --per must be whole minutes");
+    let shift = args.utc_offset.map_or(0, |it| (-it).rem_euclid(24 * 60) % i64::from(terms.period_s / 60)) as u16;
+    let sign = || owner.sign_terms(terms.clone(), |it| it.shifted(shift), args.valid_for, gate.genesis());
+    if let Some(payer) = &args.deposit_from {
+        // A mistake in the terms must cost nothing.
+        let issuing = sign()?;
+        issuing.check_form(gate.genesis().network)?;
+        match top_up::deposit(payer, issuing.account(), Some(args.key), (&gate, &args.sending.database), terminal)? {
+            Code::Done => {}
+            code => return Ok(code),
+        }
+    }
     match lost {
         Some(lost) => {
             Replacement { lost, new_key: args.key, owner: &owner, sending: &args.sending, gate: &gate, terminal }
@@ -152,7 +187,11 @@ pub fn hold(args: HoldArgs, terminal: &Terminal) -> Result<Code> {
     let gate = Gate::open(args.gate)?;
     let terms = terms(args.key, &args.to, args.amount, args.reference, gate.genesis())?;
     let terms = Authorize { card: args.under, reserve: true, ..terms };
-    let signed = args.party.sign_terms((terms, args.keying.chosen()), Some(args.valid_for), gate.genesis())?;
+    let form = |terms| match args.keying.chosen() {
+        Some(idempotency) => AuthorizeOnce { idempotency, terms }.into(),
+        None => AccountAction::Authorize(terms),
+    };
+    let signed = args.party.sign_terms(terms, form, Some(args.valid_for), gate.genesis())?;
     args.sending.send_signed(signed, &gate, terminal)
 }
 

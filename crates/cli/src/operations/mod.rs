@@ -1,9 +1,11 @@
 //! The commands that send one operation (P8). Each is saved, sent and remembered as `pay` does a transfer.
 
+mod account;
 mod authorize;
 mod replace;
 mod spend;
 
+pub use account::{Args as AccountArgs, account};
 pub use authorize::{CardArgs, HoldArgs, MandateArgs, card, hold, mandate};
 pub use spend::{CaptureArgs, CloseArgs, DebitArgs, capture, close, debit};
 
@@ -14,8 +16,7 @@ use crate::pay::{Sender, Shown};
 use crate::terminal::{Code, Terminal};
 use anyhow::Result;
 use protocol::{
-    AccountAction, AccountOperation, Address, Authorize, AuthorizeOnce, DEFAULT_LIFETIME, Genesis, Idempotency,
-    SecretKey, Time, Transaction,
+    AccountAction, AccountOperation, Address, Authorize, DEFAULT_LIFETIME, Genesis, SecretKey, Time, Transaction,
 };
 use std::path::PathBuf;
 use std::time::Duration;
@@ -33,8 +34,7 @@ pub struct Party {
 
 impl Party {
     pub fn open(&self, genesis: &Genesis) -> Result<(Address, SecretKey)> {
-        let key = self.signer.key(genesis)?;
-        Ok((self.account.map_or(Ok(Address(key.public())), |it| it.address(genesis))?, key))
+        self.signer.open(self.account, genesis)
     }
 
     fn sign(&self, action: AccountAction, genesis: &Genesis) -> Result<Transaction> {
@@ -45,16 +45,13 @@ impl Party {
     /// Its end and its expiry are counted from one instant, so that a later run can tell `valid_for` from them.
     fn sign_terms(
         &self,
-        (terms, idempotency): (Authorize, Option<Idempotency>),
+        terms: Authorize,
+        form: impl FnOnce(Authorize) -> AccountAction,
         valid_for: Option<Duration>,
         genesis: &Genesis,
     ) -> Result<Transaction> {
         let ((account, key), now) = (self.open(genesis)?, archive::calendar::now());
-        let terms = Authorize { until: valid_for.map_or(Time::NEVER, |span| now + span), ..terms };
-        let action = match idempotency {
-            Some(idempotency) => AuthorizeOnce { idempotency, terms }.into(),
-            None => terms.into(),
-        };
+        let action = form(Authorize { until: valid_for.map_or(Time::NEVER, |span| now + span), ..terms });
         let operation = client::new_operation(genesis.network, account, key.public(), action);
         Ok(AccountOperation { expiry: now + DEFAULT_LIFETIME, ..operation }.sign(&key).into())
     }
@@ -91,8 +88,10 @@ impl Sending {
 
     fn send_signed(&self, signed: Transaction, gate: &Gate, terminal: &Terminal) -> Result<Code> {
         let sender = self.sender(gate, terminal)?;
-        // The ledger answers for one that has an idempotency key.
-        let may_duplicate = self.allow_duplicate || signed.unsigned().subject().is_some();
+        // The ledger answers for one that has an idempotency key. And an account may be frozen many times.
+        let is_of_control =
+            matches!(&signed, Transaction::Operation(it) if it.operation.action.control_change().is_some());
+        let may_duplicate = self.allow_duplicate || is_of_control || signed.unsigned().subject().is_some();
         let code = sender.send_new(signed, self.save_operation.as_deref(), may_duplicate)?;
         Ok(self.ended(code, terminal))
     }

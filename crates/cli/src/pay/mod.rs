@@ -1,5 +1,6 @@
 //! `ridgeline pay`.
 
+pub mod cash_out;
 pub mod earlier_network;
 mod once;
 mod order;
@@ -66,6 +67,9 @@ struct Payment {
     /// The payer: a key file, or a demo account such as w0
     #[arg(long, value_name = "KEY")]
     from: Signer,
+    /// The account's address, if its key has been changed
+    #[arg(long, value_name = "ADDRESS")]
+    account: Option<Account>,
     /// The payee: an address, or a demo account such as m0
     #[arg(long, value_name = "ADDRESS")]
     to: Account,
@@ -94,11 +98,15 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let gate = Gate::open(args.gate)?;
     let sender = Sender::new(&gate, args.receipt, &args.database, terminal)?;
     if let Some(order) = &args.order {
-        let (key, payee) = (order.from.key(gate.genesis())?, order.to.payee(gate.genesis())?);
+        let ((account, key), payee) =
+            (order.from.open(order.account, gate.genesis())?, order.to.payee(gate.genesis())?);
         let leg = Leg { payee, amount: order.amount, reference: order.reference.clone().unwrap_or_default() };
         let lifetime = order.expires_in.map_or(DEFAULT_LIFETIME, Duration::from_secs);
-        let terms =
-            Order { lifetime, chosen: args.keying.chosen(), ..Order::of_owner(gate.genesis().network, &key, leg) };
+        let terms = Order {
+            lifetime,
+            chosen: args.keying.chosen(),
+            ..Order::of_owner(gate.genesis().network, (account, &key), leg)
+        };
         return sender.pay(&terms, order.save_transfer.as_deref(), order.allow_duplicate);
     }
     let file = args.resend.context("name a payment, or --resend")?;

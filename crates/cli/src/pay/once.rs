@@ -53,10 +53,11 @@ pub struct Order<'a> {
 
 impl<'a> Order<'a> {
     /// One payment by the account's owner, with no key of its caller's.
-    pub fn of_owner(network: NetworkId, key: &'a SecretKey, leg: Leg) -> Self {
-        let (account, lifetime) = (Address(key.public()), protocol::DEFAULT_LIFETIME);
+    pub fn of_owner(network: NetworkId, (account, key): (Address, &'a SecretKey), leg: Leg) -> Self {
+        // C3: a transfer does not name its signer.
+        let (is_transfer, lifetime) = (account.0 == key.public(), protocol::DEFAULT_LIFETIME);
         let debit = Debit { authorization: None, expected: None, close: false, legs: vec![leg] };
-        Self { network, account, key, debit, lifetime, is_transfer: true, chosen: None }
+        Self { network, account, key, debit, lifetime, is_transfer, chosen: None }
     }
 
     fn operation(&self, action: impl Into<AccountAction>, nonce: [u8; 16]) -> Transaction {

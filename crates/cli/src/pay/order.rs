@@ -23,6 +23,7 @@ fn of_operation(network: NetworkId, operation: &AccountOperation) -> TransferId 
     let mut order = AccountOperation { network, nonce: [0; 16], expiry: Time(0), ..operation.clone() };
     match &mut order.action {
         AccountAction::Authorize(terms) => terms.until = Time(0),
+        AccountAction::AuthorizeShifted(it) => it.terms.until = Time(0),
         // Its key says no more than its terms do, and folders of format 7 have such an order with none.
         AccountAction::Pay(pay) if pay.idempotency.past != Past::None => order.action = pay.debit.clone().into(),
         _ => {}
@@ -34,7 +35,7 @@ fn of_operation(network: NetworkId, operation: &AccountOperation) -> TransferId 
 /// of format 5 counts its two times from different instants.
 pub fn validity(signed: &Transaction) -> Option<i128> {
     let Transaction::Operation(it) = signed else { return None };
-    let AccountAction::Authorize(terms) = &it.operation.action else { return None };
+    let terms = it.operation.action.terms().filter(|_| it.operation.action.idempotency().is_none())?;
     let micros = i128::from(terms.until.0) - i128::from(it.operation.expiry.0);
     (terms.until != Time::NEVER).then_some((micros + 500_000).div_euclid(1_000_000))
 }
@@ -46,6 +47,7 @@ pub fn is_named(signed: &Transaction) -> bool {
         Transaction::Transfer(it) => is_some(&it.transfer.reference),
         Transaction::Operation(it) => match &it.operation.action {
             AccountAction::Authorize(terms) => is_some(&terms.reference),
+            AccountAction::AuthorizeShifted(it) => is_some(&it.terms.reference),
             AccountAction::Debit(debit) => debit.close || debit.legs.iter().any(|leg| is_some(&leg.reference)),
             _ => true,
         },

@@ -307,6 +307,7 @@ impl Sending<'_> {
     fn refused_by_key<R: Described>(&self, receipt: &Verified<R>) -> Option<Ended> {
         let settlement = R::settled(receipt);
         let ended = match (settlement.outcome, settlement.first()) {
+            (_, Some(_)) if matches!(self.by.shown, Shown::Nothing) => Some(Code::Done),
             (_, Some(first)) if self.has_chosen_key() => Some(self.by.repeated(first)),
             (Outcome::Denied(Denial::Repeated), _) if self.signed.once().is_some() => None,
             (Outcome::Denied(why), first) if why.is_repeat() => {

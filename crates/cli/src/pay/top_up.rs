@@ -1,14 +1,14 @@
 //! `ridgeline top-up` (Q10).
 
 use super::once::{Order, key_days};
-use super::{Sender, units};
+use super::{Sender, Shown, units};
 use crate::accounts::{Account, Signer};
 use crate::archive::DatabaseArg;
 use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal};
 use anyhow::Result;
 use clap::builder::NonEmptyStringValueParser;
-use protocol::{Amount, Idempotency, IdempotencyKey, Leg, Reference};
+use protocol::{Address, Amount, DEPOSIT, Idempotency, IdempotencyKey, Leg, PublicKey, Reference};
 use std::path::PathBuf;
 
 const EXAMPLES: &str = "\
@@ -27,6 +27,9 @@ pub struct Args {
     /// The paying account: a key file, or a demo account such as m0
     #[arg(long, value_name = "KEY")]
     from: Signer,
+    /// The paying account's address, if its key has been changed
+    #[arg(long, value_name = "ADDRESS")]
+    account: Option<Account>,
     /// The rider: an address, or a demo account such as w0
     #[arg(long, value_name = "ADDRESS")]
     to: Account,
@@ -53,12 +56,36 @@ pub struct Args {
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let gate = Gate::open(args.gate)?;
-    let (key, payee) = (args.from.key(gate.genesis())?, args.to.payee(gate.genesis())?);
+    let ((account, key), payee) = (args.from.open(args.account, gate.genesis())?, args.to.payee(gate.genesis())?);
     let leg = Leg { payee, amount: args.amount, reference: args.reference.unwrap_or_default() };
     let chosen =
         Idempotency { days: args.key_days, ..Idempotency::new(IdempotencyKey::of_text(&args.idempotency_key)) };
-    let order = Order { chosen: Some(chosen), ..Order::of_owner(gate.genesis().network, &key, leg) };
+    let order = Order { chosen: Some(chosen), ..Order::of_owner(gate.genesis().network, (account, &key), leg) };
     let mut sender = Sender::new(&gate, args.receipt, &args.database, terminal)?;
     sender.awaits_landing = true;
     sender.pay(&order, None, false)
+}
+
+/// P14: pays the deposit of the authorization with this key, or else of the account's control, if the account lacks it.
+/// An account without money does not exist, so a new one needs that first.
+pub fn deposit(
+    payer: &Signer,
+    payee: Address,
+    authorized: Option<PublicKey>,
+    (gate, database): (&Gate, &DatabaseArg),
+    terminal: &Terminal,
+) -> Result<Code> {
+    let (account, key) = payer.open(None, gate.genesis())?;
+    let Some(read) = crate::balance::read(gate, payee, terminal)? else { return Ok(Code::Unknown) };
+    let is_locked =
+        authorized.map_or(read.control().is_some(), |key| read.authorizations().iter().any(|it| it.key == key));
+    if is_locked || read.available() >= DEPOSIT {
+        return Ok(Code::Done);
+    }
+    let name = IdempotencyKey::of_text(&format!("deposit/{payee}/{}", authorized.unwrap_or(payee.0)));
+    let leg = Leg { payee, amount: DEPOSIT, reference: "deposit".parse().expect("it is short") };
+    let chosen = Some(Idempotency { days: 1, ..Idempotency::new(name) });
+    let mut sender = Sender::new(gate, None, database, terminal)?;
+    (sender.awaits_landing, sender.shown) = (true, Shown::Nothing);
+    sender.pay(&Order { chosen, ..Order::of_owner(gate.genesis().network, (account, &key), leg) }, None, false)
 }

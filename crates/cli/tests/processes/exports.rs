@@ -102,6 +102,14 @@ fn a_state_from_before_the_suspension_is_not_exported() {
     rig.shell.run("export live", 0);
 }
 
+/// Pays until no validator has that block.
+pub fn outrun(rig: &Rig, missed: Height) {
+    eventually("that block is gone", || {
+        pay(rig, 200);
+        seats_of(SHARD).all(|id| matches!(rig.ask(id, Question::Blocks(missed)), Err(Unknown::Refused(Refusal::Gone))))
+    });
+}
+
 #[test]
 fn a_gap_that_is_accepted_ends_its_shard_before_it() {
     let rig = Rig::tuned(1, short_log);
@@ -113,10 +121,7 @@ fn a_gap_that_is_accepted_ends_its_shard_before_it() {
     archive.stop();
     shell.run(&format!("export before {ARCHIVE}"), 0);
     let missed = rig.pay(&rig.fares(1))[0].receipt().unwrap().settlement.position.height;
-    eventually("that block is gone", || {
-        pay(&rig, 200);
-        seats_of(SHARD).all(|id| matches!(rig.ask(id, Question::Blocks(missed)), Err(Unknown::Refused(Refusal::Gone))))
-    });
+    outrun(&rig, missed);
     let _archive = Service::start(&rig, "archive --accept-gaps");
     run(&rig, "pay --from w500 --to m0 --amount 9 --receipt after.json", 0);
     await_archive(&rig, DATABASE, &[SHARD]);

@@ -79,7 +79,21 @@ fn a_riders_jwt_must_be_short_lived_well_signed_and_wanted() {
         let answer = gateway.bearing(&jwt).get(&format!("/v1/accounts/{}/history", RIDER.address()));
         assert!(answer.status == 401 && answer.text.contains(phrase), "{phrase}: {answer:?}");
     }
+    rig.restart(rig.network.validators());
     assert_eq!(status(&api.bearing(&good), RIDER, "history"), 501);
+}
+
+#[test]
+fn a_replaced_key_reads_nothing_and_the_new_one_reads_all() {
+    let (rig, key) = (Rig::start(1), SecretKey::derived("new", 0));
+    let ((_gateway, api), network) = (gateway(&rig, "--riders"), rig.network.genesis().network);
+    let [old, new] = [&RIDER.key(), &key].map(|key| api.bearing(&jwt(key, network, 290)));
+    assert_eq!([&old, &new].map(|app| status(app, RIDER, "history")), [501, 401]);
+    let change = protocol::ControlChange::SetKey { key: key.public(), keeps: false };
+    let new = new.having_seen(&old.operate(&rig.operation(RIDER, &RIDER.key(), change)));
+    let read = new.get_patiently(&format!("/v1/accounts/{}/balance", RIDER.address())).json;
+    assert_eq!(read["control"], json!({ "key": protocol::Address(key.public()), "frozen": false }));
+    eventually("the old key reads nothing", || ["balance", "history"].map(|it| status(&old, RIDER, it)) == [401; 2]);
 }
 
 #[test]

@@ -19,7 +19,7 @@ pub struct OperationSummary {
     pub network: NetworkId,
     pub account: Address,
     pub signer: Address,
-    /// `authorize`, `debit` or `close`.
+    /// As [`AccountAction::word`](protocol::AccountAction::word).
     pub action: String,
     /// The one that it uses or closes.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -1,9 +1,9 @@
 //! The two things that an issuer signs, as JWTs with EdDSA (RFC 7519, 8037): credentials and revocation lists.
 
 use crate::{Grant, Scope};
-use aws_lc_rs::signature::Ed25519KeyPair;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use jsonwebtoken::errors::{Error, ErrorKind};
-use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use jsonwebtoken::{Algorithm, DecodingKey, Header, Validation};
 use protocol::{Address, Amount, NetworkId, PublicKey, SecretKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -113,19 +113,20 @@ struct Addressed<'a, T> {
 pub struct Signer {
     issuer: String,
     network: String,
-    key: EncodingKey,
+    key: SecretKey,
 }
 
 impl Signer {
     pub fn new(issuer: &str, key: &SecretKey, network: NetworkId) -> Self {
-        let pair = Ed25519KeyPair::from_seed_unchecked(key.seed()).expect("any 32 bytes are a seed");
-        let key = EncodingKey::from_ed_der(pair.to_pkcs8v1().expect("a key has an encoding").as_ref());
-        Self { issuer: issuer.into(), network: network.to_string(), key }
+        Self { issuer: issuer.into(), network: network.to_string(), key: key.clone() }
     }
 
     pub fn sign(&self, claims: &impl Serialize) -> String {
         let addressed = Addressed { iss: &self.issuer, aud: &self.network, claims };
-        jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &addressed, &self.key).expect("claims are a JSON object")
+        // The library signs only with a key that is in memory.
+        let parts = [serde_json::to_vec(&Header::new(Algorithm::EdDSA)), serde_json::to_vec(&addressed)];
+        let text = parts.map(|json| BASE64_URL_SAFE_NO_PAD.encode(json.expect("both are JSON objects"))).join(".");
+        format!("{text}.{}", BASE64_URL_SAFE_NO_PAD.encode(self.key.sign_message(text.as_bytes()).0))
     }
 }
 

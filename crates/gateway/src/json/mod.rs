@@ -2,7 +2,7 @@
 
 mod operations;
 
-pub(crate) use operations::{Authorization, OperationReceipt, SettledOperation};
+pub(crate) use operations::{Authorization, Control, OperationReceipt, SettledOperation};
 
 use archive::calendar;
 use axum::body::Body;

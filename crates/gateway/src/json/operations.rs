@@ -26,7 +26,7 @@ pub(crate) struct OperationReceipt {
     /// An authorization has the id of the operation that made it.
     id: TransferId,
     account: Address,
-    #[schema(pattern = "^(authorize|debit|close|import)$")]
+    #[schema(pattern = "^(authorize|debit|close|import|set-key|set-controller|freeze|unfreeze|set-mandate-key)$")]
     action: &'static str,
     /// The account's, after it. Only `paid` and `declined` have it, and only if the owner or a card signed.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -91,6 +91,8 @@ pub(crate) struct Authorization {
     /// For each period, or for its whole life if `period_s` is 0.
     limit: Number,
     period_s: u32,
+    /// By how much its periods begin later than those that are counted from 1970 in UTC.
+    shift_minutes: u16,
     /// What was left of the limit at the time of the reading.
     remaining: Number,
     /// All that was ever debited under it.
@@ -110,10 +112,28 @@ impl Authorization {
             key: Address(protocol::Address(record.key)),
             limit: record.limit.0.into(),
             period_s: record.period_s,
+            shift_minutes: record.shift_minutes(),
             remaining: record.remaining(now).0.into(),
             total: record.total.0.into(),
             until: record.until.into(),
             card: record.card.map(TransferId),
         }
+    }
+}
+
+/// Who signs for an account, and who may freeze it. Keys are written as addresses.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Control {
+    key: Address,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    controller: Option<Address>,
+    frozen: bool,
+}
+
+impl From<protocol::Control> for Control {
+    fn from(control: protocol::Control) -> Self {
+        let written = |key| Address(protocol::Address(key));
+        Self { key: written(control.key), controller: control.controller.map(written), frozen: control.is_frozen }
     }
 }

@@ -23,7 +23,7 @@ use utoipa::{IntoParams, ToSchema};
 pub struct ArchivedOperation {
     id: TransferId,
     account: Address,
-    #[schema(pattern = "^(authorize|debit|close|import)$")]
+    #[schema(pattern = "^(authorize|debit|close|import|set-key|set-controller|freeze|unfreeze|set-mandate-key)$")]
     action: &'static str,
     #[schema(pattern = "^(paid|done|declined|denied|expired)$")]
     outcome: &'static str,
@@ -134,7 +134,7 @@ pub async fn look_up_operation(
 const OF_A_PARTY: &str = "history of the account or of a payee";
 
 fn is_party(caller: &Caller, archive::ArchivedOperation { operation, .. }: &archive::ArchivedOperation) -> bool {
-    let bound = if let AccountAction::Authorize(terms) = &operation.action { &terms.payees[..] } else { &[] };
+    let bound = operation.action.terms().map_or(&[][..], |terms| &terms.payees);
     let mut parties = operation.paying_legs().map(|leg| &leg.payee).chain(bound).chain([&operation.account]);
     parties.any(|&party| caller.may(Scope::History(Some(party))))
 }

@@ -5,7 +5,7 @@ use crate::Gateway;
 use crate::access::Caller;
 use crate::extract::{Path, Patience, Seen, SeenHeader, Wait};
 use crate::grant::Scope;
-use crate::json::{Address, Authorization, Bytes, Number, Reading, Shard};
+use crate::json::{Address, Authorization, Bytes, Control, Number, Reading, Shard};
 use crate::problem::Problem;
 use axum::Json;
 use axum::extract::State;
@@ -20,6 +20,10 @@ pub struct Balance {
     balance: Number,
     /// What can be spent: the balance, less deposits and holds.
     available: Number,
+    /// Absent if its address is its key, and it has no controller.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    control: Option<Control>,
     /// All that are open, oldest first.
     authorizations: Vec<Authorization>,
     /// With the scope `balance:all`, it has the account's proof, which shows up to 15 other accounts.
@@ -63,11 +67,12 @@ pub async fn balance(
         let (attestation, claim) = (Attestation { bytes: Bytes::of(&read.balance) }, &read.balance.claim);
         ([claim.balance, claim.available()], claim.authorizations.clone(), read.reading, Some(attestation))
     };
-    let open = records.iter().filter(|it| !it.is_key_deposit());
+    let control = records.iter().find_map(protocol::Authorization::control).map(Control::from);
+    let open = records.iter().filter(|it| !it.is_internal());
     let authorizations = open.map(|it| Authorization::new(it, reading.at.header.time)).collect();
     let ([balance, available], reading) = (amounts.map(|it| it.0.into()), (&reading).into());
     let read_token = gateway.token_text(token).await;
-    Ok(Json(Balance { address, balance, available, authorizations, reading, attestation, read_token }))
+    Ok(Json(Balance { address, balance, available, control, authorizations, reading, attestation, read_token }))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -74,7 +74,7 @@ pub async fn submit(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<R
     settle(&gateway, sent).await
 }
 
-/// Authorize, debit or close, or learn what became of an operation that was sent before
+/// Authorize, debit, close or change control, or learn what became of an operation that was sent before
 ///
 /// It works as `/v1/transfers` does. A debit succeeds as `paid`, and the others as `done`. A repeat of an idempotency key is
 /// denied as `repeated`, and its receipt's `first` names what has succeeded. A credential that is bound to payees submits only debits and holds to those. Scope: `pay`.

@@ -2,17 +2,20 @@
 //!
 //! It uses an [`Authorization`] only as a row of fields. Its methods and the limits beside it are the ledger's.
 
+use super::control::{CONTROL_ID, Rights};
 use super::keys::{self, DEPOSITS_ID};
 use protocol::Denial::*;
 use protocol::{
     AccountAction, AccountOperation, Address, Amount, Authorization, Authorize, Debit, Denial, Domain, Hash, NetworkId,
-    Outcome, PayerBalance, Time,
+    Outcome, PayerBalance, Rules, Time,
 };
 use std::time::Duration;
 
 const DEPOSIT: i128 = 5;
 const MOST_RECORDS: usize = 16;
 const MOST_HOLDS_OF_A_CARD: usize = 8;
+/// P13: what a minute of shift adds to a record's `period`.
+const SHIFTED: u64 = 1 << 48;
 const LONGEST_HOLD_OF_A_CARD: Duration = Duration::from_secs(48 * 60 * 60);
 
 /// An account as an operation finds it.
@@ -23,6 +26,7 @@ pub struct Case<'a> {
     pub records: &'a [Authorization],
     pub block_time: Time,
     pub steady_clock: Time,
+    pub rules: Rules,
 }
 
 /// An outcome that moves nothing, and what its settlement has in place of a balance.
@@ -50,9 +54,11 @@ pub fn available(balance: Amount, records: &[Authorization]) -> i128 {
     wide(balance) - records.iter().map(|it| DEPOSIT + reserved(it)).sum::<i128>()
 }
 
-/// P14: the balance after a plain transfer, unless that is declined.
-pub fn spend(balance: Amount, records: &[Authorization], amount: Amount) -> Option<Amount> {
-    balance.checked_sub(amount).filter(|_| wide(amount) <= available(balance, records))
+/// P14, C3, C4: the balance after a plain transfer, unless that is declined.
+pub fn spend(payer: Address, balance: Amount, records: &[Authorization], amount: Amount) -> Option<Amount> {
+    balance
+        .checked_sub(amount)
+        .filter(|_| Rights::of(payer, records).may_transfer() && wide(amount) <= available(balance, records))
 }
 
 /// P10: those above zero. None unless it is a debit.
@@ -73,7 +79,11 @@ pub fn malformed(operation: &AccountOperation, network: NetworkId) -> Option<&'s
             sum(operation).max(matches!(&operation.action, AccountAction::Pay(pay) if pay.all).into()),
             it.authorization.is_none() && (it.close || it.expected.is_some()),
         ),
-        _ => (false, 1, false),
+        _ => (
+            operation.action.control_change().and_then(|it| it.new_key()).is_some_and(|it| is_unusable(&Address(it))),
+            1,
+            false,
+        ),
     };
     first_of([
         (operation.network != network, "it is for another network"),
@@ -91,6 +101,11 @@ impl Case<'_> {
             return Err(Outcome::Expired);
         }
         let action = &self.operation.action;
+        if let AccountAction::Control(it) = action {
+            let records =
+                self.rights().change(self.operation.signer, it.change, self.records).map_err(Outcome::Denied)?;
+            return if available(self.balance, &records) < 0 { Err(Outcome::Declined) } else { Ok(records) };
+        }
         let (named, made) = match (action.terms(), action.debit(), action) {
             (Some(terms), ..) => self.authorize(terms).map(|(card, made)| (card, Some(made))),
             (_, Some(debit), _) => self.debit(debit).map(|named| (named, None)),
@@ -99,7 +114,23 @@ impl Case<'_> {
         }
         .map_err(Outcome::Denied)?;
         let after = |it: &Authorization| if Some(it.id) == self.operation.authorization() { named } else { Some(*it) };
-        let records = Vec::from_iter(self.records.iter().filter_map(after).chain(made));
+        let mut records = Vec::from_iter(self.records.iter().filter_map(after).chain(made));
+        let hold = self.named().filter(|it| it.reserve);
+        // C4.
+        let is_promised = hold.is_some_and(|it| Address(it.key) != self.operation.account);
+        if self.rights().is_frozen && !is_promised && !matches!(action, AccountAction::Close(_)) {
+            return Err(if keys::rules_for(self.operation) == Rules::V8 {
+                Outcome::Denied(Frozen)
+            } else {
+                Outcome::Declined
+            });
+        }
+        // P11.
+        if let Some(hold) = hold.filter(|it| named.is_none() && it.period > 0)
+            && let Some(card) = records.iter_mut().find(|it| Some(it.id) == hold.card && it.period == hold.period - 1)
+        {
+            card.used.0 -= (wide(hold.limit) - wide(hold.total) - sum(self.operation)) as u64;
+        }
         if sum(self.operation) > available(self.balance, &records) { Err(Outcome::Declined) } else { Ok(records) }
     }
 
@@ -118,7 +149,7 @@ impl Case<'_> {
         let (card, time) = (self.signing()?, self.block_time);
         let is_short_hold = terms.reserve && terms.until <= time + LONGEST_HOLD_OF_A_CARD;
         let holds = |card: Authorization| self.records.iter().filter(|it| it.card == Some(card.id)).count();
-        let open = self.records.iter().filter(|it| it.id != DEPOSITS_ID).count();
+        let open = self.records.iter().filter(|it| it.id != DEPOSITS_ID && it.id != CONTROL_ID).count();
         let charged = card.and_then(|card| self.charge(card, wide(terms.limit)));
         first_of([
             (card.is_some_and(|it| !is_card(&it) || !is_short_hold), NotPermitted),
@@ -128,7 +159,11 @@ impl Case<'_> {
         ])?;
         let made = Authorization {
             id: self.operation.id(),
-            key: terms.key,
+            key: if self.is_by_owner() && terms.key == self.operation.signer {
+                self.operation.account.0
+            } else {
+                terms.key
+            },
             payees: terms.payees.first().map(|_| Hash::of(Domain::Payees, &terms.payees)),
             limit: terms.limit,
             period_s: terms.period_s,
@@ -136,7 +171,11 @@ impl Case<'_> {
             reserve: terms.reserve,
             card: terms.card,
             total: Amount::ZERO,
-            period: 0,
+            period: match (charged, &self.operation.action) {
+                (Some(card), _) if self.rules >= Rules::V8 => card.period + 1,
+                (_, AccountAction::AuthorizeShifted(it)) => u64::from(it.shift_minutes) * SHIFTED,
+                _ => 0,
+            },
             used: Amount::ZERO,
         };
         Ok((charged, made))
@@ -159,7 +198,7 @@ impl Case<'_> {
 
     fn close(&self) -> Result<(), Denial> {
         let record = self.named().ok_or(NotAuthorized)?;
-        match (record.reserve, record.key == self.operation.signer, self.is_by_owner()) {
+        match (record.reserve, self.rights().key_of(&record) == self.operation.signer, self.is_by_owner()) {
             (true, ..) if record.until < self.steady_time() => Ok(()),
             (true, true, _) | (false, _, true) => Ok(()),
             (true, false, true) => Err(NotOverdue),
@@ -170,7 +209,11 @@ impl Case<'_> {
 
     /// P11, P13. None if that is over its limit.
     pub(super) fn charge(&self, record: Authorization, amount: i128) -> Option<Authorization> {
-        let period = self.block_time.0.checked_div(u64::from(record.period_s) * 1_000_000).unwrap_or(0);
+        let minutes = record.period / SHIFTED;
+        let period = match u64::from(record.period_s) {
+            0 => record.period,
+            length => minutes * SHIFTED + (self.block_time.0 / 1_000_000).saturating_sub(60 * minutes) / length,
+        };
         let used = amount + if period == record.period { wide(record.used) } else { 0 };
         (used <= wide(record.limit)).then_some(Authorization { period, used: Amount(used as u64), ..record })
     }
@@ -178,7 +221,7 @@ impl Case<'_> {
     /// The record whose key has signed, or none if the owner has signed for itself.
     fn signing(&self) -> Result<Option<Authorization>, Denial> {
         match self.named() {
-            Some(record) if record.key == self.operation.signer => Ok(Some(record)),
+            Some(record) if self.rights().key_of(&record) == self.operation.signer => Ok(Some(record)),
             None if self.operation.authorization().is_none() && self.is_by_owner() => Ok(None),
             _ => Err(NotAuthorized),
         }
@@ -189,7 +232,11 @@ impl Case<'_> {
     }
 
     fn is_by_owner(&self) -> bool {
-        Address(self.operation.signer) == self.operation.account
+        self.operation.signer == self.rights().key
+    }
+
+    fn rights(&self) -> Rights {
+        Rights::of(self.operation.account, self.records)
     }
 }
 

@@ -10,6 +10,7 @@ pub(crate) mod authorizations;
 mod certificates;
 mod claims;
 pub(crate) mod copies;
+pub(crate) mod control;
 pub(crate) mod departures;
 mod executions;
 mod handovers;

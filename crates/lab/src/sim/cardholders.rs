@@ -4,6 +4,7 @@
 use super::mix::{ms, pick, span};
 use super::riders::{LIFETIMES, Wish};
 use super::world::World;
+use crate::check::control::CONTROL_ID;
 use crate::check::keys::DEPOSITS_ID;
 use protocol::AuthorizationKind::{Card, Hold, Mandate};
 use protocol::fixtures::{card, debit};
@@ -25,14 +26,19 @@ impl World {
     }
 
     fn use_account(&mut self, rider: usize) {
-        let (owner, anyone) = (self.cast.accounts[rider].0.clone(), &KEYS[self.rng.usize(..KEYS.len())]);
+        let (owner, anyone) = (self.owners_key(rider), &KEYS[self.rng.usize(..KEYS.len())]);
         let records = self.checks.truth.books.records(&self.cast.address(rider), usize::MAX);
-        let Some(&record) = self.rng.choice(records).filter(|it| self.rng.u8(..6) > 0 && it.id != DEPOSITS_ID) else {
+        let Some(&record) =
+            self.rng.choice(records).filter(|it| self.rng.u8(..6) > 0 && ![DEPOSITS_ID, CONTROL_ID].contains(&it.id))
+        else {
             let kind = pick(&mut self.rng, &[Card, Card, Card, Mandate, Hold]);
             let terms = self.terms(rider, kind, None);
-            return self.present(rider, &owner, terms);
+            let is_shifted = self.mix.has_control && terms.period_s > 0 && self.rng.bool();
+            // The day may begin within the run.
+            let minute = (self.riders_time().0 / 60_000_000 + 1) % (24 * 60);
+            return self.present(rider, &owner, terms.shifted(if is_shifted { minute as u16 } else { 0 }));
         };
-        let its_key = KEYS.iter().find(|it| it.public() == record.key).expect("only these keys are authorized");
+        let its_key = &self.secret_of(rider, self.rights(rider).key_of(&record));
         let (fare, close) = (self.fare(rider, &record), AccountAction::Close(record.id));
         match (self.rng.u8(..12), record.kind()) {
             (0, _) => self.present(rider, anyone, fare),

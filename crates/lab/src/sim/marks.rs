@@ -170,6 +170,14 @@ pub enum Mark {
     DepositsMoved,
     /// A crowded bucket moved as copies, and was claimed
     CopiesClaimed,
+    /// A payment was denied, since its account was frozen
+    FrozenDenied,
+    /// A transfer was declined, since its key had been replaced
+    OldKeyDeclined,
+    /// A key that is not the account's address paid as its owner
+    NewKeyPaid,
+    /// An owner was denied what only its controller may do
+    OwnerOverruled,
 }
 
 #[derive(Default)]
@@ -383,6 +391,10 @@ impl Marks {
         self.mark(Mark::OldReturnRepeated, is_return && denied(Denial::Repeated));
         self.mark(Mark::RefundTooOld, denied(Denial::TooOld));
         self.mark(Mark::GapDenied, denied(Denial::Gap));
+        self.mark(Mark::FrozenDenied, denied(Denial::Frozen));
+        self.mark(Mark::OwnerOverruled, denied(Denial::NotController));
+        let is_by_new_key = operation.signer != operation.account.0 && operation.authorization().is_none();
+        self.mark(Mark::NewKeyPaid, is_by_new_key && matches!(outcome, Outcome::Paid(_)));
     }
 
     fn paid(&mut self, payment: &Payment) {
@@ -390,6 +402,7 @@ impl Marks {
         self.mark(Mark::PastGrace, matches!(payment, Payment::Unknown(Unknown::Refused(Refusal::PastGrace))));
         if let Some(receipt) = payment.receipt() {
             let position = receipt.settlement.position;
+            self.mark(Mark::OldKeyDeclined, receipt.settlement.balance == crate::check::control::HIDDEN);
             self.mark(Mark::ResendAnsweredByNewOwner, receipt.anchor.header().shard != position.shard);
             self.mark(Mark::ReceiptThroughHistory, receipt.anchor.ancestor.is_some());
             self.mark(Mark::ReceiptAheadOfHonest, self.honest_height.get(&position.shard) < Some(&position.height));

@@ -21,6 +21,8 @@ const FIRST_WITH_OLD_HOSTS: u64 = 210_000_000;
 pub const FIRST_WITH_ORDERS: u64 = 250_000_000;
 /// From this seed on, riders send keys and refunds (I1 to I8). Those before it that sign orders again stay under rules 7.
 pub const FIRST_WITH_KEYS: u64 = 300_000_000;
+/// From this seed on, keys change and accounts are frozen too (C1 to C5).
+pub const FIRST_WITH_CONTROL: u64 = 400_000_000;
 
 #[derive(Clone)]
 pub struct Mix {
@@ -52,6 +54,8 @@ pub struct Mix {
     pub has_operations: bool,
     /// I1, I4: whether half of the taps have keys, or are refunds.
     pub has_keys: bool,
+    /// C1: whether some taps change an account's control.
+    pub has_control: bool,
     /// I3: whether one account uses up its free rows at the start.
     pub has_many_rows: bool,
     /// I5: when days pass, and how many.
@@ -116,6 +120,7 @@ impl Mix {
             lies: vec![None],
             has_operations: false,
             has_keys: false,
+            has_control: false,
             has_many_rows: false,
             days_pass: None,
             between_taps: ms(40),
@@ -209,7 +214,13 @@ impl Mix {
             self.storm += ms(3000);
         }
         let between_taps = self.between_taps.min(span(rng, ms(25), ms(100)));
-        Self { has_keys: true, has_many_rows: rng.u8(..8) == 0, between_taps, ..self }
+        Self {
+            has_keys: true,
+            has_control: self.seed >= FIRST_WITH_CONTROL,
+            has_many_rows: rng.u8(..8) == 0,
+            between_taps,
+            ..self
+        }
     }
 
     /// G3, X5: whether `acquaintances.json` outlives a process. Lower seeds play as they did when bugs were found by them.
@@ -314,6 +325,7 @@ impl Mix {
             lies: drawn.into_iter().map(Some).chain(rng.bool().then_some(None)).collect(),
             has_operations: seed >= FIRST_WITH_OPERATIONS && !seed.is_multiple_of(5),
             has_keys: false,
+            has_control: false,
             has_many_rows: false,
             days_pass: None,
             between_taps: span(rng, ms(25), ms(if has_straggler { 40 } else { 300 })),
@@ -360,8 +372,11 @@ impl fmt::Display for Mix {
         writeln!(f, "  a storm of {:?}, with a fault every {:?} from {faults:?}", self.storm, self.between_faults)?;
         writeln!(f, "  {:?}, who may {:?}; rushing: {}", self.traitors, self.lies, self.liars_rush)?;
         writeln!(f, "  a tap every {:?}, in bursts of up to {}", self.between_taps, self.largest_burst)?;
-        let Self { has_keys, has_many_rows, days_pass, .. } = self;
-        writeln!(f, "  keys: {has_keys}; many rows: {has_many_rows}; days pass: {days_pass:?}")?;
+        let Self { has_keys, has_control, has_many_rows, days_pass, .. } = self;
+        writeln!(
+            f,
+            "  keys: {has_keys}; control: {has_control}; many rows: {has_many_rows}; days pass: {days_pass:?}"
+        )?;
         writeln!(f, "  {:?} one way, {:?} a sync, {:?} to wake", self.one_way, self.disk_sync, self.wake_up)?;
         let Self { syncs_block, snapshot_time, has_crowds, fatal_milestones, .. } = self;
         writeln!(f, "  syncs block: {syncs_block}; a snapshot takes {snapshot_time:?}; crowds: {has_crowds}")?;

@@ -9,6 +9,7 @@ mod campaign;
 mod cardholders;
 mod cast;
 mod checks;
+mod controllers;
 mod faults;
 mod frames;
 mod gate;

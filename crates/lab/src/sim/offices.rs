@@ -73,7 +73,7 @@ impl World {
         match record.and_then(|record| KEYS.iter().find(|it| it.public() == record.key)) {
             _ if rng.u8(..16) == 0 => (KEYS[rng.usize(..KEYS.len())].clone(), record),
             Some(key) => (key.clone(), record),
-            None => (self.cast.accounts[rider].0.clone(), None),
+            None => (self.owners_key(rider), None),
         }
     }
 

@@ -112,6 +112,9 @@ impl World {
     }
 
     pub fn tap(&mut self) {
+        if self.mix.has_control && self.rng.u8(..6) == 0 {
+            return self.change_control();
+        }
         if self.mix.has_keys && self.rng.bool() {
             return self.tap_with_a_key();
         }

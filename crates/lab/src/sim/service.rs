@@ -73,7 +73,11 @@ impl World {
     /// Of one shard's accounts, or of all. Governance has none, and neither has a shard that is drained.
     fn richest(&self, shard: Option<ShardId>) -> Option<usize> {
         let is_there = |&account: &usize| shard.is_none_or(|shard| self.owner(account) == shard);
-        (0..self.cast.accounts.len()).filter(is_there).max_by_key(|&account| self.balance(account))
+        // C3, C4: a plain fare of any other is rightly declined.
+        (0..self.cast.accounts.len())
+            .filter(is_there)
+            .filter(|&it| self.rights(it).may_transfer())
+            .max_by_key(|&account| self.balance(account))
     }
 
     fn owner(&self, account: usize) -> ShardId {

@@ -144,7 +144,7 @@ impl Desk<'_> {
     /// So that a payout which cannot be prepared whole locks nothing. A hold of a part's sum is taken for that part's.
     async fn require_room(&mut self, from: Spender<'_>, sums: &[Amount]) -> Result<(), Error> {
         let (proven, mut missing) = (self.catch_up(from.account).await?, sums.to_vec());
-        let open = Vec::from_iter(proven.open().iter().filter(|it| !it.is_key_deposit()));
+        let open = Vec::from_iter(proven.open().iter().filter(|it| !it.is_internal()));
         for hold in open.iter().filter(|it| it.reserve) {
             missing.iter().position(|&sum| sum == hold.limit).map(|at| missing.swap_remove(at));
         }

@@ -54,6 +54,12 @@ fn operations() -> Value {
         "refund_of_a_transfer": sign(operation(1, unused)),
         "refund_of_a_debit": sign(refund()),
         "import": sign(operation(0, Import { entries, is_complete: true })),
+        "set_key": sign(operation(0, ControlChange::SetKey { key: wallet(3).public(), keeps: true })),
+        "set_controller": sign(operation(0, ControlChange::SetController(Some(wallet(4).public())))),
+        "set_no_controller": sign(operation(0, ControlChange::SetController(None))),
+        "freeze": sign(operation(0, ChangeControl { change: ControlChange::SetFrozen(true), reference: TEXT.parse().unwrap() })),
+        "set_mandate_key": sign(operation(0, ControlChange::SetMandateKey { mandate: CARD, key: wallet(3).public() })),
+        "shifted_card": sign(operation(0, Authorize { period_s: 86_400, ..fixtures::card(wallet(3).public(), 900) }.shifted(480))),
     })
 }
 
@@ -71,6 +77,8 @@ fn settlements() -> Value {
         ("too_old", plainly(Denial::TooOld)),
         ("too_many_keys", plainly(Denial::TooManyKeys)),
         ("gap", plainly(Denial::Gap)),
+        ("frozen", plainly(Denial::Frozen)),
+        ("not_controller", plainly(Denial::NotController)),
     ])
 }
 
@@ -82,6 +90,7 @@ pub fn vectors() -> Value {
     };
     let written = [pay(), refund()].into_iter().flat_map(|it| Row::written_by((&it).into(), START));
     let rows = Vec::from_iter(written.chain([Row::gap(Bucket::new(9), START)]));
+    let control = Control { key: wallet(3).public(), controller: Some(wallet(4).public()), is_frozen: true };
     let paths = Vec::from_iter(rows.iter().map(|row| format!("{:016x}", row.path())));
     json!({
         "keys": {
@@ -96,7 +105,7 @@ pub fn vectors() -> Value {
         },
         "operations": operations(),
         "settlements": settlements(),
-        "authorizations": table([("key_deposit_of_12_rows", Authorization::key_deposit(12).unwrap())]),
+        "authorizations": table([("key_deposit_of_12_rows", Authorization::key_deposit(12).unwrap()), ("control", control.record(address(0)).unwrap())]),
         "paths_of_rows": paths,
         "stream_entries": table([("rows", StreamEntry::Parcel(Box::new(Parcel::Rows { rows, swept: Day(20_000) })))]),
     })

@@ -425,7 +425,7 @@ impl Mempool {
 fn payer_of(transfer: &Transaction) -> Address {
     if let Transaction::Operation(signed) = transfer
         && let AccountAction::Close(hold) = signed.operation.action
-        && !signed.operation.is_by_owner()
+        && signed.operation.signer != signed.operation.account.0
     {
         return Address(PublicKey(hold.0));
     }

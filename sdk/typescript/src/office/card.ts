@@ -39,6 +39,8 @@ async function closedAt(desk: Desk, account: Address, id: Hex): Promise<bigint> 
   const [last] = (
     await desk.client.archive.operationsUnder(account, id, { ...desk.patience, limit: 1, acceptGaps: true })
   ).items;
+  // C3: a change of key does not name the cards that it closes, so no receipt proves that it was the first.
+  if (last?.action.kind === "control") return 0n;
   if (last?.action.kind !== "close" || last.action.authorization !== id)
     throw new Unknown("gap", `the archive cannot prove when the card ${id} was closed`);
   return anchoredHeader(await desk.prove(operationId(last), account)).time;

@@ -1,7 +1,7 @@
 // P17: reserving a payout's money. Each part's hold has an idempotency key, so a part has one hold, whichever call has made it.
 
 import { type Address, parseAddress } from "../account.js";
-import { DEPOSIT, isKeyDeposit, MOST_AUTHORIZATIONS, MOST_HOLDS_OF_A_CARD, remainingOf } from "../authorization.js";
+import { DEPOSIT, isControl, isKeyDeposit, MOST_AUTHORIZATIONS, MOST_HOLDS_OF_A_CARD, remainingOf } from "../authorization.js";
 import type { Hex } from "../borsh.js";
 import { Unknown } from "../errors.js";
 import { parseId } from "../hash.js";
@@ -101,7 +101,7 @@ function lackOfRoom(
   parts: Part[],
   { from }: Funding,
 ): Stopped | undefined {
-  const open = authorizations.filter((it) => !isKeyDeposit(it));
+  const open = authorizations.filter((it) => !isKeyDeposit(it) && !isControl(it));
   const card = open.find((it) => "authorization" in from && it.id === parseId(from.authorization));
   const ofCard = open.filter((it) => it.card === card?.id).length;
   const needed = sumOf(parts);

@@ -115,6 +115,9 @@ pub fn malformed(operation: &AccountOperation) -> bool {
             it.entries.is_empty() && !it.is_complete
                 || it.entries.iter().any(|it| is_bad(it.days) || is_mark(it.subject))
         }
-        AccountAction::Authorize(_) | AccountAction::Debit(_) | AccountAction::Close(_) => false,
+        AccountAction::AuthorizeShifted(it) => u32::from(it.shift_minutes) * 60 >= it.terms.period_s,
+        AccountAction::Authorize(_) | AccountAction::Debit(_) | AccountAction::Close(_) | AccountAction::Control(_) => {
+            false
+        }
     }
 }

@@ -3,6 +3,7 @@
 use super::Books;
 use crate::check::Promise;
 use crate::check::authorizations::{self, Case};
+use crate::check::control::{HIDDEN, Rights};
 use crate::check::executions::Execution;
 use crate::check::keys::{self, NoFingerprints};
 use crate::check::once::Keyed;
@@ -17,7 +18,7 @@ impl Books<'_> {
     pub(super) fn transfer(&mut self, SignedTransfer { transfer, signature }: &SignedTransfer, index: u32) {
         let Transfer { payer, payee, amount, expiry, .. } = *transfer;
         let blank = self.admit(transfer.id(), payer, expiry, malformed(transfer, self.network), index);
-        let outcome = match authorizations::spend(self.balance(&payer), &self.holdings.records(&payer), amount) {
+        let outcome = match authorizations::spend(payer, self.balance(&payer), &self.holdings.records(&payer), amount) {
             _ if self.time > expiry => Outcome::Expired,
             None => Outcome::Declined,
             Some(rest) => {
@@ -28,6 +29,7 @@ impl Books<'_> {
         let balance = self.balance(&payer);
         let balance =
             if self.rules >= Rules::V5 { PayerBalance::sealed(balance, &Pad::of(signature)) } else { balance.into() };
+        let balance = if Rights::of(payer, &self.holdings.records(&payer)).has_new_key() { HIDDEN } else { balance };
         let is_junk = outcome == Outcome::Declined && is_junk_payer(&payer);
         self.settle(Settlement { outcome, balance, ..blank }, payee, is_junk);
     }
@@ -38,7 +40,7 @@ impl Books<'_> {
         let blank = self.admit(operation.id(), account, operation.expiry, flaw, index);
         let (balance, records, steady_clock) =
             (self.balance(&account), &self.holdings.records(&account), self.memory.steady_clock());
-        let case = Case { operation, balance, records, block_time: self.time, steady_clock };
+        let case = Case { operation, balance, records, block_time: self.time, steady_clock, rules: self.rules };
         let (mut results, mut no_balance) = (Vec::new(), PayerBalance::Withheld);
         let has_keys = self.rules >= Rules::V8 && flaw.is_none();
         match if has_keys { self.table.decide(&case, &NoFingerprints) } else { case.decide().map_err(Into::into) } {

@@ -3,7 +3,7 @@
 use super::planted::{is_refused_after_a_move_in, with_parcel};
 use super::play_seeds;
 use super::story::{fair_weather, governed, play};
-use crate::sim::mix::{FIRST_WITH_OPERATIONS, Mix, ms};
+use crate::sim::mix::{FIRST_WITH_CONTROL, FIRST_WITH_OPERATIONS, Mix, ms};
 use crate::sim::riders::FAVOURITE;
 use crate::sim::{Disks, Mark};
 use clap::ValueEnum;
@@ -14,6 +14,13 @@ fn seeds_with_operations_pass_and_reach_their_marks() {
     let campaign = play_seeds(FIRST_WITH_OPERATIONS..FIRST_WITH_OPERATIONS + 300, Disks::Usual);
     let mut due = Mark::value_variants().iter().filter(|&&mark| (Mark::SplitPaid..Mark::KeyRepeated).contains(&mark));
     assert!(due.all(|mark| campaign.marks.contains_key(mark)), "{campaign}");
+}
+
+#[test]
+fn seeds_with_changes_of_control_pass_and_reach_their_marks() {
+    let campaign = play_seeds(FIRST_WITH_CONTROL..FIRST_WITH_CONTROL + 150, Disks::Usual);
+    let due = [Mark::FrozenDenied, Mark::OldKeyDeclined, Mark::NewKeyPaid, Mark::OwnerOverruled];
+    assert!(due.iter().all(|mark| campaign.marks.contains_key(mark)), "{campaign}");
 }
 
 #[test]

@@ -14,7 +14,9 @@ const RARE: [Mark; 4] = [Mark::CopiesClaimed, Mark::RepeatedAfterRescue, Mark::D
 #[test]
 fn seeds_with_keys_pass_and_reach_their_marks() {
     let campaign = play_seeds(FIRST_WITH_KEYS..FIRST_WITH_KEYS + 300, Disks::Usual);
-    let mut due = Mark::value_variants().iter().filter(|&mark| *mark >= Mark::KeyRepeated && !RARE.contains(mark));
+    let mut due = Mark::value_variants()
+        .iter()
+        .filter(|&mark| (Mark::KeyRepeated..Mark::FrozenDenied).contains(mark) && !RARE.contains(mark));
     assert!(due.all(|mark| campaign.marks.contains_key(mark)), "{campaign}");
 }
 

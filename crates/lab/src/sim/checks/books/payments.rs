@@ -2,6 +2,7 @@
 
 use super::{Account, Books, Fate, Holding, word};
 use crate::check::authorizations::{self, Case, Refusal};
+use crate::check::control::{HIDDEN, Rights};
 use crate::check::keys::as_operation;
 use crate::lie::is_junk_payer;
 use crate::sim::checks::{Verdict, ensure};
@@ -24,7 +25,8 @@ impl Books {
         }
         let (blank, before) = self.admit(id, payer, expiry, header, index)?;
         let is_order = self.rules(shard) >= Rules::V7 && transfer.nonce.starts_with(b"once:");
-        let is_covered = authorizations::spend(before, self.records(&payer, blank.debited), transfer.amount).is_some();
+        let is_covered =
+            authorizations::spend(payer, before, self.records(&payer, blank.debited), transfer.amount).is_some();
         let fate = match if is_order { self.order(transfer, before, is_covered, header) } else { Some(is_covered) } {
             None => return self.note(id, Fate { outcome: "declined", payee, ..blank }, header),
             _ if header.time > expiry => Fate { outcome: "expired", payee, ..blank },
@@ -38,6 +40,7 @@ impl Books {
         let is_sealed = self.rules(shard) >= Rules::V5;
         let balance =
             if is_sealed { PayerBalance::sealed(balance, &Pad::of(&signed.signature)) } else { balance.into() };
+        let balance = if Rights::of(payer, self.records(&payer, debited)).has_new_key() { HIDDEN } else { balance };
         self.note(id, Fate { balance, debited, ..fate }, header)
     }
 
@@ -51,8 +54,14 @@ impl Books {
             return is_new.then_some(is_covered);
         }
         let (operation, records) = (&as_operation(transfer), &self.records(&transfer.payer, usize::MAX).to_vec());
-        let case =
-            Case { operation, balance, records, block_time: at.time, steady_clock: self.memory(at).steady_clock() };
+        let case = Case {
+            operation,
+            balance,
+            records,
+            block_time: at.time,
+            steady_clock: self.memory(at).steady_clock(),
+            rules: Rules::V8,
+        };
         match self.shelves.entry(at.shard).or_default().table.decide_order(transfer.id(), &case, &self.orders) {
             Ok(records) => {
                 self.set_records(&transfer.payer, at, records);
@@ -85,7 +94,14 @@ impl Books {
         let (blank, balance) = self.admit(id, account, operation.expiry, header, index)?;
         let (records, steady_clock) =
             (&self.records(&account, blank.debited).to_vec(), self.memory(header).steady_clock());
-        let case = Case { operation, balance, records, block_time: header.time, steady_clock };
+        let case = Case {
+            operation,
+            balance,
+            records,
+            block_time: header.time,
+            steady_clock,
+            rules: self.rules(header.shard),
+        };
         let mut fates = Vec::new();
         match self.decide(&case, header.shard) {
             Err(Refusal { outcome, balance }) => {

@@ -1,0 +1,175 @@
+//! `ridgeline trial-balance`: what the reserves have issued, and so what the bank must hold.
+
+use super::{Reader, ReaderArgs};
+use crate::accounts::Account;
+use crate::terminal::{Code, Terminal, grouped};
+use anyhow::{Context, Result, bail, ensure};
+use archive::{Archive, Layout, Progress, calendar};
+use protocol::{Address, Time};
+use serde::Deserialize;
+use serde_json::json;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+/// A credit can be dated before its payment, if its shard's clocks are behind the payer's.
+const SKEW: Duration = Duration::from_secs(3600);
+
+/// Show what reserve accounts have issued and redeemed in a day, and what is outstanding
+///
+/// A payment belongs to the day on which its payer was debited, whenever its credit landed. So no money is counted twice or
+/// missed. It reads the reserves' history from that day until now. It exits with 6 if the archive cannot tell yet.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  ridgeline trial-balance 2027-01-31 --reserve toll1… --zone America/Los_Angeles")]
+pub struct Args {
+    /// YYYY-MM-DD. Of today, it covers the day so far
+    day: String,
+    /// An account that holds money which is not issued. Name them all
+    #[arg(long, value_name = "ADDRESS", required = true, num_args = 1.., value_delimiter = ',')]
+    reserve: Vec<Account>,
+    /// Where the day is reckoned
+    #[arg(long, default_value = "UTC")]
+    zone: String,
+    /// When the business day starts there
+    #[arg(long, value_name = "HH:MM", default_value = "00:00")]
+    day_starts: String,
+    #[command(flatten)]
+    reader: ReaderArgs,
+}
+
+/// The reserves' money at an instant.
+#[derive(Clone, Copy, Default)]
+struct Cut {
+    held: i128,
+    /// Paid to a reserve before then, and credited later.
+    in_transit: i128,
+}
+
+struct Books {
+    day: Range<Time>,
+    reserves: BTreeSet<Address>,
+    /// At the day's start, and at its end.
+    cuts: [Cut; 2],
+    issued: i128,
+    redeemed: i128,
+}
+
+/// Of a statement.
+#[derive(Deserialize)]
+struct Line {
+    time: String,
+    kind: String,
+    debit: Option<i128>,
+    credit: Option<i128>,
+    balance: Option<u64>,
+    counterparty: Option<Address>,
+    paid_at: Option<String>,
+}
+
+impl Books {
+    fn add_movement(&mut self, line: &Line) -> Result<()> {
+        let time = |text| calendar::parse(text).map_err(anyhow::Error::msg);
+        let lacks = || format!("the archive lacks the payment of a credit at {}. Name a whole one", line.time);
+        let (other, paid_at) = line.counterparty.zip(line.paid_at.as_deref()).with_context(lacks)?;
+        let (moved_at, paid_at) = (time(&line.time)?, time(paid_at)?);
+        let (debit, credit) = (line.debit.unwrap_or(0), line.credit.unwrap_or(0));
+        for (cut, at) in self.cuts.iter_mut().zip([self.day.start, self.day.end]).filter(|&(_, at)| paid_at < at) {
+            *if moved_at < at { &mut cut.held } else { &mut cut.in_transit } += credit - debit;
+        }
+        if self.day.contains(&paid_at) && !self.reserves.contains(&other) {
+            (self.issued, self.redeemed) = (self.issued + debit, self.redeemed + credit);
+        }
+        Ok(())
+    }
+
+    fn add_reserve(&mut self, reserve: Address, reader: &Reader) -> Result<()> {
+        let (span, token) = (self.day.start - SKEW..calendar::now() + SKEW, reader.gate.token()?);
+        let mut statement = reader.patiently(|| reader.archive.statement(reserve, span.clone(), &token))?;
+        while let Some(piece) = reader.patiently(|| statement.next_as(Layout::JsonLines))? {
+            for line in piece.lines() {
+                let line: Line = serde_json::from_str(line)?;
+                match line.kind.as_str() {
+                    "debit" | "credit" => self.add_movement(&line)?,
+                    "opening" => {
+                        let balance =
+                            line.balance.with_context(|| format!("the archive has no movement of {reserve}"))?;
+                        self.cuts.iter_mut().for_each(|cut| cut.held += i128::from(balance));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        reader.remember(statement.token())
+    }
+}
+
+pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
+    let days = calendar::days(&args.day, None, &args.zone, &args.day_starts).map_err(anyhow::Error::msg)?;
+    let (span, now) = (calendar::span_of(&days), calendar::now());
+    ensure!(span.start < now, "that day has not begun. It is {} now", calendar::show(now));
+    Reader::run(args.reader, terminal, |reader| {
+        let genesis = reader.gate.genesis();
+        if span.end <= genesis.time {
+            bail!("the network began later, at {}", calendar::show(genesis.time));
+        }
+        let reserves = args.reserve.iter().map(|it| it.address(genesis)).collect::<Result<BTreeSet<_>>>()?;
+        let day = span.start.max(genesis.time)..span.end.min(now);
+        let Some(progress) = await_credits(reader, day.end)? else {
+            let why = "the archive does not show yet that all payments of that day have landed. A shard may be down";
+            terminal
+                .result(json!({ "outcome": "unknown", "code": "behind", "reason": why }), format!("unknown: {why}."));
+            return Ok(Code::Unknown);
+        };
+        let mut books = Books { day, reserves: reserves.clone(), cuts: Default::default(), issued: 0, redeemed: 0 };
+        reserves.into_iter().try_for_each(|reserve| books.add_reserve(reserve, reader))?;
+        let is_closed = progress.iter().all(|it| it.has_closed(span.end));
+        show(&books, genesis.supply().0.into(), is_closed, terminal)
+    })
+}
+
+/// Until the archive has every payment from before `time`, and its credit. None if that takes too long.
+fn await_credits(reader: &Reader, time: Time) -> Result<Option<Vec<Progress>>> {
+    let (archive, deadline): (&Archive, _) = (&reader.archive, Instant::now() + reader.gate.patience);
+    reader.patiently(|| archive.require_blocks_until(time))?;
+    let mut progress = archive.progress()?;
+    // G2: a credit whose account has moved takes a second stream.
+    for _ in 0..2 {
+        let senders = progress.clone();
+        while !progress.iter().all(|it| senders.iter().all(|sender| it.has_received_all_of(sender))) {
+            if Instant::now() >= deadline {
+                return Ok(None);
+            }
+            std::thread::sleep(super::POLL_INTERVAL);
+            progress = archive.progress()?;
+        }
+    }
+    Ok(Some(progress))
+}
+
+fn show(books: &Books, supply: i128, is_closed: bool, terminal: &Terminal) -> Result<Code> {
+    let Books { issued, redeemed, cuts: [_, Cut { held, in_transit }], .. } = *books;
+    let [before, after] = books.cuts.map(|it| supply - it.held - it.in_transit);
+    let figures = [
+        ("outstanding_before", before),
+        ("issued", issued),
+        ("redeemed", redeemed),
+        ("outstanding", after),
+        ("in_transit", in_transit),
+        ("in_reserve", held),
+        ("supply", supply),
+    ];
+    let (outcome, code) = match (before + issued - redeemed == after, is_closed) {
+        (false, _) => ("unbalanced", Code::Unwell),
+        (true, true) => ("closed", Code::Done),
+        (true, false) => ("so far", Code::Done),
+    };
+    let [from, until] = [books.day.start, books.day.end].map(calendar::show);
+    let mut text = format!("{outcome}: from {from} until {until}");
+    let mut json = json!({ "outcome": outcome, "from": from, "until": until });
+    for (name, units) in figures {
+        let shown = format!("{}{}", if units < 0 { "-" } else { "" }, grouped(units.unsigned_abs()));
+        text += &format!("\n  {:<18} {shown:>26}", name.replace('_', " "));
+        json[name] = serde_json::to_value(units)?;
+    }
+    terminal.answer(json, text).map(|_| code)
+}

@@ -1,0 +1,147 @@
+//! `ridgeline account` (C1 to C5).
+
+use super::Sending;
+use crate::accounts::{Account, Signer};
+use crate::gate::{Gate, GateArgs};
+use crate::keys::public_key;
+use crate::pay::top_up;
+use crate::terminal::{Code, Terminal};
+use anyhow::Result;
+use protocol::{Address, ChangeControl, ControlChange, Genesis, OperationId, PublicKey, Reference};
+
+const EXAMPLES: &str = "\
+Examples:
+  ridgeline account open --key rider.key --controller issuer.key
+  ridgeline account freeze toll1… --signer issuer.key --reason case-881
+  ridgeline account set-key toll1… $(ridgeline keygen new.key) --signer issuer.key
+  ridgeline pay --account toll1… --from new.key --to m0 --amount 250";
+
+/// Change an account's key, give it a controller, or freeze it
+///
+/// Its address never changes. Its controller signs these, or its present key if it has none. `ridgeline authorizations`
+/// shows both. An account with a new key or a controller locks a deposit of 5 units.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Put a key's account under a controller, which can then freeze it, and take it over. The owner cannot undo this
+    Open(Open),
+    /// Stop all payments but the capture of holds that other keys have already. It still receives
+    Freeze(Target),
+    /// Let it pay again, by the same keys and cards
+    Unfreeze(Target),
+    /// Give it a new key, and close its cards and mandates. Holds stay open
+    SetKey {
+        #[command(flatten)]
+        target: Target,
+        /// As `ridgeline keygen` printed it
+        #[arg(value_parser = public_key)]
+        new_key: PublicKey,
+        /// Leave its cards and mandates open. Not after a theft: the thief may have made one
+        #[arg(long)]
+        keep_authorizations: bool,
+    },
+    /// Name its controller, or hand control on
+    SetController {
+        #[command(flatten)]
+        target: Target,
+        /// As `ridgeline keygen` printed it
+        #[arg(value_parser = public_key, required_unless_present = "none")]
+        controller: Option<PublicKey>,
+        /// Give control back to the owner
+        #[arg(long, conflicts_with = "controller")]
+        none: bool,
+    },
+    /// Give one of its mandates a new key. Its id, payees, limit and total stay
+    SetMandateKey {
+        #[command(flatten)]
+        target: Target,
+        /// As `ridgeline authorizations` lists it
+        mandate: OperationId,
+        /// As `ridgeline keygen` printed it
+        #[arg(value_parser = public_key)]
+        new_key: PublicKey,
+    },
+}
+
+#[derive(clap::Args)]
+struct Open {
+    /// The account's own key: a key file, or a demo account such as w0
+    #[arg(long, value_name = "KEY")]
+    key: Signer,
+    /// An address; or a key file, whose account then pays the deposit if this one lacks it
+    #[arg(long, value_name = "KEY")]
+    controller: Signer,
+    /// Another account to pay that deposit
+    #[arg(long, value_name = "KEY")]
+    deposit_from: Option<Signer>,
+    #[command(flatten)]
+    rest: Rest,
+}
+
+#[derive(clap::Args)]
+struct Target {
+    /// An address, or a demo account such as w0
+    account: Account,
+    /// Its controller, or its present key if it has none: a key file, or a demo account
+    #[arg(long, value_name = "KEY")]
+    signer: Signer,
+    #[command(flatten)]
+    rest: Rest,
+}
+
+#[derive(clap::Args)]
+struct Rest {
+    /// A note of up to 64 bytes, such as a case's number. The ledger keeps it for good
+    #[arg(long, value_name = "TEXT")]
+    reason: Option<Reference>,
+    #[command(flatten)]
+    sending: Sending,
+    #[command(flatten)]
+    gate: GateArgs,
+}
+
+pub fn account(args: Args, terminal: &Terminal) -> Result<Code> {
+    let (target, change) = match args.command {
+        Command::Open(args) => return open(args, terminal),
+        Command::Freeze(target) => (target, ControlChange::SetFrozen(true)),
+        Command::Unfreeze(target) => (target, ControlChange::SetFrozen(false)),
+        Command::SetKey { target, new_key: key, keep_authorizations: keeps } => {
+            (target, ControlChange::SetKey { key, keeps })
+        }
+        Command::SetController { target, controller, .. } => (target, ControlChange::SetController(controller)),
+        Command::SetMandateKey { target, mandate, new_key: key } => {
+            (target, ControlChange::SetMandateKey { mandate, key })
+        }
+    };
+    let Rest { reason, sending, gate } = target.rest;
+    let (gate, party) = (Gate::open(gate)?, super::Party { signer: target.signer, account: Some(target.account) });
+    sending.send(&party, checked(change, reason, gate.genesis())?.into(), &gate, terminal)
+}
+
+fn open(args: Open, terminal: &Terminal) -> Result<Code> {
+    let Rest { reason, sending, gate } = args.rest;
+    let (gate, owner) = (Gate::open(gate)?, super::Party { signer: args.key, account: None });
+    let Address(controller) = args.controller.address()?;
+    let change = checked(ControlChange::SetController(Some(controller)), reason, gate.genesis())?;
+    let payer = args.deposit_from.or(Some(args.controller).filter(|it| it.as_address().is_none()));
+    if let Some(payer) = payer {
+        let (account, _) = owner.open(gate.genesis())?;
+        match top_up::deposit(&payer, account, None, (&gate, &sending.database), terminal)? {
+            Code::Done => {}
+            code => return Ok(code),
+        }
+    }
+    sending.send(&owner, change.into(), &gate, terminal)
+}
+
+fn checked(change: ControlChange, reason: Option<Reference>, genesis: &Genesis) -> Result<ChangeControl> {
+    // A demo account's key would let anyone spend.
+    change.new_key().map(|key| Account::Address(Address(key)).payee(genesis)).transpose()?;
+    Ok(ChangeControl { change, reference: reason.unwrap_or_default() })
+}

@@ -1,0 +1,48 @@
+//! C2 to C5: changing an account's key and its controller, and freezing it.
+
+use crate::operations::require;
+use protocol::AuthorizationKind::Mandate;
+use protocol::{Address, Authorization, Control, ControlChange, Denial, MAX_WITH_LIENS, PublicKey};
+
+/// C2.
+pub(crate) fn judge_change(
+    change: ControlChange,
+    signer: PublicKey,
+    control: Control,
+    records: &[Authorization],
+) -> Result<(), Denial> {
+    let why_not = if signer == control.key { Denial::NotController } else { Denial::NotAuthorized };
+    require(signer == control.controller.unwrap_or(control.key), why_not)?;
+    match change {
+        ControlChange::SetFrozen(_) => require(control.controller.is_some(), Denial::NotController),
+        ControlChange::SetController(None) => require(!control.is_frozen, Denial::NotController),
+        ControlChange::SetMandateKey { mandate, .. } => {
+            require(records.iter().any(|it| it.id == mandate && it.kind() == Mandate), Denial::NotAuthorized)
+        }
+        _ => require(records.iter().filter(|it| it.control().is_none()).count() < MAX_WITH_LIENS, Denial::TooMany),
+    }
+}
+
+/// Makes a change that is allowed. Returns the records that it closes.
+pub fn change_control(account: Address, records: &mut Vec<Authorization>, change: ControlChange) -> Vec<Authorization> {
+    let (mut control, mut closed) = (Control::of(account, records), Vec::new());
+    match change {
+        ControlChange::SetKey { key, keeps } => {
+            closed.extend(records.extract_if(.., |it| !it.reserve && !keeps));
+            control.key = key;
+        }
+        ControlChange::SetController(controller) => control.controller = controller,
+        ControlChange::SetFrozen(is_frozen) => control.is_frozen = is_frozen,
+        ControlChange::SetMandateKey { mandate, key } => {
+            records.iter_mut().filter(|it| it.id == mandate).for_each(|it| it.key = key);
+        }
+    }
+    set_control(account, records, control);
+    closed
+}
+
+/// C1: its record comes first.
+pub fn set_control(account: Address, records: &mut Vec<Authorization>, control: Control) {
+    records.retain(|it| it.control().is_none());
+    records.splice(..0, control.record(account));
+}
