@@ -28,6 +28,31 @@ test("an invoice is paid once, whoever signs it and in whichever language", asyn
   assert.equal(await balance(owner), 7_600n);
 });
 
+test("a controller freezes an account, and gives it a key that alone pays", async () => {
+  const [owner, issuer, next] = [rider(40), newKey(), newKey()];
+  const [controller, heir] = [issuer, next].map((signer) => ({ account: owner.address, signer }));
+  assert.ok(controller && heir);
+  const word = async (...sent: Parameters<typeof submit>) => {
+    const ended = await submit(...sent);
+    return ended.outcome === "denied" ? ended.denial : ended.outcome;
+  };
+  const [card, fare] = [await issue(owner), { kind: "debit", to: merchant(0).address, amount: 1n } as const];
+  assert.equal(await word(owner, { kind: "set-controller", key: issuer.address }), "done");
+  assert.equal(await word(controller, { kind: "freeze", reference: "case-1" }), "done");
+  assert.equal(await word(card, fare), "declined");
+  assert.equal(await word(owner, { ...fare, idempotencyKey: "a" }), "frozen");
+  assert.equal(await word(owner, { kind: "unfreeze" }), "not-controller");
+  assert.equal(await word(controller, { kind: "set-key", key: next.address }), "done");
+  assert.equal(await word(controller, { kind: "unfreeze" }), "done");
+  for (const by of [owner, card]) assert.equal(await word(by, fare), "not-authorized");
+  assert.equal(await word(heir, fare), "paid");
+  const daily = { kind: "card", key: issuer.address, limit: 9n, periodS: 86_400, shiftMinutes: 480 } as const;
+  assert.equal(await word(heir, daily), "done");
+  const { authorizations } = await client.balance(owner.address, PATIENT);
+  const due = { key: next.address, controller: issuer.address, isFrozen: false };
+  assert.deepEqual([sdk.controlOf(owner.address, authorizations), authorizations[1]?.period], [due, 480n << 48n]);
+});
+
 test("a reference stays a note", async () => {
   const fare = { to: merchant(0).address, amount: 5n, reference: "coffee" };
   for (const _ of [1, 2]) idIn(await submit(rider(2), { kind: "debit", ...fare }));

@@ -27,7 +27,7 @@ export async function transit(scope: { after(end: () => unknown): void }, rules?
   const access = { gateways: url, bearer };
   const client = await sdk.Client.connect(pinned, access, PATIENT);
 
-  const submit = async (by: sdk.Wallet | sdk.Authority, intent: sdk.Intent) =>
+  const submit = async (by: sdk.Wallet | sdk.Authority | sdk.ForAccount, intent: sdk.Intent) =>
     client.submit(await client.signOperation(by, { lifetimeMs: 110_000, ...intent }), PATIENT);
   const grant = async (by: sdk.Wallet | sdk.Authority, intent: (key: string) => sdk.Intent, key = newKey()) => {
     const made = await submit(by, intent(key.address));

@@ -19,10 +19,10 @@ fn a_stolen_card_gets_one_limit_however_it_mixes_holds_and_debits() {
     let [voided, kept] = [20, 50].map(|limit| a.authorize(CARD, hold_for_the_thief(id, limit)));
     assert_eq!(a.run(THIEF, Close(voided)), "done");
     assert_eq!(a.run(THIEF, hold_for_the_thief(kept, 1)), "not-permitted");
-    assert_eq!([31, 30].map(|it| a.run(CARD, debit(id, &[(THIEF, it)]))), ["over-limit", "paid"]);
+    assert_eq!([51, 50].map(|it| a.run(CARD, debit(id, &[(THIEF, it)]))), ["over-limit", "paid"]);
     assert_eq!(a.run(RIDER, Close(id)), "done");
     assert_eq!([51, 50, 1].map(|it| a.run(THIEF, debit(kept, &[(THIEF, it)]))), ["over-limit", "paid", "over-limit"]);
-    assert_eq!(a.funds().0, before - 80);
+    assert_eq!(a.funds().0, before - 100);
 }
 
 #[test]

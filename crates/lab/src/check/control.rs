@@ -1,4 +1,4 @@
-//! C1 to C5, done again by hand from `docs/system.md`, for the checker and the simulator.
+//! C1 to C5, done again by hand from `docs/keys-and-control.md`, for the checker and the simulator.
 
 use super::authorizations::first_of;
 use protocol::Denial::{self, NotAuthorized, NotController};
