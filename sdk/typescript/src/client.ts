@@ -125,7 +125,10 @@ export class Client {
   /** Makes a new transfer, and sends nothing. Put it somewhere safe before you pay it. */
   sign(payer: Signer, fare: Fare & { idempotencyKey?: never }): Promise<SignedTransfer>;
   /** With an idempotency key it is a debit, which need not be kept: it is safe to sign the same anew. */
-  sign(payer: OperationSigner | Authority | ForAccount, fare: Fare & Keyed & { idempotencyKey: string }): Promise<SignedOperation>;
+  sign(
+    payer: OperationSigner | Authority | ForAccount,
+    fare: Fare & Keyed & { idempotencyKey: string },
+  ): Promise<SignedOperation>;
   sign(payer: Signer | OperationSigner | Authority | ForAccount, fare: Fare & Keyed): Promise<Transaction> {
     if (fare.idempotencyKey === undefined) return signTransfer(this.genesis, payer as Signer, fare, this.#now());
     return this.signOperation(payer as OperationSigner | Authority | ForAccount, { ...fare, kind: "debit" });
@@ -154,7 +157,11 @@ export class Client {
    * Q10: pays once for each idempotency key, and ends as `paid` or `repeated` only once the rider's shard shows the credit.
    * Until then it is `unknown`: call it again with the same key.
    */
-  async topUp(from: OperationSigner | Authority | ForAccount, order: TopUp, patience: Patience = {}): Promise<Submission> {
+  async topUp(
+    from: OperationSigner | Authority | ForAccount,
+    order: TopUp,
+    patience: Patience = {},
+  ): Promise<Submission> {
     ensure(order.idempotencyKey !== undefined, "BadTerms", "a top-up needs an `idempotencyKey`");
     const signed = await this.sign(from, { ...order, keyDays: order.keyDays ?? TOP_UP_KEY_DAYS });
     return this.#send(signed, patience, true) as Promise<Submission>;

@@ -12,7 +12,15 @@ export type {
   Total,
 } from "./archive/shapes.js";
 export { AttestedBalance, verifyAttestedBalance } from "./attested.js";
-export { type Authorization, type Control, controlOf, isControl, isKeyDeposit, kindOf, remainingOf } from "./authorization.js";
+export {
+  type Authorization,
+  type Control,
+  controlOf,
+  isControl,
+  isKeyDeposit,
+  kindOf,
+  remainingOf,
+} from "./authorization.js";
 export type { Balance } from "./balance.js";
 export type { Batching } from "./batch.js";
 export { decode, encode, type Hex } from "./borsh.js";

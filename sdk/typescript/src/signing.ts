@@ -203,6 +203,8 @@ function actionOf(genesis: Genesis, intent: Intent, under: Hex | null): Action {
       };
     }
     default:
-      throw new TypeError("an operation's kind is card, mandate, hold, debit, capture, cash-out, refund, close, freeze, unfreeze, set-key, set-controller or set-mandate-key");
+      throw new TypeError(
+        "an operation's kind is card, mandate, hold, debit, capture, cash-out, refund, close, freeze, unfreeze, set-key, set-controller or set-mandate-key",
+      );
   }
 }

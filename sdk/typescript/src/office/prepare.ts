@@ -1,7 +1,14 @@
 // P17: reserving a payout's money. Each part's hold has an idempotency key, so a part has one hold, whichever call has made it.
 
 import { type Address, parseAddress } from "../account.js";
-import { DEPOSIT, isControl, isKeyDeposit, MOST_AUTHORIZATIONS, MOST_HOLDS_OF_A_CARD, remainingOf } from "../authorization.js";
+import {
+  DEPOSIT,
+  isControl,
+  isKeyDeposit,
+  MOST_AUTHORIZATIONS,
+  MOST_HOLDS_OF_A_CARD,
+  remainingOf,
+} from "../authorization.js";
 import type { Hex } from "../borsh.js";
 import { Unknown } from "../errors.js";
 import { parseId } from "../hash.js";
