@@ -27,7 +27,7 @@ pub(crate) fn list_those_of_gaps(sql: &mut dyn Connection, chain: &Chain) -> Res
     let has_gap = !sql.query("SELECT shard FROM gaps WHERE shard = $1 LIMIT 1", &values![shard])?.is_empty();
     let Some(ledger) = chain.ledger().filter(|_| has_gap) else { return Ok(()) };
     for (account, _, records) in ledger.authorized() {
-        for &hold in records.iter().filter(|it| it.reserve) {
+        for &hold in records.iter().filter(|it| it.reserve && !it.is_internal()) {
             let query = "INSERT INTO holds VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING";
             sql.query(query, &values![hold.until, tag(hold.id), hold.id.0, shard, account])?;
             let as_made = Authorization { total: Amount::ZERO, used: Amount::ZERO, ..hold };
