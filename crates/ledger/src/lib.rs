@@ -7,8 +7,8 @@
 mod accounts;
 mod buckets;
 mod carried;
-mod copies;
 mod control;
+mod copies;
 mod edits;
 mod fingerprints;
 mod handover;

@@ -9,6 +9,6 @@ from .proofs import Authorization, Balance, Control, Leg, Receipt, Verifier
 
 __all__ = [
     "Archive", "ArchivedLeg", "ArchivedOperation", "ArchivedTransfer", "Authority", "Authorization", "Balance",
-    "Client", "Control", "Error", "Event", "Key", "Leg", "Movement", "Page", "Payment", "Receipt", "Signed", "StatementLine",
-    "Verifier",
+    "Client", "Control", "Error", "Event", "Key", "Leg", "Movement", "Page", "Payment", "Receipt", "Signed",
+    "StatementLine", "Verifier",
 ]
