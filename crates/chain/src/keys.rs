@@ -285,6 +285,8 @@ impl Execution<'_> {
         let verdict = ledger::judge((operation.id(), operation), balance, records.clone(), clocks, Rules::KEYS);
         match self.judge_rows(Case { account, operation, body: transfer.into(), records, verdict }) {
             Err(Refused::RepeatOf(_)) => Some(PayerBalance::Withheld),
+            // C3: a replaced key is refused as in any transfer. No balance would say that the order may have been paid.
+            Err(Refused::NotAllowed(NotAllowed::Denied(Denial::NotAuthorized))) => None,
             Err(Refused::NotAllowed(NotAllowed::Denied(why))) if why.is_repeat() || since_of(&nonce).is_some() => {
                 Some(PayerBalance::Withheld)
             }

@@ -42,6 +42,7 @@ fn a_replaced_key_neither_pays_nor_learns_the_balance() {
 
     assert_eq!(plain_fare(&mut a, [1; 16]), ("declined", None));
     assert_eq!(plain_fare(&mut a, once_only([2; 16])), ("declined", None));
+    assert_eq!(plain_fare(&mut a, once_since(Second::OF_KEYS, [4; 16])), ("declined", None));
     for (signer, under) in [(RIDER, None), (CARD, Some(card)), (OFFICE, Some(mandate)), (RIDER, Some(own_hold))] {
         assert_eq!(a.run(signer, debit(under, &[(BUS, 1)])), "not-authorized");
     }

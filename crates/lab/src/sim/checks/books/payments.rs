@@ -68,7 +68,9 @@ impl Books {
                 Some(true)
             }
             Err(Outcome::Denied(Denial::Repeated | Denial::RepeatOf(_))) => None,
-            Err(Outcome::Denied(_)) if transfer.nonce.starts_with(b"once:since") => None,
+            Err(Outcome::Denied(why)) if why != Denial::NotAuthorized && transfer.nonce.starts_with(b"once:since") => {
+                None
+            }
             Err(_) => Some(false),
         }
     }
