@@ -47,12 +47,13 @@ fn a_key_in_an_hsm_pays_controls_and_issues_credentials() {
 
     run(&rig, &format!("top-up --from m0 --to {address} --amount 100 --idempotency-key a"), 0);
     let pay = format!("pay --from {address} --to m1 --amount 40");
-    rig.shell.refuses(&pay, 1, "--signer-command");
+    let refuses = |line: &str, why| assert!(rig.shell.run(line, 1)[1].contains(why), "{line}");
+    refuses(&pay, "--signer-command");
     for (name, does, why) in
         [("broken", "exit 3", "ended with"), ("wrong", "head -c 64 /dev/zero", "no Ed25519 signature")]
     {
         write_script(&rig, name, &format!("#!/bin/sh\n{does}\n"));
-        rig.shell.refuses(&format!("{pay} --signer-command ./{name}"), 1, why);
+        refuses(&format!("{pay} --signer-command ./{name}"), why);
     }
     assert_eq!(run(&rig, &format!("{pay} --signer-command ./hsm"), 0)["balance"], 60);
 

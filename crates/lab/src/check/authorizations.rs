@@ -231,7 +231,7 @@ impl Case<'_> {
         self.records.iter().copied().find(|it| Some(it.id) == self.operation.authorization())
     }
 
-    fn is_by_owner(&self) -> bool {
+    pub(super) fn is_by_owner(&self) -> bool {
         self.operation.signer == self.rights().key
     }
 

@@ -89,7 +89,9 @@ impl Table {
         past: &dyn Fingerprints,
     ) -> Result<(Vec<Authorization>, Vec<Row>), Refusal> {
         let (operation, verdict) = (case.operation, case.decide());
-        let is_stranger = matches!(verdict, Err(Outcome::Denied(NotAuthorized | NotPermitted | WrongPayees)));
+        let is_stranger = matches!(verdict, Err(Outcome::Denied(NotAuthorized | NotPermitted | WrongPayees)))
+            // C3: a late order is heard too, and its key may have been replaced.
+            || verdict == Err(Outcome::Expired) && !case.is_by_owner();
         let hearing = Hearing { table: self, case, past, is_stranger };
         let mut rows = hearing.new_rows(id);
         match (&operation.action, rows.first()) {
