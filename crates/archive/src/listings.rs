@@ -39,6 +39,20 @@ impl List<'_> {
         within: Range<Cursor>,
         found: impl Iterator<Item = Cursor>,
     ) -> Result<(), Error> {
+        self.lacking(sql, coverage, within, found)?.first().map_or(Ok(()), |(shard, height)| {
+            Err(Error::Damaged(format!("a list has lost a line from block {height} of shard {shard}")))
+        })
+    }
+
+    /// The blocks of the lines that it does not have.
+    pub fn lacking(
+        self,
+        sql: &mut dyn Connection,
+        coverage: &Coverage,
+        within: Range<Cursor>,
+        found: impl Iterator<Item = Cursor>,
+    ) -> Result<BTreeSet<(ShardId, Height)>, Error> {
+        let mut lacking = BTreeSet::new();
         let query = "SELECT id, shard, height, entry FROM ids WHERE id >= $1 AND id <= $2 AND shard >= $3";
         let rows = sql.query(query, &values![self.id(within.start), self.id(within.end), SHARD_OFFSET])?;
         let found = if rows.is_empty() { BTreeSet::new() } else { found.collect() };
@@ -55,10 +69,10 @@ impl List<'_> {
                 && height <= coverage.of(shard).height
                 && coverage.shows(Position { shard, height, index: 0 })
             {
-                return Err(Error::Damaged(format!("a list has lost a line from block {height} of shard {shard}")));
+                lacking.insert((shard, height));
             }
         }
-        Ok(())
+        Ok(lacking)
     }
 
     fn id(self, cursor: Cursor) -> Vec<u8> {

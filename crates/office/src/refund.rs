@@ -26,7 +26,18 @@ impl Office {
         amount: Amount,
         idempotency_key: &str,
     ) -> Result<Refunded, Error> {
-        let (by, absence) = (by.into(), Absence::AsOf(Witnesses::new(self.client.clone()).inquire()));
+        let by = by.into();
+        let found = self.find_fare(by.account, fare).await?;
+        self.refund_fare(by, found, amount, idempotency_key).await
+    }
+
+    /// From the archive, and verified as paid, for [`Self::refund_fare`].
+    pub async fn find_fare(
+        &mut self,
+        merchant: Address,
+        fare: TransferId,
+    ) -> Result<(Fare, Option<Vec<ArchivedTransfer>>), Error> {
+        let absence = Absence::AsOf(Witnesses::new(self.client.clone()).inquire());
         let finding = Desk::with_deadline(self).ask(move |archive, token| {
             let row = match archive.transfer(fare, absence.clone(), token) {
                 Err(archive::Error::Predates { .. }) => return Err(Error::MayBeOldFare(fare)),
@@ -35,12 +46,11 @@ impl Office {
             past::prove(archive, &row)?;
             Ok(past::fare_of(&row))
         });
-        let fare = finding.await?.ok_or(Error::NotItsPayee(by.account))?;
-        let before = (self.archive.genesis().rules() < Rules::KEYS).then(Vec::new);
-        self.refund_fare(by, (fare, before), amount, idempotency_key).await
+        let fare = finding.await?.ok_or(Error::NotItsPayee(merchant))?;
+        Ok((fare, (self.archive.genesis().rules() < Rules::KEYS).then(Vec::new)))
     }
 
-    /// The same for a fare whose receipt the caller has verified as paid.
+    /// Refunds a fare whose receipt the caller has verified as paid.
     ///
     /// `before` is None if the fare's network began under rules 8, and no archive is then asked. Otherwise it has the fare's
     /// [earlier refunds](past::earlier_refunds) in any earlier network, and those of this one are listed here.

@@ -190,10 +190,28 @@ impl<'a> Searcher<'a> {
             found.dedup();
             found.truncate(limit as usize);
         }
-        let cursors = found.iter().map(|it| listing.cursor_of(it));
+        let cursors =
+            |found: &[ArchivedTransfer]| Vec::from_iter(found.iter().map(|it| listing.cursor_of(it))).into_iter();
         let furthest =
-            if found.len() < limit as usize { Cursor::START } else { cursors.clone().min().unwrap_or(before) };
-        List::Transfers(listing).require_whole(self.sql, self.coverage, furthest..before, cursors)?;
+            if found.len() < limit as usize { Cursor::START } else { cursors(&found).min().unwrap_or(before) };
+        let (list, within) = (List::Transfers(listing), furthest..before);
+        let lacking = list.lacking(self.sql, self.coverage, within.clone(), cursors(&found))?;
+        // A row has a column for only one authorization, so a change of control is found by the list alone.
+        for &(shard, height) in &lacking {
+            let is_due = |it: &ArchivedTransfer| {
+                matches!(listing, Listing::Authorization(_))
+                    && it.authorization().is_none()
+                    && listing.has(it)
+                    && within.contains(&listing.cursor_of(it))
+            };
+            found.extend(self.in_blocks(shard, &(height..=height))?.into_iter().filter(is_due));
+        }
+        if !lacking.is_empty() {
+            list.require_whole(self.sql, self.coverage, within, cursors(&found))?;
+            found.sort_by_key(|it| std::cmp::Reverse(listing.cursor_of(it)));
+            found.dedup();
+            found.truncate(limit as usize);
+        }
         Ok(found)
     }
 

@@ -14,6 +14,8 @@ use std::path::Path;
 
 /// Also how many may end as unknown before the rest are left for the next run.
 const AT_ONCE: usize = 512;
+/// Each takes a thread.
+const LOOKUPS_AT_ONCE: usize = 32;
 
 pub struct Line {
     number: u64,
@@ -69,12 +71,23 @@ struct Tally {
 pub fn run(desk: &Desk, by: Spender, lines: &[Line], key: &str) -> Result<Code> {
     let job = async |office: &mut Office| {
         let (mut tally, unknown, blank) = (Tally::default(), Cell::new(0), office.clone());
-        let refund = async |line: &Line| {
+        let find =
+            async |&Line { number, fare, amount }| (number, amount, blank.clone().find_fare(by.account, fare).await);
+        let refund = async |(number, amount, found)| {
             let mut own = blank.clone();
-            (line.number, own.refund(by, line.fare, line.amount, key).await, own.token)
+            let outcome = match found {
+                Ok(fare) => own.refund_fare(by, fare, amount, key).await,
+                Err(why) => Err(why),
+            };
+            (number, outcome, own.token)
         };
         let due = lines.iter().take_while(|_| unknown.get() < AT_ONCE);
-        let (mut ending, mut ended) = (std::pin::pin!(stream::iter(due).map(refund).buffer_unordered(AT_ONCE)), 0);
+        let (mut ending, mut ended) = (
+            std::pin::pin!(
+                stream::iter(due).map(find).buffer_unordered(LOOKUPS_AT_ONCE).map(refund).buffer_unordered(AT_ONCE)
+            ),
+            0,
+        );
         while let Some((number, outcome, token)) = ending.next().await {
             office.token.merge(&token);
             match outcome {

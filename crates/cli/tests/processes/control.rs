@@ -47,6 +47,13 @@ fn a_theft_is_stopped_for_good_through_a_move_and_a_recovery() {
     rig.shell.says(&format!("{by_old_key} --timeout 100"), 3, "has a new key");
     rig.shell.events("admin move --from 0 --to 1 --percent 100", 0);
     assert_eq!(outcomes(""), [3, 3, 0]);
+    let archive = archive::Archive::new(
+        rig.shell.path(DATABASE).to_str().unwrap().parse().unwrap(),
+        rig.network.genesis().clone(),
+    );
+    await_archive(&rig, DATABASE, &[ShardId(0), ShardId(1)]);
+    let closed = archive.authorization(rider.address(), card.parse().unwrap(), &Default::default()).unwrap().unwrap();
+    assert_eq!((closed.is_open, closed.record.total), (false, Amount(2)));
     rig.shell.write("lines.csv", "m0,7,\n");
     run(&rig, &format!("payout prepare lines.csv --account {rider} --signer new.key --plan plan"), 0);
     run(&rig, "payout run lines.csv --signer new.key --plan plan", 0);
