@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 
 /// An order is refused as a repeat even if no reading comes.
 const READ_PATIENCE: Duration = Duration::from_secs(5);
+const REASON_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Sender<'a> {
@@ -231,6 +232,13 @@ impl Sending<'_> {
             let observed = client.observe_payments_of(self.signed.account(), &mut seen, patience).await;
             observed.or_else(|why| if self.has_chosen_key() { Err(why) } else { Ok(()) })?;
         }
+        // C4: that receipt cannot say why, since older gates must read it.
+        if R::settled(receipt).outcome == Outcome::Declined
+            && let Ok(read) = client.balance(self.signed.account(), &mut ReadToken::default(), REASON_PATIENCE).await
+            && read.control().is_some_and(|it| it.is_frozen)
+        {
+            self.by.terminal.warn("the account is frozen, so it pays nothing until its controller unfreezes it");
+        }
         Ok(self.settled(receipt, &seen, client.save(receipt).await.map_err(Into::into)))
     }
 
@@ -307,6 +315,7 @@ impl Sending<'_> {
     fn refused_by_key<R: Described>(&self, receipt: &Verified<R>) -> Option<Ended> {
         let settlement = R::settled(receipt);
         let ended = match (settlement.outcome, settlement.first()) {
+            (_, Some(_)) if matches!(self.by.shown, Shown::Nothing) => Some(Code::Done),
             (_, Some(first)) if self.has_chosen_key() => Some(self.by.repeated(first)),
             (Outcome::Denied(Denial::Repeated), _) if self.signed.once().is_some() => None,
             (Outcome::Denied(why), first) if why.is_repeat() => {
