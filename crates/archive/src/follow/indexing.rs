@@ -94,7 +94,7 @@ fn keep_indexing(shared: &Shared, record: &Record, stop: &Stop) -> Result<(), Er
     *lock(&shared.index.database) = Arc::downgrade(database);
     let (chores_end, has_failed) = (Stop::default(), AtomicBool::new(false));
     std::thread::scope(|scope| {
-        chores::start(scope, (&housekeeper, record, database), &settings.findings, &chores_end);
+        chores::start(scope, (&housekeeper, record, &**database), &settings.findings, &chores_end);
         let ended =
             Pass { genesis, process: Some(shared), database, record, stop, has_failed, show, owed: 0.into() }.run();
         chores_end.ask();
