@@ -10,8 +10,8 @@ NEXTEST = $(NEXTEST_HOME)/bin/cargo-nextest
 build:
 	cargo build --release --locked
 
-# Takes 5 to 11% less processor time than `build`. It is not the default, since it compiles twice and runs a network in
-# between. Use it where processors are short. See journal/measurements/profile-guided.md.
+# What `dist` ships, without the console. It takes less processor time than `build`, but compiles twice and runs a
+# network in between. See journal/measurements/profile-guided.md.
 guided:
 	scripts/guided.sh
 
@@ -27,11 +27,11 @@ node_modules/.package-lock.json: package-lock.json
 	@command -v npm >/dev/null || { echo "The SDK and the console need Node.js 20.19 or later, with npm."; exit 1; }
 	npm ci --include=dev --ignore-scripts
 
-# A release archive in target/dist: one program, with the console inside it.
+# A release archive in target/dist: one guided program, with the console inside it. PROFILE=FILE repeats an earlier build.
 dist:
 	@scripts/dist.sh
 
-# That archive, and `cargo install --git`, each pay a fare from outside the checkout. Two release builds, so not in `make test`.
+# That archive, and `cargo install --git`, each pay a fare from outside the checkout. Three release builds, so not in `make test`.
 test-dist:
 	scripts/test-dist.sh
 

@@ -6,14 +6,15 @@ target=${CARGO_TARGET_DIR:-target}
 features=
 if command -v npm >/dev/null; then
   make --no-print-directory console >&2
-  features=console
+  features=ridgeline-cli/console
 fi
-cargo build --release --locked --package ridgeline-cli --features "$features"
+scripts/guided.sh --features "$features" >&2
 
-read -r _ version _ <<<"$("$target/release/ridgeline" --version)"
+read -r _ version _ <<<"$("$target/guided/ridgeline" --version)"
 name=ridgeline-$version-$(uname -m)-linux
 mkdir -p "$target/dist"
 tar --create --gzip --file "$target/dist/$name.tar.gz" --owner 0 --group 0 --transform "s,^,$name/," \
-  LICENSE CHANGELOG.md -C "$target/release" ridgeline
+  LICENSE CHANGELOG.md -C "$target/guided" ridgeline
+cp "$target/guided/ridgeline.profdata" "$target/dist/$name.profdata"
 [ -n "$features" ] || echo "This build has no web console, which needs Node.js 20.19 or later, with npm." >&2
 realpath "$target/dist/$name.tar.gz"
