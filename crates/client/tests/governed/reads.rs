@@ -2,10 +2,11 @@
 
 use crate::gate::{MERCHANTS, RIDERS, address, patient};
 use crate::moves::{cut_stream, held_by, holds, move_account};
-use crate::network::{A, B, C, GOV, Network, Setting, secs};
+use crate::network::{A, B, C, GOV, Network, Setting, millis, secs};
 use protocol::wire::{PeerMessage, Relay};
 use protocol::{Action, Change, Height, PublicKey, ShardId, StreamEntry, codec};
 use ridgeline_client::ReadToken;
+use std::{cell::Cell, rc::Rc};
 
 const D: ShardId = ShardId(3);
 const OPENING_BALANCE: u64 = 1_000_000;
@@ -44,6 +45,30 @@ fn cut_off(network: &mut Network, validator: PublicKey, streams: &'static [(Shar
 fn become_a_stranger(network: &mut Network) {
     network.replace_session(patient());
     network.gate.token = ReadToken::default();
+}
+
+/// X3: each request may cost the sender a round of attestations.
+#[test]
+fn a_read_asks_for_no_credit_that_a_block_in_flight_has() {
+    let mut network = quiet_network(2);
+    let (rider, merchant) = (held_by(&network, A, RIDERS), held_by(&network, B, MERCHANTS));
+    let (leader, asked) = (network.leader(B), Rc::new(Cell::new(0)));
+    for follower in network.committee(B).keys().into_iter().filter(|&key| key != leader) {
+        network.machine(follower).delay = millis(120);
+    }
+    let count = asked.clone();
+    network.meddle(move |from, _, it| {
+        count
+            .update(|sum| sum + u32::from(from == leader && matches!(it, PeerMessage::Relay(Relay::WantSlice { .. }))));
+        true
+    });
+    pay(&mut network, rider, merchant);
+    network.until("the credit is proposed, and not final", |network| {
+        let (chain, head) = network.validator(leader).map(|it| (it.chain(), it.replica().voting().head())).unwrap();
+        chain.get(&head.hash).unwrap().counts(A).received > chain.tip().counts(A).received
+    });
+
+    assert_eq!((network.read(merchant).balance().0, asked.get()), (1, 0));
 }
 
 #[test]
