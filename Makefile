@@ -27,7 +27,7 @@ node_modules/.package-lock.json: package-lock.json
 	@command -v npm >/dev/null || { echo "The SDK and the console need Node.js 20.19 or later, with npm."; exit 1; }
 	npm ci --include=dev --ignore-scripts
 
-# A release archive in target/dist: one guided program, with the console inside it. PROFILE=FILE repeats an earlier build.
+# A release archive in target/dist: one guided program, with the console inside it. GUIDE=FILE repeats an earlier build.
 dist:
 	@scripts/dist.sh
 

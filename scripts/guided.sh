@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A release build that is guided by a profile of the lab's own load. It leaves both programs and the profile in
-# target/guided, and passes its arguments to Cargo. With PROFILE=FILE it does no training, and so repeats an earlier build.
+# target/guided, and passes its arguments to Cargo. With GUIDE=FILE it does no training, and so repeats an earlier build.
 # journal/measurements/profile-guided.md has what it gains.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -42,7 +42,7 @@ train() {
 }
 
 mkdir -p "$work"
-if [ -n "${PROFILE:-}" ]; then cp "$PROFILE" "$work/merged"; else train; fi
+if [ -n "${GUIDE:-}" ]; then cp "$GUIDE" "$work/merged"; else train; fi
 
 # Cargo does not see a profile change, so its name does.
 profile=$work/$(sha256sum <"$work/merged" | cut -c1-16).profdata

@@ -38,7 +38,7 @@ A small program made only the system calls, for 343 logs that each wrote 12 KB e
 - **AIO with one flush** was built into the store: commit `a5ebdca`. With 343 logs it took 8.8 / 54, 3.4 / 38 and 3.8 / 34, against 16 / 64, 6.3 / 38 and 2.4 / 24 without.
   It should win on a network disk that has no cache to flush, where each write is a round trip; there the chosen way is no faster than the mark.
   It lost because **a killed process that has an AIO context closes its files 64 to 100 ms later**, against 0.2 ms. Its peers would learn of a dead leader that much later.
-- io_uring was not tried: containers' default seccomp profiles refuse it.
+- io_uring was not tried: containers' default seccomp profiles refuse it. It is [now used where it is allowed](cheap-blocks.md#one-write).
 
 **The shared flush is not promised by POSIX.** The copy goes directly over blocks that are already written, so on ext4 it needs no metadata, and the log's
 `fdatasync` flushes the whole device. `store/src/ext4.rs` checks, for both files, the file system, the device, and that I/O is really direct. Anywhere else they are

@@ -59,3 +59,11 @@ Each had 2 shards and 400,000 wallets, for 11 s, with 20 ms round trips and bloc
 (\*) The guided network made 7% fewer blocks. In the other pairs the two were within 2%.
 
 The training ran with IFMA, and its load is much like the measured one. No EPYC, packed rush hour or lone shard was measured here.
+
+## In the release
+
+`make dist` now ships this build. Its training goes through gateways with TLS, and has cards. On a 32-core EPYC without IFMA, beside two other builds, it took nine minutes.
+In three pairs it took 9% less than the plain release in the validators, 11% less in the gateways and 6 to 8% less in the gates. [cheap-blocks.md](../decisions/cheap-blocks.md#all-together) has the runs.
+
+The training depends on timing, so no two profiles are alike. The profile (18 MB) is left beside the archive, and `make dist GUIDE=FILE` builds from it without training.
+We have not run that, nor compared two such builds byte for byte.
