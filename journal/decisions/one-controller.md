@@ -16,7 +16,18 @@ The window is what the shard has been seen to serve in two unloaded rounds and 2
 
 The rows are those of `lab/src/sim/timed/windows.rs` and K45's test: one shard, round trips of 20 ms, seed 1. Waits are of those served, in ms.
 
-ROWS
+| Row | Before: given up; p99 | After |
+|---|---|---|
+| 1. jitter of 20 ms, the leader and its successor cut off | 14,902; 1,390 | 0; 956 |
+| 2. the same, two followers | 14,834; 1,077 | 0; 391 |
+| 3. two cut off, and a third syncs in 100 ms | 16,425; 1,308 | 0; 1,137 |
+| 4. 12,000 a second, with jitter | 1,156; 2,043 | 0; 450 |
+| 5. a full processor | 27,202; 254 | 27,007; 161 |
+| 6. full links | 11,674; 386 | **11,795**; 252 |
+| 7. all disks take 100 ms | 14,200; 997 | 0; 910 |
+| 8. the path grows by 80 ms | 0; 284 | 0; 196 |
+
+Row 6 gives up 1% more. Its p99 swings between builds, from about 200 to 2,000, with how soon clients believe the overload. "After" also has that day's changes to clients and to the leader's rest.
 
 ### What failed on the way
 
@@ -48,9 +59,10 @@ From 2.5 ms of queueing, a block waits for overdue votes *and* locks ride with p
 
 One tempo is left: a shard is quiet if its blocks are over 90 ms apart, which no spacing reaches. It takes a burst of eight blocks to end that. With four, and quick heartbeats after two, two stories of backfilling failed, since a newcomer took another peer's snapshot. The allowance is the worst delay of the last half second, or the worst that came three times in five seconds ([K59](../bugs/stops/K59-a-slow-sync-lengthens-the-timeout.md)).
 
-**A wrong guess: that the other tempos were only tuning.** They also hid two faults, because slow blocks made a shard "quiet", and so patient.
+**A wrong guess: that the other tempos were only tuning.** They also hid three faults, because slow blocks made a shard "quiet", and so patient.
 
 - On full links a leader's heartbeats wait behind its blocks. With short timeouts, four to six honest leaders went in 7 s. A proposal now counts as a delay of 0.35 ms for each entry beyond 50. At 0.06 an entry the leaders still went, and at 0.2 from the first entry, a leader that was 30 ms late stayed. A liar gains at most 200 ms, which it could have before by spacing its blocks.
+- A move over links of 8 Mbit/s deposed a leader likewise, so its parcels count as a delay too.
 - With two seats cut off and a third on a slow disk, the lead went round all seven before followers counted the two as gone. Whoever is silent through a change of view is now gone at once.
 
 ## On real processes

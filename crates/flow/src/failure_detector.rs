@@ -246,7 +246,9 @@ impl FailureDetector {
     /// G2: the leader has proposed so many bytes of parcels. It cannot cut one up, however slow its link.
     pub fn heard_of_parcels(&mut self, bytes: usize, now: Moment) {
         if bytes > 0 {
-            self.sends_until = now + PARCEL_PACE_PER_BYTE.mul_f64((bytes * (SEATS - 2)) as f64).min(LONG_TIMEOUT);
+            let takes = PARCEL_PACE_PER_BYTE.mul_f64((bytes * (SEATS - 2)) as f64).min(LONG_TIMEOUT);
+            self.sends_until = now + takes;
+            self.delays.record(takes / DELAYS_PER_TIMEOUT, now);
         }
     }
 
