@@ -58,3 +58,9 @@ A signer that can fail would change every caller of `SecretKey::sign`, the valid
 
 Balances at midnight, each by its own shard's clock, miss what is in transit, and count twice what a slow clock credits early. So a payment belongs to the day of its debit.
 Adding up every account for a past day would read the whole archive. The reserves' statements suffice, since the supply is fixed and `audit` checks that.
+
+## Refunds from a file
+
+Each line is an ordinary refund, 512 at once, so the ledger's keys make a second run safe and there is no plan file.
+100,000 refunds took 159 s on two shards, in a test build, on 24 cores with a load of about 100. The command used 53 s of processor time. The aim is 120 s, and an idle machine has not been tried.
+That run had 455 threads, one for each lookup in the archive, so lookups are now held to 32. A second run met a load of 300 and was stopped unfinished after 200 s, so what that gains is not known.
