@@ -4,8 +4,10 @@ import { Unknown } from "./errors.js";
 
 /** Of silence, before the next gateway is asked as well. That, a far spare and a change of leader fit in 500 ms. */
 const SPARE_AFTER_MS = 150;
-/** A gateway closes an idle connection after 120 s. At random, so that gates which started together drift apart. */
-const [NEWS_AFTER_MS, AFTER_FAILURE_MS, SPREAD_MS] = [45_000, 5_000, 10_000];
+/** A gateway closes an idle connection after 120 s. */
+const NEWS_AFTER_MS = 45_000;
+/** At random, so that a gateway which is back is not met by all its gates at once. */
+const untilNextLook = () => 5_000 + Math.random() * 10_000;
 
 /** Tries at one gateway, until it succeeds or `isOver()`. It calls `failed` after each failure, and says if no gateway should be asked again. */
 export type Lane<T> = (nth: number, failed: (isLast: boolean) => void, isOver: () => boolean) => Promise<T>;
@@ -38,7 +40,9 @@ export class Spares {
           startNext();
         };
         const won = (result: T) => {
-          [this.#isWell[nth], isOver] = [true, true];
+          // What comes after the end is no news: a gateway that wakes answers an old fare of each of its gates.
+          if (!isOver) this.#isWell[nth] = true;
+          isOver = true;
           clearTimeout(timer);
           succeed(result);
         };
@@ -58,21 +62,24 @@ export class Spares {
     });
   }
 
-  /** Runs `errand` with each gateway now and every minute, until the function that it returns is called. */
+  /** Runs `errand` with each gateway now and every minute, or sooner if it is not well, until the result is called. */
   keepWarm(errand: (nth: number) => Promise<unknown>): () => void {
     let isStopped = false;
-    const warm = async (nth: number) => {
+    const look = async (nth: number, dueInMs: number) => {
       if (isStopped) return;
-      const isWell = await errand(nth).then(
-        () => true,
-        () => false,
-      );
-      this.#isWell[nth] = isWell;
-      warmIn((isWell ? NEWS_AFTER_MS : AFTER_FAILURE_MS) + Math.random() * SPREAD_MS, nth);
+      const isDue = dueInMs <= 0 || !this.#isWell[nth];
+      if (isDue) {
+        this.#isWell[nth] = await errand(nth).then(
+          () => true,
+          () => false,
+        );
+      }
+      lookIn(untilNextLook(), nth, isDue ? NEWS_AFTER_MS : dueInMs);
     };
     // It keeps no program from ending.
-    const warmIn = (ms: number, nth: number): void => Object(setTimeout(warm, ms, nth)).unref?.();
-    for (const nth of this.#isWell.keys()) warmIn(0, nth);
+    const lookIn = (ms: number, nth: number, dueInMs: number): void =>
+      Object(setTimeout(look, ms, nth, dueInMs - ms)).unref?.();
+    for (const nth of this.#isWell.keys()) lookIn(0, nth, 0);
     return () => {
       isStopped = true;
     };

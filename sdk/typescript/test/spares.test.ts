@@ -5,9 +5,10 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { Gateways } from "../src/gateway.js";
 import * as sdk from "../src/index.js";
+import { Spares } from "../src/spares.js";
 import { eventually, PATIENT } from "./processes.js";
 import { FARE, json, problem, receipt, stage } from "./stage.js";
 
@@ -25,7 +26,7 @@ async function connected(answer: (host: string) => unknown) {
   return { pay, fares: () => calls.flatMap((it) => (it.body ? it.host : [])).join("") };
 }
 
-test("a silent gateway is passed over until it answers", async () => {
+test("a silent gateway is passed over", async () => {
   let release = (_: unknown) => {};
   const held = new Promise((resolve) => {
     release = resolve;
@@ -33,10 +34,27 @@ test("a silent gateway is passed over until it answers", async () => {
   const { pay, fares } = await connected((host) => (host === "a" ? held : PAID));
   assert.deepEqual([await pay(), await pay(), fares().slice(0, 3)], ["paid", "paid", "abb"]);
   release(PAID);
-  await eventually("it is asked first again", async () => {
-    const before = fares().length;
-    return (await pay()) === "paid" && fares()[before] === "a";
-  });
+});
+
+test("a gate goes home when it has asked for news, within 15 s, and not on a late receipt", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const pass = async (ms: number) => {
+    for (let passed = 0; passed < ms; passed += 50) {
+      t.mock.timers.tick(50);
+      await setImmediate();
+    }
+  };
+  const [spares, asked] = [new Spares(2), [] as number[]];
+  t.after(spares.keepWarm(async (nth) => asked.push(nth)));
+  await pass(50);
+  const won = spares.race((nth) => new Promise((done) => setTimeout(done, nth === 0 ? 1_000 : 50, nth)));
+  await pass(2_000);
+  assert.deepEqual([await won, spares.inTurn], [1, [1, 0]]);
+  await pass(13_000);
+  assert.deepEqual(spares.inTurn, [0, 1]);
+  assert.deepEqual(asked, [0, 1, 0]);
+  await pass(47_000);
+  assert.equal(asked.filter((nth) => nth === 1).length, 2);
 });
 
 test("a gateway that lies, refuses or is gone costs no fare", async () => {

@@ -21,6 +21,10 @@ pub const SERVER_NAME: &str = "localhost";
 /// What a gate sends to have a connection ready, with its credential shown.
 const WARMING: (&str, &str, &str) = ("GET /v1/shards/0/committees?after=0", "none", "");
 const WARM_EVERY: Duration = Duration::from_secs(55);
+/// A gate that has left its home asks after it this much later. At random, so that a site's gates do not return at once.
+const RETURN_AFTER_MS: std::ops::Range<u64> = 5_000..15_000;
+/// A later answer does not bring a gate home.
+const WARMING_PATIENCE: Duration = Duration::from_secs(2);
 const HOME: usize = 0;
 
 /// What all the gates of a run have in common.
@@ -66,6 +70,10 @@ struct Line {
     draining: Option<JoinHandle<Result<Answer>>>,
 }
 
+fn time_to_return() -> Instant {
+    Instant::now() + Duration::from_millis(fastrand::u64(RETURN_AFTER_MS))
+}
+
 impl Gate {
     fn keep(&mut self, line: usize, answer: Answer) -> Option<Reply> {
         let (connection, reply) = answer.unzip();
@@ -75,12 +83,12 @@ impl Gate {
 }
 
 impl Line {
-    /// Says whether a request that was left to end has been answered with success.
+    /// Takes back the connection of a request that was left to end. Says whether the answer shows the gateway to be well.
     fn has_drained(&mut self) -> bool {
         let ended = self.draining.take_if(|it| it.is_finished()).and_then(FutureExt::now_or_never);
         let Some(Ok(Ok(Some((connection, reply))))) = ended else { return false };
         self.connection = Some(connection);
-        reply.is_success
+        reply.is_good_news
     }
 
     fn take(&mut self) -> Option<Connection> {
@@ -100,6 +108,8 @@ type Answer = Option<(Connection, Reply)>;
 
 pub struct Reply {
     is_success: bool,
+    /// Only of a warming request. A fare's late receipt is none, since a gateway that wakes gives all its gates one.
+    is_good_news: bool,
     /// It has no receipt, so another gateway may do better.
     is_unknown: bool,
     pub retry_after: Option<Duration>,
@@ -129,7 +139,7 @@ impl Front {
     }
 
     /// Returns the first answer that ends the matter, or else the last. None if neither gateway can be reached.
-    /// The gate stays with the one that gave it, until its home answers again.
+    /// The gate stays with the one that gave it, until its home answers a warming request in time.
     pub async fn exchange(
         self: &Arc<Self>,
         gate: &mut Gate,
@@ -145,8 +155,12 @@ impl Front {
             Box::pin(self.clone().ask((site, line.gateway), line.take(), request.clone(), troubles.clone()))
         };
         if (self.keeps_spares || second == HOME) && gate.warm_at <= Instant::now() {
-            let warming = ask(&mut gate.lines[second], &self.request(gate.number, WARMING));
-            (gate.lines[second].draining, gate.warm_at) = (Some(tokio::spawn(warming)), Instant::now() + WARM_EVERY);
+            let warming = timeout(WARMING_PATIENCE, ask(&mut gate.lines[second], &self.request(gate.number, WARMING)));
+            let judge =
+                |(connection, reply): (_, Reply)| (connection, Reply { is_good_news: reply.is_success, ..reply });
+            let warming = warming.map(move |answer| Ok(answer.unwrap_or(Ok(None))?.map(judge)));
+            gate.lines[second].draining = Some(tokio::spawn(warming));
+            gate.warm_at = if second == HOME { time_to_return() } else { Instant::now() + WARM_EVERY };
         }
         let has_spare = gate.lines[first].gateway != gate.lines[second].gateway;
         let mut own = ask(&mut gate.lines[first], &request);
@@ -173,7 +187,10 @@ impl Front {
         }
         if from != first && reply.as_ref().is_some_and(|it| !it.is_unknown) {
             gate.current = from;
-            troubles.failovers.fetch_add(u64::from(from != HOME), Ordering::Relaxed);
+            if from != HOME {
+                gate.warm_at = time_to_return();
+                troubles.failovers.fetch_add(1, Ordering::Relaxed);
+            }
         }
         Ok(reply)
     }
@@ -261,5 +278,54 @@ async fn send_and_read(connection: &mut Connection, request: &str) -> io::Result
     }
     let mut body = vec![0; length as usize];
     connection.read_exact(&mut body).await?;
-    Ok(Reply { is_success: status == 200, is_unknown: status == 504, retry_after, body })
+    Ok(Reply { is_success: status == 200, is_good_news: false, is_unknown: status == 504, retry_after, body })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::net::TcpListener;
+    use tokio::sync::watch;
+
+    /// It answers each request with its name, while it is awake.
+    async fn gateway(name: &'static str, mut is_awake: watch::Receiver<bool>) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            while let Ok((mut stream, _)) = listener.accept().await {
+                while stream.read(&mut [0; 4096]).await.is_ok_and(|it| it > 0) {
+                    is_awake.wait_for(|&it| it).await.map(drop).unwrap();
+                    let answer = format!("HTTP/1.1 200\r\ncontent-length: {}\r\n\r\n{name}", name.len());
+                    let _ = stream.write_all(answer.as_bytes()).await;
+                }
+            }
+        });
+        address
+    }
+
+    #[tokio::test]
+    async fn a_gate_goes_home_when_it_has_asked_after_it_and_not_on_a_late_receipt() {
+        let (home, spare) = (watch::Sender::new(false), watch::Sender::new(true));
+        let addresses = vec![gateway("home", home.subscribe()).await, gateway("spare", spare.subscribe()).await];
+        let (bearers, spare_after) = (vec![String::new()], Some(Duration::from_millis(150)));
+        let front = Arc::new(Front { addresses, bearers, spare_after, ..Front::default() });
+        let mut gate = front.connect_gate(0, 0).await.unwrap();
+        let tap = async |gate: &mut Gate| front.exchange(gate, WARMING, &Arc::default()).await.unwrap().unwrap().body;
+        let is_well = async |gate: &mut Gate| {
+            while gate.lines[HOME].draining.as_ref().is_some_and(|it| !it.is_finished()) {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            gate.lines[HOME].has_drained()
+        };
+
+        assert_eq!(tap(&mut gate).await, b"spare");
+        assert!(gate.warm_at < Instant::now() + Duration::from_secs(15));
+        home.send_replace(true);
+        assert!(!is_well(&mut gate).await, "a late receipt has brought the gate home");
+        while gate.current != HOME {
+            gate.warm_at = gate.warm_at.checked_sub(Duration::from_secs(1)).unwrap();
+            tap(&mut gate).await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
 }

@@ -1,6 +1,7 @@
 //! Which gateway a gate asks, and when it turns to the next. `docs/gates.md` has the policy.
 
 use super::gateway::{Gateway, SLACK};
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -10,6 +11,11 @@ use std::time::{Duration, Instant};
 const SPARE_AFTER: Duration = Duration::from_millis(150);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// The gate asks each gateway for governance's word this often, since a thief would tell it no news. That also keeps the
+/// connection open. At random, so that gates which started together drift apart.
+const NEWS_AFTER_S: Range<u32> = 50..60;
+/// At random, so that a gateway which is back is not met by all its gates at once.
+const REDIAL_AFTER_S: Range<u32> = 5..15;
 
 pub(super) struct Failure {
     pub why: anyhow::Error,
@@ -90,8 +96,10 @@ impl<T, A: Fn(&Gateway, Duration) -> Result<T, Failure>> Race<A> {
         loop {
             let ended = (self.attempt)(gateway, left());
             let next = ended.as_ref().map_or_else(|failure| failure.next, |_| Next::Stop);
-            gateway.is_well.store(ended.is_ok(), Relaxed);
-            self.is_over.fetch_or(next == Next::Stop, Relaxed);
+            // What comes after the end is no news: a gateway that wakes answers an old fare of each of its gates.
+            if !self.is_over.fetch_or(next == Next::Stop, Relaxed) || ended.is_err() {
+                gateway.is_well.store(ended.is_ok(), Relaxed);
+            }
             let _ = tell.send(ended);
             let Next::Retry(asked) = next else { return };
             // At random, so that a thousand gates do not come back at once.
@@ -105,6 +113,31 @@ impl<T, A: Fn(&Gateway, Duration) -> Result<T, Failure>> Race<A> {
             }
             longest = LONGEST_PAUSE.min(2 * longest);
         }
+    }
+}
+
+/// When a gateway is next asked for news.
+pub(super) struct Schedule {
+    due_in_s: u32,
+    was_well: bool,
+}
+
+impl Schedule {
+    pub fn new(is_well: bool) -> Self {
+        Self { due_in_s: if is_well { fastrand::u32(NEWS_AFTER_S) } else { 0 }, was_well: is_well }
+    }
+
+    pub fn after_asking(is_well: bool, is_connected: bool) -> Self {
+        Self { due_in_s: fastrand::u32(if is_connected { NEWS_AFTER_S } else { REDIAL_AFTER_S }), was_well: is_well }
+    }
+
+    /// To be called once a second. A gateway that has just failed a rider is due soon.
+    pub fn is_due(&mut self, is_well: bool) -> bool {
+        if std::mem::replace(&mut self.was_well, is_well) && !is_well {
+            self.due_in_s = self.due_in_s.min(fastrand::u32(REDIAL_AFTER_S));
+        }
+        self.due_in_s = self.due_in_s.saturating_sub(1);
+        self.due_in_s == 0
     }
 }
 
@@ -134,10 +167,11 @@ mod tests {
     }
 
     #[test]
-    fn a_silent_gateway_is_passed_over_until_it_answers() {
+    fn a_silent_gateway_is_passed_over_until_it_is_the_first_to_answer() {
         let (gateways, (release, held)) = (gateways(), mpsc::channel::<()>());
-        let held = Mutex::new(held);
+        let (held, (has_ended, ended)) = (Mutex::new(held), mpsc::channel::<()>());
         let won = gateways.race(PATIENT, move |gateway, _| {
+            let _dropped_with_the_race = &has_ended;
             if gateway.url == "http://a" {
                 let _ = held.lock().unwrap().recv();
             }
@@ -145,9 +179,21 @@ mod tests {
         });
         assert_eq!([&won.ok().unwrap(), &gateways.in_turn()[0].url], ["http://b"; 2]);
         drop(release);
-        while gateways.in_turn()[0].url != "http://a" {
-            thread::sleep(Duration::from_millis(1));
-        }
+        ended.recv().unwrap_err();
+        assert_eq!(gateways.in_turn()[0].url, "http://b", "a late answer has brought the gate home");
+
+        let only_a = |it: &Gateway, _| (it.url == "http://a").then_some(()).ok_or(anyhow::anyhow!("no").into());
+        assert!(gateways.race(PATIENT, only_a).is_ok() && gateways.0[0].is_well.load(Relaxed));
+    }
+
+    #[test]
+    fn gates_ask_after_a_gateway_that_has_failed_a_rider_within_15_s_and_not_all_at_once() {
+        let due_in = |mut schedule: Schedule, is_well| (1..).find(|_| schedule.is_due(is_well)).unwrap();
+        let seconds = std::collections::BTreeSet::from_iter((0..1000).map(|_| due_in(Schedule::new(true), false)));
+        assert!(seconds.into_iter().eq(5..15));
+        assert!((50..60).contains(&due_in(Schedule::new(true), true)));
+        // While governance is down, a million gates must not ask more often.
+        assert!((50..60).contains(&due_in(Schedule::after_asking(false, true), false)));
     }
 
     #[test]

@@ -8,7 +8,7 @@ mod trust;
 use super::{Gate, GateOptions, Ledger, Verdict, is_past_grace, is_refusal, save_whole};
 use crate::{AnyReceipt, SavedReceipt};
 use anyhow::{Result, anyhow, ensure};
-use failover::{Failure, Gateways, Next};
+use failover::{Failure, Gateways, Next, Schedule};
 use gateway::{Answer, Gateway, PATIENCE, decode, expiry_of};
 use protocol::{AttestedAbsence, AttestedPayment, Genesis, Transaction, Verified, Zip215, codec};
 use serde_json::Value;
@@ -21,10 +21,6 @@ use std::{fs, thread};
 use tokio::task::spawn_blocking;
 use trust::Trust;
 
-/// The gate asks each gateway for governance's word this often, since a thief would tell it no news. That also keeps the
-/// connection open. At random, so that gates which started together drift apart.
-const NEWS_AFTER_S: std::ops::Range<u32> = 50..60;
-const REDIAL_AFTER_S: std::ops::Range<u32> = 5..15;
 /// How long a gate that knows the directory waits for a newer one when it starts.
 const START_PATIENCE: Duration = Duration::from_millis(200);
 /// A new gate can charge nobody without one, so it tries harder, and again at each tap.
@@ -74,20 +70,18 @@ impl Gate<Remote> {
 }
 
 fn stay_connected(shared: &Weak<Shared>, gateway: &Gateway) {
-    let mut due_in_s = if gateway.is_well.load(Relaxed) { fastrand::u32(NEWS_AFTER_S) } else { 0 };
+    let mut schedule = Schedule::new(gateway.is_well.load(Relaxed));
     while let Some(shared) = shared.upgrade() {
-        if due_in_s == 0 {
+        if schedule.is_due(gateway.is_well.load(Relaxed)) {
             gateway.doubt_addresses();
             let heard = shared.trust.hear_governance(gateway, PATIENCE);
             let failure = heard.inspect_err(|why| tracing::warn!("{}: {why:#}", gateway.url)).err();
             gateway.is_well.store(failure.is_none(), Relaxed);
-            let is_unconnected = failure.is_some_and(|why| why.is::<ureq::Error>());
-            due_in_s = fastrand::u32(if is_unconnected { REDIAL_AFTER_S } else { NEWS_AFTER_S });
+            schedule = Schedule::after_asking(failure.is_none(), failure.is_none_or(|why| !why.is::<ureq::Error>()));
         }
         shared.save_directory();
         drop(shared);
         thread::sleep(Duration::from_secs(1));
-        due_in_s -= 1;
     }
 }
 
