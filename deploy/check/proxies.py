@@ -146,6 +146,9 @@ def nginx(stage: Stage, home: Path) -> None:
     (stage.folder / "nginx.conf").write_text(NGINX)
     stage.start("nginx", *program, "-e", "stderr", "-p", stage.folder, "-c", "nginx.conf")
     site.rehearse()
+    with closing(site.connect()) as connection:
+        connection.request("POST", "/v1/transfers", headers={"Content-Length": "900000"})
+        assert connection.getresponse().status == 413, "a body that is too large goes on to a gateway"
 
 
 def haproxy(stage: Stage, home: Path) -> None:
