@@ -27,6 +27,11 @@ fn options() -> Options {
     Options { trust_genesis: true, ..Options::default() }
 }
 
+/// Nothing but its patience ends a fare.
+fn as_a_gateway() -> Options {
+    Options { trust_genesis: true, stalled_patience: PATIENCE, ..Options::of_gateway() }
+}
+
 fn decline(transfer: &Transfer) -> Reply {
     let settlement = Settlement {
         id: transfer.id(),
@@ -145,13 +150,18 @@ async fn reads_whose_callers_have_gone_do_not_fill_the_session() {
 #[tokio::test]
 async fn the_time_in_the_queue_counts_towards_the_patience() {
     let ((genesis, _silent), patience) = (network(), Duration::from_secs(4));
-    let (lane, mut done) = Client::new(&genesis, fixtures::access_key(), options()).lane();
+    let client = Client::new(&genesis, fixtures::access_key(), as_a_gateway());
+    let (lane, mut done) = client.lane();
     lane.start(1, Operation::Pay(fixtures::transfer(0, 1, 5, 0)), patience);
+    // A gateway's fares come this way.
+    let mut paying = Box::pin(client.pay_with_permit(fixtures::transfer(2, 1, 5, 0).into(), Box::new(()), patience));
+    assert!(futures_util::FutureExt::now_or_never(&mut paying).is_none());
     // The client's task shares this thread.
     std::thread::sleep(patience);
 
     let taken_at = std::time::Instant::now();
     assert!(matches!(done.recv().await, Some((1, Done::Pay(Payment::Unknown(_))))));
+    assert!(matches!(paying.await, Some(Done::Pay(Payment::Unknown(_)))));
     assert!(taken_at.elapsed() < patience * 3 / 4, "it has waited {:?} more", taken_at.elapsed());
 }
 
@@ -159,7 +169,7 @@ async fn the_time_in_the_queue_counts_towards_the_patience() {
 #[tokio::test]
 async fn a_long_queue_is_served_in_a_few_turns_of_the_other_tasks() {
     let (genesis, _silent) = network();
-    let (lane, done) = Client::new(&genesis, fixtures::access_key(), options()).lane();
+    let (lane, done) = Client::new(&genesis, fixtures::access_key(), as_a_gateway()).lane();
     let fare = fixtures::transfer(0, 1, 5, 0);
     (0..4096).for_each(|tag| lane.start(tag, Operation::Pay(fare.clone()), Duration::ZERO));
 

@@ -60,6 +60,30 @@ async fn requests_end_where_they_say_wherever_their_bytes_are_cut() {
 }
 
 #[tokio::test]
+async fn so_do_unusual_requests() {
+    let requests = "GET /a HTTP/1.1\r\ncontent-length: 0\r\n\r\n\
+                    GET /b HTTP/1.1\r\ncontent-length: 3\r\n\r\none\r\n\
+                    POST /c HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: 3\r\n\r\ntwo\
+                    GET /d HTTP/1.1\r\nconnection: upgrade\r\nupgrade: h2c\r\n\r\n\
+                    POST /e HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n1\r\n3\r\n0\r\ntrailer: x\r\n\r\n\
+                    GET /f HTTP/1.0\r\nconnection: keep-alive\r\n\r\n";
+    for cut in 0..requests.len() {
+        let answers = answers_to(&[&requests[..cut], &requests[cut..]], 4096).await;
+        assert_eq!(answers, ["/a ", "/b one", "/c two", "/d ", "/e 3", "/f ", "/last "], "{cut}");
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_served_behind_a_request_whose_length_is_in_doubt() {
+    for lengths in ["+3", "", "3\r\ncontent-length: 0"] {
+        let requests = format!("GET /a HTTP/1.1\r\n\r\nPOST /b HTTP/1.1\r\ncontent-length: {lengths}\r\n\r\none");
+        for cut in 0..requests.len() {
+            assert_eq!(answers_to(&[&requests[..cut], &requests[cut..]], 4096).await, ["/a "], "{lengths}, {cut}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_body_that_was_not_read_is_never_taken_for_a_request() {
     let body = "GET /smuggled HTTP/1.1\r\n\r\n";
     let request = format!("POST /deaf HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len());
