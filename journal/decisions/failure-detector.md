@@ -77,3 +77,51 @@ Real processes could be run only beside other work, at a load average of about 1
 | the virtual clock | tells validators how crowded their machine is, as the node does. Without that they paced as on a crowded one, and p99 with two seats down was 58.7 ms against a bound of 58 |
 | the simulator's tricks of burying and of repeating credits | they first taught a long timeout, and were now deposed for trying, so no seed of 0..1500 had a slice that overlapped. They teach nothing and take turns of 100 ms, not 300. The marks that must be reached are the same |
 | the virtual clock's throttle | kept its backlog's times when it was lifted, so a seat stayed mute for a minute, and a later fault was a third one (p99 684 ms). The backlog now leaves at once, as in real runs. It showed now because a follower sends far more than it did |
+
+## L3 in detail
+
+[The manual](../../docs/protocol.md) states the rule. These are its steps and constants, under rules 8.
+
+- **L3 Reasons to suspect.** A leader that keeps fares waiting is replaced, and nothing that it holds back makes its followers more patient.
+  1. *Measure.* The **allowance** is four times the worst delay that you have met yourself, in waking or in syncing a ballot: in the last half second, or three times in the last five.
+     A proposal counts as a delay of 0.35 ms for each entry beyond 50, up to 50 ms, since the leader must send it six times.
+     The **timeout** is 60 ms, three round trips to a quorum, or 40 ms plus the allowance, whichever is longest. The **long timeout** is at least 200 ms plus four round trips,
+     and stands in for it in a quiet shard, whose blocks are over 90 ms apart. The timeout doubles from the third failed view in a row, and comes down again.
+  2. *Hold the leader to these,* unless you were paused yourself:
+
+     | It owes | Within |
+     |---|---|
+     | a message | three quarters of an undisturbed timeout (45 ms), or half of one plus the allowance. Half a timeout, if it is new and has long been silent. In a quiet shard, the long timeout |
+     | one round trip in three, and one sync | a third of a timeout, or the allowance, beyond the network's share |
+     | finality of each block that you signed; of its first | two timeouts; three. Up to about 1 s while two other followers are slow, have missed a heartbeat or a change of view, or flood you (M7) |
+     | finality of each fare that you forwarded; of any other entry | two timeouts, likewise; three long ones. A low `shard_rate` lengthens both |
+     | service to its clients | [see below](../../docs/protocol.md#a-leader-that-clients-go-round-l3) |
+
+     A new leader has a backlog. For 1.5 s, once it has made a block final, its messages and blocks get two more allowances, up to 400 ms. That is not for a quiet shard.
+
+     After a proposal with a move's parcels, the leader may be silent for up to 200 ms more, while it sends the other copies. The allowance is then at least as long.
+
+     A disk **crawls** once two syncs in a row have taken 750 ms, and heartbeats say so. While three do, counting up to two validators that are gone, no quorum is quick, whoever leads. The timeout for finality is then 15 s,
+     service is not judged, and no proposal goes ahead of a view's first lock. Those whose own disks crawl also bear with a leader that is late or silent for that long. While it is silent they go on syncing, to learn when their disks are quick again.
+
+  3. *Blame it for no queue.* Forward at most 16 fares at a time, which go first, and watch 16 other entries, in turn.
+  4. *Suspect it at once* if its link closes, if it suspects itself or takes no part, bloats the memory of transfers (M8), lets governance's time leap (G4), or proposes a bad block.
+  5. *Pass on **proof** once, and report it (G4):* two signed proposals for one height, which heartbeats bring together, or one with a forged signature in its block.
+     It holds in its own epoch, and costs the liar one turn as leader. A further one must be from the current view.
+
+### A leader that clients go round (L3)
+
+Sixteen fares at a time cannot carry a shard's load, so a leader must not get by on serving its followers. A client turns to them only when the leader
+fails it: a fare is unusually late, and is overtaken or no receipts come at all. It [learns what is usual](hedging.md), up to 500 ms. A follower suspects the leader
+
+1. if most fares paid in a shard that is not quiet have been brought to it, for over a timeout. This counts twice in a row, and then once in 30 s;
+2. or after 20 **detours**, of which one is forgiven every 500 ms. A detour is each 100 ms in which it has a client's fare with the leader, answers one from memory,
+   has had a slice out for two long timeouts (X3), or an entry queued for ten. That takes 2.5 s at the least, or three times `leader_timeout_ms`.
+   A follower whose allowance is over 200 ms counts each for as much less, down to a quarter, which takes 40 s.
+
+Load is no failure. A client sends no copies for a payer that gets 50 receipts a second, nor when the leader refuses as many and serves others in blocks of 64 or more.
+While a shard runs at its rate, a follower takes one fare in 250 ms from each access key, and says `busy` to the rest. That is a detour too. Once three followers have said it, any refusals and any blocks will do.
+A liar can act that, so it is believed for 10 s at a stretch, and a quarter of all time. A client that gets 250 receipts a second, while three followers say that the shard
+is at its rate, believes it for as long as that lasts: a flood by other clients would leave it no more.
+
+A client that writes only to followers looks like one that is failed. So each such change doubles the limit on detours, up to eight times as many, and one doubling lapses each minute.

@@ -68,3 +68,60 @@ It found nothing to mend within two faults a shard. What needs more is in [the g
   `standstills` tests that now let floors through keep every assertion. Two still fail without R6's step 5, and the other two without R3's token.
 - **The links do close.** On an idle network of four shards a process had 22 sockets, 51 after a power cut, and 24 from the 16th second on. The 238 files above are set against
   a count from before the load, which opens links of its own. The 48 shards were not measured again.
+
+## R6, R7 and R10 in detail
+
+[The manual](../../docs/protocol.md) states the rule. These are its steps and constants, under rules 8.
+
+- **R6 The muster.** A disk that may be old signs again only once it holds all that it can have forgotten, or in an epoch in which it cannot have signed.
+  In doubt, sign no ballot or report, and answer no read. Call the roll until all six have answered,
+  and ask for a `Rejoin`. If five others work, that clears you at once. Meanwhile call a muster, which clears you otherwise:
+  1. All six peers answer your nonce with their view, lock and tail, as these are on disk, or say that they are recovering.
+     Enter the highest view. That is your **fence**. An answer names its process; on hearing a new one, begin again.
+  2. Suspect every view up to the fence, and ask until you and all that are not recovering are above it. A `Suspect`, from
+     anyone, leaves only once its view is on disk.
+  3. Take the highest of the seven locks. Step on while three list the same next block, counting only tails of that lock's
+     view. Fetch and check those blocks. If they meet the floors (R7), make them your own lock and tail. Keep what your own tail lists above them.
+  4. If the last of them ends the epoch, be in doubt again in any later epoch, unless you take a lock on another block first.
+     Meanwhile give the greatest height as the one that you have signed.
+  5. Keys that have left may have answered. So be in doubt again as soon as your log has other `signers` than those that did.
+     Go on asking for your `Rejoin` meanwhile, since only that clears you for them. Until then, if your disk was lost, give no testimony (G5).
+  6. *A standby* in doubt cannot wait for a `Rejoin`, since beside two faults the shard needs its vote for that. So it reports a nonce, and the order
+     that seats it names that nonce and counts as its rejoin (G3). It keeps the nonce on disk until it is cleared, and draws another whenever the bookmark is missing.
+     The nonce's second half is its token (R3). Since an old disk may hold that nonce, the newcomer still waits for its roll call (R1).
+  7. *A charter* names no nonces. So a standby in doubt reports one while it has no shard yet, and asks governance's validators about it. Each answers `StillSpare` if its
+     final state holds that report and has given the key no shard. Five answers end the doubt, since such a key has never signed. That holds for this process only,
+     and only if those five still sit in the directory that gives the standby its shard (M5). Until then it asks again whenever fewer do.
+  8. *Operators* have [two words](../../docs/runbooks.md#a-shard-waits-after-a-reboot), and each acts once. `trust-disk` ends the doubt
+     about a disk that is not known to be lost, and so skips R7. `muster` lets a recovering validator answer roll calls, and be cleared by a muster.
+     Neither outlasts the bookmark, or a copy of the disk would repeat it.
+- **R7 The floor.** A muster ends only on a chain that holds all that outsiders have seen of it. A rejoin needs no floor.
+  1. In doubt, call the validators of every other shard, governance included, if fewer than five peers are active, or nothing has become
+     final for 2 s, or your muster waits for nothing else. Call four shards at a time, and each validator again 5 s after its answer.
+     Links that have carried nothing else are closed 15 s after the last call.
+  2. A validator answers from its disk, in doubt or not, so that a whole network can start. One that knows its disk is lost does not, as in R1.
+     Its **floor** is the caller's height in the last slice that moved its cursor, how many of the caller's entries it has applied, and how many
+     of its own the caller has acknowledged. It gives the highest over its tip and the executed blocks above it.
+  3. An archive that has written nothing new of a shard for a second tells its seven validators, once a second, the height that it has
+     written. It signs that with its listed key, and for a validator that takes no part also with the random id of its process.
+     Any word can show that blocks are missing, but only one that names the process ends the wait for that archive. This word lets no block go (N3).
+  4. Hold each floor against the state after the last backed block of R6's step 3. A shard **agrees** once that meets the floors of five of it.
+     Go on when every shard agrees and every listed archive's height is met. After 10 s, half of the other shards, rounded down, are enough, and no archive is waited for.
+     If R6 brings the doubt back before a rejoin, ask everybody afresh. Those who were silent for this process's 10 s then get only 3 s, unless one of them says that it has seen more.
+  5. Never go on while it misses the floors of three validators of one shard, or a listed archive's height. If it still does when all six
+     peers have answered afresh, you are **rolled back**. Stay in doubt, and go on calling. Nothing is written down, so the newest disks can be put back.
+  6. A survivor in doubt (G5) holds the floors against its own lock and tail in the same way, and gives no testimony until they are met.
+
+  With intact disks no true floor is missed. A floor comes from an attested slice (X2) or from an archive, so its block is final, and a muster
+  adopts every final block. [What R7 does not cover](../../docs/guarantees.md#old-disks-r4).
+
+- **R9 Marks** (rules 5). A fare within one shard would leave no trace outside it. So after a block with a settlement, if no stream has grown in it or since, the
+  shard sends governance an empty **mark**, as soon as all that it has sent there is acknowledged. A mark is not urgent (X3). A busy network of many shards sends almost none.
+- **R10 A key that has run elsewhere.** A bookmark knows only its own machine, so it still vouches for the folder that a move left behind. On the new host the key began in doubt, and that leaves two traces.
+  1. Be in doubt once your log has a `Rejoin` of your seat that your process did not ask for, unless you still owe one after a muster or `trust-disk`.
+     Its author signed nothing before it, and you sign nothing after it. A rejoin that only ends the epoch has no token of its own, and so names no process.
+  2. At a start in doubt, and at `trust-disk`, raise your mark for reports to the top of your view. Send that with your roll call as a signed **arrival**, once it is on disk.
+     Peers keep it in memory as they do a report (R1). Be in doubt if one shows you an arrival above your own mark.
+  3. Your peers may all have fallen back with you. So if you have ever voted, and fewer than three say that they take part, wait up to 2 s for every peer that can be dialled, and ask every other shard for its floors (R7).
+     Wait for five of each, or until 2 s after all were called. Hold the floors of any three of one shard against your tail, and against every lock and final block of the answers. If you hold all those blocks, one must meet the floors.
+     Otherwise one must be within 8 blocks of their height. If not, call the roll afresh. If that still holds, be in doubt.

@@ -55,3 +55,30 @@ Damage to the last batch alone, or a newest segment that is cut short, leaves no
 The tests cut the power at every write, sync and rename of a scripted life, with 16 outcomes for each. To see that they
 can fail, eleven faults were planted in the store one at a time (six syncs left out, stale pages accepted, a torn batch
 overwritten, and three slips in the rules above), and each was caught.
+
+## R3 in detail
+
+[The manual](../../docs/protocol.md) states the rule. These are its steps and constants, under rules 8.
+
+- **R3 Empty, damaged or old disk.** Record that you are recovering, and take no part in agreement. Fetch blocks, or a
+  snapshot, verified against certified roots. Ask the others for a `Rejoin` entry: signed, naming its epoch, with a nonce
+  whose second half, its **token**, this process drew. It ends the epoch (S8), with the same committee. Take part again only in the
+  epochs after a final `Rejoin` with that nonce: in those you cannot have signed anything. That holds only on the
+  branch that has this `Rejoin`. So keep the token in the voting state once it has cleared you, and begin the nonces of later processes with it.
+  After a snapshot or a restart, your log may be on another branch than your voting state. If the two began their epoch with different
+  blocks, and your last `Rejoin` in that log lacks the token, you are recovering again.
+  A seat may rejoin once in 2 s;
+  that doubles with every 32 rejoins, up to an hour, and one is forgiven each hour. A change of keys forgives as many as three seats have. With 32 that are not forgiven, beyond those that three seats have, the
+  validator is replaced (G4).
+  A disk is new, rather than lost, only when it is made together with its key; a restored backup starts as recovering.
+  A write batch counts as on disk (S7) only once another file, the **end mark**, vouches for it: with a copy that is synced together with
+  it, or, if it is too large to copy, with the number of batches, synced after it.
+  A log that lacks only the batch of the newest copy gets it back. Any other log that ends before its mark is damaged.
+  So is one that lacks a batch before the last that was begun, whose number a third file keeps.
+  A start first brings the mark up to the log: it counts the batches, and copies the last one again.
+  Any part of a batch beyond the mark may be torn; that is not damage. Nor is a torn or missing mark. Nor is a damaged snapshot: state can be fetched again.
+  Nor is harm that a whole batch follows: every batch ends with the whole voting state, and blocks can be fetched again.
+  A page that cannot be read counts as harmed; but if it may belong to the newest batch, the validator refuses to start.
+  A validator that has stopped voting (S2) in a view that does not change also asks for a `Rejoin`, to vote again.
+  Liars can bring that about, so it asks only while fewer than 8 of its rejoins are unforgiven. Otherwise it waits for
+  the next view, and costs its shard the fast path meanwhile.

@@ -87,3 +87,24 @@ So **the targets of 75 and 200 are missed,** and the slope hardly matters: close
 
 `flow` had 87 and has 60. **That misses the aim of half,** and ten of the 27 only moved to their one user: those of floors, the short muster, rations and early blocks.
 Of the 60, the pacer has 9 (it had 16), the queue 4 (6), and the client's `Service` and the rule on detours 22, which were not rebuilt.
+
+## L1 in detail
+
+[The manual](../../docs/protocol.md) states the rule. These are its steps and constants, under rules 8.
+
+- **L1 Stable leader.** One leader a view, with up to `WINDOW` blocks above its lock, and thrice that above the final block. No block is proposed or voted for
+  on top of 6 MiB that is not final. Whoever ended an epoch leads view 0 of the next, and views rotate from there. Whoever had given it up suspects it at once, and votes for no further end of its.
+  1. *Pacing.* Blocks come every second, and 4 to 60 ms apart under load: 18 times as far as a typical follower's vote is later than its quickest.
+     Only a leader whose own ballots queue goes beyond 18 ms. From 2.5 ms of that, the **pressure is high**, and a block waits for overdue votes.
+     From 128 to 8,192 entries may await their votes: what the shard serves in two unloaded rounds and 23 ms. Before a cut of a third stands, the leader times two
+     light blocks. If those are slow too, the delay is not its load's, and the window grows instead. All this is timed by the leader, and rests on nobody's word.
+  2. *Direct ballots.* It names the clients that wait for a block: at most two, if congested. Each validator sends them its `Vote` and `Commit`, once (S7).
+     The leader adds the header and paths, and they verify that as a receipt (M5).
+     A gateway asks for a shard's ballots only while it brings a sixth of that shard's fares, or its receipts take 60 ms without them.
+  3. *Second round.* The leader hands out the lock, after a short wait for the last two votes. While a seat has missed three blocks, votes go to all, as `Open`s do,
+     and each forms the lock. A **brisk** shard (with room for blocks 8 ms apart) does so from the first late vote, and for 200 blocks after an absence.
+     Under high pressure, votes go only to the leader, and the lock rides with the next proposal: a commit then shares a vote's sync.
+     With round trips under 2 ms, ballots go only to the leader.
+  4. *Finality* rides with a proposal, within 40 ms in a busy shard on a calm machine.
+  5. *Handing back.* If the first leader was lost or fell silent, and all seven have since been well for 45 s, the views pass on until it leads again. That costs fares
+     about as much as a paused leader. Each further return takes twice as long.

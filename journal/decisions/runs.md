@@ -49,3 +49,28 @@ Blocks that come by fetching do not count as progress, or a boaster could keep i
 only one or two honest validators are ahead, the others wait 1.25 s before they ask. Before, they waited for the next
 heartbeat, which comes once a second. A boaster that really delivers each block before agreement does is still asked for the
 next, which costs what the certificates that it may send anyway would. The first three options were argued, not built; the story plays both boasts.
+
+## L4 in detail
+
+[The manual](../../docs/protocol.md) states the rule. These are its steps and constants, under rules 8.
+
+- **L4 Everything is resent** until it is answered or obsolete. Whoever is behind gets the certificates and blocks that
+  it lacks from any peer. A message is verified before it displaces or deduplicates another's. While the leader spaces its blocks (L1)
+  and needs no help, a straggler fetches them only about three times as fast as they were made, and takes no fares or reads. A `Suspect` hurries it. After a pause
+  there, it drops what waited below the newest final certificate. Blocks with an honest vote are skimmed: only the tip's state is hashed and checked.
+  - *Patience.* The wait for a slice, a run, a branch or a part of a snapshot doubles while tries fail, up to what it would take at 128 kbit/s, or a minute. Quick answers bring it down.
+    A late run still counts. A proposal of over 8 KiB goes again only once its receiver has answered a later call, and so never while it is queued.
+  - *Runs.* Final blocks travel in runs, each with the certificate of its last block. Nobody holds more than 15 MiB or
+    1,024 blocks above its final block, by any route. So every log has certificates at most that far apart, and every
+    run fits a frame. The last 256 KiB are kept for the first blocks after rescues (G5), which are empty. A run is taken only from a peer that was asked for one.
+    It is cut at 256 KiB. For a validator of a faster shard it holds half a second's blocks, up to 2 MiB, since one run a round trip must outpace the shard.
+  - *Claimed heights.* A validator fetches when three peers say that they are ahead. It believes fewer only while it takes
+    no part in agreement, or when agreement has brought it no final block for 1.25 s. That blocks are gone, so that it needs a
+    snapshot, it believes of three peers; or of one, if its shard is marked stalled or its tip has not moved for 20 s.
+  - *Keys that have left.* A validator that has heard of later keys of its shard sets aside every final certificate by earlier ones (M5). It takes one once three
+    holders of the later keys say that its block is in their final logs, or a survivor sends it in a rescue (G5). If they have forgotten the block, or its tip has stood for 20 s, it takes a snapshot.
+  - *Bounds.* Of the certificates that wait for their blocks, the highest final one is never dropped. No fetched block is kept
+    at or below the tip.
+  - *Snapshots.* Installing one keeps the blocks above it that descend from it: the next view may have to start on one.
+    Its certificate goes in the log. A validator that no longer has the blocks that a member asks for sends its newest final
+    certificate instead, since it may be the only honest one to have it.

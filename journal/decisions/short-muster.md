@@ -52,3 +52,20 @@ The price is that a validator which starts later is not named. If five others go
   none said `ROLLED BACK`, and `status` named the command. 5.5 s after the command began, `status` found a quorum in every shard, and 50 fares were then paid.
 - The simulator's seeds 9400000 to 9400899 passed, and 25 of them left a peer out. With many old disks, six of 257 seeds at first failed the check for slander:
   the simulator had stopped validators without telling that check.
+
+## R8 in detail
+
+[The manual](../../docs/protocol.md) states the rule. These are its steps and constants, under rules 8.
+
+- **R8 The short muster.** Leave a peer out of a muster, as if it had said that it is recovering, if all this holds:
+  1. Operators have allowed it, by the setting `short_muster` or by a **leave**.
+  2. No message at all has come from it for 10 s. A pause of your own counts for half a second at most.
+  3. Those left out and those that are recovering, yourself included, are together at most two.
+  4. Five of every other shard have given their floors (R7), and your chain meets every single one.
+
+  Draw a new nonce whenever the set changes, so also when such a peer speaks. A short muster never finds its shard rolled back, since the silent may hold the blocks.
+  By R4's count, it is always safe with intact disks. [With old ones it can lose a fare](../../docs/guarantees.md#a-short-muster-r8) that a full muster keeps, so it is off by default.
+
+  A leave is a command (G1) that goes straight to the validators, and takes no number. It names each by its shard, its seat and the random id of its process,
+  so it serves no later wait. It must arrive before its expiry, and then holds until a rejoin clears the validator. It needs the operators' threshold.
+  Under rules 5, governance tells every shard who the operators are. Under rules 4, a ledger shard goes by those of the genesis.

@@ -104,3 +104,23 @@ At first that change loosened two tests, which an independent review objected to
 
 **What no rule can do.** Clocks that stay ahead for over 15 minutes, or race ahead in short steps, write the same log as time that really
 passed. A shard with bounded memory must forget the transfers of that time, and so must refuse their expiries when the true time gets there.
+
+## L6 in detail
+
+[The manual](../../docs/protocol.md) states the rule. These are its steps and constants, under rules 8.
+
+- **L6 Block time** follows the leader's clock, in both directions. A block's time is its parent's or later, or else more
+  than 10 s earlier (a **setback**). So a leader whose clock is up to 10 s behind the parent repeats the parent's time. A
+  voter refuses a new block whose time is more than 5 s from its own clock, unless it repeats the time of a parent that is
+  at most 15 s ahead of that clock. It also refuses one if only the block, or only its clock, is over 15 s past the parent: a leader
+  must neither hide a standstill nor invent one (X5). It never judges a carried-over block by the clock. Thus a block that wrong clocks dated
+  a year ahead can become final, and the next block under right clocks has the right time again. A leader
+  whose clock jumps by over 15 s while a block of its own still needs votes steps down at once. Replay protection does
+  not depend on block time moving forward (M3).
+  - *Comparing clocks.* Three votes can carry a block into the next view (S5). So validators tell each other the time about
+    once a second, and at once after a jump. One proposes and votes only while the last word of four peers, carried forward by
+    its own stopwatch, is within 10 s of its clock. A block that is dated over 15 s wrong thus takes five clocks that agree, three of them honest.
+  - *Asking anew.* Words may be old without its knowing: they were held up, or its machine was suspended with both its clocks. So
+    each of the four must also have answered a call of its own with such a time. It drops all answers, and calls again, when it enters a
+    view, and before it proposes or votes for a setback. While its last final block is over 15 s old, only calls of the last 15 s count.
+    The proposals that go ahead of a view's first lock (L2) need only the words. The leader's votes for them need the answers.
