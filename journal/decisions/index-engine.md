@@ -23,6 +23,8 @@ fjall as a whole inserts under one lock, which halves its rate. Its tree takes m
 - **Readers take a published version.** The tree's own look-ups share a lock with the sync of its list of tables. That is the likely cause of the 283 ms.
 - **The checksum of that list is checked.** The tree writes it, and never reads it.
 
+**The trial was too short.** After seven million real fares, [compactions fall behind](../bugs/archive/K50-rush-hour.md). Whether RocksDB's would is not known.
+
 **The risk.** The tree is young, and we use two of its hidden functions, so its version is pinned. A fault in it costs a rebuild, and no history. Only `index/tree.rs` knows it.
 
 ## The keys

@@ -222,6 +222,10 @@ impl Database {
     pub fn abandon(&self) {
         self.server.close();
         self.index.fail(Error::Database("it was abandoned".into()));
+        // A process that is killed writes no more tables.
+        while !self.threads.iter().all(JoinHandle::is_finished) {
+            std::thread::sleep(LOOK_INTERVAL / 5);
+        }
         self.index.folder.unlock();
     }
 
