@@ -78,7 +78,7 @@ impl Progress {
     }
 
     /// With the `time` that our clock bears out now. It is stored as its block has it.
-    fn as_of_now(self) -> Self {
+    fn up_to_now(self) -> Self {
         let is_borne_out = self.time.distance(calendar::now()) <= 2 * CLOCK_TOLERANCE;
         Self { time: if is_borne_out { self.time } else { self.steady_time }, ..self }
     }
@@ -100,7 +100,7 @@ impl Progress {
 
     /// G2: as it was at some moment when the shard is known to have still served.
     pub(crate) fn confirmed(view: &View, shard: ShardId) -> Result<Self, Error> {
-        Ok(Marks::load(view, shard)?.confirmed.map_or(Self::none(shard), Self::as_of_now))
+        Ok(Marks::load(view, shard)?.confirmed.map_or(Self::none(shard), Self::up_to_now))
     }
 
     /// No later movement is dated before this, however far behind the clocks were.
@@ -198,7 +198,7 @@ impl Coverage {
                 version = codec::decode(value)?;
             } else {
                 let state: ShardState = codec::decode(value)?;
-                written.push(state.progress.as_of_now());
+                written.push(state.progress.up_to_now());
                 gaps.extend(state.gaps);
             }
         }

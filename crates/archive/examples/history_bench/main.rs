@@ -126,7 +126,8 @@ impl Bench {
         })?;
         let status = fs::read_to_string("/proc/self/status")?;
         let peak = status.split("VmHWM:").nth(1).and_then(|rest| rest.split_whitespace().next()?.parse::<u64>().ok());
-        Ok(println!("{}", json!({ "peak_memory_mb": peak.map(|kb| kb >> 10) })))
+        println!("{}", json!({ "peak_memory_mb": peak.map(|kb| kb >> 10) }));
+        Ok(())
     }
 
     /// A run becomes final after each `interval`.

@@ -79,7 +79,10 @@ impl Housekeeper {
             }
         }
         let _ = fs::remove_dir_all(path.join("unfinished"));
-        database.change_catalog(|_, stored, _| Ok(stored.folder.clone_from(&contents.folder)))?;
+        database.change_catalog(|_, stored, _| {
+            stored.folder.clone_from(&contents.folder);
+            Ok(())
+        })?;
         Ok(Self { database, genesis, keeping, path, catalog: KnownCatalog::default(), _lock: lock })
     }
 

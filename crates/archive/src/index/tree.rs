@@ -32,11 +32,12 @@ pub(super) const TABLES: &str = "tree";
 pub(super) const JOURNAL: &str = "journal";
 
 type Entries = Box<dyn DoubleEndedIterator<Item = lsm_tree::Result<InternalValue>>>;
+type Ranger = dyn Fn(Range<&[u8]>, u64) -> Entries + Send + Sync;
 
 /// The tables of one moment. The engine's own look-ups would wait while it syncs its list of tables, for up to a second.
 #[derive(Clone)]
 struct Version {
-    range: Arc<dyn Fn(Range<&[u8]>, u64) -> Entries + Send + Sync>,
+    range: Arc<Ranger>,
     memtable: Arc<Memtable>,
     runs: usize,
 }

@@ -20,6 +20,8 @@ const MAX_RETRIES: usize = 3;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
 const START_PAUSE: Duration = Duration::from_millis(20);
 
+type Stamp = Vec<Vec<u8>>;
+
 pub(crate) struct Reader {
     location: Location,
     network: NetworkId,
@@ -27,7 +29,7 @@ pub(crate) struct Reader {
     /// Of several archives, the one to try first.
     preferred: AtomicUsize,
     /// An index whose archive does not run, with its folder's stamp.
-    stopped: Mutex<Option<(Vec<Vec<u8>>, Arc<Index>)>>,
+    stopped: Mutex<Option<(Stamp, Arc<Index>)>>,
 }
 
 enum Way {

@@ -166,13 +166,15 @@ impl Loader<'_> {
             if self.block.first().is_some_and(|first| place(first) != (shard, height)) {
                 self.end_block()?;
             }
-            return Ok(self.block.push(row.transfer(network)?));
+            self.block.push(row.transfer(network)?);
+            return Ok(());
         }
         let (counts, partition) = (self.shards.entry(shard).or_default(), self.contents.dropped);
         if table == Old::Blocks {
             counts.blocks += 1;
             self.batch.push(&key_of_anchor(partition, shard, height), Some(&row.bytes()?));
-            return Ok(self.batch.push(&key_of_records(partition, shard, height), Some(&row.bytes()?)));
+            self.batch.push(&key_of_records(partition, shard, height), Some(&row.bytes()?));
+            return Ok(());
         }
         let (account, time, [generation, step, is_credit, amount, balance]) =
             (row.address()?, row.time()?, row.numbers()?);

@@ -31,14 +31,17 @@ pub(crate) fn scrub(record: &Record, database: &Database, findings: &Findings, p
         Ok(pause(began.elapsed() * RESTS))
     };
     let (mut pieces, mut files) = (Vec::new(), Vec::new());
-    check(
-        dump::LIST,
-        &mut || Ok(pieces = dump::listed(record, scratch)?.ok_or_else(|| dump::unreadable(dump::LIST))?),
-    )?;
+    check(dump::LIST, &mut || {
+        pieces = dump::listed(record, scratch)?.ok_or_else(|| dump::unreadable(dump::LIST))?;
+        Ok(())
+    })?;
     for piece in pieces {
         let mut read = || {
             let mut rows = dump::read(record, scratch, piece)?.into_iter().filter(|(table, _)| *table == Table::Files);
-            rows.try_for_each(|(_, mut row)| Ok(files.push(File::from_row(&mut row)?)))
+            rows.try_for_each(|(_, mut row)| {
+                files.push(File::from_row(&mut row)?);
+                Ok(())
+            })
         };
         if !check(&dump::name_of(piece), &mut read)? {
             return Ok(());

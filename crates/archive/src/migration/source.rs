@@ -80,7 +80,12 @@ impl Source {
 
     pub fn rows(&mut self, query: &str) -> Result<Vec<Row>, Error> {
         let mut rows = Vec::new();
-        self.sql.each(query, &mut |cells| Ok(rows.push(Row(cells.into_iter())))).map(|()| rows)
+        self.sql
+            .each(query, &mut |cells| {
+                rows.push(Row(cells.into_iter()));
+                Ok(())
+            })
+            .map(|()| rows)
     }
 
     /// A restore over old tables doubles such a row.

@@ -326,7 +326,8 @@ fn damaged_false_and_ill_fitting_sources_are_refused_and_leave_nothing() {
     refuses("--from base --backups late", "no source goes on from height");
     fs::rename(shell.path("openings"), shell.path("network/openings")).unwrap();
     let is_lost = |it: &archive::ArchivedTransfer| it.transfer.payer == Wallet(0).address();
-    let harms: [(&dyn Fn(Harm), _); 4] = [
+    type Change<'a> = &'a dyn Fn(Harm);
+    let harms: [(Change, _); 4] = [
         (&|it| it.transfers(|it| !is_lost(it)), "damaged"),
         (
             &|it| {

@@ -44,7 +44,11 @@ impl Postgres {
 
     fn last(&mut self, query: &str) -> Result<Option<Vec<Cell>>, Error> {
         let mut last = None;
-        self.each(query, &mut |cells| Ok(last = Some(cells))).map(|()| last)
+        self.each(query, &mut |cells| {
+            last = Some(cells);
+            Ok(())
+        })
+        .map(|()| last)
     }
 }
 
