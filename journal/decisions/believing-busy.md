@@ -55,3 +55,15 @@ We did not trace which lie costs that. The virtual clock points to the time that
 
 - A liar that fills large blocks, serves some fares and says `busy` to all the others is believed, [for 10 s](hedging.md#load-is-no-failure). So is a censor that lasts over two seconds.
 - With syncs of 40 ms, a leader that says `busy` to all costs about 3 s. Blocks are nearly 100 ms apart there, so probably only the slow rule on detours applies.
+
+## M4 in detail
+
+[The manual](../../docs/system.md) states the rule. These are its steps and constants, under rules 8.
+
+A leader's `busy` ends no fare by itself: the client keeps trying, within its budgets. It passes `busy` on after a second if three followers say it too under that leader, and no receipt has come for 2 s; or if the payer is over its rate.
+It does so at once when receipts have shown an overload for a second: one leader makes large blocks, turns a crowd away, and serves clearly less than the client offers, whose backlog is at its peak. If it serves over two thirds, that takes two seconds.
+Small blocks will do if three followers say `busy` too, as they do once the shard runs at its rate (M8). An overload that is back within 3 s of a change of leader need not be shown again.
+A lying leader can feign that. At a gateway, a refused fare that stays counts toward [its token's share](../../docs/gateway.md#running-one).
+
+A gateway sheds load sooner: as soon as the leader serves it at least three quarters as fast as usual, and refuses twice as many new fares. It then keeps only as many fares open as the leader takes, and answers the rest `busy` at once.
+Riders go first. A resend, or a second open fare of one signer, is refused until no rider has been for 250 ms. A copy of an open fare is never sent again, and a leader that refuses riders leaves reads to its followers.

@@ -119,3 +119,53 @@ These are one chain's costs, with no network and no disk. The process peaked at 
 
 **A roll, once, on real processes.** A network of `054f3004` with two shards was restarted with this build one seat at a time, upgraded, and had 30% of its buckets moved each way. Four old `pay --reference` loops ran throughout.
 All 12,079 orders were paid, each once by the balances, and the audit balanced. An old order and a new one were refused from a second folder, the old `refund` ended with `gap`, and an old gate's till gave a fare back.
+
+## I1 to I8 in detail
+
+[The manual](../../docs/system.md) states the rule. These are its steps and constants, under rules 8.
+
+- **I1 One success for each key.** A debit or a new authorization may carry a key. The key belongs to the account, whoever signs.
+  A second use with the same payees and amounts is denied as `repeated`, and its receipt names the first. Any other is denied as `key-reused`.
+  A debit of **all** pays what its signer found available, and is a repeat whatever its amount. A stranger hears `not-authorized`, and learns nothing.
+  The signer of the first use always hears `repeated`, even if that use closed its hold.
+- **I2 Rows.** A success writes a **row** of about 120 bytes. Rows lie beside the accounts, in a Merkle trie whose root is in the shard's state.
+  So they are in snapshots, and survive a rescue. In a move they go ahead in batches, while the old owner still serves the bucket (G2).
+- **I3 The account pays for its rows.** Its first 1,024 are free, so that it can pay its whole balance. So is any row for which it has no unit to spare.
+  A bucket has 2,048 free rows for all its accounts. Every other row locks a unit until it is swept, and the first five lock theirs together.
+  Under a card or a mandate, that unit also counts against the limit. The deposit shows as one more hold among the account's authorizations, which nobody can use or close.
+
+  | Most rows | |
+  |---|---|
+  | signed by the owner | 1,048,576 |
+  | under each card with its holds, each mandate, or each hold of the owner's | 262,144 |
+  | refunds of one fare | 256 |
+
+  Beyond that the denial is `too-many-keys`. A stranger can use up a bucket's free rows, and can do no more.
+- **I4 Refunds.** A refund carries its fare without the signature, and a key that belongs to that fare. It pays the fare's account.
+  If the fare's refunds would pass what it paid the refunding account, the denial is `exceeds-fare`, with the sum so far.
+  From 90 days after the day of the fare's expiry, it is `too-old`. So is every fare up to the last day of any refund that the shard has swept, whatever the clocks say then. A move passes that day on.
+  The ledger does not know that the fare was paid. So a key that may refund is a key that may spend. **Money that is paid back by a plain transfer or debit is not counted.**
+- **I5 Nothing is evicted.** A row stays for the rest of its day in UTC, and for the 1 to 400 days that its payment named. A refund's stays while its fare can be refunded.
+  Each block then sweeps up to 1,024 rows, by [M3's `now`](../../docs/system.md#forgetting-m3). So only clocks that are ahead for over a quarter of an hour can end a key early.
+- **I6 The time before rules 8** is known by [its fingerprints](../../docs/system.md#running-once-m10). A key that a caller chose has no past. A payment whose key is derived from its reference asks for one, and so does a payout's hold.
+  It is `repeated` if the fingerprints have it as a transfer, or as a debit by its signer, the owner or an open authorization. It is `forgotten` if they may have lost it within its days,
+  or have any order of its account in those days, since that may be the same under a card that is closed. Its signer then looks in an archive, and sends it again as checked.
+  An order that is [dated by an archive](../../docs/formats.md#nonces-that-run-once) is always `forgotten`, unless it is a repeat: only older commands send that, and they cannot read the archive.
+  A refund is `forgotten` if its fare had refunds then, until it states their number and their sum. If the fingerprints may have lost one, the denial is `gap` until the account is reconciled.
+- **I7 Imports.** The owner can write rows for payments and refunds that have none, without moving money. The account must have some money.
+  An import that is complete marks the account as **reconciled** for 400 days: its rows then have all its past.
+- **I8 After a recovery** the network opens with the export's rows, which lock nothing, and its fingerprints. A bucket that may have lost a debit has a **gap** for 400 days.
+  Until an account there is reconciled, the denial is `gap` for each key that has no row, and for each refund of an earlier network's fare.
+  That holds for accounts that are made later too. It does not for a debit with `close` or `expected` under a hold or a mandate, since the export undoes the credit of such a debit if it loses it, unless its caller chose its key.
+
+| With 1,048,576 rows in one account | In all | Worst block |
+|---|---|---|
+| writing them, signatures apart | 19 µs each | 20 ms for 256 |
+| a snapshot of 127 MB | 0.5 s to encode, and 0.9 s to restore on one thread | |
+| a move | 467 blocks, and 4.5 s of work in each shard | 34 ms |
+| sweeping them | 1,024 blocks, and 3.6 s | 9 ms |
+
+That is the worse of two runs of `cargo run -p ridgeline-chain --example million_keys`, in the `dev` profile, on one core of a busy AMD EPYC.
+
+A bucket's fingerprints (M10) are in three lists for each account. Each list knows the time up to which it has dropped any.
+In a network that began before rules 6, all from before a shard's switch to rules 7 or 8 counts as dropped.

@@ -56,3 +56,38 @@ The overload does not fit four cores, since it offers 100,000 fares a second: 34
 
 **The drain took 30 s there, against 20.** A shard hands over one step at a time, each of about 400 KB, and waits for governance to confirm it.
 Steps of 600 KB raised the longest wait from 380 to 483 ms and p99 from 129 to 173, so the default stays. Steps side by side would change the rules of execution, and were not built.
+
+## M6 to M9 in detail
+
+[The manual](../../docs/system.md) states the rule. These are its steps and constants, under rules 8.
+
+- **M6** One signature rule everywhere, ZIP-215, so that batch, single and every SDK agree on every input. Every build has three verifiers,
+  and takes the first that the processor can run: `ifma`, `avx2` or `portable` (curve25519-dalek, which also judges whatever the other two refuse).
+  `ridgeline --version` names it, and `RIDGELINE_VERIFIER` forces another. A leader sends **hints** ahead of its proposal: the x coordinates
+  of up to 512 signatures' points, 68 bytes for each signature. A follower checks each hint against the curve in place of taking a square root, and ignores a wrong one.
+  Hints are neither signed nor stored. A batch is one sum under weights that each process keeps secret, so a false one fools it [once in 2^81 tries](secret-weights.md).
+- **M7** Admission is fair between access keys, which are served in turns; between the connections of each key, likewise; and
+  between payers. The last eighth of the pool is kept for keys that have fewer than that waiting. A payer that pays again within
+  10 ms goes after the riders of its access key, and gets 10,000 transfers a second on a connection (down to 625 while the shard is
+  congested), as far as riders leave room in M8; all who cannot pay share an eighth of that. A forged signature, a refused transfer, a read or a resend is
+  charged to its connection's allowance, and validators have rations too. Every queue is bounded, and what does not fit is told `busy`.
+  A key's connections that have sent forgeries also share one allowance for those, of 50 a second. Until it is whole again, their transfers are checked as they arrive. While it is spent, they are told `busy`.
+  A burst may queue, up to a second of the shard's rate. Once a queue has stood for 60 ms, a fare gets in only if it will wait at most 60 ms at that rate, and half a window (L1) is enough to serve it. A leader that has made no block for 250 ms holds 256 for each connection.
+  A queue stops standing once all of it is final, and no block has been made for 20 ms.
+  An access key has at most 64 connections to a validator, and a newcomer is refused. That makes the validator ping those that have been quiet for 2 s, and a later newcomer replaces any that have not answered in 2 s. Small entries of blocks and streams are
+  padded with zeros to 128 bytes, and governance's state is hashed before it is decoded, so no frame swells much in memory. A client charges a
+  validator 200 ms for each proof that fails, and checks no more from one that owes over 2 s. [A gateway](../../docs/gateway.md#running-one) is shared by token.
+- **M8** M7 binds only an honest leader, and transfers cost nothing. So a shard takes at most `shard_rate` entries a second. A new validator gets 30,000: a fifth
+  more than the policy's `capacity_per_s`, so that governance can see an overload. Without the setting, or with a capacity of up to 10,000, it is 10,000.
+  A block counts as its entries or its KiB, whichever is more, plus 4,
+  and 4 more for each slice. When more slices wait than the rate has room for, a leader takes one a block from each validator of another shard.
+  A block has room for at least three fares beside each slice, so small slices leave fares over a third of the rate.
+  Old news, which an honest leader cuts off (X2), counts as one more for each 256 bytes, so it fills a log no faster than fares do.
+  A leader may be 0.5 s ahead of that rate. A follower allows an eighth more, and votes only while the blocks that it has checked in this
+  leader's turn are at most 1 s ahead of that, by its own stopwatch. Liars that take turns with their voters get up to five thirds as much. A follower
+  also suspects a leader under which the memory of M3 has grown by 100 s of that rate: three million records, or about 480 MB.
+- **M9** Five validators can sign that a transfer or an operation **never ran**: an *absence*. Each does so only if it holds the account, has closed the expiry (M3), and has no trace of the id.
+  If its trace says that the transaction was paid, it signs that instead.
+  For that it keeps five bytes of a hash under a secret of its own, a **tombstone**, of each of the last four million settlements that it has forgotten: 16 minutes at 4,200 a second, or 9 hours at 100.
+  Tombstones are in memory alone. A validator signs no absence of an expiry that was closed in the snapshot that it started from, or in a shard from which it has since taken a bucket.
+  Clients believe only the keys that governance has listed within 10 s.

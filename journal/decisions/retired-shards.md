@@ -73,3 +73,50 @@ if the shard stalls just after it. A stalled shard's own keys are therefore judg
 We considered counting the signers that still sit instead. That is stricter, but a second rescue could then have had no snapshot at all.
 
 [The guarantees](../../docs/guarantees.md#retired-keys) say what remains.
+
+## X5 in detail
+
+[The manual](../../docs/system.md) states the rule. These are its steps and constants, under rules 8.
+
+Anyone may hold a key once it has left. So a shard must learn of every change of keys, or stop listening until it has.
+
+**Learning of a change**
+
+1. Changes of committee are pushed to every shard in slices, without governance: the changes of keys that the receiver lacks, and the latest succession.
+2. A slice holds at most 16 successions. A receiver that lacks more is first sent **pages** of 16, which are entries of its log, and asks for each next one.
+   A page is not attested, so it counts only if it brings three changes of keys, which is more than governance lets a shard miss.
+3. A receiver never goes back to an older committee of a sender. That loses nothing (X1).
+4. A new shard starts with the committee of governance that its charter names, and its validators believe no bulletin or warrant by keys from before that.
+   It takes no slice or page from any other shard until governance has sent it the directory, since the keys of the genesis may have left.
+5. Only governance's stream may hold changes and orders. Governance takes a shard's word only for its own seats, as it has listed or ordered them.
+
+**A shard that was away**
+
+6. A ledger shard whose block time steps ahead by over 15 s, or back, has **stood still**, and the keys that it knows may have left.
+   Voters hold that against their clocks (L6), so under any leader it covers 20 s in which none of them has voted.
+7. It says so in its stream to governance. It takes no slice or page of a ledger shard until governance has acknowledged that, and
+   it has applied all that governance had sent by then. Its fares and its outgoing credits do not wait.
+8. The first block of a rescued shard counts as a standstill, and takes governance's committee from the charter. So no seat waits for a shard that has testified and awaits its charter.
+
+**A shard that is cut off** runs on, and cannot tell that keys have left.
+
+9. So before a key is replaced, governance has every shard **set it aside**. The seat changes only once all have confirmed that (G3).
+   Governance itself stops counting another shard's key when it orders the seat to change.
+10. A ledger shard then takes no slice or page from the key's shard, until governance lists the new committee or says that the key counts again.
+11. Slices to and from governance cannot wait so. They need five attestations without the key. The key's own shard hears first, unless the key is dead, and leaves it out of its slices.
+    If it finds no five without it in 250 ms, it sends them with it, and asks the standby that is to have the seat. The key counts beside that standby's attestation of the same header.
+12. If governance finds only four attestations for the order that sets one of its own keys aside, it sends that slice as a **preview**. The shard sets the key aside, and applies nothing else.
+    If the preview shows one change of keys that it has missed, it sets that key aside first.
+13. A shard heeds no preview by a committee of which it has set a key aside, and none that would put its directory three keys behind. A new shard that has no directory yet counts from its charter.
+14. A key that is set aside still counts in a succession's certificate. So the next change of its committee's keys must be that very one, and of two, the earlier comes first.
+
+**False branches**
+
+15. A validator attests nothing while its log does not lead to the newest keys of its shard that it has heard of, or lacks the last block in which it has seen a seat change hands.
+    It stops if another block seats the same keys.
+16. A committee names the block that last changed its keys, and every header names both. So whoever knows the true committee refuses a false branch, even one that has seated the same keys.
+
+**Whole committees**
+
+17. Governance retires no shard until the others have heard that they must take nothing more from it (G2).
+18. No shard takes a slice or page from one that its directory lists as halted, and a rescue lets no key leave until the others have heard of the halt (G5).

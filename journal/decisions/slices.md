@@ -70,3 +70,26 @@ We guessed that a leader with no credits for a shard stayed unknown to it. Early
 Its test asked for 700, which is one turn and a view change, and failed. We did not find what the slowest credit waits for.
 
 **Not met:** p99 500 ms with 48 shards on one machine. By the first table it takes an interval near 250, and 9% more CPU, on a machine that has none to spare.
+
+## X2 and X3 in detail
+
+[The manual](../../docs/system.md) states the rule. These are its steps and constants, under rules 8.
+
+- **X2** A **slice** is a run of a stream with a header that five have **attested**. A validator attests a block only if it holds it as final,
+  and takes part in agreement. The five are of the committee that sits after the block. A certificate would not do, since three keys can complete one of a block that was dropped.
+  Whoever has slices to send asks its peers for those signatures itself. Every validator of the receiver
+  verifies the slice, and applies only what follows its own cursor, which advances in the same block. Retries, overlaps and
+  replays therefore do nothing, and a leader cuts what is old off a slice or a page before it goes in a block. Nothing is ever refunded on a timeout.
+- **X3** A leader sends slices to the receivers' leaders in turn. It serves every stream within 24 of the pacer's intervals (L1), which it takes as at least 180 ms and at most
+  `slice_interval_ms` (700). Slices keep to that setting while the shard is near its rate (M8).
+  When the leader at either end changes, a stream's next slice waits for no turn. But on a congested machine a new leader sends none for 400 ms, and they go down to half as often. They go sooner (at a bounded
+  rate) when a read waits for one that no block in flight has. Slices that can wait use a new header at most every 50 ms, and wait up to 20 ms more
+  if the request for attestations can then leave with a proposal. Any validator serves them when
+  asked, and followers send them when nothing is acknowledged for some seconds, or when any entry has stayed unacknowledged for
+  3 s more. A follower of the receiver that is brought a slice holds its leader to it (L3), and then asks the bringer for the rest of the
+  stream. It watches one slice of a stream at a time, but one with over twice as much news takes that place. So no leader can hold
+  slices back, or let them trickle.
+  What may be a copy of over 8 KiB is cut to its first 2 KiB, or its first parcel, and a leader does not send again what it has queued. A slice that is asked for holds what would land in a second at the pace
+  of the last, and at most four times as much. While such a backlog lasts, a seat has one request to answer at a time. One whose answer took 300 ms and brought nothing new is left alone for up to 15 s.
+  A leader whose slices go unanswered asks the receiver's next two seats for the proof of a later view (L2), and turns to its leader.
+  Acknowledgements ride the reverse slices. Until then the sender keeps the entries, and its snapshots include them.

@@ -83,3 +83,60 @@ that the other two had released. It now takes a validator's snapshot, if that is
 
 One shard ran for ten minutes with one of three archives killed, with the tests' short log. All 132,400 fares were paid. A validator's folder grew to 4.8 MB in three minutes,
 nearly all of it one snapshot, and then stayed between 4.7 and 4.9.
+
+## N1 to N3 in detail
+
+[The manual](../../docs/system.md) states the rule. These are its steps and constants, under rules 8.
+
+- **N1** A validator is one process with its own sockets, folder and key. Peers and clients connect over TLS 1.3,
+  authenticated by keys in the directory. Addresses may be host names, and one that is slow to look up delays no other.
+  Secret keys are made on the host that uses them. A validator gives blocks and snapshots to access keys that may follow ([V4](../../docs/upgrades.md#roles)), to its
+  shard's members and to the standbys that are assigned to it, and to no other peer. Governance's validators also let in up to eight
+  retired keys at a time, for small frames and bulletins alone (G3). Its data folder is open only to its own user.
+- **N2** 343 of them fit on one machine: few threads, connections to other shards only as needed, and small buffers. An
+  idle shard makes one empty block a second, and its leader sends heartbeats. A link is closed and dialled anew once not a byte has come
+  through eight seconds' heartbeats, slices, reports or requests: a proxy may acknowledge what it never passes on.
+  A receiver in the middle of a frame sends a TLS key update every 3 s, so a slow link is kept. The kernel gives a link up after 4 s without an answer, or 30 s if it carries slices.
+
+**Writing**
+
+1. The block log is the write-ahead log: checksummed segments, and one sync for all that is ready and for its copy in the end mark (R3).
+   The two share a flush on ext4 under Linux 6.1 or later. Elsewhere, and for a batch over 126 KiB, there are two in a row.
+   Writes that share a flush also go to the disk at once, by io_uring. Where that is refused, as in many containers, they go in turn.
+2. Balances live in memory, and are saved off the voting path, at 32 MB a second or less, in two kinds of file:
+   - A **snapshot** is the whole state. One follows every `snapshot_every_bytes` (256 MiB) of log, and proportionally more for a state of over 12 million accounts,
+     where an authorization counts as five. Only snapshots let the log go, are served to others, and are backed up.
+   - **Changes** follow every 8 MiB of log, or a quarter of that setting. They hold the accounts and rows that changed, and the new part of M3's memory. They are written only
+     once the log leads to them, so one that is lost or damaged costs a slower start and nothing else. They go with the next snapshot, or when the disk is low.
+
+   A start loads the newest snapshot, applies the changes in place, and skims the rest of the log (L4), on up to eight more threads if the state is large. It checks each
+   of the three against a certified root. If a root differs, it executes every block in full. On an empty disk, a shard that opened with a million accounts or more takes a peer's snapshot.
+
+   A start reads only the last 8 MiB and thousand blocks before its state, unless the validator was backfilling. It reads the rest ten seconds later, at 60 MB a second. Until then it fetches none of those blocks,
+   claims none to governance, and tells no archive that one is gone.
+
+**Letting go**
+
+3. Old segments go by a retention setting, and only up to a snapshot that any two of the directory's archives have signed for; under rules 4, all of them. The snapshot that a validator starts from counts too.
+   That snapshot and the later ones stay, so an archive that has lost its state can still execute the blocks after it.
+4. A real network needs two archives. While its directory lists fewer, no block goes, unless it also lists the operators' **waiver**, a reserved key that stands for no archive.
+   Archives compare signed reports through governance's validators, and [sign only while they lie apart](../../docs/archive.md#archives-must-lie-apart).
+
+**A disk that fills**
+
+5. A leader whose disk is low steps down. A validator refuses new transfers before its disk fills, even if it is an archive that holds the log.
+6. On a low disk, what may go is removed before the first write. If there is still no room, that write waits, and the validator serves its log and hears the archives meanwhile.
+
+**Restoring copies**
+
+7. A validator whose log lacks final blocks above the archives' height, because it took a snapshot or its disk was harmed, **backfills**. It fetches them from its peers, from the top down, checks
+   each run against the hash in the blocks above, and keeps and serves them. Of each run it stores only the certificate and the blocks that it lacks, and it puts the run together again to serve it.
+8. Below a lost block no hash leads on. There a run needs a certificate by the keys that sit, or a last block that a later committee names, or three peers who give that block.
+9. Peers pass the archives' signatures on, so it fetches only from the snapshot that they have passed, and that snapshot with them.
+   The blocks between that snapshot and the archives' height take at most half of the room on its disk, and those from one peer a fifth. If they do not fit, it does without that snapshot until they do.
+10. A validator that is still backfilling votes, but is not ready. For that it does not wait for one or two silent peers.
+
+**Leaving**
+
+11. A validator keeps its seat until its successor has backfilled, but for one failed seat in half an hour, if three others hold the blocks (G3).
+12. A drain is done only once the archives have the shard's last blocks, and the validators of a shard that retires wait for that too (G2).

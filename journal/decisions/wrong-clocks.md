@@ -124,3 +124,51 @@ passed. A shard with bounded memory must forget the transfers of that time, and 
     each of the four must also have answered a call of its own with such a time. It drops all answers, and calls again, when it enters a
     view, and before it proposes or votes for a setback. While its last final block is over 15 s old, only calls of the last 15 s count.
     The proposals that go ahead of a view's first lock (L2) need only the words. The leader's votes for them need the answers.
+
+## M3 in detail
+
+[The manual](../../docs/system.md) states the rule. These are its steps and constants, under rules 8.
+
+- **M3** A shard remembers the **settlement** of each transfer (its outcome and position, the payer's balance after it,
+  and the credit's stream, position and generation) until its expiry plus a grace of one minute. The
+  memory is the records of the last few minutes' blocks, which every later header certifies through its history root,
+  and which every snapshot holds. So a resend gets that same settlement, with proof, even from a validator that never had
+  the block. A transfer that is not remembered and arrives within the grace, by block time, executes as `expired`. After
+  the grace it is refused, and only the log knows its fate. [Forgetting](../../docs/system.md#forgetting-m3) has the exact rule.
+
+The closed expiries are at most 16 ranges.
+
+The clocks decide only *when* an expiry is closed. For that a shard keeps a **steady clock**, which starts at the time of
+the genesis. For example, all clocks jump a year ahead and return after ten minutes. The steady clock has meanwhile
+advanced by ten minutes, so nothing of the future is closed, and the next fare is paid. After a month's outage the shard
+serves at once too, and its steady clock follows a quarter of an hour later.
+
+A shard's first block is no exception: its parent's time is that of the genesis. So a shard that begins more than 20 s after the
+genesis treats the wait as an outage. An added shard catches up with its first buckets: a title (G2) carries the sender's `now`
+(step 2), and the receiver's steady clock moves forward to that, but not past the time of its own block.
+
+In every block:
+
+1. The **step** is the block's time less its parent's, or 0 if that is negative. The steady clock advances by the **time
+   passed**. That is the step, but at most 2 s if the steady clock is ahead of the parent's time, and 0 if the step is over 20 s.
+   A leader cannot make so long a step while clocks are right, unless it makes no block for 10 s.
+2. The **lead** is the block's time less the steady clock. A **probation** begins with the first block that has a lead. It
+   notes the lead nearest to zero that it sees, and begins again if the lead vanishes or changes its sign. It adds up the
+   steps of the blocks after its first, each counted as at most 20 s. At 15 minutes the steady clock moves by the noted lead,
+   and a new probation begins. From here on, `now` is the earlier of the block's time and the steady clock.
+3. The end of every closed range moves later by the time passed, but not beyond the block's time less 60 s and 1 µs. So an
+   expiry is normally closed as soon as its grace is over, and clocks that go back cannot revive a transfer that never ran.
+   After a stall of over 20 s, that happens later by the length of the stall, until step 4 begins a new range.
+   At the genesis, every expiry up to 60 s before it is closed: a network serves from the time of its genesis on.
+   Governance also closes `now - 1 µs` in every block. It refuses a health report whose date plus 10 s is closed, and a command
+   whose expiry is. It also refuses a command whose expiry lies between its first block and the last one before its time first
+   jumped, if those are a minute or more apart. Governance's own state lists all these ranges, so a client sees why a command is refused.
+4. After its entries, the block forgets earlier blocks, oldest first. One of time `t` is **due** 60 s after the latest of
+   `t` and its records' expiries, and at most 180 s after `t`. It is forgotten if it was due before `now`, or if `t` is later
+   than both the block's time and the steady clock. If `t` is over 60 s before `now`, `t` is closed, so that a shard which runs no
+   transfers gets past a stall too. Each of its settlements whose grace ended before `now` has its expiry
+   closed. Any other is **renewed**: appended to this block's records, unchanged. The block stops at the first that it may
+   not forget, or once it has renewed 1,024 or more.
+
+Closing also closes any gap of at most 60 s beside it. With a 17th range, one more gap is closed: the one whose width is
+the smallest share of the distance from `now` to its far end.
