@@ -104,3 +104,22 @@ with real sockets and files, and let a seventh fetch it. This was a test build, 
 We did not add pages then. Liars cannot raise the count, and a network that replaces every validator every month needs decades to get
 there. Nor does governance refuse a replacement near the limit: it cannot know a machine's speed, and a refusal would end replacements
 just as the limit does.
+
+## Successions in pages
+
+[The manual](../../docs/governance.md#what-grows-with-age) says what grows. This is how it travels.
+
+Successions travel in pages: 64 at a time to a client, and 256 KiB at a time in snapshots and ahead of a bulletin. There a warrant is **bare**:
+governance's successions come before it, once. In memory and in a warrant on its own, each warrant repeats all that governance had by then. So a shard holds this many:
+
+    its own changes of keys + (1 if it was added, + 1 for each rescue) × governance's changes of keys
+
+Each takes up to 1,273 bytes with addresses of 21 characters, and 7 bytes more for each further character. Liars cannot raise the count:
+a rejoin leaves no succession behind, and every change of keys uses up a standby that operators have admitted.
+
+A validator asks for two pages of a bulletin a second, which is about 400 successions. It does that once in each process, since it says which of
+governance's it has. So after 5,000 changes in governance, a standby that starts takes about 12 s to learn where it belongs.
+
+A client gets warrants whole while its answer fits a frame, and bare after that. It must then hear governance first.
+What is still sent in one piece is governance's own state, with 40 bytes
+for each key that has left. It fills a frame after about 400,000 replacements in the whole network: a century, if every seat of 48 shards is replaced every month.
