@@ -4,7 +4,7 @@ use super::follower::Follower;
 use super::reporting::Reporter;
 use super::{Complaints, DIRECTORY_INTERVAL, Shared, Stop, Threads, indexing, signing, witness};
 use crate::record::{Tips, Writer};
-use crate::{Error, lock};
+use crate::{Error, calendar, lock};
 use client::{ReadToken, Subject};
 use protocol::ShardId;
 use std::collections::BTreeSet;
@@ -137,11 +137,12 @@ impl Keeper {
     }
 
     fn keep_storing(&self, stop: &Stop) -> Result<(), Error> {
-        let mut complaints = Complaints::default();
+        // With no block to go by, the lag counts from the start, so a store that is never reached raises the alert too.
+        let (mut complaints, began) = (Complaints::default(), calendar::now());
         while !stop.is_asked() {
             complaints.bear(self.writer.store().map(|tips| *lock(&self.stored) = tips), stop)?;
             let stored = lock(&self.stored).clone().into_iter().filter(|(_, tip)| !tip.has_ended);
-            *lock(&self.shared.settings.findings.stored_until) = stored.map(|(_, tip)| tip.time).max();
+            *lock(&self.shared.settings.findings.stored_until) = stored.map(|(_, tip)| tip.time).max().or(Some(began));
             stop.sleep(STORE_INTERVAL);
         }
         let stopped_at = Instant::now();

@@ -169,7 +169,7 @@ fn a_damaged_segment_is_shown_and_holds_up_a_new_index_until_it_is_put_back() {
     let _archive = Service::start(&rig, &format!("{ARCHIVE} --monitor {}", front.0));
     front.says("/metrics", 200, "ridgeline_archive_damaged_files 1\n");
     pay_until_the_newest_block_is_gone(&rig, &mut payments);
-    rig.shell.says(&format!("lookup {} --timeout 1", "0".repeat(64)), 6, "behind");
+    rig.shell.says(&format!("lookup {} --timeout 1", "0".repeat(64)), 1, "its index is being made again");
     fs::write(&path, whole).unwrap();
     assert_archived(&rig, DATABASE, &payments);
     front.says("/metrics", 200, "ridgeline_archive_damaged_files 0\n");
@@ -227,7 +227,9 @@ fn a_record_in_s3_outlasts_failed_puts_an_outage_and_the_loss_of_its_machine() {
     assert_nothing_more_is_signed(&rig, &mut payments);
     assert_archived(&rig, DATABASE, &payments);
     drop(archive);
-    let archive = Service::spawn(&mut command(ARCHIVE));
+    let front = Monitored::anywhere();
+    let archive = Service::spawn(&mut command(&format!("{ARCHIVE} --monitor {}", front.0)));
+    eventually("it shows that nothing is stored", || front.figure("ridgeline_archive_stored_lag_seconds") > 1.0);
     server.restart();
     pay_until_the_newest_block_is_gone(&rig, &mut payments);
 
