@@ -77,12 +77,6 @@ def cut_short(index: pathlib.Path, rng: random.Random) -> None:
     file.write_bytes(file.read_bytes()[: rng.randrange(file.stat().st_size)])
 
 
-def is_start_of(items: list, whole: list) -> bool:
-    """A credit names no transfer until its payer's shard is indexed."""
-    pairs = zip(items, whole, strict=False)
-    return len(items) <= len(whole) and all(it in (true, [*true[:4], None]) for it, true in pairs)
-
-
 @story
 def damaged_lists(network: Network) -> tuple[bool, str]:
     """Bits of the archive's index are flipped, and a file is cut short. A list is true, an error, or `unchecked`."""
@@ -114,8 +108,6 @@ def damaged_lists(network: Network) -> tuple[bool, str]:
                 answers["true"] += 1
             elif harm and page["status"] == 503:
                 answers[503] += 1
-            elif archive_runs and page.get("behind") and is_start_of(page["items"][::-1], true[name]):
-                answers["behind, while it is made again"] += 1
             elif harm and not archive_runs and page.get("unchecked") and page["items"] == true[name][-2::-1]:
                 answers["unchecked, and without the newest"] += 1
             else:
