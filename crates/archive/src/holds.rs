@@ -53,7 +53,7 @@ pub(crate) fn forget_closed(transaction: &mut Transaction, confirmed: Height) ->
 pub(crate) fn list_all(transaction: &mut Transaction, chain: &Chain) -> Result<(), Error> {
     let Some(ledger) = chain.ledger() else { return Ok(()) };
     for (account, _, records) in ledger.authorized() {
-        for &hold in records.iter().filter(|it| it.reserve) {
+        for &hold in records.iter().filter(|it| it.reserve && !it.is_internal()) {
             list(&mut transaction.batch, chain.shard(), account, &hold);
             let as_made = Authorization { total: Amount::ZERO, used: Amount::ZERO, ..hold };
             transaction.put_new(key![Table::OpeningAuthorizations, account, hold.id], &as_made)?;

@@ -47,6 +47,16 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// Whether it has applied all that `sender` had sent to it by then.
+    pub fn has_received_all_of(&self, sender: &Self) -> bool {
+        self.retired || self.counts(sender.shard).received >= sender.counts(self.shard).sent
+    }
+
+    /// Whether no later movement of the shard can be dated before `time`.
+    pub fn has_closed(&self, time: Time) -> bool {
+        self.retired || self.passed >= time + 2 * protocol::CLOCK_TOLERANCE
+    }
+
     pub(crate) fn none(shard: ShardId) -> Self {
         let (height, time, epoch, directory_version, counts, flushed, closed) = Default::default();
         Self {
@@ -68,7 +78,7 @@ impl Progress {
     }
 
     /// With the `time` that our clock bears out now. It is stored as its block has it.
-    fn as_of_now(self) -> Self {
+    fn up_to_now(self) -> Self {
         let is_borne_out = self.time.distance(calendar::now()) <= 2 * CLOCK_TOLERANCE;
         Self { time: if is_borne_out { self.time } else { self.steady_time }, ..self }
     }
@@ -90,7 +100,7 @@ impl Progress {
 
     /// G2: as it was at some moment when the shard is known to have still served.
     pub(crate) fn confirmed(view: &View, shard: ShardId) -> Result<Self, Error> {
-        Ok(Marks::load(view, shard)?.confirmed.map_or(Self::none(shard), Self::as_of_now))
+        Ok(Marks::load(view, shard)?.confirmed.map_or(Self::none(shard), Self::up_to_now))
     }
 
     /// No later movement is dated before this, however far behind the clocks were.
@@ -188,7 +198,7 @@ impl Coverage {
                 version = codec::decode(value)?;
             } else {
                 let state: ShardState = codec::decode(value)?;
-                written.push(state.progress.as_of_now());
+                written.push(state.progress.up_to_now());
                 gaps.extend(state.gaps);
             }
         }

@@ -7,6 +7,7 @@
 mod accounts;
 mod buckets;
 mod carried;
+mod control;
 mod copies;
 mod edits;
 mod fingerprints;
@@ -24,6 +25,7 @@ mod tier;
 mod undo;
 mod version;
 
+pub use control::{change_control, set_control};
 pub use edits::{BucketEdits, Edits, Patch};
 pub use fingerprints::FingerprintTable;
 pub use operations::{Allowed, Clocks, NotAllowed, judge, may_see_balance, set_key_deposit};
