@@ -48,3 +48,27 @@ At first only networks from before rules 6 sent it. A test then moved a bucket t
 
 **Cost.** Lists take up to 41 KB a bucket, beside what rules 6 have left. The link version stays 6, since `4eb78bfe` speaks to none later. So `admin upgrade` does not notice a validator of `58c35c7f`,
 which stops at the switch until it is rolled. Any key that may pay can learn the time of an account's last forgotten order.
+
+## The nonces under rules 6 and 7
+
+These forms of nonce are those of rules 6 and 7. [M10](../../docs/system.md#running-once-m10) says how rules 8 take them. Each begins with five bytes of ASCII.
+
+    OnceOnly { "once:", random: [11] }
+    Dated    { "once:since", since: u32, random: [2] }
+    Serial   { "next:", since: [3], number: u16, tag: [6] }
+
+`OnceOnly` counts in a transfer or a debit. Two are the same order if they differ only in network, nonce and expiry. `Serial` counts in these operations:
+
+| Operation | Its series is the account's |
+|---|---|
+| a debit with `expected` | such debits under the same authorization |
+| another debit | such debits with the same payees and references, in order |
+| `Authorize` | authorizations with the same reference |
+
+A `Serial`'s `since` is in hours from 1970, lowest byte first. With `ffffff`, the operation is never denied as `Forgotten`. `tag` is the signer's own.
+The number 65,535 is denied as `Repeated`, and so shows that a shard has rules 6 or later. Rules 7 deny it as `Forgotten` if `since` is before their switch, in a network that began before rules 6.
+
+Rules 8 take a `Dated` whose `since` is 1 as `Ask`, and a `OnceOnly` or the date `ffffffff` as `Checked`. They refuse every other date, and deny its question as `Forgotten`.
+
+`Dated` is a `OnceOnly` that rules 7 also refuse if they have forgotten any of the account's orders from `since` on, in seconds from 1970. Any key may ask whether they have, with such a debit under
+the id of all zeros. It is denied as `Forgotten` if so, and otherwise as `Repeated`. Earlier rules deny it as `NotAuthorized`.

@@ -61,6 +61,11 @@ The tests are in `crates/lab/src/sim/timed/bounds.rs`. Those of a lost or slow l
 | a run of blocks | archives, unless three seats give its last block, or it leads on to the keys that sit. Once an archive knows that the shard has retired, its blocks must lead to the root in the notice |
 | a run or a certificate of a validator's own shard | that validator, unless three of the later committee hold the block as final, or a survivor sends it in a rescue |
 
+The exact rule for nodes, beside [that for clients](../../docs/formats.md#superseded-keys): a validator, an archive and an audit refuse a bulletin or a stranger's snapshot whose header fails rule 1 there, or whose shard has
+retired. They also refuse it if it holds a warrant whose charter their directory does not list, unless the keys that it names
+for governance have signed that warrant's `at` or one of its successions. A validator judges a snapshot of its own shard by
+the committee of its own chain instead, if the shard is marked stalled or three members that the directory names offer that block.
+
 ## Why no rule mends wrong clocks
 
 No rule that reads only a shard's log can remove the limits on dates and commands. An outage followed by clocks that go
