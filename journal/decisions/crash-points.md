@@ -57,3 +57,29 @@ else while it waits for a sync. A story in `sim/tests/rescues.rs` lets it go on 
 With a snapshot after every block or two, most of a run's time goes into listing 16,384 buckets for each snapshot. With
 every role crashing in that form too, the sweep had 2,379 crash points and 5,663 runs. All passed, in 54 CPU-minutes. In
 `make test` that form crashes whole shards only, which leaves 1,386 points, 3,176 runs and 27 CPU-minutes.
+
+## The scenarios
+
+[The manual](../../docs/simulator.md#a-crash-at-every-write) says how to run them.
+
+A scenario is played once without a crash, to count the changes of each disk: every write, every sync, and every file that
+is made, renamed or removed. It is then played again for each change, and the machine goes down just before it. If the disk
+holds anything that is not synced, there are three such runs: that data is lost, it is torn, or only the process dies and
+it is kept. The machine restarts after 5 or 400 ms. Riders pay throughout. Each run must keep every invariant, recover, and
+finish its scenario.
+
+| Scenario | Who crashes |
+|---|---|
+| a snapshot is installed, after a view change | the validator that installs it, the leader, a follower, the whole shard |
+| a rejoin ends the epoch | the validator that rejoins, the leader, a follower, the whole shard |
+| a replacement ends the epoch | the standby, the validator that leaves, the leader, a follower, governance's leader, either whole shard |
+| a bucket moves | the leader, a follower and the whole shard, of the old owner, the new owner and governance |
+| a rescue: of a shard at work, of one at its genesis, and of an added shard at its genesis | two survivors, a standby, governance's leader, either whole shard |
+
+Each has hundreds of crash points, and prints its count. Most scenarios are played twice: with the log alone, and with a snapshot after
+every block or two and no log kept behind it. In the second form only whole shards crash. `make test` plays all of it, in
+about 50 CPU-minutes. [The journal](crash-points.md) lists the planted faults that it catches.
+
+The runs of the table are all made twice: with reboots, which erase the bookmark, and without, so that no muster makes up for the disk.
+Each run has one crash and no liar. A second crash during the restart, and crashes beside liars, are left to the seeds.
+Erasing a retired key is the node's work, and is not played here.
