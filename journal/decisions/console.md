@@ -37,3 +37,22 @@ named by its latest host. Eight digits that fit two keys are left as they are.
 - A stalled shard's tile overflowed with the longer word, and the chart of waits had no unit.
 - With four fares a second for each rider's thread, one stalled shard of three cut the whole demo from 150 fares a second
   to 56, as if it had slowed the others. Each thread now has one.
+
+## Where each state comes from
+
+| What | Means | From |
+|---|---|---|
+| fast | most of the shard's blocks are final in one round, with all seven votes | its leader's counters |
+| slow | most are final in two rounds. They are just as final | the same |
+| stalled | no block has been final for 3 s, as when governance marks it. `ridgeline status` fails from 10 s | the height that three of its validators report |
+| no quorum | fewer than five of its validators are serving | its seats' states |
+| wrong time | its blocks are dated more than 10 s from the gateway's clock. Its accounts cannot pay once that has grown | the time that three of its validators report |
+| refusing | it would turn a fresh transfer away | five of its validators |
+| leader | the seat that leads | the view that three of them have reached |
+| catching up | it is restarting or rejoining, or is 3 s behind | its own word |
+| halted | it has stopped signing, for a rescue | its own word |
+| down | it has not answered this gateway within 0.9 s | |
+| transfers a second | in the network, and through this gateway | governance's certified figures, a few seconds old; the gateway's count |
+| wait | from a request's arrival at this gateway to its answer, `unknown` included; up to 4.4% too high | the gateway's clock |
+| decisions | governance's last 50, with their evidence. A validator is named by its host, and by the shard and seat that it has or last had. Other keys stay in hexadecimal | its certified state |
+| audit | that of [`ridgeline audit`](../../docs/cli.md), when you ask for one | verified snapshots |

@@ -1,7 +1,7 @@
 # Device credentials
 
 **Problem.** Each `ridgeline token add` rewrites `tokens.json`, which must then reach every gateway. A trial as a transit operator found that enrolling 50,000 gates takes an hour.
-A token also lets a stolen gate submit fares to anybody, for any amount. [The manual](../../docs/credentials.md) has the rules and the figures.
+A token also lets a stolen gate submit fares to anybody, for any amount. [The manual](../../docs/credentials.md) has the rules.
 
 | Question | Chosen | Turned down, on paper |
 |---|---|---|
@@ -22,3 +22,15 @@ A token also lets a stolen gate submit fares to anybody, for any amount. [The ma
 a revoked id takes 61 bytes, so 250,000 cost each gateway 15 MB every 10 s. An unchanged list is only hashed.
 
 **Files.** Of 46 ways to save a file of devices, none was misread. Nine were refused, such as control characters in a name or a missing column.
+
+## Measured
+
+On four cores of a 2.8 GHz Xeon that others shared, on 2027-01-08, with `--profile measure` but for the last two rows. The fourth has five rounds, and the others one.
+
+| | | How |
+|---|---|---|
+| Issuing a million | 10 s, and 494 MB | `time ridgeline credential issue`, with one payee each |
+| Revoking one of them | 0.3 s | `time ridgeline credential revoke` |
+| Revoking 250,000 | 1.2 s, and a list of 15 MB | the same, with `--from-file` |
+| Recognizing one of a million in the cache | 1.4 µs | `DEVICES=1000000 cargo test -p ridgeline-gateway a_cold -- --nocapture`, which has no HTTP |
+| A million that are new to a gateway | 65 s, and 270 MB of memory | the same |

@@ -44,3 +44,15 @@ That cost came due: on a lone shard, rebuilding for reads was 23% of the leader'
 version also holds the hashes of the buckets' tree that were lost. A read then rebuilds only its own bucket, and takes the
 fourteen hashes above it from there. In the same profile it is now 1.2%. Anyone can grind accounts into one bucket, so with more than
 32 changes there the whole version is rebuilt as before, once for all reads.
+
+## Adding to the newest rules
+
+Only rules that are not released may change.
+
+| To add | Where |
+|---|---|
+| A shard's state | a field of `Added` in `chain/extension.rs`, which must take no bytes under earlier rules. An added shard begins as at the genesis, so governance must tell it the rest in `found` |
+| Governance's state | a field of `Added` in `governance/upgrade.rs`, likewise |
+| An order, a confirmation or a parcel | a last variant in `protocol/order.rs`, and its arm in `rules()` |
+| A command | a last variant of `Action` |
+| Another behaviour | behind a switch that is named in `protocol/version.rs`. A client's new request is valid only if the block's parent has switched |
