@@ -12,7 +12,7 @@ A gateway that hung cost either gate's rider 2 s and an `unknown`. Each gate fet
 | Is the spare connected beforehand? | on demand; always | always. On demand, a lost site costs each rider two more round trips, and is a storm of handshakes at the spares just when they carry a third more fares. The price is a second connection for each gate: 11 GB and twice the gateways for a million |
 | When is the spare asked? | with every fare; after 150 ms; after 200 | 150. Every fare would double the gateways' work. We began with 200, but that, a far spare and a change of leader do not fit in 500 ms |
 | What becomes of the request that loses? | cancel it; let it end | let it end. HTTP/1.1 can cancel only by closing, so each slow shard would cost a handshake at every gate that met it |
-| When does a gate go home? | never; at the next minute's request; at home's next good answer | the last. It needs one bit for each gateway. With the second, one slow change of leader parks half of the gates on a far gateway for a minute |
+| When does a gate go home? | never; at the next minute's request; at home's next good answer | the last. It needs one bit for each gateway. With the second, one slow change of leader parks half of the gates on a far gateway for a minute. A late receipt [no longer counts](../measurements/the-edge-under-faults.md#what-was-mended), and the gate asks within 15 s |
 | What keeps a connection open? | TCP keep-alive; a ping; the directory's proof | the proof. The gate must hear governance once a minute anyway, and a gateway that is cut off from validators fails it |
 | How is a known directory named? | a parameter; `If-None-Match` and 304; a header | a header, and an answer with the proof alone. Earlier gateways refuse unknown parameters, and a 304 would be only the gateway's word |
 | How do 36,000 such requests a second spare governance? | cache the proof for a second; share the reading that is under way | share it. No answer is older than before, and a gateway has one reading under way at a time |

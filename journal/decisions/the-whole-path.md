@@ -53,5 +53,5 @@ All nine paid every fare and passed the checker. In the third of each row the ho
 | its validators alone, one core | 111; 115; 668 | 300; 294; 998 | 91; 87; 725 |
 
 - **No fare over 500 ms holds with two cores a gateway on a calm host,** and in one of two runs with one. A fare costs a gateway 150 to 160 µs, and three gateways must carry 6,700 a second each, which is all of one core.
-- **The worst moment is the return, and not the loss.** In every run with a lost gateway that missed, the slowest second came after the 15th. The likely cause is that all 2,000 gates go home as soon as it has answered their old fares, while it is still catching up. Hedges then add to what is late. Neither was traced or mended.
+- **The worst moment is the return, and not the loss.** In every run with a lost gateway that missed, the slowest second came after the 15th. The likely cause is that all 2,000 gates go home as soon as it has answered their old fares, while it is still catching up. Hedges then add to what is late. Gates [now go home one by one](../measurements/the-edge-under-faults.md#the-waits-when-a-gateway-returns), but that is not shown to be the cause.
 - **The validators' loss misses its 75 and 200 ms.** p99 was already 91 to 97 before the fault. In the second of the fault and the one before it was 200 to 220. A client moves its fares as soon as three seats name the new view, and that was not changed.
