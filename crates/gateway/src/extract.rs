@@ -4,7 +4,7 @@ use crate::json::Outcome;
 use crate::problem::{Kind, Problem};
 use axum::body::to_bytes;
 use axum::extract::{FromRequest, FromRequestParts, Request};
-use axum::http::header::CONNECTION;
+use axum::http::header::{CONNECTION, CONTENT_LENGTH, EXPECT};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
@@ -53,11 +53,16 @@ impl<S: Send + Sync, T: DeserializeOwned, const MAX_BYTES: usize> FromRequest<S>
     type Rejection = Response;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Response> {
+        // What is left of the body would be taken for the next request, so that needs a new connection.
+        let closing = |problem| ([(CONNECTION, "close")], problem).into_response();
+        // Reading would say `100 Continue`, and a caller that is cut off while it sends may never see the answer.
+        let declared = request.headers().get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse::<usize>().ok());
+        if request.headers().contains_key(EXPECT) && declared > Some(MAX_BYTES) {
+            return Err(closing(too_large(MAX_BYTES)));
+        }
         let read = tokio::time::timeout(BODY_PATIENCE, to_bytes(request.into_body(), MAX_BYTES)).await;
         // The link may be slow, or this process may have been paused. The caller has nothing to mend, and sends it again.
         let late = |_| Problem::from(Unknown::TimedOut).with_outcome(Outcome::Unknown);
-        // What is left of the body would be taken for the next request, so that needs a new connection.
-        let closing = |problem| ([(CONNECTION, "close")], problem).into_response();
         let bytes =
             read.map_err(late).and_then(|bytes| bytes.map_err(|why| unreadable(&why, MAX_BYTES))).map_err(closing)?;
         // It heeds a byte order mark, and copies nothing that has none.
@@ -74,8 +79,12 @@ fn unreadable(why: &(dyn Error + 'static), max_bytes: usize) -> Problem {
         _ if causes().any(|it| it.is::<hyper::Error>()) => {
             Problem::new(Kind::Unknown, "the body was cut short").with_outcome(Outcome::Unknown)
         }
-        _ => Problem::new(Kind::TooLarge, format!("a body has at most {max_bytes} bytes")),
+        _ => too_large(max_bytes),
     }
+}
+
+fn too_large(max_bytes: usize) -> Problem {
+    Problem::new(Kind::TooLarge, format!("a body has at most {max_bytes} bytes"))
 }
 
 /// Q2: the caller's read token. One who forgets it must hear of that, and not be given an answer that lacks what it has seen.
@@ -158,6 +167,17 @@ mod tests {
         let read = Body::<Bytes>::from_request(Request::new(body.into()), &()).await;
         let decoded = read.map(|Body(bytes)| bytes.decode::<[u8; 3]>());
         decoded.map_or_else(|refusal| refusal.status().as_u16(), |bytes| if bytes.is_ok() { 200 } else { 400 })
+    }
+
+    #[tokio::test]
+    async fn a_body_that_is_declared_too_large_is_not_asked_for() {
+        let unsent = axum::body::Body::from_stream(futures_util::stream::pending::<io::Result<Vec<u8>>>());
+        let request = Request::builder()
+            .header(EXPECT, "100-continue")
+            .header(CONTENT_LENGTH, MAX_BODY_BYTES + 1)
+            .body(unsent)
+            .unwrap();
+        assert_eq!(Body::<Bytes>::from_request(request, &()).await.err().unwrap().status(), 413);
     }
 
     #[tokio::test]
