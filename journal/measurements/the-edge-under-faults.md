@@ -5,7 +5,7 @@ So it shows what is right or wrong, and **says little of waits**.
 
 ## The set-up
 
-Two shards and governance, a standby, an archive, two gateways over HTTPS, and a refund service. Eight to sixteen example gates, in Rust and TypeScript, had riders come one after another.
+Two shards and governance, a standby, an archive, two gateways over HTTPS, and a refund service. Two to sixteen example gates, in Rust and TypeScript, had riders come one after another.
 Each rider had a wallet of its own. After `unknown` half tapped again there, a fifth went to another gate, and the rest left. Some gates went through a relay that recorded every request and answer, and could falsify or delay receipts.
 A flood offered three to four times the shards' rate, which was set to 200.
 
@@ -14,6 +14,7 @@ A flood offered three to four times the shards' rate, which was set to 200.
 | Faults, twice | each gateway killed; one paused, and both; one lying, and both; leaders killed; a shard stalled while a gateway and the refund service were killed; floods, one with a gateway killed; a validator replaced; buckets moved; governance paused; gates killed | 4,183 and 3,985 | 0 |
 | A roll from `054f3004` | old and new gates on old gateways; then the archive, each gateway, a flood, the validators seat by seat, `admin upgrade`, and all gateways paused | 2,658 | 0 |
 | nginx and haproxy, as shipped | each gateway stopped; one killed; one paused; a flood; the proxies restarted | 1,876 | 0 |
+| Old folders | old gates that owed four rides were killed, the network was upgraded, and new gates opened their folders; a flood | 95 | 0 |
 | Going home | a gateway paused, killed, and late by 600 ms | 3,504 | 0 |
 
 In the first run of faults and behind the proxies, the old Rust gate opened for nobody, since it does not trust a private certificate. It had plain HTTP in the others. That first run had no new Rust gate.
@@ -52,6 +53,8 @@ The price: a gate whose spare wins a race by chance, as when a leader changes, s
 
 **nginx passed on a body that was too large.** The gateway answered 413 and hung up, and nginx made that 502, which clients retry. It now refuses over 64 KB itself. haproxy passes the 413 on, or hangs up in mid-body.
 
+**curl never saw the 413 for a body of 3 MB.** The gateway said `100 Continue`, and then hung up on the upload. It now refuses at once. A caller without `Expect` is still read up to the limit, since an earlier close could reset its answer.
+
 ## The waits when a gateway returns
 
 [The guess](../decisions/the-whole-path.md#with-a-spare-that-is-kept-connected) was that the rush home causes the waits of over 500 ms. The rush is real and is gone, but **it is not shown to be that cause.**
@@ -79,5 +82,5 @@ The case `site-lost` of the scorecard, on a quiet machine, would settle it.
 | Orders dated 1, derived keys in a gap, the rolled upgrade's codes, the SDK's upgraded office | As strict for the new rules. Each case that left has a test of its refusal |
 | A new order of an account with old ones has an archive; a till's return in a shard that the archive lacks | Looser, as the promises now are. Both are in the manual |
 
-Not run: the Python SDK of `054f3004`, cards and holds at gates, a new gate on an old gate's folder, and curl itself.
+Not run: the Python SDK of `054f3004`, and cards and holds at gates. `curl --http1.0` fails over TLS, where only HTTP/1.1 is offered, as before.
 The flood's client had 30 and 179 connections reset in two runs with no kill. It was starved for longer than a handshake may take, but that was not traced.
