@@ -20,6 +20,8 @@ const REST_PER_BYTE: Duration = Duration::from_nanos(32);
 const MAX_REST: Duration = Duration::from_millis(100);
 /// For a snapshot that its validator's votes wait for.
 const ALL_RESTS_IF_AWAITED: Duration = Duration::from_millis(500);
+/// Each holds some megabytes. A disk that is further behind goes without the oldest, until the next snapshot.
+const MAX_WAITING_CHANGES: usize = 16;
 
 /// At most one segment and one snapshot are under way, and the validator bounds its reads.
 pub(crate) enum Task<D: Disk> {
@@ -95,7 +97,7 @@ impl<D: Disk> Worker<D> {
         let _ = rustix::process::nice(10);
 
         let (mut snapshot, mut changes) = (None::<Saving<D>>, None::<Saving<D>>);
-        let (mut waiting, mut rests_until) = (VecDeque::new(), Instant::now());
+        let (mut waiting, mut rests_until, mut is_snapshots_turn) = (VecDeque::new(), Instant::now(), true);
         loop {
             let task = match snapshot.is_some() || changes.is_some() {
                 true => self.queue.recv_timeout(rests_until.saturating_duration_since(Instant::now())),
@@ -123,7 +125,10 @@ impl<D: Disk> Worker<D> {
                     assert!(snapshot.is_none(), "only one snapshot is under way at a time");
                     snapshot = self.begin(next);
                 }
-                Ok(Task::Changes(next)) => waiting.push_back(next),
+                Ok(Task::Changes(next)) => {
+                    waiting.drain(..(waiting.len() + 1).saturating_sub(MAX_WAITING_CHANGES));
+                    waiting.push_back(next);
+                }
                 Ok(Task::DropChanges) => {
                     (changes, waiting) = Default::default();
                     if let Err(error) = store::prune_changes(&self.disk, Height(u64::MAX)) {
@@ -134,10 +139,11 @@ impl<D: Disk> Worker<D> {
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
-            // Changes are small and go first, but not ahead of a snapshot that votes wait for.
-            let is_awaited = snapshot.as_ref().is_some_and(|it| it.max_rest < MAX_REST);
-            let next = if changes.is_some() && !is_awaited { &mut changes } else { &mut snapshot };
+            // They take turns, since only a snapshot lets the log go. One that votes wait for has every turn.
+            let goes_first = snapshot.as_ref().is_some_and(|it| is_snapshots_turn || it.max_rest < MAX_REST);
+            let next = if changes.is_some() && !goes_first { &mut changes } else { &mut snapshot };
             if let Some(rested) = next.take_if(|_| rests_until <= Instant::now()) {
+                is_snapshots_turn = !rested.is_whole;
                 *next = self.go_on(rested, &mut rests_until);
             }
             while changes.is_none()
@@ -201,5 +207,39 @@ impl<D: Disk> Worker<D> {
         } else {
             tracing::warn!("the changes up to height {height} are not saved, so a restart is slower for now: {error}");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::shell::news_channel;
+    use chain::{Chain, Unsaved};
+    use protocol::{AlreadyChecked, Amount, Hash, Opening, Seat, ShardId, fixtures};
+    use store::MemoryDisk;
+
+    /// Only a snapshot lets the log go, so without one the disk fills.
+    #[test]
+    fn changes_that_come_faster_than_they_are_written_hold_no_snapshot_up() {
+        let genesis = fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }]);
+        let mut chain = Chain::from_genesis(genesis.into(), ShardId::GOVERNANCE, &[]).unwrap();
+        let mut unsaved = Unsaved::after(&chain);
+        let block = chain.draft(chain.tip(), chain.tip().time(), Seat::new(0)).finish();
+        let certificate = fixtures::finalize(&chain.insert(block).block().unwrap().header).certificate;
+        unsaved.add(&chain.finalize(&certificate.verify(chain.committee(), &AlreadyChecked).unwrap()));
+        let changes = unsaved.take(&chain, Default::default()).unwrap();
+
+        let ((waker, _news), disk) = (news_channel(), MemoryDisk::default());
+        let mut chores = Chores::new(disk.clone(), waker);
+        let flood = |chores: &mut Chores<_>| (0..100).for_each(|_| chores.give(Task::Changes(changes.clone())));
+        flood(&mut chores);
+        chores.give(Task::Snapshot(chain.snapshot().unwrap()));
+        let began = Instant::now();
+        while store::snapshots(&disk).unwrap().is_empty() {
+            assert!(began.elapsed() < Duration::from_secs(20), "the snapshot is never saved");
+            flood(&mut chores);
+            thread::sleep(Duration::from_millis(1));
+        }
+        chores.finish();
     }
 }
