@@ -10,3 +10,4 @@ No fix was tried. One would read them in the background, and say that it backfil
 **Test.** `a_start_does_not_read_all_the_log_that_an_archive_lacks`, in `processes/long_logs.rs`, is expected to fail. The two states have no test.
 
 **Mended.** A start reads the end of the log, and [a survey](../../decisions/saving-changes.md#the-log-that-is-not-read) the rest. The test is an ordinary one, and also requires that the rest is read. The two states are still held.
+At first it showed as ready meanwhile, [which was wrong](../../measurements/validators-under-faults.md#what-was-mended).

@@ -2,6 +2,8 @@
 
 use crate::admin::{self, admin};
 use crate::rig::{DEADLINE, Rig, SHARD, eventually, seat, seats_of};
+use client::Question;
+use protocol::wire::Reply;
 use protocol::{Height, PublicKey, SecretKey};
 use std::fs;
 use std::time::{Duration, Instant};
@@ -44,6 +46,19 @@ fn a_start_does_not_read_all_the_log_that_an_archive_lacks() {
     let (rig, size, read) = restart_with_a_long_log(vec![SecretKey::derived("archive", 0).public()]);
     assert!(read < size * 9 / 10, "it has read {read} of {size} bytes");
     eventually("it reads the rest afterwards", || log_bytes_read(&rig) > size * 9 / 10);
+
+    rig.kill([seat(6)]);
+    (10..14).for_each(|it| fs::remove_file(rig.network.data(seat(6)).join(format!("log-{it:012}"))).unwrap());
+    rig.restart([seat(6)]);
+    eventually("it is ready", || rig.status(seat(6)).is_ready());
+    rig.kill(seats_of(SHARD).take(6));
+    let mut from = Height(1);
+    while from < Height(2000) {
+        match rig.ask(seat(6), Question::Blocks(from)) {
+            Ok(Reply::Blocks { run, .. }) => from = run.certificate.block().height.next(),
+            other => panic!("it lacks the block of height {from}: {other:?}"),
+        }
+    }
 }
 
 #[test]

@@ -85,7 +85,7 @@ impl Subject for Watch {
                 status.final_time.since(now).as_secs()
             )),
             ValidatorState::Active | ValidatorState::Unseated if status.is_backfilling => {
-                Err("it is backfilling: it lacks older blocks that the archives still need".into())
+                Err("it is backfilling: it lacks, or has yet to read, older blocks that the archives still need".into())
             }
             ValidatorState::Active | ValidatorState::Unseated => Ok(()),
             other => Err(format!("it is {}", other.word())),

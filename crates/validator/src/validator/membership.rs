@@ -231,7 +231,7 @@ impl Validator {
     }
 
     /// N3: it has yet to read some of the blocks that the archives may need.
-    fn presumes_past(&self) -> bool {
+    pub(super) fn presumes_past(&self) -> bool {
         self.server.survey.as_ref().is_some_and(|survey| survey.covers(*self.unarchived().start()))
     }
 

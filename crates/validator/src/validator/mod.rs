@@ -473,7 +473,7 @@ impl Validator {
             pool: self.clients.pool.len() as u64,
             backlog: chain.backlog(),
             waits_for: self.replica.waits_for(),
-            is_backfilling: self.is_backfilling(),
+            is_backfilling: self.is_backfilling() || self.presumes_past(),
             floor: self.replica.floor_check(&self.blocks),
             may_leave_out_peers: self.replica.may_leave_out_peers(),
             refuses_transfers: chain.governance().is_none()
