@@ -93,7 +93,8 @@ function versionOf(receipt: AnyReceipt): number {
   if ("transfer" in receipt) return showsBalance(receipt) ? 4 : 5;
   const { action } = receipt.operation;
   const isKeyed = ("idempotency" in action && action.idempotency) || ("refund" in action && action.refund);
-  return isKeyed || "entries" in action ? 8 : 5;
+  const isShifted = action.kind === "authorize" && action.shiftMinutes !== undefined;
+  return isKeyed || isShifted || action.kind === "import" || action.kind === "control" ? 8 : 5;
 }
 
 /** From a receipt file, or a receipt's bare bytes. Throws `Invalid` if it is neither, or if its summary was altered. */

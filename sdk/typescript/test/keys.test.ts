@@ -53,6 +53,16 @@ test("a controller freezes an account, and gives it a key that alone pays", asyn
   assert.deepEqual([sdk.controlOf(owner.address, authorizations), authorizations[1]?.period], [due, 480n << 48n]);
 });
 
+test("the saved receipt of a change of control, or of a shifted card, asks for a reader of rules 8", async () => {
+  const committees = new sdk.Committees(client.genesis.directory.committees);
+  const card = { kind: "card", key: newKey().address, limit: 9n, periodS: 86_400, shiftMinutes: 480 } as const;
+  for (const action of [card, { kind: "set-controller", key: newKey().address } as const]) {
+    const ended = await submit(rider(41), action);
+    assert.ok(ended.outcome === "done");
+    assert.equal(JSON.parse(sdk.formatReceipt(ended.receipt, committees)).version, 8);
+  }
+});
+
 test("a reference stays a note", async () => {
   const fare = { to: merchant(0).address, amount: 5n, reference: "coffee" };
   for (const _ of [1, 2]) idIn(await submit(rider(2), { kind: "debit", ...fare }));
