@@ -51,7 +51,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 |---|---|---|---|
 | [known-10](clients/known-10-declined-after-a-top-up.md) | A card's fare is declined just after its top-up | **Fixed** under rules 6 while the top-up's shard is well or changes its leader. **Open** if it is down, or its credit takes over 5 s (or it is [silent for 50 ms](clients/ramps-7-a-stall-of-the-riders-shard.md) under a new leader), though P83 is only for a payer with a token. Review: a fix exists, which is to decline nobody while any shard is silent | [top_ups.rs](../../crates/cli/tests/processes/top_ups.rs) |
 | [K19](clients/k19-the-17th-top-up.md) | A token forgets the 17th top-up | **Fixed.** A token's text still misses a credit that is over ten minutes late, or from a fifth shard, and a receipt's balance is still no read. Those are **outside**: stated limits of promise 4 |  |
-| [K20](archive/K20-a-lost-write.md) | A lost write hides a transfer from a list | **Fixed,** for older rows too. Two lost writes that hit both copies, and a row that was lost before the upgrade, are **outside**: a stated limit of P82. Review: holds for any number of copies | [checksums.rs](../../crates/archive/tests/archive/checksums.rs) |
+| [K20](archive/K20-a-lost-write.md) | A lost write hides a transfer from a list | **Fixed,** for older rows too. Two lost writes that hit both copies, and a row that was lost before the upgrade, are **outside**: a stated limit of P82. Review: holds for any number of copies | checksums.rs |
 | [K21](archive/K21-first-movements.md) | A list lacks its first or last movements | **Fixed:** it says `unchecked`, or `damaged` by [K20](archive/K20-a-lost-write.md)'s second entries, which older rows get too |  |
 | [K22](archive/K22-a-flipped-bit-in-the-log.md) | A flipped bit goes unnoticed | **Fixed** for SQLite's log. A database without checksums is **outside**: a stated limit of P82, of which its archive warns |  |
 | [K23](archive/K23-a-lost-committee.md) | A lost committee lets old keys count | **Fixed** |  |

@@ -14,6 +14,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [overload.md](overload.md) | when a leader says `busy`, and what busy payers get |
 | [believing-busy.md](believing-busy.md) | when a client gives up a fare that is told `busy` |
 | [pacing.md](pacing.md) | when a leader makes its next block |
+| [one-controller.md](one-controller.md) | one pacer that noise does not fool |
 | [roomy.md](roomy.md) | where a fare's time goes on a machine with room, and what a brisk shard is forgiven |
 | [packed.md](packed.md) | rush hour on one machine: what fed its collapse, and why its targets are missed |
 | [packed-view-changes.md](packed-view-changes.md) | what a lost leader costs on a full machine; scheduling and syncs that gained nothing |
@@ -43,6 +44,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [health-reports.md](health-reports.md) | what governance believes, and from whom |
 | [maintenance.md](maintenance.md) | how long a host may be away before its keys are retired, and what operators sign |
 | [handover.md](handover.md) | moving buckets, with never two owners |
+| [crowded-buckets.md](crowded-buckets.md) | moving a crowded bucket in batches |
 | [charters.md](charters.md) | trusting the committee of a new or rescued shard |
 | [epochs.md](epochs.md) | why rejoins make nothing grow, who is evicted for them, and the sizes after a simulated year |
 | [retired-shards.md](retired-shards.md) | what an archive and a client may believe of a shard that has retired |
@@ -59,12 +61,14 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [cold-pages.md](cold-pages.md) | what a cold page costs: flat streams, code in huge pages, and the slabs and allocators that lost |
 | [warm-blocks.md](warm-blocks.md) | measuring to a third of a percent: the allocator that gained, and the many savings that did not |
 | [what-binds.md](what-binds.md) | a fare's cost by cause, beside its roofline, and why the aims for it are missed |
+| [cheap-blocks.md](cheap-blocks.md) | what a block's path can give, and why half the cost is missed |
 | [cold-code.md](cold-code.md) | saving processor time where the profile is flat |
 | [turns.md](turns.md) | fewer and shorter turns of the loop, and a trial of attestations that share the packets of blocks |
 | [log.md](log.md) | the log's format, and the path of a write |
 | [slow-syncs.md](slow-syncs.md) | which thread waits for a sync |
 | [quick-restarts.md](quick-restarts.md) | restarting with millions of wallets in three seconds |
 | [national-stalls.md](national-stalls.md) | what the national run waits for: snapshots that share one disk |
+| [saving-changes.md](saving-changes.md) | saving the accounts that changed, between rare snapshots |
 | [one-sync.md](one-sync.md) | one sync for each write, with a copy in the end mark |
 | [links.md](links.md) | TLS links, and the node's loop |
 | [fleet.md](fleet.md) | setting up and supervising 343 processes |
@@ -99,6 +103,8 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [idempotency-keys.md](idempotency-keys.md) | keys and refunds in the ledger, and who pays for their rows |
 | [paying-by-keys.md](paying-by-keys.md), [keys-in-the-sdks.md](keys-in-the-sdks.md) | how the command, the back office and the SDKs use them |
 | [keys-after-a-recovery.md](keys-after-a-recovery.md) | what an export carries of keys and refunds |
+| [what-the-fingerprints-cannot-tell.md](what-the-fingerprints-cannot-tell.md) | orders and refunds from before the keys |
+| [keys-and-control.md](keys-and-control.md) | changing a key, freezing an account, and the trial balance |
 | [open-or-reverse.md](open-or-reverse.md) | a gate opens on a receipt, or the fare is refunded |
 | [credits-in-files.md](credits-in-files.md) | history files keep a credit's place, so that an export guesses nothing |
 | [control-totals.md](control-totals.md) | a control total, in place of guesses at what a cell looks like |
@@ -110,7 +116,19 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [storms-of-handshakes.md](storms-of-handshakes.md) | storms of TLS handshakes |
 | [a-full-access-key.md](a-full-access-key.md) | an access key with too many holders |
 | [stops-renewals-and-proxies.md](stops-renewals-and-proxies.md) | stops, renewals, readiness and proxies |
+| [a-quick-gate.md](a-quick-gate.md) | a kept connection, a warm spare and an unchanged directory |
+| [one-http-server.md](one-http-server.md) | one server, and what a connection costs |
+| [ballots-for-many-gateways.md](ballots-for-many-gateways.md) | who gets direct ballots, and the relay that lost |
+| [overload-at-the-edge.md](overload-at-the-edge.md) | refusing a shard's excess at the gateway |
 | [the-whole-path.md](the-whole-path.md) | gates on HTTPS, lost gateways and archives in the lab, and what they first showed |
+
+| History | |
+|---|---|
+| [the-record.md](the-record.md) | validators wait for immutable files, and not for a database |
+| [index-engine.md](index-engine.md) | the index's engine |
+| [index-readers.md](index-readers.md) | how readers reach an embedded index |
+| [migrating-from-sql.md](migrating-from-sql.md) | from SQLite and PostgreSQL to the record |
+| [all-events.md](all-events.md) | one feed of all events |
 
 | Testing | |
 |---|---|

@@ -28,3 +28,9 @@ Runs, in full and with their failures. Today's figures are in [the benchmarks](.
 | [gates-under-faults.md](gates-under-faults.md) | an independent test of both gates, the refund service and the console |
 | [edge-and-answers.md](edge-and-answers.md) | an independent test of proxies, exit codes, tables and exports |
 | [rolled-upgrade.md](rolled-upgrade.md) | a network of `054f3004`, rolled and upgraded under load |
+| [validators-under-faults.md](validators-under-faults.md) | an independent test of saved changes, restarts and the pacer |
+| [history-under-faults.md](history-under-faults.md) | an independent test of the record, the index and the migration |
+| [the-edge-under-faults.md](the-edge-under-faults.md) | an independent test of spares, shedding and the one server |
+| [control-under-faults.md](control-under-faults.md) | an independent try at spending from a frozen account |
+| [the-whole-path-together.md](the-whole-path-together.md) | packed and deployed with all of that, and what binds them |
+| [what-checks-each-promise.md](what-checks-each-promise.md) | which test or run stands behind each guarantee |
