@@ -45,6 +45,7 @@ pub struct Gate {
 
 impl Gate {
     pub fn open(args: GateArgs) -> Result<Self> {
+        crate::signer_command::set_timeout(args.timeout);
         Ok(Self::of(Network::open(&args.network.dir)?, args.state, args.timeout))
     }
 

@@ -4,18 +4,25 @@ use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result, bail, ensure};
 use client::ErrorCode;
 use protocol::{PublicKey, SecretKey, Signature};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{OnceLock, mpsc};
+use std::time::Duration;
 
 /// With whether errors are to be JSON.
 static PROGRAM: OnceLock<(PathBuf, bool)> = OnceLock::new();
+static TIMEOUT: OnceLock<Duration> = OnceLock::new();
 static HAS_SIGNED: AtomicBool = AtomicBool::new(false);
 
 pub fn set(program: PathBuf, terminal: &Terminal) {
     PROGRAM.get_or_init(|| (program, terminal.is_json()));
+}
+
+/// For each signature. Without one the program may take any time, as when an operator types a PIN.
+pub fn set_timeout(timeout: Duration) {
+    TIMEOUT.get_or_init(|| timeout);
 }
 
 /// The key in a file, or the signer command's if `name` is an address or a public key.
@@ -54,14 +61,22 @@ fn sign(program: &Path, public: PublicKey, message: &[u8]) -> Result<Signature> 
     let mut input = tempfile::NamedTempFile::new()?;
     input.write_all(message)?;
     let mut command = Command::new(program);
-    let output = command.arg(public.to_string()).stdin(input.reopen()?).stderr(Stdio::inherit()).output()?;
-    ensure!(output.status.success(), "it ended with {}", output.status);
-    let as_hex = || str::from_utf8(&output.stdout).ok()?.trim().parse().ok();
-    let Some(signature) = output.stdout[..].try_into().ok().map(Signature).or_else(as_hex) else {
-        bail!(
-            "it must print a signature of 64 bytes, raw or in hexadecimal, and printed {} bytes",
-            output.stdout.len()
-        );
+    let mut child = command.arg(public.to_string()).stdin(input.reopen()?).stdout(Stdio::piped()).spawn()?;
+    let (mut pipe, (sender, answer)) = (child.stdout.take().expect("it is piped"), mpsc::channel());
+    std::thread::spawn(move || {
+        let mut printed = Vec::new();
+        drop(sender.send(pipe.read_to_end(&mut printed).map(|_| printed)));
+    });
+    let timeout = TIMEOUT.get().copied().unwrap_or(Duration::MAX);
+    let Ok(printed) = answer.recv_timeout(timeout) else {
+        child.kill()?;
+        bail!("it did not answer within the --timeout of {timeout:?}");
+    };
+    let (printed, status) = (printed?, child.wait()?);
+    ensure!(status.success(), "it ended with {status}");
+    let as_hex = || str::from_utf8(&printed).ok()?.trim().parse().ok();
+    let Some(signature) = printed[..].try_into().ok().map(Signature).or_else(as_hex) else {
+        bail!("it must print a signature of 64 bytes, raw or in hexadecimal, and printed {} bytes", printed.len());
     };
     let verifier = aws_lc_rs::signature::UnparsedPublicKey::new(&aws_lc_rs::signature::ED25519, public.0);
     ensure!(

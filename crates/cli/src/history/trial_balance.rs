@@ -82,7 +82,8 @@ impl Books {
         Ok(())
     }
 
-    fn add_reserve(&mut self, reserve: Address, reader: &Reader) -> Result<()> {
+    /// False if the archive has no movement of it, and so does not know its balance.
+    fn add_statement(&mut self, reserve: Address, reader: &Reader) -> Result<bool> {
         let (span, token) = (self.day.start - SKEW..calendar::now() + SKEW, reader.gate.token()?);
         let mut statement = reader.patiently(|| reader.archive.statement(reserve, span.clone(), &token))?;
         while let Some(piece) = reader.patiently(|| statement.next_as(Layout::JsonLines))? {
@@ -91,15 +92,18 @@ impl Books {
                 match line.kind.as_str() {
                     "debit" | "credit" => self.add_movement(&line)?,
                     "opening" => {
-                        let balance =
-                            line.balance.with_context(|| format!("the archive has no movement of {reserve}"))?;
-                        self.cuts.iter_mut().for_each(|cut| cut.held += i128::from(balance));
+                        let Some(balance) = line.balance else { return Ok(false) };
+                        self.add_opening(balance);
                     }
                     _ => {}
                 }
             }
         }
-        reader.remember(statement.token())
+        reader.remember(statement.token()).map(|()| true)
+    }
+
+    fn add_opening(&mut self, balance: u64) {
+        self.cuts.iter_mut().for_each(|cut| cut.held += i128::from(balance));
     }
 }
 
@@ -121,7 +125,16 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             return Ok(Code::Unknown);
         };
         let mut books = Books { day, reserves: reserves.clone(), cuts: Default::default(), issued: 0, redeemed: 0 };
-        reserves.into_iter().try_for_each(|reserve| books.add_reserve(reserve, reader))?;
+        for reserve in reserves {
+            if books.add_statement(reserve, reader)? {
+                continue;
+            }
+            // The next statement includes all that this reading has seen. If that is empty too, the balance never changed.
+            let Some(read) = crate::balance::read(&reader.gate, reserve, terminal)? else { return Ok(Code::Unknown) };
+            if !books.add_statement(reserve, reader)? {
+                books.add_opening(read.balance().0);
+            }
+        }
         let is_closed = progress.iter().all(|it| it.has_closed(span.end));
         show(&books, genesis.supply().0.into(), is_closed, terminal)
     })

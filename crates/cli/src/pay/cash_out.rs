@@ -8,8 +8,9 @@ use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::Result;
 use clap::builder::NonEmptyStringValueParser;
-use client::new_operation;
-use protocol::{AccountAction, Amount, Idempotency, IdempotencyKey, Leg, Pay, Reference};
+use client::{ErrorCode, Submission, new_operation};
+use protocol::{AccountAction, Amount, Idempotency, IdempotencyKey, Leg, Pay, Reference, SignedOperation};
+use serde_json::json;
 use std::path::PathBuf;
 
 const EXAMPLES: &str = "\
@@ -58,13 +59,22 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let gate = Gate::open(args.gate)?;
     let ((account, key), network) = (args.from.open(args.account, gate.genesis())?, gate.genesis().network);
     let (payee, sender) = (args.to.payee(gate.genesis())?, Sender::new(&gate, args.receipt, &args.database, terminal)?);
-    let sign = |action| new_operation(network, account, key.public(), action).sign(&key).into();
+    let sign = |action| new_operation(network, account, key.public(), action).sign(&key);
+    let payment = |amount| {
+        let leg = Leg { payee, amount, reference: args.reference.clone().unwrap_or_default() };
+        let debit = Order::of_owner(network, (account, &key), leg).debit;
+        let idempotency = Idempotency::new(IdempotencyKey::of_text(&args.idempotency_key));
+        sign(Pay { idempotency, all: args.amount.is_none(), debit }.into())
+    };
+    let closes = match args.close_authorizations {
+        true => is_payable(payment(Amount::ZERO), &gate, terminal)?,
+        false => Some(false),
+    };
+    let Some(closes) = closes else { return Ok(Code::Unknown) };
     let amount = match args.amount {
         Some(amount) => amount,
         None => loop {
             let Some(read) = crate::balance::read(&gate, account, terminal)? else { return Ok(Code::Unknown) };
-            // A frozen account would lose its cards, and pay nothing.
-            let closes = args.close_authorizations && !read.control().is_some_and(|it| it.is_frozen);
             let Some(open) = read.authorizations().iter().find(|it| closes && !it.reserve) else {
                 let locked = read.balance().0 - read.available().0;
                 if locked > 0 {
@@ -77,16 +87,25 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             };
             let mut closer = Sender::new(&gate, None, &args.database, terminal)?;
             closer.shown = Shown::Nothing;
-            match closer.send_new(sign(AccountAction::Close(open.id)), None, true)? {
+            match closer.send_new(sign(AccountAction::Close(open.id)).into(), None, true)? {
                 Code::Done => {}
                 code => return Ok(code),
             }
         },
     };
-    let leg = Leg { payee, amount, reference: args.reference.unwrap_or_default() };
-    let (debit, idempotency) = (
-        Order::of_owner(network, (account, &key), leg).debit,
-        Idempotency::new(IdempotencyKey::of_text(&args.idempotency_key)),
-    );
-    sender.send_new(sign(Pay { idempotency, all: args.amount.is_none(), debit }.into()), None, true)
+    sender.send_new(payment(amount).into(), None, true)
+}
+
+/// A repeat or a refusal must close no card. The ledger denies a payment of nothing wherever it would deny the real one, and
+/// otherwise declines it. None if no proof comes, which it has then told the user.
+fn is_payable(of_nothing: SignedOperation, gate: &Gate, terminal: &Terminal) -> Result<Option<bool>> {
+    let (code, why) = match gate.connected(async |client| client.submit(of_nothing, gate.patience).await)? {
+        Submission::Declined(_) => return Ok(Some(true)),
+        Submission::Unknown(why) => (ErrorCode::from(why), why.to_string()),
+        Submission::Expired(_) => (ErrorCode::Expired, "the shard answered too late".into()),
+        _ => return Ok(Some(false)),
+    };
+    let text = format!("unknown: {why}. Run the same command again, which can never pay twice.");
+    terminal.result(json!({ "outcome": "unknown", "code": code, "reason": why }), text);
+    Ok(None)
 }

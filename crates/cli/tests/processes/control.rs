@@ -105,15 +105,26 @@ fn the_trial_balance_has_what_was_topped_up_and_cashed_out_once_and_a_file_refun
         run(&rig, "pay --from m1 --to m2 --amount 77 --idempotency-key between", 0);
     }
     assert_eq!(run(&rig, &format!("balance {far}"), 0)["balance"], 0);
+    // Neither a repeat nor a refusal closes a card that came later.
+    run(&rig, &format!("card issue --owner {far} --deposit-from w999 --key {} --limit 8", near.address()), 0);
+    for (reserve, code) in [("m2", 0), ("m1", 3)] {
+        run(
+            &rig,
+            &format!("cash-out --from {far} --to {reserve} --close-authorizations --idempotency-key bank-9"),
+            code,
+        );
+        assert_eq!(run(&rig, &format!("authorizations {far}"), 0)["authorizations"][0]["limit"], 8);
+    }
     // So that the day does not end while this runs.
     let start = archive::calendar::show(now() - Duration::from_secs(12 * 3600));
+    // Nothing has moved to or from m3.
     let books =
-        run(&rig, &format!("trial-balance {} --day-starts {} --reserve m1 m2", &start[..10], &start[11..16]), 0);
+        run(&rig, &format!("trial-balance {} --day-starts {} --reserve m1 m2 m3", &start[..10], &start[11..16]), 0);
     let figure = |name: &str| books[name].as_u64().unwrap();
     assert_eq!(["issued", "redeemed", "in_transit"].map(figure), [4005, 2305, 0]);
     assert_eq!((figure("outstanding") - figure("outstanding_before"), &books["outcome"]), (1700, &json!("so far")));
-    let held = ["m1", "m2"].map(|it| run(&rig, &format!("balance {it}"), 0)["balance"].as_u64().unwrap());
-    assert_eq!(figure("in_reserve"), held[0] + held[1]);
+    let held = ["m1", "m2", "m3"].map(|it| run(&rig, &format!("balance {it}"), 0)["balance"].as_u64().unwrap());
+    assert_eq!(figure("in_reserve"), held.iter().sum::<u64>());
 
     let fares = Vec::from_iter((0..700).map(|it| rig.fare(fleet::Derived::Wallet(it), Merchant(0), 50)));
     assert!(rig.pay(&fares).iter().all(|it| it.word() == "paid"));

@@ -55,6 +55,8 @@ fn a_key_in_an_hsm_pays_controls_and_issues_credentials() {
         write_script(&rig, name, &format!("#!/bin/sh\n{does}\n"));
         refuses(&format!("{pay} --signer-command ./{name}"), why);
     }
+    write_script(&rig, "hung", "#!/bin/sh\nexec sleep 60\n");
+    refuses(&format!("{pay} --signer-command ./hung --timeout 1"), "did not answer");
     assert_eq!(run(&rig, &format!("{pay} --signer-command ./hsm"), 0)["balance"], 60);
 
     run(&rig, &format!("account open --key w0 --controller {address}"), 0);
