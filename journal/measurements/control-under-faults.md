@@ -39,6 +39,8 @@ No money was wrong.
 4. **A hold that a card made for its own key pays while the account is frozen.** The ledger cannot tell it from one for an operator. The manual now says so.
 5. **Not mended:** a frozen account's unkeyed payment says "too little is available", with a warning on standard error that names the freeze. Its JSON has only `declined`.
 
+With those mended, the run under load was repeated, with 30 killed cash-outs during it: 3,614 paid before, none of 6,351 after, all balances exact, and the audit balanced.
+
 Reading the rules showed no way round them, beyond the holds that [the design](../decisions/keys-and-control.md#holds) lets stand.
 
 Not tried: a rescue, a recovery that loses blocks, a real HSM, the new SDKs' calls, and the time of 100,000 refunds.
