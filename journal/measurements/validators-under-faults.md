@@ -40,12 +40,15 @@ After the mends, and with the controller:
 | Run | What happened | Receipts checked |
 |---|---|---|
 | Harm and crowded, seed 4 | 46 restarts, and 104 buckets moved | 22,672 |
+| Holes in a long log | segments were deleted, cut or flipped. Each validator was ready after 13 to 18 s, and a new archive followed from height 0 | 30,265 |
+| Roll | as before, but the load ended before the upgrade | 75,018 |
+| Four restarts beside a running archive | each was ready after 12 to 14 s | 22,099 |
 
 ## What was mended
 
 **A validator said that it was ready before it had read its old log.** The runbook says to wait for 7/7 before touching the next disk, and `roll` does so. The survey begins after ten seconds, so two or three validators had the same hole at once
 while the shard showed 7/7. With a log that takes minutes to read, all seven could have lost blocks that no archive had. Now it shows as backfilling until it has read the blocks that the archives lack.
-The price: while the archives are far behind, a roll waits for each survey, which takes 10 s and 17 s for each GB. `long_logs.rs` now deletes old segments, waits for ready, kills the six peers and asks for the blocks. Before, it was refused.
+The price: a roll waits for each survey, which takes 10 s and, at its pace, 17 s for each GB. We guessed that an archive which keeps up would spare it that, and one run showed otherwise. The likely cause is that an archive signs late, and repeats its word only every 30 s. `long_logs.rs` now deletes old segments, waits for ready, kills the six peers and asks for the blocks. Before, it was refused.
 
 **Changes could hold a snapshot up for ever.** They always went first, and queued without a bound. On a disk that writes them more slowly than they come, no snapshot would end, the log would fill the disk, and the queue the memory.
 Now the two take turns, and at most 16 wait. A unit test in `chores.rs` failed before. Real processes did not show it here, even with changes after every block.
