@@ -40,6 +40,7 @@ No money was wrong.
 5. **Not mended:** a frozen account's unkeyed payment says "too little is available", with a warning on standard error that names the freeze. Its JSON has only `declined`.
 
 With those mended, the run under load was repeated, with 30 killed cash-outs during it: 3,614 paid before, none of 6,351 after, all balances exact, and the audit balanced.
+The trial balance with money in transit was repeated too, on the rewritten archive and with an idle reserve, and was exact.
 
 Reading the rules showed no way round them, beyond the holds that [the design](../decisions/keys-and-control.md#holds) lets stand.
 
