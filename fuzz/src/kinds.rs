@@ -158,7 +158,7 @@ fn authorized() -> (Address, Vec<Authorization>) {
 }
 
 /// The outcomes that only operations have, and records on their way to another shard.
-fn parcels() -> [Parcel; 7] {
+fn parcels() -> [Parcel; 9] {
     let settled = Settlement { balance: PayerBalance::Withheld, ..SAMPLES.receipts[0].settlement };
     let outcomes =
         [settled.outcome, Outcome::Declined, Outcome::Expired, Outcome::Done, Outcome::Denied(Denial::Lapsed)];
@@ -171,12 +171,15 @@ fn parcels() -> [Parcel; 7] {
     };
     let rows = operations().iter().flat_map(|it| Row::written_by((&it.operation).into(), fixtures::START)).collect();
     let fingerprints = Parcel::Fingerprints(vec![fingerprints()]);
+    let (address, records) = authorized();
     [
         Parcel::Accounts(Vec::new()),
         Parcel::Authorizations(vec![authorized()]),
         memory,
         fingerprints,
         Parcel::Rows { rows, swept: Day(1) },
+        Parcel::Copies(vec![AccountCopy { address, balance: Amount(1), records }]),
+        Parcel::Claim(address.bucket(), Amount(1)),
         title(None),
         title(Some(Second::of(fixtures::START))),
     ]
