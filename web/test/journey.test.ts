@@ -85,8 +85,9 @@ test("a tap in whose receipt is withheld makes one hold, through a reload", NEED
   await page.unrouteAll({ behavior: "ignoreErrors" });
   await page.reload();
   assert.equal(await press("Tap in"), "Open: tapped in");
+  await shows({ Available: "9,090", "The card's limit": "8,100" });
   assert.equal(await press("Tap out"), "Open: tapped out");
-  await shows({ Available: "9,575", "The card's limit": "8,100" });
+  await shows({ Available: "9,575", "The card's limit": "8,580" });
 });
 
 test("a tap out whose receipt is withheld ends as paid, and not as denied", NEEDS_CHROMIUM, async (context) => {
@@ -158,7 +159,7 @@ test("a second tab learns of each step, and calls no hold paid", NEEDS_CHROMIUM,
   await shows({ Held: "900" }, tab);
   assert.equal(await press("Tap out"), "Open: tapped out");
   await tab.getByText("Tapped out, in another tab").waitFor();
-  await shows({ Held: "0", Balance: "9,580", "The card's limit": "8,100" }, tab);
+  await shows({ Held: "0", Balance: "9,580", "The card's limit": "8,580" }, tab);
   assert.equal(await press("Report the card lost"), "Card replaced");
   await shows({ "The card's limit": "9,000" }, tab);
   await tab.getByRole("button", { name: "Try the lost card", disabled: false }).waitFor();
