@@ -4,7 +4,7 @@ use crate::maintenance::stay_away;
 use crate::network::{A, GATE, Network, Setting, millis, secs, standby};
 use protocol::wire::{Archived, CatchUp, ConsensusMessage, FinalRun, Membership, PeerMessage, Request};
 use protocol::{Action, Block, Condition, Epoch, Height, PublicKey, SecretKey, codec, fixtures};
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -268,25 +268,32 @@ fn old_keys_cannot_change_the_last_block_of_a_run_that_fits_its_hole() {
     let newcomer = network.state().spares()[0].key;
     let is_old = |block: &Arc<Block>| block.header.epoch == Epoch(0);
     let true_blocks: Vec<_> = network.machines[&keys[6]].disk.blocks().filter(is_old).collect();
-    // The first committee's last block is asked of the liars until they have answered.
-    let (has_lied, mut forged) = (Rc::new(Cell::new(0)), (**true_blocks.last().unwrap()).clone());
+    // The others' old blocks are lost until each liar has lied about a hole whose top is the first committee's last block.
+    let (have_lied, mut forged) = (Rc::new(RefCell::new(BTreeSet::new())), (**true_blocks.last().unwrap()).clone());
     forged.header.state.0[0] ^= 1;
-    let (lies, forged) = (has_lied.clone(), Arc::new(forged));
+    let (liars, forged, mut hole_top) = (have_lied.clone(), Arc::new(forged), None);
     let (certificate, lie) = (fixtures::finalize(&forged.header).certificate, forged.clone());
     network.meddle(move |from, to, message| match message {
+        PeerMessage::CatchUp(CatchUp::WantPast { top, .. }) if from == newcomer => {
+            hole_top = *top;
+            true
+        }
         PeerMessage::CatchUp(CatchUp::Past(run)) if to == newcomer && is_old(&run.blocks[0]) => {
             let is_liar = keys[3..5].contains(&from);
             if is_liar && run.certificate.block().height == lie.header.height {
                 (*run.blocks.last_mut().unwrap(), run.certificate) = (lie.clone(), certificate.clone());
-                lies.set(lies.get() + 1);
+                if hole_top == Some(lie.header.height) {
+                    liars.borrow_mut().insert(from);
+                }
             }
-            is_liar || lies.get() >= 6
+            is_liar || liars.borrow().len() == 2
         }
         _ => true,
     });
     network.carry_out(Action::Replace { validator: keys[5], standby: None });
     let held: Vec<_> = network.machines[&newcomer].disk.blocks().collect();
-    assert!(has_lied.get() > 0 && !held.contains(&forged), "it holds a false block");
+    assert!(!held.contains(&forged), "it holds a false block");
+    assert_eq!(have_lied.borrow().len(), 2, "a liar's run did not fit the hole");
     assert!(true_blocks.iter().all(|block| held.contains(block)));
 }
 

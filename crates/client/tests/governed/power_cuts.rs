@@ -2,9 +2,10 @@
 
 use crate::network::{A, B, GOV, Network, Setting, millis, secs, standby};
 use protocol::wire::{ConsensusMessage, PeerMessage, Relay};
-use protocol::{Action, Entry, Order, PublicKey, ShardId, StreamEntry, fixtures};
+use protocol::{Action, Entry, Epoch, Order, PublicKey, ShardId, StreamEntry, fixtures};
 use std::cell::Cell;
 use std::rc::Rc;
+use validator::Input;
 
 fn start() -> Network {
     let mut network = Network::start(Setting::paused(1, 1));
@@ -22,11 +23,14 @@ fn is_rejoin(message: &PeerMessage) -> bool {
     matches!(message, PeerMessage::Forward(it) if matches!(it[..], [Entry::Rejoin(_)]))
 }
 
+fn is_order_to_seat(message: &PeerMessage) -> bool {
+    let is_seat = |it: &StreamEntry| matches!(it, StreamEntry::Order(it) if matches!(**it, Order::Seat { .. }));
+    matches!(message, PeerMessage::Relay(Relay::Slice(it)) if it.entries.iter().any(is_seat))
+}
+
 /// The order is held back until the caller meddles otherwise.
 fn cut_power_as_the_order_is_on_its_way(network: &mut Network, validator: PublicKey) {
-    let is_seat = |it: &StreamEntry| matches!(it, StreamEntry::Order(it) if matches!(**it, Order::Seat { .. }));
-    network
-        .meddle(move |_, _, it| !matches!(it, PeerMessage::Relay(Relay::Slice(it)) if it.entries.iter().any(is_seat)));
+    network.meddle(|_, _, it| !is_order_to_seat(it));
     network.order(Action::Replace { validator, standby: None });
     network.until("the seat is to change", |it| it.state().seatings()[0].ordered);
     network.wait(millis(100));
@@ -135,9 +139,25 @@ fn two_liars_cannot_stop_the_shard_by_a_change_of_keys_that_overtakes_the_rejoin
         let first = network.committee(A).keys();
         let liars = [first[1], first[2]];
         cut_power_as_the_order_is_on_its_way(&mut network, first[4]);
-        network.meddle(move |_, to, it| !(liars.contains(&to) && is_rejoin(it)));
+        let order = Rc::new(Cell::new(None));
+        let its_order = order.clone();
+        network.meddle(move |from, to, message| {
+            if liars.contains(&to) && is_order_to_seat(message) {
+                its_order.set(Some((from, to, message.clone())));
+            }
+            let (true, PeerMessage::Forward(entries)) = (liars.contains(&to), message) else { return true };
+            entries.retain(|it| !matches!(it, Entry::Rejoin(_)));
+            !entries.is_empty()
+        });
+        // The leader's own rejoin ends an epoch. An honest one would then drop the order, and wait for it to come again.
+        network.until("the leader has rejoined", |network| network.committee(A).epoch > Epoch(0));
+        if let Some((from, to, order)) = order.take() {
+            network.give(to, Input::Message(from, order), millis(1));
+        }
         network.until("the seat has changed hands", |network| network.committee(A).keys() != first);
         network.wait(millis(5));
+        let is_in_doubt = |key| network.validator(key).unwrap().replica().voting().is_in_doubt();
+        assert!([0, 3, 5, 6].into_iter().all(|seat| is_in_doubt(first[seat])), "a rejoin was not overtaken");
         network.kill(liars);
         assert_goes_on_with_the_newcomer(&mut network, A, "overtaken");
     });
