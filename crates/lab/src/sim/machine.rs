@@ -65,6 +65,8 @@ pub struct Machine {
     pub acquaintances: Acquaintances,
     pub backup: Option<(MemoryDisk, Acquaintances)>,
     pub taint: Taint,
+    /// How many files of changes have had a bit flipped. They stay on the disk after a rejoin has ended its taint.
+    pub damaged_changes: usize,
     pub fate: Fate,
     /// How many microseconds its calendar is ahead.
     pub skew: i64,
@@ -138,6 +140,7 @@ impl Machine {
             acquaintances: Acquaintances::default(),
             backup,
             taint,
+            damaged_changes: 0,
             fate,
             skew: 0,
             has_power: true,

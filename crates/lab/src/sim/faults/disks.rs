@@ -146,7 +146,10 @@ pub fn damage(world: &mut World, victim: usize) {
     };
     let used: Vec<_> = (0..file.pages().expect("it is open")).filter(is_used).collect();
     match world.rng.choice(used).filter(|_| world.rng.u8(..4) > 0) {
-        Some(page) => disk.flip_bit(&name, page * PAGE_BYTES as u64 * 8 + world.rng.u64(..2048)),
+        Some(page) => {
+            world.machines[victim].damaged_changes += usize::from(name.starts_with("changes-"));
+            disk.flip_bit(&name, page * PAGE_BYTES as u64 * 8 + world.rng.u64(..2048))
+        }
         None => drop(disk.remove(&name)),
     }
 }
