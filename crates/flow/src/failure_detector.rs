@@ -159,15 +159,21 @@ impl FailureDetector {
         match pressure {
             _ if !self.may_seem_busy() => self.max_unannounced(),
             Pressure::Low => self.least_timeout / 4,
-            Pressure::Moderate => self.least_timeout / 2 + self.worst_delay().max(self.least_timeout / 12),
-            Pressure::High => self.least_timeout / 2 + (self.worst_delay() * 2).max(self.least_timeout / 12),
+            Pressure::Moderate => self.least_timeout / 2 + self.shared_delay().max(self.least_timeout / 12),
+            Pressure::High => self.least_timeout / 2 + (self.shared_delay() * 2).max(self.least_timeout / 12),
         }
     }
 
     /// As leader: for how long we may keep a final certificate to ourselves.
     pub fn max_unannounced(&self) -> Duration {
-        let busy = heartbeat_interval(self.least_timeout) + self.worst_delay() * 3;
+        let busy = heartbeat_interval(self.least_timeout) + self.shared_delay() * 3;
         if self.may_seem_busy() { busy } else { heartbeat_interval(self.grace() / 2) }
+    }
+
+    /// As leader: the delay that we count on followers to allow for. While blocks are in flight they meet it too.
+    /// Once all are final they may forget it before we do.
+    fn shared_delay(&self) -> Duration {
+        if self.unfinished.is_empty() { Duration::ZERO } else { self.worst_delay() }
     }
 
     /// What each of our last few ballots has taken to reach the disk.

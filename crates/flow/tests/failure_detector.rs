@@ -88,10 +88,32 @@ fn a_leaders_margin_grows_with_the_delays_that_all_meet() {
         follower.vote(delay);
         follower.follow(100, 10);
         let borne = follower.wait(false).1;
+        follower.vote(0);
         (borne, borne - follower.detector.max_silence(pressure).as_millis() as u64)
     };
     assert_eq!([0, 10, 30].map(|delay| borne_and_margin(Pressure::Low, delay)), [(45, 30), (70, 55), (150, 135)]);
     assert_eq!([0, 10, 30].map(|delay| borne_and_margin(Pressure::High, delay)), [(45, 10), (70, 20), (150, 60)]);
+}
+
+#[test]
+fn a_leader_with_no_block_in_flight_counts_on_no_delay_that_its_followers_may_have_forgotten() {
+    let mut just_started = Follower::new(0, 10);
+    just_started.detector = FailureDetector::new(ms(60), just_started.now);
+    just_started.follow(2_000, 10);
+    let mut delayed = Follower::new(0, 10);
+    delayed.vote(30);
+    delayed.follow(100, 10);
+    let borne = ms(Follower::new(0, 10).wait(false).1);
+    let mut calm = Follower::new(0, 10);
+    calm.vote(0);
+    let finality_borne = ms(calm.wait(true).1);
+    for leader in [just_started, delayed] {
+        assert!(leader.detector.max_unannounced() <= finality_borne / 2);
+        for pressure in [Pressure::Low, Pressure::Moderate, Pressure::High] {
+            let silence = leader.detector.max_silence(pressure);
+            assert!(silence + ms(10) <= borne, "{pressure:?}: silent for {silence:?}, and borne for {borne:?}");
+        }
+    }
 }
 
 #[test]
