@@ -637,6 +637,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [Fares that are kept after an outage have honest leaders deposed (stops-x40)](stops/stops-x40-growth-after-an-outage.md)
 - [Leaders pile up on a few servers (K48)](stops/K48-leaders-pile-up.md)
 - [A standby asks only the one peer that is silent](stops/a-standby-asks-only-a-silent-peer.md)
+- [An idle leader outwaits its followers](stops/an-idle-leader-outwaits-its-followers.md)
 - [One slow sync lengthens the wait for a paused leader (K59)](stops/K59-a-slow-sync-lengthens-the-timeout.md)
 - [Copies of credits choke a slow link between two shards (vaults-2)](stops/vaults-2-copies-of-credits-choke-a-slow-link.md)
 
