@@ -353,6 +353,21 @@ fn while_a_shard_is_rescued_from_its_genesis_between_snapshots() {
 /// G2, G5: the survivors know their shard only by its warrant, and the standbys start from no accounts at all.
 #[test]
 fn while_an_added_shard_is_rescued_from_its_genesis() {
-    let arrange = World::add_a_shard_and_strike_it;
+    /// As in the other rescues, the standbys are ready when the shard is marked as stalled. Hiring them only then takes
+    /// a second of the storm, before the first crash point.
+    fn hire_once_it_is_struck(world: &mut World, mut wanted: usize) {
+        if world.storm.disaster.is_some() && !world.has_commanded() {
+            let action = world.hire().expect("there is room for a standby");
+            world.command(action);
+            wanted -= 1;
+        }
+        if wanted > 0 {
+            world.agenda.after(ms(100), move |world| hire_once_it_is_struck(world, wanted));
+        }
+    }
+    let arrange = |world: &mut World| {
+        world.add_a_shard_and_strike_it();
+        hire_once_it_is_struck(world, 4);
+    };
     Scenario { mix: quiet(1, 7), arrange, ..rescue_from_the_genesis() }.survives_every_crash();
 }
