@@ -12,3 +12,16 @@ From independent testers, and from reading while other bugs were mended. Each wa
 | Operators | Seen, and not traced: a second `admin rescue` just after the first seems to use four more standbys. |
 | Tills | A return that was signed under rules 5 has no number, and may cross a refund just as `admin upgrade` ends |
 | Console | `keepAsking` catches no errors |
+
+## After the one controller, the record and the index
+
+Found while the suites were brought back to passing. None has a test.
+
+- **Waiting slices are dropped at the end of an epoch,** in `Relay::begin_view`, even if the same leader goes on. That cost one of governance's orders a second, and could cost credits as much.
+- **An added shard's first slice is sent before its standbys know their seats.** It goes again 2.5 s later. [A patch](../../trials/first-slice.patch) brings it from 3.41 s to 1.51, but upsets the staging of `let_a_survivor_attest_and_forget`.
+- **The stall in `while_an_added_shard_is_rescued_from_its_genesis` is marked 0.9 s later than at `728cd815`.** That was not bisected. The scenario then overran its storm, so its operators now hire their standbys sooner. It has 372 crash points, and had 377.
+- **A seed that panics makes its test hang after it has failed,** since the parked thread holds the lock of the panic hook.
+- `salvage::a_retired_shards_base_is_proven_though_every_run_takes_longer_than_the_first_patience` failed once on a starved machine. So did eight tests of `runs::{policy,moves}`, at a load of over 300. They passed in the next run of the suite.
+- Once, after a whole restart, `status --wait 60` returned early, and said that governance did not answer.
+- The archive's replaced and deleted tests have had only a partial second reading.
+- Some exact steps of L3, R7, X5, M3 and M7 moved from the manual to the ends of pages in `decisions/`. Nobody has compared the shortened guarantees with their old text.
