@@ -134,3 +134,9 @@ The default step is 400,000 bytes, or 4,444 rows a batch. At that seed's pace a 
 Either rows should go ahead in a wider window, or the mix should give such seeds a larger step, as it does those with large bursts. The seeds, the mix and the limit are unchanged.
 
 **Later,** small batches got [a wider window](../decisions/crowded-buckets.md#small-batches), and both seeds became a test.
+
+## With changes of control, saved changes and the one controller
+
+Seeds 401000000..401002000 on `1be4802c`: **1 of 2,000 fails, and is open.** In seed 401001746 a hold closes with more to give back than its card has used (P11).
+The ledger stops at zero, and the checker's model overflows. The guess is that block time went into another period and came back, as in [K30](../bugs/clocks/K30-a-jump-frees-a-limit.md), which reset `used`.
+If so, that card gets back limit that the hold no longer took. This was not traced, and neither the ledger nor the model was changed.
