@@ -50,7 +50,7 @@ Each figure is one pair, and good to about one point. Every run passed the check
 | Huge pages for all of the heap | 342 → 334; 335 → 330 | 2% | lost: a quarter more memory |
 | Zeros in place of reserved pages, and a clean file's sync | 335 → 331 | 1% | lost, [as below](#one-write). A sync took 2.4 / 6.7 ms for 3.1 / 7.8 |
 
-The last four were on the guided release. The hashes looked twice as quick, 25 ns a block for 49, against our own kernel with one lane idle. Against the library, whose messages the processor already overlaps, it was 27 for 35.
+The last four were on the guided release, with [these switches](../trials/block-switches.patch). The hashes looked twice as quick, 25 ns a block for 49, against our own kernel with one lane idle. Against the library, whose messages the processor already overlaps, it was 27 for 35.
 
 ## All together
 
