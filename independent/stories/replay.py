@@ -24,11 +24,15 @@ def locked(records: Records) -> int:
     return sum(DEPOSIT + it["reserve"] * (it["limit"] - it["total"]) for it in records.values())
 
 
-def charged(record: dict, amount: int, time: int) -> dict:
+def charged(records: Records, record: dict, amount: int, time: int) -> Records:
+    """The record after it is used, and its holds if it starts a new count, which leaves them out."""
     shift, period = record["period"] >> 48, record["period"]
     if record["period_s"]:
         period = (shift << 48) + (time // 10**6 - 60 * shift) // record["period_s"]
-    return record | {"period": period, "used": amount + record["used"] * (period == record["period"])}
+    if period == record["period"]:
+        return {record["id"]: record | {"used": record["used"] + amount}}
+    holds = {id: it | {"period": 0} for id, it in records.items() if it["card"] == record["id"]}
+    return holds | {record["id"]: record | {"period": period, "used": amount}}
 
 
 def is_card(record: dict) -> bool:
@@ -41,14 +45,14 @@ def authorize(records: Records, signed: dict, time: int, available: int) -> tupl
         return "not-permitted", records
     if time > terms["until"] or card and time > card["until"]:
         return "lapsed", records
-    changed = {card["id"]: charged(card, terms["limit"], time)} if card else {}
+    changed = charged(records, card, terms["limit"], time) if card else {}
     if any(it["used"] > it["limit"] for it in changed.values()):
         return "over-limit", records
     if len(records.keys() - {CONTROL}) >= 16 or card and sum(it["card"] == card["id"] for it in records.values()) >= 8:
         return "too-many", records
     if DEPOSIT + terms["reserve"] * terms["limit"] > available:
         return "declined", records
-    period = changed[card["id"]]["period"] + 1 if card else signed.get("shift", 0) << 48
+    period = 1 if card else signed.get("shift", 0) << 48
     made = terms | {"id": signed["id"], "card": signed["under"], "total": 0, "period": period, "used": 0}
     if terms["key"] == signed["signer"] == rights(records, signed["payer"])[0]:
         made["key"] = KEYS[signed["payer"]].key.hex()
@@ -59,7 +63,8 @@ def debit(records: Records, signed: dict, time: int, available: int) -> tuple[st
     record, amount = records.get(signed["under"]), sum(amount for _, amount in signed["legs"])
     if not record:
         return "paid" if amount <= available else "declined", records
-    after = charged(record, amount, time) | {"total": record["total"] + amount}
+    changed = charged(records, record, amount, time)
+    after = changed[record["id"]] | {"total": record["total"] + amount}
     obstacles = {
         "not-permitted": signed["close"] and not record["reserve"],
         "lapsed": time > record["until"] and not record["reserve"],
@@ -70,13 +75,13 @@ def debit(records: Records, signed: dict, time: int, available: int) -> tuple[st
     }
     if first := next((reason for reason, applies in obstacles.items() if applies), None):
         return first, records
-    return "paid", without(records, after) if signed["close"] else records | {record["id"]: after}
+    return "paid", without(records, after) if signed["close"] else records | changed | {record["id"]: after}
 
 
 def without(records: Records, closed: dict) -> Records:
-    """A hold gives its card back what it has not paid, within the card's period."""
+    """A hold gives its card back what it has not paid, if the card still counts it."""
     rest, card = {id: it for id, it in records.items() if id != closed["id"]}, records.get(closed["card"])
-    if card and card["period"] + 1 == closed["period"]:
+    if card and closed["period"] == 1:
         rest[card["id"]] = card | {"used": card["used"] - closed["limit"] + closed["total"]}
     return rest
 

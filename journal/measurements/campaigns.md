@@ -137,6 +137,5 @@ Either rows should go ahead in a wider window, or the mix should give such seeds
 
 ## With changes of control, saved changes and the one controller
 
-Seeds 401000000..401002000 on `1be4802c`: **1 of 2,000 fails, and is open.** In seed 401001746 a hold closes with more to give back than its card has used (P11).
-The ledger stops at zero, and the checker's model overflows. The guess is that block time went into another period and came back, as in [K30](../bugs/clocks/K30-a-jump-frees-a-limit.md), which reset `used`.
-If so, that card gets back limit that the hold no longer took. This was not traced, and neither the ledger nor the model was changed.
+Seeds 401000000..401002000 on `1be4802c`: 1 of 2,000 failed. In seed 401001746 a hold closed with more to give back than its card had used (P11).
+Block time had left the card's day and come back. [The ledger was mended](../bugs/clocks/clocks-x10-a-hold-from-another-count.md).

@@ -34,8 +34,8 @@ impl Allowed {
         now: Time,
     ) -> Result<Self, NotAllowed> {
         let mut records = self.records.clone();
-        if let Some(named) = records.iter_mut().find(|it| Some(it.id) == operation.authorization() && !it.reserve) {
-            use_limit(named, Amount(1), now).map_err(NotAllowed::Denied)?;
+        if let Some(at) = records.iter().position(|it| Some(it.id) == operation.authorization() && !it.reserve) {
+            use_limit(&mut records, at, Amount(1), now).map_err(NotAllowed::Denied)?;
         }
         set_key_deposit(&mut records, rows);
         require(records.len() <= MAX_WITH_LIENS, Denial::TooManyKeys).map_err(NotAllowed::Denied)?;
@@ -128,11 +128,11 @@ impl Case<'_> {
         let (&Authorize { card, key, limit, period_s, until, reserve, .. }, now) = (terms, self.clocks.block);
         let mut period = Authorization::first_period(self.operation.action.shift_minutes());
         if let Some(at) = self.signed_under(card)? {
-            let card = &mut self.records[at];
+            let card = &self.records[at];
             require(card.kind() == Card && reserve && until <= now + MAX_CARD_HOLD, Denial::NotPermitted)?;
             require(now <= card.until.min(until), Denial::Lapsed)?;
-            use_limit(card, limit, now)?;
-            period = if self.rules >= Rules::FAIR_LIMITS { card.period + 1 } else { 0 };
+            use_limit(&mut self.records, at, limit, now)?;
+            period = (self.rules >= Rules::FAIR_LIMITS).into();
         }
         require(now <= until, Denial::Lapsed)?;
         let of_card = self.records.iter().filter(|it| card.is_some() && it.card == card).count();
@@ -166,7 +166,7 @@ impl Case<'_> {
         // With a reference, a stranger could pass a repayment off as the payment of an order.
         let is_bare = || !debit.close && debit.legs.iter().all(|leg| leg.reference.as_str().is_empty());
         require(lien.is_none() || is_bare(), Denial::NotPermitted)?;
-        let (record, now) = (&mut self.records[at], self.clocks.block);
+        let (record, now) = (&self.records[at], self.clocks.block);
         if record.kind() != Hold {
             require(!debit.close, Denial::NotPermitted)?;
             require(now <= record.until, Denial::Lapsed)?;
@@ -174,7 +174,8 @@ impl Case<'_> {
         let named = || Authorization::bind(&Vec::from_iter(debit.legs.iter().map(|leg| leg.payee)));
         require(record.payees.is_none() || record.payees == named(), Denial::WrongPayees)?;
         require(debit.expected.is_none_or(|expected| expected == record.total), Denial::UnexpectedTotal)?;
-        use_limit(record, sum, now)?;
+        use_limit(&mut self.records, at, sum, now)?;
+        let record = &mut self.records[at];
         record.total = record.total.checked_add(sum).ok_or(Denial::OverLimit)?;
         let is_repaid = lien.is_some() && record.total == record.limit;
         Ok(if debit.close || is_repaid { self.remove(at) } else { Vec::new() })
@@ -194,10 +195,10 @@ impl Case<'_> {
         Ok(self.remove(at))
     }
 
-    /// P11: what a hold has not paid goes back to its card, unless that has begun another period.
+    /// P11: what a hold has not paid goes back to its card, if that still counts it.
     fn remove(&mut self, at: usize) -> Vec<Authorization> {
         let closed = self.records.remove(at);
-        let counts_it = |it: &&mut Authorization| Some(it.id) == closed.card && it.period + 1 == closed.period;
+        let counts_it = |it: &&mut Authorization| Some(it.id) == closed.card && closed.period > 0;
         if let Some(card) = self.records.iter_mut().find(counts_it) {
             card.used = Amount(card.used.0.saturating_sub(closed.limit.0 - closed.total.0));
         }
@@ -223,10 +224,14 @@ impl Case<'_> {
     }
 }
 
-/// P11.
-fn use_limit(record: &mut Authorization, amount: Amount, now: Time) -> Result<(), Denial> {
-    let left = record.remaining(now).checked_sub(amount).ok_or(Denial::OverLimit)?;
-    (record.period, record.used) = (record.period_at(now), Amount(record.limit.0 - left.0));
+/// P11, P13. A count that starts again has none of the card's holds in it, even if the clocks have returned to their period.
+fn use_limit(records: &mut [Authorization], at: usize, amount: Amount, now: Time) -> Result<(), Denial> {
+    let record = records[at];
+    let (left, period) = (record.remaining(now).checked_sub(amount).ok_or(Denial::OverLimit)?, record.period_at(now));
+    if period != record.period {
+        records.iter_mut().filter(|it| it.card == Some(record.id)).for_each(|hold| hold.period = 0);
+    }
+    records[at] = Authorization { period, used: Amount(record.limit.0 - left.0), ..record };
     Ok(())
 }
 

@@ -36,8 +36,8 @@ pub struct Authorization {
     pub card: Option<OperationId>,
     /// All that was ever debited under it.
     pub total: Amount,
-    /// The number of the period in which it was last used, below its [shift](Authorization::first_period). In a hold, it is one more
-    /// than its card's when it was made, or 0 if it gives no limit back (P11).
+    /// The number of the period in which it was last used, below its [shift](Authorization::first_period). In a hold, it is 1
+    /// while its card's `used` counts it, and 0 if it gives no limit back (P11).
     pub period: u64,
     /// What counts against `limit` in that period: debits, and the holds that a card has made.
     pub used: Amount,
@@ -130,7 +130,7 @@ impl Authorization {
     }
 
     pub fn shift_minutes(&self) -> u16 {
-        if self.reserve { 0 } else { (self.period >> SHIFT_BIT) as u16 }
+        (self.period >> SHIFT_BIT) as u16
     }
 
     /// P13: periods are counted from 1970, plus the shift. One without a `period_s` has only one.

@@ -332,6 +332,22 @@ fn clocks_that_jump_ahead_and_back_free_no_further_limit() {
 }
 
 #[test]
+fn a_hold_gives_nothing_back_to_a_count_that_started_again_in_its_own_period() {
+    let mut a = open(A);
+    let id = a.authorize(RIDER, Authorize { period_s: DAY as u32, until: Time::NEVER, ..card(100) });
+    let left = |a: &Chain| a.rider().records.own[0].remaining(a.tip().time()).0;
+    let [released, captured] = [50, 20].map(|limit| a.authorize(CARD, hold(Some(id), limit)));
+    for time in [seconds(2 * DAY), seconds(1)] {
+        a.commit_at(time, []);
+        assert_eq!(a.run(CARD, debit(id, &[(BUS, 30)])), "paid");
+    }
+    let counted = a.authorize(CARD, hold(Some(id), 10));
+    assert_eq!(a.run(OFFICE, Debit { close: true, ..debit(captured, &[(BUS, 1)]) }), "paid");
+    assert_eq!((a.run(OFFICE, Close(released)), left(&a)), ("done", 60));
+    assert_eq!((a.run(OFFICE, Close(counted)), left(&a)), ("done", 70));
+}
+
+#[test]
 fn clocks_that_are_ten_years_ahead_for_an_hour_delete_nothing() {
     let (mut a, ahead) = (open(A), seconds(3650 * DAY));
     let daily = |until| Authorize { period_s: DAY as u32, until, ..card(100) };

@@ -125,9 +125,13 @@ impl Case<'_> {
                 Outcome::Declined
             });
         }
-        // P11.
-        if let Some(hold) = hold.filter(|it| named.is_none() && it.period > 0)
-            && let Some(card) = records.iter_mut().find(|it| Some(it.id) == hold.card && it.period == hold.period - 1)
+        // P11, P13.
+        if let Some(card) = self.named().filter(|before| named.is_some_and(|it| it.period != before.period)) {
+            let is_earlier = |it: &&mut Authorization| it.card == Some(card.id) && Some(**it) != made;
+            records.iter_mut().filter(is_earlier).for_each(|it| it.period = 0);
+        }
+        if let Some(hold) = hold.filter(|it| named.is_none() && it.period == 1)
+            && let Some(card) = records.iter_mut().find(|it| Some(it.id) == hold.card)
         {
             card.used.0 -= (wide(hold.limit) - wide(hold.total) - sum(self.operation)) as u64;
         }
@@ -172,7 +176,7 @@ impl Case<'_> {
             card: terms.card,
             total: Amount::ZERO,
             period: match (charged, &self.operation.action) {
-                (Some(card), _) if self.rules >= Rules::V8 => card.period + 1,
+                (Some(_), _) if self.rules >= Rules::V8 => 1,
                 (_, AccountAction::AuthorizeShifted(it)) => u64::from(it.shift_minutes) * SHIFTED,
                 _ => 0,
             },

@@ -106,8 +106,8 @@ thread_local! {
     static PLAYING: RefCell<Option<(u64, Results)>> = const { RefCell::new(None) };
 }
 
-/// A release build aborts once the panic hook returns. So for a seed's thread, the hook reports the panic as that
-/// seed's failure and never returns.
+/// For a seed's thread, the panic hook reports the panic as that seed's failure. In a release build it never returns, since
+/// the process would abort. In a test it must, since the harness waits for the hook's lock before it exits.
 fn catch_panics() {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| {
@@ -117,7 +117,7 @@ fn catch_panics() {
             if let Some((seed, results)) = PLAYING.take() {
                 let violation = Violation { invariant: "panic", detail: panic.to_string().replace('\n', " ") };
                 results.send((seed, Run { violation: Some(violation), ..Run::default() })).ok();
-                drop(results);
+                #[cfg(panic = "abort")]
                 loop {
                     std::thread::park();
                 }
