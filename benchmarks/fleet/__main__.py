@@ -3,7 +3,7 @@
     export PYTHONPATH=benchmarks
     python3 -m fleet offer &
     python3 -m fleet prepare first --shards 8
-    python3 -m fleet play first 1250:60       # servers go on until you stop them
+    python3 -m fleet play first 1250:60       # servers and archives go on until you stop them
     python3 -m fleet check first
     python3 -m fleet clear first
 
@@ -40,7 +40,9 @@ def load(text: str) -> tuple[float, float]:
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser("fleet", description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
-    add("--hosts", type=Path, default="hosts.txt", metavar="FILE", help="lines of NAME SITE server|load|checker")
+    add(
+        "--hosts", type=Path, default="hosts.txt", metavar="FILE", help="lines of NAME SITE server|load|archive|checker"
+    )
     add("--me", default=socket.gethostname(), metavar="NAME", help="this host [default: its own name]")
     add("--bin", type=Path, default="target/release", metavar="DIR", help="with ridgeline and ridgeline-lab")
     add("--work", type=Path, default="runs/fleet/work", metavar="DIR", help="for validators' disks, and records")
@@ -50,12 +52,13 @@ def parse() -> argparse.Namespace:
 
     step("offer", help="hosts offer their work folders to the others, until stopped")
     prepare = step("prepare", help="the checker makes a network, and the others fetch their shares")
-    play = step("play", help="servers run their validators, also after a power cut; load hosts offer the fares")
+    play = step("play", help="servers and archives run, also after a power cut; load hosts run gates and a gateway")
     check = step("check", help="the checker waits for the load hosts, gathers the record and checks it")
     for each in (prepare, play, check, step("clear", help="delete the disks and the record, but not the results")):
         each.add_argument("run", type=name)
     prepare.add_argument("--shards", type=int, required=True)
     prepare.add_argument("--wallets-per-shard", type=int, default=rush.WALLETS_PER_SHARD, metavar="N")
+    prepare.add_argument("--gates", type=int, default=8000, metavar="N", help="on each load host, with two files each")
     play.add_argument("loads", type=load, nargs="+", metavar="PER_SHARD:SECONDS")
     play.add_argument("--start-in", type=int, default=30, metavar="SECONDS", help="the time to start and to sign")
     play.add_argument("--seed", type=int, default=1)
@@ -63,12 +66,13 @@ def parse() -> argparse.Namespace:
     show.add_argument("folders", type=Path, nargs="+")
     show.add_argument("--at", type=int, nargs="+", default=[], metavar="S", help="the stretches' edges [every 5 s]")
     show.add_argument("--without", type=int, nargs="+", default=[], metavar="N", help="these load hosts' gates, from 0")
+    show.add_argument("--each", action="store_true", help="a line for each host, and not for each role")
     return parser.parse_args()
 
 
 def carry_out(args: argparse.Namespace) -> int:
     if args.step == "show":
-        print(*figures.describe(args.folders, args.at, args.without), sep="\n")
+        print(*figures.describe(args.folders, args.at, args.without, args.each), sep="\n")
         return 0
     everyone = hosts.read(args.hosts)
     me = next((host for host in everyone if host.name == args.me), None)
@@ -80,7 +84,7 @@ def carry_out(args: argparse.Namespace) -> int:
         case "offer":
             files.offer(run)
         case "prepare":
-            steps.prepare(run, args.shards, args.shards * args.wallets_per_shard)
+            steps.prepare(run, args.shards, args.shards * args.wallets_per_shard, args.gates)
         case "play":
             steps.play(run, args.loads, args.start_in, args.seed)
         case "check":

@@ -1,9 +1,10 @@
 """Who takes part in a run, and where one host keeps its share of it."""
 
+import socket
 from dataclasses import dataclass
 from pathlib import Path
 
-ROLES = ("server", "load", "checker")
+ROLES = ("server", "load", "archive", "checker")
 
 
 @dataclass(frozen=True)
@@ -12,13 +13,16 @@ class Host:
     site: str
     role: str
 
+    def address(self, port: int) -> str:
+        return f"{socket.gethostbyname(self.name)}:{port}"
+
 
 def read(path: Path) -> list[Host]:
     hosts: dict[str, Host] = {}
     for number, line in enumerate(path.read_text().splitlines(), 1):
         if words := line.split():
             if len(words) != 3 or words[2] not in ROLES or words[0] in hosts:
-                raise ValueError(f"line {number} of {path}: give a new host, its site, and server, load or checker")
+                raise ValueError(f"line {number} of {path}: give a new host, its site, and one of {ROLES}")
             hosts[words[0]] = Host(*words)
     if not {host.role for host in hosts.values()} >= {"server", "load"}:
         raise ValueError(f"{path} needs hosts of both roles, `server` and `load`")
@@ -39,7 +43,10 @@ class Run:
 
     @property
     def loaders(self) -> list[Host]:
-        return [host for host in self.hosts if host.role == "load"]
+        return self.having("load")
+
+    def having(self, role: str) -> list[Host]:
+        return [host for host in self.hosts if host.role == role]
 
     @property
     def checker(self) -> Host:

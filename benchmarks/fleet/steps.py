@@ -3,7 +3,6 @@
 import itertools
 import json
 import math
-import os
 import shutil
 import subprocess
 import sys
@@ -23,23 +22,27 @@ SEATS = 7
 # Making a network of 300,000,000 wallets takes eight cores about ten minutes.
 MAKING_PATIENCE_S = 1800
 PATIENCE_S = 120
-# M7: a key has few connections, so each load host has its own: its gateway's, and its lab's, which may follow logs.
+# M7: a key has few connections, so each host has its own: a gateway's, and one that may follow logs.
 ACCESS_KEYS = {"access.key": False, "archives-access.key": True}
+# What a host needs besides the genesis and its validators, from the checker's folder of its name.
+OWN_FILES = {"load": [*ACCESS_KEYS, "credentials.csv"], "archive": [*ACCESS_KEYS, "archive.key"]}
+COMMON_FILES = {"load": ["tls.pem", "issuers.json"]}
+GATEWAY_PORT, FIRST_MONITOR_PORT = 6998, 9000
 # The gates of a site that is cut off go on trying for so long.
-LAB_OPTIONS = ["--verify-each", "--gateways=1", "--gates=8000", "--patience-ms=15000"]
+LAB_OPTIONS = ["--verify-each", "--patience-ms=15000"]
 
 
-def call(*command: object) -> str:
-    return subprocess.run(list(map(str, command)), check=True, stdout=subprocess.PIPE, text=True).stdout
+def call(*command: object, cwd: Path | None = None) -> str:
+    return subprocess.run(list(map(str, command)), cwd=cwd, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def prepare(run: Run, shards: int, wallets: int) -> None:
+def prepare(run: Run, shards: int, wallets: int, gates: int) -> None:
     if run.folder.exists():
         raise ValueError(f"{run.folder} exists, and a run needs an unused network: `clear` it, or take another name")
     run.folder.mkdir(parents=True)
     (run.folder / "size.json").write_text(json.dumps({"shards": shards, "wallets": wallets}))
     if run.me == run.checker:
-        make(run, shards, wallets)
+        make(run, shards, wallets, gates)
     else:
         fetch(run)
 
@@ -72,21 +75,40 @@ def init(run: Run, endpoints: Path, shards: int, wallets: int) -> dict[str, Any]
     return genesis
 
 
-def grant(run: Run, genesis: dict[str, Any], key_file: Path, may_follow: bool) -> None:
+def keygen(run: Run, key_file: Path) -> str:
     key_file.parent.mkdir(exist_ok=True)
-    key = json.loads(call(run.programs / "ridgeline", "keygen", "--json", key_file))["key"]
-    genesis["directory"]["access_keys"].append(key)
-    genesis["roles"].append([key, {"read": True, "follow": may_follow}])
+    return str(json.loads(call(run.programs / "ridgeline", "keygen", "--json", key_file))["key"])
 
 
-def make(run: Run, shards: int, wallets: int) -> None:
+def enroll(run: Run, gates: int) -> None:
+    """Makes the gateways' certificate, and a credential for each of a load host's `gates`."""
+    identity = run.network / "tls.pem"
+    ecdsa = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc", "-keyout", identity, "-out", identity]
+    names = ["-subj", "/CN=localhost", "-addext", "subjectAltName=DNS:localhost"]
+    call("openssl", "req", "-x509", *ecdsa, *names, "-addext", "basicConstraints=critical,CA:FALSE")
+    revocations = f"http://{run.me.name}:{run.port}/{run.name}/network/issuer/public/revoked.jwt"
+    credential, scope = [run.programs / "ridgeline", "credential"], ["--scope", "pay,balance:all"]
+    call(*credential, "new-issuer", "fleet", "--revocations", revocations, "--dir", ".", *scope, cwd=run.network)
+    for host in run.loaders:
+        devices = run.folder / host.name / "gates.csv"
+        devices.write_text("device,payees,max_amount\n" + "".join(f"{host.name}-{n},any,any\n" for n in range(gates)))
+        call(*credential, "issue", devices, "--out", devices.with_name("credentials.csv"), *scope, cwd=run.network)
+
+
+def make(run: Run, shards: int, wallets: int, gates: int) -> None:
     servers, endpoints = run.folder / "servers.txt", run.folder / "endpoints.txt"
-    servers.write_text("".join(f"{host.name} {host.site}\n" for host in run.hosts if host.role == "server"))
+    servers.write_text("".join(f"{host.name} {host.site}\n" for host in run.having("server")))
     endpoints.write_text(seat(servers, shards))
     genesis = init(run, endpoints, shards, wallets)
-    for host, (name, may_follow) in itertools.product(run.loaders, ACCESS_KEYS.items()):
-        grant(run, genesis, run.folder / host.name / name, may_follow)
+    for host, (name, may_follow) in itertools.product(run.loaders + run.having("archive"), ACCESS_KEYS.items()):
+        key = keygen(run, run.folder / host.name / name)
+        genesis["directory"]["access_keys"].append(key)
+        genesis["roles"].append([key, {"read": True, "follow": may_follow}])
+    genesis["directory"]["archives"] = [
+        keygen(run, run.folder / it.name / "archive.key") for it in run.having("archive")
+    ]
     (run.network / "genesis.json").write_text(json.dumps(genesis))
+    enroll(run, gates)
 
     validators = [f"validators/shard-{shard}-seat-{n}" for shard in ["gov", *range(shards)] for n in range(SEATS)]
     homes = [line.partition(":")[0] for line in endpoints.read_text().splitlines()]
@@ -94,9 +116,9 @@ def make(run: Run, shards: int, wallets: int) -> None:
         own = [name for name, home in zip(validators, homes, strict=True) if home == host.name]
         parcel = run.folder / f"{host.name}.tar"
         with tarfile.open(files.draft(parcel), "w") as tar:
-            for name in ["genesis.json", *own]:
+            for name in ["genesis.json", *own, *COMMON_FILES.get(host.role, [])]:
                 tar.add(run.network / name, name)
-            for name in ACCESS_KEYS if host.role == "load" else []:
+            for name in OWN_FILES.get(host.role, []):
                 tar.add(run.folder / host.name / name, name)
         files.draft(parcel).rename(parcel)
 
@@ -107,7 +129,10 @@ def fetch(run: Run) -> None:
     genesis = json.loads((run.network / "genesis.json").read_text())
     (run.network / "openings").mkdir()
     names = (folder.name.split("-") for folder in run.network.glob("validators/shard-[0-9]*"))
-    for number, shard in sorted((int(words[3]), int(words[1])) for words in names):
+    seats = sorted((int(words[3]), int(words[1])) for words in names)
+    if run.me.role == "archive":
+        seats = [(SEATS, shard) for shard in range(len(genesis["openings"]))]
+    for number, shard in seats:
         # The checker sends each once, to the host of the first seat, which passes it on.
         first = genesis["directory"]["committees"][shard + 1]["members"][0]["endpoint"].partition(":")[0]
         source = next(host for host in run.hosts if host.name == first) if number else run.checker
@@ -120,18 +145,38 @@ def fetch(run: Run) -> None:
 
 
 def play(run: Run, loads: list[tuple[float, float]], start_in_s: int, seed: int) -> None:
-    size = json.loads((run.folder / "size.json").read_text())
     run.results.mkdir(parents=True, exist_ok=True)
-    if run.me.role == "checker":
-        return None
-    if run.me.role == "server":
-        for log in (folder / "node.log" for folder in run.network.glob("validators/*")):
-            if not log.is_symlink():
-                log.symlink_to(run.results / f"{log.parent.name}.log")
-        return usage.watch(run, [run.programs / "ridgeline", "up", "--dir", run.network, "--host", run.me.name])
+    ridgeline, monitor = run.programs / "ridgeline", run.me.address(FIRST_MONITOR_PORT)
+    match run.me.role:
+        case "server":
+            usage.watch(run, [[ridgeline, "up", "--dir", run.network, "--host", run.me.name]], monitor_validators(run))
+        case "archive":
+            usage.watch(run, [[ridgeline, "archive", "--dir", run.network, "--monitor", monitor]], {"archive": monitor})
+        case "load":
+            listen = ["--listen", run.me.address(GATEWAY_PORT), "--monitor", monitor]
+            tls = ["--tls-cert", run.network / "tls.pem", "--tls-key", run.network / "tls.pem"]
+            gateway = [ridgeline, "gateway", "--dir", run.network, *listen, *tls]
+            usage.watch(run, [lab(run, loads, start_in_s, seed), gateway], {"gateway": monitor})
+            (run.folder / f"ended-{run.loaders.index(run.me)}").touch()
 
-    # Beside validators the lab gives a gateway one core. Here it has what an operator's would.
-    os.environ.setdefault("RIDGELINE_GATEWAY_CORES", "4")
+
+def monitor_validators(run: Run) -> dict[str, str]:
+    """Sends their logs to the results, and returns the address of each one's metrics."""
+    folders = sorted(run.network.glob("validators/*"))
+    monitors = {folder.name: run.me.address(port) for port, folder in enumerate(folders, FIRST_MONITOR_PORT)}
+    for folder in folders:
+        log, settings = folder / "node.log", folder / "node.toml"
+        if not log.is_symlink():
+            settings.write_text(f'monitor = "{monitors[folder.name]}"\n{settings.read_text()}')
+            log.symlink_to(run.results / f"{folder.name}.log")
+    return monitors
+
+
+def lab(run: Run, loads: list[tuple[float, float]], start_in_s: int, seed: int) -> list[object]:
+    """Its gates use their own host's gateway, and have their spares in the other sites."""
+    size = json.loads((run.folder / "size.json").read_text())
+    gateways = [run.me, *(host for host in run.loaders if host.site != run.me.site)]
+    via = ["--via", ",".join(host.address(GATEWAY_PORT) for host in gateways)]
     start = run.folder / "start-at"
     if run.me == run.loaders[0]:
         files.draft(start).write_text(str(math.ceil(time.time()) + start_in_s))
@@ -143,8 +188,7 @@ def play(run: Run, loads: list[tuple[float, float]], start_in_s: int, seed: int)
     command = [run.programs / "ridgeline-lab", "run", "--network", run.network, "--out", run.folder / f"part-{part}"]
     sharing = ["--part", f"{part}/{len(run.loaders)}", "--start-at", start.read_text(), "--seed", seed]
     load = ["--wallets", size["wallets"], "--merchants", rush.MERCHANTS, "--rate", rate, "--seconds", seconds]
-    usage.watch(run, [*command, *sharing, *load, *(f"--then={it[0]}:{it[1]}" for it in later), *LAB_OPTIONS])
-    (run.folder / f"ended-{part}").touch()
+    return [*command, *via, *sharing, *load, *(f"--then={it[0]}:{it[1]}" for it in later), *LAB_OPTIONS]
 
 
 def gather(run: Run, part: int) -> Path:

@@ -147,12 +147,22 @@ impl Run<'_> {
         let hands = gates::deal(workload, rows, cards.book, access, threads);
         let threads = hands.len();
         let (patience, counts) = (options.load.patience(), Counts::default());
-        let front = gateways.front();
-        let front =
-            front.map(|it| (it, (usize::from(options.gateways) * usize::from(options.gates)).div_ceil(threads)));
+        let front = gateways.front().map(|(front, gates)| (front, gates.div_ceil(threads)));
+        let expects_faults = !workload.faults.is_empty() || !options.via.is_empty();
         let walk_away = Duration::from_millis(options.walk_away_ms);
-        let gates =
-            Gates { workload, cards, access, recorder, front, verify_each, patience, walk_away, tick_us, counts };
+        let gates = Gates {
+            workload,
+            cards,
+            access,
+            recorder,
+            front,
+            expects_faults,
+            verify_each,
+            patience,
+            walk_away,
+            tick_us,
+            counts,
+        };
 
         let clock = thread::scope(|scope| {
             let (starter, start) = watch::channel(None);

@@ -54,8 +54,9 @@ pub fn rows_of(workload: &Workload, share: Share) -> Vec<u32> {
 pub fn threads_for(workload: &Workload, rows: &[u32], options: &Options) -> usize {
     let second = |row: &u32| workload.rows[*row as usize].at_us / 1_000_000;
     let peak = rows.chunk_by(|a, b| second(a) == second(b)).map(<[u32]>::len).max().unwrap_or(0);
-    let fare_us =
-        FARE_US + CERTIFICATE_US * usize::from(options.load.verify_each) + HTTP_US * usize::from(options.gateways > 0);
+    let fare_us = FARE_US
+        + CERTIFICATE_US * usize::from(options.load.verify_each)
+        + HTTP_US * usize::from(options.uses_gateways());
     let work_us = peak * fare_us + usize::from(workload.population.shards) * BLOCKS_PER_S * CERTIFICATE_US;
     work_us.div_ceil(THREAD_US_PER_S).clamp(1, super::cores())
 }
@@ -97,6 +98,7 @@ pub struct Gates<'a> {
     pub recorder: &'a Recorder,
     /// With how many gates each thread has there.
     pub front: Option<(Arc<Front>, usize)>,
+    pub expects_faults: bool,
     pub verify_each: bool,
     pub patience: Duration,
     pub walk_away: Duration,
@@ -174,7 +176,7 @@ impl Gates<'_> {
             gate.findings.cpu_us = (thread_cpu() - cpu_before).as_micros() as u64;
             if let Way::Gateways(connections) = &gate.way {
                 (gate.findings.reconnections, gate.findings.failovers) = connections.verdict()?;
-                let is_excused = gate.findings.reconnections == 0 || !self.workload.faults.is_empty();
+                let is_excused = gate.findings.reconnections == 0 || self.expects_faults;
                 anyhow::ensure!(is_excused, "a gateway failed a gate: it closed the connection, in a run without faults");
             }
             Ok(gate.findings)

@@ -32,7 +32,8 @@ const OTHER_FILES: u64 = 3000;
 #[derive(Default)]
 pub struct Gateways {
     processes: Mutex<Vec<Process>>,
-    front: OnceLock<Arc<Front>>,
+    /// With the number of its gates.
+    front: OnceLock<(Arc<Front>, usize)>,
 }
 
 struct Process {
@@ -80,7 +81,17 @@ impl Gateways {
             self.launch(number.into())?;
             front.addresses.push(address);
         }
-        self.front.get_or_init(|| front.into());
+        self.front.get_or_init(|| (front.into(), usize::from(count) * usize::from(options.gates)));
+        Ok(())
+    }
+
+    /// `--via`: somebody else runs them. Each counts as a site, so that all gates have the first, and a spare among the rest.
+    pub fn join(&self, addresses: &[String], network: &Path, spare_after: Option<Duration>) -> Result<()> {
+        let (tls, bearers) = (Some(https::trust(network)?), https::credentials(network)?);
+        let (sites, keeps_spares, gates) = (Sites::adjacent(addresses.len()), addresses.len() > 1, bearers.len());
+        let front =
+            Front { addresses: addresses.into(), sites, tls, bearers, spare_after, keeps_spares, ..Front::default() };
+        self.front.get_or_init(|| (front.into(), gates));
         Ok(())
     }
 
@@ -124,7 +135,7 @@ impl Gateways {
         })
     }
 
-    pub fn front(&self) -> Option<Arc<Front>> {
+    pub fn front(&self) -> Option<(Arc<Front>, usize)> {
         self.front.get().cloned()
     }
 

@@ -11,6 +11,7 @@ use std::{fs, thread};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::client::Resumption;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 /// In a gateway's folder: its certificate, and the key.
@@ -21,8 +22,12 @@ pub const ISSUERS_FILE: &str = "issuers.json";
 pub fn make_certificate(network: &Path) -> Result<TlsConnector> {
     let identity = rcgen::generate_simple_self_signed([SERVER_NAME.into()])?;
     fs::write(network.join(IDENTITY_FILE), identity.cert.pem() + &identity.signing_key.serialize_pem())?;
-    let mut roots = RootCertStore::empty();
-    roots.add(identity.cert.der().clone())?;
+    trust(network)
+}
+
+pub fn trust(network: &Path) -> Result<TlsConnector> {
+    let (mut roots, path) = (RootCertStore::empty(), network.join(IDENTITY_FILE));
+    roots.add(CertificateDer::from_pem_file(&path).with_context(|| format!("cannot read {}", path.display()))?)?;
     let builder = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into());
     let mut config = builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
     // Separate gates could not use each other's sessions.
@@ -50,6 +55,14 @@ pub fn issue_credentials(program: &Path, network: &Path, count: usize) -> Result
     let devices = String::from_iter((0..count).map(|number| format!("gate-{number},any,any\n")));
     fs::write(network.join("gates.csv"), format!("device,payees,max_amount\n{devices}"))?;
     run("credential issue gates.csv --scope pay,balance:all --out credentials.csv")?;
-    let mut issued = csv::Reader::from_path(network.join("credentials.csv"))?;
-    issued.records().map(|row| Ok(row?.get(2).context("a row has no credential")?.into())).collect()
+    credentials(network)
+}
+
+pub fn credentials(network: &Path) -> Result<Vec<String>> {
+    let path = network.join("credentials.csv");
+    let mut issued = csv::Reader::from_path(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let rows = issued.records().map(|row| Ok(row?.get(2).context("a row has no credential")?.into()));
+    let credentials = rows.collect::<Result<Vec<String>>>()?;
+    ensure!(!credentials.is_empty(), "{} has no credential", path.display());
+    Ok(credentials)
 }

@@ -147,13 +147,16 @@ fn record(
         seconds: workload.span_us as f64 / 1e6,
         patience_ms: options.load.patience_ms,
         parts: share.count,
-        gateways: options.gateways,
-        https: options.https,
+        gateways: options.gateways.max(options.via.len() as u16),
+        https: options.https || !options.via.is_empty(),
         archives: options.archives,
         noise: options.noise,
         settings: testbed.map(|testbed| testbed.settings.clone()).unwrap_or_default(),
     };
-    if options.gateways > 0 {
+    if !options.via.is_empty() {
+        fleet::allow_all_open_files()?;
+        gateways.join(&options.via, network.dir(), options.spare_after(workload))?;
+    } else if options.gateways > 0 {
         let folder = folder::network(&options.out);
         if testbed.is_none() {
             fleet::allow_all_open_files()?;

@@ -24,7 +24,7 @@ pub struct Options {
     #[arg(long, value_name = "US", default_value_t = 1000, help_heading = "Load")]
     pub tick_us: u64,
     /// Pay and read over HTTP, through so many gateways on this machine. Rush hour has 12
-    #[arg(long, value_name = "N", default_value_t = 0, help_heading = "Load")]
+    #[arg(long, value_name = "N", default_value_t = 0, help_heading = "Load", group = "front")]
     pub gateways: u16,
     /// The connections to each gateway. Rush hour has 50,000 to all of them
     #[arg(long, value_name = "N", default_value_t = 4167, help_heading = "Load", requires = "gateways")]
@@ -33,11 +33,11 @@ pub struct Options {
     /// Gates use TLS, and each has a credential of its own
     #[arg(long, help_heading = "Load", requires = "gateways")]
     pub https: bool,
-    /// A gate without an answer by then asks its spare gateway too [default: 150 if a fault hits a gateway, or else never]
-    #[arg(long, value_name = "MS", help_heading = "Load", requires = "gateways")]
+    /// A gate without an answer by then asks its spare gateway too [default: 150 with --via or a gateway's fault, or else never]
+    #[arg(long, value_name = "MS", help_heading = "Load", requires = "front")]
     pub spare_after_ms: Option<u64>,
     /// A rider who has queued so long for a free gate walks away, and the fare is unknown
-    #[arg(long, value_name = "MS", default_value_t = 5000, help_heading = "Load", requires = "gateways")]
+    #[arg(long, value_name = "MS", default_value_t = 5000, help_heading = "Load", requires = "front")]
     pub walk_away_ms: u64,
     /// Run so many archives, which the validators wait for
     #[arg(long, value_name = "N", default_value_t = 0, help_heading = "Validators")]
@@ -75,6 +75,11 @@ pub struct Options {
     #[arg(long, value_name = "DIR", help_heading = "Other machines")]
     #[arg(conflicts_with_all = ["faults", "rtt_ms", "sites", "standbys", "settings", "policy", "keep_data", "archives"])]
     pub network: Option<PathBuf>,
+    /// Pay by HTTPS through gateways that are running: the gates' own, and then their spares. The network's folder has
+    /// credentials.csv, with a row for each gate, and tls.pem, the gateways' certificate for `localhost`
+    #[arg(long, value_name = "HOST:PORT,...", help_heading = "Other machines", value_delimiter = ',')]
+    #[arg(requires = "network", group = "front")]
+    pub via: Vec<String>,
     /// Play only this share of the clients, such as 0/4; `merge` then checks and reports on all the parts
     #[arg(long, value_name = "I/N", help_heading = "Other machines", requires_all = ["network", "start_at"])]
     pub part: Option<Share>,
@@ -154,7 +159,12 @@ impl Options {
     }
 
     pub fn spare_after(&self, workload: &Workload) -> Option<Duration> {
-        self.spare_after_ms.or(workload.last_gateway_hit().map(|_| SPARE_AFTER_MS)).map(Duration::from_millis)
+        let expects_faults = workload.last_gateway_hit().is_some() || !self.via.is_empty();
+        self.spare_after_ms.or(expects_faults.then_some(SPARE_AFTER_MS)).map(Duration::from_millis)
+    }
+
+    pub fn uses_gateways(&self) -> bool {
+        self.gateways > 0 || !self.via.is_empty()
     }
 
     pub fn standbys_for(&self, workload: &Workload) -> usize {

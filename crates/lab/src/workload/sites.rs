@@ -38,6 +38,11 @@ impl Sites {
         Self { one_way: vec![vec![round_trip / 2]] }
     }
 
+    /// So many, with no delay of the lab's between them.
+    pub fn adjacent(count: usize) -> Self {
+        Self { one_way: vec![vec![Duration::ZERO; count]; count] }
+    }
+
     /// By the options `--sites` and `--rtt-ms`.
     pub fn choose(file: Option<&Path>, rtt_ms: f64) -> Result<Self> {
         let round_trip = Duration::try_from_secs_f64(rtt_ms / 1e3).context("--rtt-ms must be zero or more")?;

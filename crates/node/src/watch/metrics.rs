@@ -16,6 +16,7 @@ const STANDINGS: [ValidatorState; 8] = {
 pub(super) struct Vitals {
     pub status: Status,
     missing_archives: usize,
+    window: usize,
     counters: Counters,
     governing: Option<Governing>,
 }
@@ -36,7 +37,8 @@ impl Vitals {
         let status = validator.status();
         let state = validator.chain().governance().filter(|_| status.standing == ValidatorState::Active);
         let governing = state.map(|state| Governing::of(state));
-        Self { status, missing_archives: validator.missing_archives(), counters: counters.clone(), governing }
+        let (missing_archives, window) = (validator.missing_archives(), validator.replica().pacer().window());
+        Self { status, missing_archives, window, counters: counters.clone(), governing }
     }
 
     pub fn write(&self, sheet: &mut Sheet) {
@@ -87,6 +89,7 @@ impl Vitals {
         );
         sheet.gauge("ridgeline_clients", "Connected clients", counters.clients as f64);
         sheet.gauge("ridgeline_pool_transfers", "Transfers that it holds, and that are not final", status.pool as f64);
+        sheet.gauge("ridgeline_window_entries", "How many it lets await votes, as the leader", self.window as f64);
         sheet.gauge("ridgeline_backlog_entries", "Sent to other shards, and not acknowledged", status.backlog as f64);
         sheet.histogram(&counters.syncs);
         sheet.gauge(
