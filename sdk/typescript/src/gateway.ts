@@ -54,7 +54,7 @@ export interface GatewayOptions {
   /** Unless it is given, a batch in Node.js goes by `node:https` and its global agent, which is quicker. */
   fetch?: typeof fetch;
   /**
-   * Keeps a connection to each gateway, and sends a fare to the next one as well after 150 ms of silence. A `Gate` does so
+   * Keeps a connection to each gateway, and sends a fare to the next one as well if the first is silent. A `Gate` does so
    * unless this is false. Other clients do not, since it costs each gateway a connection and a request a minute
    * (journal/decisions/a-quick-gate.md). Turn it on where a person waits for each payment, and `close` the client in the end.
    */
@@ -194,7 +194,7 @@ export class Gateways {
           if (isOver() || signal?.aborted) throw unknown;
         }
       }
-    });
+    }, deadline);
   }
 
   /** If it stays connected, it runs `errand` with each gateway once a minute, until the function that it returns is called. */

@@ -2,8 +2,10 @@
 
 import { Unknown } from "./errors.js";
 
-/** Of silence, before the next gateway is asked as well. That, a far spare and a change of leader fit in 500 ms. */
-const SPARE_AFTER_MS = 150;
+/** That, a far spare and a change of leader fit in 500 ms. */
+const LEAST_DELAY_MS = 150;
+/** A hedge that is due looks so often for a gateway that owes no answer. */
+const LOOK_EVERY_MS = 10;
 /** A gateway closes an idle connection after 120 s. */
 const NEWS_AFTER_MS = 45_000;
 /** At random, so that a gateway which is back is not met by all its gates at once. */
@@ -15,9 +17,14 @@ export type Lane<T> = (nth: number, failed: (isLast: boolean) => void, isOver: (
 export class Spares {
   /** For each gateway, whether the latest news of it is good. */
   readonly #isWell: boolean[];
+  /** For each gateway, how many fares it has yet to answer. */
+  readonly #owed: number[];
+  /** Of silence, before the next gateway is asked as well. It doubles whenever it runs out, and takes eleven requests to halve. */
+  #delayMs = LEAST_DELAY_MS;
 
   constructor(count: number) {
     this.#isWell = Array(count).fill(true);
+    this.#owed = Array(count).fill(0);
   }
 
   /** Those that are well come first. */
@@ -25,19 +32,39 @@ export class Spares {
     return [...this.#isWell.keys()].sort((a, b) => Number(this.#isWell[b]) - Number(this.#isWell[a]));
   }
 
-  /** Returns the first success. A lane that loses goes on to the end of its request, so that its connection stays open. */
-  race<T>(lane: Lane<T>): Promise<T> {
+  #ease(): void {
+    this.#delayMs = Math.max(LEAST_DELAY_MS, (this.#delayMs * 15) / 16);
+  }
+
+  /**
+   * Returns the first success. A lane that loses goes on to the end of its request, so that its connection stays open. Until
+   * then its gateway gets no hedge, which would have to dial. No further gateway is asked after the `deadline`.
+   */
+  race<T>(lane: Lane<T>, deadline = Number.POSITIVE_INFINITY): Promise<T> {
     const [waiting, failures] = [this.inTurn, [] as Unknown[]];
     let [running, isOver, timer] = [0, false, undefined as ReturnType<typeof setTimeout> | undefined];
+    const mayGoOn = () => !isOver && waiting.length > 0 && performance.now() < deadline;
+    this.#ease();
     return new Promise((succeed, fail) => {
-      const startNext = () => {
-        clearTimeout(timer);
-        const nth = isOver ? undefined : waiting.shift();
-        if (nth === undefined) return;
+      const hedge = () => {
+        if (!mayGoOn()) return;
+        const place = waiting.findIndex((it) => this.#owed[it] === 0);
+        if (place >= 0) start(place);
+        else timer = setTimeout(hedge, LOOK_EVERY_MS);
+      };
+      const start = (place: number) => {
+        const nth = waiting.splice(place, 1)[0] as number;
+        const late = () => {
+          if (!mayGoOn()) return;
+          this.#isWell[nth] = false;
+          this.#delayMs *= 2;
+          hedge();
+        };
         const failed = (isLast: boolean) => {
+          clearTimeout(timer);
           this.#isWell[nth] = false;
           isOver ||= isLast;
-          startNext();
+          if (mayGoOn()) start(0);
         };
         const won = (result: T) => {
           // What comes after the end is no news: a gateway that wakes answers an old fare of each of its gates.
@@ -55,10 +82,13 @@ export class Spares {
           if (--running === 0) fail(failures.find((it) => it.reason === "unauthorized") ?? failures[0]);
         };
         running++;
-        if (waiting.length > 0) timer = setTimeout(failed, SPARE_AFTER_MS, false);
-        lane(nth, failed, () => isOver).then(won, lost);
+        (this.#owed[nth] as number)++;
+        if (waiting.length > 0) timer = setTimeout(late, this.#delayMs);
+        lane(nth, failed, () => isOver)
+          .finally(() => (this.#owed[nth] as number)--)
+          .then(won, lost);
       };
-      startNext();
+      start(0);
     });
   }
 
@@ -69,6 +99,7 @@ export class Spares {
       if (isStopped) return;
       const isDue = dueInMs <= 0 || !this.#isWell[nth];
       if (isDue) {
+        this.#ease();
         this.#isWell[nth] = await errand(nth).then(
           () => true,
           () => false,

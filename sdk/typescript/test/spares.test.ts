@@ -10,6 +10,7 @@ import { Gateways } from "../src/gateway.js";
 import * as sdk from "../src/index.js";
 import { Spares } from "../src/spares.js";
 import { eventually, PATIENT } from "./processes.js";
+import { CASES } from "./repository.js";
 import { FARE, json, problem, receipt, stage } from "./stage.js";
 
 const PAID = { receipt: json(sdk.Receipt, receipt("7 votes")) };
@@ -55,6 +56,42 @@ test("a gate goes home when it has asked for news, within 15 s, and not on a lat
   assert.deepEqual(asked, [0, 1, 0]);
   await pass(47_000);
   assert.equal(asked.filter((nth) => nth === 1).length, 2);
+});
+
+for (const { name, apart_ms, taps, hedges, last_within_ms } of CASES.hedges) {
+  test(name, async (t) => {
+    t.mock.timers.enable({ apis: ["setTimeout"] });
+    const [spares, owed] = [new Spares(2), new Set<number>()];
+    let [copies, tookMs] = [0, 0];
+    const pass10Ms = async () => {
+      t.mock.timers.tick(10);
+      await setImmediate();
+    };
+    for (const { times, answers_after_ms } of taps) {
+      for (let tap = 0; tap < times; tap++, copies--) {
+        let isPaid = false;
+        const lane = async (nth: number) => {
+          copies++;
+          assert.ok(!owed.has(nth), "it has dialled");
+          owed.add(nth);
+          await new Promise((done) => answers_after_ms[nth] && setTimeout(done, answers_after_ms[nth]));
+          owed.delete(nth);
+        };
+        const paid = spares.race(lane).finally(() => {
+          isPaid = true;
+        });
+        for (tookMs = 0; !isPaid && tookMs < 10_000; tookMs += 10) await pass10Ms();
+        await paid;
+        for (let ms = 0; ms < apart_ms; ms += 10) await pass10Ms();
+      }
+    }
+    assert.deepEqual([copies, tookMs <= last_within_ms], [hedges, true]);
+  });
+}
+
+test("a fare that has had all its time at one gateway goes to no other", async () => {
+  const { pay, fares } = await connected(() => problem(504, "unknown"));
+  assert.deepEqual([await pay({ patienceMs: 0 }), fares().length], ["unknown", 1]);
 });
 
 test("a gateway that lies, refuses or is gone costs no fare", async () => {

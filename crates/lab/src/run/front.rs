@@ -3,10 +3,12 @@
 
 use crate::workload::{Party, Sites};
 use anyhow::{Context, Result, ensure};
+use client::gate::HedgeDelay;
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use rustix::io::Errno;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -60,6 +62,8 @@ pub struct Gate {
     /// Which of them it asks first.
     current: usize,
     warm_at: Instant,
+    /// None if it asks no spare for as long as its connection stands.
+    delay: Option<HedgeDelay>,
 }
 
 struct Line {
@@ -89,6 +93,14 @@ impl Line {
         let Some(Ok(Ok(Some((connection, reply))))) = ended else { return false };
         self.connection = Some(connection);
         reply.is_good_news
+    }
+
+    /// Waits for that request, if there is one.
+    async fn drain(&mut self) {
+        if let Some(draining) = &mut self.draining {
+            self.connection = draining.await.ok().and_then(|it| it.ok()?).map(|it| it.0);
+            self.draining = None;
+        }
     }
 
     fn take(&mut self) -> Option<Connection> {
@@ -135,7 +147,8 @@ impl Front {
             line.connection = Some(connection);
         }
         let warm_at = Instant::now() + WARM_EVERY.mul_f32(fastrand::f32());
-        Ok(Gate { number, site, lines, current: HOME, warm_at })
+        let delay = self.spare_after.filter(|_| home != spare).map(HedgeDelay::new);
+        Ok(Gate { number, site, lines, current: HOME, warm_at, delay })
     }
 
     /// Returns the first answer that ends the matter, or else the last. None if neither gateway can be reached.
@@ -144,6 +157,7 @@ impl Front {
         self: &Arc<Self>,
         gate: &mut Gate,
         request: (&str, &str, &str),
+        deadline: Instant,
         troubles: &Arc<Troubles>,
     ) -> Result<Option<Reply>> {
         if gate.lines[HOME].has_drained() {
@@ -160,14 +174,24 @@ impl Front {
                 |(connection, reply): (_, Reply)| (connection, Reply { is_good_news: reply.is_success, ..reply });
             let warming = warming.map(move |answer| Ok(answer.unwrap_or(Ok(None))?.map(judge)));
             gate.lines[second].draining = Some(tokio::spawn(warming));
+            gate.delay.iter_mut().for_each(HedgeDelay::ease);
             gate.warm_at = if second == HOME { time_to_return() } else { Instant::now() + WARM_EVERY };
         }
         let has_spare = gate.lines[first].gateway != gate.lines[second].gateway;
         let mut own = ask(&mut gate.lines[first], &request);
-        let early = match self.spare_after.filter(|_| has_spare) {
-            Some(patience) => timeout(patience, &mut own).await.ok(),
+        let mut early = match &mut gate.delay {
+            Some(delay) => {
+                delay.ease();
+                timeout(delay.get(), &mut own).await.inspect_err(|_| delay.has_run_out()).ok()
+            }
             None => Some(own.as_mut().await),
         };
+        // A hedge waits for a connection that still owes an answer, and does not dial.
+        if early.is_none()
+            && let Either::Left((answer, _)) = select(&mut own, pin!(gate.lines[second].drain())).await
+        {
+            early = Some(answer);
+        }
         let (mut from, answer, other) = match early {
             Some(answer) => (first, answer?, None),
             None => match select(own, ask(&mut gate.lines[second], &request)).await {
@@ -177,7 +201,7 @@ impl Front {
         };
         let mut reply = gate.keep(from, answer);
         // A shard that is overloaded is so behind every gateway.
-        let tries_spare = has_spare && self.spare_after.is_some();
+        let tries_spare = gate.delay.is_some() && (other.is_some() || Instant::now() < deadline);
         if reply.as_ref().is_none_or(|it| tries_spare && it.is_unknown && it.retry_after.is_none()) {
             from = if has_spare { 1 - from } else { from };
             let answer = other.unwrap_or_else(|| ask(&mut gate.lines[from], &request)).await?;
@@ -284,8 +308,11 @@ async fn send_and_read(connection: &mut Connection, request: &str) -> io::Result
 #[cfg(test)]
 mod tests {
     use super::*;
+    use serde_json::Value;
+    use tokio::io::duplex;
     use tokio::net::TcpListener;
     use tokio::sync::watch;
+    use tokio::time::sleep;
 
     /// It answers each request with its name, while it is awake.
     async fn gateway(name: &'static str, mut is_awake: watch::Receiver<bool>) -> String {
@@ -303,6 +330,53 @@ mod tests {
         address
     }
 
+    async fn tap(front: &Arc<Front>, gate: &mut Gate) -> Reply {
+        let troubles = Arc::<Troubles>::default();
+        let reply = front.exchange(gate, WARMING, Instant::now() + WARM_EVERY, &troubles).await.unwrap();
+        assert_eq!(troubles.broken_connections.load(Ordering::Relaxed), 0, "it has dialled");
+        reply.unwrap()
+    }
+
+    /// The gate's connections are pipes, and nothing answers if it dials.
+    #[tokio::test(start_paused = true)]
+    async fn gates_hedge_as_the_table_of_cases_says() {
+        let cases: Value = serde_json::from_str(include_str!("../../../client/tests/cases.json")).unwrap();
+        let ms = |it: &Value| it.as_u64().map(Duration::from_millis);
+        let (addresses, bearers) = (vec![String::new(); 2], vec![String::new()]);
+        let front = Arc::new(Front { addresses, bearers, ..Front::default() });
+        for case in cases["hedges"].as_array().unwrap() {
+            let (answers_after, requests) = (watch::Sender::new(Value::Null), Arc::new(AtomicU64::new(0)));
+            let lines = [0, 1].map(|gateway| {
+                let ((near, mut far), after, requests) = (duplex(4096), answers_after.subscribe(), requests.clone());
+                tokio::spawn(async move {
+                    while far.read(&mut [0; 4096]).await.is_ok_and(|it| it > 0) {
+                        requests.fetch_add(1, Ordering::Relaxed);
+                        let after = ms(&after.borrow()[gateway]);
+                        sleep(after.unwrap_or(Duration::MAX)).await;
+                        let _ = far.write_all(b"HTTP/1.1 200\r\n\r\n").await;
+                    }
+                });
+                Line { gateway, connection: Some(BufReader::new(Box::new(near))), draining: None }
+            });
+            let delay = Some(HedgeDelay::new(HedgeDelay::LEAST));
+            let mut gate = Gate { number: 0, site: 0, lines, current: HOME, warm_at: Instant::now(), delay };
+            let mut took = Duration::ZERO;
+            for taps in case["taps"].as_array().unwrap() {
+                answers_after.send_replace(taps["answers_after_ms"].clone());
+                for _ in 0..taps["times"].as_u64().unwrap() {
+                    let began = Instant::now();
+                    gate.warm_at = began + WARM_EVERY;
+                    tap(&front, &mut gate).await;
+                    took = began.elapsed();
+                    requests.fetch_sub(1, Ordering::Relaxed);
+                    sleep(ms(&case["apart_ms"]).unwrap()).await;
+                }
+            }
+            assert_eq!(requests.load(Ordering::Relaxed), case["hedges"], "{}", case["name"]);
+            assert!(Some(took) <= ms(&case["last_within_ms"]), "{}: {took:?}", case["name"]);
+        }
+    }
+
     #[tokio::test]
     async fn a_gate_goes_home_when_it_has_asked_after_it_and_not_on_a_late_receipt() {
         let (home, spare) = (watch::Sender::new(false), watch::Sender::new(true));
@@ -310,7 +384,7 @@ mod tests {
         let (bearers, spare_after) = (vec![String::new()], Some(Duration::from_millis(150)));
         let front = Arc::new(Front { addresses, bearers, spare_after, ..Front::default() });
         let mut gate = front.connect_gate(0, 0).await.unwrap();
-        let tap = async |gate: &mut Gate| front.exchange(gate, WARMING, &Arc::default()).await.unwrap().unwrap().body;
+        let tap = async |gate: &mut Gate| tap(&front, gate).await.body;
         let is_well = async |gate: &mut Gate| {
             while gate.lines[HOME].draining.as_ref().is_some_and(|it| !it.is_finished()) {
                 tokio::time::sleep(Duration::from_millis(1)).await;

@@ -135,7 +135,8 @@ impl Connections {
             }
             _ => unreachable!("gates only pay and read balances"),
         };
-        self.exchange(gate, (&format!("{path}?wait_ms={}", patience.min(MAX_WAIT).as_millis()), &seen, &body)).await
+        let wait = Duration::from_millis(patience.min(MAX_WAIT).as_millis() as u64);
+        self.exchange(gate, (&format!("{path}?wait_ms={}", wait.as_millis()), &seen, &body), wait).await
     }
 
     /// None if the committee that signed the answer cannot be had just now.
@@ -178,7 +179,7 @@ impl Connections {
             let Err(Invalid::UnknownCommittee(shard, _)) = verdict else { return Ok(Some(verdict?)) };
             let known = lock(&self.committees).latest_epoch(shard);
             let request = format!("GET /v1/shards/{shard}/committees?after={}", known.0);
-            let page = self.exchange(gate, (&request, "none", "")).await?.unwrap_or_default();
+            let page = self.exchange(gate, (&request, "none", ""), MAX_WAIT).await?.unwrap_or_default();
             if page.introductions.is_empty() {
                 return Ok(None);
             }
@@ -189,8 +190,9 @@ impl Connections {
     }
 
     /// None if no gateway could be reached.
-    async fn exchange(&self, gate: &mut Gate, request: (&str, &str, &str)) -> Result<Option<Answer>> {
-        let Some(reply) = self.manner.front.exchange(gate, request, &self.troubles).await? else { return Ok(None) };
+    async fn exchange(&self, gate: &mut Gate, request: (&str, &str, &str), wait: Duration) -> Result<Option<Answer>> {
+        let reply = self.manner.front.exchange(gate, request, Instant::now() + wait, &self.troubles);
+        let Some(reply) = reply.await? else { return Ok(None) };
         Ok(Some(Answer { retry_after: reply.retry_after, ..serde_json::from_slice(&reply.body)? }))
     }
 }

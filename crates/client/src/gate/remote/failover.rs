@@ -1,14 +1,15 @@
 //! Which gateway a gate asks, and when it turns to the next. `docs/gates.md` has the policy.
 
 use super::gateway::{Gateway, SLACK};
+use crate::gate::HedgeDelay;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-/// Of silence, before the next gateway is asked as well. That, a far spare and a change of leader fit in 500 ms.
-const SPARE_AFTER: Duration = Duration::from_millis(150);
+/// A hedge that is due looks so often for a gateway that owes no answer.
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// The gate asks each gateway for governance's word this often, since a thief would tell it no news. That also keeps the
@@ -40,19 +41,29 @@ impl From<anyhow::Error> for Failure {
     }
 }
 
-/// In the order in which they were listed.
-pub(super) struct Gateways(pub Vec<Arc<Gateway>>);
+pub(super) struct Gateways {
+    listed: Vec<Arc<Gateway>>,
+    delay: Mutex<HedgeDelay>,
+}
 
 impl Gateways {
+    pub fn new(listed: Vec<Arc<Gateway>>) -> Self {
+        Self { listed, delay: HedgeDelay::new(HedgeDelay::LEAST).into() }
+    }
+
+    pub fn delay(&self) -> MutexGuard<'_, HedgeDelay> {
+        self.delay.lock().expect("nothing panics under this lock")
+    }
+
     /// Those that are well come first.
     pub fn in_turn(&self) -> Vec<Arc<Gateway>> {
-        let (mut well, others): (Vec<_>, Vec<_>) = self.0.iter().cloned().partition(|it| it.is_well.load(Relaxed));
+        let (mut well, others): (Vec<_>, Vec<_>) = self.listed.iter().cloned().partition(|it| it.is_well.load(Relaxed));
         well.extend(others);
         well
     }
 
     /// Returns the first success, or else every failure. `attempt` is told how long it may have the gateway wait. One that
-    /// loses goes on to its end, so that its connection stays open.
+    /// loses goes on to its end, so that its connection stays open. Until then its gateway gets no hedge, which would have to dial.
     pub fn race<T: Send + 'static>(
         &self,
         patience: Duration,
@@ -60,17 +71,32 @@ impl Gateways {
     ) -> Result<T, Vec<Failure>> {
         let race = Arc::new(Race { attempt, deadline: Instant::now() + patience, is_over: false.into() });
         let ((tell, told), mut failures) = (mpsc::channel(), Vec::new());
-        let mut gateways = self.in_turn().into_iter().peekable();
-        while let Some(gateway) = gateways.next().filter(|_| !race.is_over.load(Relaxed)) {
+        let start = |gateway: Arc<Gateway>| {
             let (own, asked, tell) = (race.clone(), gateway.clone(), tell.clone());
             thread::spawn(move || own.run(&asked, &tell));
-            if gateways.peek().is_some() {
-                match told.recv_timeout(SPARE_AFTER) {
-                    Ok(Ok(won)) => return Ok(won),
-                    Ok(Err(failure)) => failures.push(failure),
-                    Err(_) => gateway.is_well.store(false, Relaxed),
-                }
+            gateway
+        };
+        let mut waiting = self.in_turn();
+        self.delay().ease();
+        // The latest to be asked, until it is late.
+        let mut awaited = Some(start(waiting.remove(0)));
+        while !waiting.is_empty() {
+            let silence = if awaited.is_some() { self.delay().get() } else { LOOK_EVERY };
+            let failure = match told.recv_timeout(silence) {
+                Ok(Ok(won)) => return Ok(won),
+                ended => ended.ok().and_then(Result::err),
+            };
+            let has_failed = failure.is_some();
+            failures.extend(failure);
+            if race.is_over.load(Relaxed) || Instant::now() >= race.deadline {
+                break;
             }
+            if let Some(late) = awaited.filter(|_| !has_failed) {
+                late.is_well.store(false, Relaxed);
+                self.delay().has_run_out();
+            }
+            let next = waiting.iter().position(|it| has_failed || it.answers_owed.load(Relaxed) == 0);
+            awaited = next.map(|it| start(waiting.remove(it)));
         }
         drop(tell);
         while let Ok(ended) = told.recv_timeout((race.deadline + SLACK).saturating_duration_since(Instant::now())) {
@@ -94,7 +120,9 @@ impl<T, A: Fn(&Gateway, Duration) -> Result<T, Failure>> Race<A> {
     fn run(&self, gateway: &Gateway, tell: &mpsc::Sender<Result<T, Failure>>) {
         let (left, mut longest) = (|| self.deadline.saturating_duration_since(Instant::now()), FIRST_PAUSE);
         loop {
+            gateway.answers_owed.fetch_add(1, Relaxed);
             let ended = (self.attempt)(gateway, left());
+            gateway.answers_owed.fetch_sub(1, Relaxed);
             let next = ended.as_ref().map_or_else(|failure| failure.next, |_| Next::Stop);
             // What comes after the end is no news: a gateway that wakes answers an old fare of each of its gates.
             if !self.is_over.fetch_or(next == Next::Stop, Relaxed) || ended.is_err() {
@@ -144,13 +172,13 @@ impl Schedule {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::sync::Mutex;
+    use std::collections::BTreeMap;
 
     const PATIENT: Duration = Duration::from_secs(60);
 
     fn gateways() -> Gateways {
         let gateway = |url| Arc::new(Gateway::new(url, "token").unwrap());
-        Gateways(["http://a", "http://b"].map(gateway).into())
+        Gateways::new(["http://a", "http://b"].map(gateway).into())
     }
 
     /// `a` always fails so, and `b` succeeds at its third turn. Returns whether it did, and how often each was asked.
@@ -183,7 +211,39 @@ mod tests {
         assert_eq!(gateways.in_turn()[0].url, "http://b", "a late answer has brought the gate home");
 
         let only_a = |it: &Gateway, _| (it.url == "http://a").then_some(()).ok_or(anyhow::anyhow!("no").into());
-        assert!(gateways.race(PATIENT, only_a).is_ok() && gateways.0[0].is_well.load(Relaxed));
+        assert!(gateways.race(PATIENT, only_a).is_ok() && gateways.listed[0].is_well.load(Relaxed));
+    }
+
+    #[test]
+    fn a_hedge_waits_until_its_gateway_owes_no_answer_and_each_doubles_the_delay() {
+        let (gateways, (tell, asked)) = (&gateways(), mpsc::channel());
+        let attempt = move |gateway: &Gateway, _| {
+            let (answer, answered) = mpsc::channel::<()>();
+            tell.send((gateway.url.clone(), answer)).unwrap();
+            let _ = answered.recv_timeout(PATIENT);
+            Ok(())
+        };
+        thread::scope(|scope| {
+            let tap = || scope.spawn(|| gateways.race(PATIENT, attempt.clone()).is_ok());
+            let (first, mut owed) = (tap(), BTreeMap::from_iter(asked.iter().take(2)));
+            owed.remove("http://a");
+            assert!(first.join().unwrap() && gateways.delay().get() == 2 * HedgeDelay::LEAST);
+
+            let (second, (url, _held)) = (tap(), asked.recv().unwrap());
+            while gateways.delay().get() <= 2 * HedgeDelay::LEAST {
+                thread::sleep(LOOK_EVERY);
+            }
+            assert!(url == "http://a" && asked.recv_timeout(10 * LOOK_EVERY).is_err(), "a hedge has dialled");
+            owed.clear();
+            assert_eq!(asked.recv().unwrap().0, "http://b");
+            assert!(second.join().unwrap());
+        });
+    }
+
+    #[test]
+    fn a_fare_that_has_had_all_its_time_at_one_gateway_goes_to_no_other() {
+        let late = |_: &Gateway, _| Err::<(), _>(anyhow::anyhow!("no receipt in time").into());
+        assert_eq!(gateways().race(Duration::ZERO, late).unwrap_err().len(), 1);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use protocol::{Transaction, codec};
 use serde_json::{Value, json};
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 use ureq::http::{Response, Uri, header::RETRY_AFTER};
@@ -28,6 +28,8 @@ pub(super) struct Gateway {
     addresses: Addresses,
     /// Whether the latest news of it is good.
     pub is_well: AtomicBool,
+    /// To fares.
+    pub answers_owed: AtomicUsize,
 }
 
 pub(super) struct Answer {
@@ -72,7 +74,8 @@ impl Gateway {
         let config = config.max_idle_age(LONGEST_IDLE).max_idle_connections_per_host(1).build();
         let (addresses, authorization) = (Addresses::default(), format!("Bearer {}", bearer.trim()));
         let agent = Agent::with_parts(config, DefaultConnector::default(), addresses.clone());
-        Ok(Self { url: base_url("a gateway", url)?, agent, authorization, addresses, is_well: false.into() })
+        let url = base_url("a gateway", url)?;
+        Ok(Self { url, agent, authorization, addresses, is_well: false.into(), answers_owed: 0.into() })
     }
 
     /// The next request looks its name up again.

@@ -53,7 +53,7 @@ impl Gate<Remote> {
             return Err(io::Error::new(InvalidInput, "give the URL of at least one gateway"));
         }
         let gateways = gateways.iter().map(|url| Gateway::new(url.as_ref(), bearer).map(Arc::new));
-        let (gateways, directory_file) = (Gateways(gateways.collect::<Result<_, _>>()?), folder.join("directory"));
+        let (gateways, directory_file) = (Gateways::new(gateways.collect::<Result<_, _>>()?), folder.join("directory"));
         let trust = Trust::new(genesis, fs::read(&directory_file).ok().and_then(|bytes| codec::decode(&bytes).ok()));
         let version = trust.heard().map(|(_, directory)| directory.version);
         let shared = Arc::new(Shared { gateways, trust, directory_file, saved_version: version.into() });
@@ -74,6 +74,7 @@ fn stay_connected(shared: &Weak<Shared>, gateway: &Gateway) {
     while let Some(shared) = shared.upgrade() {
         if schedule.is_due(gateway.is_well.load(Relaxed)) {
             gateway.doubt_addresses();
+            shared.gateways.delay().ease();
             let heard = shared.trust.hear_governance(gateway, PATIENCE);
             let failure = heard.inspect_err(|why| tracing::warn!("{}: {why:#}", gateway.url)).err();
             gateway.is_well.store(failure.is_none(), Relaxed);
