@@ -31,6 +31,7 @@ PARTS: dict[str, dict[str, Any]] = {
     | {"gateways": 12, "gates": 1000},
     "deployed": {"shards": 16, "wallets": 1_600_000, "rate": 20_000, "seconds": 30, "sites": SITES}
     | {"gateways": 4, "gates": 2000, "https": True, "spare-after-ms": 150, "archives": 2},
+    "quarter": {"shards": 4, "wallets": 400_000, "rate": 5000, "gates": 500},
     "lost": {"FAULTS": FAULTS},
     "short": {"seconds": 12},
     "noise": {"noise": 2, "patience-ms": 8000},
