@@ -1,14 +1,19 @@
 //! An open index, and what it answers to each request.
 
 use super::folder::Folder;
-use super::keys::{Table, key};
+use super::keys::{Key, Table, key};
 use super::tree::{Snapshot, Tree};
+use super::walk::{Walk, Way};
 use super::{Pairs, Request, Source, View};
 use crate::Error;
 use crate::catalog::Contents;
 use crate::files::{self, FileName};
 use protocol::codec;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+
+/// Of one request, so many are sought at once.
+const RANGES_AT_ONCE: usize = 64;
 
 pub(crate) struct Index {
     pub(super) tree: Tree,
@@ -72,39 +77,54 @@ impl Moment {
     fn gather(&self, request: &Request, mut take: impl FnMut(&mut Pairs) -> Result<(), Error>) -> Result<Pairs, Error> {
         let mut pairs = Pairs::default();
         match *request {
-            Request::Firsts(ref ranges) => {
-                for keys in ranges {
-                    match self.snapshot.range(&keys.start[..]..&keys.end[..]).next().transpose()? {
-                        Some(entry) => pairs.push(&entry.key.user_key, Some(&entry.value)),
-                        None => pairs.push(&[], None),
-                    }
-                    take(&mut pairs)?;
+            Request::Firsts(ref ranges) => self.each_walk(ranges, Way::Forward, |walk| {
+                let before = pairs.0.len();
+                walk.visit(|key, value| Ok(value.inspect(|_| pairs.push(key, value)).is_none()))?;
+                if pairs.0.len() == before {
+                    pairs.push(&[], None);
                 }
-            }
-            Request::Scan { ref ranges, is_backward, limit } => {
-                let entries = ranges.iter().flat_map(|keys| {
-                    let mut entries = self.snapshot.range(&keys.start[..]..&keys.end[..]);
-                    std::iter::from_fn(move || if is_backward { entries.next_back() } else { entries.next() })
-                });
-                for entry in entries.take(limit as usize) {
-                    let entry = entry?;
-                    pairs.push(&entry.key.user_key, Some(&entry.value));
-                    take(&mut pairs)?;
-                }
+                take(&mut pairs)
+            })?,
+            Request::Scan { ref ranges, is_backward, mut limit } => {
+                self.each_walk(ranges, if is_backward { Way::Backward } else { Way::Forward }, |walk| {
+                    walk.visit(|key, value| {
+                        if limit > 0 && value.is_some() {
+                            limit -= 1;
+                            pairs.push(key, value);
+                        }
+                        take(&mut pairs).map(|()| limit > 0)
+                    })
+                })?
             }
             Request::Read { file, start, length } => pairs.push(&[], Some(&self.read(file, start, length)?)),
         }
         Ok(pairs)
     }
 
+    fn each_walk(
+        &self,
+        ranges: &[Range<Key>],
+        way: Way,
+        mut take: impl FnMut(Walk) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        ranges.chunks(RANGES_AT_ONCE).try_for_each(|some| {
+            let walks = some.iter().map(|keys| self.index.tree.walk(&self.snapshot, &keys.start..&keys.end, way));
+            let mut walks = Vec::from_iter(walks);
+            Walk::seek(&mut walks).and_then(|()| walks.into_iter().try_for_each(&mut take))
+        })
+    }
+
     fn read(&self, file: FileName, start: u64, length: u64) -> Result<bytes::Bytes, Error> {
-        let get = |key: Vec<u8>| self.snapshot.get(&key);
+        let get = |key: Key| {
+            let pairs = self.ask(&Request::Firsts(vec![key.clone()..[key, vec![0]].concat()]))?;
+            Ok::<_, Error>(pairs.first().map(|(_, value)| value.to_vec()))
+        };
         if self.files.get().is_none() {
             let contents = get(key![Table::Catalog])?.map(|it| codec::decode::<Contents>(&it)).transpose()?;
             let _ = self.files.set(contents.unwrap_or_default().folder(&self.index.folder.path));
         }
         let path = file.volume.path(self.files.get().expect("it is set"), file.kind);
-        files::read_listed(&path, file, start, length as usize, |key| Ok(get(key)?.map(|it| it.to_vec())))
+        files::read_listed(&path, file, start, length as usize, get)
     }
 }
 

@@ -2,7 +2,7 @@
 //! number of readers open it themselves, and hold it for one question at a time.
 
 use super::keys::FORMAT;
-use super::tree::{JOURNAL, TABLES, Tree};
+use super::tree::{JOURNAL, MANIFEST, TREE, Tree};
 use crate::{Error, calendar};
 use protocol::NetworkId;
 use std::fs::{self, DirBuilder, File, TryLockError};
@@ -83,7 +83,7 @@ impl Folder {
     pub fn stamp(&self) -> Vec<Vec<u8>> {
         let journal = self.path.join(JOURNAL).read_dir().into_iter().flatten().flatten();
         let bytes: u64 = journal.flat_map(|file| file.metadata()).map(|it| it.len()).sum();
-        let files = [WRITER, WHOLE, "tree/current"].map(|name| fs::read(self.path.join(name)).unwrap_or_default());
+        let files = [WRITER, WHOLE, MANIFEST].map(|name| fs::read(self.path.join(name)).unwrap_or_default());
         files.into_iter().chain([bytes.to_le_bytes().into()]).collect()
     }
 
@@ -108,12 +108,11 @@ impl Folder {
 
     pub(super) fn open_tree(&self, network: NetworkId, writes: bool) -> Result<Tree, Error> {
         let path = self.path.join(WHOLE);
-        let mut file = File::open(&path).map_err(|why| match why.kind() {
+        let file = File::open(&path).map_err(|why| match why.kind() {
             ErrorKind::NotFound => Error::Corrupt("it is not whole".into()),
             _ => failed(&path)(why),
         })?;
-        // Opening deletes what a crash has left behind, so readers take turns.
-        let text = file.lock().and_then(|()| io::read_to_string(&mut file))?;
+        let text = io::read_to_string(file)?;
         match text.trim_end().split_once(" of network ").map(|(format, of)| (format, of.parse::<NetworkId>())) {
             Some((_, Ok(other))) if other != network => {
                 Err(Error::Unfit(format!("it is the archive of network {other}, not of {network}")))
@@ -127,7 +126,7 @@ impl Folder {
     pub(super) fn clear(&self) -> Result<Tree, Error> {
         self.give_up();
         self.handle.sync_all().map_err(failed(&self.path))?;
-        for path in [TABLES, JOURNAL, FILES].map(|name| self.path.join(name)) {
+        for path in [TREE, JOURNAL, FILES].map(|name| self.path.join(name)) {
             unless_missing(fs::remove_dir_all(&path)).map_err(failed(&path))?;
         }
         Tree::create(&self.path)?;

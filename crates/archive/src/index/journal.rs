@@ -30,7 +30,7 @@ fn files(folder: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
 }
 
 /// Gives the batches from the number `next` on, up to the first that is damaged or missing, and returns that one's number.
-pub(super) fn replay(folder: &Path, mut next: u64, mut apply: impl FnMut(u64, &Pairs)) -> io::Result<u64> {
+pub(super) fn replay(folder: &Path, mut next: u64, mut apply: impl FnMut(u64, Pairs)) -> io::Result<u64> {
     for (first, path) in files(folder)? {
         let bytes = if first == next { fs::read(path)? } else { continue };
         let mut rest = &bytes[..];
@@ -38,7 +38,7 @@ pub(super) fn replay(folder: &Path, mut next: u64, mut apply: impl FnMut(u64, &P
             && let Some(batch) = rest.split_off(..u64::from_le_bytes(found.as_chunks().0[0]) as usize)
             && found == head(next, crc32fast::hash(batch), batch)
         {
-            apply(next, &Pairs(batch.into()));
+            apply(next, Pairs(batch.into()));
             next += 1;
         }
     }
@@ -48,11 +48,9 @@ pub(super) fn replay(folder: &Path, mut next: u64, mut apply: impl FnMut(u64, &P
 impl Journal {
     /// It goes on with the number `next`.
     pub fn open(folder: PathBuf, next: u64) -> io::Result<Self> {
-        let this = Self { folder, file: None };
-        this.delete(|first| first >= next)?;
+        delete(&folder, |first| first >= next)?;
         // They must not come back after a power cut, and pass for the batches that will have their numbers.
-        File::open(&this.folder)?.sync_all()?;
-        Ok(this)
+        File::open(&folder)?.sync_all().map(|()| Self { folder, file: None })
     }
 
     pub fn append(&mut self, number: u64, checksum: u32, batch: &Pairs) -> io::Result<()> {
@@ -67,13 +65,9 @@ impl Journal {
     pub fn end_file(&mut self) {
         self.file = None;
     }
-
-    fn delete(&self, is_due: impl Fn(u64) -> bool) -> io::Result<()> {
-        delete(&self.folder, is_due)
-    }
 }
 
-/// The files for whose first numbers this holds.
+/// The files whose names are such numbers.
 pub(super) fn delete(folder: &Path, is_due: impl Fn(u64) -> bool) -> io::Result<()> {
     files(folder)?.into_iter().filter(|(first, _)| is_due(*first)).try_for_each(|(_, path)| fs::remove_file(path))
 }

@@ -1,13 +1,13 @@
 //! The keys of the index, and what is kept under each. Keys sort as their parts do.
 //!
-//! A partition's keys begin with its number, and all other keys come after those. So new keys lie together, and compactions
-//! leave the older partitions alone.
+//! A partition's keys begin with its number, and all other keys come after those. Each [`Family`] has files of its own.
 
 use crate::Error;
 use protocol::{Address, Bucket, Epoch, Generation, Height, PublicKey, ShardId, Time, TransferId};
+use std::ops::Range;
 
 /// Of the keys and values. An index of another format is made again from the record.
-pub(crate) const FORMAT: u32 = 1;
+pub(crate) const FORMAT: u32 = 2;
 
 /// What each partition has.
 #[derive(Clone, Copy)]
@@ -31,10 +31,8 @@ pub(crate) enum Rows {
 /// What is kept for all partitions.
 #[derive(Clone, Copy)]
 pub(crate) enum Table {
-    /// The number of the last batch in the tree's tables.
-    Flushed = 0x10,
     /// Shard: its [`ShardState`](crate::progress::ShardState).
-    Shards,
+    Shards = 0x10,
     /// Shard: its [`Marks`](crate::progress::Marks).
     Marks,
     CatalogVersion,
@@ -71,11 +69,39 @@ pub(crate) enum Table {
     Subtrees,
     /// Shard: the height of its checkpoint.
     CheckpointHeights,
-    /// Shard, number: a part of the shard's state at that height.
-    Checkpoints,
+    /// Shard, number: a part of the shard's state at that height. They come last, since they are a [`Family`].
+    Checkpoints = 0xfe,
 }
 
 pub(crate) type Key = Vec<u8>;
+
+pub(super) const ALL: Range<&[u8]> = &[]..&[u8::MAX];
+
+/// The keys that share files: one kind of a partition's rows, the checkpoints, or all other tables.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Family {
+    start: Key,
+    end: Key,
+    pub partition: Option<u64>,
+}
+
+impl Family {
+    pub fn of(key: &[u8]) -> Self {
+        let [tables, checkpoints] = [Table::Shards, Table::Checkpoints].map(|it| vec![it as u8]);
+        if key < &tables[..] {
+            let start = Key::from(&key[..2 + usize::from(key[0])]);
+            Self { end: after(start.clone()), start, partition: Parts(key).number().ok() }
+        } else if key < &checkpoints[..] {
+            Self { start: tables, end: checkpoints, partition: None }
+        } else {
+            Self { start: checkpoints, end: ALL.end.into(), partition: None }
+        }
+    }
+
+    pub fn keys(&self) -> Range<&[u8]> {
+        &self.start..&self.end
+    }
+}
 
 pub(crate) trait Part {
     fn append(self, key: &mut Key);
@@ -199,7 +225,7 @@ mod tests {
         assert!(pairs.iter().map(|&pair| key![pair]).is_sorted());
         for &pair in &pairs {
             assert_eq!(Parts(&key![pair]).numbers(), Ok(pair));
-            assert!(key![pair] < after(key![pair[0]]) && after(key![pair[0]]) < key![Table::Flushed]);
+            assert!(key![pair] < after(key![pair[0]]) && after(key![pair[0]]) < key![Table::Shards]);
         }
     }
 }

@@ -6,9 +6,11 @@ mod journal;
 pub(crate) mod keys;
 mod pairs;
 pub(crate) mod rows;
+mod run;
 mod tree;
 mod turns;
 mod view;
+mod walk;
 
 pub(crate) use answering::Index;
 pub(crate) use folder::{FILES, Folder};
@@ -27,8 +29,7 @@ use std::sync::{Arc, Mutex, RwLock};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-const COMPACTORS: usize = 2;
-const COMPACTORS_NICENESS: i32 = 10;
+const MERGES_NICENESS: i32 = 10;
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 /// So much at most is indexed again after a power cut.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(600);
@@ -94,7 +95,7 @@ impl Database {
         let opened = folder.open_tree(network, true);
         let is_new = matches!(opened, Err(Error::Corrupt(_)));
         if let Err(why @ Error::Corrupt(_)) = &opened
-            && folder.path.join(tree::TABLES).exists()
+            && folder.path.join(tree::TREE).exists()
         {
             tracing::warn!("{why}");
         }
@@ -120,36 +121,12 @@ impl Database {
     }
 
     fn start_upkeep(&mut self) {
-        let mut flushed_at = Instant::now();
-        self.repeat("index-flush", 0, move |index| {
-            let is_due = index.tree.is_flush_due() || flushed_at.elapsed() > FLUSH_INTERVAL;
-            if is_due {
-                flushed_at = Instant::now();
-                index.tree.flush()?;
-            }
-            Ok(is_due)
-        });
-        (0..COMPACTORS).for_each(|_| self.repeat("index-compact", COMPACTORS_NICENESS, |index| index.tree.compact()));
-    }
-
-    /// `chore` says whether it found something to do.
-    fn repeat(
-        &mut self,
-        name: &str,
-        niceness: i32,
-        mut chore: impl FnMut(&Index) -> Result<bool, Error> + Send + 'static,
-    ) {
-        let (index, stop) = (self.index.clone(), self.stop.clone());
-        let work = move || {
-            // Readers are only slower if this is refused.
-            let _ = rustix::process::nice(niceness);
-            while !stop.is_asked() && index.require_sound().is_ok() {
-                if !chore(&index).map_err(|why| index.fail(why)).unwrap_or(false) {
-                    stop.sleep(LOOK_INTERVAL);
-                }
-            }
-        };
-        self.threads.push(std::thread::Builder::new().name(name.into()).spawn(work).expect("a thread can be started"));
+        for (name, chore) in [("index-flush", keep_flushing as fn(&Index, &Stop) -> _), ("index-merge", keep_merging)] {
+            let (index, stop) = (self.index.clone(), self.stop.clone());
+            let work = move || drop(chore(&index, &stop).map_err(|why| index.fail(why)));
+            self.threads
+                .push(std::thread::Builder::new().name(name.into()).spawn(work).expect("a thread can be started"));
+        }
     }
 
     /// Readers on other machines are answered too from now on.
@@ -222,7 +199,7 @@ impl Database {
     pub fn abandon(&self) {
         self.server.close();
         self.index.fail(Error::Database("it was abandoned".into()));
-        // A process that is killed writes no more tables.
+        // A process that is killed writes no more files.
         while !self.threads.iter().all(JoinHandle::is_finished) {
             std::thread::sleep(LOOK_INTERVAL / 5);
         }
@@ -232,18 +209,45 @@ impl Database {
     /// Frees the room of the partitions before this one, which the catalog must no longer list.
     pub(crate) fn drop_partitions(&self, before: u64) -> Result<(), Error> {
         self.flush()?;
-        self.index.tree.drop_before(key![before]).map_err(|why| self.index.fail(why))
+        self.index.tree.drop_before(before).map_err(|why| self.index.fail(why))
     }
 }
 
 impl Drop for Database {
     fn drop(&mut self) {
         self.server.close();
-        self.stop.ask();
-        self.threads.drain(..).for_each(|thread| thread.join().expect("upkeep does not panic"));
         // If this fails, the journal has it all.
         let _ = self.flush();
+        self.index.fail(Error::Database("it is closed".into()));
+        self.stop.ask();
+        self.threads.drain(..).for_each(|thread| thread.join().expect("upkeep does not panic"));
     }
+}
+
+/// Until the index has failed, or is closed.
+fn keep_flushing(index: &Index, stop: &Stop) -> Result<(), Error> {
+    loop {
+        let began = Instant::now();
+        while index.require_sound().map(|()| !index.tree.is_flush_due() && began.elapsed() < FLUSH_INTERVAL)? {
+            stop.sleep(LOOK_INTERVAL);
+        }
+        index.tree.flush()?;
+    }
+}
+
+/// Each merge has a thread, so that a long one holds up no other.
+fn keep_merging(index: &Index, stop: &Stop) -> Result<(), Error> {
+    // Readers are only slower if this is refused. The merges' threads inherit it.
+    let _ = rustix::process::nice(MERGES_NICENESS);
+    let go_on = || index.require_sound();
+    std::thread::scope(|scope| {
+        loop {
+            match go_on().and_then(|()| index.tree.next_merge()).map_err(|why| index.fail(why))? {
+                Some(merge) => _ = scope.spawn(move || index.tree.merge(merge, go_on).map_err(|why| index.fail(why))),
+                None => stop.sleep(LOOK_INTERVAL),
+            }
+        }
+    })
 }
 
 /// An index that no archive has open, for one who holds its folder.

@@ -1,4 +1,4 @@
-//! Keys with their values, in one buffer: a batch to write, a frame of the journal, or an answer on a link.
+//! Keys with their values, in one buffer: a batch to write, a block of a run, or an answer on a link.
 
 use borsh::BorshSerialize;
 use protocol::codec;
@@ -8,6 +8,16 @@ const ABSENT: u32 = u32::MAX;
 
 #[derive(Default)]
 pub(crate) struct Pairs(pub Vec<u8>);
+
+pub(crate) type Entry<'a> = (&'a [u8], Option<&'a [u8]>);
+
+#[inline]
+fn take_entry<'a>(rest: &mut &'a [u8]) -> Option<Entry<'a>> {
+    let mut length = || Some(u32::from_le_bytes(*rest.split_off(..4)?.first_chunk()?));
+    let (key, value) = (length()?, length()?);
+    let key = rest.split_off(..key as usize)?;
+    Some((key, if value == ABSENT { None } else { Some(rest.split_off(..value as usize)?) }))
+}
 
 impl Pairs {
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
@@ -26,14 +36,19 @@ impl Pairs {
         self.0[length_at..][..4].copy_from_slice(&length.to_le_bytes());
     }
 
-    pub fn entries(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+    pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
         let mut rest = &self.0[..];
-        std::iter::from_fn(move || {
-            let mut length = || Some(u32::from_le_bytes(*rest.split_off(..4)?.first_chunk()?));
-            let (key, value) = (length()?, length()?);
-            let key = rest.split_off(..key as usize)?;
-            Some((key, if value == ABSENT { None } else { Some(rest.split_off(..value as usize)?) }))
-        })
+        std::iter::from_fn(move || take_entry(&mut rest))
+    }
+
+    pub(super) fn starts(&self) -> impl Iterator<Item = usize> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || Some(self.0.len() - rest.len()).filter(|_| take_entry(&mut rest).is_some()))
+    }
+
+    #[inline]
+    pub(super) fn at(&self, start: usize) -> Entry<'_> {
+        take_entry(&mut &self.0[start..]).expect("an entry starts there")
     }
 
     /// Those that have a value.

@@ -1,236 +1,302 @@
-//! The engine: fjall's log-structured merge tree, with batches that readers see whole or not at all.
-//! See journal/decisions/index-engine.md.
+//! The engine: a log-structured merge tree for rows that are written once. Each batch is a run, and runs of like size are
+//! merged, first in memory and then on disk. See journal/decisions/index-engine.md.
 
 use super::Pairs;
 use super::journal::{self, Journal};
-use super::keys::{Key, Table, key};
+use super::keys::{self, Family};
+use super::run::{Block, Files, Head, Run, Writer};
+use super::walk::{Walk, Way};
 use crate::{Error, lock};
-use lsm_tree::compaction::Leveled;
-use lsm_tree::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy, PinningPolicy};
-use lsm_tree::{AbstractTree, AnyTree, Cache, CompressionType, Config, InternalValue, Memtable, Slice, ValueType};
+use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::codec;
-use std::collections::BTreeMap;
-use std::fs;
-use std::io::{self, ErrorKind};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Condvar, Mutex, RwLock};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
-const CACHE_BYTES: u64 = 256 << 20;
-const MEMTABLE_BYTES: u64 = 128 << 20;
-const BLOCK_BYTES: u32 = 8 << 10;
-/// Of the first level. It is compacted at the first, and writers wait at the second.
-const USUAL_RUNS: u8 = 8;
-const MAX_RUNS: usize = 24;
-/// No version of a key but the last is needed: a snapshot keeps the tables that it began with.
-const KEEP_NO_OLD_VERSION: u64 = u64::MAX;
+const FLUSH_BYTES: u64 = 128 << 20;
+/// So many runs of one size are merged. With more, a row is written less often, and a question reads more blocks.
+const FAN_IN: u64 = 8;
+/// Writers wait while merges have so many runs.
+const MAX_TAKEN: usize = 24 * FAN_IN as usize;
 
-/// Every question reads these, and every batch writes one, so each table and memtable has old versions of them.
-const HOT: Range<&[u8]> = &[Table::Shards as u8]..&[Table::Catalog as u8];
-
-pub(super) const TABLES: &str = "tree";
+pub(super) const TREE: &str = "tree";
 pub(super) const JOURNAL: &str = "journal";
+pub(super) const MANIFEST: &str = "tree/current";
+const TABLES: &str = "tree/tables";
 
-type Entries = Box<dyn DoubleEndedIterator<Item = lsm_tree::Result<InternalValue>>>;
-type Ranger = dyn Fn(Range<&[u8]>, u64) -> Entries + Send + Sync;
+type Runs = Vec<Arc<Run>>;
 
-/// The tables of one moment. The engine's own look-ups would wait while it syncs its list of tables, for up to a second.
-#[derive(Clone)]
-struct Version {
-    range: Arc<Ranger>,
-    memtable: Arc<Memtable>,
-    runs: usize,
+/// The runs of one moment, oldest first.
+#[derive(Clone, Default)]
+pub(super) struct Snapshot {
+    on_disk: Arc<Runs>,
+    in_memory: Arc<Runs>,
+    /// A flush has begun with the batches up to this one.
+    sealed: u64,
 }
 
-impl Version {
-    fn latest(tree: &AnyTree) -> Self {
-        let (runs, version) = (tree.l0_run_count(), tree.get_version_history_lock().latest_version());
-        let memtable = version.active_memtable.clone();
-        let range = move |keys: Range<&[u8]>, next| -> Entries {
-            Box::new(lsm_tree::Tree::create_internal_range(version.clone(), &keys, next, None))
-        };
-        Self { range: Arc::new(range), memtable, runs }
-    }
+/// All other files are left over from a crash.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Manifest {
+    /// The last batch that is in these runs.
+    flushed: u64,
+    runs: Vec<Head>,
 }
 
-/// The batches before the number `next`.
-#[derive(Clone)]
-pub(crate) struct Snapshot {
-    version: Version,
-    next: u64,
-    /// A copy of what is under the [`HOT`] keys.
-    hot: Arc<BTreeMap<Slice, Slice>>,
-}
-
-impl Snapshot {
-    pub fn range(&self, keys: Range<&[u8]>) -> Entries {
-        if keys.is_empty() {
-            return Box::new(std::iter::empty());
+impl Manifest {
+    fn read(folder: &Path) -> Result<Self, Error> {
+        let bytes = fs::read(folder.join(MANIFEST))?;
+        match bytes.split_first_chunk() {
+            Some((&checksum, rest)) if checksum == crc32fast::hash(rest).to_le_bytes() => Ok(codec::decode(rest)?),
+            _ => Err(Error::Corrupt("its list of files differs from its checksum".into())),
         }
-        if keys.start < HOT.start || keys.end > HOT.end {
-            return (self.version.range)(keys, self.next);
-        }
-        let copy = |(key, value): (&Slice, &Slice)| {
-            Ok(InternalValue::from_components(key.clone(), value.clone(), 0, ValueType::Value))
-        };
-        Box::new(Vec::from_iter(self.hot.range(Slice::from(keys.start)..keys.end.into()).map(copy)).into_iter())
     }
 
-    pub fn get(&self, key: &[u8]) -> Result<Option<Slice>, Error> {
-        Ok(self.range(key..&[key, &[0]].concat()).next().transpose()?.map(|it| it.value))
+    fn write(&self, folder: &Path) -> io::Result<()> {
+        let (bytes, next) = (codec::encode(self), folder.join(MANIFEST).with_file_name("next"));
+        let mut file = File::create(&next)?;
+        file.write_all(&[&crc32fast::hash(&bytes).to_le_bytes(), &bytes[..]].concat())?;
+        file.sync_data().and_then(|()| File::open(folder.join(TABLES))?.sync_all())?;
+        fs::rename(next, folder.join(MANIFEST)).and_then(|()| File::open(folder.join(TREE))?.sync_all())
     }
+}
+
+/// Neighbours among the runs of one family.
+pub(super) struct Merge {
+    runs: Runs,
+    /// If so, no deletion has anything left to hide.
+    has_oldest: bool,
 }
 
 pub(super) struct Tree {
     folder: PathBuf,
-    tree: AnyTree,
+    files: Files,
     shown: Mutex<Snapshot>,
-    was_shown: Condvar,
     /// With the next batch's number. None in a reader, and after a batch has failed.
     journal: Mutex<Option<(Journal, u64)>>,
-    /// Writers share it. No batch may lie in two memtables.
-    sealing: RwLock<()>,
-    /// So that no version takes the place of a later one.
-    publishing: Mutex<()>,
+    flushing: Mutex<()>,
+    /// The manifest's. Whoever changes the runs on disk holds it.
+    flushed: Mutex<u64>,
+    next_file: AtomicU64,
+    /// They are no longer listed, but some snapshot may have them.
+    retired: Mutex<Runs>,
 }
 
 impl Tree {
     pub fn create(folder: &Path) -> Result<(), Error> {
-        fs::create_dir(folder.join(JOURNAL)).map_err(lsm_tree::Error::Io)?;
-        config(folder).open().map(drop).map_err(Error::from)
+        [JOURNAL, TABLES].iter().try_for_each(|name| fs::create_dir_all(folder.join(name)))?;
+        Ok(Manifest::default().write(folder)?)
     }
 
     pub fn open(folder: &Path, writes: bool) -> Result<Self, Error> {
-        require_sound_manifest(&folder.join(TABLES))?;
-        let tree = config(folder).open()?;
-        let mut shown = Snapshot { version: Version::latest(&tree), next: u64::MAX, hot: Arc::default() };
-        let flushed = shown.get(&key![Table::Flushed])?.map_or(Ok(0), |it| codec::decode::<u64>(&it))?;
-        let apply = |number, batch: &Pairs| insert(&shown.version.memtable, number, batch);
-        shown.next = journal::replay(&folder.join(JOURNAL), flushed + 1, apply)?;
-        let hot = (shown.version.range)(HOT, shown.next).map(|entry| entry.map(|it| (it.key.user_key, it.value)));
-        shown.hot = Arc::new(hot.collect::<Result<_, _>>()?);
-        let journal = writes.then(|| Journal::open(folder.join(JOURNAL), shown.next)).transpose()?;
-        Ok(Self {
+        let (Manifest { flushed, runs }, files) = (Manifest::read(folder)?, Files::new(folder.join(TABLES)));
+        let numbers = Vec::from_iter(runs.iter().map(|it| it.number));
+        let on_disk = Arc::new(runs.into_iter().map(|head| files.open(head)).collect::<Result<_, _>>()?);
+        let this = Self {
             folder: folder.into(),
-            tree,
-            journal: Mutex::new(journal.map(|it| (it, shown.next))),
-            shown: Mutex::new(shown),
-            was_shown: Condvar::new(),
-            sealing: RwLock::default(),
-            publishing: Mutex::default(),
-        })
+            files,
+            shown: Mutex::new(Snapshot { on_disk, in_memory: Arc::default(), sealed: flushed }),
+            journal: Mutex::default(),
+            flushing: Mutex::default(),
+            flushed: flushed.into(),
+            next_file: numbers.iter().max().map_or(0, |last| last + 1).into(),
+            retired: Mutex::default(),
+        };
+        let next = journal::replay(&folder.join(JOURNAL), flushed + 1, |number, batch| {
+            this.show(number, Block::of(batch));
+            this.merge_in_memory();
+        })?;
+        if writes {
+            journal::delete(&this.files.folder, |number| !numbers.contains(&number))?;
+            *lock(&this.journal) = Some((Journal::open(folder.join(JOURNAL), next)?, next));
+        }
+        Ok(this)
     }
 
     pub fn snapshot(&self) -> Snapshot {
         lock(&self.shown).clone()
     }
 
-    /// Any number of threads may write at once. Snapshots show the batch when this returns.
+    pub fn walk<'a>(&'a self, snapshot: &'a Snapshot, keys: Range<&'a [u8]>, way: Way) -> Walk<'a> {
+        Walk::new(&self.files, snapshot.on_disk.iter().chain(&*snapshot.in_memory), keys, way)
+    }
+
+    /// Any number of threads may write at once. The batch must have an entry, and a key's last counts.
     pub fn write(&self, batch: &Pairs) -> Result<(), Error> {
-        let (checksum, _sealing) = (journal::checksum(batch), self.sealing.read());
-        let number = {
+        let (mut entries, mut block) = (Vec::from_iter(batch.entries()), Block::default());
+        entries.sort_by_key(|&(key, _)| key);
+        block.pairs.0.reserve(batch.0.len());
+        entries.chunk_by(|a, b| a.0 == b.0).for_each(|same| block.push(same[0].0, same[same.len() - 1].1));
+        let checksum = journal::checksum(&block.pairs);
+        {
             let mut guard = lock(&self.journal);
             let (mut journal, number) = guard.take().ok_or_else(|| Error::Database("a write has failed".into()))?;
-            journal.append(number, checksum, batch)?;
+            journal.append(number, checksum, &block.pairs)?;
+            self.show(number, block);
             *guard = Some((journal, number + 1));
-            number
-        };
-        insert(&self.snapshot().version.memtable, number, batch);
-        let hot = Vec::from_iter(batch.entries().filter(|(key, _)| HOT.contains(key)));
-        let earlier_are_shown = self.was_shown.wait_while(lock(&self.shown), |shown| shown.next < number);
-        let mut shown = earlier_are_shown.expect("nothing panics under this lock");
-        for (key, value) in hot {
-            let copy = Arc::make_mut(&mut shown.hot);
-            _ = if let Some(value) = value { copy.insert(key.into(), value.into()) } else { copy.remove(key) };
         }
-        shown.next += 1;
-        drop(shown);
-        self.was_shown.notify_all();
+        self.merge_in_memory();
         Ok(())
+    }
+
+    fn show(&self, number: u64, batch: Block) {
+        Arc::make_mut(&mut lock(&self.shown).in_memory).push(Run::in_memory(number, batch));
+    }
+
+    fn merge_in_memory(&self) {
+        let Some(runs) = ({
+            let shown = lock(&self.shown);
+            take(shown.unsealed(), FAN_IN, FLUSH_BYTES / 4)
+        }) else {
+            return;
+        };
+        let mut block = Block::default();
+        block.pairs.0.reserve(bytes_of(&runs) as usize);
+        let merged = Walk::new(&self.files, &runs, keys::ALL, Way::Once).visit(|key, value| {
+            block.push(key, value);
+            Ok(true)
+        });
+        merged.expect("no file is read");
+        let run = Run::in_memory(runs[runs.len() - 1].head.number, block);
+        replace(Arc::make_mut(&mut lock(&self.shown).in_memory), &runs, Some(run));
     }
 
     pub fn is_flush_due(&self) -> bool {
-        lock(&self.shown).version.memtable.size() >= MEMTABLE_BYTES
+        bytes_of(self.snapshot().unsealed()) >= FLUSH_BYTES
     }
 
-    /// Whether writers must wait for a flush or a compaction.
+    /// Whether writers must wait for a flush or a merge.
     pub fn is_crowded(&self) -> bool {
-        let version = &lock(&self.shown).version;
-        version.memtable.size() >= 2 * MEMTABLE_BYTES || version.runs >= MAX_RUNS
+        let snapshot = self.snapshot();
+        bytes_of(snapshot.unsealed()) >= 2 * FLUSH_BYTES || snapshot.taken() >= MAX_TAKEN
     }
 
-    /// All that is written outlasts a power cut when this returns.
+    /// All that is written outlasts a power cut when this returns. Each family goes to a file, on a thread of its own.
     pub fn flush(&self) -> Result<(), Error> {
-        let flushing = self.tree.get_flush_lock();
-        let last = {
-            let (_sealing, Snapshot { version, next, .. }) = (self.sealing.write(), self.snapshot());
-            if !version.memtable.is_empty() {
-                let mut note = Pairs::default();
-                note.put(&key![Table::Flushed], &(next - 1));
-                insert(&version.memtable, next - 1, &note);
-            }
-            lock(&self.journal).iter_mut().for_each(|(journal, _)| journal.end_file());
-            self.tree.rotate_memtable();
-            self.publish();
-            next - 1
+        let _flushing = lock(&self.flushing);
+        let (runs, last) = {
+            let (mut journal, mut shown) = (lock(&self.journal), lock(&self.shown));
+            let Some(newest) = shown.in_memory.last() else { return Ok(()) };
+            journal.iter_mut().for_each(|(journal, _)| journal.end_file());
+            shown.sealed = newest.head.number;
+            (shown.in_memory.clone(), shown.sealed)
         };
-        self.tree.flush(&flushing, KEEP_NO_OLD_VERSION)?;
-        self.publish();
+        let first_from = |key: &[u8]| runs.iter().filter_map(|run| run.root.first_from(key)).min().map(Family::of);
+        let families = Vec::from_iter(std::iter::successors(first_from(&[]), |it| first_from(it.keys().end)));
+        let written = std::thread::scope(|scope| {
+            let write = |it: &Family| self.write_file(&runs, it.keys(), |_| Ok(true));
+            let threads = Vec::from_iter(families.iter().map(|it| scope.spawn(move || write(it))));
+            threads.into_iter().map(|it| it.join().expect("it does not panic")).collect::<Result<Vec<_>, _>>()
+        })?;
+        self.commit(last, |on_disk| on_disk.extend(written.into_iter().flatten()))?;
         Ok(journal::delete(&self.folder.join(JOURNAL), |first| first <= last)?)
     }
 
-    /// Takes one step, and says whether there was one to take.
-    pub fn compact(&self) -> Result<bool, Error> {
-        let before = self.tree.current_version().id();
-        self.tree.compact(Arc::new(Leveled::default().with_l0_threshold(USUAL_RUNS)), KEEP_NO_OLD_VERSION)?;
-        self.publish();
-        Ok(self.tree.current_version().id() != before)
+    /// The next that is due. It must be given to [`Self::merge`], and only one thread may ask.
+    pub fn next_merge(&self) -> Result<Option<Merge>, Error> {
+        self.delete_retired()?;
+        let (snapshot, disk) = (self.snapshot(), rustix::fs::statvfs(&self.folder).map_err(io::Error::from)?);
+        let mut runs = Vec::clone(&snapshot.on_disk);
+        let family = |run: &Arc<Run>| Family::of(&run.head.first);
+        runs.sort_by_cached_key(family);
+        let newest = runs.iter().rev().find_map(|run| family(run).partition);
+        // A merge must not fill the disk, which the record may share.
+        let taken = runs.iter().filter(|run| run.is_taken.load(Relaxed)).map(|run| run.head.bytes).sum();
+        let room = (disk.f_bavail * disk.f_frsize / 2).saturating_sub(taken);
+        Ok(runs.chunk_by(|a, b| family(a) == family(b)).find_map(|all| {
+            // When there is nothing else to do, a closed partition's family becomes one run.
+            let is_closed = taken == 0 && family(&all[0]).partition.is_some_and(|it| Some(it) < newest);
+            let runs = take(all, if is_closed { 1 } else { FAN_IN }, room)?;
+            Some(Merge { has_oldest: Arc::ptr_eq(&runs[0], &all[0]), runs })
+        }))
     }
 
-    /// Frees the tables that have only earlier keys. Some of those stay.
-    pub fn drop_before(&self, end: Key) -> Result<(), Error> {
-        self.tree.drop_range(..end)?;
-        self.publish();
+    /// It is given up as soon as `go_on` fails.
+    pub fn merge(&self, Merge { runs, has_oldest }: Merge, go_on: impl Fn() -> Result<(), Error>) -> Result<(), Error> {
+        let merged = self.write_file(&runs, keys::ALL, |value| go_on().map(|()| value.is_some() || !has_oldest))?;
+        lock(&self.retired).extend(merged.clone());
+        self.commit(0, |on_disk| replace(on_disk, &runs, merged))
+    }
+
+    /// Frees the room of the partitions before this one.
+    pub fn drop_before(&self, partition: u64) -> Result<(), Error> {
+        let is_kept = |run: &Arc<Run>| Family::of(&run.head.first).partition.is_none_or(|it| it >= partition);
+        self.commit(0, |on_disk| on_disk.retain(is_kept)).and_then(|()| self.delete_retired())
+    }
+
+    fn write_file(
+        &self,
+        runs: &Runs,
+        keys: Range<&[u8]>,
+        is_kept: impl Fn(Option<&[u8]>) -> Result<bool, Error>,
+    ) -> Result<Option<Arc<Run>>, Error> {
+        let number = self.next_file.fetch_add(1, Relaxed);
+        let mut writer = Writer::create(&self.files, number)?;
+        let add = |key: &[u8], value: Option<&[u8]>| {
+            if is_kept(value)? { writer.add(key, value) } else { Ok(()) }.map(|()| true)
+        };
+        let head = Walk::new(&self.files, runs, keys, Way::Once).visit(add).and_then(|()| writer.finish());
+        if !matches!(head, Ok(Some(_))) {
+            fs::remove_file(self.files.path(number))?;
+        }
+        head?.map(|head| self.files.open(head)).transpose()
+    }
+
+    /// Changes the runs on disk, which then have at least the batches up to `last`.
+    fn commit(&self, last: u64, change: impl FnOnce(&mut Runs)) -> Result<(), Error> {
+        let (mut flushed, before) = (lock(&self.flushed), self.snapshot());
+        let mut runs = Vec::clone(&before.on_disk);
+        change(&mut runs);
+        *flushed = last.max(*flushed);
+        Manifest { flushed: *flushed, runs: runs.iter().map(|it| it.head.clone()).collect() }.write(&self.folder)?;
+        let is_listed = |run: &Arc<Run>| runs.iter().any(|it| Arc::ptr_eq(it, run));
+        let mut retired = lock(&self.retired);
+        retired.extend(before.on_disk.iter().cloned());
+        retired.retain(|run| !is_listed(run));
+        let mut shown = lock(&self.shown);
+        shown.on_disk = Arc::new(runs);
+        Arc::make_mut(&mut shown.in_memory).retain(|run| run.head.number > last);
         Ok(())
     }
 
-    fn publish(&self) {
-        let (_publishing, latest) = (lock(&self.publishing), Version::latest(&self.tree));
-        // Freeing a memtable takes long, so not under the readers' lock.
-        let _earlier = std::mem::replace(&mut lock(&self.shown).version, latest);
+    fn delete_retired(&self) -> Result<(), Error> {
+        let unused = Vec::from_iter(lock(&self.retired).extract_if(.., |run| Arc::strong_count(run) == 1));
+        Ok(unused.iter().try_for_each(|run| fs::remove_file(self.files.path(run.head.number)))?)
     }
 }
 
-fn config(folder: &Path) -> Config {
-    Config::new(folder.join(TABLES), Default::default(), Default::default())
-        .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
-        .data_block_size_policy(BlockSizePolicy::all(BLOCK_BYTES))
-        .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
-        .index_block_partitioning_policy(PinningPolicy::new([false, false, true]))
-        // Every look-up is a range, which no filter serves.
-        .filter_policy(FilterPolicy::disabled())
-}
+impl Snapshot {
+    fn unsealed(&self) -> &[Arc<Run>] {
+        &self.in_memory[self.in_memory.partition_point(|run| run.head.number <= self.sealed)..]
+    }
 
-/// The last entry of a key counts.
-fn insert(memtable: &Memtable, number: u64, batch: &Pairs) {
-    let mut entries = Vec::from_iter(batch.entries());
-    // Neighbours find their way through the memtable in the processor's cache.
-    entries.sort_by_key(|&(key, _)| key);
-    for (key, value) in entries.chunk_by(|a, b| a.0 == b.0).map(|same| same[same.len() - 1]) {
-        let kind = if value.is_some() { ValueType::Value } else { ValueType::Tombstone };
-        memtable.insert(InternalValue::from_components(key, value.unwrap_or_default(), number, kind));
+    fn taken(&self) -> usize {
+        self.on_disk.iter().filter(|run| run.is_taken.load(Relaxed)).count()
     }
 }
 
-/// The engine writes a checksum of its list of tables, and never checks it. Without that list it would begin an empty tree.
-fn require_sound_manifest(tables: &Path) -> Result<(), Error> {
-    let current = fs::read(tables.join("current"))?;
-    let (version, checksum) = current.split_first_chunk().unwrap_or((&[0; 8], &[]));
-    let manifest = fs::read(tables.join(format!("v{}", u64::from_le_bytes(*version))))?;
-    if checksum.starts_with(&xxhash_rust::xxh3::xxh3_128(&manifest).to_le_bytes()) {
-        return Ok(());
+fn bytes_of(runs: &[Arc<Run>]) -> u64 {
+    runs.iter().map(|run| run.head.bytes).sum()
+}
+
+/// The most neighbours that no merge has, that fit the `room`, and that are together `fan_in` times as large as their oldest.
+fn take(runs: &[Arc<Run>], fan_in: u64, room: u64) -> Option<Runs> {
+    let free = runs.split(|run| run.is_taken.load(Relaxed));
+    let mut tails = free.flat_map(|free| (1..free.len()).map(|second| &free[second - 1..]));
+    let due = tails.find(|runs| (runs[0].head.bytes * fan_in..=room).contains(&bytes_of(runs)))?;
+    due.iter().for_each(|run| run.is_taken.store(true, Relaxed));
+    Some(due.into())
+}
+
+/// Unless they have been flushed or dropped meanwhile.
+fn replace(runs: &mut Runs, old: &Runs, new: Option<Arc<Run>>) {
+    if let Some(place) = runs.iter().position(|run| Arc::ptr_eq(run, &old[0])) {
+        runs.retain(|run| !old.iter().any(|it| Arc::ptr_eq(it, run)));
+        runs.splice(place..place, new);
     }
-    Err(Error::Corrupt("its list of tables differs from its checksum".into()))
 }
 
 impl From<io::Error> for Error {
@@ -246,12 +312,5 @@ impl From<io::Error> for Error {
     }
 }
 
-impl From<lsm_tree::Error> for Error {
-    fn from(error: lsm_tree::Error) -> Self {
-        match error {
-            lsm_tree::Error::Io(error) => error.into(),
-            lsm_tree::Error::ChecksumMismatch { .. } => Self::Corrupt("a block differs from its checksum".into()),
-            other => Self::Corrupt(format!("a table is lost, or is not as it was written ({other:?})")),
-        }
-    }
-}
+#[cfg(test)]
+mod tests;
