@@ -136,6 +136,7 @@ class Bench:
             ],
             us_a_fare=round(1e6 * (childrens_cpu_s() - before) / fares, 1),
             bytes_a_fare=size_of(self.index_folder) // fares,
+            written_a_fare=said[-1]["written"] // fares,
             index_mb=size_of(self.index_folder) >> 20,
             peak_memory_mb=said[-1]["peak_memory_mb"],
         )

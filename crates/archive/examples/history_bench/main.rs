@@ -124,9 +124,11 @@ impl Bench {
             asking::report("a fare can be found", std::mem::take(&mut self.lags.lock().expect("nothing panics")));
             followers.into_iter().chain(askers).try_for_each(|it| it.join().expect("it does not panic"))
         })?;
-        let status = fs::read_to_string("/proc/self/status")?;
-        let peak = status.split("VmHWM:").nth(1).and_then(|rest| rest.split_whitespace().next()?.parse::<u64>().ok());
-        println!("{}", json!({ "peak_memory_mb": peak.map(|kb| kb >> 10) }));
+        let counts = fs::read_to_string("/proc/self/status")? + &fs::read_to_string("/proc/self/io")?;
+        let count = |name| counts.split(name).nth(1)?.split_whitespace().next()?.parse::<u64>().ok();
+        // The journal is mostly deleted before it reaches the disk.
+        let written = count("\nwrite_bytes:").zip(count("cancelled_write_bytes:")).map(|(all, spared)| all - spared);
+        println!("{}", json!({ "peak_memory_mb": count("VmHWM:").map(|kb| kb >> 10), "written": written }));
         Ok(())
     }
 

@@ -29,7 +29,6 @@ use std::sync::{Arc, Mutex, RwLock};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-const MERGES_NICENESS: i32 = 10;
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 /// So much at most is indexed again after a power cut.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(600);
@@ -42,7 +41,6 @@ pub struct Database {
     shards: Mutex<HashMap<ShardId, Arc<Mutex<()>>>>,
     /// The newest partition. Shards' writers share it, and whoever changes the catalog has it alone.
     partition: RwLock<u64>,
-    pub(crate) turns: turns::Turns,
     server: Server,
     stop: Arc<Stop>,
     threads: Vec<JoinHandle<()>>,
@@ -105,7 +103,6 @@ impl Database {
             index,
             shards: Mutex::default(),
             partition: RwLock::default(),
-            turns: Default::default(),
             stop: Arc::default(),
             threads: Vec::new(),
         };
@@ -138,6 +135,10 @@ impl Database {
         self.index.view()
     }
 
+    pub(crate) fn take_turn(&self) -> impl Sized {
+        self.index.tree.turns.take()
+    }
+
     /// Fails once it must be opened again.
     pub fn require_sound(&self) -> Result<(), Error> {
         self.index.require_sound()?;
@@ -155,7 +156,6 @@ impl Database {
         while self.index.require_sound().map(|()| self.index.tree.is_crowded())? {
             std::thread::sleep(LOOK_INTERVAL / 5);
         }
-        let _turn = self.turns.take();
         if batch.0.is_empty() { Ok(()) } else { self.index.tree.write(batch).map_err(|why| self.index.fail(why)) }
     }
 
@@ -237,8 +237,6 @@ fn keep_flushing(index: &Index, stop: &Stop) -> Result<(), Error> {
 
 /// Each merge has a thread, so that a long one holds up no other.
 fn keep_merging(index: &Index, stop: &Stop) -> Result<(), Error> {
-    // Readers are only slower if this is refused. The merges' threads inherit it.
-    let _ = rustix::process::nice(MERGES_NICENESS);
     let go_on = || index.require_sound();
     std::thread::scope(|scope| {
         loop {

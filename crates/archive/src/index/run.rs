@@ -17,8 +17,6 @@ use std::sync::atomic::AtomicBool;
 const CACHE_BYTES: u64 = 256 << 20;
 /// Before it is compressed.
 const BLOCK_BYTES: usize = 16 << 10;
-/// One sync of a whole file would hold up the record's, and every reader.
-const SYNC_BYTES: u64 = 16 << 20;
 
 /// Entries in the order of their keys. One without a value deletes its key.
 #[derive(Default)]
@@ -149,7 +147,7 @@ impl Files {
 
 pub(super) struct Writer {
     file: BufWriter<File>,
-    head: Head,
+    pub head: Head,
     /// The open block of each, from the lowest up.
     levels: Vec<Block>,
     encoder: snap::raw::Encoder,
@@ -172,11 +170,15 @@ impl Writer {
 
     /// It is synced. None if nothing was added.
     pub fn finish(mut self) -> Result<Option<Head>, Error> {
-        while self.head.depth + 1 < self.levels.len() {
+        if self.levels.is_empty() {
+            return Ok(None);
+        }
+        // The root stays in memory, so it holds no values.
+        while self.head.depth == 0 || self.head.depth + 1 < self.levels.len() {
             self.close(self.head.depth)?;
             self.head.depth += 1;
         }
-        let Some(root) = self.levels.pop() else { return Ok(None) };
+        let root = std::mem::take(&mut self.levels[self.head.depth]);
         self.head.root = self.write(&root)?;
         self.sync().map(|()| Some(self.head))
     }
@@ -205,13 +207,10 @@ impl Writer {
         let (bytes, start) = (self.encoder.compress_vec(&block.pairs.0).expect("no value has 4 GB"), self.head.bytes);
         self.file.write_all(&bytes)?;
         self.head.bytes += bytes.len() as u64;
-        if self.head.bytes / SYNC_BYTES > start / SYNC_BYTES {
-            self.sync()?;
-        }
         Ok(Pointer { start, length: bytes.len() as u32, checksum: crc32fast::hash(&bytes) })
     }
 
-    fn sync(&mut self) -> Result<(), Error> {
+    pub fn sync(&mut self) -> Result<(), Error> {
         Ok(self.file.flush().and_then(|()| self.file.get_ref().sync_data())?)
     }
 }

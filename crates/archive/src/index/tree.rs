@@ -5,6 +5,7 @@ use super::Pairs;
 use super::journal::{self, Journal};
 use super::keys::{self, Family};
 use super::run::{Block, Files, Head, Run, Writer};
+use super::turns::Turns;
 use super::walk::{Walk, Way};
 use crate::{Error, lock};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +20,8 @@ use std::sync::{Arc, Mutex};
 const FLUSH_BYTES: u64 = 128 << 20;
 /// So many runs of one size are merged. With more, a row is written less often, and a question reads more blocks.
 const FAN_IN: u64 = 8;
+/// A file is synced after so many, and gives up its turn. One sync of it all would hold up the record's, and every reader.
+const SYNC_BYTES: u64 = 4 << 20;
 /// Writers wait while merges have so many runs.
 const MAX_TAKEN: usize = 24 * FAN_IN as usize;
 
@@ -74,6 +77,7 @@ pub(super) struct Merge {
 pub(super) struct Tree {
     folder: PathBuf,
     files: Files,
+    pub turns: Turns,
     shown: Mutex<Snapshot>,
     /// With the next batch's number. None in a reader, and after a batch has failed.
     journal: Mutex<Option<(Journal, u64)>>,
@@ -98,6 +102,7 @@ impl Tree {
         let this = Self {
             folder: folder.into(),
             files,
+            turns: Turns::default(),
             shown: Mutex::new(Snapshot { on_disk, in_memory: Arc::default(), sealed: flushed }),
             journal: Mutex::default(),
             flushing: Mutex::default(),
@@ -126,6 +131,7 @@ impl Tree {
 
     /// Any number of threads may write at once. The batch must have an entry, and a key's last counts.
     pub fn write(&self, batch: &Pairs) -> Result<(), Error> {
+        let _turn = self.turns.take();
         let (mut entries, mut block) = (Vec::from_iter(batch.entries()), Block::default());
         entries.sort_by_key(|&(key, _)| key);
         block.pairs.0.reserve(batch.0.len());
@@ -147,12 +153,7 @@ impl Tree {
     }
 
     fn merge_in_memory(&self) {
-        let Some(runs) = ({
-            let shown = lock(&self.shown);
-            take(shown.unsealed(), FAN_IN, FLUSH_BYTES / 4)
-        }) else {
-            return;
-        };
+        let Some(runs) = take(lock(&self.shown).unsealed(), FAN_IN, FLUSH_BYTES / 4) else { return };
         let mut block = Block::default();
         block.pairs.0.reserve(bytes_of(&runs) as usize);
         let merged = Walk::new(&self.files, &runs, keys::ALL, Way::Once).visit(|key, value| {
@@ -187,8 +188,10 @@ impl Tree {
         let first_from = |key: &[u8]| runs.iter().filter_map(|run| run.root.first_from(key)).min().map(Family::of);
         let families = Vec::from_iter(std::iter::successors(first_from(&[]), |it| first_from(it.keys().end)));
         let written = std::thread::scope(|scope| {
-            let write = |it: &Family| self.write_file(&runs, it.keys(), |_| Ok(true));
-            let threads = Vec::from_iter(families.iter().map(|it| scope.spawn(move || write(it))));
+            let threads = Vec::from_iter(families.iter().map(|family| {
+                let (writer, runs) = (self.new_file(), &runs);
+                scope.spawn(move || self.fill(writer?, runs, family.keys(), |_| Ok(true)))
+            }));
             threads.into_iter().map(|it| it.join().expect("it does not panic")).collect::<Result<Vec<_>, _>>()
         })?;
         self.commit(last, |on_disk| on_disk.extend(written.into_iter().flatten()))?;
@@ -216,7 +219,8 @@ impl Tree {
 
     /// It is given up as soon as `go_on` fails.
     pub fn merge(&self, Merge { runs, has_oldest }: Merge, go_on: impl Fn() -> Result<(), Error>) -> Result<(), Error> {
-        let merged = self.write_file(&runs, keys::ALL, |value| go_on().map(|()| value.is_some() || !has_oldest))?;
+        let is_kept = |has_value: bool| go_on().map(|()| has_value || !has_oldest);
+        let merged = self.fill(self.new_file()?, &runs, keys::ALL, is_kept)?;
         lock(&self.retired).extend(merged.clone());
         self.commit(0, |on_disk| replace(on_disk, &runs, merged))
     }
@@ -227,18 +231,29 @@ impl Tree {
         self.commit(0, |on_disk| on_disk.retain(is_kept)).and_then(|()| self.delete_retired())
     }
 
-    fn write_file(
+    fn new_file(&self) -> Result<Writer, Error> {
+        Writer::create(&self.files, self.next_file.fetch_add(1, Relaxed))
+    }
+
+    /// The file is deleted unless it becomes a run.
+    fn fill(
         &self,
+        mut writer: Writer,
         runs: &Runs,
         keys: Range<&[u8]>,
-        is_kept: impl Fn(Option<&[u8]>) -> Result<bool, Error>,
+        is_kept: impl Fn(bool) -> Result<bool, Error>,
     ) -> Result<Option<Arc<Run>>, Error> {
-        let number = self.next_file.fetch_add(1, Relaxed);
-        let mut writer = Writer::create(&self.files, number)?;
-        let add = |key: &[u8], value: Option<&[u8]>| {
-            if is_kept(value)? { writer.add(key, value) } else { Ok(()) }.map(|()| true)
-        };
-        let head = Walk::new(&self.files, runs, keys, Way::Once).visit(add).and_then(|()| writer.finish());
+        let (number, mut synced, mut turn) = (writer.head.number, 0, None);
+        let added = Walk::new(&self.files, runs, keys, Way::Once).visit(|key, value| {
+            if writer.head.bytes >= synced + SYNC_BYTES {
+                (synced, turn) = (writer.head.bytes, None);
+                writer.sync()?;
+            }
+            turn.get_or_insert_with(|| self.turns.take());
+            if is_kept(value.is_some())? { writer.add(key, value).map(|()| true) } else { Ok(true) }
+        });
+        drop(turn);
+        let head = added.and_then(|()| writer.finish());
         if !matches!(head, Ok(Some(_))) {
             fs::remove_file(self.files.path(number))?;
         }

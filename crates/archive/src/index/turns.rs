@@ -1,10 +1,10 @@
-//! There are more shards than cores. If all their writers ran at once, each step of a question would queue behind them.
+//! There are more shards and merges than cores. If all of them ran at once, each step of a question would queue behind them.
 
 use crate::lock;
 use std::sync::{Condvar, Mutex};
 
-/// For readers, and for the engine's own work.
-const SPARE_CORES: usize = 2;
+/// For readers, and for the keeper.
+const SPARE_CORES: usize = 1;
 const MIN_TURNS: usize = 2;
 
 pub(crate) struct Turns {

@@ -75,19 +75,19 @@ impl Layout {
     }
 
     pub(super) fn render<T: Listed>(self, lines: impl IntoIterator<Item = T>) -> String {
-        let mut lines = lines.into_iter();
+        let lines = lines.into_iter();
         if self == Self::JsonLines {
             return lines.map(|line| serde_json::to_string(&line).expect("a line is JSON") + "\n").collect();
         }
         // Only a reference can need quotes, and it always gets them: a spreadsheet may be set to split or trim at blanks.
-        let mut csv = WriterBuilder::new();
-        csv.has_headers(false).terminator(Terminator::CRLF).quote_style(QuoteStyle::Never);
-        written(&csv, |csv| {
-            lines.try_for_each(|mut line| {
-                line.strangers_text().into_iter().for_each(|text| *text = cell(text));
-                csv.serialize(line)
-            })
-        })
+        let mut style = WriterBuilder::new();
+        style.has_headers(false).terminator(Terminator::CRLF).quote_style(QuoteStyle::Never);
+        let mut csv = style.from_writer(Vec::new());
+        for mut line in lines {
+            line.strangers_text().into_iter().for_each(|text| *text = cell(text));
+            csv.serialize(line).expect("memory takes any line");
+        }
+        String::from_utf8(csv.into_inner().expect("memory takes any line")).expect("it was given text")
     }
 }
 
@@ -96,14 +96,5 @@ impl Layout {
 fn cell(text: &str) -> String {
     let is_risky = text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠', '\'']);
     let printable = text.replace(char::is_control, "\u{fffd}").replace(';', ";'");
-    let mut quoted = WriterBuilder::new();
-    quoted.quote_style(QuoteStyle::Always).buffer_capacity(128);
-    let line = written(&quoted, |csv| csv.write_record([format!("{}{printable}", if is_risky { "'" } else { "" })]));
-    line.trim_end().into()
-}
-
-fn written(style: &WriterBuilder, write: impl FnOnce(&mut csv::Writer<Vec<u8>>) -> csv::Result<()>) -> String {
-    let mut csv = style.from_writer(Vec::new());
-    write(&mut csv).expect("memory takes any line");
-    String::from_utf8(csv.into_inner().expect("memory takes any line")).expect("it was given text")
+    format!("\"{}{}\"", if is_risky { "'" } else { "" }, printable.replace('"', "\"\""))
 }

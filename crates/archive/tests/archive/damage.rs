@@ -20,7 +20,7 @@ pub fn copy_folder(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
-/// Two tables and a journal have a third of its fares each. Its archive was killed.
+/// Two flushes and a journal have a third of its fares each. Its archive was killed.
 struct Scene {
     world: World,
     books: Books,
@@ -112,7 +112,7 @@ fn no_flipped_bit_or_zeroed_sector_gives_a_wrong_answer() {
 fn a_file_that_is_lost_cut_short_or_another_is_noticed() {
     let mut scene = Scene::new();
     let files = [scene.files("tree"), scene.files("tree/tables")].concat();
-    assert_eq!(files.len(), 4, "{files:?}");
+    assert_eq!(files.len(), 15, "{files:?}");
     for file in &files {
         let (sound, others) = (fs::read(file).unwrap(), files.iter().filter(|&it| it != file));
         let replacements = others.map(|it| fs::read(it).ok()).chain([None, Some(sound[..sound.len() / 2].into())]);
