@@ -128,7 +128,8 @@ fn an_index_that_is_lost_or_damaged_is_made_again_with_the_same_answers_under_a_
     let flip_every_table = || {
         for file in index.join("tree/tables").read_dir().unwrap().map(|it| it.unwrap().path()) {
             let mut bytes = fs::read(&file).unwrap();
-            bytes[100] ^= 1;
+            let at = 100.min(bytes.len() - 1);
+            bytes[at] ^= 1;
             fs::write(file, bytes).unwrap();
         }
     };
