@@ -63,7 +63,7 @@ next, which costs what the certificates that it may send anyway would. The first
   - *Runs.* Final blocks travel in runs, each with the certificate of its last block. Nobody holds more than 15 MiB or
     1,024 blocks above its final block, by any route. So every log has certificates at most that far apart, and every
     run fits a frame. The last 256 KiB are kept for the first blocks after rescues (G5), which are empty. A run is taken only from a peer that was asked for one.
-    It is cut at 256 KiB. For a validator of a faster shard it holds half a second's blocks, up to 2 MiB, since one run a round trip must outpace the shard.
+    It is cut at 256 KiB. For a validator or an archive of a faster shard it holds half a second's blocks, up to 2 MiB, since one run a round trip must outpace the shard.
   - *Claimed heights.* A validator fetches when three peers say that they are ahead. It believes fewer only while it takes
     no part in agreement, or when agreement has brought it no final block for 1.25 s. That blocks are gone, so that it needs a
     snapshot, it believes of three peers; or of one, if its shard is marked stalled or its tip has not moved for 20 s.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const MIN_RECENT_BLOCKS: usize = 16;
-/// L4: a validator fetches one run in a round trip. To gain on the shard, it must get blocks of a much longer span.
+/// L4: a validator fetches one run in a round trip, and an archive four a second. To gain on the shard, it must get blocks of a much longer span.
 const SPAN_OF_A_RUN: Duration = Duration::from_millis(500);
 const LONGEST_CUT_BYTES: usize = 8 * RUN_BYTES;
 
@@ -62,7 +62,7 @@ impl Recent {
         self.blocks.range(..found.map_or(0, |index| index + 1)).rev().map(|kept| &kept.block)
     }
 
-    /// How long a run must be for a validator to catch up, at the rate of these blocks.
+    /// How long a run must be for its asker to catch up, at the rate of these blocks.
     pub fn run_bytes_to_catch_up(&self) -> usize {
         let Some((oldest, newest)) = self.blocks.front().zip(self.blocks.back()) else { return RUN_BYTES };
         let span = newest.block.header.time.since(oldest.block.header.time);

@@ -195,7 +195,7 @@ impl Server {
     }
 
     fn run_bytes(&self, asker: Asker) -> usize {
-        if matches!(asker, Asker::Peer { .. }) { self.recent.run_bytes_to_catch_up() } else { RUN_BYTES }
+        if matches!(asker, Asker::Backfiller { .. }) { RUN_BYTES } else { self.recent.run_bytes_to_catch_up() }
     }
 
     fn read_log(&mut self, reading: Reading, out: &mut Outbox) {

@@ -57,6 +57,29 @@ fn a_leader_that_withholds_final_certificates_cannot_make_a_run_too_long_to_serv
     assert_serves_all_blocks(&mut shard, 2);
 }
 
+#[test]
+fn an_archive_that_asks_four_times_a_second_gains_on_a_busy_shard() {
+    let mut shard = at_any_rate(Config::default());
+    let mut head = shard.origin();
+    // 10,000 fares a second.
+    for step in 0..15 {
+        head = shard.block(0, &head, (500 * step..500 * (step + 1)).map(own_transfer));
+        shard.finalize(0, &head, [2, 3, 4]);
+        shard.wait(Duration::from_millis(50));
+    }
+
+    shard.meddling.replies.clear();
+    shard.flood(2, [Input::Request(ClientId(0), Request::Blocks { ticket: 0, from: Height(4) })]);
+    let fares = |shard: &Shard| {
+        shard.meddling.replies.iter().find_map(|(_, reply)| match reply {
+            Reply::Blocks { run, .. } => Some(run.blocks.iter().map(|it| it.body.entries.len()).sum::<usize>()),
+            _ => None,
+        })
+    };
+    shard.wait_until("it answers", |shard| fares(shard).is_some());
+    assert!(fares(&shard) > Some(10_000 / 3), "{:?}", fares(&shard));
+}
+
 /// Seat 6 misses twelve blocks, each with a certificate of its own. It is shown only the last certificate, and is
 /// offered the blocks by hash, and as one run. Its own log must still be one that it can serve.
 #[test]
