@@ -58,21 +58,20 @@ def parse() -> argparse.Namespace:
         each.add_argument("run", type=name)
     prepare.add_argument("--shards", type=int, required=True)
     prepare.add_argument("--wallets-per-shard", type=int, default=rush.WALLETS_PER_SHARD, metavar="N")
-    prepare.add_argument("--gates", type=int, default=8000, metavar="N", help="on each load host, with two files each")
+    prepare.add_argument("--gates", type=int, default=7500, metavar="N", help="on each load host, with two files each")
     play.add_argument("loads", type=load, nargs="+", metavar="PER_SHARD:SECONDS")
     play.add_argument("--start-in", type=int, default=30, metavar="SECONDS", help="the time to start and to sign")
     play.add_argument("--seed", type=int, default=1)
     show = step("show", help="print waits in ms and usage, from results that you have copied to one machine")
     show.add_argument("folders", type=Path, nargs="+")
     show.add_argument("--at", type=int, nargs="+", default=[], metavar="S", help="the stretches' edges [every 5 s]")
-    show.add_argument("--without", type=int, nargs="+", default=[], metavar="N", help="these load hosts' gates, from 0")
     show.add_argument("--each", action="store_true", help="a line for each host, and not for each role")
     return parser.parse_args()
 
 
 def carry_out(args: argparse.Namespace) -> int:
     if args.step == "show":
-        print(*figures.describe(args.folders, args.at, args.without, args.each), sep="\n")
+        print(*figures.describe(args.folders, args.at, args.each), sep="\n")
         return 0
     everyone = hosts.read(args.hosts)
     me = next((host for host in everyone if host.name == args.me), None)

@@ -109,20 +109,20 @@ def summary(hosts: list[list[Sample]]) -> str:
     return "; ".join([", ".join(uses), *signals(hosts)])
 
 
-def describe(folders: list[Path], edges: list[int], without: list[int], each: bool) -> Iterator[str]:
+def describe(folders: list[Path], edges: list[int], each: bool) -> Iterator[str]:
     """`folders` are hosts' results of one run, the checker's among them."""
-    checked = next((folder for folder in folders if (folder / "waits.json").exists()), None)
-    if checked is None:
-        raise ValueError("none of these folders has waits.json: name the results of the checker, after `check`")
-    saved = json.loads((checked / "waits.json").read_text())
-    yield f"The checker's verdict: {json.loads((checked / 'report.json').read_text())['verdict']}"
-    tallies = [part for number, part in enumerate(saved["parts"]) if number not in without]
+    saved = [json.loads(file.read_text()) for folder in folders for file in folder.glob("waits.json")]
+    if not saved:
+        raise ValueError("none of these folders has waits.json: name the results of the load hosts, after `play`")
+    reports = [json.loads(file.read_text()) for folder in folders for file in folder.glob("report.json")]
+    yield f"{len(saved)} load hosts. The checker's verdict: {reports[0]['verdict'] if reports else 'NOT CHECKED'}"
+    tallies, start_at = [it["seconds"] for it in saved], saved[0]["start_at"]
     logs = (log for folder in folders for log in folder.glob("usage.jsonl"))
     hosts = {log.parent: [json.loads(line) for line in log.read_text().splitlines()] for log in logs}
-    for start, end in itertools.pairwise(edges or range(0, len(saved["parts"][0]) + 5, 5)):
+    for start, end in itertools.pairwise(edges or range(0, len(tallies[0]) + 5, 5)):
         yield f"{start} to {end} s: {waits(tallies, start, end)}"
         groups = defaultdict(list)
         for folder, samples in hosts.items():
-            if len(within := [it for it in samples if start <= round(it["time"]) - saved["start_at"] <= end]) > 1:
+            if len(within := [it for it in samples if start <= round(it["time"]) - start_at <= end]) > 1:
                 groups[str(folder) if each else within[0]["role"]].append(within)
         yield from (f"    {name}: {summary(group)}" for name, group in sorted(groups.items()))

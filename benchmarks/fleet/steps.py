@@ -8,7 +8,7 @@ import subprocess
 import sys
 import tarfile
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -22,6 +22,8 @@ SEATS = 7
 # Making a network of 300,000,000 wallets takes eight cores about ten minutes.
 MAKING_PATIENCE_S = 1800
 PATIENCE_S = 120
+# For a file that is there, or never will be.
+RETRY_S = 5
 # M7: a key has few connections, so each host has its own: a gateway's, and one that may follow logs.
 ACCESS_KEYS = {"access.key": False, "archives-access.key": True}
 # What a host needs besides the genesis and its validators, from the checker's folder of its name.
@@ -156,8 +158,14 @@ def play(run: Run, loads: list[tuple[float, float]], start_in_s: int, seed: int)
             listen = ["--listen", run.me.address(GATEWAY_PORT), "--monitor", monitor]
             tls = ["--tls-cert", run.network / "tls.pem", "--tls-key", run.network / "tls.pem"]
             gateway = [ridgeline, "gateway", "--dir", run.network, *listen, *tls]
-            usage.watch(run, [lab(run, loads, start_in_s, seed), gateway], {"gateway": monitor})
-            (run.folder / f"ended-{run.loaders.index(run.me)}").touch()
+            part = run.loaders.index(run.me)
+            try:
+                usage.watch(run, [lab(run, loads, start_in_s, seed), gateway], {"gateway": monitor})
+            finally:
+                (run.folder / f"ended-{part}").touch()
+            waits = figures.tally(run.folder / f"part-{part}/requests.csv")
+            start_at = int((run.folder / "start-at").read_text())
+            (run.results / "waits.json").write_text(json.dumps({"start_at": start_at, "seconds": waits}))
 
 
 def monitor_validators(run: Run) -> dict[str, str]:
@@ -193,11 +201,10 @@ def lab(run: Run, loads: list[tuple[float, float]], start_in_s: int, seed: int) 
 
 def gather(run: Run, part: int) -> Path:
     if run.loaders[part] != run.me:
-        copy = partial(files.copy, run, run.loaders[part], patience_s=MAKING_PATIENCE_S)
-        record = f"record/part-{part}"
-        copy(f"ended-{part}")
+        files.copy(run, run.loaders[part], f"ended-{part}", MAKING_PATIENCE_S)
+        copy, record = partial(files.copy, run, run.loaders[part], patience_s=RETRY_S), f"record/part-{part}"
         sealed = json.loads(copy(f"part-{part}/{record}/seal.json").read_text())["file_bytes"]
-        for name in ["record/setup.json", "findings", "requests.csv", *(f"{record}/{name}" for name in sealed)]:
+        for name in ["record/setup.json", "findings", *(f"{record}/{name}" for name in sealed)]:
             copy(f"part-{part}/{name}")
     return run.folder / f"part-{part}"
 
@@ -208,10 +215,6 @@ def check(run: Run) -> int:
         return 0
     with ThreadPoolExecutor() as threads:
         parts = list(threads.map(partial(gather, run), range(len(run.loaders))))
-    with ProcessPoolExecutor() as processes:
-        tallies = list(processes.map(figures.tally, [part / "requests.csv" for part in parts]))
-    start_at = int(files.copy(run, run.loaders[0], "start-at", PATIENCE_S).read_text())
-    (run.results / "waits.json").write_text(json.dumps({"start_at": start_at, "parts": tallies}))
     # A lone part has checked itself.
     whole = run.folder / "whole" if len(parts) > 1 else parts[0]
     openings = ["--openings", run.network / "openings"]
