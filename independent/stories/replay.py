@@ -165,6 +165,7 @@ class Books:
                 self.found["I1, I4 a denial names another payment or sum"].append([denial, signed, row])
             is_owner = signed["signer"] == rights(records, self.name)[0]
             may_show = outcome in ("paid", "declined") and (is_owner or is_card(records[signed["under"]]))
+            may_show = may_show and not is_stopped(records, signed)
             spent = sum(amount for payee, amount in legs_of(signed) if payee != self.name) * (outcome == "paid")
             if shown not in ([balance - spent for balance in fitting] if may_show else [None]):
                 self.found["P105 a receipt shows the wrong balance"].append([fitting, signed, row])

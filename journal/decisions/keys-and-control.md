@@ -33,6 +33,7 @@ A mark in the record's `card` was tried on paper, and would have made all such h
 
 Gates of format 7 cannot decode a new denial, so what they can send is `declined`, and only the forms of rules 8 are denied as `frozen`.
 A declined transfer shows the balance to its signer, which a replaced key must not learn. A withheld balance already means "paid before", so it gets a seal of zeros that nothing opens.
+At first the command read the account after each decline, to warn of a freeze, and every other interface said "too little". Now a freeze has a seal of its own, so the receipt proves the reason.
 The simulator found the case that was missed, in 5 of its first 150 seeds: a dated order by a replaced key was still withheld.
 
 ## Limits

@@ -105,13 +105,13 @@ impl Machine {
                 }
             }
         };
-        let is_of_replaced_key = !outcome.is_success() && balance != PayerBalance::Withheld && self.has_new_key(&payer);
-        let balance = if is_of_replaced_key { PayerBalance::FOR_REPLACED_KEY } else { balance };
+        let refusing = self.ledger().filter(|_| !outcome.is_success() && balance != PayerBalance::Withheld);
+        let balance = match refusing.and_then(|it| it.control_if_barred(&payer)) {
+            Some(control) if control.key != transfer.payer.0 => PayerBalance::FOR_REPLACED_KEY,
+            Some(control) if control.is_frozen && outcome == Outcome::Declined => PayerBalance::FOR_FREEZE,
+            _ => balance,
+        };
         Settlement { id, expiry: transfer.expiry, position, outcome, balance, bucket: payer.bucket(), generation }
-    }
-
-    fn has_new_key(&self, account: &Account) -> bool {
-        self.ledger().is_some_and(|it| it.has_new_key(account))
     }
 
     /// A credit is applied if its bucket is held here, and sent on if not. It is never dropped.

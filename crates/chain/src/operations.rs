@@ -32,7 +32,7 @@ impl Execution<'_> {
         let held = ledger.generation(account.bucket()).zip(ledger.balance(&account));
         let (generation, balance) = held.expect("an admitted account is held here");
         let records = ledger.authorizations(&account);
-        let may_see_balance = ledger::may_see_balance(operation, &records);
+        let mut may_see_balance = ledger::may_see_balance(operation, &records);
 
         let mut steps = [Step { outcome: Outcome::Done, payer_balance: balance, payee_balance: None }; MAX_LEGS];
         let (clocks, rules) = (self.state.horizon.clocks(self.time), self.state.extension.rules());
@@ -57,7 +57,12 @@ impl Execution<'_> {
                 steps[0].outcome = Outcome::Denied(why);
             }
             Err(Refused::NotAllowed(NotAllowed::Denied(why))) => steps[0].outcome = Outcome::Denied(why),
-            Err(Refused::NotAllowed(NotAllowed::Declined)) => steps[0].outcome = Outcome::Declined,
+            Err(Refused::NotAllowed(NotAllowed::Declined)) => {
+                steps[0].outcome = Outcome::Declined;
+                if ledger::is_stopped_by_freeze(operation, &records) {
+                    (may_see_balance, no_balance) = (false, PayerBalance::FOR_FREEZE);
+                }
+            }
             Ok((allowed, rows)) => {
                 once.into_iter().filter(|_| !has_keys).for_each(|it| self.keep_fingerprint(account.bucket(), it));
                 rows.into_iter().for_each(|row| self.state.rows.insert(row));

@@ -10,7 +10,7 @@ use protocol::{
 use serde::Serialize;
 
 /// P14: a receipt shows the balance, which may be enough.
-const LOCKED: &str = "\nDeposits and holds are in the balance, but are not available, and a frozen account pays nothing. `ridgeline authorizations` shows both.\nA payment with an idempotency key or a reference may need up to 5 more, as the deposit of its key.";
+const LOCKED: &str = "\nDeposits and holds are in the balance, but are not available. `ridgeline authorizations` shows them.\nA payment with an idempotency key or a reference may need up to 5 more, as the deposit of its key.";
 
 /// What `verify` went by, to judge whether the receipt's keys still sit.
 #[derive(Clone, Copy)]
@@ -41,6 +41,9 @@ struct Shown<S> {
     summary: S,
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<ErrorCode>,
+    /// Of a decline, which no summary has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    denial: Option<&'static str>,
     /// A sealed one, which no summary has.
     #[serde(skip_serializing_if = "Option::is_none")]
     balance: Option<Amount>,
@@ -78,7 +81,8 @@ pub fn show<R: Described>(
     let (summary, rests_on) = (receipt.summary(), rests_on.map(Basis::word));
     let balance = balance.filter(|_| settlement.balance.plain().is_none());
     let code = ErrorCode::of_outcome(settlement.outcome);
-    terminal.result(Shown { code, balance, summary, rests_on, carried_over }, lines.join("\n"));
+    let denial = settlement.denial().filter(|_| settlement.outcome == Outcome::Declined).map(protocol::Denial::word);
+    terminal.result(Shown { code, denial, balance, summary, rests_on, carried_over }, lines.join("\n"));
     match settlement.outcome.into() {
         Code::Done if carried_over == Some(false) => Code::NotCarriedOver,
         code => code,
@@ -121,6 +125,7 @@ impl Described for Receipt {
                     settlement.outcome.word()
                 )
             }
+            Outcome::Declined if let Some(why) = settlement.denial() => format!("declined: {why}. No money moved."),
             Outcome::Declined => format!("declined: too little is available to pay {amount}. No money moved.{LOCKED}"),
             Outcome::Expired => {
                 format!("expired: the transfer of {amount} came too late. No money moved, and none will.")
@@ -175,6 +180,7 @@ impl Described for OperationReceipt {
         let is_capture = self.operation.action.debit().is_some_and(|debit| debit.close);
         let headline = match settlement.outcome {
             Outcome::Paid(_) | Outcome::Done => success,
+            Outcome::Declined if let Some(why) = settlement.denial() => format!("declined: {why}. Nothing changed."),
             Outcome::Declined => format!("declined: too little is available for the {asked}. Nothing changed.{LOCKED}"),
             Outcome::Denied(why @ protocol::Denial::NotAuthorized) if is_capture => format!(
                 "denied: {why}. This {asked} changed nothing, but an earlier capture may have been paid: \

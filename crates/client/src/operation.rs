@@ -93,7 +93,7 @@ impl Governed {
 #[must_use = "only `Paid` means that the money moved"]
 pub enum Payment {
     Paid(Box<Verified<Receipt>>),
-    /// Final: the payer had too little.
+    /// Final: the payer had too little, unless the settlement has a [denial](protocol::Settlement::denial).
     Declined(Box<Verified<Receipt>>),
     /// Final: no money moved, and none will.
     Expired(Box<Verified<Receipt>>),

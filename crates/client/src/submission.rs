@@ -15,7 +15,7 @@ pub enum Submission {
     Done(Proven),
     /// I1: a repeat of an idempotency key is among these, and says that an earlier one has succeeded.
     Denied(Denial, Proven),
-    /// Too little was available.
+    /// Too little was available, unless the settlement has a [denial](protocol::Settlement::denial).
     Declined(Proven),
     Expired(Proven),
     /// No honest validator accepts these bytes. The client saw this for itself.

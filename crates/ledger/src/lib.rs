@@ -28,7 +28,7 @@ mod version;
 pub use control::{change_control, set_control};
 pub use edits::{BucketEdits, Edits, Patch};
 pub use fingerprints::FingerprintTable;
-pub use operations::{Allowed, Clocks, NotAllowed, judge, may_see_balance, set_key_deposit};
+pub use operations::{Allowed, Clocks, NotAllowed, is_stopped_by_freeze, judge, may_see_balance, set_key_deposit};
 pub use pieces::{BadPiece, Built, Cutting, Import, Outline, PIECE_ACCOUNTS, Piece, PieceRecords};
 pub use pipeline::Pipeline;
 pub use rows::{BuiltRows, RowCutting, RowEdit, RowImport, RowPiece, Rows};

@@ -69,12 +69,9 @@ pub fn judge(
     rules: Rules,
 ) -> Result<Allowed, NotAllowed> {
     let (action, control) = (&operation.action, Control::of(operation.account, &records));
-    let hold = records.iter().find(|it| it.reserve && Some(it.id) == operation.authorization());
-    let spends_nothing = matches!(action, AccountAction::Close(_) | AccountAction::Control(_));
     // D9: a lien stands in the way of no close, no change of control, and no debit under a hold.
-    let only_unlocks = spends_nothing || hold.is_some();
-    // C4: a hold for another key was promised before the freeze. Otherwise a rider could freeze itself before the exit.
-    let is_stopped = control.is_frozen && !spends_nothing && hold.is_none_or(|it| it.key == operation.account.0);
+    let only_unlocks = spends_nothing(action) || named_hold(operation, &records).is_some();
+    let is_stopped = is_stopped_by_freeze(operation, &records);
     let mut case = Case { operation, records, clocks, rules, control };
     let (closed, spent) = match (action.debit(), action.terms(), action) {
         (Some(debit), ..) => {
@@ -105,6 +102,21 @@ pub fn judge(
     let needed = if only_unlocks { Authorization::covered } else { Authorization::locked };
     let spare = u128::from(balance.0).checked_sub(needed(&case.records) + u128::from(spent.0));
     Ok(Allowed { records: case.records, closed, spare: spare.ok_or(NotAllowed::Declined)? })
+}
+
+/// C4: a hold for another key was promised before the freeze. Otherwise a rider could freeze itself before the exit.
+pub fn is_stopped_by_freeze(operation: &AccountOperation, records: &[Authorization]) -> bool {
+    Control::of(operation.account, records).is_frozen
+        && !spends_nothing(&operation.action)
+        && named_hold(operation, records).is_none_or(|it| it.key == operation.account.0)
+}
+
+fn spends_nothing(action: &AccountAction) -> bool {
+    matches!(action, AccountAction::Close(_) | AccountAction::Control(_))
+}
+
+fn named_hold<'a>(operation: &AccountOperation, records: &'a [Authorization]) -> Option<&'a Authorization> {
+    records.iter().find(|it| it.reserve && Some(it.id) == operation.authorization())
 }
 
 /// V1: the owner and its cards may see the balance. A back office, which signs for holds and mandates, may not.

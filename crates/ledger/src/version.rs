@@ -87,10 +87,10 @@ impl Version {
         Some(balance.checked_sub(locked).unwrap_or_default())
     }
 
-    /// C3: whether another key than its address signs for it.
-    pub fn has_new_key(&self, account: &Account) -> bool {
-        self.changes.get(account).is_none_or(|it| it.locked == Amount(u64::MAX))
-            && Control::of(account.address, &self.authorizations(account)).key != account.address.0
+    /// C1, of an account that may not transfer. One that surely may is not looked up.
+    pub fn control_if_barred(&self, account: &Account) -> Option<Control> {
+        let may_be_barred = self.changes.get(account).is_none_or(|it| it.locked == Amount(u64::MAX));
+        may_be_barred.then(|| Control::of(account.address, &self.authorizations(account)))
     }
 
     /// P15: the account's open ones, oldest first.

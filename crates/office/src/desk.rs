@@ -177,7 +177,10 @@ impl<'a> Desk<'a> {
         match office.client.submit_after(signed, &mut office.token, patience).await {
             Submission::Invalid(why) => Err(Error::Invalid(why)),
             Submission::Unknown(why) => Err(why.into()),
-            ended => Ok(*ended.receipt().expect("every final outcome has one").settlement()),
+            ended => {
+                let settlement = ended.receipt().expect("every final outcome has one").settlement();
+                Ok(Settlement { outcome: settlement.verdict(), ..*settlement })
+            }
         }
     }
 

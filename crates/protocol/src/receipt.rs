@@ -32,7 +32,7 @@ pub struct CreditRoute {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Paid(CreditRoute),
-    /// The payer had too little available.
+    /// The payer had too little available, unless the settlement has a [denial](Settlement::denial).
     Declined,
     Expired,
     /// P8: an authorization was made or closed. This and the next are only of operations.
@@ -87,6 +87,21 @@ impl Settlement {
             (_, Outcome::Denied(why)) => why.rules(),
             _ => Rules::SEALED_BALANCES,
         }
+    }
+
+    /// Why it was denied; or declined, unless for want of money. Older gates could not read those as denials (C3, C4).
+    pub fn denial(&self) -> Option<Denial> {
+        match (self.outcome, self.balance) {
+            (Outcome::Denied(why), _) => Some(why),
+            (Outcome::Declined, PayerBalance::FOR_FREEZE) => Some(Denial::Frozen),
+            (Outcome::Declined, PayerBalance::FOR_REPLACED_KEY) => Some(Denial::NotAuthorized),
+            _ => None,
+        }
+    }
+
+    /// Its outcome, in which a decline that has a [denial](Self::denial) counts as denied.
+    pub fn verdict(&self) -> Outcome {
+        self.denial().map_or(self.outcome, Outcome::Denied)
     }
 
     /// I1: if it is a repeat, the transfer or operation that succeeded under its key.

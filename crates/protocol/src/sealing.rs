@@ -42,6 +42,8 @@ pub enum PayerBalance {
 impl PayerBalance {
     /// C3: what a transfer shows whose key has been replaced. No signature opens it. `Withheld` would mean a repeat.
     pub const FOR_REPLACED_KEY: Self = Self::Sealed { check: [0; 16], masked: [0; 8] };
+    /// C4: the same for what a freeze has declined.
+    pub const FOR_FREEZE: Self = Self::Sealed { check: [0; 16], masked: 1u64.to_le_bytes() };
 
     pub fn sealed(balance: Amount, pad: &Pad) -> Self {
         Self::Sealed { check: pad.check(), masked: pad.mask(balance.0.to_le_bytes()) }

@@ -42,7 +42,7 @@ def settled(signed: Signed, receipt: Receipt) -> Payment:
         return Payment(signed, "repeated", receipt)
     if receipt.denial in DOUBTS:
         return Payment(signed, "unknown", receipt, "gap", DOUBTS[receipt.denial])
-    if receipt.outcome == "declined" and signed._has_key():
+    if receipt.outcome == "declined" and not receipt.denial and signed._has_key():
         return Payment(signed, "declined", receipt, "declined", DECLINED_WITH_KEY)
     code = None if receipt.outcome in ("paid", "done") else receipt.outcome
     return Payment(signed, receipt.outcome, receipt, code, receipt.denial)

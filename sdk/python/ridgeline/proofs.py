@@ -27,6 +27,7 @@ class Receipt:
 
     id: str
     outcome: Final
+    # A decline has one too, unless too little was available.
     denial: str | None
     account: str
     legs: list[Leg]
@@ -46,8 +47,8 @@ def receipt_of(file: str) -> Receipt:
     it = json.loads(file)["summary"]
     legs = [Leg(leg["payee"], leg["amount"], leg["reference"]) for leg in it.get("legs", [it])]
     account = it.get("payer") or it["account"]
-    more = _native.denial_in(proof_in(file)) if "denial" in it else (None, None)
-    return Receipt(it["id"], it["outcome"], it.get("denial"), account, legs, time_of(it["time"]), file, *more)
+    denial, first, refunded = _native.denial_in(proof_in(file)) if it["outcome"] != "paid" else (None, None, None)
+    return Receipt(it["id"], it["outcome"], denial, account, legs, time_of(it["time"]), file, first, refunded)
 
 
 @dataclass(frozen=True)

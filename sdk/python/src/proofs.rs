@@ -41,13 +41,14 @@ pub fn is_refund(proof: &[u8]) -> PyResult<bool> {
     Ok(matches!(fare_in(proof)?, Fare::Operation(it) if it.action.refund().is_some()))
 }
 
-/// What a file's summary leaves out of a denial: the first payment of a repeat, or the sum of a fare's refunds.
+/// Why it was refused, the first payment of a repeat, and the sum of a fare's refunds. A file's summary may lack each.
 #[pyfunction]
-pub fn denial_in(proof: &[u8]) -> PyResult<(Option<String>, Option<u64>)> {
-    let OperationReceipt { settlements, .. } = receipt_in(proof)?;
-    let (it, _) = settlements.first().ok_or_else(|| invalid(Invalid::WrongSubject))?;
+pub fn denial_in(proof: &[u8]) -> PyResult<(Option<&'static str>, Option<String>, Option<u64>)> {
+    let of_operation = |_| receipt_in(proof).map(|it: OperationReceipt| it.settlements.first().map(|it| it.0));
+    let settlement = receipt_in(proof).map(|it: Receipt| Some(it.settlement)).or_else(of_operation)?;
+    let it = settlement.ok_or_else(|| invalid(Invalid::WrongSubject))?;
     let refunded = if let Outcome::Denied(Denial::ExceedsFare(sum)) = it.outcome { Some(sum.0) } else { None };
-    Ok((it.first().map(|id| id.to_string()), refunded))
+    Ok((it.denial().map(Denial::word), it.first().map(|id| id.to_string()), refunded))
 }
 
 #[pyclass]

@@ -67,6 +67,7 @@ class Keys(unittest.TestCase):
         self.assertTrue(client.pay(client.sign_set_controller(owner, issuer.address)))
         self.assertTrue(client.pay(client.sign_freeze(controller, reference="case-1")))
         self.assertEqual((pay(owner, "a"), pay(owner, None)), ("frozen", "declined"))
+        self.assertEqual(client.pay(client.sign(owner, shop.address, 1)).detail, "frozen")
         self.assertTrue(client.pay(client.sign_set_key(controller, new.address)))
         self.assertEqual(client.balance(owner.address).control, Control(new.address, issuer.address, True))
         self.assertTrue(client.pay(client.sign_freeze(controller, frozen=False)))

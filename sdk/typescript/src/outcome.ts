@@ -4,14 +4,14 @@ import type { Hex } from "./borsh.js";
 import type { ErrorCode, Reason, Verdict } from "./errors.js";
 import type { Operation } from "./operation.js";
 import { type AnyReceipt, type OperationReceipt, type Receipt, settlementOf } from "./receipt.js";
-import type { Denied } from "./settlement.js";
+import { type Denial, type Denied, verdictOf } from "./settlement.js";
 import type { Transaction } from "./transaction.js";
 import type { SignedTransfer } from "./transfer.js";
 
 type Ending<R> =
   | { outcome: "paid"; receipt: R }
-  /** Final: the payer had too little. */
-  | { outcome: "declined"; code: "declined"; receipt: R }
+  /** Final: the payer had too little; or, with a `denial`, it is frozen or has a new key. */
+  | { outcome: "declined"; code: "declined"; denial?: Denial; receipt: R }
   /** Final: no money moved, and none will. */
   | { outcome: "expired"; code: "expired"; receipt: R }
   /** Final: it is past its grace, and five validators have signed that it never ran (M9). */
@@ -44,7 +44,7 @@ export type EndingOf<T extends Transaction> = T extends SignedTransfer ? Payment
 
 /** Of a verified receipt. */
 export function endingOf(receipt: AnyReceipt): Payment | Submission {
-  const { kind, ...why } = settlementOf(receipt).outcome;
+  const { kind, ...why } = verdictOf(settlementOf(receipt));
   if (kind === "paid" || kind === "done") return { outcome: kind, receipt } as Submission;
   const isKeyed = "operation" in receipt && hasKey(receipt.operation);
   if (isKeyed && "denial" in why && why.denial === "repeated")

@@ -88,6 +88,12 @@ export const Settlement: Codec<Settlement> = {
   },
 };
 
+/** Its outcome, with the `denial` of a decline that is not for want of money. A seal that nothing opens says so (C3, C4). */
+export function verdictOf({ outcome, seal }: Settlement): Outcome | ({ kind: "declined" } & Denied) {
+  if (outcome.kind !== "declined" || seal?.check !== "00".repeat(16) || seal.masked > 1n) return outcome;
+  return { kind: "declined", denial: seal.masked ? "frozen" : "not-authorized" };
+}
+
 /** V1: with the payer's `balance`, if this is the signature under which it was executed. */
 export function unsealed<S extends Settlement>(settlement: S, signature: Hex): S {
   const [{ seal }, pad] = [settlement, hashOf("pad", Signature, signature)];

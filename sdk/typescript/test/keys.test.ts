@@ -39,7 +39,8 @@ test("a controller freezes an account, and gives it a key that alone pays", asyn
   const [card, fare] = [await issue(owner), { kind: "debit", to: merchant(0).address, amount: 1n } as const];
   assert.equal(await word(owner, { kind: "set-controller", key: issuer.address }), "done");
   assert.equal(await word(controller, { kind: "freeze", reference: "case-1" }), "done");
-  assert.equal(await word(card, fare), "declined");
+  const declined = await submit(card, fare);
+  assert.equal(declined.outcome === "declined" && declined.denial, "frozen");
   assert.equal(await word(owner, { ...fare, idempotencyKey: "a" }), "frozen");
   assert.equal(await word(owner, { kind: "unfreeze" }), "not-controller");
   assert.equal(await word(controller, { kind: "set-key", key: next.address }), "done");

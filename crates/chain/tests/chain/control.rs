@@ -83,10 +83,15 @@ fn a_frozen_account_pays_only_the_holds_that_others_have() {
     let own_hold = a.authorize(RIDER, Authorize { key: key(RIDER).public(), ..hold(None, 50) });
     assert_eq!(a.run(ISSUER, SetFrozen(true)), "done");
 
-    assert_eq!(plain_fare(&mut a, [1; 16]), ("declined", Some(Amount(OPENING))));
+    assert_eq!(plain_fare(&mut a, [1; 16]), ("declined", None));
+    let why = |a: &mut Chain, entry| a.commit([entry]).iter().map(|it| (it.outcome, it.denial())).next().unwrap();
+    let frozen = (Outcome::Declined, Some(Denial::Frozen));
+    let order = Transfer { nonce: once_only([3; 16]), ..transfer(RIDER, BUS, 1, 0) };
+    assert_eq!([pay(RIDER, BUS, 1, 0), signed(&order)].map(|it| why(&mut a, it)), [frozen; 2]);
+    assert_eq!(why(&mut a, pay(BUS, RIDER, OPENING + 1, 0)), (Outcome::Declined, None));
     for (signer, under) in [(RIDER, None), (CARD, Some(card)), (OFFICE, Some(mandate)), (RIDER, Some(own_hold))] {
         let (debit, idempotency) = (debit(under, &[(BUS, 1)]), Idempotency::new(IdempotencyKey::of_text("7")));
-        assert_eq!(a.run(signer, debit.clone()), "declined");
+        assert_eq!(why(&mut a, entry_of(&by(signer, debit.clone()))), frozen);
         assert_eq!(a.run(signer, Pay { idempotency, all: false, debit }), "frozen");
     }
     assert_eq!(a.run(CARD, hold(Some(card), 1)), "declined");

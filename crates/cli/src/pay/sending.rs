@@ -19,7 +19,6 @@ use std::time::{Duration, Instant};
 
 /// An order is refused as a repeat even if no reading comes.
 const READ_PATIENCE: Duration = Duration::from_secs(5);
-const REASON_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Sender<'a> {
@@ -231,13 +230,6 @@ impl Sending<'_> {
             let patience = if self.has_chosen_key() { self.time_left() } else { self.time_left().min(READ_PATIENCE) };
             let observed = client.observe_payments_of(self.signed.account(), &mut seen, patience).await;
             observed.or_else(|why| if self.has_chosen_key() { Err(why) } else { Ok(()) })?;
-        }
-        // C4: that receipt cannot say why, since older gates must read it.
-        if R::settled(receipt).outcome == Outcome::Declined
-            && let Ok(read) = client.balance(self.signed.account(), &mut ReadToken::default(), REASON_PATIENCE).await
-            && read.control().is_some_and(|it| it.is_frozen)
-        {
-            self.by.terminal.warn("the account is frozen, so it pays nothing until its controller unfreezes it");
         }
         Ok(self.settled(receipt, &seen, client.save(receipt).await.map_err(Into::into)))
     }

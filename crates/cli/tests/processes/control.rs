@@ -39,6 +39,10 @@ fn a_theft_is_stopped_for_good_through_a_move_and_a_recovery() {
     for _ in 0..2 {
         run(&rig, &format!("account freeze {rider} --signer m1 --reason case-1"), 0);
         assert_eq!(outcomes(""), [3, 3, 3]);
+        for line in [&by_old_key, &by_card] {
+            assert_eq!(run(&rig, line, 3)["denial"], "frozen");
+            rig.shell.says(&format!("{line} --timeout 100"), 3, "declined: the account is frozen");
+        }
         assert_eq!(run(&rig, &format!("account unfreeze {rider} --signer {rider}"), 3)["denial"], "not-controller");
         run(&rig, &format!("account unfreeze {rider} --signer m1"), 0);
         assert_eq!(outcomes(""), [0, 0, 3]);
@@ -64,6 +68,17 @@ fn a_theft_is_stopped_for_good_through_a_move_and_a_recovery() {
     assert_eq!(exported(&rig, "last").records.authorized, exported(&rig, "live").records.authorized);
     let _new = open_anew(&rig, "last", "new");
     assert_eq!(outcomes("--dir new"), [3, 3, 0]);
+}
+
+#[test]
+fn collecting_from_a_frozen_account_names_the_freeze() {
+    let rig = Rig::start(1);
+    let office = keygen(&rig, "office.key");
+    run(&rig, "account open --key w0 --controller m1", 0);
+    let mandate = id_of(&rig, &format!("mandate --owner w0 --key {office} --to m0 --limit 900"));
+    run(&rig, "account freeze w0 --signer m1", 0);
+    let collect = format!("collect {mandate} --account w0 --signer office.key --to m0 --owed 500 --timeout 30");
+    rig.shell.says(&collect, 3, "the account is frozen");
 }
 
 #[test]

@@ -11,7 +11,7 @@ pub enum Charge {
     /// Also for a hold that was made.
     Paid,
     Declined,
-    /// The card is closed, has lapsed, or is over its limit.
+    /// The card is closed, has lapsed, or is over its limit; or its account is frozen.
     Denied,
     Expired,
     NeverExecuted,

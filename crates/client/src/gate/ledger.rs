@@ -64,7 +64,7 @@ pub enum Verdict {
 impl Verdict {
     /// It is `Unknown` if the proof is of something else.
     pub fn charge_of(&self, fare: &Transaction) -> Charge {
-        match (self, self.settlement_of(fare).map(|it| it.outcome)) {
+        match (self, self.settlement_of(fare).map(Settlement::verdict)) {
             (_, Some(Outcome::Paid(_) | Outcome::Done)) => Charge::Paid,
             (_, Some(Outcome::Expired)) => Charge::Expired,
             (_, Some(Outcome::Declined)) => Charge::Declined,

@@ -166,6 +166,10 @@ pub(crate) struct Receipt {
     bytes: Option<Bytes>,
     #[serde(flatten)]
     transfer: Transfer,
+    /// Why it was declined, unless for want of money: `frozen`, or `not-authorized` if the account has a new key.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    denial: Option<&'static str>,
     /// The payer's, after it. It is there for whoever shows the signature that was executed, and for the payer's `history`
     /// unless the transfer is sealed and moved no money.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -217,6 +221,7 @@ impl Settled {
         let receipt = Receipt {
             bytes: (balance.is_some() || settlement.balance.plain().is_none()).then(|| Bytes::of(&**receipt)),
             transfer: Transfer::new(transfer, settlement, anchor.header().time),
+            denial: settlement.denial().map(protocol::Denial::word),
             balance: balance.map(|balance| balance.0.into()),
             epoch: certificate.statement.epoch.0.into(),
             certificate: certificate.into(),
@@ -312,7 +317,7 @@ mod tests {
             leg: None,
         };
         let balance = Some(5.into());
-        let receipt = Receipt { bytes, transfer, balance, epoch: 0.into(), certificate: Certificate::Fast };
+        let receipt = Receipt { bytes, transfer, denial: None, balance, epoch: 0.into(), certificate: Certificate::Fast };
         Settled {
             outcome: Outcome::Paid,
             receipt: Proof::Transfer(receipt),

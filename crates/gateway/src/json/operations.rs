@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 pub(crate) struct OperationReceipt {
     pub(super) bytes: Bytes,
     outcome: Outcome,
-    /// Why it was denied, such as `over-limit`.
+    /// Why it was denied, such as `over-limit`; or `frozen`, if it was declined for that.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     denial: Option<&'static str>,
@@ -59,7 +59,7 @@ impl Settled {
         token.observe_operation(receipt);
         let (settlement, certificate) = (receipt.settlement(), &receipt.anchor.certified.certificate);
         let outcome = settlement.outcome.into();
-        let denial = if let protocol::Outcome::Denied(why) = settlement.outcome { Some(why) } else { None };
+        let denial = settlement.denial();
         let receipt = OperationReceipt {
             bytes: Bytes::of(&**receipt),
             outcome,

@@ -64,7 +64,7 @@ pub struct Submission {
     request_body = Submission,
     responses(
         (status = 200, description = "Paid", body = Settled),
-        (status = 402, description = "`declined`: the payer had too little available. Final, with a receipt"),
+        (status = 402, description = "`declined`: the payer had too little available, unless the receipt has a `denial`. Final, with a receipt"),
         (status = 410, description = "`expired`: no money moved, and none will. Final, with a receipt"),
         (status = 413, description = "`too-large`"),
         (status = 422, description = "`invalid`: a bad signature, a zero amount, a weak key, or a payee off the curve"),
@@ -82,7 +82,7 @@ pub async fn submit(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<R
     request_body = Submission,
     responses(
         (status = 200, description = "Paid, or done", body = SettledOperation),
-        (status = 402, description = "`declined`: too little was available; or `denied`, and the receipt's `denial` says why. Final, with a receipt"),
+        (status = 402, description = "`declined` or `denied`. The receipt's `denial` says why; without one, too little was available. Final, with a receipt"),
         (status = 410, description = "`expired`: nothing changed, and nothing will. Final, with a receipt"),
         (status = 413, description = "`too-large`"),
         (status = 422, description = "`invalid`: a bad signature, a sum that is zero or overflows, terms that contradict each other, or a weak key"),
@@ -172,18 +172,17 @@ async fn execute(
 }
 
 fn answer(ending: Ending, signature: &Signature, token: ReadToken) -> Result<Settled, Problem> {
-    let (outcome, settled) = match ending {
-        Ending::Transfer(it) => {
-            (it.settlement.outcome, Settled::new(&it, it.settlement.balance.open(signature), token))
-        }
+    let (settlement, settled) = match ending {
+        Ending::Transfer(it) => (it.settlement, Settled::new(&it, it.settlement.balance.open(signature), token)),
         Ending::Operation(it) => {
-            (it.settlement().outcome, Settled::of_operation(&it, it.settlement().balance.open(signature), token))
+            (*it.settlement(), Settled::of_operation(&it, it.settlement().balance.open(signature), token))
         }
         Ending::Invalid(why) => return Err(Problem::new(Kind::Invalid, why).with_outcome(Outcome::Invalid)),
         Ending::Unknown(why) => return Err(Problem::from(why).with_outcome(Outcome::Unknown)),
     };
-    let problem = match outcome {
+    let problem = match settlement.outcome {
         protocol::Outcome::Paid(_) | protocol::Outcome::Done => return Ok(settled),
+        protocol::Outcome::Declined if let Some(why) = settlement.denial() => Problem::new(Kind::Declined, why),
         protocol::Outcome::Declined => Problem::new(Kind::Declined, "the payer had too little available"),
         protocol::Outcome::Denied(why) => Problem::new(Kind::Denied, why),
         protocol::Outcome::Expired => Problem::new(Kind::Expired, "it reached its shard after its expiry"),

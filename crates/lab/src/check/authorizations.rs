@@ -115,10 +115,7 @@ impl Case<'_> {
         .map_err(Outcome::Denied)?;
         let after = |it: &Authorization| if Some(it.id) == self.operation.authorization() { named } else { Some(*it) };
         let mut records = Vec::from_iter(self.records.iter().filter_map(after).chain(made));
-        let hold = self.named().filter(|it| it.reserve);
-        // C4.
-        let is_promised = hold.is_some_and(|it| Address(it.key) != self.operation.account);
-        if self.rights().is_frozen && !is_promised && !matches!(action, AccountAction::Close(_)) {
+        if self.is_stopped() {
             return Err(if keys::rules_for(self.operation) == Rules::V8 {
                 Outcome::Denied(Frozen)
             } else {
@@ -130,12 +127,19 @@ impl Case<'_> {
             let is_earlier = |it: &&mut Authorization| it.card == Some(card.id) && Some(**it) != made;
             records.iter_mut().filter(is_earlier).for_each(|it| it.period = 0);
         }
-        if let Some(hold) = hold.filter(|it| named.is_none() && it.period == 1)
+        if let Some(hold) = self.named().filter(|it| it.reserve && named.is_none() && it.period == 1)
             && let Some(card) = records.iter_mut().find(|it| Some(it.id) == hold.card)
         {
             card.used.0 -= (wide(hold.limit) - wide(hold.total) - sum(self.operation)) as u64;
         }
         if sum(self.operation) > available(self.balance, &records) { Err(Outcome::Declined) } else { Ok(records) }
+    }
+
+    /// C4.
+    pub fn is_stopped(&self) -> bool {
+        let is_promised = self.named().is_some_and(|it| it.reserve && Address(it.key) != self.operation.account);
+        let is_free = matches!(self.operation.action, AccountAction::Close(_) | AccountAction::Control(_));
+        self.rights().is_frozen && !is_promised && !is_free
     }
 
     /// M3's `now`.

@@ -8,6 +8,8 @@ pub const CONTROL_ID: TransferId = TransferId([0xfe; 32]);
 
 /// C3: what a transfer shows whose key has been replaced.
 pub const HIDDEN: PayerBalance = PayerBalance::Sealed { check: [0; 16], masked: [0; 8] };
+/// C4: what a decline by a freeze shows.
+pub const FROZEN: PayerBalance = PayerBalance::Sealed { check: [0; 16], masked: [1, 0, 0, 0, 0, 0, 0, 0] };
 
 #[derive(Clone, Copy)]
 pub struct Rights {
@@ -30,6 +32,11 @@ impl Rights {
 
     pub fn has_new_key(self) -> bool {
         self.key != self.account.0
+    }
+
+    /// C3, C4: what a transfer shows in place of the balance.
+    pub fn mark(self, is_declined: bool) -> Option<PayerBalance> {
+        if self.has_new_key() { Some(HIDDEN) } else { (self.is_frozen && is_declined).then_some(FROZEN) }
     }
 
     pub fn may_transfer(self) -> bool {

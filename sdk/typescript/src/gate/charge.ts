@@ -5,7 +5,7 @@ export type Charge =
   /** Also for a hold that was made. */
   | "paid"
   | "declined"
-  /** The card is closed, has lapsed, or is over its limit. */
+  /** The card is closed, has lapsed, or is over its limit; or its account is frozen. */
   | "denied"
   | "expired"
   | "never-executed"

@@ -46,6 +46,7 @@ export function chargeOf(answer: Payment | Submission): Charge {
   if (answer.outcome === "unknown") return answer.isRefused ? "refused" : "unknown";
   // No fare has a key, so none is repeated.
   if (answer.outcome === "invalid" || answer.outcome === "repeated") return "unknown";
+  if ("denial" in answer) return "denied";
   return answer.outcome === "done" ? "paid" : answer.outcome;
 }
 

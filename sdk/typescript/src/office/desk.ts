@@ -13,7 +13,7 @@ import type { Patience } from "../gateway.js";
 import { parseId } from "../hash.js";
 import { accountOf, idOf, type SignedOperation } from "../operation.js";
 import { type AnyReceipt, settlementOf } from "../receipt.js";
-import type { Denial, Denied } from "../settlement.js";
+import { type Denial, type Denied, verdictOf } from "../settlement.js";
 import type { Authority, Intent } from "../signing.js";
 import { millisOf } from "../transfer.js";
 import type { OperationSigner } from "../wallet.js";
@@ -154,7 +154,8 @@ export class Desk {
     if (ended.outcome === "unknown") throw new Unknown(ended.reason, ended.detail, ended.code);
     const id = idOf(signed);
     if (ended.outcome === "paid" || ended.outcome === "done") return { id, failure: null };
-    const { kind, ...why } = "receipt" in ended ? settlementOf(ended.receipt).outcome : ({ kind: "expired" } as const);
+    const { kind, ...why } =
+      "receipt" in ended ? verdictOf(settlementOf(ended.receipt)) : ({ kind: "expired" } as const);
     const failure = "denial" in why ? why.denial : kind === "declined" ? "declined" : "expired";
     if (borne.includes(failure)) return { ...why, id, failure };
     throw new Stopped(failure, `the ${signed.operation.action.kind} ${id} changed nothing: ${failure}`);

@@ -3,7 +3,7 @@
 use super::Books;
 use crate::check::Promise;
 use crate::check::authorizations::{self, Case};
-use crate::check::control::{HIDDEN, Rights};
+use crate::check::control::{FROZEN, Rights};
 use crate::check::executions::Execution;
 use crate::check::keys::{self, NoFingerprints};
 use crate::check::once::Keyed;
@@ -29,7 +29,7 @@ impl Books<'_> {
         let balance = self.balance(&payer);
         let balance =
             if self.rules >= Rules::V5 { PayerBalance::sealed(balance, &Pad::of(signature)) } else { balance.into() };
-        let balance = if Rights::of(payer, &self.holdings.records(&payer)).has_new_key() { HIDDEN } else { balance };
+        let balance = Rights::of(payer, &self.holdings.records(&payer)).mark(outcome == Outcome::Declined).unwrap_or(balance);
         let is_junk = outcome == Outcome::Declined && is_junk_payer(&payer);
         self.settle(Settlement { outcome, balance, ..blank }, payee, is_junk);
     }
@@ -65,6 +65,7 @@ impl Books<'_> {
         for (leg, (payee, outcome)) in (0..).zip(results) {
             let is_shown = matches!(outcome, Outcome::Paid(_) | Outcome::Declined) && case.may_see_balance();
             let balance = if is_shown { sealed } else { no_balance };
+            let balance = if outcome == Outcome::Declined && case.is_stopped() { FROZEN } else { balance };
             self.settle(Settlement { id: blank.id.of_leg(leg), outcome, balance, ..blank }, payee, leg > 0);
         }
         self.replay.operations += 1;

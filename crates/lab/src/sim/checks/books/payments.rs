@@ -2,7 +2,7 @@
 
 use super::{Account, Books, Fate, Holding, word};
 use crate::check::authorizations::{self, Case, Refusal};
-use crate::check::control::{HIDDEN, Rights};
+use crate::check::control::{FROZEN, Rights};
 use crate::check::keys::as_operation;
 use crate::lie::is_junk_payer;
 use crate::sim::checks::{Verdict, ensure};
@@ -40,7 +40,7 @@ impl Books {
         let is_sealed = self.rules(shard) >= Rules::V5;
         let balance =
             if is_sealed { PayerBalance::sealed(balance, &Pad::of(&signed.signature)) } else { balance.into() };
-        let balance = if Rights::of(payer, self.records(&payer, debited)).has_new_key() { HIDDEN } else { balance };
+        let balance = Rights::of(payer, self.records(&payer, debited)).mark(fate.outcome == "declined").unwrap_or(balance);
         self.note(id, Fate { balance, debited, ..fate }, header)
     }
 
@@ -124,6 +124,7 @@ impl Books {
         let is_shown = matches!(fates[0].outcome, "paid" | "declined") && case.may_see_balance();
         let balance =
             if is_shown { PayerBalance::sealed(balance, &Pad::of(&signed.signature)) } else { fates[0].balance };
+        let balance = if fates[0].outcome == "declined" && case.is_stopped() { FROZEN } else { balance };
         (0..)
             .zip(fates)
             .try_for_each(|(leg, fate)| self.note(id.of_leg(leg), Fate { balance, debited, ..fate }, header))
