@@ -18,7 +18,7 @@ use protocol::{Directory, Genesis, TransferId, Verified};
 use std::path::PathBuf;
 use std::time::Duration;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 pub struct GateArgs {
     #[command(flatten)]
     network: NetworkDir,

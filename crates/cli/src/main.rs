@@ -102,8 +102,8 @@ enum Command {
     Keygen(keys::KeygenArgs),
     Address(keys::AddressArgs),
     Pay(pay::Args),
-    TopUp(pay::top_up::Args),
-    CashOut(pay::cash_out::Args),
+    TopUp(pay::reserve::TopUpArgs),
+    CashOut(pay::reserve::CashOutArgs),
     Account(operations::AccountArgs),
     Balance(balance::Args),
     Card(operations::CardArgs),
@@ -147,7 +147,7 @@ enum Command {
     TrialBalance(history::trial_balance::Args),
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 struct NetworkDir {
     /// The network's folder
     #[arg(short, long, env = "RIDGELINE_DIR", default_value = "network", display_order = 99)]
@@ -185,8 +185,8 @@ fn main() -> ExitCode {
         Command::Keygen(args) => keys::generate(args, &terminal),
         Command::Address(args) => keys::show(args, &terminal),
         Command::Pay(args) => pay::run(args, &terminal),
-        Command::TopUp(args) => pay::top_up::run(args, &terminal),
-        Command::CashOut(args) => pay::cash_out::run(args, &terminal),
+        Command::TopUp(args) => pay::reserve::top_up(args, &terminal),
+        Command::CashOut(args) => pay::reserve::cash_out(args, &terminal),
         Command::Account(args) => operations::account(args, &terminal),
         Command::Balance(args) => balance::run(args, &terminal),
         Command::Card(args) => operations::card(args, &terminal),

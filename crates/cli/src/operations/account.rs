@@ -2,9 +2,8 @@
 
 use super::Sending;
 use crate::accounts::{Account, Signer};
-use crate::gate::{Gate, GateArgs};
 use crate::keys::public_key;
-use crate::pay::top_up;
+use crate::pay::reserve;
 use crate::terminal::{Code, Terminal};
 use anyhow::Result;
 use protocol::{Address, ChangeControl, ControlChange, Genesis, OperationId, PublicKey, Reference};
@@ -102,8 +101,6 @@ struct Rest {
     reason: Option<Reference>,
     #[command(flatten)]
     sending: Sending,
-    #[command(flatten)]
-    gate: GateArgs,
 }
 
 pub fn account(args: Args, terminal: &Terminal) -> Result<Code> {
@@ -119,20 +116,20 @@ pub fn account(args: Args, terminal: &Terminal) -> Result<Code> {
             (target, ControlChange::SetMandateKey { mandate, key })
         }
     };
-    let Rest { reason, sending, gate } = target.rest;
-    let (gate, party) = (Gate::open(gate)?, super::Party { signer: target.signer, account: Some(target.account) });
+    let Rest { reason, sending } = target.rest;
+    let (gate, party) = (sending.gate()?, super::Party { signer: target.signer, account: Some(target.account) });
     sending.send(&party, checked(change, reason, gate.genesis())?.into(), &gate, terminal)
 }
 
 fn open(args: Open, terminal: &Terminal) -> Result<Code> {
-    let Rest { reason, sending, gate } = args.rest;
-    let (gate, owner) = (Gate::open(gate)?, super::Party { signer: args.key, account: None });
+    let Rest { reason, sending } = args.rest;
+    let (gate, owner) = (sending.gate()?, super::Party { signer: args.key, account: None });
     let Address(controller) = args.controller.address()?;
     let change = checked(ControlChange::SetController(Some(controller)), reason, gate.genesis())?;
     let payer = args.deposit_from.or(Some(args.controller).filter(|it| it.as_address().is_none()));
     if let Some(payer) = payer {
         let (account, _) = owner.open(gate.genesis())?;
-        match top_up::deposit(&payer, account, None, (&gate, &sending.database), terminal)? {
+        match reserve::deposit(&payer, account, None, (&gate, &sending.database), terminal)? {
             Code::Done => {}
             code => return Ok(code),
         }

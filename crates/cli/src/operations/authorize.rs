@@ -3,9 +3,8 @@
 use super::replace::Replacement;
 use super::{Party, Sending, span};
 use crate::accounts::{Account, Signer};
-use crate::gate::{Gate, GateArgs};
 use crate::keys::public_key;
-use crate::pay::{Keying, top_up, units};
+use crate::pay::{Keying, reserve, units};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Result, ensure};
 use protocol::{
@@ -84,8 +83,6 @@ struct Grant {
     reference: Option<Reference>,
     #[command(flatten)]
     sending: Sending,
-    #[command(flatten)]
-    gate: GateArgs,
 }
 
 /// Reserve money for a fare that is not known yet
@@ -120,8 +117,6 @@ pub struct HoldArgs {
     keying: Keying,
     #[command(flatten)]
     sending: Sending,
-    #[command(flatten)]
-    gate: GateArgs,
 }
 
 /// P13: periods are all of one length, so none follows the calendar.
@@ -156,7 +151,7 @@ pub fn mandate(args: MandateArgs, terminal: &Terminal) -> Result<Code> {
 }
 
 fn grant(args: Grant, payees: &[Account], lost: Option<OperationId>, terminal: &Terminal) -> Result<Code> {
-    let (gate, owner) = (Gate::open(args.gate)?, Party { signer: args.owner, account: args.account });
+    let (gate, owner) = (args.sending.gate()?, Party { signer: args.owner, account: args.account });
     let terms = Authorize {
         period_s: args.per.map_or(0, |span| span.as_secs() as u32),
         ..terms(args.key, payees, args.limit, args.reference, gate.genesis())?
@@ -169,7 +164,7 @@ fn grant(args: Grant, payees: &[Account], lost: Option<OperationId>, terminal: &
         // A mistake in the terms must cost nothing.
         let issuing = sign()?;
         issuing.check_form(gate.genesis().network)?;
-        match top_up::deposit(payer, issuing.account(), Some(args.key), (&gate, &args.sending.database), terminal)? {
+        match reserve::deposit(payer, issuing.account(), Some(args.key), (&gate, &args.sending.database), terminal)? {
             Code::Done => {}
             code => return Ok(code),
         }
@@ -184,7 +179,7 @@ fn grant(args: Grant, payees: &[Account], lost: Option<OperationId>, terminal: &
 }
 
 pub fn hold(args: HoldArgs, terminal: &Terminal) -> Result<Code> {
-    let gate = Gate::open(args.gate)?;
+    let gate = args.sending.gate()?;
     let terms = terms(args.key, &args.to, args.amount, args.reference, gate.genesis())?;
     let terms = Authorize { card: args.under, reserve: true, ..terms };
     let form = |terms| match args.keying.chosen() {

@@ -11,7 +11,7 @@ pub use spend::{CaptureArgs, CloseArgs, DebitArgs, capture, close, debit};
 
 use crate::accounts::{Account, Signer};
 use crate::archive::DatabaseArg;
-use crate::gate::Gate;
+use crate::gate::{Gate, GateArgs};
 use crate::pay::{Sender, Shown};
 use crate::terminal::{Code, Terminal};
 use anyhow::Result;
@@ -73,9 +73,15 @@ struct Sending {
     allow_duplicate: bool,
     #[command(flatten)]
     database: DatabaseArg,
+    #[command(flatten)]
+    gate: GateArgs,
 }
 
 impl Sending {
+    fn gate(&self) -> Result<Gate> {
+        Gate::open(self.gate.clone())
+    }
+
     fn send(&self, party: &Party, action: AccountAction, gate: &Gate, terminal: &Terminal) -> Result<Code> {
         self.send_signed(party.sign(action, gate.genesis())?, gate, terminal)
     }

@@ -2,7 +2,6 @@
 
 use super::{Party, Sending};
 use crate::accounts::Account;
-use crate::gate::{Gate, GateArgs};
 use crate::pay::{self, Keying, units};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Result, ensure};
@@ -59,8 +58,6 @@ struct Order {
     keying: Keying,
     #[command(flatten)]
     sending: Sending,
-    #[command(flatten)]
-    gate: GateArgs,
 }
 
 fn share(text: &str) -> Result<(Account, Amount), String> {
@@ -82,8 +79,6 @@ pub struct CloseArgs {
     party: Party,
     #[command(flatten)]
     sending: Sending,
-    #[command(flatten)]
-    gate: GateArgs,
 }
 
 pub fn debit(args: DebitArgs, terminal: &Terminal) -> Result<Code> {
@@ -96,7 +91,7 @@ pub fn capture(args: CaptureArgs, terminal: &Terminal) -> Result<Code> {
 
 fn send(order: Order, authorization: Option<OperationId>, close: bool, terminal: &Terminal) -> Result<Code> {
     ensure!(order.to.len() <= MAX_LEGS, "a debit has at most {MAX_LEGS} payees. For more, see `ridgeline payout`");
-    let (gate, reference) = (Gate::open(order.gate)?, order.reference.unwrap_or_default());
+    let (gate, reference) = (order.sending.gate()?, order.reference.unwrap_or_default());
     let leg = |&(payee, amount): &(Account, _)| {
         Ok(Leg { payee: payee.payee(gate.genesis())?, amount, reference: reference.clone() })
     };
@@ -117,5 +112,5 @@ fn send(order: Order, authorization: Option<OperationId>, close: bool, terminal:
 }
 
 pub fn close(args: CloseArgs, terminal: &Terminal) -> Result<Code> {
-    args.sending.send(&args.party, AccountAction::Close(args.id), &Gate::open(args.gate)?, terminal)
+    args.sending.send(&args.party, AccountAction::Close(args.id), &args.sending.gate()?, terminal)
 }

@@ -1,12 +1,11 @@
 //! `ridgeline pay`.
 
-pub mod cash_out;
 pub mod earlier_network;
 mod once;
 mod order;
 mod repeats;
+pub mod reserve;
 mod sending;
-pub mod top_up;
 pub mod unsettled;
 
 pub use earlier_network::inherit_orders;

@@ -1,0 +1,174 @@
+//! `ridgeline top-up` (Q10) and `cash-out`: money out of a reserve and back, under a key that the caller must choose.
+
+use super::once::{Order, key_days};
+use super::{Sender, Shown, units};
+use crate::accounts::{Account, Signer};
+use crate::archive::DatabaseArg;
+use crate::gate::{Gate, GateArgs};
+use crate::terminal::{Code, Terminal, grouped};
+use anyhow::Result;
+use clap::builder::NonEmptyStringValueParser;
+use client::{ErrorCode, Submission, new_operation};
+use protocol::{
+    AccountAction, Address, Amount, DEPOSIT, Idempotency, IdempotencyKey, Leg, Pay, PublicKey, Reference,
+    SignedOperation,
+};
+use serde_json::json;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+struct Keyed {
+    /// The payer: a key file, or a demo account such as w0
+    #[arg(long, value_name = "KEY")]
+    from: Signer,
+    /// The payer's address, if its key has been changed
+    #[arg(long, value_name = "ADDRESS")]
+    account: Option<Account>,
+    /// The payee: an address, or a demo account such as m0
+    #[arg(long, value_name = "ADDRESS")]
+    to: Account,
+    /// Your name for this payment, such as its id at the payment provider or the bank
+    #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
+    idempotency_key: String,
+    /// A note of up to 64 bytes for both histories
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<Reference>,
+    /// Save the receipt to this new file, for `ridgeline verify`
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+    #[command(flatten)]
+    database: DatabaseArg,
+    #[command(flatten)]
+    gate: GateArgs,
+}
+
+/// Put money in an account, once, and wait until it can be spent there
+///
+/// It succeeds only once the payee's shard shows the credit. Until then the outcome is unknown, and the same command can be
+/// run again from any machine. A key belongs to the paying account, so a retry must have the same --from.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  ridgeline top-up --from reserve.key --to toll1… --amount 2000 --idempotency-key psp-123
+
+Exit codes: 0 it can be spent, 3 declined or denied, 4 expired, 5 invalid, 6 unknown: run it again.")]
+pub struct TopUpArgs {
+    /// Whole minor units
+    #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
+    amount: Amount,
+    #[command(flatten)]
+    keyed: Keyed,
+    /// For how many days the ledger keeps the idempotency key. A retry that comes later is paid again
+    #[arg(long, value_name = "DAYS", value_parser = key_days(), default_value = "7")]
+    key_days: u16,
+}
+
+pub fn top_up(TopUpArgs { amount, keyed: args, key_days: days }: TopUpArgs, terminal: &Terminal) -> Result<Code> {
+    let gate = Gate::open(args.gate)?;
+    let ((account, key), payee) = (args.from.open(args.account, gate.genesis())?, args.to.payee(gate.genesis())?);
+    let leg = Leg { payee, amount, reference: args.reference.unwrap_or_default() };
+    let chosen = Some(Idempotency { days, ..Idempotency::new(IdempotencyKey::of_text(&args.idempotency_key)) });
+    let mut sender = Sender::new(&gate, args.receipt, &args.database, terminal)?;
+    sender.awaits_landing = true;
+    sender.pay(&Order { chosen, ..Order::of_owner(gate.genesis().network, (account, &key), leg) }, None, false)
+}
+
+/// P14: pays the deposit of the authorization with this key, or else of the account's control, if the account lacks it.
+/// An account without money does not exist, so a new one needs that first.
+pub fn deposit(
+    payer: &Signer,
+    payee: Address,
+    authorized: Option<PublicKey>,
+    (gate, database): (&Gate, &DatabaseArg),
+    terminal: &Terminal,
+) -> Result<Code> {
+    let (account, key) = payer.open(None, gate.genesis())?;
+    let Some(read) = crate::balance::read(gate, payee, terminal)? else { return Ok(Code::Unknown) };
+    let is_locked =
+        authorized.map_or(read.control().is_some(), |key| read.authorizations().iter().any(|it| it.key == key));
+    if is_locked || read.available() >= DEPOSIT {
+        return Ok(Code::Done);
+    }
+    let name = IdempotencyKey::of_text(&format!("deposit/{payee}/{}", authorized.unwrap_or(payee.0)));
+    let leg = Leg { payee, amount: DEPOSIT, reference: "deposit".parse().expect("it is short") };
+    let chosen = Some(Idempotency { days: 1, ..Idempotency::new(name) });
+    let mut sender = Sender::new(gate, None, database, terminal)?;
+    (sender.awaits_landing, sender.shown) = (true, Shown::Nothing);
+    sender.pay(&Order { chosen, ..Order::of_owner(gate.genesis().network, (account, &key), leg) }, None, false)
+}
+
+/// Pay an account's money back to a reserve, once
+///
+/// Pay out at the bank what its receipt shows. For 400 days a repeat names the first payment, which `ridgeline lookup` finds.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  ridgeline cash-out --from rider.key --to toll1… --idempotency-key bank-9 --json
+
+Exit codes: 0 paid, now or before, 3 declined or denied, 4 expired, 5 invalid, 6 unknown: run it again.")]
+pub struct CashOutArgs {
+    #[command(flatten)]
+    keyed: Keyed,
+    /// Whole minor units [default: all that is available]
+    #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
+    amount: Option<Amount>,
+    /// First close its cards and mandates, so that their deposits are paid too
+    #[arg(long, conflicts_with = "amount")]
+    close_authorizations: bool,
+}
+
+pub fn cash_out(args: CashOutArgs, terminal: &Terminal) -> Result<Code> {
+    let CashOutArgs { keyed: args, amount: asked, close_authorizations } = args;
+    let gate = Gate::open(args.gate)?;
+    let ((account, key), network) = (args.from.open(args.account, gate.genesis())?, gate.genesis().network);
+    let (payee, sender) = (args.to.payee(gate.genesis())?, Sender::new(&gate, args.receipt, &args.database, terminal)?);
+    let sign = |action| new_operation(network, account, key.public(), action).sign(&key);
+    let payment = |amount| {
+        let leg = Leg { payee, amount, reference: args.reference.clone().unwrap_or_default() };
+        let debit = Order::of_owner(network, (account, &key), leg).debit;
+        let idempotency = Idempotency::new(IdempotencyKey::of_text(&args.idempotency_key));
+        sign(Pay { idempotency, all: asked.is_none(), debit }.into())
+    };
+    let closes = match close_authorizations {
+        true => is_payable(payment(Amount::ZERO), &gate, terminal)?,
+        false => Some(false),
+    };
+    let Some(closes) = closes else { return Ok(Code::Unknown) };
+    let amount = match asked {
+        Some(amount) => amount,
+        None => loop {
+            let Some(read) = crate::balance::read(&gate, account, terminal)? else { return Ok(Code::Unknown) };
+            let Some(open) = read.authorizations().iter().find(|it| closes && !it.reserve) else {
+                let locked = read.balance().0 - read.available().0;
+                if locked > 0 {
+                    terminal.warn(format!(
+                        "deposits and holds keep {}. `ridgeline authorizations` lists them",
+                        grouped(locked)
+                    ));
+                }
+                break read.available();
+            };
+            let mut closer = Sender::new(&gate, None, &args.database, terminal)?;
+            closer.shown = Shown::Nothing;
+            match closer.send_new(sign(AccountAction::Close(open.id)).into(), None, true)? {
+                Code::Done => {}
+                code => return Ok(code),
+            }
+        },
+    };
+    sender.send_new(payment(amount).into(), None, true)
+}
+
+/// A repeat or a refusal must close no card. The ledger denies a payment of nothing wherever it would deny the real one, and
+/// otherwise declines it. None if no proof comes, which it has then told the user.
+fn is_payable(of_nothing: SignedOperation, gate: &Gate, terminal: &Terminal) -> Result<Option<bool>> {
+    let (code, why) = match gate.connected(async |client| client.submit(of_nothing, gate.patience).await)? {
+        Submission::Declined(_) => return Ok(Some(true)),
+        Submission::Unknown(why) => (ErrorCode::from(why), why.to_string()),
+        Submission::Expired(_) => (ErrorCode::Expired, "the shard answered too late".into()),
+        _ => return Ok(Some(false)),
+    };
+    let text = format!("unknown: {why}. Run the same command again, which can never pay twice.");
+    terminal.result(json!({ "outcome": "unknown", "code": code, "reason": why }), text);
+    Ok(None)
+}
