@@ -10,6 +10,7 @@
 
 mod changes;
 mod restore;
+mod trust;
 mod unpacked;
 mod update;
 

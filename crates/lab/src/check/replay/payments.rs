@@ -29,7 +29,8 @@ impl Books<'_> {
         let balance = self.balance(&payer);
         let balance =
             if self.rules >= Rules::V5 { PayerBalance::sealed(balance, &Pad::of(signature)) } else { balance.into() };
-        let balance = Rights::of(payer, &self.holdings.records(&payer)).mark(outcome == Outcome::Declined).unwrap_or(balance);
+        let balance =
+            Rights::of(payer, &self.holdings.records(&payer)).mark(outcome == Outcome::Declined).unwrap_or(balance);
         let is_junk = outcome == Outcome::Declined && is_junk_payer(&payer);
         self.settle(Settlement { outcome, balance, ..blank }, payee, is_junk);
     }

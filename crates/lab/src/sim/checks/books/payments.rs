@@ -40,7 +40,8 @@ impl Books {
         let is_sealed = self.rules(shard) >= Rules::V5;
         let balance =
             if is_sealed { PayerBalance::sealed(balance, &Pad::of(&signed.signature)) } else { balance.into() };
-        let balance = Rights::of(payer, self.records(&payer, debited)).mark(fate.outcome == "declined").unwrap_or(balance);
+        let balance =
+            Rights::of(payer, self.records(&payer, debited)).mark(fate.outcome == "declined").unwrap_or(balance);
         self.note(id, Fate { balance, debited, ..fate }, header)
     }
 
