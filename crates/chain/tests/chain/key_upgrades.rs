@@ -104,6 +104,21 @@ fn an_older_command_that_cannot_read_the_archive_pays_no_order_and_hears_that_it
     assert_eq!([0, 1].map(|it| order_with(a, 101, once_since(Second::OF_KEYS, [it; 16]))), ["paid", "refused"]);
 }
 
+/// That command searches a database that was left behind by a migration, and so lacks what an SDK has paid since.
+#[test]
+fn an_older_command_with_a_stale_archive_pays_no_order_again() {
+    let mut all = opening_with(Rules::V7);
+    let migrated_at = Second::of(all.a.tip().time());
+    all.a.run_until(seconds(2));
+    assert_eq!([100, 101].map(|it| order_with(&mut all.a, it, [7; 16])), ["paid"; 2], "as an SDK pays them");
+    let before_the_switch = order_with(&mut all.a, 100, once_since(migrated_at, [0; 16]));
+    upgrade(&mut all, Rules::V8);
+    let with_not_before_now = order_with(&mut all.a, 101, once_only([0; 16]));
+    for outcome in [before_the_switch, with_not_before_now] {
+        fixtures::expected_failure("keys-2", "it is paid", || assert!(outcome == "refused", "it is {outcome}"));
+    }
+}
+
 /// K1.
 #[test]
 fn an_order_by_its_nonce_and_the_same_with_a_key_exclude_each_other() {
