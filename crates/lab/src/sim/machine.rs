@@ -3,7 +3,7 @@
 use super::agenda::Alarm;
 use super::cast::standby;
 use super::checks::Seen;
-use super::faults::{Milestone, Taint};
+use super::faults::{Flipped, Milestone, Taint};
 use super::links::Links;
 use super::mix::{Mix, ms};
 use super::network::Party;
@@ -65,8 +65,7 @@ pub struct Machine {
     pub acquaintances: Acquaintances,
     pub backup: Option<(MemoryDisk, Acquaintances)>,
     pub taint: Taint,
-    /// How many files of changes have had a bit flipped. They stay on the disk after a rejoin has ended its taint.
-    pub damaged_changes: usize,
+    pub flipped: Flipped,
     pub fate: Fate,
     /// How many microseconds its calendar is ahead.
     pub skew: i64,
@@ -140,7 +139,7 @@ impl Machine {
             acquaintances: Acquaintances::default(),
             backup,
             taint,
-            damaged_changes: 0,
+            flipped: Flipped::default(),
             fate,
             skew: 0,
             has_power: true,

@@ -65,8 +65,9 @@ impl Storage {
         setup: Setup,
         now: Now,
     ) -> Result<(Validator, Self), node::Error> {
+        let damaged = machine.flipped.changes_on(&machine.disk);
         let (mut found, mut bookmark) = (Self::read(machine, mix, cast)?, machine.bookmark);
-        let is_sound = found.changes.passed_over <= machine.damaged_changes || machine.taint != Taint::Clean;
+        let is_sound = found.changes.passed_over <= damaged || machine.taint != Taint::Clean;
         assert!(is_sound, "{:?} passes over changes that nothing has harmed", machine.who);
         // A traitor that was in doubt would only be silent.
         if machine.who.role != Role::Honest || !mix.has_reboots && machine.taint != Taint::Clean {

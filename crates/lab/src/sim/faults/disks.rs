@@ -9,6 +9,7 @@ use crate::sim::network::{Effect, Obstacle, Parties};
 use crate::sim::world::World;
 use node::Bookmark;
 use protocol::{FAULTS, QUORUM};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use store::{Disk, DiskFile, MemoryDisk, PAGE_BYTES, Page};
 use validator::Input;
@@ -136,19 +137,38 @@ pub fn corrupt(world: &mut World, victim: usize) {
     }
 }
 
+/// The pages that have had a bit flipped, as that left them. They may outlast their disk's taint, which a rejoin ends.
+#[derive(Default)]
+pub struct Flipped(Vec<(String, u64, Option<[u8; PAGE_BYTES]>)>);
+
+impl Flipped {
+    fn note(&mut self, disk: &MemoryDisk, name: String, at: u64) {
+        let page = page_of(disk, &name, at);
+        self.0.push((name, at, page));
+    }
+
+    /// How many files of changes are still damaged so.
+    pub fn changes_on(&self, disk: &MemoryDisk) -> usize {
+        let still = self.0.iter().filter(|(name, at, page)| page_of(disk, name, *at) == *page);
+        BTreeSet::from_iter(still.map(|(name, ..)| name).filter(|name| name.starts_with("changes-"))).len()
+    }
+}
+
+fn page_of(disk: &MemoryDisk, name: &str, at: u64) -> Option<[u8; PAGE_BYTES]> {
+    let mut page = [Page::ZERO];
+    disk.open(name).and_then(|file| file.read(at, &mut page)).ok().map(|()| page[0].0)
+}
+
 pub fn damage(world: &mut World, victim: usize) {
     let disk = world.machines[victim].disk.clone();
     let Some(name) = world.rng.choice(disk.list().expect("listing never fails")) else { return };
     let file = disk.open(&name).expect("it was listed");
-    let is_used = |&at: &u64| {
-        let mut page = [Page::ZERO];
-        file.read(at, &mut page).is_ok() && page[0].0 != Page::ZERO.0
-    };
+    let is_used = |&at: &u64| page_of(&disk, &name, at).is_some_and(|it| it != Page::ZERO.0);
     let used: Vec<_> = (0..file.pages().expect("it is open")).filter(is_used).collect();
     match world.rng.choice(used).filter(|_| world.rng.u8(..4) > 0) {
         Some(page) => {
-            world.machines[victim].damaged_changes += usize::from(name.starts_with("changes-"));
-            disk.flip_bit(&name, page * PAGE_BYTES as u64 * 8 + world.rng.u64(..2048))
+            disk.flip_bit(&name, page * PAGE_BYTES as u64 * 8 + world.rng.u64(..2048));
+            world.machines[victim].flipped.note(&disk, name, page);
         }
         None => drop(disk.remove(&name)),
     }

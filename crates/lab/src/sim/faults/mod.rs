@@ -14,7 +14,7 @@ mod traitors;
 
 pub use budget::Taint;
 pub use desertion::with_desertion;
-pub use disks::damage;
+pub use disks::{Flipped, damage};
 pub use milestones::Milestone;
 #[cfg(test)]
 pub use orders::{OrderAmbush, Part, Step};

@@ -110,7 +110,7 @@ impl Scenario {
     fn sweep(&self) {
         let rehearsal = self.rehearse();
         let results = self.crash_everywhere(&rehearsal);
-        println!("{} crash points, {} runs", rehearsal.points.len(), results.len());
+        println!("{} crash points in {:?}, {} runs", rehearsal.points.len(), rehearsal.length, results.len());
         let form = if self.mix.has_reboots { "" } else { WITHOUT_REBOOTS };
         let failed = |(name, violation): (String, Option<Violation>)| Some(format!("{name}{form}: {}", violation?));
         let failures: Vec<_> = results.into_iter().filter_map(failed).collect();
