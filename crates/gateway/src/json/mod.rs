@@ -317,7 +317,8 @@ mod tests {
             leg: None,
         };
         let balance = Some(5.into());
-        let receipt = Receipt { bytes, transfer, denial: None, balance, epoch: 0.into(), certificate: Certificate::Fast };
+        let receipt =
+            Receipt { bytes, transfer, denial: None, balance, epoch: 0.into(), certificate: Certificate::Fast };
         Settled {
             outcome: Outcome::Paid,
             receipt: Proof::Transfer(receipt),
