@@ -27,12 +27,12 @@ node_modules/.package-lock.json: package-lock.json
 	@command -v npm >/dev/null || { echo "The SDK and the console need Node.js 20.19 or later, with npm."; exit 1; }
 	npm ci --include=dev --ignore-scripts
 
-# A release archive in target/dist: one guided program, with the console inside it. GUIDE=FILE repeats an earlier build.
+# A release archive in target/dist: one guided program, with the console inside it, and the gate for C. GUIDE=FILE repeats an earlier build.
 dist:
 	@scripts/dist.sh
 
 # That archive, and `cargo install --git`, each pay a fare from outside the checkout. Three release builds, so not in `make test`.
-test-dist:
+test-dist: c-tools
 	scripts/test-dist.sh
 
 demo:
@@ -80,10 +80,43 @@ $(NEXTEST):
 	rm -r $(NEXTEST_HOME)/build
 
 # The SDK's and the console's types, lints and tests, against real networks and in Chromium.
-test-web: console debug-program test-wheel
+test-web: console debug-program test-wheel c-examples
 	npm run --silent lint
 	npm test --silent --workspace sdk/typescript
 	CHROMIUM=$$(scripts/chromium.sh) npm test --silent --workspace web
+
+.PHONY: library header c-tools c-examples debug-library lint-header
+CBINDGEN_VERSION = 0.29.4
+CBINDGEN_HOME = target/cbindgen-$(CBINDGEN_VERSION)
+CBINDGEN = $(CBINDGEN_HOME)/bin/cbindgen
+WRITE_HEADER = $(CBINDGEN) --quiet --config sdk/c/cbindgen.toml sdk/c/src/lib.rs
+
+# The gate for C, as target/wheel/libridgeline_gate.so.
+library:
+	cargo build --locked --profile wheel --package ridgeline-c
+
+header: $(CBINDGEN)
+	$(WRITE_HEADER) --output sdk/c/include/ridgeline_gate.h
+
+lint-header: $(CBINDGEN)
+	$(WRITE_HEADER) | diff -u sdk/c/include/ridgeline_gate.h - || { echo "The header is out of date: run make header."; exit 1; }
+
+# The gates in C, Go and Java that `test-web` runs, with their linters.
+c-examples: debug-library c-tools
+	sdk/c/build-examples.sh sdk/c "$(DEBUG)" "$(DEBUG)/examples"
+
+# With an example, Cargo picks the features that the tests have, and so builds no dependency again.
+debug-library: debug-program
+	cargo build --locked $(if $(ONE_BUILD),--workspace,--package ridgeline-cli --package ridgeline-c) --lib --example gate
+
+c-tools: target/c/tools/env
+target/c/tools/env: sdk/c/tools.sh
+	sdk/c/tools.sh target/c/tools
+
+$(CBINDGEN):
+	CARGO_PROFILE_DEV_DEBUG=false cargo install --quiet --locked --debug --root $(CBINDGEN_HOME) \
+		--target-dir $(CBINDGEN_HOME)/build cbindgen@$(CBINDGEN_VERSION)
+	rm -r $(CBINDGEN_HOME)/build
 
 .PHONY: wheel test-wheel test-python
 MATURIN = target/python/tools/bin/maturin build --quiet --locked --manifest-path sdk/python/Cargo.toml --target-dir target/python/build
@@ -105,7 +138,7 @@ target/python/tools/installed: sdk/python/requirements.txt
 	target/python/tools/bin/pip install --quiet --requirement $<
 	touch $@
 
-lint: lint-rust lint-python
+lint: lint-rust lint-python lint-header
 
 # In a folder of its own, so that it does not queue with the tests' build.
 lint-rust: components

@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
 # Installs Ridgeline from the release archive, and with `cargo install --git` from the last commit. Each copy then pays and
-# verifies a fare, outside the checkout. Run it from the repository's root. sdk/typescript/test/pack.test.ts tries `npm pack`.
+# verifies a fare, outside the checkout, and the archive's gates in C, Go and Java each open. Run it from the repository's root. sdk/typescript/test/pack.test.ts tries `npm pack`.
 set -euo pipefail
 
 root=$PWD
 work=$(mktemp -d)
-demo=
-stop() { if [ -n "$demo" ] && kill "$demo" 2>/dev/null; then wait "$demo" || true; fi; demo=; }
+demo= gateway=
+stop() { for it in $gateway $demo; do if kill "$it" 2>/dev/null; then wait "$it" || true; fi; done; demo= gateway=; }
 trap 'stop; rm -rf "$work"' EXIT
 says() { grep -F "$1" >/dev/null || { echo "FAILED in $PWD: expected \"$1\"" >&2; return 1; }; }
 
@@ -28,6 +28,18 @@ mkdir "$work/unpacked"
 tar -xf "$archive" -C "$work/unpacked" --strip-components 1
 try "$work/unpacked/ridgeline" main.js
 for file in main.js style.css icon.svg; do curl -fsS "$url/$file" | cmp - "$root/web/dist/$file"; done
+
+"$root/sdk/c/build-examples.sh" gate gate/lib gates
+token=$(./ridgeline token add gate --scope pay --json | grep -oP '"token":"\K[^"]+')
+merchant=$(grep -oP '"payee": *"\K[^"]+' fare.json)
+./ridgeline gateway --listen 127.0.0.1:0 --json >gateway.said &
+gateway=$!
+until url=$(grep -soP '"url":"\K[^"]+' gateway.said); do kill -0 "$gateway"; sleep 0.1; done
+for gate in gates/gate-{c,go,java}; do
+  # No fare goes unused, so nothing is reported.
+  printf '6 250\n%.0s' 1 2 3 | RIDGELINE_TOKEN=$token RIDGELINE_REFUNDS=$url RIDGELINE_REFUNDS_TOKEN=unused \
+    "$gate" "$url" network/genesis.json "$gate.state" "$merchant" | says open
+done
 stop
 
 target=$(dirname "$(dirname "$archive")")

@@ -1,4 +1,4 @@
-// The table of cases (docs/testing.md), played at both example gates: real processes, with proxies before their servers.
+// The table of cases (docs/testing.md), played at the example gates: real processes, with proxies before their servers.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
@@ -17,6 +17,7 @@ import {
   fareIn,
   faresIn,
   GATES,
+  GATES_OVER_C,
   LOST,
   openStation,
   passOn,
@@ -267,8 +268,8 @@ async function rideOnWhatStays(context: TestContext, program: string[]): Promise
   await assert.rejects(gate.line(), /has ended/);
 }
 
-describe("the example gates", { concurrency: 12 }, () => {
-  for (const [language, program] of Object.entries(GATES)) {
+describe("the example gates", { concurrency: 18 }, () => {
+  for (const [language, program] of Object.entries({ ...GATES, C: GATES_OVER_C.C })) {
     const each = (name: string, run: (context: TestContext) => Promise<void>) => test(`${language}: ${name}`, run);
     for (const ride of CASES.rides) each(ride.name, (context) => play(context, program, ride));
     for (const [format, writer] of [5, 7].flatMap((it) => Object.keys(GATES).map((by) => [it, by] as const))) {

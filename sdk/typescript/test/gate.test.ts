@@ -1,4 +1,4 @@
-// Two gates, one of each language, and an office, under lost answers and kills. RIDGELINE_SEED chooses other faults.
+// Gates in different languages, and an office, under lost answers and kills. RIDGELINE_SEED chooses other faults.
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
@@ -6,11 +6,11 @@ import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { test } from "node:test";
+import { describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { idOf } from "../src/index.js";
 import { eventually, Network, PATIENT } from "./processes.js";
-import { fareIn, faresIn, GATES, LOST, openStation, passOn, proxy, TILL } from "./station.js";
+import { fareIn, faresIn, GATES, GATES_OVER_C, LOST, openStation, passOn, proxy, TILL } from "./station.js";
 
 const SEED = process.env.RIDGELINE_SEED ?? "1";
 /** Fares expire, and are reported, while later riders tap. */
@@ -26,7 +26,14 @@ function dice(party: string) {
   return { roll, pick: <T>(all: readonly T[]) => all[Math.floor(roll() * all.length)] as T };
 }
 
-test(`no rider pays for more than the rides that opened, and a kill gives at most one away (seed ${SEED})`, async (context) => {
+describe("no rider pays for more than the rides that opened, and a kill gives at most one away", {
+  concurrency: true,
+}, () => {
+  for (const gates of [GATES, GATES_OVER_C])
+    test(`${Object.keys(gates).join(", ")} (seed ${SEED})`, (it) => play(it, gates));
+});
+
+async function play(context: TestContext, gates: Record<string, string[]>): Promise<void> {
   const network = new Network();
   context.after(() => network.close());
   const station = await openStation(network, "--shards 2 --archive");
@@ -103,9 +110,9 @@ test(`no rider pays for more than the rides that opened, and a kill gives at mos
       return turn;
     };
   }
-  const barriers = await Promise.all(Object.entries(GATES).map(([name, program]) => barrier(name, program)));
+  const barriers = await Promise.all(Object.entries(gates).map(([name, program]) => barrier(name, program)));
   const faresLeft = (...parts: string[]) =>
-    Object.keys(GATES).flatMap((it) => faresIn(join(network.folder, it), ...parts));
+    Object.keys(gates).flatMap((it) => faresIn(join(network.folder, it), ...parts));
 
   /** At a closed barrier a rider taps again, tries the other gate, or leaves. */
   async function crowd(name: string): Promise<void> {
@@ -164,4 +171,4 @@ test(`no rider pays for more than the rides that opened, and a kill gives at mos
   }
   context.diagnostic(JSON.stringify({ ...seen, free, opened: opened.length }));
   assert.ok(seen.kills > 0 && seen.refunded > 0);
-});
+}

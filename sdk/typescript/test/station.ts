@@ -12,8 +12,10 @@ import * as sdk from "../src/index.js";
 import { decodeTransaction } from "../src/transaction.js";
 import { BINARY, type Network, PATIENT } from "./processes.js";
 
+export const example = (name: string) => join(dirname(BINARY), "examples", name);
+export const GATES_OVER_C = { C: [example("gate-c")], Go: [example("gate-go")], Java: [example("gate-java")] };
 export const GATES = {
-  Rust: [join(dirname(BINARY), "examples/gate")],
+  Rust: [example("gate")],
   TypeScript: [process.execPath, fileURLToPath(new URL("../examples/gate.js", import.meta.url))],
 };
 export const AGAIN = "unknown, tap again";

@@ -26,8 +26,8 @@ use crate::now;
 use fare::{is_live, is_same_ride, is_well_signed};
 use folder::Folder;
 use protocol::{
-    AccountOperation, Address, Amount, DEFAULT_LIFETIME, MAX_CARD_HOLD, OperationId, Signature, SignedOperation,
-    SignedTransfer, Time, Transaction, Transfer,
+    AccountOperation, Address, Amount, DEFAULT_LIFETIME, MAX_CARD_HOLD, MAX_LEGS, OperationId, Signature,
+    SignedOperation, SignedTransfer, Time, Transaction, Transfer,
 };
 use reports::Retries;
 use std::io::{self, ErrorKind::InvalidInput};
@@ -56,11 +56,14 @@ impl<L: Ledger> Gate<L> {
         if options.hold.as_ref().is_some_and(|hold| hold.lasts.is_zero() || hold.lasts > MAX_CARD_HOLD) {
             return Err(io::Error::new(InvalidInput, "a hold lasts up to 48 hours"));
         }
+        if options.hold.as_ref().is_some_and(|hold| hold.other_payees.len() >= MAX_LEGS) {
+            return Err(io::Error::new(InvalidInput, format!("a hold has up to {MAX_LEGS} payees, with the merchant")));
+        }
         match (&options.refunds, &options.till) {
             (Some(_), None) => {}
             (None, Some(till)) => till.check(options.merchant)?,
             _ => {
-                let why = "a gate needs either `refunds`, the merchant's `ridgeline refund-service`, or a `till`";
+                let why = "a gate needs `refunds`, the merchant's `ridgeline refund-service`, or a till, and not both";
                 return Err(io::Error::new(InvalidInput, why));
             }
         }
@@ -76,6 +79,17 @@ impl<L: Ledger> Gate<L> {
         sign: impl FnOnce(Transfer) -> io::Result<SignedTransfer>,
         open: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<Charge> {
+        self.tap_transfer(card, price, sign, |_| open()).await
+    }
+
+    /// As [`Self::tap`], and `open` is given the fare's id.
+    pub async fn tap_transfer(
+        &self,
+        card: Address,
+        price: Amount,
+        sign: impl FnOnce(Transfer) -> io::Result<SignedTransfer>,
+        open: impl FnOnce(OperationId) -> io::Result<()>,
+    ) -> io::Result<Charge> {
         if self.options.hold.is_some() {
             return Err(io::Error::new(InvalidInput, "this gate makes holds, so it needs `tap_card`"));
         }
@@ -86,7 +100,7 @@ impl<L: Ledger> Gate<L> {
             // A card that signed something else has not signed this.
             Ok(SignedTransfer { signature: sign(transfer.clone())?.signature, transfer }.into())
         };
-        self.ride(&ride.into(), fare, |_| open()).await
+        self.ride(&ride.into(), fare, open).await
     }
 
     /// As [`Self::tap`], for a card that signs a debit, or else the options' hold. `open` is given the operation's id. The

@@ -133,7 +133,8 @@ impl Trust {
             for introduction in answer["introductions"].as_array().into_iter().flatten() {
                 known.committees.admit(&decode(introduction)?, &Zip215)?;
             }
-            ensure!(latest(&known.committees) > after, "nobody vouches for the committee that signed it");
+            let why = "nobody vouches for the committee that signed it; check that the genesis is this network's";
+            ensure!(latest(&known.committees) > after, why);
         }
         Ok(known)
     }
