@@ -21,6 +21,9 @@ if [ ${#missing[@]} -gt 0 ]; then
   [ ! -d "$tools/conda/lib/jvm" ] || echo 'export JAVA_HOME=$tools/conda/lib/jvm' >>"$tools/env.new"
 fi
 source "$tools/env.new"
+# conda-forge's Java has a list of authorities of its own, which lacks any that this machine has added.
+authorities=/etc/ssl/certs/java/cacerts
+[ ! -r $authorities ] || export MAVEN_OPTS="-Djavax.net.ssl.trustStore=$authorities ${MAVEN_OPTS:-}"
 for jar in net.java.dev.jna:jna:5.19.1 com.google.googlejavaformat:google-java-format:1.28.0:jar:all-deps; do
   mvn --quiet --batch-mode "-Dmaven.repo.local=$tools/maven" org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy \
     "-Dartifact=$jar" "-DoutputDirectory=$tools" -Dmdep.stripVersion -Dmdep.stripClassifier -Dmdep.overWriteReleases
