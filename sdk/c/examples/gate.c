@@ -74,7 +74,9 @@ int main(int argc, char **argv) {
 
     while (fgets(line, sizeof line, stdin)) {
         uint64_t wallet, price;
-        if (sscanf(line, "%" SCNu64 " %" SCNu64, &wallet, &price) != 2) return fail("a tap is a wallet and a fare");
+        if (strchr(line, '-') || sscanf(line, "%" SCNu64 " %" SCNu64, &wallet, &price) != 2) {
+            return fail("a tap is a wallet and a fare");
+        }
         demo_seed(wallet, seed);
         size_t key_size = sizeof key;
         EVP_PKEY *card = EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, NULL, seed, sizeof seed);

@@ -46,8 +46,13 @@ public final class Gate {
     if (LIBRARY.rl_gate_open(options, gate, message, message.length) != RidgelineGate.RL_OK) {
       fail(Native.toString(message, "UTF-8"));
     }
-    for (var taps = new Scanner(System.in); taps.hasNext(); ) {
-      tap(gate.getValue(), demoCard(taps.nextLong()), taps.nextLong());
+    for (var taps = new Scanner(System.in); taps.hasNextLine(); ) {
+      String line = taps.nextLine();
+      if (!line.matches("\\d{1,18} \\d{1,18}")) {
+        fail("a tap is a wallet and a fare");
+      }
+      String[] words = line.split(" ");
+      tap(gate.getValue(), demoCard(Long.parseLong(words[0])), Long.parseLong(words[1]));
     }
     LIBRARY.rl_gate_close(gate.getValue(), null, 0);
   }
