@@ -1,4 +1,4 @@
-// Follows docs/tutorial.md in one shell, outside the repository, with the SDK installed from its package.
+// Follows a page of the manual in one shell, outside the repository, with the SDKs installed from their packages.
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -7,7 +7,8 @@ import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { text } from "node:stream/consumers";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { BINARY, DEADLINE_MS, privateLoopback } from "./processes.js";
 import { ROOT } from "./repository.js";
 
@@ -20,10 +21,19 @@ function patternOf(shown: string): RegExp {
   return new RegExp(lines.join("[^]*"));
 }
 
-test("the tutorial's code runs, and prints what it shows", async (t) => {
+test("the tutorial's code runs, and prints what it shows", (t) => follow("docs/tutorial.md", t));
+
+test("a day's scheme runs, and prints what its page shows", async (t) => {
+  // The cap and the trial balance begin anew at the feed's midnight.
+  const dayIn = (ms: number) => new Date(Date.now() + ms).toLocaleDateString("en", { timeZone: "Europe/Lisbon" });
+  while (dayIn(0) !== dayIn(2 * DEADLINE_MS)) await sleep(1_000);
+  await follow("docs/scheme.md", t);
+});
+
+async function follow(path: string, t: TestContext): Promise<void> {
   const folder = mkdtempSync(join(tmpdir(), "tollway-"));
   t.after(() => rmSync(folder, { recursive: true, maxRetries: 5 }));
-  const page = readFileSync(join(ROOT, "docs/tutorial.md"), "utf8").replaceAll("127.0.0.1", privateLoopback());
+  const page = readFileSync(join(ROOT, path), "utf8").replaceAll("127.0.0.1", privateLoopback());
   const script = ["set -e", "trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT"];
   const shown: RegExp[] = [];
   for (const [, file, language, code = ""] of page.matchAll(/(?:Save this as `(\S+)`:\n\n)?```(\w+)\n(.*?)```/gs)) {
@@ -51,4 +61,4 @@ test("the tutorial's code runs, and prints what it shows", async (t) => {
   assert.equal(code, 0, output + errors);
   const steps = output.split(SHOWN);
   for (const [step, pattern] of shown.entries()) assert.match(steps[step] ?? "", pattern);
-});
+}

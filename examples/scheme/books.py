@@ -1,0 +1,105 @@
+"""What the ledger does not know: whose card is whose, and what each ride costs."""
+
+import sqlite3
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+from ridgeline import Client
+
+SCHEMA = """
+CREATE TABLE IF NOT EXISTS riders (name TEXT PRIMARY KEY, account TEXT, mandate TEXT);
+CREATE TABLE IF NOT EXISTS cards (name TEXT PRIMARY KEY, rider TEXT, id TEXT, lost REAL);
+CREATE TABLE IF NOT EXISTS rides (
+    name TEXT PRIMARY KEY, card TEXT, rider TEXT, operator TEXT, route TEXT, origin TEXT, time REAL, day TEXT,
+    hold TEXT, fare INTEGER, charge INTEGER, payment TEXT
+);
+CREATE INDEX IF NOT EXISTS rides_by_day ON rides (rider, day);
+CREATE TABLE IF NOT EXISTS seen (read_token TEXT);
+"""
+CHARGED = "SELECT coalesce(sum(charge), 0) FROM rides WHERE rider = :rider AND day = :day"
+
+
+@dataclass(frozen=True)
+class Card:
+    name: str
+    rider: str
+    id: str
+    lost: float | None
+    account: str
+    mandate: str
+
+
+@dataclass(frozen=True)
+class Ride:
+    name: str
+    card: str
+    rider: str
+    operator: str
+    route: str
+    origin: str
+    time: float
+    day: str
+    hold: str | None = None
+    # The tariff's price, and what the daily cap leaves of it.
+    fare: int | None = None
+    charge: int | None = None
+    # The id of the debit that paid it. It is empty if there was nothing to pay.
+    payment: str | None = None
+
+
+class Books:
+    def __init__(self, path: Path) -> None:
+        self._sql = sqlite3.connect(path, timeout=60, isolation_level=None)
+        self._sql.executescript(SCHEMA)
+
+    def share_read_token(self, client: Client) -> None:
+        """Afterwards the client and the books have each seen all that the other has seen final."""
+        with self._sql:
+            self._sql.execute("BEGIN IMMEDIATE")
+            for (token,) in self._sql.execute("SELECT read_token FROM seen"):
+                client.observe(token)
+            self._sql.execute("REPLACE INTO seen (rowid, read_token) VALUES (1, ?)", [client.read_token()])
+
+    def add_rider(self, name: str, account: str, mandate: str) -> None:
+        self._sql.execute("INSERT OR IGNORE INTO riders VALUES (?, ?, ?)", [name, account, mandate])
+
+    def add_card(self, name: str, rider: str, id: str) -> None:
+        self._sql.execute("INSERT OR IGNORE INTO cards VALUES (?, ?, ?, NULL)", [name, rider, id])
+
+    def lose_card(self, name: str, time: float) -> None:
+        self._sql.execute("UPDATE cards SET lost = ? WHERE name = ? AND lost IS NULL", [time, name])
+
+    def card(self, name: str) -> Card | None:
+        query = "SELECT cards.*, account, mandate FROM cards JOIN riders ON riders.name = rider WHERE cards.name = ?"
+        row = self._sql.execute(query, [name]).fetchone()
+        return row and Card(*row)
+
+    def denied_cards(self) -> list[str]:
+        """Those that are lost, and those whose riders owe for a ride."""
+        owing = "SELECT rider FROM rides WHERE charge > 0 AND payment IS NULL"
+        query = f"SELECT name FROM cards WHERE lost NOT NULL OR rider IN ({owing})"
+        return [name for (name,) in self._sql.execute(query)]
+
+    def add_ride(self, ride: Ride) -> None:
+        columns = asdict(ride)
+        self._sql.execute(f"INSERT OR IGNORE INTO rides VALUES (:{', :'.join(columns)})", columns)
+
+    def ride(self, name: str) -> Ride | None:
+        row = self._sql.execute("SELECT * FROM rides WHERE name = ?", [name]).fetchone()
+        return row and Ride(*row)
+
+    def rides(self) -> list[Ride]:
+        return [Ride(*row) for row in self._sql.execute("SELECT * FROM rides ORDER BY time")]
+
+    def charged(self, rider: str, day: str) -> int:
+        return self._sql.execute(CHARGED, {"rider": rider, "day": day}).fetchone()[0]
+
+    def price(self, ride: Ride, fare: int, cap: int) -> Ride:
+        """A ride is priced once. Two at the same moment cannot both take what is left of the cap."""
+        charge = f"max(0, min(:fare, :cap - ({CHARGED})))"
+        change = f"UPDATE rides SET fare = :fare, charge = {charge} WHERE name = :name AND fare IS NULL"
+        self._sql.execute(change, asdict(ride) | {"fare": fare, "cap": cap})
+        return self.ride(ride.name) or ride
+
+    def mark_paid(self, ride: Ride, payment: str) -> None:
+        self._sql.execute("UPDATE rides SET payment = ? WHERE name = ?", [payment, ride.name])

@@ -1,0 +1,178 @@
+"""The back office before a real network, through crashes, races and riders who cannot pay."""
+
+import json
+import os
+import random
+import subprocess
+import tempfile
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import chdir, suppress
+from datetime import UTC, datetime, timedelta
+from itertools import count
+from pathlib import Path
+from unittest.mock import patch
+
+from books import Books
+from gtfs import Tariff
+from office import Office, Refused, Tap, key_of
+from ridgeline import Authority, Client, Key
+from settlement import settle
+
+TARIFF, CAP = Tariff(Path(__file__).resolve().with_name("feed"), "EUR", 2), 800
+
+
+def run(line):
+    return json.loads(subprocess.check_output([os.environ["RIDGELINE"], "--json", *line.split()], timeout=300))
+
+
+def start(line, event):
+    process = subprocess.Popen([os.environ["RIDGELINE"], "--json", *line.split()], stdout=subprocess.PIPE)
+    unittest.addModuleCleanup(process.communicate)
+    unittest.addModuleCleanup(process.terminate)
+    return event and next(it for it in map(json.loads, process.stdout) if it.get("event") == event)
+
+
+def setUpModule():
+    global NETWORK, ACCESS
+    NETWORK = Path(unittest.enterModuleContext(tempfile.TemporaryDirectory()), "network")
+    unittest.enterModuleContext(chdir(NETWORK.parent))
+    host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+    run(f"init --shards 2 --archive --host {host} --wallets 100 --merchants 10 --ignore-size")
+    start("up --ignore-size", "ready")
+    start("archive", None)
+    url = start("gateway --listen 127.0.0.1:0 --anonymous history:all --archive network/archive.index", "listening")[
+        "url"
+    ]
+    ACCESS = {"gateway": url, "timeout": 120}
+
+
+class Crash(Exception):
+    pass
+
+
+class Scheme(unittest.TestCase):
+    """Each test has a scheme of its own."""
+
+    def setUp(self):
+        self.enterContext(chdir(self.enterContext(tempfile.TemporaryDirectory())))
+        # No midnight falls within a test.
+        self.enterContext(patch.object(Office, "_day", lambda _, when: str(round((when - self.began) / timedelta(1)))))
+        for name in ("clearing", "office"):
+            Key.generate().save(f"{name}.key")
+        self.began, self.client, self.issuer = datetime.now(UTC), Client(NETWORK, **ACCESS), Key.generate()
+        self.operators = {name: Key.generate().address for name in TARIFF.agencies}
+        self.office = self.open(self.client)
+        self.top_up(self.office.clearing.address, 1000)
+
+    def open(self, client=None):
+        return Office(client or Client(NETWORK, **ACCESS), Books(Path("scheme.db")), TARIFF, CAP)
+
+    def top_up(self, to, amount):
+        self.assertTrue(self.client.top_up(self.client.demo_key("m0"), to, amount, idempotency_key=os.urandom(8).hex()))
+
+    def join(self, amount):
+        account = self.office.join("ada", "ada-1", self.issuer.address)
+        self.top_up(account, amount)
+        return account
+
+    def balance(self, account):
+        self.office.books.share_read_token(self.client)
+        return self.client.balance(account)
+
+    def settled(self):
+        lines = list(settle(self.office, self.operators))
+        return [self.balance(it).balance for it in self.operators.values()], lines[: -len(self.operators)]
+
+    def crashing(self, step):
+        """Runs it again and again. Each run dies one answer of the ledger later, before it can note that."""
+        pay = Client._pay
+        for fatal in count():
+            answers = count()
+
+            def dying(*arguments, answers=answers, fatal=fatal, **options):
+                payment = pay(*arguments, **options)
+                if next(answers) == fatal:
+                    raise Crash
+                return payment
+
+            with patch.object(Client, "_pay", dying), suppress(Crash):
+                result = step(self.open())
+                self.assertGreater(fatal, 0)
+                return result
+
+    def test_a_crash_after_any_payment_changes_nothing(self):
+        account = self.crashing(lambda it: it.join("ada", "ada-1", self.issuer.address))
+        self.top_up(account, 2000)
+        for ride, stop in [("a", "airport"), ("b", "airport"), ("c", "market"), ("d", "market")]:
+            self.crashing(lambda it, ride=ride: it.tap_in(Tap(ride, "ada-1", "red", "harbour")))
+            self.crashing(lambda it, ride=ride, stop=stop: it.finish(ride, stop))
+        tomorrow = self.began + timedelta(1)
+        self.crashing(lambda it: it.upload(Tap("e", "ada-1", "10", "market"), tomorrow))
+        self.crashing(lambda it: it.replace("ada-1", "ada-2"))
+        self.crashing(lambda it: list(settle(it, self.operators)))
+
+        self.assertEqual(self.settled(), ([800, 150], []))
+        rider = self.balance(account)
+        self.assertEqual((rider.balance, rider.available), (1065, 1050))
+        self.assertEqual([it.kind for it in rider.authorizations], ["mandate", "card"])
+        self.assertEqual(rider.control.controller, self.issuer.address)
+        self.assertEqual(self.balance(self.office.clearing.address).balance, 985)
+
+    def test_offices_at_once_keep_to_the_cap_and_settle_once(self):
+        account = self.join(2000)
+
+        def work(_):
+            office = self.open()
+            for ride in random.sample(range(8), 8):
+                office.upload(Tap(str(ride), "ada-1", "10", "market"), self.began)
+            with suppress(Refused):
+                list(settle(office, self.operators))
+
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(work, range(4)))
+        self.assertEqual(self.settled(), ([0, 800], []))
+        self.assertEqual(self.balance(account).balance, 1215)
+
+    def test_who_cannot_pay_is_denied_until_a_top_up(self):
+        account = self.join(100)
+        self.assertRaisesRegex(Refused, "declined", self.office.tap_in, Tap("a", "ada-1", "red", "harbour"))
+        self.office.upload(Tap("b", "ada-1", "10", "market"), self.began)
+        self.assertEqual(self.settled(), ([0, 0], ["ada owes 150 for b"]))
+        self.assertEqual(self.office.books.denied_cards(), ["ada-1"])
+        self.top_up(account, 100)
+        self.assertEqual(self.settled(), ([0, 150], []))
+        self.assertEqual(self.office.books.denied_cards(), [])
+
+    def test_a_ride_without_an_exit_has_the_highest_fare_even_if_its_hold_is_gone(self):
+        account = self.join(2000)
+        for ride in "ab":
+            self.office.tap_in(Tap(ride, "ada-1", "red", "harbour"))
+        self.assertEqual(self.settled(), ([0, 0], []))
+        hold = self.office.books.ride("a").hold
+        self.assertTrue(self.client.pay(self.client.sign_close(Authority(account, hold, self.office.key), hold)))
+        with patch("settlement.LONGEST_RIDE", timedelta()):
+            self.assertEqual(self.settled(), ([700, 0], []))
+
+    def test_a_refund_after_a_settlement_comes_off_the_next(self):
+        self.join(2000)
+        fare = self.office.upload(Tap("a", "ada-1", "10", "market"), self.began).payment
+        self.assertEqual(self.settled(), ([0, 150], []))
+        run(f"refund {fare} --dir {NETWORK} --signer clearing.key --amount 100 --idempotency-key case --timeout 120")
+        self.office.upload(Tap("b", "ada-1", "10", "market"), self.began)
+        self.assertEqual(self.settled(), ([0, 200], []))
+
+    def test_a_card_that_was_closed_elsewhere_costs_its_rider_nothing(self):
+        self.join(2000)
+        self.assertTrue(
+            self.client.pay(self.client.sign_close(key_of("riders", "ada"), self.office.books.card("ada-1").id))
+        )
+        self.assertEqual(self.office.upload(Tap("a", "ada-1", "10", "market"), datetime.now(UTC)).charge, 0)
+        self.assertEqual(self.office.books.denied_cards(), ["ada-1"])
+
+    def test_a_name_is_not_taken_twice(self):
+        self.join(2000)
+        self.office.tap_in(Tap("a", "ada-1", "red", "harbour"))
+        self.assertRaisesRegex(ValueError, "another ride", self.office.tap_in, Tap("a", "ada-1", "red", "market"))
+        self.assertRaisesRegex(ValueError, "is ada's", self.office.join, "ben", "ada-1", self.issuer.address)
+        self.assertRaisesRegex(ValueError, "no name", self.office.join, "../ben", "ben-1", self.issuer.address)
