@@ -5,6 +5,7 @@ export type { Archive, ArchivedAuthorization, Paging, Period } from "./archive/i
 export type {
   ArchivedEvent,
   ArchivedTransfer,
+  CsvLine,
   EventPage,
   Movement,
   Page,
@@ -18,6 +19,7 @@ export {
   controlOf,
   isControl,
   isKeyDeposit,
+  isLien,
   kindOf,
   remainingOf,
 } from "./authorization.js";

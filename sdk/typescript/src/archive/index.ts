@@ -12,6 +12,7 @@ import { parseExactly } from "../json.js";
 import { Operation } from "../operation.js";
 import {
   ArchivedTransfer,
+  type CsvLine,
   EventPage,
   flag,
   Movement,
@@ -72,6 +73,12 @@ const authorizationIn: Shape<ArchivedAuthorization> = (json) => {
   const { bytes, account, open } = Object(json);
   return { ...decode(Authorization, bytesOf(bytes)), account: parseAddress(account), isOpen: flag(open) };
 };
+
+const JSONL = { format: "jsonl" };
+const inJson =
+  <T>(shape: Shape<T>) =>
+  (text: string) =>
+    shape(parsing("a line is not JSON", () => parseExactly(text)));
 
 const brokenOff = () => new Unknown("unreachable", "the answer broke off before its last line. Ask again");
 
@@ -178,7 +185,13 @@ export class Archive {
 
   /** The lines of a day, `YYYY-MM-DD`, as they arrive. It is whole and checked once the loop ends without an error. */
   statement(account: Address, day: string, period: Period = {}): AsyncGenerator<StatementLine> {
-    return this.#lines(StatementLine, account, `statements/${encodeURIComponent(day)}`, {}, period);
+    return this.#lines(inJson(StatementLine), account, `statements/${encodeURIComponent(day)}`, JSONL, period);
+  }
+
+  /** The same, with each line's `text` as the gateway writes it for a spreadsheet. The first is the heading. */
+  statementCsv(account: Address, day: string, period: Period = {}): AsyncGenerator<CsvLine> {
+    const line = (text: string) => ({ kind: text.split(",", 2)[1] ?? "", text });
+    return this.#lines(line, account, `statements/${encodeURIComponent(day)}`, {}, period);
   }
 
   /** By day; and by reference, for those that start with `prefix`, up to the next `delimiter`. */
@@ -189,7 +202,8 @@ export class Archive {
   ): Promise<Total[]> {
     const [{ prefix, delimiter }, rest] = [period, `totals/${encodeURIComponent(day)}`];
     const totals: Total[] = [];
-    for await (const total of this.#lines(Total, account, rest, { prefix, delimiter }, period)) totals.push(total);
+    const lines = this.#lines(inJson(Total), account, rest, { ...JSONL, prefix, delimiter }, period);
+    for await (const total of lines) totals.push(total);
     // Each day ends as the whole does, but the day after a closed one has begun.
     const last = totals.at(-1);
     if (last?.kind === "closing" && last.day < (period.lastDay ?? day)) throw brokenOff();
@@ -228,7 +242,7 @@ export class Archive {
   }
 
   async *#lines<T extends { kind: string }>(
-    shape: Shape<T>,
+    parse: (text: string) => T,
     account: Address,
     rest: string,
     query: Query,
@@ -240,7 +254,6 @@ export class Archive {
       last_day: lastDay,
       zone,
       day_starts: dayStarts,
-      format: "jsonl",
     });
     const { header, lines, url, sent } = await this.persist(period, async (gateway, readToken) => {
       const download = await gateway.download(path, { readToken });
@@ -253,7 +266,7 @@ export class Archive {
       const since = header("whole-since");
       const caveats = { unchecked, ...(since && { wholeSince: time(since) }) };
       for await (const text of lines) {
-        const line = shape(parsing("a line is not JSON", () => parseExactly(text)));
+        const line = parse(text);
         isWhole = line.kind === "closing" || line.kind === "so far";
         yield isWhole ? { ...line, ...caveats } : line;
       }

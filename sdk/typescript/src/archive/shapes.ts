@@ -150,6 +150,7 @@ interface Caveats {
   wholeSince?: bigint;
 }
 export type StatementLine = ReturnType<typeof StatementLine> & Caveats;
+export type CsvLine = { kind: string; text: string } & Caveats;
 
 export const Total = fields({
   day: text,
