@@ -11,7 +11,6 @@ From independent testers, and from reading while other bugs were mended. Each wa
 | Archive | A backup that was taken just after `ANALYZE`, and is put back by `.restore`, may be refused as damaged. `restore-archive` should take it |
 | Operators | Seen, and not traced: a second `admin rescue` just after the first seems to use four more standbys. |
 | Tills | A return that was signed under rules 5 has no number, and may cross a refund just as `admin upgrade` ends |
-| Console | `keepAsking` catches no errors |
 
 ## After the one controller, the record and the index
 

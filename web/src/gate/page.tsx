@@ -20,24 +20,28 @@ async function start(bearer: string) {
   return { client, kept, gate, left, bearer, genesis };
 }
 
-/** Rule 4, for both gates. */
-async function keepAsking(gate: PageGate, signal: AbortSignal): Promise<void> {
-  await pause(ASK_MS);
-  await repeat(ASK_MS, signal, async () => {
+/** Rule 4, for both gates. `tell` hears after each round why it has failed, or nothing. */
+async function keepAsking(gate: PageGate, signal: AbortSignal, tell: (trouble?: Error) => void): Promise<void> {
+  const round = async () => {
     for await (const { fare, charge } of gate.askAfterUnsettled()) await gate.noteEnd(idOf(fare), charge);
-  });
+  };
+  await pause(ASK_MS);
+  await repeat(ASK_MS, signal, () => round().then(() => tell(), tell));
 }
 
 export function GatePage({ isJourney, bearer, onToken }: Access & { isJourney: boolean }) {
   const [state, setState] = useState<Awaited<ReturnType<typeof start>> | Error>();
+  const [trouble, setTrouble] = useState<Error>();
   const wasJourneySeen = useRef(false);
   wasJourneySeen.current ||= isJourney;
   useEffect(() => {
     const stop = new AbortController();
-    start(bearer).then((started) => {
-      if (!stop.signal.aborted) setState(started);
-      return keepAsking(started.gate, stop.signal);
-    }, setState);
+    start(bearer)
+      .then((started) => {
+        if (!stop.signal.aborted) setState(started);
+        return keepAsking(started.gate, stop.signal, setTrouble);
+      })
+      .catch((error) => stop.signal.aborted || setState(error));
     return () => stop.abort();
   }, [bearer]);
 
@@ -53,6 +57,7 @@ export function GatePage({ isJourney, bearer, onToken }: Access & { isJourney: b
           In and out, and a lost card
         </a>
       </nav>
+      {trouble && <p role="alert">Fares that had no ride are not being refunded: {trouble.message}. It tries again.</p>}
       <div hidden={isJourney}>
         <FlatFare {...state} onToken={onToken} />
       </div>
