@@ -3,6 +3,7 @@ import { useEffect, useState } from "preact/hooks";
 import { isGatePage } from "./gate/barrier.js";
 import { GatePage } from "./gate/page.js";
 import { LookUpPage } from "./lookup/page.js";
+import { isLookUpPage } from "./lookup/search.js";
 import { NetworkPage } from "./network.js";
 
 function Console() {
@@ -13,7 +14,7 @@ function Console() {
   useEffect(() => sessionStorage.setItem("bearer", bearer), [bearer]);
 
   const isGate = isGatePage(page);
-  const isLookUp = page === "#look-up";
+  const isLookUp = isLookUpPage(page);
   const isNetwork = !isGate && !isLookUp;
   return (
     <>
@@ -42,7 +43,7 @@ function Console() {
         <div hidden={!isGate}>
           <GatePage isJourney={page === "#gate/card"} bearer={bearer} onToken={setBearer} />
         </div>
-        {isLookUp && <LookUpPage bearer={bearer} onToken={setBearer} />}
+        {isLookUp && <LookUpPage hash={page} bearer={bearer} onToken={setBearer} />}
         {isNetwork && <NetworkPage bearer={bearer} onToken={setBearer} />}
       </main>
     </>

@@ -1,91 +1,111 @@
-import { kindOf, type Movement, shardName } from "@ridgeline/sdk";
-import { dated, grouped, shortened } from "../words.js";
-import { Asked, type Desk, Link, PATIENCE } from "./asked.js";
+// An account's balance, its control and its open authorizations, all from one proof.
 
-const LINES = 20;
+import * as sdk from "@ridgeline/sdk";
+import { counted, dated, grouped } from "../words.js";
+import { Asked, Copy, type Desk, Link, ShortId } from "./asked.js";
 
-export function Account({ account, client, genesis, access, lookUp, remember }: Desk & { account: string }) {
-  const history = () =>
-    client.archive
-      .history(account, { ...PATIENCE, limit: LINES, acceptGaps: true, acceptUnchecked: true })
-      .finally(remember);
+/** In microseconds. The year 9999 is as good as never, and a `Date` cannot hold all that the ledger can. */
+const LAST_DATE = BigInt(Date.UTC(9999, 0)) * 1000n;
+const PERIODS = [
+  ["day", 86_400],
+  ["hour", 3_600],
+  ["minute", 60],
+] as const;
+
+export function Account({ account, client, genesis, access, remember }: Desk & { account: string }) {
   return (
-    <>
-      <section class="panel" aria-label="Account">
-        <h2>
-          Account <code>{account}</code>
-        </h2>
-        <Asked
-          ask={() => client.balance(account, PATIENCE).finally(remember)}
-          scopes={`balance:${account}`}
-          access={access}
-        >
-          {({ balance, available, authorizations, reading }) => (
+    <section class="panel" aria-label="Account">
+      <h2>
+        Account <code>{account}</code> <Copy text={account} />
+      </h2>
+      <Asked
+        ask={(patience) => client.balance(account, patience).finally(remember)}
+        scopes={`balance:${account}`}
+        access={access}
+      >
+        {({ balance, available, authorizations, reading }) => {
+          const { key, controller, isFrozen } = sdk.controlOf(account, authorizations);
+          const { shard, time } = reading.at.header;
+          return (
             <>
               <dl>
                 <dt>Balance</dt>
                 <dd>{grouped(balance)}</dd>
                 <dt>Available</dt>
                 <dd>{grouped(available)}</dd>
-                <dt>Authorizations</dt>
-                <dd>{authorizations.map((it) => kindOf(it)).join(", ") || "none"}</dd>
-                <dt>Shard</dt>
-                <dd>{shardName(reading.at.header.shard)}</dd>
+                <dt>Frozen</dt>
+                <dd>{isFrozen ? <b class="frozen">Yes. It receives, and pays only its open holds</b> : "No"}</dd>
+                <dt>Controller</dt>
+                <dd>{controller ? <Link to={controller} /> : "None"}</dd>
+                {key !== account && (
+                  <>
+                    <dt>New key</dt>
+                    <dd>
+                      <code>{key}</code>
+                    </dd>
+                  </>
+                )}
               </dl>
-              <p class="note">Verified in this browser, against the genesis {genesis}.</p>
-            </>
-          )}
-        </Asked>
-      </section>
-      <section class="panel" aria-label="History">
-        <h2>History</h2>
-        <Asked ask={history} scopes={`history:${account}`} access={access}>
-          {({ items, asOf, behind, wholeSince, unchecked }) => (
-            <>
-              {behind && <p role="alert">The archive is behind. It may lack anything after {dated(asOf)}.</p>}
-              {wholeSince !== null && (
-                <p role="alert">The archive has a gap. It may lack anything before {dated(wholeSince)}.</p>
-              )}
-              {items.length > 0 ? (
-                <Movements items={items} lookUp={lookUp} />
-              ) : (
-                <p>The archive has no debit or credit up to {dated(asOf)}.</p>
-              )}
+              <Authorizations records={authorizations.filter((it) => !sdk.isControl(it))} time={time} />
               <p class="note">
-                The latest {LINES} at most, as of {dated(asOf)}, on the archive's word
-                {unchecked && ", and not checked against a proven balance"}. Choose a transfer to verify it.
+                As of {dated(time)}, in shard {sdk.shardName(shard)}. Verified in this browser, against the genesis{" "}
+                {genesis}.
               </p>
             </>
-          )}
-        </Asked>
-      </section>
-    </>
+          );
+        }}
+      </Asked>
+    </section>
   );
 }
 
-function Movements({ items, lookUp }: { items: Movement[] } & Pick<Desk, "lookUp">) {
-  const link = (to?: string) => to && <Link to={to} shown={shortened(to)} lookUp={lookUp} />;
+export function limitOf({ limit, periodS }: { limit: bigint; periodS: number }): string {
+  if (periodS === 0) return grouped(limit);
+  const [unit, seconds] = PERIODS.find(([, seconds]) => periodS % seconds === 0) ?? ["second", 1];
+  return `${grouped(limit)} per ${periodS === seconds ? unit : counted(periodS / seconds, unit)}`;
+}
+
+export const expiryOf = (until: bigint): string => (until > LAST_DATE ? "never" : dated(until));
+
+function kindOf(record: sdk.Authorization): string {
+  if (sdk.isKeyDeposit(record)) return "deposit for idempotency keys";
+  return sdk.isLien(record) ? "lien" : sdk.kindOf(record);
+}
+
+function Authorizations({ records, time }: { records: sdk.Authorization[]; time: bigint }) {
+  if (records.length === 0) return <p>It has no open card, mandate or hold.</p>;
   return (
-    <table>
+    <table aria-label="Cards and holds">
       <thead>
         <tr>
-          <th>Time</th>
-          <th>Transfer</th>
-          <th>To or from</th>
-          <th>Reference</th>
-          <th class="number">Amount</th>
-          <th class="number">Balance</th>
+          <th>Kind</th>
+          <th>Id</th>
+          <th class="number">Limit</th>
+          <th class="number">Left</th>
+          <th class="number">Paid in all</th>
+          <th>Expires</th>
         </tr>
       </thead>
       <tbody>
-        {items.map(({ cursor, time, kind, amount, balance, transfer }) => (
-          <tr key={cursor}>
-            <td>{dated(time)}</td>
-            <td>{link(transfer?.id)}</td>
-            <td>{link(kind === "debit" ? transfer?.payee : transfer?.payer)}</td>
-            <td>{transfer?.reference}</td>
-            <td class="number">{(kind === "debit" ? "−" : "+") + grouped(amount)}</td>
-            <td class="number">{grouped(balance)}</td>
+        {records.map((it) => (
+          <tr key={it.id}>
+            <td>
+              <b>{kindOf(it)}</b>
+            </td>
+            <td>{!sdk.isKeyDeposit(it) && !sdk.isLien(it) && <ShortId id={it.id} />}</td>
+            <td class="number" data-label="Limit">
+              {limitOf(it)}
+            </td>
+            <td class="number" data-label="Left">
+              {grouped(sdk.remainingOf(it, time))}
+            </td>
+            <td class="number" data-label="Paid in all">
+              {grouped(it.total)}
+            </td>
+            <td data-label="Expires">
+              {expiryOf(it.until)}
+              {time > it.until && <b>, {it.reserve ? "overdue" : "lapsed"}</b>}
+            </td>
           </tr>
         ))}
       </tbody>
