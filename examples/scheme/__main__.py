@@ -2,6 +2,7 @@
 
 import json
 import os
+import sqlite3
 import sys
 import tomllib
 from argparse import ArgumentParser, Namespace
@@ -15,8 +16,9 @@ from office import Office, Refused, Tap, checked
 from ridgeline import Client, Error
 from settlement import settle
 
+BOOKS = Path("scheme.db")
 COMMANDS = {
-    "fare": ("route origin destination", "prints a price from the feed, and what of the feed is ignored"),
+    "fare": ("route origin destination", "prints a price from the feed, and notes on how the feed is read"),
     "join": ("rider card", "opens an account with a card, and prints its address"),
     "tap-in": ("ride card route stop", "holds the highest fare, and opens the gate"),
     "tap-out": ("ride stop", "charges the fare, within the daily cap"),
@@ -40,11 +42,20 @@ class Settings:
     operators: dict[str, str]
 
 
+def text_of(path: Path) -> str:
+    try:
+        return path.read_text("utf-8-sig")
+    except UnicodeDecodeError as error:
+        raise ValueError(f"{path} is not UTF-8") from error
+
+
 def read_settings() -> Settings:
     try:
-        settings = Settings(**tomllib.loads(Path("scheme.toml").read_text("utf-8-sig")))
-    except (TypeError, ValueError) as error:
+        settings = Settings(**tomllib.loads(text_of(Path("scheme.toml"))))
+    except tomllib.TOMLDecodeError as error:
         raise ValueError(f"scheme.toml: {error}") from error
+    except TypeError as error:
+        raise ValueError(f"scheme.toml must have exactly these: {', '.join(Settings.__annotations__)}") from error
     if not all(type(it) is int and it >= 0 for it in (settings.decimals, settings.daily_cap)):
         raise ValueError("scheme.toml: decimals and daily_cap are whole numbers, and the cap is in minor units")
     return settings
@@ -57,13 +68,15 @@ def outcome_of(ride: Ride) -> str:
 def upload(office: Office, log: Path) -> None:
     """A bad line holds up no other."""
     bad = []
-    for number, line in enumerate(log.read_text("utf-8-sig").splitlines(), 1):
+    for number, line in enumerate(text_of(log).splitlines(), 1):
         try:
             if line.strip():
                 tap = json.loads(line)
                 print(outcome_of(office.upload(Tap(**tap["tap"]), datetime.fromisoformat(tap["time"]))))
-        except (KeyError, TypeError, ValueError) as error:
-            bad.append(f"{log}, line {number}, is no tap that can be charged: {error}")
+        except (KeyError, TypeError, json.JSONDecodeError):
+            bad.append(f"{log}, line {number}: it is not a tap as `board` prints it")
+        except ValueError as error:
+            bad.append(f"{log}, line {number}: {error}")
     if bad:
         raise ValueError("\n".join(bad))
 
@@ -74,11 +87,11 @@ def run(args: Namespace) -> None:
 
     def office() -> Office:
         client = Client("network", gateway=settings.gateway, token=os.environ.get("OFFICE_TOKEN"), timeout=30)
-        return Office(client, Books(Path("scheme.db")), tariff, settings.daily_cap)
+        return Office(client, Books(BOOKS, may_be_new=args.command == "join"), tariff, settings.daily_cap)
 
     match args.command:
         case "fare":
-            print(tariff.fare(args.route, args.origin, args.destination), *sorted(tariff.ignored), sep="\n")
+            print(tariff.fare(args.route, args.origin, args.destination), *sorted(tariff.notes), sep="\n")
         case "join":
             print(office().join(args.rider, args.card, settings.controller))
         case "tap-in":
@@ -87,10 +100,10 @@ def run(args: Namespace) -> None:
         case "tap-out":
             print(outcome_of(office().finish(args.ride, args.stop)))
         case "deny-list":
-            print(*Books(Path("scheme.db")).denied_cards(), sep="\n")
+            print(*office().denied_cards(), sep="\n")
         case "board":
             tariff.fare(args.route, args.stop)
-            if args.card in Path("denied.txt").read_text("utf-8-sig").split():
+            if args.card in text_of(Path("denied.txt")).split():
                 raise Refused(f"denied: {args.card} is on the deny list")
             tap = Tap(checked(args.ride), args.card, args.route, args.stop)
             print(json.dumps({"tap": asdict(tap), "time": datetime.now(UTC).isoformat()}))
@@ -100,7 +113,7 @@ def run(args: Namespace) -> None:
             office().replace(args.card, args.new_card)
             print(f"{args.new_card} replaces {args.card}")
         case "payment":
-            ride = Books(Path("scheme.db")).ride(args.ride)
+            ride = Books(BOOKS).ride(args.ride)
             if not (ride and ride.payment):
                 raise ValueError(f"nothing has been paid for a ride with the name {args.ride}")
             print(ride.payment)
@@ -123,8 +136,13 @@ def main() -> int:
     except Refused as error:
         code, words = 3, str(error)
     except Error as error:
-        is_mistake = error.code in ("malformed", "unauthorized", "forbidden")
-        code, words = (1, str(error)) if is_mistake else (6, f"unknown, so run this again. {error}")
+        code, words = 6, f"unknown, so run this again. {error}"
+        if error.code in ("unauthorized", "forbidden"):
+            code, words = 1, f"check OFFICE_TOKEN and network/access.key. {error}"
+        elif error.code == "malformed":
+            code, words = 1, str(error)
+    except sqlite3.Error as error:
+        code, words = 1, f"{BOOKS}: {error}"
     except (OSError, ValueError) as error:
         code, words = 1, str(error)
     print(words, file=sys.stderr)

@@ -11,11 +11,12 @@ CREATE TABLE IF NOT EXISTS riders (name TEXT PRIMARY KEY, account TEXT, mandate 
 CREATE TABLE IF NOT EXISTS cards (name TEXT PRIMARY KEY, rider TEXT, id TEXT, lost REAL);
 CREATE TABLE IF NOT EXISTS rides (
     name TEXT PRIMARY KEY, card TEXT, rider TEXT, operator TEXT, route TEXT, origin TEXT, time REAL, day TEXT,
-    hold TEXT, fare INTEGER, charge INTEGER, payment TEXT
+    hold TEXT, destination TEXT, fare INTEGER, charge INTEGER, payment TEXT
 );
 CREATE INDEX IF NOT EXISTS rides_by_day ON rides (rider, day);
 CREATE TABLE IF NOT EXISTS seen (read_token TEXT);
 """
+CARDS = "SELECT cards.*, account, mandate FROM cards JOIN riders ON riders.name = rider"
 CHARGED = "SELECT coalesce(sum(charge), 0) FROM rides WHERE rider = :rider AND day = :day"
 
 
@@ -40,6 +41,7 @@ class Ride:
     time: float
     day: str
     hold: str | None = None
+    destination: str | None = None
     # The tariff's price, and what the daily cap leaves of it.
     fare: int | None = None
     charge: int | None = None
@@ -48,7 +50,9 @@ class Ride:
 
 
 class Books:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, may_be_new: bool = False) -> None:
+        if not (may_be_new or path.exists()):
+            raise ValueError(f"{path} is missing. Put it back, or begin a new scheme with `join`")
         self._sql = sqlite3.connect(path, timeout=60, isolation_level=None)
         self._sql.executescript(SCHEMA)
 
@@ -60,8 +64,11 @@ class Books:
                 client.observe(token)
             self._sql.execute("REPLACE INTO seen (rowid, read_token) VALUES (1, ?)", [client.read_token()])
 
-    def add_rider(self, name: str, account: str, mandate: str) -> None:
-        self._sql.execute("INSERT OR IGNORE INTO riders VALUES (?, ?, ?)", [name, account, mandate])
+    def keep_rider(self, name: str, account: str, mandate: str) -> None:
+        self._sql.execute("REPLACE INTO riders VALUES (?, ?, ?)", [name, account, mandate])
+
+    def account(self, rider: str) -> str | None:
+        return self._sql.execute("SELECT max(account) FROM riders WHERE name = ?", [rider]).fetchone()[0]
 
     def add_card(self, name: str, rider: str, id: str) -> None:
         self._sql.execute("INSERT OR IGNORE INTO cards VALUES (?, ?, ?, NULL)", [name, rider, id])
@@ -70,15 +77,14 @@ class Books:
         self._sql.execute("UPDATE cards SET lost = ? WHERE name = ? AND lost IS NULL", [time, name])
 
     def card(self, name: str) -> Card | None:
-        query = "SELECT cards.*, account, mandate FROM cards JOIN riders ON riders.name = rider WHERE cards.name = ?"
-        row = self._sql.execute(query, [name]).fetchone()
+        row = self._sql.execute(f"{CARDS} WHERE cards.name = ?", [name]).fetchone()
         return row and Card(*row)
 
-    def denied_cards(self) -> list[str]:
-        """Those that are lost, and those whose riders owe for a ride."""
-        owing = "SELECT rider FROM rides WHERE charge > 0 AND payment IS NULL"
-        query = f"SELECT name FROM cards WHERE lost NOT NULL OR rider IN ({owing})"
-        return [name for (name,) in self._sql.execute(query)]
+    def cards(self) -> list[Card]:
+        return [Card(*row) for row in self._sql.execute(CARDS)]
+
+    def riders_who_owe(self) -> set[str]:
+        return {name for (name,) in self._sql.execute("SELECT rider FROM rides WHERE charge > 0 AND payment IS NULL")}
 
     def add_ride(self, ride: Ride) -> None:
         columns = asdict(ride)
@@ -94,11 +100,13 @@ class Books:
     def charged(self, rider: str, day: str) -> int:
         return self._sql.execute(CHARGED, {"rider": rider, "day": day}).fetchone()[0]
 
-    def price(self, ride: Ride, fare: int, cap: int) -> Ride:
+    def price(self, ride: Ride, destination: str | None, fare: int, cap: int) -> Ride:
         """A ride is priced once. Two at the same moment cannot both take what is left of the cap."""
-        charge = f"max(0, min(:fare, :cap - ({CHARGED})))"
-        change = f"UPDATE rides SET fare = :fare, charge = {charge} WHERE name = :name AND fare IS NULL"
-        self._sql.execute(change, asdict(ride) | {"fare": fare, "cap": cap})
+        change = f"""
+            UPDATE rides SET destination = :destination, fare = :fare, charge = max(0, min(:fare, :cap - ({CHARGED})))
+            WHERE name = :name AND fare IS NULL
+        """
+        self._sql.execute(change, asdict(ride) | {"destination": destination, "fare": fare, "cap": cap})
         return self.ride(ride.name) or ride
 
     def mark_paid(self, ride: Ride, payment: str) -> None:

@@ -25,7 +25,7 @@ class Tariff:
             self._files = feed if feed.is_dir() else zipfile.Path(feed)
         except zipfile.BadZipFile as error:
             raise BadFeed(f"{feed} is neither a folder nor a whole zip file") from error
-        self.ignored: set[str] = set()
+        self.notes: set[str] = set()
         self._read_network()
         self._read_rules(self._read_prices(currency, decimals))
 
@@ -48,7 +48,7 @@ class Tariff:
 
     def _zone(self, stop: str) -> str:
         if stop not in self._zones:
-            raise ValueError(f"the feed has no stop or platform with the id {stop!r}")
+            raise ValueError(f"the feed has no stop {stop!r}, and no such station whose platforms are in one zone")
         return self._zones[stop]
 
     def _read_network(self) -> None:
@@ -61,9 +61,14 @@ class Tariff:
                 raise BadFeed(f"{place}: {row['agency_timezone']!r} is no time zone") from error
         routes = self._rows("routes.txt", "route_id")
         self._routes = {row["route_id"]: self._agency(place, row) for place, row in routes}
-        # A station has no zone. Its platforms do.
-        stops = (row for _, row in self._rows("stops.txt", "stop_id") if row["location_type"] in ("", "0"))
-        self._zones = {row["stop_id"]: row["zone_id"] for row in stops}
+        self._zones: dict[str, str] = {}
+        stations: dict[str, set[str]] = defaultdict(set)
+        for _, row in self._rows("stops.txt", "stop_id"):
+            if row["location_type"] in ("", "0"):
+                self._zones[row["stop_id"]] = row["zone_id"]
+                stations[row["parent_station"]].add(row["zone_id"])
+        # GTFS gives a station no zone of its own.
+        self._zones |= {station: zones.pop() for station, zones in stations.items() if station and len(zones) == 1}
 
     def _agency(self, place: str, row: dict[str, str]) -> str:
         if len(self.agencies) == 1:
@@ -77,7 +82,7 @@ class Tariff:
         if (self._files / "fare_products.txt").exists():
             if not (self._files / "fare_attributes.txt").exists():
                 raise BadFeed("the feed has only Fares v2, which is not supported. It needs fare_attributes.txt")
-            self.ignored.add("Fares v2 is ignored: prices come from fare_attributes.txt")
+            self.notes.add("Fares v2 is ignored: prices come from fare_attributes.txt")
         fares: dict[str, tuple[str, int]] = {}
         for place, row in self._rows("fare_attributes.txt", "fare_id", "price", "currency_type"):
             if row["currency_type"] != currency:
@@ -88,7 +93,7 @@ class Tariff:
             if row["fare_id"] in fares:
                 raise BadFeed(f"{place}: the fare {row['fare_id']!r} is listed twice")
             if row["transfers"] != "0":
-                self.ignored.add("free transfers are ignored: each ride pays its own fare")
+                self.notes.add("free transfers are ignored: each ride pays its own fare")
             fares[row["fare_id"]] = (row["agency_id"] and self._agency(place, row), int(price))
         return fares
 
@@ -103,7 +108,9 @@ class Tariff:
                 rules[row["fare_id"]].append((row["route_id"], row["origin_id"], row["destination_id"]))
         self._prices: dict[tuple[str, ...], list[int]] = defaultdict(list)
         for fare, (agency, price) in fares.items():
-            for rule in rules[fare] or [(ANY, ANY, ANY)]:
+            if rules and fare not in rules:
+                self.notes.add(f"the fare {fare!r} has no rules, so it applies to every ride of its agency")
+            for rule in rules.get(fare, [(ANY, ANY, ANY)]):
                 self._prices[agency, *rule].append(price)
 
     def _rows(self, name: str, *required: str) -> Iterator[tuple[str, dict[str, str]]]:
@@ -114,7 +121,7 @@ class Tariff:
             with (self._files / name).open(encoding="utf-8-sig", newline="") as file:
                 lines = csv.reader(file, skipinitialspace=True)
                 rows = (cells for line in lines if any(cells := [cell.strip() for cell in line]))
-                columns = next(rows, [])
+                columns = [column.lower() for column in next(rows, [])]
                 if missing := [column for column in required if column not in columns]:
                     raise BadFeed(f"{name} has no column {missing[0]}. Its first line must name them, with commas")
                 for cells in rows:

@@ -3,15 +3,17 @@
 import os
 import re
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from books import Books, Card, Ride
 from gtfs import Tariff
-from ridgeline import Authority, Client, Key, Leg, Payment, Signed
+from ridgeline import Authority, Balance, Client, Key, Leg, Payment, Signed
 
 LONGEST_RIDE = timedelta(hours=4)
+CLOCK_SKEW = timedelta(minutes=5)
 # The ledger locks 5 units for each of a rider's controller, mandate and card.
 DEPOSITS = 15
 # Every ride has a key, and the ledger charges for keeping many. A step that broke off must run again within this time.
@@ -72,32 +74,40 @@ class Office:
         return payment
 
     def join(self, rider: str, card: str, controller: str) -> str:
-        """Opens an account with a mandate and a card, and returns its address."""
+        """Opens an account if the rider has none, issues a card, and returns the account's address."""
         if not self._has_card(rider, card):
-            client, owner = self.client, key_of("riders", rider)
-            key = f"deposit/{rider}"
-            id_of(client.top_up(self.clearing, owner.address, DEPOSITS, "deposit", idempotency_key=key, key_days=400))
-            consent = self.send(client.sign_set_controller(owner, controller))
-            if denial_of(consent) != "not-controller":
-                id_of(consent)
-            mandate = self._authorize(owner, self.key, "mandate", payees=[self.clearing.address])
-            self.books.add_rider(rider, owner.address, mandate)
-            self._issue(rider, card)
+            self._issue(rider, self.books.account(rider) or self._open(rider, controller), card)
         return self._card(card).account
 
     def replace(self, lost: str, new: str) -> None:
         card = self._card(lost)
-        if new == lost:
-            raise ValueError("the new card needs a name of its own")
         is_issued = self._has_card(card.rider, new)
+        if new == lost or (is_issued and self._card(new).lost is not None):
+            raise ValueError("the new card needs a name of its own")
+        self._check(card)
         self.books.lose_card(lost, time.time())
-        self._close(key_of("riders", card.rider), card.id)
-        if not is_issued:
-            self._issue(card.rider, new)
+        try:
+            self._close(Authority(card.account, None, key_of("riders", card.rider)), card.id)
+            if not is_issued:
+                self._issue(card.rider, card.account, new)
+        except Refused as error:
+            raise Refused(f"{error}. {lost} is listed as lost, and {new} is not issued. Mend that, and rerun") from error
+
+    def denied_cards(self) -> Iterator[str]:
+        """Those that a bus must refuse."""
+        owing = self.books.riders_who_owe()
+        for card in self.books.cards():
+            if card.lost is None and card.rider not in owing:
+                shown = self._balance(card.account)
+                if not shown.control.frozen and any(it.id == card.id for it in shown.authorizations):
+                    continue
+            yield card.name
 
     def tap_in(self, tap: Tap) -> None:
         """It holds the most that the ride can cost. At the cap that is one unit, so the card is still checked."""
         if self._is_known(tap):
+            if self._ride(tap.ride).fare is not None:
+                raise ValueError(f"the ride {tap.ride} has ended")
             return
         card, now = self._card(tap.card), datetime.now(UTC)
         left = self.daily_cap - self.books.charged(card.rider, self._day(now))
@@ -119,10 +129,9 @@ class Office:
         if not self._is_known(tap):
             card = self._card(tap.card)
             self.tariff.fare(tap.route, tap.stop)
-            self.books.share_read_token(self.client)
-            if all(it.id != card.id for it in self.client.balance(card.account).authorizations):
-                # If it was closed behind the office's back, nobody here knows when.
-                self.books.lose_card(card.name, 0)
+            if not (when.tzinfo and -CLOCK_SKEW < datetime.now(UTC) - when < timedelta(RIDE_KEY_DAYS)):
+                raise ValueError(f"{when} is no time of the last {RIDE_KEY_DAYS} days, with a zone. Check the clock")
+            self._check(card)
             self._add(tap, when, None)
         return self.finish(tap.ride)
 
@@ -132,9 +141,11 @@ class Office:
         card = self._card(ride.card)
         if ride.fare is None:
             # The mandate outlives a card, so the ledger would not stop a lost card's offline taps.
-            is_stolen = card.lost is not None and ride.time >= card.lost
+            is_stolen = not ride.hold and card.lost is not None and ride.time >= card.lost
             fare = 0 if is_stolen else self.tariff.fare(ride.route, ride.origin, stop)
-            ride = self.books.price(ride, fare, self.daily_cap)
+            ride = self.books.price(ride, stop, fare, self.daily_cap)
+        if stop and ride.destination not in (stop, None):
+            raise ValueError(f"the ride {name} has ended at {ride.destination}")
         if ride.payment is None:
             self._charge(ride, card)
         return self._ride(name)
@@ -156,18 +167,39 @@ class Office:
             if payment := self.send(debit):
                 return self.books.mark_paid(ride, id_of(payment))
 
-    def _issue(self, rider: str, card: str) -> None:
-        id = self._authorize(key_of("riders", rider), key_of("cards", card), f"card/{card}")
-        self.books.add_card(card, rider, id)
+    def _open(self, rider: str, controller: str) -> str:
+        client, owner, key = self.client, key_of("riders", rider), f"deposit/{rider}"
+        id_of(client.top_up(self.clearing, owner.address, DEPOSITS, "deposit", idempotency_key=key, key_days=400))
+        consent = self.send(client.sign_set_controller(owner, controller))
+        if denial_of(consent) != "not-controller":
+            id_of(consent)
+        return owner.address
 
-    def _authorize(self, owner: Key, key: Key, name: str, payees: list[str] | None = None) -> str:
+    def _issue(self, rider: str, account: str, card: str) -> None:
+        owner, records = Authority(account, None, key_of("riders", rider)), self._balance(account).authorizations
+        # A new key for the account closes its mandate too.
+        mandates = (it.id for it in records if it.kind == "mandate" and it.key == self.key.address)
+        mandate = next(mandates, None) or self._authorize(owner, self.key, f"mandate/{card}", [self.clearing.address])
+        self.books.keep_rider(rider, account, mandate)
+        self.books.add_card(card, rider, self._authorize(owner, key_of("cards", card), f"card/{card}"))
+
+    def _check(self, card: Card) -> None:
+        """If it was closed behind the office's back, nobody here knows when. So no more of its taps are charged."""
+        if all(it.id != card.id for it in self._balance(card.account).authorizations):
+            self.books.lose_card(card.name, 0)
+
+    def _balance(self, account: str) -> Balance:
+        self.books.share_read_token(self.client)
+        return self.client.balance(account)
+
+    def _authorize(self, owner: Authority, key: Key, name: str, payees: list[str] | None = None) -> str:
         # The limit only bounds what a stolen key can take. It leaves room for the taps of a bus that was away for days.
         grant = self.client.sign_authorization(
             owner, key.address, 3 * self.daily_cap, payees=payees, period_s=86_400, idempotency_key=f"scheme/{name}"
         )
         return id_of(self.send(grant))
 
-    def _close(self, by: Key | Authority, authorization: str) -> None:
+    def _close(self, by: Authority, authorization: str) -> None:
         closed = self.send(self.client.sign_close(by, authorization))
         if denial_of(closed) != "not-authorized":
             id_of(closed)

@@ -54,10 +54,18 @@ class Feeds(unittest.TestCase):
         ]:
             self.assertRaisesRegex(ValueError, why, tariff.fare, *ride)
 
+    def test_a_station_is_in_the_zone_of_its_platforms(self):
+        stops = (
+            "stop_id,zone_id,location_type,parent_station\na,,1,\nb,,1,\n1,city,0,a\n2,city,,a\n3,city,,b\n4,outer,,b"
+        )
+        tariff = Tariff(self.feed(stops=lambda _: stops), "EUR", 2)
+        self.assertEqual(tariff.fare("red", "a", "4"), 350)
+        self.assertRaisesRegex(ValueError, "one zone", tariff.fare, "red", "a", "b")
+
     def test_it_says_what_it_ignores(self):
-        self.assertEqual(Tariff(FEED, "EUR", 2).ignored, set())
+        self.assertEqual(Tariff(FEED, "EUR", 2).notes, set())
         feed = self.feed(fare_attributes=lambda it: it.replace("EUR,0,0", "EUR,0,"), fare_products=lambda _: "")
-        self.assertRegex(" ".join(sorted(Tariff(feed, "EUR", 2).ignored)), "v2 is ignored.*transfers are ignored")
+        self.assertRegex(" ".join(sorted(Tariff(feed, "EUR", 2).notes)), "v2 is ignored.*transfers are ignored")
 
     def test_what_cannot_be_priced_is_refused_by_its_line(self):
         def fares(old, new):

@@ -66,7 +66,7 @@ class Scheme(unittest.TestCase):
         self.top_up(self.office.clearing.address, 1000)
 
     def open(self, client=None):
-        return Office(client or Client(NETWORK, **ACCESS), Books(Path("scheme.db")), TARIFF, CAP)
+        return Office(client or Client(NETWORK, **ACCESS), Books(Path("scheme.db"), may_be_new=True), TARIFF, CAP)
 
     def top_up(self, to, amount):
         self.assertTrue(self.client.top_up(self.client.demo_key("m0"), to, amount, idempotency_key=os.urandom(8).hex()))
@@ -107,8 +107,8 @@ class Scheme(unittest.TestCase):
         for ride, stop in [("a", "airport"), ("b", "airport"), ("c", "market"), ("d", "market")]:
             self.crashing(lambda it, ride=ride: it.tap_in(Tap(ride, "ada-1", "red", "harbour")))
             self.crashing(lambda it, ride=ride, stop=stop: it.finish(ride, stop))
-        tomorrow = self.began + timedelta(1)
-        self.crashing(lambda it: it.upload(Tap("e", "ada-1", "10", "market"), tomorrow))
+        yesterday = self.began - timedelta(1)
+        self.crashing(lambda it: it.upload(Tap("e", "ada-1", "10", "market"), yesterday))
         self.crashing(lambda it: it.replace("ada-1", "ada-2"))
         self.crashing(lambda it: list(settle(it, self.operators)))
 
@@ -139,10 +139,10 @@ class Scheme(unittest.TestCase):
         self.assertRaisesRegex(Refused, "declined", self.office.tap_in, Tap("a", "ada-1", "red", "harbour"))
         self.office.upload(Tap("b", "ada-1", "10", "market"), self.began)
         self.assertEqual(self.settled(), ([0, 0], ["ada owes 150 for b"]))
-        self.assertEqual(self.office.books.denied_cards(), ["ada-1"])
+        self.assertEqual(list(self.office.denied_cards()), ["ada-1"])
         self.top_up(account, 100)
         self.assertEqual(self.settled(), ([0, 150], []))
-        self.assertEqual(self.office.books.denied_cards(), [])
+        self.assertEqual(list(self.office.denied_cards()), [])
 
     def test_a_ride_without_an_exit_has_the_highest_fare_even_if_its_hold_is_gone(self):
         account = self.join(2000)
@@ -168,7 +168,7 @@ class Scheme(unittest.TestCase):
             self.client.pay(self.client.sign_close(key_of("riders", "ada"), self.office.books.card("ada-1").id))
         )
         self.assertEqual(self.office.upload(Tap("a", "ada-1", "10", "market"), datetime.now(UTC)).charge, 0)
-        self.assertEqual(self.office.books.denied_cards(), ["ada-1"])
+        self.assertEqual(list(self.office.denied_cards()), ["ada-1"])
 
     def test_a_name_is_not_taken_twice(self):
         self.join(2000)
@@ -176,3 +176,25 @@ class Scheme(unittest.TestCase):
         self.assertRaisesRegex(ValueError, "another ride", self.office.tap_in, Tap("a", "ada-1", "red", "market"))
         self.assertRaisesRegex(ValueError, "is ada's", self.office.join, "ben", "ada-1", self.issuer.address)
         self.assertRaisesRegex(ValueError, "no name", self.office.join, "../ben", "ben-1", self.issuer.address)
+        self.office.finish("a", "market")
+        self.assertRaisesRegex(ValueError, "has ended", self.office.tap_in, Tap("a", "ada-1", "red", "harbour"))
+        self.assertRaisesRegex(ValueError, "ended at market", self.office.finish, "a", "airport")
+
+    def test_a_bus_with_a_wrong_clock_charges_nothing(self):
+        self.join(2000)
+        for when in (self.began + timedelta(1), datetime.fromtimestamp(0, UTC), datetime.now()):
+            self.assertRaisesRegex(ValueError, "clock", self.office.upload, Tap("a", "ada-1", "10", "market"), when)
+
+    def test_a_frozen_account_is_denied_and_rides_again_with_a_new_key(self):
+        account = self.join(2000)
+        issuer = Authority(account, None, self.issuer)
+        self.assertTrue(self.office.send(self.client.sign_freeze(issuer)))
+        self.assertEqual(list(self.office.denied_cards()), ["ada-1"])
+        Path("riders/ada.key").unlink()
+        self.assertTrue(self.office.send(self.client.sign_set_key(issuer, key_of("riders", "ada").address)))
+        self.assertRaisesRegex(Refused, "frozen.*ada-2 is not issued", self.office.replace, "ada-1", "ada-2")
+        self.assertTrue(self.office.send(self.client.sign_freeze(issuer, frozen=False)))
+        self.office.replace("ada-1", "ada-2")
+        self.office.upload(Tap("a", "ada-2", "10", "market"), datetime.now(UTC))
+        self.assertEqual(self.settled(), ([0, 150], []))
+        self.assertEqual(list(self.office.denied_cards()), ["ada-1"])
