@@ -147,12 +147,12 @@ describe("the support desk", NEEDS_CHROMIUM, () => {
     assert.equal((await scheme.network.run<{ id: string }>("verify saved.json")).id, fare);
     await photograph("transfer");
 
-    const check = (text: string) =>
+    const check = (text: string, encoding?: BufferEncoding) =>
       page
         .getByLabel("saved receipt")
         .first()
-        .setInputFiles({ name: "<i>.json", mimeType: "", buffer: Buffer.from(text) });
-    await check(`\ufeff${text.replaceAll("\n", "\r\n")}`);
+        .setInputFiles({ name: "<i>.json", mimeType: "", buffer: Buffer.from(text, encoding) });
+    await check(`\ufeff${text.replaceAll("\n", "\r\n")}`, "utf16le");
     await panel("Saved receipt").getByTitle(fare).waitFor();
     await photograph("receipt");
     for (const [bad, why] of [
@@ -192,9 +192,9 @@ describe("the support desk", NEEDS_CHROMIUM, () => {
     assert.deepEqual(
       rows.map((row) => row.split("\t").toSpliced(1, 1).join(" | ")),
       [
-        "card | 2,000 per 3,640 days | 850 | 250 | never",
-        "mandate | 18,446,744,073,709,551,615 per day | 18,446,744,073,709,551,615 | 0 | never",
-        `hold | 900 | 900 | 0 | ${until.toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" })}`,
+        "card | 2,000 per 3,640 days | 1,150 | 850 | never",
+        "mandate | 18,446,744,073,709,551,615 per day | 0 | 18,446,744,073,709,551,615 | never",
+        `hold | 900 | 0 | 900 | ${until.toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" })}`,
       ],
     );
     await panel("History").getByText("−250").waitFor();

@@ -81,8 +81,8 @@ function Authorizations({ records, time }: { records: sdk.Authorization[]; time:
           <th>Kind</th>
           <th>Id</th>
           <th class="number">Limit</th>
+          <th class="number">Used</th>
           <th class="number">Left</th>
-          <th class="number">Paid in all</th>
           <th>Expires</th>
         </tr>
       </thead>
@@ -96,11 +96,11 @@ function Authorizations({ records, time }: { records: sdk.Authorization[]; time:
             <td class="number" data-label="Limit">
               {limitOf(it)}
             </td>
+            <td class="number" data-label="Used">
+              {grouped(it.limit - sdk.remainingOf(it, time))}
+            </td>
             <td class="number" data-label="Left">
               {grouped(sdk.remainingOf(it, time))}
-            </td>
-            <td class="number" data-label="Paid in all">
-              {grouped(it.total)}
             </td>
             <td data-label="Expires">
               {expiryOf(it.until)}

@@ -70,7 +70,7 @@ export function LookUpPage({ hash, ...access }: Access & { hash: string }) {
         <input
           name="q"
           aria-label="Account or transfer"
-          placeholder="An address or a transfer's id. On a demo network, also w0 or m0"
+          placeholder="An address or a transfer's id"
           defaultValue={q}
           spellcheck={false}
           autocapitalize="none"

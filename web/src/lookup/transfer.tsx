@@ -24,11 +24,20 @@ export function Transfer({ id, ...desk }: Desk & { id: string }) {
   );
 }
 
+/** Unlike `file.text()`, this heeds a byte order mark. */
+function textOf(file: File): Promise<string> {
+  return new Promise((resolve, reject) => {
+    const reader = new FileReader();
+    reader.onload = () => resolve(String(reader.result));
+    reader.onerror = () => reject(reader.error);
+    reader.readAsText(file);
+  });
+}
+
 export function SavedReceipt({ file, ...desk }: Desk & { file: File }) {
   const verify = async (patience: sdk.Patience) => {
     if (file.size > MOST_BYTES) throw new Error("this file is too large to be a receipt");
-    const bytes = new Uint8Array(await file.arrayBuffer());
-    return desk.client.verifyAny(bytes, patience).catch((error) => {
+    return desk.client.verifyAny(await textOf(file), patience).catch((error) => {
       throw error instanceof sdk.Invalid ? new Error(`this file proves nothing: ${error.message}`) : error;
     });
   };
