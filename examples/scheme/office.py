@@ -91,7 +91,7 @@ class Office:
             if not is_issued:
                 self._issue(card.rider, card.account, new)
         except Refused as error:
-            raise Refused(f"{error}. {lost} is listed as lost, and {new} is not issued. Mend that, and rerun") from error
+            raise Refused(f"{error}. {lost} is listed as lost, and {new} is not issued. Mend it, and rerun") from error
 
     def denied_cards(self) -> Iterator[str]:
         """Those that a bus must refuse."""
