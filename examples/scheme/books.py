@@ -17,7 +17,6 @@ CREATE INDEX IF NOT EXISTS rides_by_day ON rides (rider, day);
 CREATE TABLE IF NOT EXISTS seen (read_token TEXT);
 """
 CARDS = "SELECT cards.*, account, mandate FROM cards JOIN riders ON riders.name = rider"
-CHARGED = "SELECT coalesce(sum(charge), 0) FROM rides WHERE rider = :rider AND day = :day"
 
 
 @dataclass(frozen=True)
@@ -97,13 +96,12 @@ class Books:
     def rides(self) -> list[Ride]:
         return [Ride(*row) for row in self._sql.execute("SELECT * FROM rides ORDER BY time")]
 
-    def charged(self, rider: str, day: str) -> int:
-        return self._sql.execute(CHARGED, {"rider": rider, "day": day}).fetchone()[0]
-
     def price(self, ride: Ride, destination: str | None, fare: int, cap: int) -> Ride:
         """A ride is priced once. Two at the same moment cannot both take what is left of the cap."""
-        change = f"""
-            UPDATE rides SET destination = :destination, fare = :fare, charge = max(0, min(:fare, :cap - ({CHARGED})))
+        change = """
+            UPDATE rides SET destination = :destination, fare = :fare, charge = max(0, min(:fare, :cap - (
+                SELECT coalesce(sum(charge), 0) FROM rides WHERE rider = :rider AND day = :day
+            )))
             WHERE name = :name AND fare IS NULL
         """
         self._sql.execute(change, asdict(ride) | {"destination": destination, "fare": fare, "cap": cap})

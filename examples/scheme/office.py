@@ -104,17 +104,16 @@ class Office:
             yield card.name
 
     def tap_in(self, tap: Tap) -> None:
-        """It holds the most that the ride can cost. At the cap that is one unit, so the card is still checked."""
+        """It holds the highest fare, even at the cap: a repeat under the same key must have the same amount."""
         if self._is_known(tap):
             if self._ride(tap.ride).fare is not None:
                 raise ValueError(f"the ride {tap.ride} has ended")
             return
         card, now = self._card(tap.card), datetime.now(UTC)
-        left = self.daily_cap - self.books.charged(card.rider, self._day(now))
         hold = self.client.sign_authorization(
             Authority(card.account, card.id, key_of("cards", card.name)),
             self.key.address,
-            max(1, min(self.tariff.fare(tap.route, tap.stop), left)),
+            max(1, min(self.tariff.fare(tap.route, tap.stop), self.daily_cap)),
             payees=[self.clearing.address],
             hold=True,
             until=now + LONGEST_RIDE,
@@ -169,7 +168,8 @@ class Office:
 
     def _open(self, rider: str, controller: str) -> str:
         client, owner, key = self.client, key_of("riders", rider), f"deposit/{rider}"
-        id_of(client.top_up(self.clearing, owner.address, DEPOSITS, "deposit", idempotency_key=key, key_days=400))
+        if not client.top_up(self.clearing, owner.address, DEPOSITS, "deposit", idempotency_key=key, key_days=400):
+            raise Refused("the clearing account has not paid the deposits. Top up its float")
         consent = self.send(client.sign_set_controller(owner, controller))
         if denial_of(consent) != "not-controller":
             id_of(consent)

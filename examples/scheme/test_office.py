@@ -119,6 +119,16 @@ class Scheme(unittest.TestCase):
         self.assertEqual(rider.control.controller, self.issuer.address)
         self.assertEqual(self.balance(self.office.clearing.address).balance, 985)
 
+    def test_a_tap_in_that_crashed_goes_on_after_other_rides(self):
+        account, tap = self.join(2000), Tap("a", "ada-1", "red", "harbour")
+        with patch.object(Books, "add_ride", side_effect=Crash):
+            self.assertRaises(Crash, self.office.tap_in, tap)
+        for ride in "bcde":
+            self.office.upload(Tap(ride, "ada-1", "10", "market"), self.began)
+        self.office.tap_in(tap)
+        self.assertEqual(self.office.finish("a", "airport").charge, 200)
+        self.assertEqual(self.balance(account).available, 1200)
+
     def test_offices_at_once_keep_to_the_cap_and_settle_once(self):
         account = self.join(2000)
 
