@@ -103,7 +103,7 @@ function Authorizations({ records, time }: { records: sdk.Authorization[]; time:
               {grouped(sdk.remainingOf(it, time))}
             </td>
             <td data-label="Expires">
-              {expiryOf(it.until)}
+              {sdk.isKeyDeposit(it) ? "as its keys do" : expiryOf(it.until)}
               {time > it.until && <b>, {it.reserve ? "overdue" : "lapsed"}</b>}
             </td>
           </tr>

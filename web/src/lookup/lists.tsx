@@ -148,7 +148,7 @@ function Lines({ lines, last }: { lines: Line[]; last: string }) {
               <td>{dated(time)}</td>
               <td>{transfer && <ShortId id={transfer.id} />}</td>
               <td data-label={isDebit ? "To" : "From"}>{other && <Link to={other} shown={shortened(other)} />}</td>
-              <td>{transfer?.reference ? <Reference text={transfer.reference} /> : null}</td>
+              <td data-label="Reference">{transfer?.reference ? <Reference text={transfer.reference} /> : null}</td>
               <td class="number">
                 <b>{amount}</b>
               </td>
