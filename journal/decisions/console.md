@@ -56,3 +56,16 @@ named by its latest host. Eight digits that fit two keys are left as they are.
 | wait | from a request's arrival at this gateway to its answer, `unknown` included; up to 4.4% too high | the gateway's clock |
 | decisions | governance's last 50, with their evidence. A validator is named by its host, and by the shard and seat that it has or last had. Other keys stay in hexadecimal | its certified state |
 | audit | that of [`ridgeline audit`](../../docs/cli.md), when you ask for one | verified snapshots |
+
+## The support desk
+
+- **A search is in the URL's fragment,** so Back, a reload and a colleague's link all work, and no proxy logs a rider's address for it. Cursors only go back in time, so "newer" is the browser's Back.
+- **A reference needs an account.** The archive keeps references by account, and a token's scope is an account. The desk asks both directions.
+- **A statement is the gateway's CSV.** Writing it from parsed lines would repeat the rules against spreadsheet formulas. A plain link could carry no token, and would save a statement that broke off. So the SDK has `statementCsv`.
+- **`keepAsking` did catch errors,** in `repeat`, but only the browser's log had them. The page now shows a round that fails.
+
+With 200,000 movements, at a load of 70 on 24 cores, once each: the first page took 1.0 s, each older one 0.18 s, a reference 0.23 s, and the 49 MB statement 2.0 s. Up to its last line that file was the command's, byte for byte.
+A paused archive is named after 15 s, and the balance does not wait for it.
+
+A trial from the manual found that a card which had paid only through holds showed "Paid in all 0", since a hold's debits are not in its card's `total`. It now shows what is used of the limit.
+It also found that a receipt in UTF-16 was refused. Left as they are: a link without a token shows two forms for one, and a history of exactly 20n lines ends with an empty page.

@@ -65,3 +65,15 @@ Adding up every account for a past day would read the whole archive. The reserve
 Each line is an ordinary refund, 512 at once, so the ledger's keys make a second run safe and there is no plan file.
 100,000 refunds took 159 s on two shards, in a test build, on 24 cores with a load of about 100. The command used 53 s of processor time. The aim is 120 s, and an idle machine has not been tried.
 That run had 455 threads, one for each lookup in the archive, so lookups are now held to 32. A second run met a load of 300 and was stopped unfinished after 200 s, so what that gains is not known.
+
+With the `measure` build of `e2cee67a` it meets the aim. Each run had 100,000 new fares of 20,000 wallets, two shards, one archive and a till's card, on 24 cores that other work kept full.
+
+| Load, before and after | Time | Processor time: command, validators, archive |
+|---|---|---|
+| 73, 82 | 72.7 s | 40, 50, 26 s |
+| 82, 73 | 53.8 s | 59, 44, 43 s |
+| 87, 65 | 92.3 s | 55, 57, 32 s |
+| 85, 88 | stopped after 105 s, with 61,220 paid | |
+
+In the last of these the machine's disk filled, and validators refused new transfers. Two runs at once then finished that file, in 133 s. The statement had 100,000 refunds, and no fare twice.
+An idle machine has still not been tried. Before the disk filled, shard 1 had changed its leader six times in two minutes, since "its clients keep turning to its followers". A batch on a starved machine can do that, and it was not traced.
