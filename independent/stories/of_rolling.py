@@ -114,26 +114,40 @@ def stops_with(due: int, name: str) -> Callable[[int | None, dict], bool]:
     return lambda code, answer: (code, answer.get("code")) == (due, name)
 
 
-def roll(network: Network) -> list:
-    """As docs/runbooks.md says. Returns what was unsafe."""
+def roll(network: Network, meanwhile: Callable[[], object] | None) -> list:
+    """Returns what was unsafe. Validators go first if there is something to do while only they are new."""
     network.must("admin pause")
     network.program = RIDGELINE
     for process in network.processes():
         if process.command[0] == network.options.old_program:
             process.command[0] = RIDGELINE
+    if meanwhile:
+        unsafe = restart_in_turn(network)
+        meanwhile()
     for service in network.archive, *network.gateways:
         service.signal(signal.SIGTERM)
         wait_for(lambda service=service: not service.runs(), 30)
         service.kill()
         service.start()
-    unsafe = [case for cases in restart_in_turn(network).values() for case in cases]
+    if not meanwhile:
+        unsafe = restart_in_turn(network)
     network.must("admin resume")
-    return unsafe
+    return [case for cases in unsafe.values() for case in cases]
 
 
 @story
 def rolled_upgrade(network: Network) -> tuple[bool, str]:
     """The last release is rolled and upgraded under load. Its gates go on, its plan settles, nothing is paid twice."""
+    return upgrade(network, archive_is_last=True)
+
+
+@story
+def rolled_archive_first(network: Network) -> tuple[bool, str]:
+    """The same, against the runbook's order: a new archive and new gateways serve old validators."""
+    return upgrade(network, archive_is_last=False)
+
+
+def upgrade(network: Network, archive_is_last: bool) -> tuple[bool, str]:
     if not network.options.old_sdk or not GATE.exists():
         raise Unfit("name the last release's sdk/typescript with --old-sdk, and run `make console` in both")
     start_old(network, 2)
@@ -154,9 +168,17 @@ def rolled_upgrade(network: Network) -> tuple[bool, str]:
     scheme.walk_away(90)
     until("the till has returned a fare under the old rules", lambda: scheme.gain("w90") == 0)
     scheme.walk_away(92)
+
+    def refund_by_the_old_program() -> None:
+        paid = network.must(f"pay --from w113 --to {SHOP} --amount 9")["id"]
+        scheme.expect("an old refund fails in the roll", f"{refund.replace(fare, paid)} a --amount 9", succeeds, old=True)
+
     began = time.time()
-    scheme.broken["P70 the roll"] = roll(network)
+    scheme.broken["P70 the roll"] = roll(network, refund_by_the_old_program if archive_is_last else None)
     rolled = time.time()
+    unarchived = f"{duplicate}-since-the-migration"
+    network.must(f"{unarchived} --allow-duplicate")
+    scheme.count(BUYER, "w115", 7)
     scheme.walk_away(94)
     scheme.is_upgrading = True
     network.must("admin upgrade --timeout 150")
@@ -171,8 +193,9 @@ def rolled_upgrade(network: Network) -> tuple[bool, str]:
             scheme.count(payer, "w115", 5)
     scheme.walk_away(96)
     scheme.expect("an old payout goes on, or has no clear code", RUN_WAGES, stops_with(6, "gap"), old=True)
-    scheme.expect("an old refund goes on", f"{refund} b --amount 50", stops_with(6, "archive-down"), old=True)
-    scheme.expect("an old command pays again, or has no clear code", duplicate, stops_with(1, "gap"), old=True)
+    scheme.expect("an old refund goes on", f"{refund} b --amount 50", stops_with(6, "behind"), old=True)
+    scheme.expect("an old command pays again what its database shows", duplicate, stops_with(1, "other"), old=True)
+    scheme.expect("an old command pays again, or has no clear code", unarchived, stops_with(1, "gap"), old=True)
     scheme.broken["an old back office has paid"] = [half] * (
         scheme.gain(EMPLOYER) != -half or scheme.gain("w114") != -150
     )

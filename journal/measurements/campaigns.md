@@ -139,3 +139,11 @@ Either rows should go ahead in a wider window, or the mix should give such seeds
 
 Seeds 401000000..401002000 on `1be4802c`: 1 of 2,000 failed. In seed 401001746 a hold closed with more to give back than its card had used (P11).
 Block time had left the card's day and come back. [The ledger was mended](../bugs/clocks/clocks-x10-a-hold-from-another-count.md).
+Seeds 411000000..411000300 then passed, with the seal that names a freeze. 213 of them denied a frozen account.
+
+**Two changed tests, read by someone who did not change them.**
+
+| Commit | Verdict |
+|---|---|
+| `665326df`, which lets a start pass over damaged files of changes | Looser than it had to be. Its count never fell, so a disk that was wiped or pruned kept its excuse. A file is now excused only while its flipped page is on the disk. Seed 1259 passes |
+| `142a3593`, which hires an added shard's rescuers early | As strict for crashes: the points begin at the rescue's order either way, with the same victims and the same end. There are 372 without reboots, and all pass. Hiring late took 9.1 to 10.5 s over 13 seeds, so its storm of 10 s passed by chance. It now takes 8.9 s. `rescues.rs` still hires late, without crashes |

@@ -42,3 +42,17 @@ These runs are in the `dev` profile, on a busy machine, with seed 580306.
 | as it was, twice | failed: the four fares of the gate without a till were not refunded. The second run kept its logs, in which the new gate asks for `give-back`. Gates had come to need that step after the last run above, and the story lacked it |
 | with that step of the changelog | passed: 87 old orders, 563 rides, and all 30 wallets exact |
 | the same, on the build from before that rule | failed, as it should: the old command paid the order of 7 again |
+
+## With the record and its index
+
+A migration now leaves the old SQLite file as it was, so the old programs read a database that no longer grows. These runs are in the `dev` profile, on a busy machine, with seed 789796.
+
+| The story | Verdict |
+|---|---|
+| as it was | could not be played: a walk-away's fares were not paid within 25 s. The record shows that the old gateway died of SIGHUP while it was paused, in the second in which the story's shell ended. The unknown run above had the same symptom |
+| as it was, in the foreground | failed on two codes, and no money was wrong. The old `refund` says `behind`, and not `archive-down`. The old `pay` finds the order in its database, and says "paid before", and not `gap` |
+| with those two codes, and a second order that is paid after the migration and must give `gap` | passed, as `rolled-archive-first`: 83 old orders, 736 rides, all 30 wallets exact |
+| the same, with the validators first, and an old `refund` once they are rolled | passed, as `rolled-upgrade`: 82 old orders, 760 rides, all 30 wallets exact |
+
+So the runbook was wrong to say that the old `refund` works until `admin upgrade`: it stops at the migration. The runbook now migrates last.
+Refunds then pause only from the migration to the switch, which is also the window of [keys-2](../bugs/clients/keys-2-an-older-command-with-a-stale-archive.md). And the whole roll can be undone, archives included.
