@@ -46,7 +46,7 @@ PARTS: dict[str, dict[str, Any]] = {
     "level": {"NICE": {"lab": 0}},
     "own": {"PLACES": {"lab": range(5), "gateway": range(5, 32), "val": range(5, 32)}},
     "parted": {"PLACES": {"lab": range(5), "gateway": range(5, 12), "val": range(12, 32)}},
-    "gates": {"gates": 1250},
+    "gates": {"gates": 1540},
     "less": {"rate": 50_000},
     "four": {"gateways": 4, "gates": 3000, "CORES": 4},
 }
@@ -190,7 +190,8 @@ def figures(report: dict[str, Any]) -> list[str]:
         f"us {cpu} sync {of(report.get('sync_ms'))} {lags}",
         f"busy {sum(it['machine'] for it in busy) / len(busy):.1f}"
         f" steal {sum(steals) / len(busy):.2f}/{max(steals):.1f}"
-        f" late {of(lab['late_ms'])} threads {lab['threads']} failovers {lab.get('failovers')}",
+        f" late {of(lab['late_ms'])} threads {lab['threads']} "
+        + " ".join(f"{it} {lab.get(it)}" for it in ("hedges", "failovers", "queued")),
     ]
 
 

@@ -198,6 +198,8 @@ pub struct GateFindings {
     /// How often a gate had to connect to its gateway again.
     pub reconnections: u64,
     pub failovers: u64,
+    pub hedges: u64,
+    pub queued: u64,
     pub unknown_because: BTreeMap<String, u64>,
 }
 

@@ -113,6 +113,10 @@ pub struct OwnPart {
     pub reconnections: u64,
     /// How often a gate went over to its spare gateway.
     pub failovers: u64,
+    /// How often one asked its spare as well, after a silence.
+    pub hedges: u64,
+    /// Riders who found every gate in use. More gates would have shortened their waits.
+    pub queued: u64,
 }
 
 /// Since the sample before.
@@ -173,6 +177,8 @@ impl Report {
             had_precedence: findings.gates.iter().all(|gate| gate.had_precedence),
             reconnections: findings.gates.iter().map(|gate| gate.reconnections).sum(),
             failovers: findings.gates.iter().map(|gate| gate.failovers).sum(),
+            hedges: findings.gates.iter().map(|gate| gate.hedges).sum(),
+            queued: findings.gates.iter().map(|gate| gate.queued).sum(),
             busiest_thread: ratio(findings.gates.iter().map(|gate| gate.offering_cpu_us).max().unwrap_or(0), span_us),
         };
         let void = [findings.void.clone(), verdict.void].concat();

@@ -6,14 +6,17 @@ use anyhow::{Context, Result, ensure};
 use client::gate::HedgeDelay;
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
+use futures_util::stream::{self, StreamExt, TryStreamExt};
+use protocol::ShardId;
 use rustix::io::Errno;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::OnceCell;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
@@ -27,6 +30,7 @@ const WARM_EVERY: Duration = Duration::from_secs(55);
 const RETURN_AFTER_MS: std::ops::Range<u64> = 5_000..15_000;
 /// A later answer does not bring a gate home.
 const WARMING_PATIENCE: Duration = Duration::from_secs(2);
+const WARMING_AT_ONCE: usize = 64;
 const HOME: usize = 0;
 
 /// What all the gates of a run have in common.
@@ -43,6 +47,7 @@ pub struct Front {
     /// Otherwise a gate connects to its spare only when it needs to.
     pub keeps_spares: bool,
     pub gates_made: AtomicUsize,
+    pub has_warmed_up: OnceCell<()>,
 }
 
 /// Of one thread's gates.
@@ -51,6 +56,8 @@ pub struct Troubles {
     pub broken_connections: AtomicU64,
     /// How often a spare answered in place of a gate's own gateway.
     pub failovers: AtomicU64,
+    pub hedges: AtomicU64,
+    pub queued: AtomicU64,
 }
 
 /// It serves one rider at a time.
@@ -113,7 +120,7 @@ impl Line {
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
-type Connection = BufReader<Box<dyn Stream>>;
+type Connection = Box<dyn Stream>;
 
 /// None if the gateway refused or broke the connection.
 type Answer = Option<(Connection, Reply)>;
@@ -129,6 +136,21 @@ pub struct Reply {
 }
 
 impl Front {
+    /// Has each gateway read each shard, so that it has its links before the first rider comes.
+    pub async fn warm_up(&self, shards: &[ShardId], patience: Duration) -> Result<()> {
+        let read = async |(gateway, shard)| {
+            let mut connection = self.connect(gateway).await.context("cannot connect to a gateway")?;
+            let line = format!("GET /v1/shards/{shard}/reading?wait_ms={}", patience.as_millis());
+            let reply = send_and_read(&mut connection, &self.request(0, (&line, "none", ""))).await?;
+            let said = String::from_utf8_lossy(&reply.body);
+            ensure!(reply.is_success, "shard {shard} does not answer before the load has begun: {said}");
+            Ok(())
+        };
+        let pairs = (0..self.addresses.len()).flat_map(|gateway| shards.iter().map(move |&shard| (gateway, shard)));
+        let warm_all = || stream::iter(pairs).map(Ok).try_for_each_concurrent(WARMING_AT_ONCE, read);
+        self.has_warmed_up.get_or_try_init(warm_all).await.copied()
+    }
+
     /// The `nth` of a thread of that site. Its spare is in another site, if there is one.
     pub async fn connect_gate(&self, site: usize, nth: usize) -> Result<Gate> {
         let number = self.gates_made.fetch_add(1, Ordering::Relaxed);
@@ -192,6 +214,7 @@ impl Front {
         {
             early = Some(answer);
         }
+        troubles.hedges.fetch_add(early.is_none().into(), Ordering::Relaxed);
         let (mut from, answer, other) = match early {
             Some(answer) => (first, answer?, None),
             None => match select(own, ask(&mut gate.lines[second], &request)).await {
@@ -265,10 +288,10 @@ impl Front {
     async fn connect(&self, gateway: usize) -> io::Result<Connection> {
         let stream = TcpStream::connect(&self.addresses[gateway]).await?;
         stream.set_nodelay(true)?;
-        Ok(BufReader::new(match &self.tls {
+        Ok(match &self.tls {
             Some(tls) => Box::new(tls.connect(SERVER_NAME.try_into().expect("it is a name"), stream).await?),
             None => Box::new(stream),
-        }))
+        })
     }
 
     /// The gateways of a gate's own site are no distance from it.
@@ -286,23 +309,31 @@ impl Front {
 async fn send_and_read(connection: &mut Connection, request: &str) -> io::Result<Reply> {
     connection.write_all(request.as_bytes()).await?;
     connection.flush().await?;
-    let (mut line, mut status, mut length, mut retry_after) = (String::new(), 0, 0, None);
-    let number = |text: &str| text.split_whitespace().next().unwrap_or_default().parse().map_err(io::Error::other);
-    while line != "\r\n" {
-        line.clear();
-        if connection.read_line(&mut line).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        match line.split_once(' ') {
-            Some(("HTTP/1.1", given)) => status = number(given)?,
-            Some(("content-length:", given)) => length = number(given)?,
-            Some(("retry-after:", given)) => retry_after = Some(Duration::from_secs(number(given)?)),
-            _ => {}
+    let mut bytes = Vec::with_capacity(4096);
+    while connection.read_buf(&mut bytes).await? > 0 {
+        if let Some(reply) = take_reply(&mut bytes).map_err(io::Error::other)? {
+            return Ok(reply);
         }
     }
-    let mut body = vec![0; length as usize];
-    connection.read_exact(&mut body).await?;
-    Ok(Reply { is_success: status == 200, is_good_news: false, is_unknown: status == 504, retry_after, body })
+    Err(io::ErrorKind::UnexpectedEof.into())
+}
+
+/// None until all of it has come.
+fn take_reply(bytes: &mut Vec<u8>) -> Result<Option<Reply>, httparse::Error> {
+    let mut headers = [httparse::EMPTY_HEADER; 16];
+    let mut head = httparse::Response::new(&mut headers);
+    let httparse::Status::Complete(start) = head.parse(bytes)? else { return Ok(None) };
+    let number = |name: &str| {
+        let header = head.headers.iter().find(|it| it.name.eq_ignore_ascii_case(name))?;
+        str::from_utf8(header.value).ok()?.parse::<u64>().ok()
+    };
+    if ((bytes.len() - start) as u64) < number("content-length").unwrap_or(0) {
+        return Ok(None);
+    }
+    let (is_success, is_unknown) = (head.code == Some(200), head.code == Some(504));
+    let retry_after = number("retry-after").map(Duration::from_secs);
+    bytes.drain(..start);
+    Ok(Some(Reply { is_success, is_good_news: false, is_unknown, retry_after, body: std::mem::take(bytes) }))
 }
 
 #[cfg(test)]
@@ -356,7 +387,7 @@ mod tests {
                         let _ = far.write_all(b"HTTP/1.1 200\r\n\r\n").await;
                     }
                 });
-                Line { gateway, connection: Some(BufReader::new(Box::new(near))), draining: None }
+                Line { gateway, connection: Some(Box::new(near)), draining: None }
             });
             let delay = Some(HedgeDelay::new(HedgeDelay::LEAST));
             let mut gate = Gate { number: 0, site: 0, lines, current: HOME, warm_at: Instant::now(), delay };

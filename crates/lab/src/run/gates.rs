@@ -116,11 +116,11 @@ impl Gates<'_> {
         mut start: watch::Receiver<Option<Clock>>,
     ) -> Result<GateFindings> {
         runtime()?.block_on(async {
-            let client = self.access.client_in(site, self.verify_each);
             let readers = self.readers(taps);
-            warm_up(&client, taps.iter().map(|tap| tap.shard).collect()).await?;
             let (way, mut results) = match &self.front {
                 Some((front, gates)) => {
+                    let shards = Vec::from_iter(self.access.genesis.directory.shards());
+                    front.warm_up(&shards, WARM_UP_PATIENCE / 2).await?;
                     let manner = Manner {
                         front: front.clone(),
                         site,
@@ -133,6 +133,8 @@ impl Gates<'_> {
                     (Way::Gateways(opened.0), opened.1)
                 }
                 None => {
+                    let client = self.access.client_in(site, self.verify_each);
+                    warm_up(&client, taps.iter().map(|tap| tap.shard).collect()).await?;
                     let (lane, results) = client.lane();
                     (Way::Direct(lane), results)
                 }
@@ -175,7 +177,7 @@ impl Gates<'_> {
             }
             gate.findings.cpu_us = (thread_cpu() - cpu_before).as_micros() as u64;
             if let Way::Gateways(connections) = &gate.way {
-                (gate.findings.reconnections, gate.findings.failovers) = connections.verdict()?;
+                connections.report(&mut gate.findings)?;
                 let is_excused = gate.findings.reconnections == 0 || self.expects_faults;
                 anyhow::ensure!(is_excused, "a gateway failed a gate: it closed the connection, in a run without faults");
             }

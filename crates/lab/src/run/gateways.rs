@@ -25,8 +25,8 @@ const CORES: &str = "RIDGELINE_GATEWAY_CORES";
 const TOKENS_FILE: &str = "tokens.json";
 /// Below the ports that the system gives to connections, so that a gateway finds its own free when it starts again.
 const FIRST_PORT: u16 = 8000;
-/// What the lab has open besides its gates' connections, with 16 shards.
-const OTHER_FILES: u64 = 3000;
+/// What the lab has open besides its gates' connections, with 48 shards.
+const OTHER_FILES: u64 = 1500;
 
 /// None, until they are started.
 #[derive(Default)]

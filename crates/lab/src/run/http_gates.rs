@@ -3,6 +3,7 @@
 
 use super::front::{Front, Gate, Troubles};
 use super::lock;
+use crate::report::GateFindings;
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use borsh::BorshDeserialize;
@@ -10,7 +11,8 @@ use client::{Done, Operation, Payment, Read, Subject, Submission, Unknown};
 use foldhash::HashSet;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use protocol::{
-    Check, Committees, Genesis, Invalid, NetworkId, OperationReceipt, Reading, Receipt, Verifier, Zip215, codec,
+    Check, Committees, Genesis, Invalid, NetworkId, OperationReceipt, Reading, Receipt, ShardId, Verifier, Zip215,
+    codec,
 };
 use serde::Deserialize;
 use std::collections::VecDeque;
@@ -84,14 +86,15 @@ impl Connections {
         });
     }
 
-    /// Returns how many connections broke or were refused, and how often a gate went over to its spare gateway.
-    pub fn verdict(&self) -> Result<(u64, u64)> {
-        let Troubles { broken_connections, failovers } = &*self.troubles;
-        let failure = lock(&self.failure).take().map(|why| why.context("a gateway failed a gate"));
-        failure.map_or(Ok((broken_connections.load(Ordering::Relaxed), failovers.load(Ordering::Relaxed))), Err)
+    pub fn report(&self, findings: &mut GateFindings) -> Result<()> {
+        let Troubles { broken_connections, failovers, hedges, queued } = &*self.troubles;
+        [findings.reconnections, findings.failovers, findings.hedges, findings.queued] =
+            [broken_connections, failovers, hedges, queued].map(|it| it.load(Ordering::Relaxed));
+        lock(&self.failure).take().map_or(Ok(()), |why| Err(why.context("a gateway failed a gate")))
     }
 
     async fn queue_and_tap(&self, operation: &Operation, deadline: Instant) -> Result<Done> {
+        self.troubles.queued.fetch_add((self.turns.available_permits() == 0).into(), Ordering::Relaxed);
         let Ok(_turn) = timeout_at(deadline.min(Instant::now() + self.manner.walk_away), self.turns.acquire()).await
         else {
             return Ok(operation.unanswered(Unknown::TimedOut));
@@ -141,52 +144,55 @@ impl Connections {
 
     /// None if the committee that signed the answer cannot be had just now.
     async fn verify(&self, gate: &mut Gate, operation: &Operation, answer: &Answer) -> Result<Option<Done>> {
-        if let Operation::Submit(signed) = operation {
-            if let Err(invalid) = signed.operation.check_form(self.network) {
-                ensure!(answer.outcome == "invalid", "an invalid operation got {answer:?}");
-                return Ok(Some(Done::Submit(Submission::Invalid(invalid))));
-            }
-            let receipt: OperationReceipt =
-                answer.receipt.decode().with_context(|| format!("no receipt in {answer:?}"))?;
-            ensure!(receipt.operation == signed.operation, "it sent the receipt of another operation");
-            let receipt = self.by_committees(gate, |known| receipt.clone().verify(known, &self.verifier)).await?;
-            return Ok(receipt.map(|receipt| Done::Submit(receipt.into())));
-        }
-        let Operation::Pay(signed) = operation else {
-            let reading: Reading = answer.reading.decode().with_context(|| format!("no reading in {answer:?}"))?;
-            let token = answer.read_token.parse()?;
-            let reading = self.by_committees(gate, |known| reading.clone().verify(known, &self.verifier)).await?;
-            return Ok(reading.map(|reading| Done::Read(Ok(Box::new(Read { reading, token })))));
-        };
-        if let Err(invalid) = signed.transfer.check_form(self.network) {
-            ensure!(answer.outcome == "invalid", "an invalid transfer got {answer:?}");
-            return Ok(Some(Done::Pay(Payment::Invalid(invalid))));
-        }
-        let receipt: Receipt = answer.receipt.decode().with_context(|| format!("no receipt in {answer:?}"))?;
-        ensure!(receipt.transfer == signed.transfer, "it sent the receipt of another transfer");
-        let receipt = self.by_committees(gate, |known| receipt.clone().verify(known, &self.verifier)).await?;
-        Ok(receipt.map(|receipt| Done::Pay(receipt.into())))
-    }
-
-    /// M5: follows a shard's successions for as long as `verify` lacks its committee and the gateway has more.
-    async fn by_committees<T>(
-        &self,
-        gate: &mut Gate,
-        verify: impl Fn(&Committees) -> Result<T, Invalid>,
-    ) -> Result<Option<T>> {
         loop {
-            let verdict = verify(&lock(&self.committees));
+            let verdict = self.judge(operation, answer).with_context(|| format!("it answered {answer:?}"))?;
             let Err(Invalid::UnknownCommittee(shard, _)) = verdict else { return Ok(Some(verdict?)) };
-            let known = lock(&self.committees).latest_epoch(shard);
-            let request = format!("GET /v1/shards/{shard}/committees?after={}", known.0);
-            let page = self.exchange(gate, (&request, "none", ""), MAX_WAIT).await?.unwrap_or_default();
-            if page.introductions.is_empty() {
+            if !Box::pin(self.follow(gate, shard)).await? {
                 return Ok(None);
             }
-            for introduction in page.introductions {
-                lock(&self.committees).admit(&introduction.decode()?, &Zip215)?;
+        }
+    }
+
+    fn judge(&self, operation: &Operation, answer: &Answer) -> Result<Result<Done, Invalid>> {
+        let (known, verifier) = (&*lock(&self.committees), &self.verifier);
+        let refused = |done| {
+            ensure!(answer.outcome == "invalid", "what it was sent is invalid");
+            Ok(Ok(done))
+        };
+        match operation {
+            Operation::Pay(signed) => {
+                if let Err(invalid) = signed.transfer.check_form(self.network) {
+                    return refused(Done::Pay(Payment::Invalid(invalid)));
+                }
+                let receipt: Receipt = answer.receipt.decode().context("no receipt")?;
+                ensure!(receipt.transfer == signed.transfer, "it sent the receipt of another transfer");
+                Ok(receipt.verify(known, verifier).map(|it| Done::Pay(it.into())))
+            }
+            Operation::Submit(signed) => {
+                if let Err(invalid) = signed.operation.check_form(self.network) {
+                    return refused(Done::Submit(Submission::Invalid(invalid)));
+                }
+                let receipt: OperationReceipt = answer.receipt.decode().context("no receipt")?;
+                ensure!(receipt.operation == signed.operation, "it sent the receipt of another operation");
+                Ok(receipt.verify(known, verifier).map(|it| Done::Submit(it.into())))
+            }
+            _ => {
+                let reading: Reading = answer.reading.decode().context("no reading")?;
+                let token = answer.read_token.parse()?;
+                Ok(reading.verify(known, verifier).map(|reading| Done::Read(Ok(Box::new(Read { reading, token })))))
             }
         }
+    }
+
+    /// M5: learns the shard's next committees. Says whether the gateway had any.
+    async fn follow(&self, gate: &mut Gate, shard: ShardId) -> Result<bool> {
+        let known = lock(&self.committees).latest_epoch(shard);
+        let request = format!("GET /v1/shards/{shard}/committees?after={}", known.0);
+        let page = self.exchange(gate, (&request, "none", ""), MAX_WAIT).await?.unwrap_or_default();
+        for introduction in &page.introductions {
+            lock(&self.committees).admit(&introduction.decode()?, &Zip215)?;
+        }
+        Ok(!page.introductions.is_empty())
     }
 
     /// None if no gateway could be reached.
@@ -268,6 +274,7 @@ mod tests {
             let (tag, done) = results.recv().await.unwrap();
             assert_eq!((tag, crate::answers::unknown(&done)), (rider, Some(Unknown::TimedOut)));
         }
+        assert_eq!(gates.troubles.queued.load(Ordering::Relaxed), 1);
     }
 
     #[tokio::test]
@@ -294,7 +301,9 @@ mod tests {
         gates.start(7, Operation::Pay(fixtures::transfer(0, 1, 0, 0)), MAX_WAIT);
 
         assert!(matches!(results.recv().await, Some((7, Done::Pay(Payment::Invalid(Invalid::ZeroAmount))))));
-        assert_eq!(gates.verdict().unwrap(), (1, 0));
+        let mut findings = GateFindings::default();
+        gates.report(&mut findings).unwrap();
+        assert_eq!((findings.reconnections, findings.failovers), (1, 0));
         let bodies = gateway.join().unwrap();
         assert!(bodies.len() == 3 && bodies.iter().all(|body| *body == bodies[0] && body.contains("bytes")));
     }
