@@ -47,6 +47,7 @@ PARTS: dict[str, dict[str, Any]] = {
     "own": {"PLACES": {"lab": range(5), "gateway": range(5, 32), "val": range(5, 32)}},
     "parted": {"PLACES": {"lab": range(5), "gateway": range(5, 12), "val": range(12, 32)}},
     "gates": {"gates": 1540},
+    "threads8": {"threads": 8},
     "less": {"rate": 50_000},
     "four": {"gateways": 4, "gates": 3000, "CORES": 4},
 }
@@ -171,7 +172,7 @@ def waits(requests: Path, from_s: int) -> list[str]:
         f" out {spread(outward)} blocks {apart_ms:.0f} ms",
         *(
             f"p{share * 100:.0f} " + " ".join(spread(seconds[it], (share,)) for it in sorted(seconds))
-            for share in (0.5, 0.99)
+            for share in (0.5, 0.99, 1)
         ),
     ]
 
