@@ -4,7 +4,6 @@ import { base64 } from "@scure/base";
 import { Absent, Answer } from "./answer.js";
 import type { Hex } from "./borsh.js";
 import { ensure, Invalid, type Reason, Unknown } from "./errors.js";
-import { builtin } from "./node.js";
 import { Spares } from "./spares.js";
 import {
   describe,
@@ -256,11 +255,6 @@ export class Gateway {
     private readonly deadline: number,
     private readonly signal?: AbortSignal,
   ) {}
-
-  /** Node then checks a certificate sooner on this thread than it could hand it to others. */
-  get isForOneRider(): boolean {
-    return Boolean(builtin && this.options.staysConnected);
-  }
 
   /** What is left of the attempt's. */
   get patience(): Patience {

@@ -1,6 +1,7 @@
 // M6: one signature rule everywhere, ZIP-215. The platform's Ed25519 is ten times as fast as JavaScript's, but stricter:
 // what it accepts, ZIP-215 accepts. So its yes is taken, and the library judges all else (journal/decisions/typescript-sdk.md).
 
+import type { KeyObject } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { abytes, bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad } from "@scure/base";
@@ -73,7 +74,8 @@ export function verifySignature(key: Hex, digest: Hex, signature: Hex): void {
 /** Does the work of `verifySignature` on another thread, if it can. It refuses nothing. */
 export function prepareSignature(key: Hex, digest: Hex, signature: Hex): Promise<unknown> {
   const finding = findingOf(key, digest, signature);
-  finding.ahead ??= webCryptoAccepts(key, digest, signature).then((isGood) => (finding.isGood ||= isGood));
+  const accepts = native ? nodesPoolAccepts : webCryptoAccepts;
+  finding.ahead ??= accepts(key, digest, signature).then((isGood) => (finding.isGood ||= isGood));
   return finding.ahead;
 }
 
@@ -84,6 +86,14 @@ export function nodeAccepts(key: Hex, digest: Hex, signature: Hex): boolean {
   } catch {
     return false;
   }
+}
+
+/** WebCrypto has the same threads, but takes a rider a millisecond more to reach them. */
+export function nodesPoolAccepts(key: Hex, digest: Hex, signature: Hex): Promise<boolean> {
+  return new Promise<boolean>((done) => {
+    const known = nativeKey(key) as KeyObject;
+    native?.verify(null, hexToBytes(digest), known, hexToBytes(signature), (error, isGood) => done(!error && isGood));
+  }).catch(() => false);
 }
 
 export async function webCryptoAccepts(key: Hex, digest: Hex, signature: Hex): Promise<boolean> {

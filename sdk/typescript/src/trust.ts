@@ -147,7 +147,7 @@ export class Trust {
     await this.#maySpeakFor(header, bucketOf(accountOf(receipt)), gateway);
     await this.#noting(async () => {
       await this.meetSigners(header, gateway);
-      if (!gateway.isForOneRider) await this.#committees.prepare(receipt.anchor.certified);
+      await this.#committees.prepare(receipt.anchor.certified);
       this.verifyReceipt(receipt);
       ensure(isOld || !this.#isSuperseded(header), "RetiredKeys");
     });

@@ -1,6 +1,12 @@
 // The signatures on which implementations of Ed25519 differ. This runs in Node, and in a browser.
 
-import { nodeAccepts, prepareSignature, verifySignature, webCryptoAccepts } from "../src/signature.js";
+import {
+  nodeAccepts,
+  nodesPoolAccepts,
+  prepareSignature,
+  verifySignature,
+  webCryptoAccepts,
+} from "../src/signature.js";
 
 export type Case = Record<"key" | "message" | "signature" | "verdict", string>;
 
@@ -29,7 +35,8 @@ export async function putToTheTest(cases: Case[]) {
         () => true,
         () => false,
       );
-    if ((node || webCrypto) && it.verdict !== "ok") found.wronglyAccepted.push(it);
+    if ((node || webCrypto || (await nodesPoolAccepts(...signed))) && it.verdict !== "ok")
+      found.wronglyAccepted.push(it);
     if (sdk !== (it.verdict === "ok")) found.misjudged.push(it);
     found.accepted.node += Number(node);
     found.accepted.webCrypto += Number(webCrypto);

@@ -1,7 +1,7 @@
 // A fare gate that opens on a verified receipt, or has the fare refunded. Comments cite the rules of docs/gates.md.
 
 import { equalBytes } from "@noble/curves/utils.js";
-import { type Address, parseAddress } from "../account.js";
+import { type Address, addressOf, keyOf, parseAddress } from "../account.js";
 import { isTurnedAway } from "../answer.js";
 import type { Hex } from "../borsh.js";
 import type { Client } from "../client.js";
@@ -66,14 +66,18 @@ export class BaseGate {
         throw new TypeError("this gate makes holds, so it needs the card's account and authorization");
       }
       // It names a file, and the card chooses it.
-      const key = parseAddress(("authorization" in card ? card.signer : card).address);
+      const key = addressOf(keyOf(("authorization" in card ? card.signer : card).address));
       const [payer, obstacle] = [pinned(card, key), await this.#prepare()];
       if (obstacle) return obstacle;
       const kept = await this.#state.liveFaresOf(key, terms.now());
       const earlier = kept.find(({ fare }) => isSameRide(fare, client.genesis.network, terms, payer, price));
       const lifetimeMs = earlier && LONG_EXPIRED_MS - terms.now();
       const signed = await signFare(client, terms, payer, { amount: price, lifetimeMs });
-      if (!isWellSigned(signed)) return "invalid";
+      if (!isWellSigned(signed)) {
+        // Only now, since it is slow and a true signature shows that somebody holds the key.
+        parseAddress(key);
+        return "invalid";
+      }
       const signedAt = performance.now();
       const { path, fare } = earlier ?? (await this.#state.keep(signed));
       const answer = await this.ask(fare);
