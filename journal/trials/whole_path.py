@@ -48,6 +48,7 @@ PARTS: dict[str, dict[str, Any]] = {
     "parted": {"PLACES": {"lab": range(5), "gateway": range(5, 12), "val": range(12, 32)}},
     "gates": {"gates": 1540},
     "threads8": {"threads": 8},
+    "fuller": {"rate": 8000, "gates": 800},
     "less": {"rate": 50_000},
     "four": {"gateways": 4, "gates": 3000, "CORES": 4},
 }
@@ -187,7 +188,8 @@ def figures(report: dict[str, Any]) -> list[str]:
     steals = [it["steal"] for it in busy]
     return [
         f"{report['verdict']} wait {of(report['wait_ms'])} unknown {pays['unknown']}/{pays['offered']}"
-        f" fast {pays['fast_share']:.2f} views {report['view_changes']} {str(report['void'] or '')[:200]}",
+        f" fast {pays['fast_share']:.2f} views {report['view_changes']} {str(report['void'] or '')[:200]}"
+        + " ".join(f"{why[:30]}: {count}" for why, count in report["unknown_because"].items()),
         f"us {cpu} sync {of(report.get('sync_ms'))} {lags}",
         f"busy {sum(it['machine'] for it in busy) / len(busy):.1f}"
         f" steal {sum(steals) / len(busy):.2f}/{max(steals):.1f}"

@@ -19,7 +19,7 @@ export class Spares {
   readonly #isWell: boolean[];
   /** For each gateway, how many fares it has yet to answer. */
   readonly #owed: number[];
-  /** Of silence, before the next gateway is asked as well. It doubles whenever it runs out, and takes eleven requests to halve. */
+  /** Of silence, before the next gateway is asked as well. It is twice the longest that has been borne lately. */
   #delayMs = LEAST_DELAY_MS;
 
   constructor(count: number) {
@@ -34,6 +34,10 @@ export class Spares {
 
   #ease(): void {
     this.#delayMs = Math.max(LEAST_DELAY_MS, (this.#delayMs * 15) / 16);
+  }
+
+  #hasBorne(silenceMs: number): void {
+    this.#delayMs = Math.max(this.#delayMs, 2 * Math.min(this.#delayMs, silenceMs));
   }
 
   /**
@@ -54,14 +58,20 @@ export class Spares {
       };
       const start = (place: number) => {
         const nth = waiting.splice(place, 1)[0] as number;
+        let silentSince = waiting.length > 0 ? performance.now() : undefined;
+        const endSilence = () => {
+          if (silentSince !== undefined) this.#hasBorne(performance.now() - silentSince);
+          silentSince = undefined;
+          clearTimeout(timer);
+        };
         const late = () => {
+          endSilence();
           if (!mayGoOn()) return;
           this.#isWell[nth] = false;
-          this.#delayMs *= 2;
           hedge();
         };
         const failed = (isLast: boolean) => {
-          clearTimeout(timer);
+          endSilence();
           this.#isWell[nth] = false;
           isOver ||= isLast;
           if (mayGoOn()) start(0);
@@ -70,7 +80,7 @@ export class Spares {
           // What comes after the end is no news: a gateway that wakes answers an old fare of each of its gates.
           if (!isOver) this.#isWell[nth] = true;
           isOver = true;
-          clearTimeout(timer);
+          endSilence();
           succeed(result);
         };
         const lost = (error: unknown) => {

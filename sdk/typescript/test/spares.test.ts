@@ -60,7 +60,8 @@ test("a gate goes home when it has asked for news, within 15 s, and not on a lat
 
 for (const { name, apart_ms, taps, hedges, last_within_ms } of CASES.hedges) {
   test(name, async (t) => {
-    t.mock.timers.enable({ apis: ["setTimeout"] });
+    t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+    t.mock.method(performance, "now", () => Date.now());
     const [spares, owed] = [new Spares(2), new Set<number>()];
     let [copies, tookMs] = [0, 0];
     const pass10Ms = async () => {

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-/// It doubles whenever it runs out, and takes eleven requests to halve. So however slow the gateways are, a gate hedges one
-/// fare in eleven, and one more for each doubling of their wait. See `journal/decisions/hedges-at-the-gate.md`.
+/// Twice the longest silence that the gate has borne lately. So it doubles whenever it runs out, and takes eleven requests to
+/// halve. Gateways that are slow get a hedge for each doubling of their wait, and at worst one fare in eleven besides. See
+/// `journal/decisions/hedges-at-the-gate.md`.
 #[derive(Clone, Copy, Debug)]
 pub struct HedgeDelay {
     least: Duration,
@@ -27,7 +28,8 @@ impl HedgeDelay {
         self.now = self.least.max(self.now * 15 / 16);
     }
 
-    pub fn has_run_out(&mut self) {
-        self.now *= 2;
+    /// When a fare is answered, or the delay has run out.
+    pub fn has_borne(&mut self, silence: Duration) {
+        self.now = self.now.max(2 * self.now.min(silence));
     }
 }

@@ -204,7 +204,9 @@ impl Front {
         let mut early = match &mut gate.delay {
             Some(delay) => {
                 delay.ease();
-                timeout(delay.get(), &mut own).await.inspect_err(|_| delay.has_run_out()).ok()
+                let (since, early) = (Instant::now(), timeout(delay.get(), &mut own).await);
+                delay.has_borne(since.elapsed());
+                early.ok()
             }
             None => Some(own.as_mut().await),
         };

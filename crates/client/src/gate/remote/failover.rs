@@ -81,8 +81,10 @@ impl Gateways {
         // The latest to be asked, until it is late.
         let mut awaited = Some(start(waiting.remove(0)));
         while !waiting.is_empty() {
-            let silence = if awaited.is_some() { self.delay().get() } else { LOOK_EVERY };
-            let failure = match told.recv_timeout(silence) {
+            let (since, longest) = (Instant::now(), if awaited.is_some() { self.delay().get() } else { LOOK_EVERY });
+            let ended = told.recv_timeout(longest);
+            self.delay().has_borne(longest.min(since.elapsed()));
+            let failure = match ended {
                 Ok(Ok(won)) => return Ok(won),
                 ended => ended.ok().and_then(Result::err),
             };
@@ -93,7 +95,6 @@ impl Gateways {
             }
             if let Some(late) = awaited.filter(|_| !has_failed) {
                 late.is_well.store(false, Relaxed);
-                self.delay().has_run_out();
             }
             let next = waiting.iter().position(|it| has_failed || it.answers_owed.load(Relaxed) == 0);
             awaited = next.map(|it| start(waiting.remove(it)));
