@@ -41,4 +41,21 @@ The aim was one sync and 5 ms over a bare request. The Rust gate takes 0.4 to 3.
 We guessed that V8 had not compiled the code yet. But 200 earlier taps took only 1 ms off. After 30 s the caches are cold, whatever was compiled.
 Checking the signatures on the gate's own thread, in place of WebCrypto's, gained about 1 ms, which was not timed apart from the change to the card.
 
+### A second try gained under a millisecond
+
+Hooks in the process timed 16 taps of each variant, 9 s apart, without the sync and the wait for the answer. Each row has the changes above it. Medians, in ms:
+
+| | The demo card derives its key | Until the sync | Until it is sent | Reading | Verifying | All | |
+|---|---|---|---|---|---|---|---|
+| before | 1.16 | 1.5 | 1.2 | 1.0 | 1.9 | 6.7 to 6.8 | |
+| the card's address is checked only if its signature fails | 1.16 | 1.2 | 1.1 | 1.0 | 1.8 | 6.4 (one run) | kept |
+| `crypto.verify` with a callback, on Node's four threads | 1.15 | 1.2 | 1.1 | 1.0 | 1.2 to 1.3 | 5.7 to 6.0 | kept |
+| a whole answer is read without an iterator | 1.17 | 1.2 | 1.2 | 0.8 | 1.3 | 5.6 (one run) | the next request might find the connection not yet free, and dial |
+| hexadecimal and base64 by `Buffer` | 1.15 | 1.2 | 1.1 | 0.8 | 1.3 | 5.4 (one run) | it takes bad input too |
+
+`front_bench taps`, with a tap every 30 s, has 6.5 beyond a sync and a bare request, against 6.8 before and 1.7 in Rust. That is one run of 18 taps each, on a busy host, and the blocks' timing moves it by about 1.
+
+**So the target is still missed.** By the hooks, the gate's own part is 4.6 to 4.9 ms. The rest is OpenSSL 3 parsing the demo card's key as PKCS #8, which a real gate never does. Node 20 would import it as a JWK with any public key, but Node 26 refuses a wrong one.
+What is left is spread thinly: Node's HTTP client is about 1 ms, and no other part is over 0.3.
+
 A gate learns that a gateway has closed its connection only at its next request. So within a minute of a gateway's restart, a tap may pay for a handshake.

@@ -7,7 +7,7 @@ A gate cannot tell a dead gateway from a slow network by one fare. So its first 
 
 ## Options
 
-Only the last was built. The others fell to arithmetic.
+Only the last two were built. The others fell to arithmetic.
 
 | Rule | Hedged while all is slow | Why not |
 |---|---|---|
@@ -15,17 +15,19 @@ Only the last was built. The others fell to arithmetic.
 | Hedge only after a quick fare | none, but 25% when half of the fares are slow | one change of leader leaves the next rider without a hedge |
 | Hedge when a fare is slower than the last nine | 10%, if the waits are steady | while a queue grows each fare is the slowest yet, and that is just when it matters |
 | The gateway says at once that it has the fare | none | a starved gateway cannot say so in time, and one may die after it has |
-| **The delay doubles whenever it runs out, and loses a sixteenth with each request** | 9%, and one more for each doubling of the wait | |
+| The delay doubles whenever it runs out, and loses a sixteenth with each request | 9%, and one more for each doubling of the wait | it goes on probing. Under noise 17% of fares were hedged, and most gates ended up on a far spare by chance |
+| **The delay is twice the longest silence that was borne lately, and loses a sixteenth with each request** | one for each doubling of the wait, and then none | |
 
-It is one number, and its bound holds for any waits: each hedge doubles it, it takes 10.7 requests to halve, and it can run out only while it is shorter than a fare's wait.
-A gate always has a hedge, if a later one. After one slow fare the delay is 281 ms, which leaves a far spare 200. The requests for news shorten it too, so a gate with few riders forgets a bad minute within ten.
+It is one number, and has a bound for any waits: each hedge doubles it, it takes 10.7 requests to halve, and it can run out only while it is shorter than a fare's wait.
+A silence ends with an answer or a hedge, so a fare that waited for a new leader only doubles it. After one such fare the delay is 281 ms, which leaves a far spare 200.
+A gate always has a hedge, if a later one. The requests for news shorten the delay too, so a gate with few riders forgets a bad minute in about a quarter of an hour.
 
 Two more things made load:
 
 - **A hedge waits until its gateway has answered the gate's earlier fare.** So it never opens a second connection. It waits, and is not dropped, since the first gateway may really be dead.
 - **A fare that has used up its patience goes to no other gateway.** A 504 at the deadline counted as a failure, after which the next is asked at once. That would have doubled the load again, once the delay had outgrown the patience.
 
-**The price.** A gate that has just waited over 300 ms, and over 150 before that, hedges after about 500. If its gateway dies within its next six fares or so, one rider waits over 500 ms.
+**The price.** A gate has its receipt within 500 ms of a gateway's death only while its recent fares have taken under about 170 ms, or just one has taken longer. After a bad spell it needs up to 30 fares to be back at 150.
 
 ## Figures
 
