@@ -35,7 +35,27 @@ Two more things made load:
 
 | | p50 | p99 | Longest | Gateways' cores for accepting and handshakes; for fares | The lab's µs a fare |
 |---|---|---|---|---|---|
-| before | 425 | 1,305 | 1,596 | 0.5; 0.5 | 394 |
-| after | 91 | 258 | 337 | too little to list; 0.6 | 75 |
+| no rule | 425 | 1,305 | 1,596 | 0.5; 0.5 | 394 |
+| the first rule | 91 | 258 | 337 | too little to list; 0.6 | 75 |
+
+At full size, on 32 virtual EPYC cores, with `--profile measure` and four cores a gateway. Three runs each, of `deployed+short+noise+cores4` and its `unhedged`. Steal was 0.5 or less. The first rule ran on another machine than the other two rows.
+
+| Under noise | p50 | p99 | Given up, of 240,081 | Hedges | Changes of view |
+|---|---|---|---|---|---|
+| no rule (one earlier run, of a release build) | 5,600 | never | 68,496 | | 32 |
+| the first rule | 1,813 to 3,121 | never | 3,251; 3,933; 3,567 | 39,000 to 43,000 | 19 to 27 |
+| the second | 1,035 to 2,030 | 1,926; 3,469; never | 1,717; 1,015; 4,053 | 21,000 to 28,000 | 11 to 36 |
+| no hedges | 437 to 790 | 992; 2,059; never | 742; 2,911; 1,946 | 0 | 2 |
+
+**Fares are still given up, with hedges or without.** In the last two rows each was refused as `busy`. That machine is beyond its capacity, and most riders queued for a gate.
+Hedges still more than double the median there. Each gate sends about three while its delay climbs to the wait, and these runs have only 30 fares a gate. One hedge in four wins by chance, which parks its gate on a far spare for up to 15 s.
+A hedge may also cost more than a fare, since the spare's session asks the leader for one receipt and may turn to the followers. That was not measured. A spare that knew a hedge for one, and refused it while it is slow itself, could end those too.
+
+| `deployed+lost+cores4` | Steal | p99 | Longest at the loss | Longest at the return | Given up |
+|---|---|---|---|---|---|
+| the first rule | 4.2; 0.1; 1.5 | 203; 124; 150 | 336; 371; 301 | 489; 295; 360 | 0 |
+| the second | 1.4; 1.3; 1.1 | 133; 129; 136 | 330; 334; 320 | 357; 328; 313 | 0 |
+
+The slow second at the return is probably the validators': they come back at once, and the gates over the next 15 s.
 
 **Tests.** The `hedges` of `cases.json`, on a virtual clock, in the lab and in TypeScript. The Rust gate has real threads, so `failover.rs` holds its answers back by hand.
