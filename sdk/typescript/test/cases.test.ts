@@ -299,6 +299,13 @@ describe("the SDK's gate", { concurrency: true }, () => {
       assert.throws(() => open(context, { refunds: service, refundsBearer }), /service alone/);
   });
 
+  test("does not start with more payees than a hold can have", (context) => {
+    const otherPayees = Array.from({ length: 8 }, (_, nth) => station.wallet(nth).address);
+    const hold = { key: station.merchant, otherPayees, lastsMs: 3_600_000 };
+    assert.throws(() => open(context, { hold, till: station.till }), /up to 8 payees/);
+    open(context, { hold: { ...hold, otherPayees: otherPayees.slice(1) }, till: station.till });
+  });
+
   for (const by of ["refunds", "till"]) {
     test(`has its ${by} release a hold that opened nothing`, async (context) => {
       const [{ client, till }, owner, key] = [station, station.wallet(wallets++), new sdk.Wallet(sdk.Wallet.newSeed())];

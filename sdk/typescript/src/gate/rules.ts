@@ -7,6 +7,7 @@ import type { Hex } from "../borsh.js";
 import type { Client } from "../client.js";
 import { Unknown } from "../errors.js";
 import { parseId } from "../hash.js";
+import { MAX_LEGS } from "../operation.js";
 import type { Payment, Submission } from "../outcome.js";
 import type { AnyReceipt } from "../receipt.js";
 import { idOf, type Transaction } from "../transaction.js";
@@ -37,6 +38,9 @@ export class BaseGate {
   ) {
     const { patienceMs = 1_000, warn = console.error, now = () => Date.now(), hold, refunds, till } = terms;
     if (hold && !(hold.lastsMs > 0 && hold.lastsMs <= MAX_HOLD_MS)) throw new RangeError("a hold lasts up to 48 hours");
+    if ((hold?.otherPayees?.length ?? 0) >= MAX_LEGS) {
+      throw new RangeError(`a hold has up to ${MAX_LEGS} payees, with the merchant`);
+    }
     if (hold) [hold.key, ...(hold.otherPayees ?? [])].forEach(parseAddress);
     this.#terms = { ...terms, merchant: parseAddress(terms.merchant), patienceMs, warn, now };
     this.#state = new GateState(store, warn);
