@@ -212,3 +212,20 @@ impl fmt::Display for Campaign {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seed_that_panics_is_reported_and_its_thread_ends() {
+        catch_panics();
+        let (results, received) = channel();
+        let playing = std::thread::spawn(|| {
+            PLAYING.set(Some((7, results)));
+            panic!("planted");
+        });
+        let (seed, run) = received.recv().unwrap();
+        assert_eq!((seed, run.violation.unwrap().invariant, playing.join().is_err()), (7, "panic", true));
+    }
+}
