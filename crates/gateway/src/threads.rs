@@ -14,6 +14,10 @@ const MAX_CORES_BY_DEFAULT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 /// In a crowd of fares, a thread looks at its sockets only once in this time. Fares that are handled
 /// together share a wake-up, a batch of signatures and their packets.
 const TURN: Duration = Duration::from_millis(1);
+/// Its fares wait for no second thread.
+const TURN_OF_ONE_THREAD: Duration = Duration::from_micros(1500);
+/// After so many, a thread looks at its sockets even though tasks are left.
+const POLLS_PER_TURN: u32 = 256;
 /// A third of another thread's share, so that a crowded host does not starve them.
 #[cfg(target_os = "linux")]
 const HANDSHAKES_NICENESS: i32 = 5;
@@ -35,9 +39,9 @@ pub(crate) struct Threads {
 
 impl Threads {
     pub fn start(cores: NonZeroUsize, fares: &Arc<Fares>) -> io::Result<Self> {
-        let stop = watch::Sender::new(());
+        let (stop, turn) = (watch::Sender::new(()), if cores.get() == 1 { TURN_OF_ONE_THREAD } else { TURN });
         let start = |name, count| -> io::Result<Vec<_>> {
-            (0..count).map(|nth| start_one(format!("{name}-{nth}"), fares.clone(), stop.subscribe())).collect()
+            (0..count).map(|nth| start_one(format!("{name}-{nth}"), turn, fares.clone(), stop.subscribe())).collect()
         };
         let http = start("http", cores.get())?;
         // Paying is about two fifths of the work, but that varies with the shards and the blocks. So these come on top,
@@ -58,16 +62,16 @@ impl Threads {
     }
 }
 
-fn start_one(name: String, fares: Arc<Fares>, stop: watch::Receiver<()>) -> io::Result<Handle> {
+fn start_one(name: String, turn: Duration, fares: Arc<Fares>, stop: watch::Receiver<()>) -> io::Result<Handle> {
     let next_turn = Mutex::new(Instant::now());
     let rest = move || {
         if fares.is_a_crowd() {
             let mut next_turn = next_turn.lock().expect("nothing panics under this lock");
             thread::sleep(next_turn.saturating_duration_since(Instant::now()));
-            *next_turn = Instant::now() + TURN;
+            *next_turn = Instant::now() + turn;
         }
     };
-    spawn(name, Builder::new_current_thread().on_thread_park(rest), stop)
+    spawn(name, Builder::new_current_thread().on_thread_park(rest).event_interval(POLLS_PER_TURN), stop)
 }
 
 fn spawn(name: String, runtime: &mut Builder, mut stop: watch::Receiver<()>) -> io::Result<Handle> {

@@ -3,6 +3,7 @@
 //! A shell hands over every input that is ready, polls once, carries out the outputs in order, and sleeps until the
 //! next input or the deadline. Any number of riders can share a session, since each operation brings its own token.
 
+mod ahead;
 mod ballots;
 mod checkpoint;
 mod detour;

@@ -1,5 +1,6 @@
 //! What a session keeps about one shard.
 
+use super::ahead::Ahead;
 use super::ballots::Assembly;
 use super::leader::LeaderGuess;
 use super::pay::Shedding;
@@ -103,6 +104,7 @@ pub(super) struct Shard {
     pub shedding: Shedding,
     pub subscription: Subscription,
     pub assembly: Assembly,
+    pub ahead: Ahead,
     /// Whether a receipt has been dropped because its committee could not be proven.
     pub has_dropped_receipts: bool,
 
@@ -129,6 +131,7 @@ impl Shard {
     pub fn new(committee: Committee, least_wait: Duration) -> Self {
         Self {
             assembly: Assembly::new(&committee),
+            ahead: Ahead::default(),
             committee,
             proven: None,
             disputes: 0,

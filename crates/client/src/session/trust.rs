@@ -1,5 +1,6 @@
 //! M5, G1: follows the committees and the directory from the genesis, by certificates alone.
 
+use super::ahead::Remembering;
 use super::query::Purpose;
 use super::shard::Link;
 use super::{Output, Sender, Session};
@@ -54,7 +55,8 @@ impl Session {
         let is_checked = !self.options.verify_each && self.shards[from.shard.slot()].verified.contains(&claim);
         let is_ours =
             self.shards[from.shard.slot()].assembly.certified.take().is_some_and(|it| *it == claim.certificate);
-        let verifier = if is_checked || is_ours { &AlreadyChecked } else { &*self.verifier };
+        let checking = Remembering { ahead: &self.shards[from.shard.slot()].ahead, rest: &*self.verifier };
+        let verifier: &dyn Verifier = if is_checked || is_ours { &AlreadyChecked } else { &checking };
         let verified = verify(&self.committees, verifier)?;
         self.require_present_keys(&self.committees, &claim.header)?;
         if is_checked {

@@ -2,14 +2,20 @@
 
 use crate::{Done, OpId, Operation, Output, Session};
 use net::{Event, LinkError, Links, Remote};
+use protocol::wire::Reply;
 use protocol::{Member, Moment, Now, PublicKey, ShardId, WEAK_QUORUM, codec};
 use std::collections::{BTreeSet, HashMap};
+use std::future::poll_fn;
+use std::iter;
+use std::task::Poll;
 use std::time::{Duration, SystemTime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 /// So that replies are read between the commands of a burst.
 const COMMANDS_PER_TURN: usize = 256;
+/// M7: a liar's short replies take far more room once they are decoded.
+const NEWS_AT_ONCE: usize = 256;
 const FIRST_REDIAL_PAUSE: Duration = Duration::from_millis(10);
 const MAX_REDIAL_PAUSE: Duration = Duration::from_millis(500);
 /// It looks for callers that have gone after this many new operations, or a quarter as many as are under way.
@@ -28,6 +34,24 @@ pub(super) enum Caller {
     /// With something that is dropped only when the operation ends, even if the caller has left.
     Holding(oneshot::Sender<Done>, Box<dyn Send>),
     Lane(u64, mpsc::UnboundedSender<(u64, Done)>),
+}
+
+enum News {
+    Reply(Reply),
+    Up,
+    Down(LinkError),
+}
+
+/// The tasks that were woken with this one may bring fares, which then share its turn. Tokio's `yield_now` would take a system call.
+fn let_others_run() -> impl Future<Output = ()> {
+    let mut has_yielded = false;
+    poll_fn(move |context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
 }
 
 struct Wanted {
@@ -74,9 +98,13 @@ impl Driver {
                 () = self.links.ready() => {}
                 () = &mut alarm => rang = true,
             }
+            if commands.len() < COMMANDS_PER_TURN {
+                let_others_run().await;
+                commands.extend(iter::from_fn(|| inbox.try_recv().ok()).take(COMMANDS_PER_TURN - commands.len()));
+            }
             let now = self.now();
-            self.receive(now);
             commands.drain(..).for_each(|command| self.obey(command, now));
+            self.receive(now);
             self.carry_out(now);
 
             // Nearly every receipt moves the deadline later. An alarm that rings early is cheaper than setting it.
@@ -134,34 +162,49 @@ impl Driver {
     }
 
     fn receive(&mut self, now: Now) {
-        self.links.receive(|event| {
-            match event {
-                Event::Frame(Remote::Validator(key), bytes) => {
-                    self.session.handle_reply(key, codec::decode(bytes)?, now)
-                }
-                Event::Up(Remote::Validator(key), _) => {
-                    self.session.handle_link_up(key, now);
-                    if let Some(wanted) = self.wanted.get_mut(&key) {
-                        (wanted.redial_pause, wanted.takes_key, wanted.is_full) =
-                            (FIRST_REDIAL_PAUSE, Some(true), false);
+        let mut take_in = |all: Vec<(PublicKey, News)>| {
+            let replies =
+                all.iter().filter_map(|(key, news)| if let News::Reply(it) = news { Some((*key, it)) } else { None });
+            self.session.check_ahead(replies, now.moment);
+            for (key, news) in all {
+                match news {
+                    News::Reply(reply) => self.session.handle_reply(key, reply, now),
+                    News::Up => {
+                        self.session.handle_link_up(key, now);
+                        if let Some(wanted) = self.wanted.get_mut(&key) {
+                            (wanted.redial_pause, wanted.takes_key, wanted.is_full) =
+                                (FIRST_REDIAL_PAUSE, Some(true), false);
+                        }
                     }
-                }
-                Event::Down(Remote::Validator(key), why) => {
-                    self.session.handle_link_down(key, now);
-                    if let Some(wanted) = self.wanted.get_mut(&key) {
-                        wanted.takes_key = matches!(why, LinkError::NotListed(_)).then_some(false);
-                        wanted.is_full = matches!(why, LinkError::Full);
-                        self.redials.insert((now.moment + wanted.redial_pause, key));
-                        wanted.redial_pause = MAX_REDIAL_PAUSE.min(2 * wanted.redial_pause);
-                        if why.is_refusal() || !self.last_link_error.as_ref().is_some_and(|(_, e)| e.is_refusal()) {
-                            self.last_link_error = Some((wanted.member.endpoint.clone(), why));
+                    News::Down(why) => {
+                        self.session.handle_link_down(key, now);
+                        if let Some(wanted) = self.wanted.get_mut(&key) {
+                            wanted.takes_key = matches!(why, LinkError::NotListed(_)).then_some(false);
+                            wanted.is_full = matches!(why, LinkError::Full);
+                            self.redials.insert((now.moment + wanted.redial_pause, key));
+                            wanted.redial_pause = MAX_REDIAL_PAUSE.min(2 * wanted.redial_pause);
+                            if why.is_refusal() || !self.last_link_error.as_ref().is_some_and(|(_, e)| e.is_refusal()) {
+                                self.last_link_error = Some((wanted.member.endpoint.clone(), why));
+                            }
                         }
                     }
                 }
+            }
+        };
+        let mut all = Vec::new();
+        self.links.receive(|event| {
+            all.push(match event {
+                Event::Frame(Remote::Validator(key), bytes) => (key, News::Reply(codec::decode(bytes)?)),
+                Event::Up(Remote::Validator(key), _) => (key, News::Up),
+                Event::Down(Remote::Validator(key), why) => (key, News::Down(why)),
                 Event::Frame(..) | Event::Up(..) | Event::Down(..) => unreachable!("a client has no clients"),
+            });
+            if all.len() == NEWS_AT_ONCE {
+                take_in(std::mem::take(&mut all));
             }
             Ok(())
         });
+        take_in(all);
     }
 
     fn carry_out(&mut self, now: Now) {

@@ -1,5 +1,6 @@
 //! A session against validators that are played by hand, honestly and otherwise.
 
+mod ahead;
 mod ballots;
 mod following;
 mod forge;

@@ -32,6 +32,16 @@ impl Session {
         }
     }
 
+    /// Those that are sure to be checked at the next poll.
+    pub(in crate::session) fn unchecked_arrivals(&mut self, now: Moment) -> impl Iterator<Item = &mut Fare> {
+        let (is_checking, shards) = (self.options.check_signatures, &self.shards);
+        let is_due = move |fare: &Fare| is_checking && !shards[fare.shard.slot()].shedding.is_on(now);
+        self.arrivals
+            .iter_mut()
+            .map(|(_, fare)| &mut **fare)
+            .filter(move |fare| !fare.signature_checked && is_due(fare))
+    }
+
     fn has_room(&self, fare: &Fare, entering: &mut BTreeMap<ShardId, usize>, now: Moment) -> bool {
         let state = &self.shards[fare.shard.slot()];
         // A copy of an open fare is not sent.
@@ -51,16 +61,17 @@ impl Session {
     }
 
     fn check_and_enter(&mut self, fares: Vec<(OpId, Box<Fare>)>, now: Moment) {
-        let verdicts = self
-            .options
-            .check_signatures
-            .then(|| self.verifier.each_valid(&Vec::from_iter(fares.iter().map(|(_, it)| it.signed.check_by(it.id)))));
-        for (at, (op, mut fare)) in fares.into_iter().enumerate() {
-            if verdicts.as_ref().is_some_and(|verdicts| !verdicts[at]) {
+        let is_checking = self.options.check_signatures;
+        let checks = Vec::from_iter(
+            fares.iter().filter(|(_, it)| is_checking && !it.signature_checked).map(|(_, it)| it.check()),
+        );
+        let mut verdicts = if checks.is_empty() { Vec::new() } else { self.verifier.each_valid(&checks) }.into_iter();
+        for (op, mut fare) in fares {
+            if is_checking && !fare.signature_checked && verdicts.next() != Some(true) {
                 self.finish(op, fare.invalid(Invalid::BadSignature));
                 continue;
             }
-            (fare.signature_checked, fare.priority) = (verdicts.is_some(), self.priority(&fare));
+            (fare.signature_checked, fare.priority) = (is_checking, self.priority(&fare));
             let copies = self.fares_by_id.entry(fare.id).or_default();
             // Whoever holds the first will answer for both, so a retry adds nothing to a slow shard's load.
             if let Some(first) = copies.first().map(|first| &self.fares[first])

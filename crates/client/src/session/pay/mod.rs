@@ -18,8 +18,8 @@ use flow::Backoff;
 use protocol::merkle::Proof;
 use protocol::wire::Refusal;
 use protocol::{
-    Anchor, Invalid, Moment, OperationReceipt, Receipt, SEATS, Settlement, ShardId, Transaction, TransferId, Verified,
-    Verifier,
+    Anchor, Check, Invalid, Moment, OperationReceipt, Receipt, SEATS, Settlement, ShardId, Transaction, TransferId,
+    Verified, Verifier,
 };
 use shedding::Priority;
 use std::collections::BTreeSet;
@@ -43,7 +43,7 @@ pub(super) type Copies = smallvec::SmallVec<[OpId; 2]>;
 pub(super) struct Fare {
     pub signed: Transaction,
     id: TransferId,
-    signature_checked: bool,
+    pub signature_checked: bool,
     priority: Priority,
     pub shard: ShardId,
     pub detour: Option<Detour>,
@@ -73,9 +73,13 @@ pub(super) struct Fare {
 }
 
 impl Fare {
+    pub fn check(&self) -> Check {
+        self.signed.check_by(self.id)
+    }
+
     fn check_signature(&mut self, verifier: &dyn Verifier) -> Result<(), Invalid> {
         if !self.signature_checked {
-            verifier.require(&[self.signed.check()])?;
+            verifier.require(&[self.check()])?;
             self.signature_checked = true;
         }
         Ok(())
