@@ -207,6 +207,14 @@ impl Peers {
         self.to_quorum(|trip| trip.least)
     }
 
+    /// By how much the network makes the answers of these seats later than a quorum's. One that is over twice as far is
+    /// not worth waiting for, since a second round is done by then.
+    pub(crate) fn beyond_quorum(&self, seats: impl Iterator<Item = Seat>) -> Duration {
+        let to_quorum = self.least_round_trip();
+        let beyond = seats.filter_map(|seat| Some(self.0[seat.index()].round_trip?.least.saturating_sub(to_quorum)));
+        beyond.filter(|&it| it < to_quorum).max().unwrap_or_default()
+    }
+
     fn to_quorum(&self, measure: impl Fn(RoundTrip) -> Duration) -> Duration {
         // Ourselves, and peers not yet measured, count as near.
         let mut trips = self.0.map(|peer| peer.round_trip.map_or(Duration::ZERO, &measure));

@@ -236,7 +236,13 @@ impl FailureDetector {
         if late > timeout / 4 && now > self.excused_until + timeout {
             self.excused_until = now + timeout / 2;
         }
-        self.delays.record(late.min(MAX_DELAY), now);
+        self.meet_delay(late.min(MAX_DELAY), now);
+    }
+
+    /// A stall out of the blue earns the leader only its own length and a margin. One that follows others earns the whole allowance.
+    fn meet_delay(&mut self, delay: Duration, now: Moment) {
+        let once = (delay + heartbeat_interval(self.least_timeout)) / DELAYS_PER_TIMEOUT;
+        self.delays.record(delay.min(once + self.delays.earlier() * 3), now);
     }
 
     pub fn heard_leader(&mut self, now: Moment) {
@@ -272,7 +278,7 @@ impl FailureDetector {
     /// A ballot of ours is on disk. Says how long that took, if it was timed.
     pub fn released(&mut self, now: Moment) -> Option<Duration> {
         let took = now.since(self.signed_at.take()?).min(MAX_DELAY);
-        self.delays.record(took, now);
+        self.meet_delay(took, now);
         self.ballot_times = [took, self.ballot_times[0], self.ballot_times[1]];
         Some(took)
     }

@@ -31,7 +31,12 @@ impl Peak {
         self.periods[0] = self.periods[0].max(sample);
     }
 
+    /// The greatest that was known before the present period.
+    pub fn earlier(&self) -> Duration {
+        self.recurring.max(self.periods[1])
+    }
+
     pub fn get(&self) -> Duration {
-        self.recurring.max(self.periods[0]).max(self.periods[1])
+        self.earlier().max(self.periods[0])
     }
 }

@@ -8,6 +8,9 @@ pub fn throttled_interval(per_entry: Duration) -> Duration {
     (per_entry * 50).clamp(Duration::from_millis(25), Duration::from_millis(125))
 }
 
+/// L1: how often a validator learns how long it waits for a processor. That covers several turns of a busy one.
+pub const QUEUE_SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
+
 /// M2: a client's pause between two attempts grows no further, so it soon finds a shard that is back.
 pub const MAX_RETRY_PAUSE: Duration = Duration::from_secs(2);
 

@@ -59,14 +59,45 @@ impl Leader {
 }
 
 #[test]
-fn a_busier_machine_gets_fewer_blocks_and_fewer_packets() {
-    let decisions = [1, 3, 10, 24].map(|late| Leader::after(20, 10, [late; 6], late).decisions());
-    assert_eq!(decisions, [(5, true), (12, true), (51, false), (60, false)]);
+fn a_busier_disk_gets_fewer_blocks_and_fewer_packets() {
+    let decisions = [1, 6, 12, 24].map(|late| Leader::after(20, 10, [late; 6], late).decisions());
+    assert_eq!(decisions, [(5, true), (12, true), (31, false), (60, false)]);
+}
+
+#[test]
+fn so_do_busier_processors_however_quick_the_disk() {
+    let decisions = [90, 250, 900, 3_000].map(|queued_us| {
+        let mut leader = Leader::after(20, 10, [0; 6], 0);
+        (0..100).for_each(|_| leader.pacer.queued(Duration::from_micros(queued_us)));
+        (leader.decisions(), leader.pacer.pressure(), (leader.pacer.restraint() * 100.0) as u32)
+    });
+    let (low, moderate) = (((5, true), Pressure::Low, 0), ((12, true), Pressure::Moderate, 20));
+    assert_eq!(decisions, [low, moderate, ((44, false), Pressure::High, 100), ((60, false), Pressure::High, 100)]);
+}
+
+#[test]
+fn one_long_wait_for_a_processor_is_no_pressure_and_five_in_a_row_are_high() {
+    let mut pacer = Leader::new(20).pacer;
+    let pressures = [(); 5].map(|()| {
+        pacer.queued(ms(200));
+        pacer.pressure()
+    });
+    assert_eq!((pressures[0], pressures[4]), (Pressure::Low, Pressure::High));
+}
+
+#[test]
+fn only_a_leader_under_pressure_keeps_reads_waiting() {
+    let rests_ms = [90, 250, 1_000].map(|queued_us| {
+        let mut pacer = Leader::new(20).pacer;
+        (0..100).for_each(|_| pacer.queued(Duration::from_micros(queued_us)));
+        pacer.longest_rest().as_millis()
+    });
+    assert_eq!(rests_ms, [0, 0, 12]);
 }
 
 #[test]
 fn queues_on_our_own_machine_space_blocks_further_than_the_networks_jitter() {
-    assert_eq!([0, 24].map(|own| Leader::after(20, 10, [24; 6], own).decisions().0), [18, 60]);
+    assert_eq!([0, 24].map(|own| Leader::after(20, 10, [24; 6], own).decisions().0), [12, 60]);
 }
 
 #[test]
@@ -83,7 +114,7 @@ fn only_on_a_full_machine_does_a_block_wait_for_overdue_votes_and_a_lock_for_a_b
 #[test]
 fn two_liars_can_neither_fake_a_queue_nor_hide_one() {
     let interval = |late| Leader::after(20, 10, late, 0).decisions().0;
-    assert_eq!([[0, 0, 0, 0, 90, 90], [24, 24, 24, 24, 0, 0]].map(interval), [5, 18]);
+    assert_eq!([[0, 0, 0, 0, 90, 90], [24, 24, 24, 24, 0, 0]].map(interval), [5, 12]);
 }
 
 #[test]

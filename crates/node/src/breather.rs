@@ -1,6 +1,7 @@
 //! L4: loading a disk takes seconds of a processor, and no fare waits for it. So it rests whenever it has had to queue for
 //! one, since other validators then queue too. See `journal/decisions/catching-up.md`.
 
+use crate::run_queue::RunQueue;
 use std::time::{Duration, Instant};
 
 const WORK_BETWEEN_RESTS: Duration = Duration::from_millis(15);
@@ -14,7 +15,7 @@ const ALL_RESTS: Duration = Duration::from_secs(1);
 
 pub(crate) struct Breather {
     rest_due: Instant,
-    queued: Duration,
+    queue: RunQueue,
     waits: flow::Ewma<4>,
     rest_left: Duration,
 }
@@ -23,7 +24,7 @@ impl Breather {
     pub fn new() -> Self {
         Self {
             rest_due: Instant::now() + FIRST_WORK,
-            queued: time_queued(),
+            queue: RunQueue::of_this_thread(),
             waits: Default::default(),
             rest_left: ALL_RESTS,
         }
@@ -32,8 +33,8 @@ impl Breather {
     /// To be called between small pieces of work.
     pub fn breathe(&mut self) {
         if Instant::now() >= self.rest_due {
-            let before = std::mem::replace(&mut self.queued, time_queued());
-            std::thread::sleep(self.rest_after(self.queued.saturating_sub(before)));
+            let waited = self.queue.take().total;
+            std::thread::sleep(self.rest_after(waited));
             self.rest_due = Instant::now() + WORK_BETWEEN_RESTS;
         }
     }
@@ -44,12 +45,6 @@ impl Breather {
         self.rest_left -= rest;
         rest
     }
-}
-
-/// For how long this thread has been ready to run without running. Only Linux says.
-fn time_queued() -> Duration {
-    let figures = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-    Duration::from_nanos(figures.split(' ').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0))
 }
 
 #[cfg(test)]

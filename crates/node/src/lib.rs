@@ -37,6 +37,7 @@ mod loader;
 mod process;
 mod recovery;
 mod rereader;
+mod run_queue;
 mod shell;
 mod sockets;
 mod syncer;

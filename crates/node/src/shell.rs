@@ -3,9 +3,12 @@
 use crate::acquaintances::Keeper;
 use crate::clock::{Alarm, Clock};
 use crate::rereader::Rereader;
+use crate::run_queue::RunQueue;
 use crate::sockets::Network;
 use crate::syncer::Syncer;
 use crate::writer::Job;
+use flow::tuning::QUEUE_SAMPLE_INTERVAL;
+use protocol::Moment;
 use protocol::wire::{ConsensusMessage, PeerMessage};
 use std::io;
 use std::path::Path;
@@ -87,6 +90,8 @@ pub(crate) struct Shell<'a, C, N> {
     news: mpsc::Receiver<News>,
     clock: Clock,
     alarm: Alarm,
+    run_queue: RunQueue,
+    run_queue_due: Moment,
     retired: bool,
     /// Until the validator votes.
     rereader: Option<Rereader>,
@@ -111,6 +116,8 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
             news,
             clock,
             alarm,
+            run_queue: RunQueue::of_this_thread(),
+            run_queue_due: Moment(0),
             retired: false,
             rereader: None,
         })
@@ -133,6 +140,10 @@ impl<'a, C: Core, N: Network> Shell<'a, C, N> {
 
             let mut first = self.wait().await;
             let now = self.clock.now();
+            if now.moment >= self.run_queue_due {
+                self.run_queue_due = now.moment + QUEUE_SAMPLE_INTERVAL;
+                self.core.handle(Input::Queued(self.run_queue.take().mean()), now);
+            }
             while let Some(news) = first.take().or_else(|| self.news.try_recv().ok()) {
                 match news {
                     News::Input(input) => self.core.handle(*input, now),

@@ -12,7 +12,7 @@ pub struct Config {
     /// The longest that a leader waits for the last two votes before it starts the second round, when both came in
     /// time just before. At 0 the second round always runs.
     pub longest_lock_hold_ms: u32,
-    /// L1: blocks are spaced three times this, times the delay that queues for disks and processors add to a round...
+    /// L1: blocks are spaced by the leader's wait for a processor, or by this times the delay that queues add to a vote...
     pub block_spacing_factor: u32,
     /// ...but at least this far apart...
     pub shortest_block_interval_ms: u32,
@@ -31,7 +31,7 @@ pub struct Config {
     pub snapshot_every_bytes: u64,
     /// L4: how much of the newest final blocks stays in memory for peers that are behind. The rest comes from disk.
     pub recent_blocks_bytes: usize,
-    /// L4: it catches up gently even if its leader meets no congestion. That spares other programs on its host, and leaves
+    /// L4: it catches up gently even if it meets no queue for a processor. That spares other programs on its host, and leaves
     /// the shard short of a validator for longer, so it is off. See journal/decisions/catching-up.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub catch_up_gently: bool,

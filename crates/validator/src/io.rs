@@ -80,6 +80,9 @@ pub enum Input {
     DiskLow(bool),
     /// N3: how many more bytes the disk takes before it is low. About once a second, if the shell can measure it.
     DiskRoom(u64),
+    /// L1: how long each turn has waited for a processor since the last such input. It comes with a turn, at most once in
+    /// [`flow::tuning::QUEUE_SAMPLE_INTERVAL`].
+    Queued(Duration),
 }
 
 #[derive(Debug)]

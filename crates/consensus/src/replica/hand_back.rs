@@ -17,9 +17,14 @@ pub(super) struct HandBack {
     patience: Backoff,
 }
 
-impl Default for HandBack {
-    fn default() -> Self {
-        Self { owed_to: None, well_since: Moment(0), patience: Backoff::new(0, 8) }
+impl HandBack {
+    /// A new process cannot know why the first seat does not lead, and takes it to have been lost.
+    pub fn new(leader: Seat, now: Moment) -> Self {
+        Self {
+            owed_to: Some(Seat::default()).filter(|&first| first != leader),
+            well_since: now,
+            patience: Backoff::new(0, 8),
+        }
     }
 }
 

@@ -1,5 +1,5 @@
-//! L1: the leader's one controller. It times the votes for its blocks, and decides how far apart blocks are, how much may
-//! be in flight, and where votes go. It takes nobody's word. See `journal/decisions/one-controller.md`.
+//! L1: the leader's one controller. It goes by its own wait for a processor and by the votes for its blocks, and decides how
+//! far apart blocks are, how much may be in flight, and where votes go. It takes nobody's word. See `journal/decisions/pacing-by-the-run-queue.md`.
 //!
 //! Each block costs seven syncs and a few dozen wake-ups, whatever is in it. So when disks and processors are busy, blocks
 //! go further apart. When they cannot keep up at all, the window fills, and the rest waits in the pool or is told `busy`.
@@ -7,6 +7,7 @@
 mod excess;
 mod window;
 
+use crate::Ewma;
 use excess::Excess;
 use protocol::{Height, Moment, SEATS, Seat, WEAK_QUORUM, WINDOW};
 use std::collections::VecDeque;
@@ -15,17 +16,22 @@ use window::Window;
 
 /// No rider would notice closer blocks than this, and they would cost three times the processor time.
 const UNNOTICED: Duration = Duration::from_millis(4);
-/// From this much queueing on, the pressure is high.
-const LONG_QUEUE: Duration = Duration::from_micros(2_500);
+/// The pressure is moderate above the first of these intervals, and high from the second.
+const PRESSED: (Duration, Duration) = (Duration::from_millis(8), Duration::from_millis(30));
+/// Blocks are this many waits for a processor apart. A fare takes about twenty turns, and closer blocks lengthen them all.
+const WAITS_PER_INTERVAL: u32 = 50;
 /// From this round trip on, ballots skip the leader. On a nearer network, the packets cost more than the trip saves.
 const FAR_ROUND_TRIP: Duration = Duration::from_millis(2);
+/// So many clients of a block get its ballots however full the machine is: a gateway in each of a few sites.
+const FEW_SUBSCRIBERS: usize = 6;
 
 /// The operator's settings.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Spacing {
-    /// Blocks are three times this, times the excess of a vote, apart. Beyond `longest`, twice this, times the queueing.
+    /// Blocks are at least this many times the excess of a vote apart.
     pub factor: u32,
     pub shortest: Duration,
+    /// A full machine goes up to twice this.
     pub longest: Duration,
 }
 
@@ -40,6 +46,7 @@ pub enum Pressure {
     High,
 }
 
+#[derive(Default)]
 pub struct Pacer {
     spacing: Spacing,
     /// To a quorum, by the network alone.
@@ -50,6 +57,8 @@ pub struct Pacer {
     own: Excess,
     /// The third lowest of `votes`, which two liars can neither hide nor fake.
     typical: Excess,
+    /// The interval that our own wait for a processor asks for.
+    for_processors: Ewma<16>,
     window: Window,
     /// Our last few blocks, oldest first.
     flights: VecDeque<Flight>,
@@ -70,8 +79,7 @@ struct Flight {
 
 impl Pacer {
     pub fn new(spacing: Spacing) -> Self {
-        let (round_trip, votes, own, typical, window, flights, answered, tried_at) = Default::default();
-        Self { spacing, round_trip, votes, own, typical, window, flights, answered, lacks_a_seat: false, tried_at }
+        Self { spacing, ..Self::default() }
     }
 
     pub fn set_round_trip(&mut self, to_quorum: Duration) {
@@ -94,6 +102,11 @@ impl Pacer {
         if self.flights.is_empty() {
             self.typical = Excess::like(&self.own);
         }
+    }
+
+    /// Our last few turns have each waited so long for a processor. One stall is no queue, so it counts only so far.
+    pub fn queued(&mut self, each_turn: Duration) {
+        self.for_processors.record((each_turn * WAITS_PER_INTERVAL).min(PRESSED.1 * 4));
     }
 
     /// It was time for a block, whether or not there was anything to put in it.
@@ -146,17 +159,11 @@ impl Pacer {
         self.typical.get()
     }
 
-    /// As much of that as queues like our own explain. The rest is the network's jitter, which fewer blocks would not lessen.
-    fn queueing(&self) -> Duration {
-        self.excess().min(self.own.get() * 2)
-    }
-
-    /// The spacing that the machines ask for.
+    /// The interval that the processors and the disks ask for.
     fn for_machines(&self) -> Duration {
-        let Spacing { factor, longest, .. } = self.spacing;
-        // Our ballots miss the wait to be woken, so they understate a queue. But if they meet none, most is the network's.
-        let ours = self.excess().min(self.own.get() * 4 + UNNOTICED / 4);
-        (ours * 3 * factor).min(longest).max((self.queueing() * 2 * factor).min(longest * 2))
+        // If our own ballots meet no queue, most of the excess is the network's jitter, which fewer blocks would not lessen.
+        let for_disks = self.excess().min(self.own.get() * 2 + UNNOTICED / 2) * self.spacing.factor;
+        for_disks.max(self.for_processors.get())
     }
 
     pub fn interval(&self) -> Duration {
@@ -165,16 +172,27 @@ impl Pacer {
         let for_network = self.round_trip * 2 / WINDOW as u32;
         // A block that needs a second round then waits for the next, so that must come sooner.
         let is_chained = self.lacks_a_seat && self.pressure() == Pressure::High;
-        let for_machines = if is_chained { self.spacing.longest } else { self.for_machines() };
-        for_machines.max(closest).max(for_network).max(self.spacing.shortest)
+        let longest = self.spacing.longest * if is_chained { 1 } else { 2 };
+        self.for_machines().min(longest).max(closest).max(for_network).max(self.spacing.shortest)
     }
 
     pub fn pressure(&self) -> Pressure {
-        match self.for_machines().max(self.spacing.shortest) {
-            interval if interval <= 2 * UNNOTICED => Pressure::Low,
-            _ if self.queueing() < LONG_QUEUE => Pressure::Moderate,
-            _ => Pressure::High,
+        match self.for_machines() {
+            interval if interval >= PRESSED.1 => Pressure::High,
+            interval if interval.max(self.spacing.shortest) > PRESSED.0 => Pressure::Moderate,
+            _ => Pressure::Low,
         }
+    }
+
+    /// L4: how far to hold back work that no fare waits for, from 0 under low pressure to 1 under high.
+    pub fn restraint(&self) -> f64 {
+        let (low, high) = PRESSED;
+        (self.for_machines().max(self.spacing.shortest).clamp(low, high) - low).div_duration_f64(high - low)
+    }
+
+    /// For how long fares may gather unread, which saves a wake-up for each. Reads share their links, and wait too.
+    pub fn longest_rest(&self) -> Duration {
+        (self.interval() / 4).mul_f64(self.restraint())
     }
 
     /// When a block may be made, if this many transfers wait.
@@ -227,7 +245,7 @@ impl Pacer {
     pub fn max_subscribers(&self) -> usize {
         match self.interval() {
             _ if !self.is_far() => 0,
-            interval if interval > self.round_trip => 2,
+            interval if interval > self.round_trip => FEW_SUBSCRIBERS,
             _ => usize::MAX,
         }
     }

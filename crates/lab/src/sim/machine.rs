@@ -292,9 +292,11 @@ impl World {
         if !self.claim_processor(index) {
             return;
         }
+        let queued = self.time_queued(index);
         let process = self.machines[index].process.as_mut().expect("it is running");
         // After a sync the node polls once before it reads its sockets, however long they have waited.
         let mut inputs = std::mem::take(&mut process.inbox);
+        inputs.extend(queued);
         let synced: Vec<_> = inputs.extract_if(.., |it| syncs_block && matches!(it, Input::Synced(_))).collect();
         if !synced.is_empty() {
             self.take_turn(index, synced);

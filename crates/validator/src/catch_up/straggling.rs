@@ -1,13 +1,12 @@
 //! L4: how fast to catch up. See `journal/decisions/catching-up.md`.
 //!
 //! While a shard gets on without us, no fare waits for us; but on a crowded machine, other shards' fares wait for the
-//! processors that we would take. The leader then spaces its blocks, and only then do we hold back.
+//! processors that we would take. We then wait for them too, and only then do we hold back.
 
 use super::waking::Waking;
 use crate::storage::RUN_BYTES;
 use chain::Executed;
 use consensus::Replica;
-use flow::Restraint;
 use protocol::wire::ConsensusMessage;
 use protocol::{Height, Moment, Now, PublicKey, WINDOW};
 use std::time::Duration;
@@ -36,7 +35,9 @@ const REST_PER_DELAY: u32 = 16;
 #[derive(Default)]
 pub struct Straggling {
     pub waking: Waking,
-    restraint: Restraint,
+    is_always_gentle: bool,
+    /// The share of each rest that we take, from 0 to 1.
+    restraint: f64,
     is_straggler: bool,
     is_far_behind: bool,
     round_trip: Duration,
@@ -56,8 +57,13 @@ pub struct Straggling {
 
 impl Straggling {
     /// A long load misses more blocks. A byte of them for each account adds only a tenth to its work, and is worth no rest.
-    pub fn new(always_gently: bool, accounts_loaded: u64) -> Self {
-        Self { restraint: Restraint::new(always_gently), unrested_bytes: accounts_loaded, ..Self::default() }
+    pub fn new(is_always_gentle: bool, accounts_loaded: u64) -> Self {
+        Self {
+            is_always_gentle,
+            restraint: is_always_gentle.into(),
+            unrested_bytes: accounts_loaded,
+            ..Self::default()
+        }
     }
 
     /// `is_fetching` says whether a snapshot is on its way.
@@ -65,16 +71,16 @@ impl Straggling {
         self.notice_waking(now.moment);
         if replica.is_leader() {
             self.waking.end();
-            // We hear no proposals, and may yet be paused and deposed.
-            let entries = tip.block().map_or(0, |block| block.body.entries.len());
-            self.restraint.saw_proposal(tip.id().height, tip.time(), entries);
+        }
+        if !self.is_always_gentle {
+            self.restraint = replica.pacer().restraint();
         }
         let shard_at = replica.known_final().max(replica.peers().backed_height());
         if std::mem::replace(&mut self.shard_at, shard_at) < shard_at {
             self.shard_moves_until = now.moment + MOVING_FOR;
         }
         let (was_straggler, lag) = (self.is_straggler, now.time.since(tip.time()));
-        self.is_straggler = !self.restraint.is_none() && self.is_long_past(tip.id().height) && lag > TIME_BEHIND;
+        self.is_straggler = self.restraint > 0.0 && self.is_long_past(tip.id().height) && lag > TIME_BEHIND;
         self.is_far_behind = shard_at.0 > tip.id().height.0 + 2 * BLOCKS_BEHIND && lag > TIME_BEHIND * 2;
         self.round_trip = replica.peers().least_round_trip();
         self.missed_at = (now.moment + TIME_BEHIND).max(replica.deadline().max(now.moment) + OVERSLEPT);
@@ -86,7 +92,7 @@ impl Straggling {
             self.rests_until = Moment(0);
         } else if !was_straggler && !is_fetching {
             // Those who come back together should not all begin together. Their heights are as good as dice.
-            let longest = self.restraint.rest(MAX_FIRST_REST.min(lag / 8));
+            let longest = MAX_FIRST_REST.min(lag / 8).mul_f64(self.restraint);
             self.rests_until = now.moment + longest * (shard_at.0 % 16) as u32 / 16;
         }
     }
@@ -109,10 +115,6 @@ impl Straggling {
     /// `leader` is its sender, if that leads.
     pub fn ignores(&mut self, message: &ConsensusMessage, leader: Option<PublicKey>, now: Now) -> bool {
         self.notice_waking(now.moment);
-        if let (ConsensusMessage::Proposal(proposal), Some(_)) = (message, leader) {
-            let header = &proposal.block.header;
-            self.restraint.saw_proposal(header.height, header.time, proposal.block.body.entries.len());
-        }
         let is_past = |height| self.is_straggler && self.is_long_past(height);
         let is_useless = match message {
             ConsensusMessage::Proposal(proposal) => {
@@ -133,7 +135,7 @@ impl Straggling {
     }
 
     fn has_just_woken(&self, now: Moment) -> bool {
-        !self.restraint.is_none() && now > self.missed_at && self.shard_at > Height(0)
+        self.restraint > 0.0 && now > self.missed_at && self.shard_at > Height(0)
     }
 
     fn is_long_past(&self, height: Height) -> bool {
@@ -164,7 +166,7 @@ impl Straggling {
     ) {
         self.unrested_bytes = self.unrested_bytes.saturating_sub(bytes as u64);
         let speed = MIN_SPEED + lag.div_duration_f64(LAG_PER_SPEED);
-        let rest = self.restraint.rest(REST_PER_BYTE_OF_BLOCKS.mul_f64(bytes as f64));
+        let rest = REST_PER_BYTE_OF_BLOCKS.mul_f64(bytes as f64 * self.restraint);
         let (unhindered, delay) = (span.div_f64(speed), now.since(asked_at + self.round_trip));
         self.rests_until = (now + rest).min(asked_at + unhindered + unhindered.min(delay * REST_PER_DELAY));
     }
@@ -176,7 +178,7 @@ impl Straggling {
             return Duration::ZERO;
         }
         let longest = REST_PER_BYTE_OF_SNAPSHOT.mul_f64(bytes as f64).min(ALL_RESTS_OF_A_SNAPSHOT / parts);
-        let rest = self.restraint.rest(longest);
+        let rest = longest.mul_f64(self.restraint);
         // A liar that sends parts unasked must not have us rest for them all.
         let before = self.rests_until.max(now);
         self.rests_until = (before + rest).min(now + MAX_REST_AFTER_PARTS).max(before);

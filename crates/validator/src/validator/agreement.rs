@@ -40,10 +40,10 @@ impl Validator {
             if !leads_on {
                 self.blocks.intake.begin_view();
                 if self.replica.is_leader() {
-                    self.relay.take_over(self.replica.pacer().excess(), now.moment);
+                    self.relay.take_over(self.replica.pacer().pressure(), now.moment);
                 }
             }
-            self.relay.begin_view(now.moment);
+            self.relay.begin_view(self.replica.is_leader(), now.moment);
             self.rejoin_due = now.moment;
         }
     }

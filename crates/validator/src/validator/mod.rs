@@ -47,8 +47,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
-/// A read may have to wait this long for a leader that gathers fares.
-const MAX_REST: Duration = Duration::from_millis(12);
 
 pub struct Validator {
     key: PublicKey,
@@ -152,6 +150,7 @@ impl Core for Validator {
                 }
             }
             Input::DiskRoom(bytes) => self.budget.room = bytes,
+            Input::Queued(each_turn) => self.replica.pacer_mut().queued(each_turn),
         }
     }
 
@@ -191,7 +190,7 @@ impl Core for Validator {
     }
 
     fn longest_rest(&self) -> Duration {
-        if self.is_gathering_fares() { MAX_REST } else { Duration::ZERO }
+        if self.is_gathering_fares() { self.replica.pacer().longest_rest() } else { Duration::ZERO }
     }
 }
 

@@ -149,3 +149,16 @@ fn a_first_leader_that_is_back_from_a_restart_leads_again() {
     let leader = shard.status(1).leadership.leader;
     assert!(leader == first, "{leader:?} still leads");
 }
+
+#[test]
+fn so_does_it_after_all_seven_have_restarted() {
+    let mut shard = Shard::honest();
+    shard.wait(Duration::from_secs(1));
+    let first = shard.status(1).leadership.leader;
+    (0..protocol::SEATS).for_each(|seat| shard.kill(seat));
+    (0..protocol::SEATS).for_each(|seat| shard.restart(seat, shard.disk(seat)));
+    shard.wait(Duration::from_secs(5));
+    assert!(shard.status(1).leadership.leader != first, "the restarts have passed the lead on");
+    (0..3).for_each(|_| shard.wait(Duration::from_secs(20)));
+    assert!(shard.status(1).leadership.leader == first);
+}

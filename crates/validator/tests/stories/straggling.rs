@@ -85,7 +85,6 @@ fn by_default_a_straggler_takes_its_time_if_the_leader_spaces_its_blocks() {
     let [close, spaced] = [0, 30].map(|shortest_block_interval_ms| {
         let shard = Shard::honest_with(Config { shortest_block_interval_ms, ..Config::default() });
         let mut busy = Busy { shard, fares: 0 };
-        // It takes three proposals to see that, and on this stage all is fetched sooner.
         busy.go_on_for(Duration::from_millis(500));
         busy.shut_two_out_for_a_while().time_to_catch_up()
     });

@@ -51,3 +51,14 @@ fn nor_has_a_shard_that_catches_up_after_a_stall() {
         figures(&format!("{SHARD} --gateways 4 --set shard_rate=3000 --rate 2000 --seconds 7 --rtt-ms 20"), &faults);
     }
 }
+
+/// The first site has the leader, and one more seat. Blocks are as far apart as on a machine that is two thirds full.
+#[test]
+fn four_sites_lose_one_and_get_it_back() {
+    let sites = concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmarks/scorecard/four-sites.csv");
+    let options = format!("{SHARD} --gateways 4 --sites {sites} --sync-ms 2 --set shortest_block_interval_ms=16");
+    let figures = figures(&format!("{options} --seconds 9 --from-ms 2000"), "3200,isolate,0,0+4, 6200,heal,0,faulted,");
+    let p99_of = |second: usize| figures.wait_ms_by_second[second].p99.ms().unwrap();
+    assert!(figures.wait_ms.max.ms().unwrap() <= 200.0, "{figures}");
+    assert!(p99_of(2) <= 55.0 && (4..=6).all(|it| p99_of(it) <= 72.0) && p99_of(8) <= 55.0, "{figures}");
+}

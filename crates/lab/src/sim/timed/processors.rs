@@ -4,6 +4,7 @@
 //! protocol. Executing a block is paid for by the bytes that it adds to the log.
 
 use crate::sim::world::World;
+use flow::tuning::QUEUE_SAMPLE_INTERVAL;
 use protocol::{Moment, PublicKey};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -23,11 +24,22 @@ pub struct Processors {
     granted: Option<usize>,
     /// By machine.
     busy_until: Vec<Moment>,
+    waits: Vec<Waits>,
+}
+
+/// One machine's waits in the queue, since its validator was last told of them.
+#[derive(Clone, Default)]
+struct Waits {
+    began: Option<Moment>,
+    total: Duration,
+    turns: u32,
+    due: Moment,
 }
 
 impl Processors {
     pub fn new(shared: Option<u16>, machines: usize) -> Self {
-        Self { idle: shared, queue: VecDeque::new(), granted: None, busy_until: vec![Moment(0); machines] }
+        let (busy_until, waits) = (vec![Moment(0); machines], vec![Waits::default(); machines]);
+        Self { idle: shared, queue: VecDeque::new(), granted: None, busy_until, waits }
     }
 
     pub fn busy_until(&self, machine: usize) -> Moment {
@@ -44,7 +56,8 @@ pub struct Turn {
 impl World {
     /// Whether the machine may run now. If not, it is woken when it may.
     pub fn claim_processor(&mut self, machine: usize) -> bool {
-        let Some(Processors { idle: Some(idle), queue, granted, .. }) =
+        let now = self.now();
+        let Some(Processors { idle: Some(idle), queue, granted, waits, .. }) =
             self.timed.as_mut().map(|it| &mut it.processors)
         else {
             return true;
@@ -55,8 +68,21 @@ impl World {
         }
         if !queue.contains(&machine) {
             queue.push_back(machine);
+            waits[machine].began = Some(now);
         }
         false
+    }
+
+    /// What the node's loop tells its validator as a turn begins.
+    pub fn time_queued(&mut self, machine: usize) -> Option<Input> {
+        let now = self.now();
+        let waits = &mut self.timed.as_mut().filter(|it| it.processors.idle.is_some())?.processors.waits[machine];
+        waits.total += waits.began.take().map_or(Duration::ZERO, |began| now.since(began));
+        waits.turns += 1;
+        (now >= waits.due).then(|| {
+            let told = std::mem::replace(waits, Waits { due: now + QUEUE_SAMPLE_INTERVAL, ..Waits::default() });
+            Input::Queued(told.total / told.turns)
+        })
     }
 
     /// Returns when the machine's turns end.

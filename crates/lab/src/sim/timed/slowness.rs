@@ -69,4 +69,8 @@ fn one_slow_sync_does_not_lengthen_the_wait_for_a_paused_leader() {
     assert!(longest(pause) <= 170.0);
     let wait = longest(&format!("3000,{disks},86 3050,{disks},0 {pause}"));
     assert!(wait <= 170.0, "a fare waits {wait} ms");
+    for at in [3_600, 3_700, 3_800] {
+        let wait = figures(&options.replace("3800", "3950"), &format!("{at},{disks},86 {},{disks},0 {pause}", at + 50));
+        assert!(wait.wait_ms.max.ms().unwrap() <= 276.0, "just after a sync at {at} ms\n{wait}");
+    }
 }
