@@ -40,8 +40,8 @@ struct Peer {
     round_trip: Option<RoundTrip>,
     /// Its last few round trips, as they were measured.
     samples: [Duration; 3],
-    /// How long its ballots take to reach its disk, by its own word.
-    ballot_time: Duration,
+    /// How long its disk or its stalls often hold it up, by its own word.
+    lateness: Duration,
     /// A round trip that began before this includes a stall of our own.
     timed_from: Moment,
 }
@@ -103,7 +103,7 @@ impl Peers {
 
     pub(crate) fn time_heartbeat(&mut self, seat: Seat, heartbeat: &Heartbeat, now: Moment) {
         let peer = &mut self.0[seat.index()];
-        peer.ballot_time = Duration::from_millis(heartbeat.ballot_ms.into());
+        peer.lateness = Duration::from_millis(heartbeat.ballot_ms.into());
         peer.earlier_echo = peer.to_echo.replace((heartbeat.sent_at, now)).filter(|&(at, _)| at <= heartbeat.sent_at);
         if let Some(echo) = heartbeat.echo.filter(|echo| (peer.timed_from..=now).contains(echo)) {
             let sample = now.since(echo);
@@ -131,15 +131,22 @@ impl Peers {
         self.0[seat.index()].samples.iter().all(|&sample| sample > limit)
     }
 
-    pub(crate) fn ballot_time(&self, seat: Seat) -> Duration {
-        self.0[seat.index()].ballot_time
+    pub(crate) fn lateness(&self, seat: Seat) -> Duration {
+        self.0[seat.index()].lateness
+    }
+
+    /// What three peers say that they are held up by, so an honest one, and one of any quorum.
+    pub(crate) fn lateness_of_a_quorum(&self) -> Duration {
+        let mut times = self.0.map(|peer| peer.lateness);
+        times.sort_unstable();
+        times[SEATS - WEAK_QUORUM]
     }
 
     /// How many of the others say that their disks crawl, and how many more are gone.
     pub(crate) fn crawling_and_gone(&self, others: impl Iterator<Item = Seat>, now: Moment) -> (usize, usize) {
         let (mut crawling, mut gone) = (0, 0);
         for peer in others.map(|seat| &self.0[seat.index()]) {
-            let crawls = peer.ballot_time == Duration::from_millis(CRAWLING_BALLOT_MS.into());
+            let crawls = peer.lateness == Duration::from_millis(CRAWLING_BALLOT_MS.into());
             let longest_silence = if crawls { flow::tuning::CRAWLING_TIMEOUT } else { GOSSIP_INTERVAL * 3 };
             let is_gone = peer.link_down || now.since(peer.heard_at) >= longest_silence;
             (crawling, gone) = (crawling + usize::from(crawls && !is_gone), gone + usize::from(is_gone));

@@ -39,6 +39,10 @@ pub struct FailureDetector {
     round_trip: RoundTrip,
     /// How late we have woken, and how long our ballots have taken to leave.
     delays: Peak,
+    /// The same, watched more closely while we lead. Our followers need not share these, so no timeout rests on them.
+    stalls: Peak,
+    /// As the leader of a busy shard: when we mean to run again at the latest.
+    runs_by: Moment,
     signed_at: Option<Moment>,
     /// How long the last few ballots took to leave.
     ballot_times: [Duration; 3],
@@ -72,11 +76,14 @@ pub struct FailureDetector {
 
 impl FailureDetector {
     pub fn new(least_timeout: Duration, now: Moment) -> Self {
+        // Processes that start together are slow together.
+        let delays = Peak::new(LONG_TIMEOUT / 5, now);
         Self {
             least_timeout,
             round_trip: RoundTrip::default(),
-            // Processes that start together are slow together.
-            delays: Peak::new(LONG_TIMEOUT / 5, now),
+            delays,
+            stalls: delays,
+            runs_by: Moment::NEVER,
             signed_at: None,
             ballot_times: Default::default(),
             followers_delay: Duration::ZERO,
@@ -176,9 +183,14 @@ impl FailureDetector {
         if self.unfinished.is_empty() { Duration::ZERO } else { self.worst_delay() }
     }
 
-    /// What each of our last few ballots has taken to reach the disk.
-    pub fn ballot_time(&self) -> Duration {
-        self.ballot_times.into_iter().min().unwrap_or_default()
+    /// What a fare would often wait for us: each of our last few ballots has taken so long to reach the disk, or we keep stalling so long.
+    pub fn own_lateness(&self) -> Duration {
+        self.ballot_times.into_iter().min().unwrap_or_default().max(self.stalls.persistent())
+    }
+
+    /// The longest stall of our own that is likely soon.
+    pub fn worst_stall(&self) -> Duration {
+        self.stalls.get()
     }
 
     /// For this long after our own start or pause, a leader that is missing may only be starting too.
@@ -237,10 +249,22 @@ impl FailureDetector {
             self.excused_until = now + timeout / 2;
         }
         self.meet_delay(late.min(MAX_DELAY), now);
+        self.stalls.record(now.since(self.runs_by).min(MAX_DELAY), now);
+    }
+
+    /// A stall shows only when we are due to run, so a busy leader always soon is. A turn that makes a block is work, and no stall.
+    pub fn watch_for_stalls(&mut self, leads_at_leisure: bool, now: Moment) {
+        let is_watched = leads_at_leisure && self.is_busy() && now.since(self.progress_at) < IDLE_BLOCK_INTERVAL;
+        self.runs_by = if is_watched { now + self.max_silence(Pressure::Low) } else { Moment::NEVER };
+    }
+
+    pub fn runs_by(&self) -> Moment {
+        self.runs_by
     }
 
     /// A stall out of the blue earns the leader only its own length and a margin. One that follows others earns the whole allowance.
     fn meet_delay(&mut self, delay: Duration, now: Moment) {
+        self.stalls.record(delay, now);
         let once = (delay + heartbeat_interval(self.least_timeout)) / DELAYS_PER_TIMEOUT;
         self.delays.record(delay.min(once + self.delays.earlier() * 3), now);
     }
@@ -322,6 +346,7 @@ impl FailureDetector {
             Some(Duty::Service) | None => {}
         }
         self.restart_clocks(now);
+        self.leader_changed(now);
         // If it lives, it answers our news of the view within a round trip.
         self.heard_at = heard_at.max(now + self.timeout() / 2 - self.silence_timeout());
         (self.view_began, self.is_opening, self.sends_until) = (now, true, Moment(0));
@@ -330,11 +355,16 @@ impl FailureDetector {
 
     /// A round trip to the leader should take no longer.
     pub fn max_round_trip(&self) -> Duration {
-        self.round_trip.usual + self.max_lateness()
+        self.round_trip.usual + self.leaders_margin()
     }
 
-    /// What the leader's links or its disk may add, time after time.
+    /// What the leader's disk or its stalls may add, time after time. Its large blocks are no excuse here: a starved leader makes those.
     pub fn max_lateness(&self) -> Duration {
+        let beside_ours = (self.views.apply(self.undisturbed()) / 3).max(self.worst_stall() * DELAYS_PER_TIMEOUT);
+        if self.is_busy() { beside_ours } else { self.leaders_margin() }
+    }
+
+    fn leaders_margin(&self) -> Duration {
         (self.timeout() - heartbeat_interval(self.least_timeout)).max(self.timeout() / 3)
     }
 

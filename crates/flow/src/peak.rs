@@ -36,6 +36,12 @@ impl Peak {
         self.recurring.max(self.periods[1])
     }
 
+    /// What has come in three of the last five periods. So it takes a second to rise, and as long to fall.
+    pub fn persistent(&self) -> Duration {
+        let mut lately = *self.periods.first_chunk::<5>().expect("there are more");
+        *lately.select_nth_unstable(2).1
+    }
+
     pub fn get(&self) -> Duration {
         self.earlier().max(self.periods[0])
     }

@@ -31,7 +31,7 @@ impl HandBack {
 impl Replica {
     /// We are leaving a view. A leader that was there, and failed its duties, is owed nothing.
     pub(super) fn note_lost_leader(&mut self, leader: Seat, now: Moment) {
-        let was_lost = matches!(self.change.suspecting, Some(Reason::Unreachable | Reason::Silent));
+        let was_lost = matches!(self.change.suspecting, Some(Reason::Unreachable | Reason::Silent | Reason::Mustering));
         if was_lost && leader == self.committee.first_leader && self.hand_back.owed_to.is_none() {
             (self.hand_back.owed_to, self.hand_back.well_since) = (Some(leader), now);
         }

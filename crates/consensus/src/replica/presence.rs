@@ -276,7 +276,7 @@ impl Replica {
             ballot_ms: if self.detector.disk_crawls() {
                 CRAWLING_BALLOT_MS
             } else {
-                self.detector.ballot_time().as_millis() as u8
+                self.detector.own_lateness().as_millis() as u8
             },
         };
         self.send([seat], ConsensusMessage::Heartbeat(heartbeat));

@@ -81,7 +81,7 @@ impl Replica {
         } else {
             let gone = self.peers.is_link_down(leader) || self.peers.is_quiet(leader, now) && !self.voting.is_open();
             let slow = self.peers.is_slower_than(leader, self.detector.max_round_trip())
-                || self.peers.ballot_time(leader) > self.detector.max_lateness();
+                || self.peers.lateness(leader) > self.detector.max_lateness();
             let slow = slow && !self.detector.bears_with_crawling_leader();
             gone.then_some(Reason::Unreachable).or(slow.then_some(Reason::Slow)).filter(|_| judge_presence)
         };

@@ -57,6 +57,8 @@ pub struct Pacer {
     own: Excess,
     /// The third lowest of `votes`, which two liars can neither hide nor fake.
     typical: Excess,
+    /// What each of our turns has lately waited for a processor.
+    queued: Ewma<4>,
     /// The interval that our own wait for a processor asks for.
     for_processors: Ewma<16>,
     window: Window,
@@ -89,6 +91,12 @@ impl Pacer {
         }
     }
 
+    /// A round may stand still for so long, for our own stalls and a quorum's. Fewer fares would not shorten that.
+    pub fn set_stalls(&mut self, in_a_round: Duration) {
+        // But a queue in which every turn waits may be of our load's making.
+        self.window.stalls = in_a_round.saturating_sub(self.queued.get() * WAITS_PER_INTERVAL / 4);
+    }
+
     /// The blocks of the last view will get no more votes.
     pub fn begin_view(&mut self) {
         (self.votes, self.flights, self.answered) = Default::default();
@@ -106,6 +114,7 @@ impl Pacer {
 
     /// Our last few turns have each waited so long for a processor. One stall is no queue, so it counts only so far.
     pub fn queued(&mut self, each_turn: Duration) {
+        self.queued.record(each_turn);
         self.for_processors.record((each_turn * WAITS_PER_INTERVAL).min(PRESSED.1 * 4));
     }
 

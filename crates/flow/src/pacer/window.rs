@@ -18,6 +18,7 @@ pub(super) struct Window {
     before_cuts: usize,
     /// What a round takes under a light load, noise included.
     unloaded: Duration,
+    pub stalls: Duration,
     last_round: Duration,
     /// Since when every round has been slower than the aim, and the most that any of those has shown to be bearable.
     slow: Option<(Moment, usize)>,
@@ -34,8 +35,8 @@ enum Probe {
 
 impl Default for Window {
     fn default() -> Self {
-        let (unloaded, last_round, slow, probe) = Default::default();
-        Self { limit: FULL_BLOCK / 2, before_cuts: FULL_BLOCK / 2, unloaded, last_round, slow, probe }
+        let (unloaded, stalls, last_round, slow, probe) = Default::default();
+        Self { limit: FULL_BLOCK / 2, before_cuts: FULL_BLOCK / 2, unloaded, stalls, last_round, slow, probe }
     }
 }
 
@@ -110,7 +111,7 @@ impl Window {
 
     /// What a round may take with a full window.
     fn aim(&self) -> Duration {
-        self.unloaded * 2 + LEAST_AIM
+        self.unloaded * 2 + LEAST_AIM.max(self.stalls)
     }
 
     fn raise_to(&mut self, limit: usize) {

@@ -15,6 +15,8 @@ mod processors;
 mod script;
 #[cfg(test)]
 mod slowness;
+#[cfg(test)]
+mod starved;
 mod taps;
 #[cfg(test)]
 mod tests;
