@@ -43,6 +43,10 @@ pub struct FailureDetector {
     stalls: Peak,
     /// As the leader of a busy shard: when we mean to run again at the latest.
     runs_by: Moment,
+    /// What the last block may add to a ballot without any stall.
+    block_work: Duration,
+    /// M8: a leader that turns a flood away has long turns, and so would any other.
+    is_at_rate: bool,
     signed_at: Option<Moment>,
     /// How long the last few ballots took to leave.
     ballot_times: [Duration; 3],
@@ -84,6 +88,8 @@ impl FailureDetector {
             delays,
             stalls: delays,
             runs_by: Moment::NEVER,
+            block_work: Duration::ZERO,
+            is_at_rate: false,
             signed_at: None,
             ballot_times: Default::default(),
             followers_delay: Duration::ZERO,
@@ -185,7 +191,8 @@ impl FailureDetector {
 
     /// What a fare would often wait for us: each of our last few ballots has taken so long to reach the disk, or we keep stalling so long.
     pub fn own_lateness(&self) -> Duration {
-        self.ballot_times.into_iter().min().unwrap_or_default().max(self.stalls.persistent())
+        let stalls = if self.is_at_rate { Duration::ZERO } else { self.stalls.persistent() };
+        self.ballot_times.into_iter().min().unwrap_or_default().saturating_sub(self.block_work).max(stalls)
     }
 
     /// The longest stall of our own that is likely soon.
@@ -208,6 +215,10 @@ impl FailureDetector {
 
     pub fn set_hold_by_rate(&mut self, longest: Duration) {
         self.hold_by_rate = longest;
+    }
+
+    pub fn set_at_rate(&mut self, is_at_rate: bool) {
+        self.is_at_rate = is_at_rate;
     }
 
     pub fn synced(&mut self, took: Duration) {
@@ -248,13 +259,13 @@ impl FailureDetector {
         if late > timeout / 4 && now > self.excused_until + timeout {
             self.excused_until = now + timeout / 2;
         }
-        self.meet_delay(late.min(MAX_DELAY), now);
-        self.stalls.record(now.since(self.runs_by).min(MAX_DELAY), now);
+        self.delays.record(late.min(MAX_DELAY), now);
+        self.stalls.record(late.max(now.since(self.runs_by)).min(MAX_DELAY), now);
     }
 
-    /// A stall shows only when we are due to run, so a busy leader always soon is. A turn that makes a block is work, and no stall.
-    pub fn watch_for_stalls(&mut self, leads_at_leisure: bool, now: Moment) {
-        let is_watched = leads_at_leisure && self.is_busy() && now.since(self.progress_at) < IDLE_BLOCK_INTERVAL;
+    /// A stall shows only when we are due to run, so a busy leader always soon is.
+    pub fn watch_for_stalls(&mut self, leading: bool, now: Moment) {
+        let is_watched = leading && self.is_busy() && now.since(self.progress_at) < IDLE_BLOCK_INTERVAL;
         self.runs_by = if is_watched { now + self.max_silence(Pressure::Low) } else { Moment::NEVER };
     }
 
@@ -262,11 +273,9 @@ impl FailureDetector {
         self.runs_by
     }
 
-    /// A stall out of the blue earns the leader only its own length and a margin. One that follows others earns the whole allowance.
-    fn meet_delay(&mut self, delay: Duration, now: Moment) {
-        self.stalls.record(delay, now);
-        let once = (delay + heartbeat_interval(self.least_timeout)) / DELAYS_PER_TIMEOUT;
-        self.delays.record(delay.min(once + self.delays.earlier() * 3), now);
+    /// A turn that makes a block is work, and no stall.
+    pub fn proposed(&mut self, entries: usize) {
+        (self.runs_by, self.block_work) = (Moment::NEVER, work_for(entries));
     }
 
     pub fn heard_leader(&mut self, now: Moment) {
@@ -275,6 +284,7 @@ impl FailureDetector {
 
     /// The leader has proposed a block, which takes its processor and its link a while.
     pub fn heard_of_block(&mut self, entries: usize, now: Moment) {
+        self.block_work = work_for(entries);
         let takes = LEADERS_TIME_PER_ENTRY * entries.saturating_sub(USUAL_ENTRIES) as u32;
         self.delays.record(takes.min(LONG_TIMEOUT / DELAYS_PER_TIMEOUT), now);
     }
@@ -302,7 +312,9 @@ impl FailureDetector {
     /// A ballot of ours is on disk. Says how long that took, if it was timed.
     pub fn released(&mut self, now: Moment) -> Option<Duration> {
         let took = now.since(self.signed_at.take()?).min(MAX_DELAY);
-        self.meet_delay(took, now);
+        self.delays.record(took, now);
+        self.delays.count_ballot();
+        self.stalls.record(took.saturating_sub(self.block_work), now);
         self.ballot_times = [took, self.ballot_times[0], self.ballot_times[1]];
         Some(took)
     }

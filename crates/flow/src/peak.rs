@@ -1,4 +1,5 @@
-use protocol::Moment;
+use crate::tuning::DELAYS_PER_TIMEOUT;
+use protocol::{Moment, WINDOW};
 use std::time::Duration;
 
 const PERIOD: Duration = Duration::from_millis(300);
@@ -11,13 +12,15 @@ pub(crate) struct Peak {
     /// The greatest of each period, newest first.
     periods: [Duration; 16],
     recurring: Duration,
+    /// How many ballots have left since a sample came near the greatest.
+    calm_ballots: usize,
 }
 
 impl Peak {
     /// It is `assumed` for the first two seconds.
     pub fn new(assumed: Duration, now: Moment) -> Self {
         let periods = std::array::from_fn(|age| if (7..10).contains(&age) { assumed } else { Duration::ZERO });
-        Self { began: now, periods, recurring: assumed }
+        Self { began: now, periods, recurring: assumed, calm_ballots: 0 }
     }
 
     pub fn record(&mut self, sample: Duration, now: Moment) {
@@ -29,11 +32,17 @@ impl Peak {
             (self.began, self.periods[0], self.recurring) = (now, Duration::ZERO, sorted[2]);
         }
         self.periods[0] = self.periods[0].max(sample);
+        if sample >= self.recent() / DELAYS_PER_TIMEOUT {
+            self.calm_ballots = 0;
+        }
     }
 
-    /// The greatest that was known before the present period.
-    pub fn earlier(&self) -> Duration {
-        self.recurring.max(self.periods[1])
+    pub fn count_ballot(&mut self) {
+        self.calm_ballots += 1;
+    }
+
+    fn recent(&self) -> Duration {
+        self.periods[0].max(self.periods[1])
     }
 
     /// What has come in three of the last five periods. So it takes a second to rise, and as long to fall.
@@ -42,7 +51,8 @@ impl Peak {
         *lately.select_nth_unstable(2).1
     }
 
+    /// A stall that two windows of quick ballots have followed is over, and earns a leader only its own length.
     pub fn get(&self) -> Duration {
-        self.earlier().max(self.periods[0])
+        self.recurring.max(self.recent() / if self.calm_ballots > 2 * WINDOW { DELAYS_PER_TIMEOUT } else { 1 })
     }
 }

@@ -20,6 +20,8 @@ pub struct QueueLimit {
     per_entry: Duration,
     /// The pacer's word on how many entries the machines serve in a round. A short queue takes half of that.
     pub window: usize,
+    /// And on how long a round may stand still. What gathers meanwhile is a burst, and needs a few rounds to drain.
+    pub stalls: Duration,
     /// M8: whether the rate has no room left for a burst. A queue then stands from the start.
     pub is_throttled: bool,
     /// Whether all that it has admitted is final.
@@ -53,7 +55,7 @@ impl QueueLimit {
         let is_short = at_the_rate < longest && ahead < self.window / 2;
         let admits = if now.since(served) > LASTING {
             is_short || own < WHILE_STALLED && self.per_entry * (own as u32) < BURST_WAIT
-        } else if served.since(since) > SHORT_WAIT || self.is_throttled {
+        } else if served.since(since) > SHORT_WAIT.max(self.stalls * 4) || self.is_throttled {
             is_short
         } else {
             at_the_rate < BURST_WAIT

@@ -46,6 +46,11 @@ pub const DELAYS_PER_TIMEOUT: u32 = 4;
 /// L1, L3: a block of this many entries, as at rush hour on a full machine, takes no time to speak of.
 pub const USUAL_ENTRIES: usize = 50;
 
+/// L1, L3: what a larger block may add to a vote on an idle machine. Otherwise it would count as slow, and be made larger still.
+pub(crate) fn work_for(entries: usize) -> Duration {
+    Duration::from_micros(60) * entries.saturating_sub(USUAL_ENTRIES) as u32
+}
+
 /// L3: what each further entry may take a leader to check and to send six times, at 30 Mbit/s.
 pub const LEADERS_TIME_PER_ENTRY: Duration = Duration::from_micros(350);
 

@@ -135,7 +135,7 @@ fn a_long_stall_is_soon_forgotten() {
         follower.follow(later, 5);
         follower.wait(false).1
     });
-    assert_eq!(borne, [30 + 86 + 40, 45]);
+    assert_eq!(borne, [30 + 86, 45]);
 }
 
 #[test]

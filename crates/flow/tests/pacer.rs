@@ -61,7 +61,7 @@ impl Leader {
 #[test]
 fn a_busier_disk_gets_fewer_blocks_and_fewer_packets() {
     let decisions = [1, 6, 12, 24].map(|late| Leader::after(20, 10, [late; 6], late).decisions());
-    assert_eq!(decisions, [(5, true), (12, true), (31, false), (60, false)]);
+    assert_eq!(decisions, [(5, true), (13, true), (31, false), (60, false)]);
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn so_do_busier_processors_however_quick_the_disk() {
         (0..100).for_each(|_| leader.pacer.queued(Duration::from_micros(queued_us)));
         (leader.decisions(), leader.pacer.pressure(), (leader.pacer.restraint() * 100.0) as u32)
     });
-    let (low, moderate) = (((5, true), Pressure::Low, 0), ((12, true), Pressure::Moderate, 20));
+    let (low, moderate) = (((5, true), Pressure::Low, 0), ((12, true), Pressure::Moderate, 56));
     assert_eq!(decisions, [low, moderate, ((44, false), Pressure::High, 100), ((60, false), Pressure::High, 100)]);
 }
 
@@ -92,12 +92,12 @@ fn only_a_leader_under_pressure_keeps_reads_waiting() {
         (0..100).for_each(|_| pacer.queued(Duration::from_micros(queued_us)));
         pacer.longest_rest().as_millis()
     });
-    assert_eq!(rests_ms, [0, 0, 12]);
+    assert_eq!(rests_ms, [0, 1, 10]);
 }
 
 #[test]
 fn queues_on_our_own_machine_space_blocks_further_than_the_networks_jitter() {
-    assert_eq!([0, 24].map(|own| Leader::after(20, 10, [24; 6], own).decisions().0), [12, 60]);
+    assert_eq!([0, 24].map(|own| Leader::after(20, 10, [24; 6], own).decisions().0), [18, 60]);
 }
 
 #[test]
@@ -114,7 +114,7 @@ fn only_on_a_full_machine_does_a_block_wait_for_overdue_votes_and_a_lock_for_a_b
 #[test]
 fn two_liars_can_neither_fake_a_queue_nor_hide_one() {
     let interval = |late| Leader::after(20, 10, late, 0).decisions().0;
-    assert_eq!([[0, 0, 0, 0, 90, 90], [24, 24, 24, 24, 0, 0]].map(interval), [5, 12]);
+    assert_eq!([[0, 0, 0, 0, 90, 90], [24, 24, 24, 24, 0, 0]].map(interval), [5, 18]);
 }
 
 #[test]

@@ -60,7 +60,7 @@ impl Proposer {
         self.early_turn = now.moment + EARLY_BLOCK_INTERVAL;
         clients.pool.throttle(pacer.is_congested(), blocks.intake.spare_beside(0));
         clients.pool.limit.is_throttled = blocks.intake.is_strained() && clients.pool.saturation.is_reached(now.moment);
-        clients.pool.limit.window = pacer.window();
+        (clients.pool.limit.window, clients.pool.limit.stalls) = (pacer.window(), pacer.stalls());
         let (Some(parent), Some(seat)) = (replica.next_parent(blocks), replica.seat()) else { return };
         clients.pool.end_grace_by(now.moment + replica.resend_interval().min(replica.timeout() / 4));
         let chain = blocks.chain();

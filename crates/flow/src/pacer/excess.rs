@@ -1,16 +1,14 @@
 //! How long some step of a round queues: by how much it exceeds its own quickest time. Distance and a steady sync are in both.
 
 use crate::Ewma;
-use crate::tuning::USUAL_ENTRIES;
+use crate::tuning::work_for;
 use protocol::Moment;
 use std::time::Duration;
 
 /// The quickest time counts for between one and two of these, so a longer path is soon no queue.
 const QUICKEST_REMEMBERED: Duration = Duration::from_millis(500);
-/// Times differ by this much on an idle machine...
+/// Times differ by this much on an idle machine.
 const JITTER: Duration = Duration::from_micros(1_700);
-/// ...and by this much for each entry beyond a usual block's. Otherwise large blocks would count as slow, and be made larger still.
-const WORK_PER_ENTRY: Duration = Duration::from_micros(60);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Excess {
@@ -26,8 +24,7 @@ impl Excess {
             (self.period_began, self.quickest) = (now, [self.quickest[1], None]);
         }
         self.quickest[1] = Some(self.quickest[1].map_or(took, |it| it.min(took)));
-        let work = WORK_PER_ENTRY * entries.saturating_sub(USUAL_ENTRIES) as u32;
-        let excess = took.saturating_sub(self.quickest() + JITTER + work);
+        let excess = took.saturating_sub(self.quickest() + JITTER + work_for(entries));
         // One stall is no queue.
         self.mean.record(excess.min((self.get() + JITTER) * 2));
     }

@@ -97,6 +97,10 @@ impl Pacer {
         self.window.stalls = in_a_round.saturating_sub(self.queued.get() * WAITS_PER_INTERVAL / 4);
     }
 
+    pub fn stalls(&self) -> Duration {
+        self.window.stalls
+    }
+
     /// The blocks of the last view will get no more votes.
     pub fn begin_view(&mut self) {
         (self.votes, self.flights, self.answered) = Default::default();
@@ -171,7 +175,7 @@ impl Pacer {
     /// The interval that the processors and the disks ask for.
     fn for_machines(&self) -> Duration {
         // If our own ballots meet no queue, most of the excess is the network's jitter, which fewer blocks would not lessen.
-        let for_disks = self.excess().min(self.own.get() * 2 + UNNOTICED / 2) * self.spacing.factor;
+        let for_disks = self.excess().min(self.own.get() * 2 + UNNOTICED * 3 / 4) * self.spacing.factor;
         for_disks.max(self.for_processors.get())
     }
 
@@ -193,15 +197,14 @@ impl Pacer {
         }
     }
 
-    /// L4: how far to hold back work that no fare waits for, from 0 under low pressure to 1 under high.
+    /// L4: how far to hold back work that no fare waits for: from 0 under low pressure, to 1 at twice that interval.
     pub fn restraint(&self) -> f64 {
-        let (low, high) = PRESSED;
-        (self.for_machines().max(self.spacing.shortest).clamp(low, high) - low).div_duration_f64(high - low)
+        (self.for_machines().max(self.spacing.shortest).div_duration_f64(PRESSED.0) - 1.0).clamp(0.0, 1.0)
     }
 
-    /// For how long fares may gather unread, which saves a wake-up for each. Reads share their links, and wait too.
+    /// For how long fares may gather unread. That saves a wake-up for each, but reads share their links, and wait too.
     pub fn longest_rest(&self) -> Duration {
-        (self.interval() / 4).mul_f64(self.restraint())
+        self.for_processors.get().min(self.interval()).saturating_sub(PRESSED.0) / 4
     }
 
     /// When a block may be made, if this many transfers wait.

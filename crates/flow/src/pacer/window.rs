@@ -111,7 +111,7 @@ impl Window {
 
     /// What a round may take with a full window.
     fn aim(&self) -> Duration {
-        self.unloaded * 2 + LEAST_AIM.max(self.stalls)
+        self.unloaded * 2 + LEAST_AIM.max(self.stalls * 2)
     }
 
     fn raise_to(&mut self, limit: usize) {

@@ -12,6 +12,7 @@ impl Validator {
         self.blocks.begin_turn(self.durability.is_backed_up());
         self.blocks.intake.begin_turn(self.setup.config.shard_rate, now.moment);
         self.replica.detector_mut().set_hold_by_rate(self.blocks.intake.longest_hold());
+        self.replica.detector_mut().set_at_rate(self.blocks.intake.is_strained());
         while let Some((leader, message)) = self.catch_up.straggling.waking.release(now.moment) {
             self.replica.handle(leader, message, &mut self.blocks, now);
         }
@@ -40,7 +41,7 @@ impl Validator {
             if !leads_on {
                 self.blocks.intake.begin_view();
                 if self.replica.is_leader() {
-                    self.relay.take_over(self.replica.pacer().pressure(), now.moment);
+                    self.relay.take_over(self.replica.pacer().excess(), now.moment);
                 }
             }
             self.relay.begin_view(self.replica.is_leader(), now.moment);
