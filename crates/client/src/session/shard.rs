@@ -3,7 +3,7 @@
 use super::ahead::Ahead;
 use super::ballots::Assembly;
 use super::leader::LeaderGuess;
-use super::pay::Shedding;
+use super::pay::{Place, Shedding};
 use super::subscription::Subscription;
 use crate::{OpId, Unknown};
 use flow::{RetryBudget, Service, TokenBucket};
@@ -110,10 +110,10 @@ pub(super) struct Shard {
 
     pub fares: BTreeSet<OpId>,
     /// Fares that wait for the budget to be shown to the followers.
-    pub to_hedge: BTreeSet<OpId>,
+    pub to_hedge: BTreeSet<Place>,
     pub hedge_budget: RetryBudget,
     /// Fares that wait for the budget to go to the leader again.
-    pub to_resend: BTreeSet<OpId>,
+    pub to_resend: BTreeSet<Place>,
     pub resend_budget: RetryBudget,
     pub budget_due: Moment,
     pub busy_until: Moment,

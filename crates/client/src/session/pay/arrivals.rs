@@ -1,7 +1,7 @@
 //! A turn's new fares. An overloaded shard's excess is refused first, since that costs nothing, and the signatures of the
 //! rest are checked together. Validators charge a forgery to its connection (M7), which at a gateway is everybody's.
 
-use super::{Fare, Priority};
+use super::{FLOOD, Fare, Priority};
 use crate::session::Session;
 use crate::{OpId, Unknown};
 use protocol::{Invalid, Moment, ShardId};
@@ -80,7 +80,8 @@ impl Session {
                 fare.given = first.given;
             }
             copies.push(op);
-            *self.signers.entry(fare.signed.signer()).or_default() += 1;
+            let open = self.signers.entry(fare.signed.signer()).or_default();
+            (fare.floods, *open) = (*open as usize >= FLOOD, *open + 1);
             let shard = fare.shard;
             self.fares.insert(op, fare);
             self.enter_shard(op, shard, now);

@@ -34,17 +34,23 @@ const SILENT_PAUSE: Duration = Duration::from_millis(500);
 const BUSY_BELIEVED: u32 = 2;
 /// So few open fares overload no shard, so none of them is given up before the followers have seen it.
 const FEW_FARES: usize = 256;
+/// M7: a signer with so many open fares floods. Its further ones go after all others, and show no overload of the shard.
+const FLOOD: usize = 64;
 /// For this long after a `Busy`, a resend that works has only taken another fare's place.
 const NO_ROOM_FOR: Duration = Duration::from_millis(100);
 
 /// The operations that pay one transfer, oldest first.
 pub(super) type Copies = smallvec::SmallVec<[OpId; 2]>;
 
+/// In the queues for a shard's budgets: a flood last, and otherwise the oldest first.
+pub(super) type Place = (bool, OpId);
+
 pub(super) struct Fare {
     pub signed: Transaction,
     id: TransferId,
     pub signature_checked: bool,
     priority: Priority,
+    floods: bool,
     pub shard: ShardId,
     pub detour: Option<Detour>,
     /// Whether the directory marks its shard as stalled.
@@ -132,6 +138,7 @@ impl Session {
             signed,
             signature_checked: false,
             priority: Priority::Low,
+            floods: false,
             shard,
             detour: None,
             stalled: false,
@@ -207,7 +214,7 @@ impl Session {
                     }
                 } else {
                     fare.rejected = true;
-                    state.to_hedge.insert(op);
+                    state.to_hedge.insert((fare.floods, op));
                 }
                 due = now + fare.jittered(Backoff::pause(REFUSED_PAUSE, fare.resends));
             }
@@ -281,10 +288,10 @@ impl Session {
         let is_crowd = is_load || state.fares.len() > FEW_FARES;
         let is_doubted = fare.resends >= BUSY_BELIEVED || state.service.has_dried_up(now);
         if !is_excused && (!fare.busy || is_doubted || is_crowd) {
-            state.to_hedge.insert(op);
+            state.to_hedge.insert((fare.floods, op));
         }
         let next = if std::mem::replace(&mut fare.overdue, true) {
-            state.to_resend.insert(op);
+            state.to_resend.insert((fare.floods, op));
             Moment::NEVER
         } else {
             now + fare.jittered(SILENT_PAUSE)
@@ -297,7 +304,9 @@ impl Session {
     fn enter_shard(&mut self, op: OpId, shard: ShardId, now: Moment) {
         self.connect(shard);
         self.shards[shard.slot()].fares.insert(op);
-        self.shards[shard.slot()].service.record_offer(now);
+        if !self.fares[&op].floods {
+            self.shards[shard.slot()].service.record_offer(now);
+        }
         let stalled = self.directory.is_stalled(shard);
         let fare = self.fare(op);
         (fare.shard, fare.stalled) = (shard, stalled);
@@ -308,10 +317,10 @@ impl Session {
 
     fn leave_shard(&mut self, op: OpId, shard: ShardId) {
         self.end_detour(op);
-        let state = &mut self.shards[shard.slot()];
+        let (state, place) = (&mut self.shards[shard.slot()], (self.fares[&op].floods, op));
         state.fares.remove(&op);
-        state.to_hedge.remove(&op);
-        state.to_resend.remove(&op);
+        state.to_hedge.remove(&place);
+        state.to_resend.remove(&place);
     }
 
     fn end_fare(&mut self, op: OpId, done: Done) {

@@ -6,6 +6,7 @@ use crate::session::shard::Link;
 use crate::session::{Output, Session, Timer};
 use flow::Backoff;
 use protocol::{Moment, Seat, ShardId};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 impl Session {
@@ -18,7 +19,7 @@ impl Session {
             state.shedding.record_new_leader();
             state.to_hedge.clear();
             state.to_resend.clear();
-            for op in state.fares.clone() {
+            for (_, op) in BTreeSet::from_iter(state.fares.iter().map(|&op| (self.fares[&op].floods, op))) {
                 self.offer(op, now);
             }
         }
@@ -33,16 +34,15 @@ impl Session {
         self.follow_leader(shard, now);
     }
 
-    /// Oldest fares first.
     pub(in crate::session) fn spend_budgets(&mut self, shard: ShardId, now: Moment) {
         let slot = shard.slot();
         while self.shards[slot].resend_budget.ready_at() <= now
-            && let Some(op) = self.shards[slot].to_resend.pop_first()
+            && let Some((_, op)) = self.shards[slot].to_resend.pop_first()
         {
             self.resend(op, now);
         }
         while self.shards[slot].hedge_budget.ready_at() <= now
-            && let Some(op) = self.shards[slot].to_hedge.pop_first()
+            && let Some((_, op)) = self.shards[slot].to_hedge.pop_first()
         {
             self.hedge(op, now);
         }

@@ -247,3 +247,28 @@ fn five_wallets_flood_and_riders_do_not_notice() {
         assert!(p99 <= 58, "{shard_rate}: {p99}");
     }
 }
+
+/// Two shards share a processor. From 3 s on, two wallets flood, and each shard's leader and a follower lie.
+#[test]
+fn a_flood_beside_liars_on_a_full_machine_costs_riders_no_fare() {
+    let (folder, mut trace) = (tempfile::tempdir().unwrap(), "at_us,op,from,to,amount\n".to_owned());
+    let mut is_rider = vec![];
+    for at in (0..7_000_000).step_by(100) {
+        let rider = (at % 400 == 0).then(|| 10 + at / 400 % 9_000);
+        for wallet in rider.into_iter().chain((0..2).filter(|_| at >= 3_000_000)) {
+            writeln!(trace, "{at},pay,w{wallet},m{},1", wallet % 2).unwrap();
+            is_rider.push(wallet >= 10);
+        }
+    }
+    std::fs::write(folder.path().join("trace.csv"), trace).unwrap();
+    std::fs::write(folder.path().join("genesis.json"), r#"{"shards":2,"wallets":9010,"merchants":2}"#).unwrap();
+    let files = format!("--workload {0} --requests {0}/requests.csv", folder.path().display());
+    for lie in ["censor", "busy"] {
+        let faults = format!("3000,lie,all,0+4,{lie}");
+        let figures = try_to_play(&format!("--rtt-ms 20 --cores 1 --gateways 4 {files}"), &faults).unwrap();
+        let mut requests = csv::Reader::from_path(folder.path().join("requests.csv")).unwrap();
+        let rows = requests.deserialize::<(usize, String, u64, Option<u64>, String)>().map(Result::unwrap);
+        let unpaid = rows.filter(|(row, .., outcome)| is_rider[*row] && outcome == "unknown").count();
+        assert!(figures.violations.is_empty() && unpaid == 0, "{lie}: {unpaid} riders are unpaid\n{figures}");
+    }
+}
