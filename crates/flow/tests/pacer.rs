@@ -66,12 +66,12 @@ fn a_busier_disk_gets_fewer_blocks_and_fewer_packets() {
 
 #[test]
 fn so_do_busier_processors_however_quick_the_disk() {
-    let decisions = [90, 250, 900, 3_000].map(|queued_us| {
+    let decisions = [90, 310, 1_120, 3_000].map(|queued_us| {
         let mut leader = Leader::after(20, 10, [0; 6], 0);
         (0..100).for_each(|_| leader.pacer.queued(Duration::from_micros(queued_us)));
         (leader.decisions(), leader.pacer.pressure(), (leader.pacer.restraint() * 100.0) as u32)
     });
-    let (low, moderate) = (((5, true), Pressure::Low, 0), ((12, true), Pressure::Moderate, 56));
+    let (low, moderate) = (((5, true), Pressure::Low, 0), ((12, true), Pressure::Moderate, 54));
     assert_eq!(decisions, [low, moderate, ((44, false), Pressure::High, 100), ((60, false), Pressure::High, 100)]);
 }
 
@@ -83,16 +83,6 @@ fn one_long_wait_for_a_processor_is_no_pressure_and_five_in_a_row_are_high() {
         pacer.pressure()
     });
     assert_eq!((pressures[0], pressures[4]), (Pressure::Low, Pressure::High));
-}
-
-#[test]
-fn only_a_leader_under_pressure_keeps_reads_waiting() {
-    let rests_ms = [90, 250, 1_000].map(|queued_us| {
-        let mut pacer = Leader::new(20).pacer;
-        (0..100).for_each(|_| pacer.queued(Duration::from_micros(queued_us)));
-        pacer.longest_rest().as_millis()
-    });
-    assert_eq!(rests_ms, [0, 1, 10]);
 }
 
 #[test]

@@ -19,7 +19,7 @@ const UNNOTICED: Duration = Duration::from_millis(4);
 /// The pressure is moderate above the first of these intervals, and high from the second.
 const PRESSED: (Duration, Duration) = (Duration::from_millis(8), Duration::from_millis(30));
 /// Blocks are this many waits for a processor apart. A fare takes about twenty turns, and closer blocks lengthen them all.
-const WAITS_PER_INTERVAL: u32 = 50;
+const WAITS_PER_INTERVAL: u32 = 40;
 /// From this round trip on, ballots skip the leader. On a nearer network, the packets cost more than the trip saves.
 const FAR_ROUND_TRIP: Duration = Duration::from_millis(2);
 /// So many clients of a block get its ballots however full the machine is: a gateway in each of a few sites.
@@ -94,7 +94,7 @@ impl Pacer {
     /// A round may stand still for so long, for our own stalls and a quorum's. Fewer fares would not shorten that.
     pub fn set_stalls(&mut self, in_a_round: Duration) {
         // But a queue in which every turn waits may be of our load's making.
-        self.window.stalls = in_a_round.saturating_sub(self.queued.get() * WAITS_PER_INTERVAL / 4);
+        self.window.stalls = in_a_round.saturating_sub(self.queued.get() * WAITS_PER_INTERVAL / 3);
     }
 
     pub fn stalls(&self) -> Duration {
@@ -200,11 +200,6 @@ impl Pacer {
     /// L4: how far to hold back work that no fare waits for: from 0 under low pressure, to 1 at twice that interval.
     pub fn restraint(&self) -> f64 {
         (self.for_machines().max(self.spacing.shortest).div_duration_f64(PRESSED.0) - 1.0).clamp(0.0, 1.0)
-    }
-
-    /// For how long fares may gather unread. That saves a wake-up for each, but reads share their links, and wait too.
-    pub fn longest_rest(&self) -> Duration {
-        self.for_processors.get().min(self.interval()).saturating_sub(PRESSED.0) / 4
     }
 
     /// When a block may be made, if this many transfers wait.

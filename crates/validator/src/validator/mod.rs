@@ -47,6 +47,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+/// A leader with so many fares for its next block sleeps through the next ones, for up to this long. Reads share their links,
+/// and wait too, so it is not worth doing for fewer.
+const REST: (usize, Duration) = (16, Duration::from_millis(12));
 
 pub struct Validator {
     key: PublicKey,
@@ -190,7 +193,8 @@ impl Core for Validator {
     }
 
     fn longest_rest(&self) -> Duration {
-        if self.is_gathering_fares() { self.replica.pacer().longest_rest() } else { Duration::ZERO }
+        let (gathered, longest) = REST;
+        if self.is_gathering_fares() && self.clients.pool.queued() >= gathered { longest } else { Duration::ZERO }
     }
 }
 
