@@ -84,6 +84,7 @@ Real processes could be run only beside other work, at a load average of about 1
 
 - **L3 Reasons to suspect.** A leader that keeps fares waiting is replaced, and nothing that it holds back makes its followers more patient.
   1. *Measure.* The **allowance** is four times the worst delay that you have met yourself, in waking or in syncing a ballot: in the last half second, or three times in the last five.
+     One that sixteen quick ballots have followed counts only once.
      A proposal counts as a delay of 0.35 ms for each entry beyond 50, up to 50 ms, since the leader must send it six times.
      The **timeout** is 60 ms, three round trips to a quorum, or 40 ms plus the allowance, whichever is longest. The **long timeout** is at least 200 ms plus four round trips,
      and stands in for it in a quiet shard, whose blocks are over 90 ms apart. The timeout doubles from the third failed view in a row, and comes down again.
@@ -93,6 +94,7 @@ Real processes could be run only beside other work, at a load average of about 1
      |---|---|
      | a message | three quarters of an undisturbed timeout (45 ms), or half of one plus the allowance. Half a timeout, if it is new and has long been silent. In a quiet shard, the long timeout |
      | one round trip in three, and one sync | a third of a timeout, or the allowance, beyond the network's share |
+     | no stalls, by its own word, in three of five spans of 300 ms | a third of a timeout, or four times your own |
      | finality of each block that you signed; of its first | two timeouts; three. Up to about 1 s while two other followers are slow, have missed a heartbeat or a change of view, or flood you (M7) |
      | finality of each fare that you forwarded; of any other entry | two timeouts, likewise; three long ones. A low `shard_rate` lengthens both |
      | service to its clients | [see below](../../docs/protocol.md#a-leader-that-clients-go-round-l3) |

@@ -48,6 +48,8 @@ Each is one or two seeds on the virtual clock.
 
 ## The interval
 
+[A later change](pacing-by-the-run-queue.md) gave the processors a signal of their own, and cut the slope below to six.
+
 Each follower's votes are measured against its own quickest, and the third lowest mean counts. So the signal is the same whichever seats are gone or slow, and two liars can neither hide a queue nor fake one.
 Blocks are 18 times that apart, as before, but at most 18 ms unless the leader's own ballots queue too. Without that limit, a leader that was only late spaced its blocks and dropped its direct ballots, and cost a fare 151 ms.
 A slope of 12 was tried and lost: followers that return read the pressure off the spacing, caught up too fast, and cost p99 223 ms.
@@ -94,11 +96,11 @@ Of the 60, the pacer has 9 (it had 16), the queue 4 (6), and the client's `Servi
 
 - **L1 Stable leader.** One leader a view, with up to `WINDOW` blocks above its lock, and thrice that above the final block. No block is proposed or voted for
   on top of 6 MiB that is not final. Whoever ended an epoch leads view 0 of the next, and views rotate from there. Whoever had given it up suspects it at once, and votes for no further end of its.
-  1. *Pacing.* Blocks come every second, and 4 to 60 ms apart under load: 18 times as far as a typical follower's vote is later than its quickest.
-     Only a leader whose own ballots queue goes beyond 18 ms. From 2.5 ms of that, the **pressure is high**, and a block waits for overdue votes.
-     From 128 to 8,192 entries may await their votes: what the shard serves in two unloaded rounds and 23 ms. Before a cut of a third stands, the leader times two
+  1. *Pacing.* Blocks come every second, and 4 to 60 ms apart under load: [40 times as far](pacing-by-the-run-queue.md) as the leader's turns wait for a processor, or six times as far as a typical follower's vote is later than its quickest.
+     Only a leader whose own ballots queue goes beyond 18 ms for the votes. From 30 ms, the **pressure is high**, and a block waits for overdue votes.
+     From 128 to 8,192 entries may await their votes: what the shard serves in two unloaded rounds, and 23 ms or two stalls. Before a cut of a third stands, the leader times two
      light blocks. If those are slow too, the delay is not its load's, and the window grows instead. All this is timed by the leader, and rests on nobody's word.
-  2. *Direct ballots.* It names the clients that wait for a block: at most two, if congested. Each validator sends them its `Vote` and `Commit`, once (S7).
+  2. *Direct ballots.* It names the clients that wait for a block: at most six, if congested. Each validator sends them its `Vote` and `Commit`, once (S7).
      The leader adds the header and paths, and they verify that as a receipt (M5).
      A gateway asks for a shard's ballots only while it brings a sixth of that shard's fares, or its receipts take 60 ms without them.
   3. *Second round.* The leader hands out the lock, after a short wait for the last two votes. While a seat has missed three blocks, votes go to all, as `Open`s do,
@@ -106,5 +108,5 @@ Of the 60, the pacer has 9 (it had 16), the queue 4 (6), and the client's `Servi
      Under high pressure, votes go only to the leader, and the lock rides with the next proposal: a commit then shares a vote's sync.
      With round trips under 2 ms, ballots go only to the leader.
   4. *Finality* rides with a proposal, within 40 ms in a busy shard on a calm machine.
-  5. *Handing back.* If the first leader was lost or fell silent, and all seven have since been well for 45 s, the views pass on until it leads again. That costs fares
+  5. *Handing back.* If the first leader was lost, fell silent or was passed by a muster, and all seven have since been well for 45 s, the views pass on until it leads again. That costs fares
      about as much as a paused leader. Each further return takes twice as long.

@@ -26,8 +26,6 @@ const BUSY_LASTS: Duration = Duration::from_secs(1);
 const BACKING_TAKES: Duration = Duration::from_millis(250);
 /// A new leader takes a burst before it turns anyone away. An overload that is back within this time is the same one.
 const OVERLOAD_RESUMES_WITHIN: Duration = Duration::from_secs(3);
-/// A fare that waits this long, with no receipt for any other, has met a stall.
-const STALL: Duration = Duration::from_secs(2);
 /// At two thirds of its rate, a shard takes twice as long to catch up as it has stalled. It is given no more than this.
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(40);
 
@@ -146,7 +144,9 @@ impl Service {
     pub fn record_receipt(&mut self, payer: Address, effort: Effort, records: u64, started: Moment, now: Moment) {
         self.overload.iter_mut().for_each(|overload| overload.served += 1);
         (self.receipt_at, self.gained) = (Some(now), self.gained + 1);
-        if let Some(stall) = self.unserved_since.take().map(|since| now.since(since)).filter(|&it| it >= STALL) {
+        // A fare that waits unusually long, with no receipt for any other, has met a stall.
+        if let Some(stall) = self.unserved_since.take().map(|since| now.since(since)).filter(|&it| it >= MAX_USUAL_WAIT)
+        {
             self.catches_up_until = self.catches_up_until.max(now + (stall * 2).min(LONGEST_CATCH_UP));
         }
         if matches!(effort, Effort::SentOnce | Effort::Resent) {

@@ -71,7 +71,7 @@ fn so_do_busier_processors_however_quick_the_disk() {
         (0..100).for_each(|_| leader.pacer.queued(Duration::from_micros(queued_us)));
         (leader.decisions(), leader.pacer.pressure(), (leader.pacer.restraint() * 100.0) as u32)
     });
-    let (low, moderate) = (((5, true), Pressure::Low, 0), ((12, true), Pressure::Moderate, 54));
+    let (low, moderate) = (((5, true), Pressure::Low, 0), ((12, false), Pressure::Moderate, 54));
     assert_eq!(decisions, [low, moderate, ((44, false), Pressure::High, 100), ((60, false), Pressure::High, 100)]);
 }
 

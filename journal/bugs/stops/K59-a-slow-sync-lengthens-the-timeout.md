@@ -10,3 +10,5 @@ That margin keeps honest leaders on crowded hosts, and no fix has been tried. Th
 ## The ending
 
 Mended with [one controller](../../decisions/one-controller.md). A delay counts for half a second, and for five only once it has come three times. A leader that is lost within that half second still costs the longer wait. The test is an ordinary one. The slow credit is still not traced.
+
+That half second cost up to 474 ms, where `054f3004` took 288. A stall that sixteen quick ballots have followed now [counts only once](../../decisions/pacing-by-the-run-queue.md#a-stall-that-is-over).

@@ -16,7 +16,6 @@ From independent testers, and from reading while other bugs were mended. Each wa
 
 Found while the suites were brought back to passing. None has a test.
 
-- **Waiting slices are dropped at the end of an epoch,** in `Relay::begin_view`, even if the same leader goes on. That cost one of governance's orders a second, and could cost credits as much.
 - **An added shard's first slice is sent before its standbys know their seats.** It goes again 2.5 s later. [A patch](../../trials/first-slice.patch) brings it from 3.41 s to 1.51, but upsets the staging of `let_a_survivor_attest_and_forget`.
 - **The stall in `while_an_added_shard_is_rescued_from_its_genesis` is marked 0.9 s later than at `728cd815`.** That was not bisected. The scenario then overran its storm, so its operators now hire their standbys sooner. It has 372 crash points, and had 377.
 - **A seed that panics makes its test hang after it has failed,** since the parked thread holds the lock of the panic hook.

@@ -252,7 +252,7 @@ impl Pacer {
     pub fn max_subscribers(&self) -> usize {
         match self.interval() {
             _ if !self.is_far() => 0,
-            interval if interval > self.round_trip => FEW_SUBSCRIBERS,
+            interval if interval.max(self.for_processors.get() * 2) > self.round_trip => FEW_SUBSCRIBERS,
             _ => usize::MAX,
         }
     }

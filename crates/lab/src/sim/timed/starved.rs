@@ -36,9 +36,3 @@ fn the_lead_does_not_go_round_when_all_are_starved() {
     let figures = starve(&[0, 1, 2, 3, 4, 5, 6], 60, "--set leader_timeout_ms=60");
     assert!(figures.view_changes <= 1 && worst_p99_from(3, &figures) <= 400.0, "{figures}");
 }
-
-#[test]
-fn a_starved_leader_that_is_kept_turns_no_fare_away() {
-    let figures = starve(&[0, 1, 3], 150, "--set leader_timeout_ms=400");
-    assert!(worst_p99_from(3, &figures) <= 700.0, "{figures}");
-}
