@@ -15,7 +15,7 @@ const STEP: Duration = Duration::from_millis(100);
 /// It takes this long to forgive one step.
 const STEP_LAPSES: Duration = Duration::from_millis(500);
 /// On a machine that is slow for all, clients go round an honest leader too, and a change would slow it further. So a step
-/// is forgiven sooner, by as many times as our own delays exceed the long timeout, but by at most this many.
+/// is forgiven sooner, by as many times as our own delays, or two other followers', exceed the long timeout, but by at most this many.
 const MAX_LENIENCE: f64 = 4.0;
 /// A leader is suspected once it would take this long to forgive it all. That is after 2.5 s of steps that all count.
 const BORNE: Duration = Duration::from_secs(10);

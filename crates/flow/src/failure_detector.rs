@@ -327,9 +327,9 @@ impl FailureDetector {
         self.inclusion.relax(SETTLING_TIME, now);
     }
 
-    /// We are doing the leader's work for it.
+    /// We are doing the leader's work for it. Clients also go round one that waits for slow followers, as any other would.
     pub fn count_detour(&mut self, now: Moment) {
-        self.detours.count(self.allowance(), now);
+        self.detours.count(self.worst_delay().max(self.followers_delay) * DELAYS_PER_TIMEOUT, now);
     }
 
     /// Of the fares that have just been paid, clients had `brought` some to us, and not the `others`.
@@ -387,7 +387,8 @@ impl FailureDetector {
 
     /// When a fare that we forwarded at `since` must be final.
     pub fn fare_deadline(&self, since: Moment) -> Moment {
-        (since + self.for_inclusion(self.for_a_quorum(self.short_timeout())) * 2).max(self.excused_until)
+        let patience = self.for_inclusion(self.for_a_quorum(self.short_timeout())) * 2;
+        (since + patience + self.backlog_margin()).max(self.excused_until)
     }
 
     /// The same for any other entry.
@@ -402,8 +403,9 @@ impl FailureDetector {
     /// The duty that the leader is failing, of those that are timed here.
     pub fn verdict(&self, leading: bool, now: Moment) -> Option<Duty> {
         let overdue = self.deadlines(leading).into_iter().find(|&(_, due)| due <= now).map(|(duty, _)| duty);
-        let is_bypassed =
-            self.detours.are_too_many(now) || self.is_busy() && self.detours.are_the_rule(self.timeout(), now);
+        // What clients brought us under the last leader is paid first, and says nothing of this one.
+        let borne = self.for_a_quorum(self.timeout()) + self.backlog_margin();
+        let is_bypassed = self.detours.are_too_many(now) || self.is_busy() && self.detours.are_the_rule(borne, now);
         overdue.or((!leading && is_bypassed && !self.quorum_crawls).then_some(Duty::Service))
     }
 

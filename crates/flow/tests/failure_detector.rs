@@ -128,6 +128,21 @@ fn slow_followers_give_the_leader_longer_to_finish_a_block_but_not_to_be_silent(
 }
 
 #[test]
+fn clients_may_go_round_a_leader_for_longer_while_two_followers_are_slow_but_not_for_ever() {
+    let seconds = [0, 100, 250].map(|delay| {
+        let mut follower = Follower::new(20, 10);
+        follower.detector.set_followers_delay(ms(delay));
+        let is_suspected = |_: &u32| {
+            follower.detector.count_detour(follower.now);
+            follower.follow(100, 10);
+            follower.detector.verdict(false, follower.now) == Some(Duty::Service)
+        };
+        (1..600).find(is_suspected).map(|steps| steps / 10)
+    });
+    assert_eq!(seconds, [Some(2), Some(6), Some(40)]);
+}
+
+#[test]
 fn a_long_stall_is_soon_forgotten() {
     let borne = [100, 700].map(|later| {
         let mut follower = Follower::new(20, 5);

@@ -65,7 +65,8 @@ impl Replica {
         }
         // Whoever runs speaks in a change of view.
         let called_at = self.detector.view_began() - self.detector.timeout();
-        self.detector.set_followers_delay(self.peers.second_worst_delay(leader, called_at, now));
+        let followers_delay = self.peers.second_worst_delay(leader, called_at, now);
+        self.detector.set_followers_delay(followers_delay.max(self.peers.lateness_of_a_quorum()));
         let (crawling, gone) = self.peers.crawling_and_gone(self.others(), now);
         self.detector.set_crawling_peers(crawling, gone);
         let overdue = self.detector.verdict(leading, now).map(Reason::from);
@@ -81,7 +82,7 @@ impl Replica {
         } else {
             let gone = self.peers.is_link_down(leader) || self.peers.is_quiet(leader, now) && !self.voting.is_open();
             let slow = self.peers.is_slower_than(leader, self.detector.max_round_trip())
-                || self.peers.lateness(leader) > self.detector.max_lateness();
+                || self.peers.lateness(leader) > self.detector.max_lateness().max(self.pacer.in_queues());
             let slow = slow && !self.detector.bears_with_crawling_leader();
             gone.then_some(Reason::Unreachable).or(slow.then_some(Reason::Slow)).filter(|_| judge_presence)
         };

@@ -97,6 +97,11 @@ impl Pacer {
         self.window.stalls = in_a_round.saturating_sub(self.queued.get() * WAITS_PER_INTERVAL / 3);
     }
 
+    /// L3: how long any leader may stall on a machine that is as crowded as ours.
+    pub fn in_queues(&self) -> Duration {
+        self.queued.get() * WAITS_PER_INTERVAL
+    }
+
     pub fn stalls(&self) -> Duration {
         self.window.stalls
     }
