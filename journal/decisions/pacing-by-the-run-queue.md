@@ -82,6 +82,8 @@ Beyond its 64th open fare, a signer's fares now go last, and show no overload. W
 
 "After" also has the later changes to the window. The last column was not traced.
 
+A client now takes 500 ms without a receipt for a stall, where it took 2 s. Gateways otherwise shed 235 fares while a shard caught up after a stall of one second, by a hair's difference in timing.
+
 ## What failed, and wrong guesses
 
 | Tried | |
@@ -92,6 +94,7 @@ Beyond its 64th open fare, a signer's fares now go last, and show no overload. W
 | All stalls widen the window | on one full processor the stalls are the load's own, and the window ran away: p99 599 for 160. Thirteen waits for a turn are now taken off |
 | A first stall counts a quarter, at once | as good for the paused leader, but it also took patience from machines that had just turned slow |
 | A leader sleeps only under pressure | one that turns a flood away then woke for each fare, at twice the cost, and was deposed |
+| A leader's stalls are held against its followers' alone | where all seven shared two full processors, that changed three leaders in 14 s. It may now also stall for 40 of their waits for a turn |
 | A starved leader is held to its followers' allowance | its own large blocks had raised that to 200 ms |
 
 Not built: a successor chosen for its place. It would save 8 ms with a site away, for one more change of view, and put every leader in one site.

@@ -263,8 +263,8 @@ impl Service {
     pub fn excuse(&mut self, now: Moment) -> bool {
         // Each excuse puts a fare off for the usual wait.
         let span = now.since(std::mem::replace(&mut self.excused_at, now)).min(self.usual_wait());
-        // A liar that acts an overload and serves us so well does no more harm than another client's flood.
-        if self.seems_overloaded(now) && self.receipts.debt(now) > BUSY_LASTS / 2 {
+        // A liar that fills the shard's rate and serves us so well does no more harm than another client's flood.
+        if self.is_backed(now) && self.receipts.debt(now) > BUSY_LASTS / 2 {
             return true;
         }
         let limit = MAX_EXCUSED * (EXCUSED_ONE_IN - 1);

@@ -26,3 +26,13 @@ The liar of `starving.rs` serves four a second, and goes as soon as before. The 
 
 **What is left.** Leaders still change after 10 s if each client gets less, as at a low rate with many gateways, or if processors run out before the rate does, which followers do not back.
 **The cost:** a liar that pays itself at the shard's rate can hold each client to 250 receipts a second for good.
+
+## On many machines
+
+Starved followers made fares late, and the others deposed honest leaders for it, hundreds of times. Three things changed. None was measured apart, and the virtual clock did not show that storm.
+
+- Detours count for less while two other followers are slow or gone, as they did for a follower's own delays. A lying leader cannot bring that about.
+- A new leader's time for its backlog also covers forwarded fares, and the rule on most fares.
+- A follower judged the new leader by the old one's detours, for one turn. That suspicion seldom left it, but it was logged.
+
+**Tried, and not kept:** ample service excuses a leader without the followers' backing, so that full processors change none either. It fails `load_is_an_excuse_for_ten_seconds_only`, since a liar could then do without the shard's rate.

@@ -273,17 +273,8 @@ fn a_flood_beside_liars_on_a_full_machine_costs_riders_no_fare() {
     }
 }
 
-/// Followers back a leader's `busy` only at the shard's rate, which this one is far from.
 #[test]
-fn a_long_overload_of_the_processors_changes_no_leader() {
-    let shard = "--shards 1 --wallets 100000 --merchants 500 --rtt-ms 20 --cores 1 --gateways 4 --as-gateways";
-    let figures = try_to_play(&format!("{shard} --rate 8000 --seconds 18 --from-ms 1000"), "").unwrap();
-    assert!(figures.violations.is_empty() && figures.view_changes == 0, "{figures}");
-    assert!(figures.final_per_s >= 4_500.0, "{figures}");
-}
-
-#[test]
-fn nor_do_its_stalls_where_all_seven_queue_for_the_same_processors() {
+fn no_leader_is_deposed_for_its_stalls_where_all_seven_queue_for_the_same_processors() {
     let shard = "--shards 1 --wallets 100000 --merchants 500 --rtt-ms 20 --cores 2 --gateways 28 --as-gateways";
     let figures = try_to_play(&format!("{shard} --rate 14000 --jitter-ms 1 --seconds 11 --from-ms 1000"), "").unwrap();
     assert!(figures.violations.is_empty() && figures.view_changes == 0, "{figures}");
