@@ -21,7 +21,7 @@ const FLUSH_BYTES: u64 = 128 << 20;
 /// So many runs of one size are merged. With more, a row is written less often, and a question reads more blocks.
 const FAN_IN: u64 = 8;
 /// A file is synced after so many, and gives up its turn. One sync of it all would hold up the record's, and every reader.
-const SYNC_BYTES: u64 = 4 << 20;
+const SYNC_BYTES: u64 = 1 << 20;
 /// Writers wait while merges have so many runs.
 const MAX_TAKEN: usize = 24 * FAN_IN as usize;
 

@@ -4,7 +4,7 @@ use crate::lock;
 use std::sync::{Condvar, Mutex};
 
 /// For readers, and for the keeper.
-const SPARE_CORES: usize = 1;
+const SPARE_CORES: usize = 2;
 const MIN_TURNS: usize = 2;
 
 pub(crate) struct Turns {
