@@ -35,7 +35,7 @@ pub use deadline::{MIN_PATIENCE, time_left, within};
 pub use error::{Error, patiently, pause_after};
 pub use follow::{Settings, Share, catch_up, follow, index_once};
 pub use housekeeper::{Housekeeper, Keeping, Pause};
-pub use index::Database;
+pub use index::{Database, give_way};
 pub use inquiry::{Inquiry, Witnesses};
 pub use link::Listening;
 pub use location::Location;

@@ -134,6 +134,7 @@ impl Bench {
 
     /// A run becomes final after each `interval`.
     fn follow(&self, chain: Chain, writer: &Writer, began: Instant, interval: Duration) -> Result {
+        ridgeline_archive::give_way();
         let shard = chain.shard();
         let mut since_checkpoint = CHECKPOINT_BYTES / 128 * usize::from(shard.0 % 64);
         let (committee, mut file) =

@@ -233,6 +233,7 @@ struct Lane<'a> {
 
 impl<'a> Lane<'a> {
     fn run(pass: &'a Pass<'a>, shard: ShardId, positions: &mpsc::Receiver<(Position, bool)>) -> Result<(), Error> {
+        crate::give_way();
         let has_ended = Indexer::has_ended(pass.database, shard)?;
         let indexer =
             if has_ended { None } else { Indexer::resume(pass.database.clone(), pass.genesis.clone(), shard)? };

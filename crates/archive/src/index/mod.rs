@@ -15,6 +15,7 @@ mod walk;
 pub(crate) use answering::Index;
 pub(crate) use folder::{FILES, Folder};
 pub(crate) use pairs::Pairs;
+pub use turns::give_way;
 pub(crate) use view::{Request, Source, View, next_page, under};
 
 use crate::catalog::Contents;
@@ -120,7 +121,10 @@ impl Database {
     fn start_upkeep(&mut self) {
         for (name, chore) in [("index-flush", keep_flushing as fn(&Index, &Stop) -> _), ("index-merge", keep_merging)] {
             let (index, stop) = (self.index.clone(), self.stop.clone());
-            let work = move || drop(chore(&index, &stop).map_err(|why| index.fail(why)));
+            let work = move || {
+                give_way();
+                drop(chore(&index, &stop).map_err(|why| index.fail(why)))
+            };
             self.threads
                 .push(std::thread::Builder::new().name(name.into()).spawn(work).expect("a thread can be started"));
         }

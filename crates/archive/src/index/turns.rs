@@ -6,6 +6,13 @@ use std::sync::{Condvar, Mutex};
 /// For readers, and for the keeper.
 const SPARE_CORES: usize = 2;
 const MIN_TURNS: usize = 2;
+const NICENESS: i32 = 5;
+
+/// A thread that will write the index calls this once, so that readers and the keeper go before it and before its threads.
+pub fn give_way() {
+    // They are only slower if this is refused.
+    let _ = rustix::process::nice(NICENESS);
+}
 
 pub(crate) struct Turns {
     free: Mutex<usize>,
