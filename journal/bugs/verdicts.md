@@ -98,7 +98,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 | K47 | Rush hour's slowest fares take about a second | **Open** under P14. [Work on gateways](../decisions/paying-side.md) did not end it, and nothing has been tried since. It has no test, since it takes all of rush hour on full processors, gateways included. The simulator charges gateways nothing, so it could show the second only by being given too few cores, which is timed-3 |  |
 | K48 | Leaders pile up on a few servers | **Open,** though no promise says who leads. No fix was tried | [liveness.rs](../../crates/validator/tests/stories/liveness.rs) |
 | [K49](stops/K49-bursts-keep-a-shard-busy.md) | Bursts keep a shard `busy`; overload deposes leaders | **Fixed** for bursts. The rest is **open** as [N4](stops/N4-a-long-overload-changes-leaders.md), and a stated limit. Review: holds, since a leader that fills its own blocks looks the same | [loads.rs](../../crates/lab/src/sim/timed/loads.rs) |
-| [K50](archive/K50-rush-hour.md) | No archive keeps up with rush hour | **Open.** No fix was tried, since any is work on speed. Nothing is lost | [capacity.rs](../../crates/archive/tests/archive/capacity.rs) |
+| [K50](archive/K50-rush-hour.md) | No archive keeps up with rush hour | **Fixed.** The index merges in tiers, and follows 100,000 fares a second | [history.py](../../benchmarks/history.py) |
 | [K51](archive/K51-a-slow-move-after-a-catch-up.md) | A partition moves to files slowly | **Open.** Traced; no fix was tried. Nothing is lost | [capacity.rs](../../crates/archive/tests/archive/capacity.rs) |
 | [K52](stops/K52-snapshots-on-a-shared-disk.md) | Snapshots on a shared disk stall votes | **Open.** No fix was tried. It costs only time | [slowness.rs](../../crates/lab/src/sim/timed/slowness.rs) |
 | [K53](stops/K53-memory-rises-with-each-snapshot.md) | Memory rises with each snapshot | **Refuted** as a leak, for the most part: it is the allocator's slack, which slows, and sizing allows for it. No run has shown it stop |  |
