@@ -27,7 +27,7 @@ fjall as a whole inserts under one lock, which halves its rate. Its tree takes m
 
 ## Tiers, and an engine of our own
 
-**The roofline.** At 100,000 a second, eight cores give a fare 80 µs. It makes six keys, about 900 bytes, and 570 once compressed. So the disk must take 57 MB a second, and 23 for the record.
+**The roofline.** At 100,000 a second, eight cores give a fare 80 µs. It makes six keys, about 1,000 bytes, and 570 once compressed. So the disk must take 57 MB a second, and 23 for the record.
 Levels wrote each byte 4.6 times after only 22 million fares. With tiers of eight, ten minutes need a flush and two merges: about 190 MB a second in all. The run below wrote 202.
 
 | 12 million fares, all waiting; eight Xeon cores, a shared disk, one run each | Fares a second | In the worst sixth | µs a fare | Peak of memory |
@@ -37,7 +37,7 @@ Levels wrote each byte 4.6 times after only 22 million fares. With tiers of eigh
 | ours, before it left cores to readers | 193,000 | 172,000 | 37 | 4.1 GB |
 
 Tiers alone are ten lines, and would probably have held 100,000. But they are not three times PostgreSQL, they rest on two more functions that the library has only for its tests, and it reads its runs one after another.
-**Chosen: our own,** in `index/{tree,run,walk}.rs`. It costs about 500 lines, with its tests, and spares a pinned library. RocksDB was not tried again, for its build.
+**Chosen: our own,** in `index/{tree,run,walk}.rs`. It costs about 600 more lines, with its tests, and spares a pinned library. RocksDB was not tried again, for its build.
 
 - **A batch is a sorted run.** Its writer sorts it, and merges small runs in memory. So there is no skip list, no sequence number in a key, and a snapshot is two lists.
 - **A family of keys has its own files:** one kind of rows of one day. They are flushed and merged side by side, and an old day goes with its files.
@@ -60,8 +60,8 @@ Each is one run at 100,000 a second. The first three rows are of the Xeon with i
 | or each 1 MB: chosen | 15 | 1.6 |
 | or 4 MB, with tiers of 16 and flushes of 256 MB: it wrote only 2% less | 22 | 3.1 |
 
-The wrong guess was that the disk made the tail. With no disk at all it was 18 ms: a page is nine round trips, and each may wait for a busy core until the next tick. Lowering the writers' priority in mid-run cut
-a request's wait for a core from 4.2 ms to 1.7 at p99. That was to niceness 10. They have 5, so that a crowded machine does not starve them. The two spare cores cost about a tenth of the highest rate.
+The wrong guess was that the disk made the tail. With the kernel's cache kept it was still 18 ms: a page is six round trips, and each may wait for a busy core until the next tick. Lowering the writers' priority in mid-run cut
+a request's wait for a core from 4.2 ms to 1.7 at p99. That was to niceness 10. They have 5, so that a crowded machine does not starve them. What the spare cores cost the highest rate was not measured apart.
 
 ### The result
 
