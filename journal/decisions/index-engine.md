@@ -76,6 +76,11 @@ On eight cores of an idle EPYC, with no steal, and `--profile measure`. The firs
 In those ten minutes the index grew to eight times the peak of memory. A fare could be found after 0.22 s at p99, and 0.60 at most. A rider's page took 16.7 ms at p99, and 20.2 beside the statement.
 That had ten million lines, and took 2.01 s a million, where 2 was the aim. The disk was given 2,018 bytes a fare, with the record's.
 
+### Faults
+
+`index/tree/tests.rs` holds the tree against a map, through flushes, merges that overlap, dropped days and restarts. By hand, its author wrote 2.4 million fares twice: once with eight kills during flushes,
+and once with a refused write and four kills during merges. Both indexes then went on, and passed the export's checks of every balance and every block. No test drops unsynced pages of a real disk.
+
 ### Not done
 
 - **A statement reads each movement twice,** once to cut it into pieces, on one thread. The sums' runs already have such cuts. Writing an address as text is another 0.6 µs of a line's 4.7.
