@@ -51,8 +51,9 @@ def used(samples: list[Sample]) -> dict[str, float]:
         sum(after[name] - before[name] for before, after in pairs) / seconds
         for name in ("cpu_s", "waited_s", "written_bytes")
     )
-    sent = max(
-        (count - first["sent_bytes"][link] for link, count in last["sent_bytes"].items() if link != "lo"), default=0
+    sent, packets = (
+        max((count - first[way][link] for link, count in last[way].items() if link != "lo"), default=0)
+        for way in ("sent_bytes", "packets")
     )
     return {
         "cores busy": (last["busy_s"] - first["busy_s"]) / seconds,
@@ -62,6 +63,7 @@ def used(samples: list[Sample]) -> dict[str, float]:
         "GB": sum(it["rss_bytes"] for it in last["processes"].values()) / 1e9,
         "MB/s written": written / 1e6,
         "Mbit/s sent": 8e-6 * sent / seconds,
+        "packets a ms": packets / seconds / 1e3,
     }
 
 

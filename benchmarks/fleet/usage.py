@@ -58,7 +58,7 @@ def sample(parents: set[int], disk: Path) -> dict[str, Any]:
         "time": round(time.time(), 3),
         "busy_s": (user + nice + system + irq + softirq) / TICKS_PER_S,
         "steal_s": steal / TICKS_PER_S,
-        "received_bytes": {link[0]: int(link[1]) for link in links},
+        "packets": {link[0]: int(link[2]) + int(link[10]) for link in links},
         "sent_bytes": {link[0]: int(link[9]) for link in links},
         "disk_bytes": shutil.disk_usage(disk).used,
         "processes": dict(processes(parents)),
