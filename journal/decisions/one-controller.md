@@ -46,6 +46,29 @@ Each is one or two seeds on the virtual clock.
 | A first window of 512 | 7,343 given up after a change of view on a slow disk. 1,024 gave none |
 | Any load up to 128 counts as light | a longer path cost 197 for 469, but full links 2,056 for 255. Light is now at most an eighth of the window too |
 
+### Followers that are starved
+
+[On many machines](../measurements/whole-path-on-many-machines.md), hosts withheld half of a server's time for seconds on end. If a quorum needed that server, every round was slow for a while, the window was cut, and a lucky probe let the cut stand.
+Windows fell to 128 while no process used half a core. **So rounds that are slow only for some followers must now stay so for a second.** If even the first vote is late, the cut is as quick as before. A liar that votes at once can delay a cut by that second.
+
+These are on the virtual clock, at 4,200 fares a second with two seats cut off and a third that stops for up to 200 ms at a time, in spells of seconds. Cells give the fares given up, and the p99 of the rest. The other rules are in [a patch](../trials/window-under-starvation.patch).
+
+| Rule | One seed | Another | Full links |
+|---|---|---|---|
+| before | 81; 1,051 | 825; 1,301 | 14,652; 220 |
+| a slow probe is remembered for 5 s | 0; 586 | 509; 1,148 | the same |
+| four quick probes, and not one | 1,319; 668 | 1,582; 923 | 14,717; 195 |
+| a second deep cut undoes the first, and is remembered | 0; 586 | 797; 954 | the same as before |
+| every cut waits 500 ms | 89; 480 | 0; 601 | 12,142; **2,095** |
+| every cut waits 1 s | 0; 386 | 0; 427 | 10,179; **3,074** |
+| it waits 1 s unless three rounds agree within 10% | 0; 386 | 0; 427 | 6,083; **4,497** |
+| **it waits 1 s unless the first vote is late** | **0; 386** | **0; 427** | 14,579; 228 |
+
+We had guessed that the probe was the weak part. But a better probe stalls the shard for longer, and it is the cut before it that costs fares.
+
+It does not help when the leader is starved too and is kept: one seed of four at 8,300 a second still gave up 2,392. With two starved followers that every quorum needs, at 8,300, three seeds gave up 16,565, 10,339 and 6,719, for 33,602, 12,692 and 1,687 before.
+Letting the window grow by the first vote's time changed little there, and was not kept.
+
 ## The interval
 
 [A later change](pacing-by-the-run-queue.md) gave the processors a signal of their own, and cut the slope below to six.

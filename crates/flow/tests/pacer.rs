@@ -131,3 +131,13 @@ fn rounds_that_our_load_makes_slow_shrink_the_window() {
     let window = Leader::new(20).fill(6, |entries| 20 + entries as u64 / 2);
     assert!(window <= 256, "{window}");
 }
+
+#[test]
+fn rounds_that_are_slow_only_for_some_followers_shrink_the_window_only_after_a_second() {
+    let mut leader = Leader::new(20);
+    let windows = [4, 2].map(|rounds| {
+        (0..rounds).for_each(|_| leader.round(512, [22, 22, 22, 200, 200, 200]));
+        leader.pacer.window()
+    });
+    assert!(windows[0] == 1_024 && windows[1] <= 256, "{windows:?}");
+}

@@ -77,6 +77,7 @@ struct Flight {
     /// Its own entries, and those that awaited their votes ahead of it.
     load: usize,
     has_voted: [bool; SEATS],
+    first_vote: Option<Moment>,
 }
 
 impl Pacer {
@@ -134,7 +135,8 @@ impl Pacer {
 
     pub fn proposed(&mut self, height: Height, entries: usize, now: Moment) {
         let load = self.load() + entries;
-        self.flights.push_back(Flight { height, proposed_at: now, entries, load, has_voted: [false; SEATS] });
+        let (has_voted, first_vote) = Default::default();
+        self.flights.push_back(Flight { height, proposed_at: now, entries, load, has_voted, first_vote });
         self.flights.drain(..self.flights.len().saturating_sub(3 * WINDOW));
     }
 
@@ -144,6 +146,7 @@ impl Pacer {
         if std::mem::replace(&mut flight.has_voted[seat.index()], true) {
             return;
         }
+        flight.first_vote.get_or_insert(now);
         let votes = self.votes[seat.index()].get_or_insert(Excess::like(&self.typical));
         votes.record(now.since(flight.proposed_at), flight.entries, now);
         let recent = self.flights.iter().rev().take(WINDOW);
@@ -158,8 +161,8 @@ impl Pacer {
     /// A quorum has voted for the block, and so for all below it.
     pub fn answered(&mut self, height: Height, now: Moment) {
         let flight = self.unanswered().find(|flight| flight.height == height);
-        if let Some(&Flight { load, proposed_at, .. }) = flight {
-            self.window.answered(load, now.since(proposed_at), now);
+        if let Some(&Flight { load, proposed_at, first_vote, .. }) = flight {
+            self.window.answered(load, first_vote.unwrap_or(now).since(proposed_at), now.since(proposed_at), now);
         }
         self.answered = self.answered.max(height);
     }

@@ -11,6 +11,8 @@ const FULL_BLOCK: usize = 2048;
 const LEAST: usize = 128;
 /// On a near network, a round is too short to fill the machines.
 const LEAST_AIM: Duration = Duration::from_millis(23);
+/// A host that starves one follower soon lets it catch up. So rounds that are slow only for some must stay so for this long.
+const STRAGGLING: Duration = Duration::from_secs(1);
 
 pub(super) struct Window {
     limit: usize,
@@ -69,7 +71,8 @@ impl Window {
     }
 
     /// A block has a quorum's votes. With it, `load` entries were awaiting theirs when it was proposed.
-    pub fn answered(&mut self, load: usize, took: Duration, now: Moment) {
+    /// Its first vote came after `quickest`.
+    pub fn answered(&mut self, load: usize, quickest: Duration, took: Duration, now: Moment) {
         if let Some(probe) = self.probe {
             return if load <= LEAST / 2 {
                 self.probed(probe, took)
@@ -89,7 +92,7 @@ impl Window {
         let (since, most) = self.slow.unwrap_or((now, 0));
         let most = most.max(bearable(took));
         self.slow = Some((since, most));
-        if now.since(since) + took >= aim * 2 {
+        if now.since(since) + took >= if quickest > aim { aim * 2 } else { STRAGGLING.max(aim * 2) } {
             (self.limit, self.slow) = (most.clamp(LEAST, self.limit), None);
             self.probe = (most < self.before_cuts * 2 / 3).then_some(Probe::First);
         }
