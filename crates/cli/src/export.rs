@@ -37,7 +37,7 @@ pub struct Args {
     /// An archive's index, or its ridgeline:// address; may be repeated
     #[arg(long = "archive", value_name = "DATABASE")]
     archives: Vec<Location>,
-    /// An archive's record: its folder, or its store's s3:// address. It needs no database; may be repeated
+    /// An archive's record: its folder, or its store's s3:// address. It needs no index; may be repeated
     #[arg(long = "record", value_name = "DIR")]
     records: Vec<PathBuf>,
     /// Folders that `ridgeline backup` has made

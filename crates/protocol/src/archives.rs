@@ -4,7 +4,7 @@ use crate::wire::ArchiveReport;
 use crate::{Genesis, PublicKey, SecretKey, Time};
 use std::sync::LazyLock;
 
-/// With fewer, one lost database is lost history.
+/// With fewer, one lost record is lost history.
 pub const MIN_ARCHIVES: usize = 2;
 
 /// Not an archive. While the directory lists this key among them, the operators accept that history can be lost, and the
@@ -35,12 +35,12 @@ pub const TOO_FEW: &str = "fewer than two archives are listed, so validators kee
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
     #[error(
-        "the key of the archive {0} is in use on two databases. Give all its processes the same --database, or the \
+        "the key of the archive {0} is in use on two records. Give all its processes the same record, or the \
          second a key of its own. See docs/runbooks.md, \"Archives are not apart\""
     )]
     TwoDatabases(PublicKey),
     #[error(
-        "the archives {} and {} share a machine, a database server or a disk, so neither signs, and validators keep \
+        "the archives {} and {} share a machine, a bucket or a disk, so neither signs, and validators keep \
          every block. Move one of them. See docs/runbooks.md, \"Archives are not apart\"", .0[0], .0[1]
     )]
     NotApart([PublicKey; 2]),

@@ -42,7 +42,7 @@ pub fn judge(action: &Action, genesis: &Genesis, state: &Governance) -> Result<O
              with `ridgeline admin lose-history`")
         }
         0 => Ok(Some("this is the last archive. From now on, old blocks and their receipts are kept nowhere")),
-        1..MIN_ARCHIVES => Ok(Some("one archive is left, and its database will be the only copy of the history")),
+        1..MIN_ARCHIVES => Ok(Some("one archive is left, and its record will be the only copy of the history")),
         _ => Ok(None),
     }
 }

@@ -33,7 +33,7 @@ pub type Query = Vec<(&'static str, Option<String>)>;
 
 #[derive(clap::Args)]
 pub struct RemoteArgs {
-    /// Ask this gateway in place of a database. It takes a token with the scope `history`, from RIDGELINE_TOKEN or
+    /// Ask this gateway in place of an archive. It takes a token with the scope `history`, from RIDGELINE_TOKEN or
     /// --token-file, and no network folder
     #[arg(long, value_name = "URL", display_order = 96)]
     pub gateway: Option<Uri>,

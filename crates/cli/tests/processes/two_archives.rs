@@ -124,7 +124,7 @@ fn one_key_on_two_databases_is_noticed() {
 
     // Its share has no shard in common with the first's.
     let mut twin = Service::start(&rig, &format!("{} --share 2/2", archive(0, "twin.sqlite")));
-    eventually("status says so", || status_says(&rig, "is in use on two databases"));
+    eventually("status says so", || status_says(&rig, "is in use on two records"));
     eventually("the later one stops", || twin.child.try_wait().unwrap().is_some_and(|it| it.code() == Some(1)));
     pay_until_the_log_has_turned_over(&rig, &mut payments);
     assert!(first.child.try_wait().unwrap().is_none());
@@ -138,7 +138,7 @@ fn an_archive_that_restarts_beside_a_second_database_with_its_key_is_still_the_f
     let _second = Service::start(&rig, &archive(1, "second.sqlite"));
     pay_until_first_block_is_gone(&rig, &mut Vec::new());
     let mut twin = Service::start(&rig, &format!("{} --share 2/2", archive(0, "twin.sqlite")));
-    eventually("status says so", || status_says(&rig, "is in use on two databases"));
+    eventually("status says so", || status_says(&rig, "is in use on two records"));
 
     drop(first);
     let mut first = Service::start(&rig, &archive(0, "first.sqlite"));
@@ -193,7 +193,7 @@ fn start_together(rig: &Rig, databases: [&str; 2]) -> ([Service; 2], Vec<Payment
     databases.iter().for_each(|database| wait_for_archive(rig, database));
     payments.extend(pay_for_several_snapshots(rig));
     assert_nothing_is_dropped(rig);
-    eventually("status says so", || status_says(rig, "share a machine, a database server or a disk"));
+    eventually("status says so", || status_says(rig, "share a machine, a bucket or a disk"));
     (archives, payments)
 }
 
