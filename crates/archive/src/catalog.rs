@@ -3,6 +3,7 @@
 
 use crate::files::schema::Kind;
 use crate::files::{Caches, FileName, Reader, Volume, failed, make_folder};
+use crate::horizon::Horizon;
 use crate::index::keys::{Parts, Table, key};
 use crate::index::{FILES, Pairs, View, under};
 use crate::{Error, calendar, lock};
@@ -36,11 +37,19 @@ impl Filed {
     pub fn volume(&self) -> Volume {
         self.files[0].volume
     }
+
+    /// Takes its checksums out of the index.
+    pub fn forget(&self, view: &View, batch: &mut Pairs) -> Result<(), Error> {
+        for file in self.files {
+            view.all(under(file.key()))?.iter().for_each(|(key, _)| batch.push(key, None));
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Contents {
-    /// Oldest first, from partition 0 on.
+    /// Oldest first, with none left out after that.
     pub volumes: Vec<Filed>,
     /// The partitions below this are only in files.
     pub dropped: u64,
@@ -51,6 +60,7 @@ pub(crate) struct Contents {
     pub opened_at: Time,
     /// Of the files, if the operator has named one.
     pub folder: Option<Vec<u8>>,
+    pub horizon: Horizon,
 }
 
 impl Contents {
@@ -72,7 +82,7 @@ impl Contents {
 
     /// The partitions below this are in files.
     pub fn exported(&self) -> u64 {
-        self.volumes.last().map_or(0, |it| it.volume().last + 1)
+        self.volumes.last().map_or(self.dropped, |it| it.volume().last + 1)
     }
 
     pub fn name_folder(&mut self, path: &Path) -> Result<(), Error> {

@@ -30,6 +30,14 @@ pub enum Error {
         show(*opened)
     )]
     Predates { opened: Time },
+    #[error("the archive cannot tell: it no longer keeps the history from before {}", show(*before))]
+    Deleted { before: Time },
+    #[error(
+        "that cursor is too old: the archive no longer keeps the history from before {}. To go on without that, follow an \
+         account from that time, or accept gaps for one page of all events",
+        show(*before)
+    )]
+    OldCursor { before: Time },
     #[error("there is no statement of that day: {0}")]
     NoSuchDay(String),
     #[error("that cursor is another network's. Begin anew from `start`")]
@@ -40,11 +48,11 @@ pub enum Error {
     IsTransfer(TransferId),
     #[error("the references fall into more than {0} groups. Ask for fewer days, a longer prefix or another delimiter")]
     TooManyPrefixes(usize),
-    #[error("the archive's database has failed: {0}")]
+    #[error("the archive has failed: {0}")]
     Database(String),
     #[error("too many questions wait for the archive. Ask again shortly")]
     Busy,
-    #[error("cannot use this database: {0}")]
+    #[error("cannot use this archive: {0}")]
     Unfit(String),
     /// What was read does not add up.
     #[error("the archive's index is damaged: {0}. `ridgeline archive --reindex` makes it again")]
@@ -60,8 +68,8 @@ pub enum Error {
     /// It was restored from a backup, or is another archive's.
     #[error("the archive's record no longer has what was read from it")]
     Replaced,
-    /// It was restored from a backup, or replaced by a replica that lags.
-    #[error("the database no longer has all of shard {0} that was written to it")]
+    /// An older copy was put back.
+    #[error("the index no longer has all of shard {0} that was written to it")]
     Rewound(ShardId),
     /// One validator's answer. Another's may do.
     #[error("the blocks do not verify: {0}")]
@@ -85,10 +93,16 @@ impl Error {
                 ErrorCode::Malformed
             }
             Self::OtherNetworksCursor => ErrorCode::Malformed,
-            Self::Gap { .. } | Self::Predates { .. } => ErrorCode::Gap,
+            Self::Predates { .. } => ErrorCode::Gap,
+            _ if self.lacks_history() => ErrorCode::Gap,
             Self::Busy => ErrorCode::Busy,
             _ => ErrorCode::ArchiveDown,
         }
+    }
+
+    /// Whether the answer may be in blocks of this network that the archive will never have.
+    pub fn lacks_history(&self) -> bool {
+        matches!(self, Self::Gap { .. } | Self::Deleted { .. } | Self::OldCursor { .. })
     }
 
     /// Whether the same question may get an answer later.
@@ -108,7 +122,7 @@ impl From<protocol::codec::Malformed> for Error {
     }
 }
 
-/// Asks again while the archive is behind, up to the timeout. That also limits the wait for its database.
+/// Asks again while the archive is behind, up to the timeout. That also limits the wait for its index.
 pub fn patiently<T>(timeout: Duration, mut question: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
     let started = Instant::now();
     loop {

@@ -1,6 +1,7 @@
 //! How far the archive has each shard, and so what it may say that it has not found.
 
 use crate::catalog::{Catalog, KnownCatalog};
+use crate::horizon::Horizon;
 use crate::index::keys::{Table, key};
 use crate::index::{View, under};
 use crate::{Error, Freshness, calendar};
@@ -203,6 +204,8 @@ impl Coverage {
             }
         }
         written.iter().try_for_each(|shard| shard.require_no_setback(None))?;
+        let catalog = known.refresh(view, version)?;
+        gaps.retain(|gap: &Gap| gap.after.0 + 1 >= catalog.contents.horizon.first_kept(gap.shard));
         // A new shard has no transfers until an older one, which must know of it, has given it buckets.
         let slots = written.iter().map(|shard| shard.counts.len()).fold(genesis.openings.len() + 1, usize::max);
         let mut shards: Vec<_> = (1..slots).map(ShardId::from_slot).map(Progress::none).collect();
@@ -223,7 +226,7 @@ impl Coverage {
             }
         }
         Ok(Self {
-            catalog: known.refresh(view, version)?,
+            catalog,
             network: genesis.network,
             continued_at: (!genesis.continues.is_empty()).then_some(genesis.time),
             shards,
@@ -233,9 +236,18 @@ impl Coverage {
         })
     }
 
-    /// G2: whether the transfer at this place may be shown.
+    pub fn horizon(&self) -> &Horizon {
+        &self.catalog.contents.horizon
+    }
+
+    /// Whether the transfer at this place may be shown.
     pub fn shows(&self, Position { shard, height, .. }: Position) -> bool {
-        !self.unproven.iter().any(|it| it.mark.shard == shard && it.mark.height < height && height <= it.last)
+        height.0 >= self.horizon().first_kept(shard) && !self.doubts(shard, height)
+    }
+
+    /// G2: whether that block may be a thief's.
+    pub fn doubts(&self, shard: ShardId, height: Height) -> bool {
+        self.unproven.iter().any(|it| it.mark.shard == shard && it.mark.height < height && height <= it.last)
     }
 
     pub fn shows_block(&self, shard: ShardId, height: u64) -> bool {
@@ -306,8 +318,13 @@ impl Coverage {
         self.shards.iter().zip(&self.written).filter(|(_, written)| written.is_in_doubt).map(|(mark, _)| mark)
     }
 
-    /// None of the shards that `matter` has a gap within `span`, or blocks that are in doubt.
+    /// All of `span` is kept, and is unbroken.
     pub fn require_whole(&self, span: Range<Time>, matter: impl Fn(ShardId) -> bool) -> Result<(), Error> {
+        self.horizon().require(span.start).and_then(|()| self.require_unbroken(span, matter))
+    }
+
+    /// None of the shards that `matter` has a gap within `span`, or blocks that are in doubt.
+    pub fn require_unbroken(&self, span: Range<Time>, matter: impl Fn(ShardId) -> bool) -> Result<(), Error> {
         self.require_no_gap(|gap| matter(gap.shard) && gap.from < span.end && span.start <= gap.until)?;
         self.in_doubt().filter(|it| matter(it.shard)).try_for_each(|it| it.require(span.end <= it.start_of_gap()))
     }
@@ -333,6 +350,7 @@ impl Coverage {
     pub fn require_closed(&self, expiry: Time) -> Result<(), Error> {
         let open = || self.shards.iter().filter(|it| self.may_hold_buckets(it) && !it.closed.contains(expiry));
         open().try_for_each(|shard| shard.require(shard.time > expiry + GRACE))?;
+        self.horizon().require_expiry(expiry)?;
         // A gap's dates cannot rule a transfer out, since the blocks within it may have had any time (L6).
         self.require_no_gap(|gap| gap.used_after.contains(expiry) && !gap.closed_before.contains(expiry))?;
         open().next().map_or(Ok(()), |it| Err(Error::StillOpen(it.shard)))
@@ -358,7 +376,10 @@ impl Coverage {
                 let all = gaps.chain(of.unproven.iter().map(|it| (it.mark.shard, it.mark.height, it.last.0)));
                 BTreeSet::from_iter(all.filter(|&(whose, after, _)| whose == shard && after < height))
             };
-            if self.of(shard).height < height || holes(self) != holes(earlier) {
+            if self.of(shard).height < height
+                || holes(self) != holes(earlier)
+                || self.horizon().time != earlier.horizon().time
+            {
                 return Err(Error::Database(format!(
                     "it no longer has the blocks of shard {shard} that it had at first, as after a failover or a rebuild; \
                      try again"
@@ -368,8 +389,8 @@ impl Coverage {
         Ok(())
     }
 
-    /// The end of the last gap among the shards that `matter`.
+    /// The end of the last gap among the shards that `matter`, or the horizon.
     pub fn whole_since(&self, matter: impl Fn(ShardId) -> bool) -> Option<Time> {
-        self.gaps.iter().filter(|gap| matter(gap.shard)).map(|gap| gap.until).max()
+        self.gaps.iter().filter(|gap| matter(gap.shard)).map(|gap| gap.until).max().max(self.horizon().since())
     }
 }

@@ -4,7 +4,7 @@
 //! with the second. That takes a row a second for each shard, where an index by date would take one for each movement.
 
 use crate::Error;
-use crate::index::keys::{Table, after, key};
+use crate::index::keys::{Key, Table, after, key};
 use crate::index::{Transaction, View};
 use protocol::{Height, ShardId, Time, codec};
 
@@ -27,6 +27,16 @@ pub(crate) fn extend(
     transaction.delete(key![Table::Timeline, shard, first]..after(key![Table::Timeline, shard]), |_, _| Ok(true))?;
     steps.iter().for_each(|(second, height)| transaction.batch.put(&key![Table::Timeline, shard, *second], height));
     Ok(())
+}
+
+pub(crate) fn key_of(shard: ShardId, time: Time) -> Key {
+    key![Table::Timeline, shard, second_of(time)]
+}
+
+/// The last block of the first second with a movement, from that of `time` on.
+pub(crate) fn first_height_from(view: &View, shard: ShardId, time: Time) -> Result<Option<Height>, Error> {
+    let found = view.first(key_of(shard, time)..after(key![Table::Timeline, shard]))?;
+    Ok(found.first().map(|(_, height)| codec::decode(height)).transpose()?)
 }
 
 /// No later block of the shard has a movement that is dated before `time`.

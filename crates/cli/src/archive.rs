@@ -5,9 +5,9 @@ use crate::service::{MonitorArg, serve};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result, ensure};
 use archive::record::{Entry, Writer};
-use archive::{Findings, Folders, Indexer, Keeping, Listening, Location, Settings, Share, Watch};
+use archive::{Findings, Folders, Indexer, Keeping, Listening, Location, Retention, Settings, Share, Watch};
 use fleet::Network;
-use protocol::{PublicKey, Seat, ShardId};
+use protocol::{PublicKey, Seat, ShardId, Time};
 use serde_json::json;
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
@@ -51,6 +51,9 @@ pub struct Args {
     /// Only make the index again from the record, and end. A damaged or lost one is made again without this
     #[arg(long, conflicts_with = "reopen_days")]
     reindex: bool,
+    /// With --reindex: leave out the days before this one, which is quicker. The record keeps them
+    #[arg(long, value_name = "YYYY-MM-DD", requires = "reindex", value_parser = start_of_day)]
+    since: Option<Time>,
     /// Index only this share of the shards. Questions that need another are answered `behind`
     #[arg(long, value_name = "K/N", default_value = "1/1")]
     share: Share,
@@ -78,6 +81,12 @@ pub struct Args {
     /// How long a closed partition stays in the index, such as 36h. Questions then read its Parquet files
     #[arg(long, value_name = "SPAN", default_value_t = Keeping::default().keep.into())]
     keep: humantime::Duration,
+    /// Delete history once it is so old, such as 7y or 500d: the record, the Parquet files and the index. At least 402 days
+    #[arg(long, env = "RIDGELINE_DELETE_AFTER", value_name = "SPAN", default_value = "never", value_parser = span_or_never)]
+    delete_after: MaybeSpan,
+    /// Let it delete all up to this day at once. Otherwise it refuses to delete over a week's history in one step
+    #[arg(long, env = "RIDGELINE_CONFIRM_DELETE", value_name = "YYYY-MM-DD", requires = "delete_after", value_parser = start_of_day)]
+    confirm_delete: Option<Time>,
     /// Validators keep a block until it has been in a finished file for this long. Make it longer than a restore may take
     /// the record back
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = crate::seconds)]
@@ -115,6 +124,16 @@ impl FolderArgs {
     pub fn of<'a>(&'a self, location: &'a Location, network: &'a Network, writer: &'a Writer) -> Folders<'a> {
         Folders { genesis: network.genesis(), record: writer.record(), location, files: self.files.as_deref() }
     }
+}
+
+type MaybeSpan = Option<Duration>;
+
+fn span_or_never(text: &str) -> Result<MaybeSpan, humantime::DurationError> {
+    (!["", "never"].contains(&text)).then(|| humantime::parse_duration(text)).transpose()
+}
+
+fn start_of_day(date: &str) -> Result<Time, String> {
+    archive::calendar::day(date, "UTC").map(|day| day.start).map_err(|why| why.to_string())
 }
 
 type Seats = Vec<(ShardId, Seat)>;
@@ -165,6 +184,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open_as_archive(&args.network.dir)?;
     let database = args.database.location(&network);
     let record = args.folders.record(&database)?;
+    ensure!(args.since < Some(archive::calendar::now()), "--since names a day that has not begun");
     if args.reindex || args.reopen_days {
         ensure!(
             record.exists() || args.folders.store.is_some() || database.exists(),
@@ -175,8 +195,11 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             (args.folders.take_record(&database, &network)?, &|step, done, all| terminal.progress(step, done, all));
         let folders = args.folders.of(&database, &network, &writer);
         if args.reindex {
-            folders.give_up_index()?;
-            archive::catch_up(folders, folders.open_index(show)?, show)?;
+            let index = match args.since {
+                Some(time) => folders.begin_index_since(time, show),
+                None => folders.give_up_index().and_then(|()| folders.open_index(show)),
+            };
+            archive::catch_up(folders, index?, show)?;
             terminal.result(json!({ "event": "reindexed" }), format!("Made {} again.", database.index()?.display()));
             return Ok(Code::Done);
         }
@@ -189,6 +212,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         return Ok(Code::Done);
     }
     let (genesis, connector) = (network.genesis().clone(), network.connector()?);
+    let retention = args.delete_after.map(|span| Retention::new(&genesis, span, args.confirm_delete)).transpose()?;
     let key = args.key.or(Some(network.dir().join(KEY_FILE)).filter(|path| path.exists()));
     if key.is_none() {
         terminal
@@ -213,7 +237,12 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         findings: Default::default(),
         opening: Box::new(move |shard| network.opening(shard)),
         checkpoint_every_bytes: args.checkpoint_every,
-        keeping: Keeping { partition_size: args.partition_size, files: args.folders.files, keep: args.keep.into() },
+        keeping: Keeping {
+            partition_size: args.partition_size,
+            files: args.folders.files,
+            keep: args.keep.into(),
+            retention,
+        },
         accept_gaps: args.accept_gaps,
         without: args.without.concat(),
         sign_after: args.sign_after,

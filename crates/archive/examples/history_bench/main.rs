@@ -170,7 +170,8 @@ impl Bench {
 
     /// Of all that is written.
     fn export(&self) -> Result {
-        let keeping = Keeping { partition_size: 1, files: Some(self.dir.join("files")), keep: Duration::ZERO };
+        let keeping =
+            Keeping { partition_size: 1, files: Some(self.dir.join("files")), keep: Duration::ZERO, retention: None };
         let housekeeper = Housekeeper::new(self.database.clone(), self.genesis.clone(), keeping, None)?;
         housekeeper.roll()?;
         for shard in self.shards().chain(self.shards()) {

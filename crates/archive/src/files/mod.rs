@@ -15,6 +15,7 @@ mod writing;
 pub use checked::{Checksums, FileName, pieces, read_listed};
 pub use reading::{Reader, StoredBlock};
 pub use table::{Caches, Table};
+pub use table_writer::TableWriter;
 pub(crate) use value::{Value, values};
 pub use writing::{Writer, Written};
 
@@ -54,6 +55,6 @@ pub fn make_folder(path: &Path) -> Result<(), Error> {
     path.ancestors().skip(1).take(new).try_for_each(sync)
 }
 
-fn sync(folder: &Path) -> Result<(), Error> {
+pub fn sync(folder: &Path) -> Result<(), Error> {
     std::fs::File::open(folder).and_then(|it| it.sync_all()).map_err(failed(folder))
 }

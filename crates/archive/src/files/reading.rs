@@ -5,6 +5,7 @@ use super::schema::{Column, Kind};
 use super::table::{Caches, Table};
 use super::{FileName, failed, keys};
 use crate::index::View;
+use crate::index::rows::decode_transfers;
 use crate::query::{Change, Listing, Scan};
 use crate::{ArchivedTransfer, Cursor, Error, Movement, Origin};
 use protocol::{Address, Height, NetworkId, ShardId};
@@ -15,13 +16,31 @@ pub struct StoredBlock {
     pub shard: ShardId,
     pub height: Height,
     pub anchor: Vec<u8>,
+    /// Empty if they are just those of its transfers.
     pub records: Vec<u8>,
+    /// A copy in the block's order, as the index has them. Empty in what an earlier release has written.
+    pub transfers: Vec<u8>,
 }
 
 impl Table<'_> {
     pub fn block(&mut self, row: u64) -> Result<StoredBlock, Error> {
         let (shard, height) = (ShardId(self.number(row, 0)? as u16), Height(self.number(row, 1)?));
-        Ok(StoredBlock { shard, height, anchor: self.bytes(row, 2)?.into(), records: self.bytes(row, 3)?.into() })
+        let (anchor, records) = (self.bytes(row, 2)?.into(), self.bytes(row, 3)?.into());
+        Ok(StoredBlock { shard, height, anchor, records, transfers: self.transfers_of_block(row)?.into() })
+    }
+
+    fn transfers_of_block(&mut self, row: u64) -> Result<&[u8], Error> {
+        if self.has_column(4) { self.bytes(row, 4) } else { Ok(&[]) }
+    }
+
+    /// The rows of those blocks.
+    fn blocks(&mut self, shard: ShardId, heights: &RangeInclusive<Height>) -> Result<Range<u64>, Error> {
+        let mut first_from = |Height(height)| {
+            self.partition_point(self.rows(), |it, row| {
+                Ok([it.number(row, 0)?, it.number(row, 1)?] < [shard.0.into(), height])
+            })
+        };
+        Ok(first_from(*heights.start())?..first_from(heights.end().next())?)
     }
 
     /// It never falls from one row to the next.
@@ -95,9 +114,15 @@ impl<'a> Reader<'a> {
         self.rows(account, scan)?.into_iter().map(|(kind, row)| self.table(kind)?.change(row)).collect()
     }
 
-    pub fn movements(&mut self, account: Address, scan: &Scan) -> Result<Vec<Movement>, Error> {
-        let movement =
-            |line: Line| line.change.with(line.transfer.map_or(Origin::Lost, |it| Origin::Known(Box::new(it))));
+    pub fn movements(
+        &mut self,
+        account: Address,
+        scan: &Scan,
+        is_shown: impl Fn(&ArchivedTransfer) -> bool,
+    ) -> Result<Vec<Movement>, Error> {
+        let movement = |line: Line| {
+            line.change.with(line.transfer.filter(&is_shown).map_or(Origin::Lost, |it| Origin::Known(Box::new(it))))
+        };
         self.rows(account, scan)?.into_iter().map(|row| self.line(row).map(movement)).collect()
     }
 
@@ -120,6 +145,7 @@ impl<'a> Reader<'a> {
         listing: Listing,
         cursors: Range<Cursor>,
         limit: u32,
+        is_shown: impl Fn(&ArchivedTransfer) -> bool,
     ) -> Result<Vec<ArchivedTransfer>, Error> {
         let ((mut index, entries), mut found) = (self.entries(keys::of_listing(listing))?, Vec::new());
         let mut is_before =
@@ -131,7 +157,7 @@ impl<'a> Reader<'a> {
             if found.len() == limit as usize || listing.cursor_of(&archived) < cursors.start {
                 break;
             }
-            found.extend(listing.has(&archived).then_some(archived));
+            found.extend((listing.has(&archived) && is_shown(&archived)).then_some(archived));
         }
         Ok(found)
     }
@@ -151,22 +177,30 @@ impl<'a> Reader<'a> {
             .map_err(failed(&index.path))
     }
 
-    /// Its `records` are left empty unless they are wanted.
-    pub fn block(&mut self, shard: ShardId, height: Height, wants_records: bool) -> Result<Option<StoredBlock>, Error> {
-        let (blocks, sought) = (self.table(Kind::Blocks)?, (u64::from(shard.0), height.0));
-        let key = |blocks: &mut Table, row| Ok((blocks.number(row, 0)?, blocks.number(row, 1)?));
-        let row = blocks.partition_point(blocks.rows(), |blocks, row| key(blocks, row).map(|key| key < sought))?;
-        if row == blocks.rows().end || key(blocks, row)? != sought {
-            return Ok(None);
+    /// That block's anchor, or else its records.
+    pub fn block(&mut self, shard: ShardId, height: Height, wants_records: bool) -> Result<Option<Vec<u8>>, Error> {
+        let blocks = self.table(Kind::Blocks)?;
+        let row = blocks.blocks(shard, &(height..=height))?.next();
+        row.map(|row| blocks.bytes(row, 2 + usize::from(wants_records)).map(Vec::from)).transpose()
+    }
+
+    pub fn in_blocks(
+        &mut self,
+        shard: ShardId,
+        heights: &RangeInclusive<Height>,
+    ) -> Result<Vec<ArchivedTransfer>, Error> {
+        let (mut found, network, blocks) = (Vec::new(), self.network, self.table(Kind::Blocks)?);
+        for row in blocks.blocks(shard, heights)? {
+            match blocks.transfers_of_block(row)? {
+                [] => return self.scan_for_blocks(shard, heights),
+                transfers => found.extend(decode_transfers(transfers, network)?),
+            }
         }
-        if wants_records {
-            return blocks.block(row).map(Some);
-        }
-        Ok(Some(StoredBlock { shard, height, anchor: blocks.bytes(row, 2)?.into(), records: Vec::new() }))
+        Ok(found)
     }
 
     /// It reads two columns of all the volume's transfers.
-    pub fn in_blocks(
+    fn scan_for_blocks(
         &mut self,
         shard: ShardId,
         heights: &RangeInclusive<Height>,

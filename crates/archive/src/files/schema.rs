@@ -90,9 +90,13 @@ impl Kind {
         match self {
             Self::Credits => &LINE,
             Self::Debits | Self::Others => &LINE[..Column::PayerShard as usize],
-            Self::Blocks => {
-                &[("shard", Type::Signed), ("height", Type::Signed), ("anchor", Type::Bytes), ("records", Type::Bytes)]
-            }
+            Self::Blocks => &[
+                ("shard", Type::Signed),
+                ("height", Type::Signed),
+                ("anchor", Type::Bytes),
+                ("records", Type::Bytes),
+                ("transfers", Type::Bytes),
+            ],
             Self::Keys => &[("key", Type::Signed), ("row", Type::Signed)],
         }
     }

@@ -28,7 +28,7 @@ impl Digest {
 
 impl StoredBlock {
     fn encode(&self) -> Vec<u8> {
-        codec::encode(&(self.shard, self.height, &self.anchor, &self.records))
+        codec::encode(&(self.shard, self.height, &self.anchor, &self.records, &self.transfers))
     }
 }
 
@@ -76,7 +76,8 @@ impl Writer {
     /// By shard, and then by height.
     pub fn add_block(&mut self, block: StoredBlock) -> Result<(), Error> {
         self.digests[Kind::Blocks as usize].add(&block.encode());
-        self.tables[Kind::Blocks as usize].push(&values![block.shard, block.height, block.anchor, block.records])
+        let StoredBlock { shard, height, anchor, records, transfers } = block;
+        self.tables[Kind::Blocks as usize].push(&values![shard, height, anchor, records, transfers])
     }
 
     /// Fails unless it has been given so many transfers, and the disk gives all of it back.

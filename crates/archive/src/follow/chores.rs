@@ -8,6 +8,9 @@ use std::time::Duration;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 const BETWEEN_SCRUBS: Duration = Duration::from_secs(30);
+const BETWEEN_VIEWS: Duration = Duration::from_secs(60);
+/// A query of the views may take so long.
+const VIEWS_GRACE: Duration = Duration::from_secs(3600);
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(300);
 
 /// They run until `stop` is asked. It is safe to end the process at any point.
@@ -20,6 +23,15 @@ pub(super) fn start<'a>(
     scope.spawn(move || repeat(stop, "close a partition", |_| housekeeper.roll()));
     scope.spawn(move || repeat(stop, "move a partition to files", |pause| housekeeper.export(pause)));
     scope.spawn(move || repeat(stop, "merge files", |pause| housekeeper.merge(pause)));
+    // Neither may go by an index that is being made again.
+    let is_rebuilt = || database.index.folder.require_rebuilt().is_ok();
+    let write_views =
+        move |pause: Pause| Ok(is_rebuilt() && (!housekeeper.write_views(VIEWS_GRACE, pause)? || pause(BETWEEN_VIEWS)));
+    scope.spawn(move || repeat(stop, "write the analysts' views", write_views));
+    let delete = move |pause: Pause| {
+        Ok(is_rebuilt() && housekeeper.delete_old(record, pause).map(|()| pause(housekeeper.keeping.step() / 24))?)
+    };
+    scope.spawn(move || repeat(stop, "delete old history", delete));
     scope.spawn(move || {
         repeat(stop, "check the files", |pause| housekeeper.scrub(findings, pause).map(|()| pause(BETWEEN_SCRUBS)))
     });

@@ -18,7 +18,6 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const LAST_FRAMES_PATIENCE: Duration = Duration::from_secs(1);
 /// Of one shard. So the shards keep in step when the index is made again, and its partitions are days.
 const MAX_WAITING_FRAMES: usize = 256;
-const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(86_400);
 
 /// What the keeper needs to know of the index.
 #[derive(Default)]
@@ -302,11 +301,11 @@ impl<'a> Lane<'a> {
             self.checkpoint = Checkpoint::now();
         }
         // The shards' turns drift apart, so that the store gets one snapshot at a time.
-        let (chain, wait) =
-            (indexer.chain(), SNAPSHOT_INTERVAL / 24 + Duration::from_secs(60) * u32::from(shard.0 % 64));
+        let (chain, interval) = (indexer.chain(), shared.settings.keeping.step());
+        let wait = interval / 1440 * u32::from(60 + shard.0 % 64);
         if self.snapshot_at.is_none_or(|at| at.elapsed() > wait) && !Indexer::is_mid_move(chain) {
             self.snapshot_at = Some(Instant::now());
-            let kept = record.keep_snapshot_every(SNAPSHOT_INTERVAL, chain);
+            let kept = record.keep_snapshot_every(interval, chain);
             kept.unwrap_or_else(|why| self.complaints.make(format_args!("shard {shard} has no new snapshot: {why}")));
         }
         Ok(())

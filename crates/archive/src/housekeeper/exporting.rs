@@ -4,7 +4,7 @@ use super::{Housekeeper, Pause, go_on};
 use crate::files::lines::Line;
 use crate::files::{StoredBlock, Volume, Writer};
 use crate::index::keys::{Key, Parts, Rows, Table, key};
-use crate::index::rows::Moved;
+use crate::index::rows::{Moved, Stored};
 use crate::index::{View, next_page, under};
 use crate::progress::{Coverage, Progress};
 use crate::query::{Change, Searcher, StreamPlace, attest, does_not_add_up, records_of};
@@ -156,8 +156,9 @@ fn blocks_of(searcher: Searcher, keys: &mut Range<Key>) -> Result<Vec<(StoredBlo
             if own.is_empty() || !attest(codec::decode::<Anchor>(anchor)?.header(), &records, &own) {
                 return Err(Error::Damaged(format!("it has lost a transfer of block {height} of shard {shard}")));
             }
-            let records = codec::encode(&records);
-            blocks.push((StoredBlock { shard, height, anchor: anchor.into(), records }, rows));
+            let records = if records == own { Vec::new() } else { codec::encode(&records) };
+            let transfers = codec::encode(&Vec::from_iter(rows.iter().map(Stored::of)));
+            blocks.push((StoredBlock { shard, height, anchor: anchor.into(), records, transfers }, rows));
         }
     }
     Ok(blocks)

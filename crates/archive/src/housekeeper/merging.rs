@@ -18,8 +18,11 @@ const MAX_BYTES: u64 = 512 << 30;
 const ROWS_PER_STEP: u64 = 4096;
 
 impl Housekeeper {
-    /// Of volumes whose rows have left the index, if that is due. Says whether it was.
+    /// Of volumes whose rows have left the index, if that is due, or else deletes one. Says whether it did.
     pub fn merge(&self, pause: Pause) -> Result<bool, Error> {
+        if self.delete_hidden_volume()? {
+            return Ok(true);
+        }
         let catalog = self.ask(|_, coverage| Ok(coverage.catalog.clone()))?;
         let volumes = &catalog.contents.volumes[..catalog.volumes().count()];
         let size = |it: &Filed| it.volume().last + 1 - it.volume().first;
@@ -28,6 +31,7 @@ impl Housekeeper {
             size(&run[0]) < MAX_PARTITIONS_PER_VOLUME
                 && run.iter().all(|it| size(it) == size(&run[0]))
                 && bytes <= MAX_BYTES
+                && self.keeping.retention.is_none_or(|it| it.allows_volume_of(run.iter().map(size).sum()))
         };
         let Some(run @ [first, .., last]) = volumes.windows(VOLUMES_PER_MERGE).find(is_due) else { return Ok(false) };
         let (merged, network) =

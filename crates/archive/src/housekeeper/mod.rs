@@ -3,21 +3,26 @@
 mod exporting;
 mod merging;
 mod owner;
+mod retention;
 mod scrubbing;
+mod views;
+
+pub use retention::Retention;
 
 use crate::catalog::{Closed, Contents, Filed, KnownCatalog};
 use crate::files::places::{set_aside, volumes_in};
 use crate::files::schema::Kind;
 use crate::files::{FileName, Volume, Written, failed, make_folder, pieces};
 use crate::index::keys::{Table, key};
-use crate::index::{Pairs, View, under};
+use crate::index::{Pairs, View};
 use crate::progress::{Coverage, ShardState};
 use crate::{Database, Error, calendar};
 use protocol::{Genesis, PublicKey, Time};
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 const DAY: Duration = Duration::from_secs(86_400);
 
@@ -32,20 +37,26 @@ pub struct Keeping {
     pub files: Option<PathBuf>,
     /// How long a closed partition stays in the index.
     pub keep: Duration,
+    /// Without one, history is kept for ever.
+    pub retention: Option<Retention>,
 }
 
 impl Default for Keeping {
     fn default() -> Self {
-        Self { partition_size: 2_000_000_000, files: None, keep: 35 * DAY }
+        Self { partition_size: 2_000_000_000, files: None, keep: 35 * DAY, retention: None }
     }
 }
 
 pub struct Housekeeper {
     database: Arc<Database>,
     genesis: Arc<Genesis>,
-    keeping: Keeping,
+    pub(crate) keeping: Keeping,
     path: PathBuf,
     catalog: KnownCatalog,
+    /// Since when the views have not listed each of their files.
+    unlisted: Mutex<HashMap<PathBuf, Instant>>,
+    /// Nothing is left to delete from before this.
+    deleted_before: Mutex<Time>,
     /// On a folder that the operator has named.
     _lock: Option<File>,
 }
@@ -72,8 +83,17 @@ impl Housekeeper {
         }
         make_folder(&path)?;
         let lock = contents.folder.is_some().then(|| owner::take(&path, genesis.network, key, index)).transpose()?;
+        let found = volumes_in(&path)?;
+        let is_merged_away = |Volume { first, last }| {
+            let covers = |other: &Volume| other.first <= first && last <= other.last;
+            let mut covering = found.iter().map(|it| it.0).filter(covers).peekable();
+            covering.peek().is_some() && covering.all(|it| it != Volume { first, last })
+        };
+        if contents.volumes.iter().any(|it| is_merged_away(it.volume())) {
+            return Err(database.index.fail(Error::Corrupt("it is a copy from before its files were merged".into())));
+        }
         // Other programs would count their rows twice.
-        for (volume, kind) in volumes_in(&path)? {
+        for (volume, kind) in found {
             if !contents.volumes.iter().any(|it| it.volume() == volume) {
                 set_aside(&volume.path(&path, kind))?;
             }
@@ -83,7 +103,8 @@ impl Housekeeper {
             stored.folder.clone_from(&contents.folder);
             Ok(())
         })?;
-        Ok(Self { database, genesis, keeping, path, catalog: KnownCatalog::default(), _lock: lock })
+        let (catalog, unlisted, deleted_before) = Default::default();
+        Ok(Self { database, genesis, keeping, path, catalog, unlisted, deleted_before, _lock: lock })
     }
 
     fn ask<T>(&self, question: impl FnOnce(&View, &Coverage) -> Result<T, Error>) -> Result<T, Error> {
@@ -108,7 +129,9 @@ impl Housekeeper {
     /// Takes the next step that is due, and says whether there was one: a partition is written to files, or leaves the index.
     pub fn export(&self, pause: Pause) -> Result<bool, Error> {
         let contents = Contents::load(&self.database.view())?;
-        let is_old = contents.closed.first().is_some_and(|it| calendar::now().since(it.at) >= self.keeping.keep);
+        let is_old = contents.closed.first().is_some_and(|it| {
+            calendar::now().since(it.at) >= self.keeping.keep || contents.horizon.hides_all(&it.heights)
+        });
         let Some(filed) = contents.volumes.iter().find(|it| is_old && it.volume().last == contents.dropped) else {
             return Ok(contents.exported() < contents.newest() && self.write_partition(contents.exported(), pause)?);
         };
@@ -143,10 +166,7 @@ impl Housekeeper {
             let Volume { first, last } = filed.volume();
             let [start, end] =
                 [first, last + 1].map(|at| contents.volumes.partition_point(|it| it.volume().first < at));
-            for file in contents.volumes.splice(start..end, [filed]).flat_map(|it| it.files) {
-                view.all(under(file.key()))?.iter().for_each(|(key, _)| batch.push(key, None));
-            }
-            Ok(())
+            contents.volumes.splice(start..end, [filed]).try_for_each(|it| it.forget(view, batch))
         })?;
         self.database.flush()
     }

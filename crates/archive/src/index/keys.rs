@@ -7,7 +7,7 @@ use protocol::{Address, Bucket, Epoch, Generation, Height, PublicKey, ShardId, T
 use std::ops::Range;
 
 /// Of the keys and values. An index of another format is made again from the record.
-pub(crate) const FORMAT: u32 = 2;
+pub(crate) const FORMAT: u32 = 3;
 
 /// What each partition has.
 #[derive(Clone, Copy)]
@@ -67,6 +67,10 @@ pub(crate) enum Table {
     Timeline,
     /// Shard, level, position: the root of 2^level block hashes from the height position * 2^level.
     Subtrees,
+    /// A horizon's time, account, id: an authorization that was open there.
+    Carried,
+    /// The files that analysts have of the partitions without a volume.
+    Recent,
     /// Shard: the height of its checkpoint.
     CheckpointHeights,
     /// Shard, number: a part of the shard's state at that height. They come last, since they are a [`Family`].

@@ -230,17 +230,19 @@ impl Loader<'_> {
         if self.expected_transfers.is_some_and(|all| all != self.states.values().map(|it| it.transfers).sum::<u64>()) {
             return Err(damaged("it has lost the transfers of a partition"));
         }
+        let mut exported = 0;
         for &files in self.files.as_chunks().0 {
             let filed = Filed { heights: Vec::new(), files };
             let heights =
                 self.ends.range(..=filed.volume().last).next_back().map(|(_, it)| it.clone()).unwrap_or_default();
-            if filed.volume().first != self.contents.exported() || files.iter().any(|it| it.volume != filed.volume()) {
+            if filed.volume().first != exported || files.iter().any(|it| it.volume != filed.volume()) {
                 break;
             }
+            exported = filed.volume().last + 1;
             self.contents.volumes.push(Filed { heights, ..filed });
         }
-        if self.contents.exported() != self.contents.dropped {
-            return Err(damaged(format!("it has lost the checksums of partition {}", self.contents.exported())));
+        if exported != self.contents.dropped {
+            return Err(damaged(format!("it has lost the checksums of partition {exported}")));
         }
         self.contents.write(&self.database.view(), &mut self.batch)?;
         self.database.write(&self.batch)?;

@@ -15,9 +15,9 @@ mod volumes;
 pub(crate) use scrubbing::scrub;
 
 use crate::index::Folder;
-use crate::record::Record;
-use crate::{Database, Error, Location};
-use protocol::Genesis;
+use crate::record::{Base, Record};
+use crate::{Database, Error, Indexer, Location};
+use protocol::{Genesis, Time};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -43,8 +43,28 @@ impl Folders<'_> {
             tracing::info!("migrating {}, which is left as it is", old.display());
             return self.migrate(&Location::Local(old), show);
         }
+        let database = self.open_from(|| self.record.base(), show)?;
+        // An old copy may have been put back. If the store is away, it can make no use of that record yet.
+        match self.record.base() {
+            Ok(Some(base)) => Indexer::begin_at(&database, self.record, self.genesis, &base).map(|()| database),
+            _ => Ok(database),
+        }
+    }
+
+    /// Begins the index again, with only the history from `time` on, or all that the record has if that is less.
+    pub fn begin_index_since(self, time: Time, show: Show) -> Result<Database, Error> {
+        let base = self.record.base_before(self.genesis, time)?;
+        self.give_up_index()?;
+        self.open_from(|| Ok(self.record.base()?.into_iter().chain(base).max_by_key(|it| it.time)), show)
+    }
+
+    /// A new one begins at the `base`, or else with what was migrated, or else at the genesis.
+    fn open_from(self, base: impl FnOnce() -> Result<Option<Base>, Error>, show: Show) -> Result<Database, Error> {
         Database::open(Folder::take_for_writing(&self.location.index()?)?, self.genesis.network, |database| {
             database.index.folder.set_rebuilding(!self.record.shards()?.is_empty())?;
+            if let Some(base) = base()? {
+                return Indexer::begin_at(database, self.record, self.genesis, &base);
+            }
             dump::listed(self.record, &database.index.folder.path)?
                 .map_or(Ok(()), |pieces| loading::load(database, self, &pieces, show))
         })
@@ -56,7 +76,7 @@ impl Folders<'_> {
     }
 
     pub fn is_migrated(self) -> Result<bool, Error> {
-        Ok(dump::listed(self.record, &std::env::temp_dir())?.is_some())
+        Ok(self.record.base()?.is_some() || dump::listed(self.record, &std::env::temp_dir())?.is_some())
     }
 
     /// Leaves the `source` as it was. Its history files are in our `files`, or else where it says. After a failure the record

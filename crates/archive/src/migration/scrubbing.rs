@@ -14,7 +14,7 @@ const RESTS: u32 = 19;
 /// Reads all of it once, and notes what is damaged.
 pub(crate) fn scrub(record: &Record, database: &Database, findings: &Findings, pause: Pause) -> Result<(), Error> {
     let scratch = &database.index.folder.path;
-    if database.view().first(under(key![Migrated]))?.first().is_none() {
+    if database.view().first(under(key![Migrated]))?.first().is_none() || record.base()?.is_some() {
         return Ok(());
     }
     // Says whether to go on.
@@ -22,6 +22,7 @@ pub(crate) fn scrub(record: &Record, database: &Database, findings: &Findings, p
         let (began, path) = (Instant::now(), record.path_of_file(name));
         match read() {
             Ok(()) => _ = lock(&findings.damaged_record).remove(&path),
+            Err(Error::File { .. }) if record.base()?.is_some() => return Ok(false),
             Err(Error::File { why, .. }) if lock(&findings.damaged_record).insert(path.clone()) => {
                 tracing::error!("{}", Error::File { path, why });
             }

@@ -101,6 +101,7 @@ impl Archive {
             account.require(token)?;
             let before = account.in_this_network(before)?;
             account.require_reached(before)?;
+            account.require_kept(before)?;
             let (items, newest) = account.page(Walk::Before(before), limit)?;
             let next = items.last().map(|last| last.cursor).filter(|_| items.len() == limit as usize);
             Ok(Page { items, next, freshness: account.freshness(), newest })
@@ -112,6 +113,7 @@ impl Archive {
     pub fn feed(&self, account: Address, after: Cursor, limit: u32) -> Result<Page<Movement>, Error> {
         self.account(account, |account| {
             let start = account.in_this_network(after)?;
+            account.require_kept(start)?;
             let ((mut items, mut newest), mut freshness) =
                 (account.page(Walk::After(start), limit)?, account.freshness());
             // G2: what a shard in doubt did after its mark may be shown later, so no later owner's movement may pass it.
@@ -208,6 +210,14 @@ impl Account<'_> {
         } else {
             cursor
         })
+    }
+
+    /// The start stands for the oldest movement that is kept, and its page says since when that is.
+    fn require_kept(&self, cursor: Cursor) -> Result<(), Error> {
+        let before = self.coverage.horizon().time;
+        let is_old =
+            if cursor.has_position() { cursor.position() < self.first_position() } else { cursor.time() < before };
+        if is_old && cursor != Cursor::START { Err(Error::OldCursor { before }) } else { Ok(()) }
     }
 
     /// A cursor may come from an archive that has more. Going back from it would skip what this one lacks.

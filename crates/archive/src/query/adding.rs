@@ -44,7 +44,9 @@ impl Account<'_> {
         for (key, value) in runs.iter() {
             let (mut parts, run) = (Parts::of_table(key)?.skip(size_of::<Address>())?, codec::decode::<Run>(value)?);
             let [last, after] = [parts.numbers()?, run.after].map(|it| Cursor::at(tally.rest.after.time(), it));
-            self.add_each(&mut tally, after, &mut budget)?;
+            if run.after >= self.first_position() {
+                self.add_each(&mut tally, after, &mut budget)?;
+            }
             let is_next = tally.rest.after.position() == after.position();
             if is_next && self.coverage.shows_block(parts.shard()?, last.position()[1]) {
                 tally.add(run.sum, last, run.balance);

@@ -156,7 +156,8 @@ impl Account<'_> {
             later.map_or([self.generation().0.into(), u64::MAX, 0], |it| it.position());
         // The heights of two owners cannot be compared.
         let heights = if generation == later_generation { height..later_height } else { 0..u64::MAX };
-        self.coverage.lacks_blocks_after(heights, |shard| self.was_in(shard))
+        earlier.position() < self.first_position()
+            || self.coverage.lacks_blocks_after(heights, |shard| self.was_in(shard))
     }
 }
 

@@ -87,8 +87,14 @@ impl Archive {
             };
             heights.resize(heights.len().max(coverage.shards.len()), Height(0));
             let mut ends = Vec::new();
-            for (written, &at) in coverage.shards.iter().zip(&heights) {
-                let shard = written.shard;
+            for (written, at) in coverage.shards.iter().zip(&mut heights) {
+                let (shard, horizon) = (written.shard, coverage.horizon());
+                let hidden = written.height.min(Height(horizon.first_kept(shard).saturating_sub(1)));
+                if *at < hidden && !accepts_gaps {
+                    return Err(Error::OldCursor { before: horizon.time });
+                }
+                *at = hidden.max(*at);
+                let at = *at;
                 let end = coverage.next_break(shard, at).filter(|_| !accepts_gaps).map_or(written.height, |it| it.0);
                 let is_at_gap = if at < written.height {
                     // Another archive may have led the reader into it.
@@ -97,7 +103,7 @@ impl Archive {
                     written.retired && coverage.lacks_blocks_after(written.height.0..u64::MAX, |it| it == shard)
                 };
                 if is_at_gap && !accepts_gaps {
-                    coverage.require_whole(Time(0)..Time(u64::MAX), |it| it == shard)?;
+                    coverage.require_unbroken(Time(0)..Time(u64::MAX), |it| it == shard)?;
                     return Err(Error::Behind { shard, time: written.time });
                 }
                 ends.push(end);

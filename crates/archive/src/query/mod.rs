@@ -148,6 +148,7 @@ impl Archive {
             if height > until {
                 return Ok(None);
             }
+            coverage.horizon().require_block(shard, height.0)?;
             progress.require(progress.height >= until)?;
             if until <= progress.height
                 && let Some(proof) = subtrees::prove(view, shard, height.0..height.0 + 1, until)?

@@ -61,9 +61,10 @@ impl Archive {
             let found = account.authorization(id)?;
             if found.as_ref().is_none_or(|it| it.is_open) {
                 let since = found.as_ref().and_then(|it| it.last.as_ref()).map_or(Time(0), |last| last.time);
-                account.coverage.require_whole(since..Time(u64::MAX), |shard| account.was_in(shard))?;
+                account.coverage.require_unbroken(since..Time(u64::MAX), |shard| account.was_in(shard))?;
             }
             account.owner().require(found.is_some() || !account.freshness().is_behind())?;
+            found.as_ref().map_or_else(|| account.coverage.horizon().require(Time(0)), |_| Ok(()))?;
             match account.coverage.continued_at {
                 Some(opened) if found.is_none() => Err(Error::Predates { opened }),
                 _ => Ok(found),
@@ -202,14 +203,22 @@ impl Account<'_> {
         Ok(state.map(|(record, is_open)| ArchivedAuthorization { record, is_open, account, last, freshness }))
     }
 
-    /// D6: as the network has opened with it. Or a hold as it was made, if that was in a gap.
+    /// As it was at the horizon, or as the network has opened with it (D6). Or a hold as it was made, if that was in a gap.
     fn carried_over(&mut self, id: OperationId) -> Result<Option<Authorization>, Error> {
-        self.view.get(key![Table::OpeningAuthorizations, self.address, id])
+        let opened = || self.view.get(key![Table::OpeningAuthorizations, self.address, id]);
+        let Some(horizon) = self.coverage.horizon().since() else { return opened() };
+        match self.view.get(key![Table::Carried, horizon, self.address, id])? {
+            None if self.coverage.lacks_blocks_after(0..u64::MAX, |shard| self.was_in(shard)) => opened(),
+            carried => Ok(carried),
+        }
     }
 
     fn opening_of(&mut self, id: OperationId) -> Result<Option<ArchivedOperation>, Error> {
         let found = self.searcher().by_id(id)?.and_then(|row| row.part_of);
-        Ok(found.map(|it| *it).filter(|it| it.operation.account == self.address && it.left(id).is_some()))
+        let is_ours = |it: &ArchivedOperation| {
+            it.operation.account == self.address && it.settlement.generation >= self.owners.first().generation
+        };
+        Ok(found.map(|it| *it).filter(|it| is_ours(it) && it.left(id).is_some()))
     }
 
     fn operations_under(
@@ -219,9 +228,11 @@ impl Account<'_> {
         limit: u32,
     ) -> Result<Page<ArchivedOperation>, Error> {
         // As with movements, a later owner's are shown only once the earlier one's are all written.
-        let (address, latest) = (self.address, self.generation());
+        let (address, known) = (self.address, self.owners.first().generation..=self.generation());
         let ours = |row: ArchivedTransfer| {
-            row.part_of.map(|it| *it).filter(|it| it.operation.account == address && it.settlement.generation <= latest)
+            row.part_of
+                .map(|it| *it)
+                .filter(|it| it.operation.account == address && known.contains(&it.settlement.generation))
         };
         let (items, next) =
             self.searcher().page(Listing::Authorization(id), Cursor::at(Time(0), before.position()), limit, ours)?;

@@ -87,6 +87,9 @@ impl Searcher<'_> {
             let (_, first_sender, position): (Address, _, _) = forward;
             return self.trace(payee, StreamPlace { sender: first_sender, receiver: sender, position });
         }
+        if coverage.horizon().hides_credit(place) {
+            return Ok(Origin::Lost);
+        }
         let mut found = match coverage.catalog.home_of_credit(self.view, sender, receiver, position)? {
             Home::Partition(number) => self.sent_at(number..=number, payee, place)?,
             Home::Files(volume) => {

@@ -28,7 +28,7 @@ impl Owners {
             let [_, generation] = Parts::of_table(key)?.numbers()?;
             handovers.insert(Generation(generation as u32), codec::decode::<(ShardId, Time)>(value)?);
         }
-        let mut latest = genesis.directory.placement.route(bucket);
+        let mut latest = coverage.horizon().placement.as_ref().unwrap_or(&genesis.directory.placement).route(bucket);
         let (mut all, mut ended) = (BTreeSet::new(), Vec::new());
         loop {
             all.insert(latest.shard);
@@ -56,8 +56,8 @@ impl Owners {
         }
     }
 
-    pub fn first(&self) -> Generation {
-        self.ended.first().map_or(self.latest, |&(owner, _)| owner).generation
+    pub fn first(&self) -> Route {
+        self.ended.first().map_or(self.latest, |&(owner, _)| owner)
     }
 
     /// None for a generation that began and ended within a gap.

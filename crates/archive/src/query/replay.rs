@@ -139,9 +139,14 @@ impl Replay {
         tops.map(last_of).find_map(Result::transpose).transpose()
     }
 
+    fn is_hidden(&self, shard: ShardId, height: Height) -> bool {
+        height.0 < self.coverage.horizon().first_kept(shard)
+    }
+
     /// The lowest height above `after` that is written, or at which a gap ends.
     pub fn next_block(&self, shard: ShardId, after: Height) -> Result<Option<Height>, Error> {
-        self.ask(|view, _| subtrees::first_block(view, shard, after.0 + 1..self.coverage.of(shard).height.0 + 1))
+        let first = self.coverage.horizon().first_kept(shard).saturating_sub(1).max(after.0 + 1);
+        self.ask(|view, _| subtrees::first_block(view, shard, first..self.coverage.of(shard).height.0 + 1))
     }
 
     pub fn forwards(&self) -> Result<Vec<Forward>, Error> {
@@ -167,6 +172,16 @@ impl Replay {
             let [bucket, _, generation] = Parts::of_table(key)?.numbers()?;
             owners.insert((bucket, generation, codec::decode::<OwnerAfterGap>(value)?.shard));
         }
+        for (run, route) in self
+            .coverage
+            .horizon()
+            .placement
+            .iter()
+            .flat_map(|it| it.runs())
+            .filter(|(_, it)| it.generation > Generation(1))
+        {
+            owners.extend(run.buckets().map(|it| (it.index() as u64, route.generation.0.into(), route.shard)));
+        }
         let owner = |(bucket, generation, shard)| {
             let bucket =
                 Bucket::try_from(bucket as usize).map_err(|_| Error::Damaged(format!("it lists bucket {bucket}")))?;
@@ -184,7 +199,10 @@ impl Replay {
     /// None if the block at `after` is not written.
     pub fn reach(&self, shard: ShardId, after: Height) -> Result<Option<Reach>, Error> {
         let last = self.coverage.of(shard);
-        if after > last.height || after > Height(0) && self.history(shard, after)?.is_none() {
+        if after > last.height
+            || self.is_hidden(shard, after.next())
+            || after > Height(0) && self.history(shard, after)?.is_none()
+        {
             return Ok(None);
         }
         Ok(Some(match self.coverage.next_break(shard, after) {

@@ -72,13 +72,21 @@ impl Account<'_> {
             scan,
             |it: &Movement| it.cursor,
             |account, home, scan| match home {
-                Home::Files(volume) => account.searcher().read(volume).movements(account.address, scan),
+                Home::Files(volume) => account
+                    .searcher()
+                    .read(volume)
+                    .movements(account.address, scan, |it| account.coverage.shows(it.settlement.position)),
                 Home::Partition(number) => {
                     let pairs = account.select(number, scan)?;
                     account.searcher().movements(number, &pairs.iter().map(Moved::read).collect::<Result<Vec<_>, _>>()?)
                 }
             },
         )
+    }
+
+    /// No earlier movement is shown.
+    pub fn first_position(&self) -> [u64; 3] {
+        self.coverage.horizon().first_position(self.owners.first())
     }
 
     /// Within one generation the stores are in the account's order. But a later owner may be written before an earlier one.
@@ -89,10 +97,11 @@ impl Account<'_> {
         fetch: impl Fn(&Self, Home, &Scan) -> Result<Vec<T>, Error>,
     ) -> Result<Vec<T>, Error> {
         scan.positions.end = scan.positions.end.min([u64::from(self.generation().0) + 1, 0, 0]);
+        scan.positions.start = scan.positions.start.max(self.first_position());
         let (stores, mut found) = (&self.coverage.catalog.stores, Vec::new());
         for index in 0..stores.len() {
             let store = &stores[if scan.is_backward { stores.len() - 1 - index } else { index }];
-            if !self.may_be_in(store, &scan.positions) {
+            if scan.positions.is_empty() || !self.may_be_in(store, &scan.positions) {
                 continue;
             }
             found.extend(fetch(self, store.home, &scan)?);
@@ -108,7 +117,7 @@ impl Account<'_> {
 
     fn may_be_in(&self, store: &Store, positions: &Range<[u64; 3]>) -> bool {
         let Range { start: [first, lowest, _], end: [last, highest, _] } = *positions;
-        let mut generations = first.max(self.owners.first().0.into())..=last.min(self.generation().0.into());
+        let mut generations = first.max(self.owners.first().generation.0.into())..=last.min(self.generation().0.into());
         generations.any(|it| {
             let heights = if it == first { lowest } else { 0 }..=if it == last { highest } else { u64::MAX };
             self.owners.of(Generation(it as u32)).is_none_or(|shard| store.has_any_of(shard, heights))

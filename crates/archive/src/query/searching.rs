@@ -64,6 +64,9 @@ impl<'a> Searcher<'a> {
 
     /// Of blocks that have transfers, in the same order.
     pub fn anchors(&self, blocks: &[(ShardId, Height)]) -> Result<Vec<Anchor>, Error> {
+        for &(shard, height) in blocks {
+            self.coverage.horizon().require_block(shard, height.0)?;
+        }
         let homes =
             blocks.iter().map(|&(shard, height)| (self.coverage.catalog.home_of_block(shard, height), shard, height));
         let keys = homes.clone().filter_map(|(home, shard, height)| match home {
@@ -75,7 +78,7 @@ impl<'a> Searcher<'a> {
         let anchor = |(home, shard, height)| {
             let found = match home {
                 Home::Partition(_) => indexed.next().flatten(),
-                Home::Files(volume) => self.read(volume).block(shard, height, false)?.map(|it| it.anchor),
+                Home::Files(volume) => self.read(volume).block(shard, height, false)?,
             };
             Ok(codec::decode(&found.ok_or_else(|| missing(shard, height))?)?)
         };
@@ -91,8 +94,8 @@ impl<'a> Searcher<'a> {
         match self.coverage.catalog.home_of_block(shard, height) {
             Home::Partition(number) => self.view.get(rows::key_of_records(number, shard, height))?.map_or_else(own, Ok),
             Home::Files(volume) => {
-                let block = self.read(volume).block(shard, height, true)?.ok_or_else(|| missing(shard, height))?;
-                Ok(codec::decode(&block.records)?)
+                let records = self.read(volume).block(shard, height, true)?.ok_or_else(|| missing(shard, height))?;
+                if records.is_empty() { own() } else { Ok(codec::decode(&records)?) }
             }
         }
     }
@@ -124,7 +127,7 @@ impl<'a> Searcher<'a> {
         while let Some(volume) = volumes.next_back().filter(|_| found.is_none()) {
             found = self.read(volume).find(keys::of_id(id), |it| it.settlement.id == id)?;
         }
-        Ok(found)
+        Ok(found.filter(|it| self.coverage.shows(it.settlement.position)))
     }
 
     /// By shard, height and entry, in the index. Those that no answer may show are left out.
@@ -219,7 +222,9 @@ impl<'a> Searcher<'a> {
             let is_full = found.len() == limit as usize;
             let within = found.last().filter(|_| is_full).map_or(Cursor::START, |it| listing.cursor_of(it))..before;
             found.extend(match store.home {
-                Home::Files(volume) => self.read(volume).listed(listing, within, limit)?,
+                Home::Files(volume) => self
+                    .read(volume)
+                    .listed(listing, within, limit, |it| self.coverage.shows(it.settlement.position))?,
                 Home::Partition(number) => self.listed(number, listing, within, limit)?,
             });
             found.sort_by_key(|it| std::cmp::Reverse(listing.cursor_of(it)));

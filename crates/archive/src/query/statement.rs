@@ -44,6 +44,7 @@ impl Archive {
     pub fn statement(&self, address: Address, day: Range<Time>, token: &ReadToken) -> Result<Statement, Error> {
         self.account(address, |account| {
             self.require_day(&day)?;
+            account.coverage.horizon().require(day.start)?;
             if !self.accepts_lag {
                 account.require(token)?;
             }

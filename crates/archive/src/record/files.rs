@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 pub(super) const SEGMENTS: &str = "segments";
 pub(super) const SNAPSHOTS: &str = "snapshots";
-/// Those that others have the record keep.
+/// Bases, and the files that others have the record keep.
 pub(super) const OTHERS: &str = "files";
 /// Files are made here, and renamed once they are whole.
 pub(super) const UNFINISHED: &str = "unfinished";
@@ -138,6 +138,14 @@ impl Record {
     pub(super) fn frames(&self, name: &str, number: u64) -> Result<Option<Frames>, Error> {
         match (self.local_frames(name, number)?, &self.store) {
             (None, Some(store)) => Ok(store.get(name, None)?.map(|it| Frames::fetched(it, self.path_of(name), number))),
+            (local, _) => Ok(local),
+        }
+    }
+
+    /// Of a small file.
+    pub(super) fn bytes_of(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
+        match (self.local(name).map_or(Ok(None), |path| read_if_there(&path))?, &self.store) {
+            (None, Some(store)) => Ok(store.get(name, None)?.map(Vec::from)),
             (local, _) => Ok(local),
         }
     }

@@ -4,6 +4,7 @@
 //! and seals it. A sealed segment never changes. Beside the segments lie snapshots, from which execution can begin.
 //! `docs/record.md` has the layout.
 
+mod bases;
 mod entry;
 mod files;
 mod fitting;
@@ -14,6 +15,7 @@ mod snapshots;
 mod store;
 mod writer;
 
+pub use bases::{Base, Start};
 pub use entry::{Entry, Tip, Tips, certify, execute};
 pub(crate) use files::read_note;
 pub use frame::{Frame, Position};

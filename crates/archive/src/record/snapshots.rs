@@ -13,6 +13,11 @@ fn snapshot_name(shard: ShardId, BlockId { height, hash }: BlockId, time: Time) 
     format!("{SNAPSHOTS}/{shard}/{:012}-{}-{hash}.snapshot", height.0, time.0)
 }
 
+/// For a message, since its time is not known.
+pub(super) fn pattern_of(shard: ShardId, tip: BlockId) -> String {
+    format!("{SNAPSHOTS}/{shard}/{:012}-*", tip.height.0)
+}
+
 pub(super) fn block_in(name: &str) -> Option<(BlockId, Time)> {
     let mut parts = name.rsplit('/').next()?.strip_suffix(".snapshot")?.split('-');
     let (height, time) = (Height(parts.next()?.parse().ok()?), Time(parts.next()?.parse().ok()?));
@@ -65,11 +70,7 @@ impl Record {
             (format!("{SNAPSHOTS}/{shard}"), |name: &String| block_in(name).is_some_and(|it| it.0 == tip));
         let name = match self.list_local(&folder)?.into_iter().find(is_it) {
             Some(name) => name,
-            None => self
-                .list(&folder)?
-                .into_iter()
-                .find(is_it)
-                .ok_or_else(|| self.missing(&format!("{folder}/{:012}-*", tip.height.0)))?,
+            None => self.list(&folder)?.into_iter().find(is_it).ok_or_else(|| self.missing(&pattern_of(shard, tip)))?,
         };
         let frames = self.frames(&name, tip.height.0)?.ok_or_else(|| self.missing(&name))?;
         let mut restore: Option<Restore> = None;

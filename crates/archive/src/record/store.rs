@@ -133,6 +133,15 @@ impl Store {
         })
     }
 
+    pub fn delete(&self, name: &str) -> Result<(), Error> {
+        self.ask(name, |objects, path| async move {
+            match objects.delete(&path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(()),
+                deleted => deleted,
+            }
+        })
+    }
+
     /// The names of the files and folders right below a folder's.
     pub fn list(&self, parent: &str) -> Result<Vec<String>, Error> {
         self.ask(parent, |objects, path| async move {

@@ -202,7 +202,10 @@ impl Writer {
         let first = (0..open).rev().take_while(is_here).last().unwrap_or(open);
         let Some(before) = first.checked_sub(1) else { return Ok(first) };
         let name = segment_name(before);
-        let bytes = store.get(&name, None)?.ok_or_else(|| self.record.missing(&name))?;
+        let Some(bytes) = store.get(&name, None)? else {
+            let is_deleted = self.record.base()?.is_some_and(|it| it.covers(&name));
+            return is_deleted.then_some(first).ok_or_else(|| self.record.missing(&name));
+        };
         let seal = Frames::fetched(bytes, self.record.path_of(&name), before).scan(|_| Ok(()))?;
         let follows = self.record.head(first)?.is_some_and(|head| head.previous == seal.check);
         follows.then_some(first).ok_or_else(|| self.not_ours(before))

@@ -266,3 +266,17 @@ fn nor_do_totals_of_several_days_vouch_for_a_first_movement_without_the_openings
         ProvenBalance { shard: SHARDS[1], height: Default::default(), balance: shop.world.balance(shop.wallet) };
     assert!(totals.newest().is_some_and(|it| !it.is_start_checked(&proven)));
 }
+
+#[test]
+fn no_list_shows_a_transfer_with_another_amount_or_other_parties() {
+    let harms: [fn(&mut protocol::Transfer); 2] =
+        [|it| it.amount.0 += 1, |it| (it.payer, it.payee) = (it.payee, it.payer)];
+    for (number, change) in harms.into_iter().enumerate() {
+        let shop = Shop::new();
+        shop.books.harm().transfers(|it| {
+            change(&mut it.transfer);
+            true
+        });
+        shop.assert_damaged(number);
+    }
+}

@@ -52,6 +52,14 @@ impl Site {
         folder
     }
 
+    /// From nothing else.
+    pub fn of_record(&self, record: &Path) -> Export {
+        let mut remains =
+            Remains { from: None, archives: Vec::new(), backups: Vec::new(), bearer: None, accepts_gaps: false };
+        remains.add_records(&[record.into()], &self.network, self.folder.path(), &|_| ()).unwrap();
+        export::from_remains(&self.network, &remains, self.folder.path(), &|_| ()).unwrap()
+    }
+
     /// After the disaster.
     pub fn last(&self, from: Option<&Path>, archives: &[&Books]) -> Export {
         self.work_out(from, archives, Some(address(BEARER)))

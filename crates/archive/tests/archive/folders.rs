@@ -80,3 +80,26 @@ fn an_archive_does_not_count_the_files_in_anothers_folder_as_its_own() {
     assert_eq!(check(1), Ok(()));
     assert!(matches!(check(2), Err(Error::Setup(why)) if why.contains("a folder of its own")));
 }
+
+/// A question may begin with the list of files from before the merge.
+#[test]
+fn a_reader_finds_every_fare_while_the_files_that_it_reads_are_merged_away() {
+    let (mut world, folder) = (World::new(), TempDir::new().unwrap());
+    let mut books = Books::new(&world);
+    let ids = before_a_merge(&mut world, &mut books, &folder);
+    let (absence, none) = (ridgeline_archive::Absence::Expired(world.genesis.time), client::ReadToken::default());
+    let (archive, held) = (&books.archive, wait_for(&books, folder.path(), DAY).unwrap());
+    let is_merged = std::sync::OnceLock::new();
+    let ask = || {
+        while is_merged.get().is_none() {
+            // With no cache, and of the oldest file, which is asked last.
+            let reader = ridgeline_archive::Archive::new(books.location.clone(), archive.genesis().clone().into());
+            assert!(reader.transfer(ids[0], absence.clone(), &none).unwrap().is_some());
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..8).for_each(|_| _ = scope.spawn(ask));
+        is_merged.get_or_init(|| held.merge(&|_| true));
+    });
+    assert_eq!((is_merged.get(), files(&folder, "keys").len()), (Some(&Ok(true)), 2));
+}

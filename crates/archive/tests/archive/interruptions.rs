@@ -132,6 +132,23 @@ fn a_kill_at_any_moment_loses_no_fare() {
     }
 }
 
+/// The files are then newer than the index. If those that it lists have been merged, it is made again.
+#[test]
+fn nor_does_an_older_copy_of_the_index_that_is_put_back_at_any_moment() {
+    let (scene, mut rebuilds) = (Scene::new(), 0);
+    for &moment in &scene.moments {
+        scene.play(moment);
+        copy_folder(&scene.copies.path().join("index"), &scene.location.index().unwrap());
+        let is_given_up = match wait_for(&scene.books(), scene.folder.path(), DAY) {
+            Err(Error::Corrupt(_)) => true,
+            taken => taken.map(|_| false).unwrap(),
+        };
+        rebuilds += usize::from(is_given_up);
+        scene.finish(if is_given_up { 1 } else { 2 });
+    }
+    assert_eq!(rebuilds, 1);
+}
+
 /// Its partitions then close at other heights, so its files' names are used again.
 #[test]
 fn nor_does_an_index_that_is_lost_at_any_moment() {

@@ -123,7 +123,8 @@ fn it_goes_on_from_its_checkpoints_and_its_rows_move_to_files_beside_the_older_o
     assert!(found.iter().any(|it| it.starts_with(&format!("receipt {}", old.ids[old.ids.len() - 1]))), "{found:?}");
     assert!(!found.iter().any(|it| it.starts_with("statement") && !it.contains("2020-03-04")), "{found:?}");
 
-    let (before, keeping) = (old.answers(), Keeping { partition_size: 1, files: None, keep: Duration::ZERO });
+    let (before, keeping) =
+        (old.answers(), Keeping { partition_size: 1, files: None, keep: Duration::ZERO, retention: None });
     let housekeeper = Housekeeper::new(database, old.genesis.clone(), keeping, None).unwrap();
     let steps = [housekeeper.roll(), housekeeper.export(&|_| true), housekeeper.export(&|_| true)];
     assert_eq!((steps, old.path("sqlite-files/debits").read_dir().unwrap().count()), ([const { Ok(true) }; 3], 3));
@@ -223,7 +224,7 @@ fn so_is_one_whose_restore_has_not_ended_or_that_an_archive_still_writes_to() {
                   transfers_2 blocks_3 movements_2";
     for table in tables.split_whitespace() {
         server.execute(&format!("CREATE TABLE dump AS TABLE {table}; DELETE FROM {table}"));
-        old.assert_refused(&server.location(), "cannot use this database");
+        old.assert_refused(&server.location(), "cannot use this archive");
         server.execute(&format!("INSERT INTO {table} TABLE dump; DROP TABLE dump"));
     }
     std::thread::scope(|scope| {

@@ -307,3 +307,15 @@ fn snapshots_of_any_moments_lead_to_states_that_hold_all_the_money() {
         assert_eq!(balances.iter().map(|(_, it)| it.0).sum::<u64>(), WALLETS * OPENING, "seed {seed}");
     }
 }
+
+#[test]
+fn a_copy_of_another_networks_record_is_refused_and_left_as_it_is() {
+    let (mut world, folder) = (World::new(), TempDir::new().unwrap());
+    drop(fill(&mut world, folder.path(), 2));
+    let before = read(&world, folder.path(), None).unwrap();
+    let other = World::founded(|genesis| genesis.network.0[0] ^= 1);
+    for refusal in [open(&other, folder.path(), None).map(drop), read(&other, folder.path(), None).map(drop)] {
+        assert!(matches!(&refusal, Err(Error::Setup(why)) if why.contains("another network's")), "{refusal:?}");
+    }
+    assert_eq!(read(&world, folder.path(), None), Ok(before));
+}

@@ -317,7 +317,7 @@ impl Books {
     }
 
     pub fn housekeeper(&self, files: Option<&Path>, keep: Duration) -> Result<Housekeeper, Error> {
-        let keeping = Keeping { partition_size: 1, files: files.map(Into::into), keep };
+        let keeping = Keeping { partition_size: 1, files: files.map(Into::into), keep, retention: None };
         Housekeeper::new(self.database.clone(), self.genesis.clone(), keeping, None)
     }
 

@@ -168,3 +168,31 @@ fn of_many_rejoins_only_the_latest_succession_is_kept() {
     let kept = books.archive.introductions(SHARDS[0], protocol::Epoch(0)).unwrap();
     assert_eq!(kept.iter().map(|it| it.committee()).collect::<Vec<_>>(), [world.chain(SHARDS[0]).committee()]);
 }
+
+#[test]
+fn progress_is_told_while_blocks_gaps_and_marks_are_written_at_the_same_time() {
+    let mut world = World::new();
+    let books = Books::new(&world);
+    let step = |_| {
+        world.block(SHARDS[0], []);
+        world.clone()
+    };
+    let (worlds, now) = (Vec::from_iter((0..60).map(step)), ridgeline_archive::calendar::now);
+    let write = || {
+        for three in worlds.chunks(3) {
+            let mut scribe =
+                Indexer::skip_to(books.database.clone(), three[0].chain(SHARDS[0]).clone(), now()).unwrap();
+            let run = three[2].run_for(&scribe, 2).unwrap();
+            take(&mut scribe, run).and_then(|()| scribe.write()).unwrap();
+            Indexer::mark(&books.database, SHARDS[0], now() + DAY, (protocol::Height(u64::MAX), now())).unwrap();
+        }
+    };
+    let height = || books.archive.progress().unwrap()[0].height.0;
+    thread::scope(|scope| {
+        let (writers, mut last) = ([(); 2].map(|()| scope.spawn(write)), 0);
+        while !writers.iter().all(|it| it.is_finished()) {
+            assert!(std::mem::replace(&mut last, height()) <= last);
+        }
+    });
+    assert_eq!(height(), 60);
+}

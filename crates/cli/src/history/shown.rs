@@ -20,7 +20,7 @@ pub fn verdict(is_checked: bool, terminal: &Terminal) -> Code {
 }
 
 pub fn warn_of_start(since: &str, terminal: &Terminal) {
-    terminal.warn(format!("the archive has a gap, or its network continues another: it is complete only from {since}"));
+    terminal.warn(format!("the archive has a gap or has deleted old history, or its network continues another: it is complete only from {since}"));
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,7 +62,8 @@ impl<T: Serialize + Display> ShownPage<T> {
 
     pub fn show(&self, opened: Time, terminal: &Terminal) -> Result<Code> {
         let more = self.next.as_ref().map(|next| format!("For more, add: --cursor {next}"));
-        let lines = self.items.iter().map(T::to_string).chain([more.unwrap_or("There are no more.".into())]);
+        let end = if self.whole_since.is_some() { "This archive has no more." } else { "There are no more." };
+        let lines = self.items.iter().map(T::to_string).chain([more.unwrap_or(end.into())]);
         self.warn(terminal);
         terminal.answer(self, Vec::from_iter(lines).join("\n"))?;
         Ok(if self.is_whole(opened)? { Code::Done } else { Code::Unknown })

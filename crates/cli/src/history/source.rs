@@ -185,7 +185,7 @@ impl Reader {
         work(&reader).or_else(|error| {
             let problem = match error.downcast_ref::<Error>() {
                 Some(why) if why.is_too_soon() => "behind",
-                Some(Error::Gap { .. }) => "gap",
+                Some(why) if why.lacks_history() => "gap",
                 _ => return Err(error),
             };
             let code = cannot_tell(problem, &error, terminal);

@@ -74,7 +74,7 @@ impl<'a> Desk<'a> {
         };
         // None of these says that nothing was paid: an earlier run, or an earlier step of this one, may have paid.
         let (outcome, code, advice) = match cause {
-            Error::Gap(_) | Error::Archive(archive::Error::Gap { .. }) => {
+            Error::Gap(_) | Error::Archive(archive::Error::Gap { .. } | archive::Error::Deleted { .. }) => {
                 ("unknown", Code::Unknown, "\nName a whole archive with --database.")
             }
             Error::Unreconciled => ("unknown", Code::Unknown, "\nHave the account's owner run `ridgeline reconcile`."),

@@ -3,20 +3,25 @@
 use crate::admin::{self, admin};
 use crate::archives::{assert_archived, has_first_block, short_log, start_awaiting_an_archive};
 use crate::history::{DATABASE, key, pay_until_first_block_is_gone, record_of, replace_index, wait_for_archive};
+use crate::indexes::reader;
 use crate::monitoring::Monitored;
-use crate::rig::{DEADLINE, Rig, SHARD, eventually, seats_of};
+use crate::rig::{DEADLINE, Rig, SHARD, eventually, now, seats_of};
 use crate::service::Service;
 use crate::shell::{BINARY, private_host};
 use crate::two_archives::pay_for_several_snapshots;
-use archive::fixtures::{BUCKET, S3, S3_KEY};
+use archive::calendar;
+use archive::fixtures::{BUCKET, DuckDb, S3, S3_KEY};
 use client::{Payment, Question, Unknown};
+use fleet::Derived::Merchant;
 use protocol::wire::Refusal;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 use std::{fs, thread};
 
 const ARCHIVE: &str = "archive --sign-after 0";
@@ -152,6 +157,115 @@ fn an_archive_whose_disk_is_full_signs_for_nothing_and_goes_on_once_there_is_roo
     fs::remove_dir_all(rig.shell.path("network/openings")).unwrap();
     let _archive = Service::start(&rig, ARCHIVE);
     assert_archived(&rig, DATABASE, &payments);
+}
+
+/// Whoever copies its record afterwards goes by the exit code.
+#[test]
+fn an_archive_ends_well_only_if_its_record_has_taken_the_last_blocks() {
+    let (rig, mut command) = (start(1), Command::new("sh"));
+    command.args(["-c", r#"trap '' XFSZ; exec "$@""#, "sh", BINARY, "archive"]);
+    let mut archive = Service::spawn(command.current_dir(rig.shell.path("")));
+    assert_archived(&rig, DATABASE, &rig.pay(&rig.fares(200)));
+    let pid = Some(Pid::from_child(&archive.child));
+    prlimit(pid, Resource::Fsize, Rlimit { current: Some(1), maximum: None }).unwrap();
+    rig.pay(&rig.further_fares(200));
+    archive.signal(rustix::process::Signal::TERM);
+    assert_eq!(archive.child.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn old_history_leaves_s3_under_load_and_kills_and_the_rest_rebuilds_an_index_and_recovers_the_network() {
+    let (server, mut rig, duckdb) = (S3::start(&private_host()), start(2), DuckDb::install());
+    let (endpoint, store) = (format!("http://{}", server.address()), format!("s3://{BUCKET}/a"));
+    let keys = [("AWS_ACCESS_KEY_ID", S3_KEY), ("AWS_SECRET_ACCESS_KEY", S3_KEY), ("AWS_ALLOW_HTTP", "true")];
+    let variables = keys.into_iter().chain([("AWS_ENDPOINT", &*endpoint), ("NO_PROXY", "*")]);
+    rig.shell.env.extend(variables.map(|(name, value)| (name, value.into())));
+    let today = calendar::show(now() + Duration::from_secs(86_000));
+    let deleting = format!("--delete-after 32s --confirm-delete {today:.10}");
+    let line = format!("{ARCHIVE} --store {store} --files old --partition-size 300 --keep 0s {deleting}");
+    rig.shell.says(&format!("{ARCHIVE} --delete-after 7s"), 1, "at least 8 seconds");
+
+    let (mut payments, mut archive) = (rig.pay(&rig.fares(100)), Service::start(&rig, &line));
+    let first = payments[0].receipt().unwrap().settlement.id;
+    let kept_since = || {
+        let page = reader(&rig, DATABASE).feed(Merchant(0).address(), archive::Cursor::START, 1);
+        page.ok().and_then(|it| it.freshness.whole_since)
+    };
+    let has_segment = |number: u64| server.has(&format!("a/segments/000000/{number:010}.segment"));
+    eventually("the store has a segment", || has_segment(0));
+    for round in 1..=3 {
+        eventually("more segments have gone", || {
+            payments.extend(rig.pay(&rig.further_fares(20)));
+            std::thread::sleep(Duration::from_millis(200));
+            kept_since().is_some() && !(0..8 * round).any(has_segment)
+        });
+        drop(archive);
+        archive = Service::start(&rig, &line);
+    }
+    eventually("the first files have gone", || {
+        rig.shell.path("old/keys").exists() && !rig.shell.path("old/keys/000000-000000.parquet").exists()
+    });
+    payments.extend(rig.pay(&rig.further_fares(100)));
+    let paid_at = now();
+    admin(&rig, "suspend");
+    eventually("no money moves", || rig.shell.command("export live").output().unwrap().status.success());
+    let (live, stopped_at) = (rig.shell.read("live/balances.csv"), now());
+    let await_archive = || eventually("it has all", || reader(&rig, DATABASE).require_blocks_until(stopped_at).is_ok());
+    await_archive();
+    archive.stop();
+
+    let kept_since = kept_since().unwrap();
+    let is_kept = |it: &&Payment| it.receipt().unwrap().anchor.header().time >= kept_since;
+    let kept =
+        BTreeSet::from_iter(payments.iter().filter(is_kept).map(|it| it.receipt().unwrap().settlement.id.to_string()));
+    assert!(!kept.is_empty() && kept.len() < payments.len());
+    replace_index(&rig, DATABASE, None);
+    fs::remove_dir_all(record_of(&rig, DATABASE)).unwrap();
+    let _archive = Service::start(&rig, &format!("{ARCHIVE} --store {store} --files new --delete-after never"));
+    await_archive();
+    for question in [format!("lookup {first}"), "events --catch-up".into(), "feed m0 --cursor 1-1-1-0".into()] {
+        rig.shell.says(&format!("{question} --timeout 100"), 6, "no longer keeps the history from before");
+    }
+    let events = rig.shell.events("events --catch-up --accept-gaps --timeout 100", 0);
+    assert!(
+        BTreeSet::from_iter(events.iter().filter_map(|it| Some(it["transfer"]["id"].as_str()?.into())))
+            .is_superset(&kept)
+    );
+    rig.shell.run(&format!("export recovered --record {store}"), 0);
+    assert_eq!(rig.shell.read("recovered/balances.csv"), live);
+
+    let (files, query) = (
+        rig.shell.path("new"),
+        format!("SELECT count(*) FROM payments, freshness WHERE as_of > '{}'", calendar::show(paid_at)),
+    );
+    eventually("an analyst has them", || files.join("views.sql").exists() && duckdb.ask(&files, &query) != ["0"]);
+    assert_eq!(duckdb.ask(&files, &query), [kept.len().to_string()]);
+}
+
+#[test]
+fn a_shard_retires_though_the_block_that_its_notice_names_is_deleted() {
+    let (rig, today) = (start(2), calendar::show(now() + Duration::from_secs(86_000)));
+    let archive = Service::start(&rig, &format!("{ARCHIVE} --delete-after 8s --confirm-delete {today:.10}"));
+    rig.pay(&rig.fares(100));
+    admin(&rig, "drain 1");
+    let (drained_at, index) = (now(), reader(&rig, DATABASE));
+    let await_deletion_of = |time| {
+        let kept_since = || index.events(&archive::EventCursor::Now, 1, false).ok()?.freshness.whole_since;
+        eventually("that is deleted", || kept_since() > Some(time + Duration::from_secs(4)));
+    };
+    await_deletion_of(drained_at);
+    admin(&rig, "retire 1");
+    let has_ended = || index.progress().is_ok_and(|all| all[1].retired);
+    eventually("the archive has ended it", has_ended);
+    admin(&rig, "suspend");
+    eventually("no money moves", || rig.shell.command("export live").output().unwrap().status.success());
+    await_deletion_of(now());
+    archive.stop();
+
+    rig.shell.run("archive --reindex", 0);
+    assert!(has_ended());
+    rig.shell.run("export recovered --record network/archive.record", 0);
+    assert_eq!(rig.shell.read("recovered/balances.csv"), rig.shell.read("live/balances.csv"));
 }
 
 #[test]

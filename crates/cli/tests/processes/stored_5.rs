@@ -119,3 +119,30 @@ fn damage_to_migrated_history_is_shown_before_an_index_needs_it() {
         flip();
     }
 }
+
+#[test]
+fn migrated_history_is_deleted_too_and_is_not_migrated_again() {
+    let stored = Stored::unpack(5);
+    let (shell, _validators) = (&stored.shell, stored.start_validators());
+    let archive = stored.start("archive --sign-after 1 --files history --delete-after 8s --confirm-delete 2026-01-01");
+    let has = |folder: &str, kind: &str| {
+        shell
+            .path(folder)
+            .read_dir()
+            .into_iter()
+            .flatten()
+            .flatten()
+            .any(|it| it.path().extension().is_some_and(|it| it == kind))
+    };
+    let is_deleted = || has("network/archive.record/files", "base") && !has("network/archive.record/files", "rows");
+    eventually("its rows and its files have gone", || is_deleted() && !has("network/archive.record/files", "parquet"));
+    archive.stop();
+
+    std::fs::remove_dir_all(shell.path("network/archive.index")).unwrap();
+    shell.run("archive --reindex", 0);
+    assert!(is_deleted() && shell.path(DATABASE).exists());
+    shell.says("events --catch-up", 6, "no longer keeps the history from before");
+    shell.run("export last --record network/archive.record", 0);
+    let exported = shell.read("last/balances.csv");
+    stored.each("balances").iter().for_each(|(account, due)| assert!(exported.contains(&format!("{account},{due}\n"))));
+}

@@ -40,7 +40,7 @@ impl Office {
                     why @ (Error::NoSuchAuthorization(_)
                     | Error::NotCarriedOver(_)
                     | Error::Tampered(_)
-                    | Error::Archive(archive::Error::Gap { .. })),
+                    | Error::Archive(archive::Error::Gap { .. } | archive::Error::Deleted { .. })),
                 ) => {
                     unknown.extend(lines.iter().map(|line| line.number));
                     cause = Some(Box::new(why));

@@ -30,10 +30,14 @@ impl Follower<'_> {
         Ok(is_false)
     }
 
-    /// Of the history up to this height, which the next block names. None if that is in a gap.
+    /// Of the history up to this height, which the next block names. None if that is in a gap, or is deleted.
     fn root_at(&self, height: Height, tip: &Tip) -> Result<Option<Hash>, Error> {
         if tip.id.height == height {
             return Ok(Some(tip.history.root()));
+        }
+        let base = self.writer.record().base()?;
+        if base.and_then(|it| it.starts.get(&self.shard)?.snapshot).is_some_and(|it| it.height > height) {
+            return Ok(None);
         }
         self.writer.sync()?;
         let mut reader = self.writer.record().read_from(self.shard, height.next())?;

@@ -138,9 +138,7 @@ fn unsupported(name: &str, may_name: bool) -> Error {
     } else {
         "an option after the password".into()
     };
-    Error::Unfit(format!(
-        "{option} in its address is not supported, or not with that value. docs/archive.md lists those that are"
-    ))
+    Error::Unfit(format!("{option} in its address is not supported, or not with that value"))
 }
 
 #[cfg(test)]
