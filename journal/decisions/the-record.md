@@ -68,4 +68,4 @@ that refuses every third put and loses the answer to another third. The power cu
 
 ## Not done
 
-Nothing deletes old segments, so an operator cannot yet set how long history is kept.
+Nothing deleted old segments then. [Now an operator can have that done](deleting-history.md).
