@@ -192,7 +192,6 @@ fn old_history_leaves_s3_under_load_and_kills_and_the_rest_rebuilds_an_index_and
         page.ok().and_then(|it| it.freshness.whole_since)
     };
     let has_segment = |number: u64| server.has(&format!("a/segments/000000/{number:010}.segment"));
-    eventually("the store has a segment", || has_segment(0));
     for round in 1..=3 {
         eventually("more segments have gone", || {
             payments.extend(rig.pay(&rig.further_fares(20)));
@@ -214,6 +213,7 @@ fn old_history_leaves_s3_under_load_and_kills_and_the_rest_rebuilds_an_index_and
     await_archive();
     archive.stop();
 
+    assert!(!(0..24).any(has_segment) && (24..1000).any(has_segment));
     let kept_since = kept_since().unwrap();
     let is_kept = |it: &&Payment| it.receipt().unwrap().anchor.header().time >= kept_since;
     let kept =
