@@ -81,6 +81,9 @@ That had ten million lines, and took 2.01 s a million, where 2 was the aim. The 
 `index/tree/tests.rs` holds the tree against a map, through flushes, merges that overlap, dropped days and restarts. By hand, its author wrote 2.4 million fares twice: once with eight kills during flushes,
 and once with a refused write and four kills during merges. Both indexes then went on, and passed the export's checks of every balance and every block. No test drops unsynced pages of a real disk.
 
+Someone who wrote none of it tried it for 18 minutes, on 900,000 fares: 24 kills, 48 damaged or lost files, and 24 rebuilds under a limit of file size. No answer was wrong.
+A refused write sometimes said only "a write has failed", since another writer reported it first. All now give its cause.
+
 ### Not done
 
 - **A statement reads each movement twice,** once to cut it into pieces, on one thread. The sums' runs already have such cuts. Writing an address as text is another 0.6 µs of a line's 4.7.

@@ -79,8 +79,8 @@ pub(super) struct Tree {
     files: Files,
     pub turns: Turns,
     shown: Mutex<Snapshot>,
-    /// With the next batch's number. None in a reader, and after a batch has failed.
-    journal: Mutex<Option<(Journal, u64)>>,
+    /// With the next batch's number. After a batch has failed, it is why.
+    journal: Mutex<Result<(Journal, u64), Error>>,
     flushing: Mutex<()>,
     /// The manifest's. Whoever changes the runs on disk holds it.
     flushed: Mutex<u64>,
@@ -104,7 +104,7 @@ impl Tree {
             files,
             turns: Turns::default(),
             shown: Mutex::new(Snapshot { on_disk, in_memory: Arc::default(), sealed: flushed }),
-            journal: Mutex::default(),
+            journal: Mutex::new(Err(Error::Database("it is open only for reading".into()))),
             flushing: Mutex::default(),
             flushed: flushed.into(),
             next_file: numbers.iter().max().map_or(0, |last| last + 1).into(),
@@ -116,7 +116,7 @@ impl Tree {
         })?;
         if writes {
             journal::delete(&this.files.folder, |number| !numbers.contains(&number))?;
-            *lock(&this.journal) = Some((Journal::open(folder.join(JOURNAL), next)?, next));
+            *lock(&this.journal) = Ok((Journal::open(folder.join(JOURNAL), next)?, next));
         }
         Ok(this)
     }
@@ -139,10 +139,11 @@ impl Tree {
         let checksum = journal::checksum(&block.pairs);
         {
             let mut guard = lock(&self.journal);
-            let (mut journal, number) = guard.take().ok_or_else(|| Error::Database("a write has failed".into()))?;
-            journal.append(number, checksum, &block.pairs)?;
+            let (journal, next) = guard.as_mut().map_err(|why| why.clone())?;
+            let number = std::mem::replace(next, *next + 1);
+            let appended = journal.append(number, checksum, &block.pairs).map_err(Error::from);
+            appended.inspect_err(|why| *guard = Err(why.clone()))?;
             self.show(number, block);
-            *guard = Some((journal, number + 1));
         }
         self.merge_in_memory();
         Ok(())
