@@ -169,6 +169,7 @@ target/model/installed: model/requirements.txt
 # Real processes under faults and load, checked from outside. Other seeds: make independent INDEPENDENT="--seeds 7 8" STORIES="--seed 7"
 independent: target/independent/installed console
 	cargo build --release --locked --package ridgeline-cli --package ridgeline-lab
+	cargo build --release --locked --package ridgeline-cli --example gate
 	target/independent/bin/python independent/run.py --binaries "$${CARGO_TARGET_DIR:-target}/release" $(INDEPENDENT)
 	target/independent/bin/python independent/stories/play.py $(STORIES)
 

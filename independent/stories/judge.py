@@ -11,6 +11,7 @@ import time
 from once import check_once
 from replay import STATUS, legs_of, replay
 from riders import Client
+from scheme import check_scheme
 from telling import Unfit, wait_for
 from wire import ACCOUNTS, FINAL, OPENING
 
@@ -69,6 +70,9 @@ def violations(rows):
             )
             if sorted(moved[id]) != due or settled.get(id, ["paid"])[0] != "paid":
                 found["P2, P5 not debited and credited exactly once"].append([id, settled.get(id), moved[id]])
+    for row in of["whole-feed"]:
+        if row["items"] != feeds[row["account"]]:
+            found["P58, P140 a feed has changed"].append(row["account"])
     for row in of["live-feed"]:
         if row["account"] in feeds and row["items"] != feeds[row["account"]][: len(row["items"])]:
             found["P58 a live feed differs"].append(row["account"])
@@ -117,7 +121,7 @@ def violations(rows):
             if [item[0] for item in row["items"][:1]] < newest:
                 found["P59 history leaves out what its client has seen"].append(row)
 
-    found.update(replay(rows) | check_once(rows))
+    found.update(replay(rows) | check_once(rows) | check_scheme(of, sent, settled, feeds))
     found["P99 a receipt or a reading does not verify"] = of["unverified"]
     for row in of["closing"]:
         if None in row["balances"].values():

@@ -2,11 +2,11 @@
 
 import pathlib
 import random
-import signal
 import threading
 import time
 
 from harness import RIDGELINE, Network, Process, kill_at_once
+from links import Link
 from of_devices import compare
 from of_office import at_once, gains_other_than
 from of_operating import GATE
@@ -21,15 +21,16 @@ REFUNDS = BASE_PORT + 930
 class Barrier(Process):
     """An example gate, whose folder has its name."""
 
-    def __init__(self, network: Network, name: str, program: pathlib.Path, shop: str, **env: str) -> None:
-        command = ["env", *(f"{it}={value}" for it, value in env.items()), "node", program]
-        command += [f"http://{network.host}:{BASE_PORT + 900}", "network/genesis.json", name, KEYS[shop].address]
+    def __init__(self, network: Network, name: str, file: pathlib.Path, shop: str, urls: str = "", **env: str) -> None:
+        urls = urls or f"http://{network.host}:{BASE_PORT + 900}"
+        command = ["env", *(f"{it}={value}" for it, value in env.items()), *["node"] * (file.suffix == ".js"), file]
+        command += [urls, "network/genesis.json", name, KEYS[shop].address]
         super().__init__(network, name, command)
         self.turn = threading.Lock()
         network.others.append(self.start())
 
-    def tap(self, card: int, price: int) -> str:
-        """The first word that its rider is told."""
+    def tap(self, card: int, price: int, killed_after: float | None = None) -> str:
+        """The first word that its rider is told. A gate that is killed starts again."""
 
         def told() -> list[str]:
             return [line for line in self.said().splitlines() if line.startswith(("open", "closed"))]
@@ -38,8 +39,13 @@ class Barrier(Process):
             before = len(told())
             self.child.stdin.write(f"{card} {price}\n".encode())
             self.child.stdin.flush()
-            said = until("the gate answers", lambda: told()[before:])[0].removeprefix("closed: ").split()[0].rstrip(",")
-        self.network.note("tap", gate=self.name, card=card, said=said)
+            if is_killed := killed_after is not None:
+                time.sleep(killed_after)
+                self.kill()
+                self.start()
+            line = until("the gate answers", lambda: told()[before:] or ["nothing"] * is_killed)[0]
+        said = line.removeprefix("closed: ").split()[0].rstrip(",")
+        self.network.note("tap", gate=self.name, card=card, price=price, said=said, is_killed=is_killed)
         return said
 
 
@@ -55,7 +61,9 @@ def unused_fares(network: Network) -> tuple[bool, str]:
     command = [RIDGELINE, "refund-service", "--till", "w119", "--listen", f"{network.host}:{REFUNDS}"]
     network.others.append(service := Process(network, "refunds", [*command, "--archive", "network/archive.sqlite"]))
     env = {"RIDGELINE_TOKEN": token, "RIDGELINE_REFUNDS_TOKEN": for_refunds, "RIDGELINE_REFUNDS": f"http://{network.host}:{REFUNDS}"}
-    first, second = (Barrier(network, name, GATE, "w119", **env) for name in ("first", "second"))
+    link = Link(network, "gateway", BASE_PORT + 900)
+    url = f"http://{network.host}:{link.port}"
+    first, second = (Barrier(network, name, GATE, "w119", url, **env) for name in ("first", "second"))
     for gate in first, second:
         until("the gate opens", lambda gate=gate: gate.tap(90, 10) == "open")
     clerk, gateway = Client(network, None), network.gateways[0]
@@ -63,9 +71,9 @@ def unused_fares(network: Network) -> tuple[bool, str]:
     def spent(card: int) -> int:
         return 10_000 - until("a read", lambda: clerk.read(f"w{card}").get("balance"))
 
-    gateway.signal(signal.SIGSTOP)
-    cases = {"a paused gateway": ([first.tap(card, 250) for card in (100, 101, 102)], ["unknown"] * 3)}
-    gateway.signal(signal.SIGCONT)
+    link.is_mute = True
+    cases = {"lost answers": ([first.tap(card, 250) for card in (100, 101, 102)], ["unknown"] * 3)}
+    link.is_mute = False
     until("the fares are paid", lambda: [spent(card) for card in (100, 101, 102)] == [250] * 3, 20)
     cases["the same gate, and another"] = [first.tap(100, 250), second.tap(101, 250)], ["open"] * 2
     fare = until("the fare is listed", lambda: network.run("history w102")[1].get("items"))[0]["transfer"]["id"]

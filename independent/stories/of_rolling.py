@@ -171,7 +171,8 @@ def upgrade(network: Network, archive_is_last: bool) -> tuple[bool, str]:
 
     def refund_by_the_old_program() -> None:
         paid = network.must(f"pay --from w113 --to {SHOP} --amount 9")["id"]
-        scheme.expect("an old refund fails in the roll", f"{refund.replace(fare, paid)} a --amount 9", succeeds, old=True)
+        line = f"{refund.replace(fare, paid)} a --amount 9"
+        scheme.expect("an old refund fails in the roll", line, succeeds, old=True)
 
     began = time.time()
     scheme.broken["P70 the roll"] = roll(network, refund_by_the_old_program if archive_is_last else None)

@@ -1,30 +1,36 @@
 """Wrong records, each planted in a copy of a storm's good one. The judge must notice each, under the right promise."""
 
+import itertools
 from collections.abc import Callable, Iterator
+from functools import partial
 
 from judge import violations
-from once import subject_of
+from once import UNUSED, subject_of
 from replay import legs_of
+from scheme import RESERVE, SHOP
 from telling import Unfit
 
 RULES = "P100 to P103 an outcome"
+Plants = Iterator[tuple[str, str, list[dict]]]  # each one's name, the start of the finding that is due, and the record
 
 
-def plants(rows: list[dict]) -> Iterator[tuple[str, str, list[dict]]]:
-    """Each one's name, the start of the finding that is due, and the record."""
+def first_of(rows: list[dict], fits: Callable[[dict], object]) -> dict:
+    if not (row := next(filter(fits, rows), None)):
+        raise Unfit(f"the record has nothing for the plant of line {fits.__code__.co_firstlineno}")
+    return row
+
+
+def with_change(rows: list[dict], row: dict, **fields: object) -> list[dict]:
+    return [it | fields if it is row else it for it in rows]
+
+
+def plants(rows: list[dict]) -> Plants:
+    first, changed = partial(first_of, rows), partial(with_change, rows)
     signed = {row["id"]: row for row in rows if row["what"] == "signed" and "action" in row}
     settled = {row["id"]: row["settled"] for row in rows if "settled" in row and row["id"] in signed}
 
-    def first(fits: Callable[[dict], object]) -> dict:
-        if not (row := next(filter(fits, rows), None)):
-            raise Unfit(f"the record has nothing for the plant of line {fits.__code__.co_firstlineno}")
-        return row
-
     def ended(row: dict, outcome: str) -> bool:
         return row["what"] == "signed" and settled.get(row["id"], [None])[0] == outcome
-
-    def changed(row: dict, **fields: object) -> list[dict]:
-        return [it | fields if it is row else it for it in rows]
 
     def answered(row: dict, outcome: str, balance: int | None) -> list[dict]:
         told = {"settled": [outcome, *settled[row["id"]][1:4], balance], "status": 200}
@@ -102,8 +108,80 @@ def plants(rows: list[dict]) -> Iterator[tuple[str, str, list[dict]]]:
     yield "a refused fare is proven paid", "M9 a proof", changed(absence, what="payment", id=refused["id"], status=200)
 
 
+def plants_of_a_scheme(rows: list[dict]) -> Plants:
+    first, changed = partial(first_of, rows), partial(with_change, rows)
+    signed = {row["id"]: row for row in rows if row["what"] == "signed"}
+    settled = {row["id"]: row["settled"][0] for row in rows if "settled" in row}
+    feeds = {row["account"]: row for row in rows if row["what"] == "whole-feed"}
+
+    whole = first(lambda it: it["what"] == "all-events")
+    events, other = whole["events"], first(lambda it: it["what"] == "all-events" and it is not whole)
+    paid = first_of(events, lambda it: it["outcome"] == "paid" and it["id"] in settled)
+    denied = first_of(events, lambda it: it["outcome"] == "key-reused")
+    for name, due, wrong in (
+        ("an event comes twice", "P139 an event comes", [*events, events[-1]]),
+        ("events are out of order", "P139 a shard's", events[::-1]),
+        ("a denial has no event", "P139 an event is not as", [it for it in events if it is not denied]),
+        ("a denial shows as paid", "P139 the events and", with_change(events, denied, outcome="paid")),
+        ("an event has other legs", "P139 an event is not what", with_change(events, paid, legs=[["m0", 2**40]])),
+    ):
+        yield name, due, changed(whole, events=wrong)
+    lost = [it for it in rows if "settled" not in it or it["id"] != denied["id"]]
+    yield "the archive lacks a receipt", "P57", lost
+    yield "a reader misses an event", "P139, P140", changed(other, events=other["events"][1:])
+    yield "the events have a gap", "P65", changed(first(lambda it: it["what"] == "events"), status=409)
+    earlier = first(lambda it: it["what"] == "whole-feed" and it["account"] == RESERVE)
+    yield "a new index has another feed", "P58, P140", changed(earlier, items=earlier["items"][1:])
+
+    spent = first(lambda it: it["what"] == "spent" and settled.get(it["fare"]) == "paid")
+    last = first_of(
+        rows[::-1],
+        lambda it: (
+            it["what"] == "spent"
+            and signed[it["fare"]]["payer"] == signed[spent["fare"]]["payer"]
+            and signed[it["top_up"]]["expiry"] > signed[spent["fare"]]["expiry"] + 10**7
+        ),
+    )
+    yield "a fare runs before its top-up", "P135 a top-up is reported", changed(spent, top_up=last["top_up"])
+    yield "a top-up is reported, and not paid", "P135 a top-up is reported", changed(spent, top_up=denied["id"])
+    reused = first(lambda it: it["what"] == "top-up" and it["status"] == 402)
+    yield "a denied top-up is done", "P135 a top-up's status", changed(reused, status=200)
+    tops = [signed[it[4]] for it in feeds[RESERVE]["items"] if it[1] == "debit"]
+    yield "a top-up is paid twice", "I1 a key", changed(tops[0], key=tops[1]["key"])
+
+    ride = first(lambda it: it["what"] == "tap" and it["said"] == "open" and not it["is_killed"])
+    unridden = [it for it in rows if it["what"] != "tap" or (it["card"], it["price"]) != (ride["card"], ride["price"])]
+    yield "a fare with no ride is kept", "P133 a fare had", unridden
+    yield "a gate opens for nothing", "P133 a ride had", [*rows, ride | {"card": 99}]
+    refunds = [signed[it[4]] for it in feeds[SHOP]["items"] if it[1] == "debit"]
+    unused, by_hand = (
+        first_of(refunds, lambda it: it["key"] == UNUSED),
+        first_of(refunds, lambda it: it["key"] != UNUSED),
+    )
+    yield "an unpaid fare is refunded", "P134 a refund", changed(unused, fare="00" * 32)
+    yield "a stranger gets a refund", "P134 a refund", changed(unused, legs=[["w0", unused["legs"][0][1]]])
+    yield "a fare is returned in part", "P134 a fare", changed(unused, legs=[[unused["legs"][0][0], 1]])
+    yield "staff and a gate both refund", "I4", changed(by_hand, fare=unused["fare"], share=unused["share"])
+    reported = first(lambda it: it.get("line", "").startswith("refund ") and it["code"] == 0)
+    yield "a refund is only reported", "P130", changed(reported, answer={"id": "00" * 32})
+
+    books = first(lambda it: it.get("line", "").startswith("trial-balance"))
+    yield "the trial balance is wrong", "P142", changed(books, answer=books["answer"] | {"issued": 0})
+    exported = first(lambda it: it["what"] == "exported")
+    yield "the record lacks a payment", "P141", changed(exported, balances=exported["balances"] | {"w0": -1})
+
+    poor = first(lambda it: it["what"] == "pay" and it["status"] == 402 and it["settled"][4] is not None)
+    blamed = [it | {"names_a_freeze": True} if "settled" in it and it["id"] == poor["id"] else it for it in rows]
+    yield "a decline names a freeze that is none", "P137", blamed
+    keys = [it for it in signed.values() if it.get("change") == "key" and settled.get(it["id"]) == "done"]
+    rekeyed = first_of(keys, lambda it: it["to"] != it["signer"])
+    yield "a replaced key goes on", "P10", changed(rekeyed, to="00" * 32)
+
+
 def require_that_plants_are_noticed(rows: list[dict]) -> int:
-    noticed = {name: any(it.startswith(due) for it in violations(wrong)) for name, due, wrong in plants(rows)}
+    is_of_a_scheme = any(row["what"] == "all-events" for row in rows)
+    planted = itertools.chain(plants(rows), plants_of_a_scheme(rows) if is_of_a_scheme else ())
+    noticed = {name: any(it.startswith(due) for it in violations(wrong)) for name, due, wrong in planted}
     if not all(noticed.values()):
         raise Unfit(f"planted, and not noticed: {[name for name in noticed if not noticed[name]]}")
     return len(noticed)

@@ -29,6 +29,7 @@ import of_disks  # noqa: F401
 import of_gates  # noqa: F401
 import of_gateways  # noqa: F401
 import of_history  # noqa: F401
+import of_keys  # noqa: F401
 import of_maintenance  # noqa: F401
 import of_office  # noqa: F401
 import of_operating  # noqa: F401
@@ -40,6 +41,7 @@ import of_repeats  # noqa: F401
 import of_restores  # noqa: F401
 import of_riders  # noqa: F401
 import of_rolling
+import of_scheme  # noqa: F401
 import of_seats  # noqa: F401
 import of_upgrades
 import storms  # noqa: F401

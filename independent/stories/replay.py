@@ -176,6 +176,9 @@ class Books:
             self.states.append(cases[fitting[0]][outcome])
         elif shown is not None and rights(records, self.name)[0] != KEYS[self.name].key.hex():
             self.found["C3 a replaced key is shown the balance"].append([signed, row])
+        elif outcome == "declined" and rights(records, self.name)[0] == KEYS[self.name].key.hex():
+            if row.get("names_a_freeze", False) != rights(records, self.name)[2]:
+                self.found["P137 a decline is wrong about a freeze"].append([signed, row])
 
     def check_locks(self) -> None:
         for block, balance in dict(zip(self.blocks, self.balances[1:], strict=True)).items():

@@ -47,7 +47,7 @@ class Client:
         elif answer.get("reading"):
             row.update(Bytes(answer["reading"]["bytes"]).reading(), balance=int(answer["balance"]))
             row.update(available=int(answer.get("available", answer["balance"])))
-        elif "items" in answer:
+        elif "items" in answer and what != "events":
             row.update(items=[brief(item) for item in answer["items"]], next=answer["next"], behind=answer["behind"])
             row.update(unchecked=answer.get("unchecked"))
         else:

@@ -49,6 +49,15 @@ class Storm:
                 if told["standing"] == "active" and self.harmed.get(by_key[told["key"]], asked) < asked:
                     del self.harmed[by_key[told["key"]]]
 
+    def join(self, holders):
+        """Starts what else a kind of storm has."""
+
+    def end(self, holders):
+        return close(self.network, holders=holders)
+
+    def tally(self):
+        return ""
+
     def watch(self):
         while self.network.loaded:
             self.look()
@@ -205,13 +214,14 @@ def play_storm(network, steered, pace=1, reboots=False, liars=False, kind=Storm)
         network.spawn(Client(network, None).inquire)
     holders = Holders(network)
     start_repeaters(network, holders)
+    storm.join(holders)
     network.spawn(storm.watch)
     network.spawn(storm.operate, seed)
     for n in range(3):
         network.spawn(storm.blow, f"{seed} {n}")
     time.sleep(network.options.seconds)
-    holds, seen = verdict(network, close(network, holders=holders))
-    seen += f", operations {holders.outcomes()}"
+    holds, seen = verdict(network, storm.end(holders))
+    seen += f", operations {holders.outcomes()}{storm.tally()}"
     return holds, seen + (f", {require_that_plants_are_noticed(network.rows)} plants noticed" if holds else "")
 
 

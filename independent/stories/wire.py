@@ -117,13 +117,14 @@ class Bytes:
         if outcome == 0 and self.take("2xB")[0]:
             self.take("8x")
         check, balance, generation = self.take(("4x" if outcome == 0 else "") + f"{16 * is_sealed}sQ2xI16x")
+        names_a_freeze = (check, balance) == (bytes(16), 1)
         if is_sealed:
             pad = digest(20, base64.b64decode(sent.get(id.hex(), {}).get("bytes", ""))[-64:])
             balance = balance ^ int.from_bytes(pad[:8], "little") if check == pad[8:24] else None
         self.skip_list(32)
         settled = [("paid", "declined", "expired")[outcome], *position, balance]
         shown = {"of": id.hex(), "settled": settled, "sealed": bool(is_sealed), "generation": generation}
-        return shown | self.final_header()
+        return shown | {"names_a_freeze": names_a_freeze} | self.final_header()
 
     def optional_hash(self):
         return self.take("32s")[0].hex() if self.take("B")[0] else None
