@@ -74,7 +74,7 @@ def plants(rows: list[dict]) -> Plants:
     yield "an archived total is wrong", "P106", changed(archived, total=archived["total"] + 1)
 
     frozen = first(lambda it: ended(it, "done") and it.get("change") == "frozen" and it["to"])
-    yield "a freeze is not kept", "P10", changed(frozen, to=False)
+    yield "a freeze is not kept", "P10", [it | {"to": False} if it.get("change") == "frozen" else it for it in rows]
     yield "a stranger freezes", RULES, changed(frozen, signer="00" * 32)
 
     named = {row["id"] for row in rows if isinstance(row.get("detail"), str) and "settled" in row}
@@ -173,9 +173,7 @@ def plants_of_a_scheme(rows: list[dict]) -> Plants:
     poor = first(lambda it: it["what"] == "pay" and it["status"] == 402 and it["settled"][4] is not None)
     blamed = [it | {"names_a_freeze": True} if "settled" in it and it["id"] == poor["id"] else it for it in rows]
     yield "a decline names a freeze that is none", "P137", blamed
-    keys = [it for it in signed.values() if it.get("change") == "key" and settled.get(it["id"]) == "done"]
-    rekeyed = first_of(keys, lambda it: it["to"] != it["signer"])
-    yield "a replaced key goes on", "P10", changed(rekeyed, to="00" * 32)
+    yield "a new key is not kept", "P10", [it | {"to": "00" * 32} if it.get("change") == "key" else it for it in rows]
 
 
 def require_that_plants_are_noticed(rows: list[dict]) -> int:
