@@ -1,5 +1,6 @@
-"""Stories of what must outlive a rescue and a recovery: idempotency keys, refunds, a freeze and a new key."""
+"""Stories of what must outlive a rescue and a recovery: idempotency keys, refunds, jobs, a freeze and a new key."""
 
+import pathlib
 import shutil
 
 from harness import Network, kill_at_once
@@ -8,6 +9,50 @@ from of_recovery import accounts, open_anew
 from riders import Client
 from telling import story, until
 from wire import KEYS, OPENING
+
+
+def recover_without_shard_0(network: Network, payee: str, balance: int, other: str) -> None:
+    """The archive is down. It gets shard 1's blocks up to a unit that the payee pays on, once it has that balance."""
+    until("the credits have landed", lambda: Client(network, None).read(payee).get("balance") == balance)
+    kill_at_once(network.seats("0"))
+    network.archive.start()
+    seen = network.must(f"pay --from {payee} --to {other} --amount 1")["id"]
+    until("the archive has the credits", lambda: network.run(f"lookup {seen}")[0] == 0)
+    kill_at_once(network.processes())
+    network.must(f"export last --archive network/archive.index --shortfalls-from {KEYS['m5'].address}")
+    open_anew(network, "last")
+
+
+def gains(network: Network) -> dict[str, int]:
+    return {name: gain for name, (balance, _) in accounts(network).items() if (gain := balance - OPENING[name[0]])}
+
+
+@story
+def jobs_after_a_recovery(network: Network) -> tuple[bool, str]:
+    """A collection, a capture and a payout reach their payee, and their debits are lost. Run again, each pays once."""
+    network.start(2, archive=True)
+    payer, payee, other = network.wallet_in(0), network.wallet_in(1), network.wallet_in(1, 1)
+    terms = f"--key {KEYS['w0'].address} --to {payee}"
+    mandate = network.must(f"mandate --owner {payer} {terms} --limit 900")["id"]
+    hold = network.must(f"hold --signer {payer} {terms} --amount 900 --valid-for 4h")["id"]
+    wages = "".join(f"{payee},{n},wages-{n}\n" for n in range(1, 21))
+    pathlib.Path(network.folder, "wages.csv").write_text("payee,amount,reference\n" + wages)
+    network.must(f"payout prepare wages.csv --signer {payer} --plan wages.plan")
+    last = network.must(f"pay --from {payer} --to {other} --amount 1")["id"]
+    until("the archive has it all", lambda: network.run(f"lookup {last}")[0] == 0)
+    network.archive.kill()
+    jobs = [
+        f"collect {mandate} --account {payer} --signer w0 --to {payee} --owed 500",
+        f"capture {hold} --account {payer} --signer w0 --to {payee}=300",
+        f"payout run wages.csv --signer {payer} --plan wages.plan",
+    ]
+    for line in jobs:
+        network.must(line)
+    recover_without_shard_0(network, payee, 11_010, other)
+    codes = [network.run(f"{line} --dir new --state first --timeout 50")[0] for line in jobs]
+    for line in jobs:
+        network.run(f"{line} --dir new --state second --timeout 50")
+    return compare({"the jobs": (codes, [0] * 3), "gains": (gains(network), {payer: -1011, payee: 1009, other: 2})})
 
 
 @story
@@ -65,14 +110,7 @@ def keys_through_disasters(network: Network) -> tuple[bool, str]:
     network.archive.kill()
     lost = f"pay --from {payer} --to {payee} --amount 30 --idempotency-key lost"
     network.must(f"{lost} --receipt lost.json")
-    until("the credit has landed", lambda: Client(network, None).read(payee).get("balance") == 20_081)
-    kill_at_once(network.seats("0"))
-    network.archive.start()
-    seen = network.must(f"pay --from {payee} --to {other} --amount 1")["id"]
-    until("the archive has the credit", lambda: network.run(f"lookup {seen}")[0] == 0)
-    kill_at_once(network.processes())
-    network.must(f"export last --archive network/archive.index --shortfalls-from {KEYS['m5'].address}")
-    open_anew(network, "last")
+    recover_without_shard_0(network, payee, 20_081, other)
     try_again("after a recovery", refused | {excess: 6})
     cases["what may have been paid"] = [run(it)[1].get("code") for it in (lost, excess)], ["gap"] * 2
     cases["a credit that may be its own"] = run(f"reconcile --owner {payer}")[0], 6
@@ -83,7 +121,6 @@ def keys_through_disasters(network: Network) -> tuple[bool, str]:
     cases["the lost key, once reconciled"] = (code, answer.get("outcome")), (0, "repeated")
     cases["a new key"] = run(f"pay --from {payer} --to m5 --amount 30 --idempotency-key debt")[1].get("outcome"), "paid"
     cases["the new key"] = run(f"pay --account {rekeyed} --from new.key --to {payee} --amount 2")[0], 0
-    gains = {name: gain for name, (balance, _) in accounts(network).items() if (gain := balance - OPENING[name[0]])}
     due = {payer: -140, whole: -10_000, shop: 50, rekeyed: -2, payee: 10_082, other: 1}
     due |= {leaver: 9 - 10_000, "m4": 10_000}
-    return compare(cases | {"gains": (gains, due)})
+    return compare(cases | {"gains": (gains(network), due)})

@@ -30,6 +30,7 @@ from wire import ACCOUNTS, KEYS
 NAMES = {account.address: name for name, account in KEYS.items()}
 CARDS, TOPPED_UP, PRICES = range(90, 112), ACCOUNTS[112:118], (7, 11, 13, 17)
 RUST_GATE = pathlib.Path(RELEASE, "examples/gate")
+FINISHED = {"archive": "archive.record", "second": "store"}
 ARCHIVES = BASE_PORT + 940
 MOST_TOP_UPS = 1000  # so that every key is free (I3)
 
@@ -116,10 +117,12 @@ class Scheme(Storm):
         return f"{self.network.host}:{link.port}"
 
     def start_archives(self) -> None:
+        """The second has a store, and answers from Parquet files."""
         network = self.network
         reader, key = (network.must(f"keygen {name}.key")["address"] for name in ("reader", "second"))
         network.must(f"admin add-archive {key} --timeout 60")
         command = [RIDGELINE, "archive", "--key", "second.key", "--database", "network/second.index"]
+        command += ["--store", f"{network.folder}/network/store", "--partition-size", "3000", "--keep", "0s"]
         network.others.append(second := Process(network, "second", command))
         self.archives, self.addresses = [network.archive, second], []
         for n, (archive, file) in enumerate(zip(self.archives, ("network/archive.key", "second.key"), strict=True)):
@@ -211,15 +214,15 @@ class Scheme(Storm):
             link.is_cut = link.is_mute = link.lies = False
 
     def lose(self, archive: Process, other: Process | None = None) -> None:
-        """Its index, or its record too, which the runbook has copied from the other archive."""
-        folder = pathlib.Path(self.network.folder, "network")
+        """Its index, and its record's folder if it has a store. Or all, which is then copied from the other archive."""
+        folder, finished = pathlib.Path(self.network.folder, "network"), FINISHED[archive.name]
         archive.kill()
-        shutil.rmtree(folder / f"{archive.name}.index", ignore_errors=True)
+        for name in {f"{archive.name}.index", f"{archive.name}.record", finished} - (set() if other else {finished}):
+            shutil.rmtree(folder / name, ignore_errors=True)
         if other:
-            shutil.rmtree(record := folder / f"{archive.name}.record", ignore_errors=True)
-            record.mkdir()
-            finished = [folder / f"{other.name}.record" / it for it in ("segments", "snapshots")]
-            subprocess.run(["cp", "-a", *finished, record], stderr=subprocess.DEVNULL)
+            (folder / finished).mkdir()
+            sources = [folder / FINISHED[other.name] / it for it in ("segments", "snapshots")]
+            subprocess.run(["cp", "-a", *sources, folder / finished], stderr=subprocess.DEVNULL)
         archive.start()
 
     def tally(self) -> str:
@@ -271,7 +274,7 @@ class Scheme(Storm):
         network.run(f"trial-balance {now.date()} --zone {zone} --reserve {RESERVE} --timeout 60")
         stop_cleanly(self.archives[1])
         balances = None
-        if network.run("export books --record network/second.record")[0] == 0:
+        if network.run("export books --record network/store")[0] == 0:
             rows = csv.DictReader(pathlib.Path(network.folder, "books/balances.csv").read_text().splitlines())
             balances = dict.fromkeys(ACCOUNTS, 0) | {NAMES[it["address"]]: int(it["balance"]) for it in rows}
         network.note("exported", balances=balances)
