@@ -161,7 +161,7 @@ async fn the_time_in_the_queue_counts_towards_the_patience() {
 
     let taken_at = std::time::Instant::now();
     assert!(matches!(done.recv().await, Some((1, Done::Pay(Payment::Unknown(_))))));
-    assert!(matches!(paying.await, Some(Done::Pay(Payment::Unknown(_)))));
+    assert!(matches!(paying.await, Ok(Done::Pay(Payment::Unknown(_)))));
     assert!(taken_at.elapsed() < patience * 3 / 4, "it has waited {:?} more", taken_at.elapsed());
 }
 

@@ -3,16 +3,16 @@
 use crate::Gateway;
 use crate::credentials::{Credentials, MAX_CREDENTIAL_BYTES, alleged_issuer};
 use crate::grant::{Grant, Scope};
-use crate::json::Outcome;
 use crate::listing::BadListing;
 use crate::problem::{Kind, Problem};
 use crate::riders::{Rider, Riders};
+use crate::server::Request;
 use crate::tokens::{Token, Tokens, digest};
 use axum::extract::FromRequestParts;
-use axum::http::{HeaderMap, header, request::Parts};
+use axum::http::request::Parts;
 use client::Unknown;
+use foldhash::HashMap;
 use protocol::{Hash, NetworkId, PublicKey, Transaction};
-use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering::Release};
 use std::sync::{Arc, Mutex, RwLock};
@@ -62,7 +62,7 @@ impl From<Refusal> for Problem {
         match refusal {
             Refusal::Unauthorized(why) => Self::new(Kind::Unauthorized, why),
             Refusal::Unread(why) => why.into(),
-            Refusal::Busy => Self::from(Unknown::Overloaded).with_outcome(Outcome::Unknown),
+            Refusal::Busy => Self::unknown_outcome(Unknown::Overloaded),
         }
     }
 }
@@ -173,6 +173,12 @@ impl Access {
         }
     }
 
+    pub(crate) async fn identify(&self, request: &Request) -> Result<Caller, Refusal> {
+        let mut shown = request.values("authorization");
+        let (authorization, None) = (shown.next(), shown.next()) else { return Err(not_one_bearer()) };
+        self.admit(self.recognize(authorization)?).await
+    }
+
     pub(crate) async fn admit(&self, bearer: Bearer) -> Result<Caller, Refusal> {
         match bearer {
             Bearer::Known(caller) => Ok(caller),
@@ -183,13 +189,6 @@ impl Access {
                 Ok(Caller { grant: self.anonymous.clone(), holder: None, rider: Some(rider.into()) })
             }
         }
-    }
-
-    pub(crate) async fn identify(&self, headers: &HeaderMap) -> Result<Caller, Refusal> {
-        if headers.get_all(header::AUTHORIZATION).iter().count() > 1 {
-            return Err(not_one_bearer());
-        }
-        self.admit(self.recognize(headers.get(header::AUTHORIZATION).map(|it| it.as_bytes()))?).await
     }
 
     pub(crate) fn files(&self) -> [Option<&Path>; 2] {

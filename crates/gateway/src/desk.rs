@@ -1,10 +1,10 @@
 //! The gateway as its server's service: who calls, and whether they still may when the answer is ready.
 
-use crate::problem::Problem;
+use crate::json::Outcome;
+use crate::problem::{Kind, Problem};
 use crate::routes::Routes;
-use crate::server::{Place, Service};
+use crate::server::{Place, Request, Service};
 use crate::{Gateway, Listener};
-use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use monitor::Trouble;
 use std::os::unix::fs::MetadataExt;
@@ -25,12 +25,17 @@ struct Desk {
 
 /// A route that needs no caller overlooks a refusal.
 impl Service for Desk {
+    fn max_body_bytes(&self, request: &Request) -> usize {
+        // A report may have a receipt with all its committees.
+        if request.uri.path() == "/v1/unused-fares" { 64 << 10 } else { 4096 }
+    }
+
     async fn answer(&self, request: Request, place: &Place) -> Response {
-        if request.method().is_safe() {
+        if request.method.is_safe() {
             // Boxed, since every fare would carry its state.
             return Box::pin(self.read(request, place)).await;
         }
-        let caller = self.gateway.access.identify(request.headers()).await;
+        let caller = self.gateway.access.identify(&request).await;
         let _paying = match &caller {
             Ok(caller) => Some(place.begin_fare(caller.holder.clone()).await),
             Err(_) => {
@@ -40,23 +45,28 @@ impl Service for Desk {
         };
         self.routes.answer(request, caller).await
     }
+
+    fn last_answer(&self) -> Response {
+        let problem = Problem::new(Kind::Unknown, "the gateway is stopping. Send the same request again");
+        self.routes.finish(problem.with_outcome(Outcome::Unknown).into_response())
+    }
 }
 
 impl Desk {
     async fn read(&self, request: Request, place: &Place) -> Response {
-        let (began, uri, headers) = (Instant::now(), request.uri().clone(), request.headers().clone());
-        let identify = async || match (self.gateway.access.identify(&headers).await, &self.gateway.access.riders) {
-            (Ok(caller), Some(riders)) => riders.let_read(caller, &self.gateway.reader, &uri, &headers).await,
+        let began = Instant::now();
+        let identify = async || match (self.gateway.access.identify(&request).await, &self.gateway.access.riders) {
+            (Ok(caller), Some(riders)) => riders.let_read(caller, &self.gateway.reader, &request).await,
             (caller, _) => caller,
         };
         let caller = identify().await;
         place.show_life(caller.as_ref().ok().and_then(|it| it.holder.clone()));
-        let response = self.routes.answer(request, caller.clone()).await;
+        let response = self.routes.answer(request.clone(), caller.clone()).await;
         let is_late = response.status().is_success() && began.elapsed() > JUDGE_AGAIN_AFTER;
         let Some(then) = caller.ok().filter(|_| is_late) else { return response };
         let now = identify().await.map_err(Problem::from);
         let allowed = now.and_then(|now| then.grant.scopes.iter().try_for_each(|&scope| now.require(scope)));
-        allowed.map_or_else(|problem| self.routes.finish(problem.into_response(), false), |()| response)
+        allowed.map_or_else(|problem| self.routes.finish(problem.into_response()), |()| response)
     }
 }
 

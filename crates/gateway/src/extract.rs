@@ -2,21 +2,21 @@
 
 use crate::json::Outcome;
 use crate::problem::{Kind, Problem};
-use axum::body::to_bytes;
-use axum::extract::{FromRequest, FromRequestParts, Request};
-use axum::http::header::{CONNECTION, CONTENT_LENGTH, EXPECT};
+use crate::server::{BadBody, Request};
+use axum::extract::FromRequestParts;
+use axum::http::Uri;
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Uri};
-use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use client::{ReadToken, Unknown};
 use serde::de::DeserializeOwned;
-use std::error::Error;
-use std::io::{self, ErrorKind::InvalidData, ErrorKind::InvalidInput};
 use std::time::Duration;
 
-const MAX_BODY_BYTES: usize = 4096;
-const BODY_PATIENCE: Duration = Duration::from_secs(10);
 const MAX_WAIT_MS: u32 = 30_000;
+
+/// As the server has read it.
+pub(crate) fn request_of(parts: &Parts) -> &Request {
+    parts.extensions.get().expect("the server has put it there")
+}
 
 pub(crate) struct Path<T>(pub T);
 
@@ -46,45 +46,21 @@ impl<T: DeserializeOwned> Query<T> {
     }
 }
 
-/// A transfer to submit. JSON, whatever its `Content-Type` says.
-pub(crate) struct Body<T, const MAX_BYTES: usize = MAX_BODY_BYTES>(pub T);
-
-impl<S: Send + Sync, T: DeserializeOwned, const MAX_BYTES: usize> FromRequest<S> for Body<T, MAX_BYTES> {
-    type Rejection = Response;
-
-    async fn from_request(request: Request, _: &S) -> Result<Self, Response> {
-        // What is left of the body would be taken for the next request, so that needs a new connection.
-        let closing = |problem| ([(CONNECTION, "close")], problem).into_response();
-        // Reading would say `100 Continue`, and a caller that is cut off while it sends may never see the answer.
-        let declared = request.headers().get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse::<usize>().ok());
-        if request.headers().contains_key(EXPECT) && declared > Some(MAX_BYTES) {
-            return Err(closing(too_large(MAX_BYTES)));
-        }
-        let read = tokio::time::timeout(BODY_PATIENCE, to_bytes(request.into_body(), MAX_BYTES)).await;
-        // The link may be slow, or this process may have been paused. The caller has nothing to mend, and sends it again.
-        let late = |_| Problem::from(Unknown::TimedOut).with_outcome(Outcome::Unknown);
-        let bytes =
-            read.map_err(late).and_then(|bytes| bytes.map_err(|why| unreadable(&why, MAX_BYTES))).map_err(closing)?;
+/// JSON, whatever its `Content-Type` says.
+pub(crate) fn json_in<T: DeserializeOwned>(body: &Result<Bytes, BadBody>) -> Result<T, Problem> {
+    match body {
         // It heeds a byte order mark, and copies nothing that has none.
-        let body = serde_json::from_str(&encoding_rs::UTF_8.decode(&bytes).0);
-        body.map(Self).map_err(|why| Problem::malformed("the body", why).into_response())
-    }
-}
-
-/// Only the limit on its length fails a body without an error of the connection.
-fn unreadable(why: &(dyn Error + 'static), max_bytes: usize) -> Problem {
-    let causes = || std::iter::successors(Some(why), |&it| it.source());
-    match causes().find_map(|it| it.downcast_ref::<io::Error>()) {
-        Some(why) if matches!(why.kind(), InvalidInput | InvalidData) => Problem::malformed("the body", why),
-        _ if causes().any(|it| it.is::<hyper::Error>()) => {
-            Problem::new(Kind::Unknown, "the body was cut short").with_outcome(Outcome::Unknown)
+        Ok(bytes) => {
+            serde_json::from_str(&encoding_rs::UTF_8.decode(bytes).0).map_err(|why| Problem::malformed("the body", why))
         }
-        _ => too_large(max_bytes),
+        Err(BadBody::TooLarge(most)) => Err(Problem::new(Kind::TooLarge, format!("a body has at most {most} bytes"))),
+        Err(BadBody::Malformed) => Err(Problem::malformed("the body", "its chunks are not well framed")),
+        // The link may be slow, or this process may have been paused. The caller has nothing to mend, and sends it again.
+        Err(BadBody::Late) => Err(Problem::unknown_outcome(Unknown::TimedOut)),
+        Err(BadBody::CutShort) => {
+            Err(Problem::new(Kind::Unknown, "the body was cut short").with_outcome(Outcome::Unknown))
+        }
     }
-}
-
-fn too_large(max_bytes: usize) -> Problem {
-    Problem::new(Kind::TooLarge, format!("a body has at most {max_bytes} bytes"))
 }
 
 /// Q2: the caller's read token. One who forgets it must hear of that, and not be given an answer that lacks what it has seen.
@@ -94,21 +70,18 @@ impl<S: Send + Sync> FromRequestParts<S> for Seen {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
-        Self::of(&parts.headers)
+        Self::of(request_of(parts))
     }
 }
 
 impl Seen {
-    pub fn of(headers: &HeaderMap) -> Result<Self, Problem> {
+    pub fn of(request: &Request) -> Result<Self, Problem> {
         const MISSING: &str = "this header is missing. Send the `read_token` of your last answer, or `Read-Token: none` if \
                                you have seen no transfer or balance yet";
-        if !headers.contains_key("read-token") {
-            return Err(Problem::malformed("Read-Token", MISSING));
-        }
-        // HTTP lets a header be repeated, and a proxy may join the values with commas. The caller has seen them all.
-        let values = headers.get_all("read-token").iter().flat_map(|it| it.to_str().unwrap_or_default().split(','));
-        let mut seen = ReadToken::default();
-        for text in values.map(|it| it.trim().trim_matches('"')).filter(|it| !it.eq_ignore_ascii_case("none")) {
+        let (mut items, mut seen) = (request.items("read-token").peekable(), ReadToken::default());
+        items.peek().ok_or_else(|| Problem::malformed("Read-Token", MISSING))?;
+        let texts = items.map(|it| str::from_utf8(it).unwrap_or_default().trim_matches('"'));
+        for text in texts.filter(|it| !it.eq_ignore_ascii_case("none")) {
             seen.merge(&text.parse().map_err(|why| Problem::malformed("Read-Token", why))?);
         }
         Ok(Self(seen))
@@ -163,31 +136,20 @@ mod tests {
     use super::*;
     use crate::json::Bytes;
 
-    async fn status_of(body: Vec<u8>) -> u16 {
-        let read = Body::<Bytes>::from_request(Request::new(body.into()), &()).await;
-        let decoded = read.map(|Body(bytes)| bytes.decode::<[u8; 3]>());
-        decoded.map_or_else(|refusal| refusal.status().as_u16(), |bytes| if bytes.is_ok() { 200 } else { 400 })
+    fn status_of(body: Vec<u8>) -> u16 {
+        let bytes =
+            json_in::<Bytes>(&Ok(body.into())).map_err(|it| axum::response::IntoResponse::into_response(it).status());
+        bytes.map_or_else(u16::from, |bytes| if bytes.decode::<[u8; 3]>().is_ok() { 200 } else { 400 })
     }
 
-    #[tokio::test]
-    async fn a_body_that_is_declared_too_large_is_not_asked_for() {
-        let unsent = axum::body::Body::from_stream(futures_util::stream::pending::<io::Result<Vec<u8>>>());
-        let request = Request::builder()
-            .header(EXPECT, "100-continue")
-            .header(CONTENT_LENGTH, MAX_BODY_BYTES + 1)
-            .body(unsent)
-            .unwrap();
-        assert_eq!(Body::<Bytes>::from_request(request, &()).await.err().unwrap().status(), 413);
-    }
-
-    #[tokio::test]
-    async fn a_body_may_have_a_byte_order_mark_and_is_malformed_if_it_is_not_text() {
+    #[test]
+    fn a_body_may_have_a_byte_order_mark_and_is_malformed_if_it_is_not_text() {
         let utf_16 = |text: &str| text.encode_utf16().flat_map(u16::to_le_bytes).collect();
         for body in ["\"AAAA\"\r\n".into(), "\u{feff}\"AAAA\"".into(), utf_16("\u{feff}\"AAAA\"")] {
-            assert_eq!(status_of(body).await, 200);
+            assert_eq!(status_of(body), 200);
         }
         for body in [b"\"AA\xffAA\"".into(), b"\"AAAA\"\xff".into(), utf_16("\"AAAA\"")] {
-            assert_eq!(status_of(body).await, 400);
+            assert_eq!(status_of(body), 400);
         }
     }
 }

@@ -4,7 +4,8 @@ use crate::MAX_PENDING;
 use crate::access::Holder;
 use foldhash::HashMap;
 use protocol::{ShardId, TransferId};
-use std::hash::Hash;
+use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Of one token. It is enough for 40,000 fares a second that take 100 ms each.
@@ -23,46 +24,44 @@ pub(crate) struct Fares(Mutex<UnderWay>);
 #[derive(Default)]
 struct UnderWay {
     count: usize,
-    /// Callers without a token have one share between them.
-    shares: HashMap<Option<Holder>, Share>,
+    /// By the hashes of [`Turn::keys`], whose seed is secret. Two that collide would only share a limit.
+    counts: HashMap<u64, Count>,
 }
 
 #[derive(Default)]
-struct Share {
-    count: usize,
-    by_shard: HashMap<ShardId, usize>,
-    copies: HashMap<TransferId, usize>,
+struct Count {
+    fares: usize,
     was_named: bool,
 }
 
 /// The fare counts until this is dropped.
 pub(crate) struct Turn {
     fares: Arc<Fares>,
-    holder: Option<Holder>,
     pub shard: ShardId,
-    id: TransferId,
+    /// Of its token, of that and its shard, and of that and its id. Callers without a token have one share between them.
+    keys: [u64; 3],
 }
 
 impl Fares {
     /// The log names a token that is refused, so that it can be removed.
-    pub fn admit(self: &Arc<Self>, holder: Option<Holder>, shard: ShardId, id: TransferId) -> Option<Turn> {
-        let UnderWay { count, shares } = &mut *self.lock();
+    pub fn admit(self: &Arc<Self>, holder: &Option<Holder>, shard: ShardId, id: TransferId) -> Option<Turn> {
+        let UnderWay { count, counts } = &mut *self.lock();
         let (most, for_any_shard) =
             if *count < MAX_PENDING / 2 { (MAX_FARES, FARES_FOR_ANY_SHARD) } else { (MAX_FARES_IN_A_CROWD, 1) };
-        let share = shares.entry(holder.clone()).or_default();
-        let is_full = share.count >= most && share.by_shard.get(&shard).is_some_and(|&it| it >= for_any_shard);
-        if is_full || share.copies.get(&id) == Some(&MAX_COPIES) {
-            if !std::mem::replace(&mut share.was_named, true) {
-                let who = holder.map_or("callers without a token".into(), |name| format!("the token {name:?}"));
-                tracing::warn!("refusing fares of {who}: {} are under way, or too many copies of one", share.count);
+        let (hasher, own) = (counts.hasher(), counts.hasher().hash_one(holder));
+        let keys = [own, hasher.hash_one((own, shard)), hasher.hash_one((own, id))];
+        let [all, of_shard, copies] = keys.map(|key| counts.get(&key).map_or(0, |it| it.fares));
+        if all >= most && of_shard >= for_any_shard || copies >= MAX_COPIES {
+            if counts.get_mut(&own).is_some_and(|it| !std::mem::replace(&mut it.was_named, true)) {
+                let who =
+                    holder.as_ref().map_or("callers without a token".into(), |name| format!("the token {name:?}"));
+                tracing::warn!("refusing fares of {who}: {all} are under way, or too many copies of one");
             }
             return None;
         }
-        *share.copies.entry(id).or_default() += 1;
-        *share.by_shard.entry(shard).or_default() += 1;
-        share.count += 1;
+        keys.into_iter().for_each(|key| counts.entry(key).or_default().fares += 1);
         *count += 1;
-        Some(Turn { fares: self.clone(), holder, shard, id })
+        Some(Turn { fares: self.clone(), shard, keys })
     }
 
     /// Whether so many are under way that it pays to wait a moment, and handle several together.
@@ -77,23 +76,15 @@ impl Fares {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        let UnderWay { count, shares } = &mut *self.fares.lock();
-        let share = shares.get_mut(&self.holder).expect("a share lasts as long as its turns");
-        count_down(&mut share.copies, &self.id);
-        count_down(&mut share.by_shard, &self.shard);
-        share.count -= 1;
-        if share.count == 0 {
-            shares.remove(&self.holder);
+        let UnderWay { count, counts } = &mut *self.fares.lock();
+        for key in self.keys {
+            let Entry::Occupied(mut it) = counts.entry(key) else { unreachable!("a count lasts as long as its turns") };
+            it.get_mut().fares -= 1;
+            if it.get().fares == 0 {
+                it.remove();
+            }
         }
         *count -= 1;
-    }
-}
-
-fn count_down<K: Eq + Hash>(counts: &mut HashMap<K, usize>, key: &K) {
-    let count = counts.get_mut(key).expect("a count lasts as long as its turns");
-    *count -= 1;
-    if *count == 0 {
-        counts.remove(key);
     }
 }
 
@@ -103,7 +94,7 @@ pub(crate) mod tests {
 
     pub fn offer(fares: &Arc<Fares>, holder: &str, count: usize) -> Vec<Turn> {
         let id = |number: usize| protocol::codec::decode(&[number.to_le_bytes(); 4].concat()).unwrap();
-        (0..count).filter_map(|number| fares.admit(Some(holder.into()), ShardId(0), id(number))).collect()
+        (0..count).filter_map(|number| fares.admit(&Some(holder.into()), ShardId(0), id(number))).collect()
     }
 
     #[test]
@@ -117,6 +108,6 @@ pub(crate) mod tests {
 
         drop((stolen, honest));
         let left = fares.lock();
-        assert_eq!((left.count, left.shares.len()), (0, 0));
+        assert_eq!((left.count, left.counts.len()), (0, 0));
     }
 }

@@ -5,7 +5,8 @@
 
 use crate::fares::Turn;
 use client::{Client, Connector, Done, Options, Payment, Submission, Unknown};
-use protocol::{Directory, Invalid, OperationReceipt, Receipt, ShardId, Transaction, Verified};
+use futures_util::FutureExt;
+use protocol::{Directory, Invalid, OperationReceipt, Receipt, Settlement, ShardId, Transaction, Verified};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
@@ -43,12 +44,11 @@ impl From<Done> for Ending {
 }
 
 impl Ending {
-    pub fn word(&self) -> &'static str {
+    pub fn settlement(&self) -> Option<&Settlement> {
         match self {
-            Self::Transfer(receipt) => receipt.settlement.outcome.word(),
-            Self::Operation(receipt) => receipt.settlement().outcome.word(),
-            Self::Invalid(_) => "invalid",
-            Self::Unknown(_) => "unknown",
+            Self::Transfer(receipt) => Some(&receipt.settlement),
+            Self::Operation(receipt) => Some(receipt.settlement()),
+            Self::Invalid(_) | Self::Unknown(_) => None,
         }
     }
 }
@@ -84,9 +84,9 @@ impl Payers {
     }
 
     /// A fare goes on after its caller has hung up, and so goes on counting.
-    pub async fn pay(&self, signed: Transaction, turn: Turn, patience: Duration) -> Ending {
-        let done = self.client(turn.shard).pay_with_permit(signed, Box::new(turn), patience).await;
-        done.map_or(Ending::Unknown(Unknown::Stopped), Ending::from)
+    pub fn pay(&self, signed: &Transaction, turn: Turn, patience: Duration) -> impl Future<Output = Ending> + use<> {
+        let done = self.client(turn.shard).pay_with_permit(signed.clone(), Box::new(turn), patience);
+        done.map(|done| done.map_or_else(Ending::Unknown, Ending::from))
     }
 }
 

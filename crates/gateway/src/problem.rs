@@ -129,6 +129,11 @@ impl Problem {
         Self::new(Kind::Malformed, format!("{what}: {why}"))
     }
 
+    /// Of something that was submitted.
+    pub fn unknown_outcome(why: Unknown) -> Self {
+        Self::from(why).with_outcome(json::Outcome::Unknown)
+    }
+
     pub fn with_outcome(mut self, outcome: json::Outcome) -> Self {
         self.0.outcome = Some(outcome);
         self

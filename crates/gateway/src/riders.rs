@@ -6,7 +6,7 @@ use crate::access::{Caller, Refusal};
 use crate::credentials::{Verifier, now_s};
 use crate::extract::{Patience, Seen};
 use crate::grant::Scope;
-use axum::http::{HeaderMap, Uri};
+use crate::server::Request;
 use client::{Client, ReadToken};
 use protocol::{Address, Authorization, AuthorizationKind, Control, NetworkId, PublicKey, ShardId, Transaction};
 use serde::Deserialize;
@@ -93,23 +93,18 @@ impl Riders {
     }
 
     /// Lets a rider read its account, if its key is the owner's present one (C3) or an open card's. Any other caller stays as it is.
-    pub async fn let_read(
-        &self,
-        mut caller: Caller,
-        reader: &Client,
-        uri: &Uri,
-        headers: &HeaderMap,
-    ) -> Result<Caller, Refusal> {
+    pub async fn let_read(&self, mut caller: Caller, reader: &Client, request: &Request) -> Result<Caller, Refusal> {
         let Some(rider @ &Rider { account, .. }) = caller.rider.as_deref() else { return Ok(caller) };
         let shard = reader.directory().await.map_err(Refusal::Unread)?.shard_of(&account);
         let places = self.reads.lock().await.entry(shard).or_insert_with(|| Semaphore::new(MAX_CHECKS).into()).clone();
         let _place = places.try_acquire().map_err(|_| Refusal::Busy)?;
         // If `wait_ms` or the token is malformed, the route says so.
-        let deadline = Instant::now() + Patience::in_query(uri).map_or(LEAST_PATIENCE, |it| it.0.max(LEAST_PATIENCE));
+        let deadline =
+            Instant::now() + Patience::in_query(&request.uri).map_or(LEAST_PATIENCE, |it| it.0.max(LEAST_PATIENCE));
         let mut may_read = rider.may_read(reader, ReadToken::default(), deadline).await?;
         // Q2: that validator may lag. The token comes only now, since it can make a read wait for other shards.
         if !may_read
-            && let Ok(Seen(seen)) = Seen::of(headers)
+            && let Ok(Seen(seen)) = Seen::of(request)
             && seen != ReadToken::default()
         {
             may_read = rider.may_read(reader, seen, deadline).await?;

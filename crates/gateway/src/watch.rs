@@ -1,6 +1,7 @@
 //! The gateway's metrics, health and readiness.
 
 use crate::credentials::Credentials;
+use crate::payers::Ending;
 use crate::server::Server;
 use crate::survey::Waits;
 use crate::{Gateway, Listener, Refunds, payers};
@@ -50,8 +51,13 @@ impl Counters {
 }
 
 impl Counted<'_> {
-    pub fn end(mut self, outcome: &str) {
-        self.outcome = OUTCOMES.iter().position(|&word| word == outcome).expect("M4 and P8 have no others");
+    pub fn end(mut self, ending: Ending) -> Ending {
+        self.outcome = match ending.settlement().map(|it| it.outcome.word()) {
+            Some(word) => OUTCOMES.iter().position(|&it| it == word).expect("M4 and P8 have no others"),
+            None if matches!(ending, Ending::Invalid(_)) => INVALID,
+            None => UNKNOWN,
+        };
+        ending
     }
 }
 

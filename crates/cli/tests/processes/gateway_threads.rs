@@ -180,7 +180,7 @@ fn a_fare_has_its_parameters_checked_and_gets_the_headers_of_every_answer() {
     let expected = [
         ("access-control-allow-origin", "https://app.example"),
         ("cache-control", "no-store"),
-        ("connection", "close"),
+        ("keep-alive", "timeout=120"),
     ];
     expected.into_iter().for_each(|(name, value)| assert_eq!(answer.headers()[name], value));
     assert!(answer.body_mut().read_to_string().unwrap().contains("no such parameter"));

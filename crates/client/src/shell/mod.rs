@@ -22,6 +22,7 @@ use crate::{
     SavedReceipt, Session, Subject, Submission, Unknown,
 };
 use driver::{Caller, Command, Driver};
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use governance::Decision;
 use protocol::wire::{FinalRun, PartId, Refusal, Reply, Status};
@@ -124,18 +125,19 @@ impl Client {
         }
     }
 
-    /// As [`Self::pay`] or [`Self::submit`]. It keeps `permit` for as long as it sees the fare through, which may be after
+    /// As [`Self::pay`] or [`Self::submit`], but it starts at once. It keeps `permit` for as long as it sees the fare through, which may be after
     /// the future has been dropped.
-    pub async fn pay_with_permit(
+    pub fn pay_with_permit(
         &self,
         signed: Transaction,
         permit: Box<dyn Send>,
         patience: Duration,
-    ) -> Option<Done> {
+    ) -> impl Future<Output = Result<Done, Unknown>> + use<> {
         let (caller, done) = oneshot::channel();
-        let start = Command::Start(signed.into(), patience, Instant::now(), Caller::Holding(caller, permit));
-        self.commands.send(start).await.ok()?;
-        done.await.ok()
+        let start = || Command::Start(signed.into(), patience, Instant::now(), Caller::Holding(caller, permit));
+        let why =
+            self.commands.try_reserve().map(|place| place.send(start())).map_or_else(not_queued, |()| Unknown::Stopped);
+        done.map(move |done| done.map_err(|_| why))
     }
 
     /// With what is available, and the account's authorizations. Includes all that `token` has seen, and adds to the token
@@ -375,10 +377,11 @@ impl Lane {
             Ok(place) => {
                 place.send(Command::Start(operation, patience, Instant::now(), Caller::Lane(tag, self.done.clone())))
             }
-            Err(error) => {
-                let why = if error == TrySendError::Full(()) { Unknown::Overloaded } else { Unknown::Stopped };
-                let _ = self.done.send((tag, operation.unanswered(why)));
-            }
+            Err(error) => drop(self.done.send((tag, operation.unanswered(not_queued(error))))),
         }
     }
+}
+
+fn not_queued(error: TrySendError<()>) -> Unknown {
+    if error == TrySendError::Full(()) { Unknown::Overloaded } else { Unknown::Stopped }
 }

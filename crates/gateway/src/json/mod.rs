@@ -236,7 +236,7 @@ fn response(json: impl Into<Body>) -> Response {
 
 /// A [`Settled`] without the readable fields of its receipt. Nothing in it needs an escape.
 pub(crate) fn minimal(outcome: protocol::Outcome, Bytes(receipt): Bytes, token: &ReadToken) -> Response {
-    let (outcome, token) = (outcome.word(), token.to_string());
+    let (outcome, token) = (outcome.word(), token.long_text(0));
     response(
         [r#"{"outcome":""#, outcome, r#"","receipt":{"bytes":""#, &receipt, r#""},"read_token":""#, &token, r#""}"#]
             .concat(),

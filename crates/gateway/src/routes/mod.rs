@@ -18,21 +18,14 @@ pub(crate) mod waiting_feeds;
 
 use crate::Gateway;
 use crate::access::{Caller, Refusal};
-use crate::json::Outcome;
 use crate::problem::{self, Kind, Problem};
-use axum::body::HttpBody;
-use axum::extract::Request;
+use crate::server::Request;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, middleware, routing};
-use futures_util::FutureExt;
-use hyper::service::Service;
-use hyper_util::service::TowerToHyperService;
-use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
 use submissions::Sent;
+use tower_service::Service;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
@@ -85,7 +78,7 @@ fn api() -> OpenApiRouter<Arc<Gateway>> {
 pub(crate) struct Routes {
     gateway: Arc<Gateway>,
     known: Arc<parameters::Known>,
-    router: TowerToHyperService<Router>,
+    router: Router,
     /// The web origin whose pages may call the API, or `*`.
     origin: Option<HeaderValue>,
 }
@@ -103,33 +96,36 @@ impl Routes {
             .route("/openapi.json", routing::get(([(header::CONTENT_TYPE, "application/json")], document)))
             .fallback(async || Problem::new(Kind::NoSuchRoute, "/openapi.json lists the paths"))
             .method_not_allowed_fallback(async || Problem::new(Kind::WrongMethod, "/openapi.json lists the methods"));
-        Self { gateway, known, router: TowerToHyperService::new(router), origin }
+        Self { gateway, known, router, origin }
     }
 
-    /// No request needs a timer for the gateway's stop: its connection is woken when the time is up.
+    /// A fare goes straight to its handler. Each of the router's layers would keep a future for it, which is cold by the
+    /// time that the receipt comes.
     pub async fn answer(&self, request: Request, caller: Result<Caller, Refusal>) -> Response {
-        let has_body = !request.body().is_end_stream();
-        let mut answering = pin!(self.dispatch(request, caller));
-        let answer = poll_fn(|context| match answering.poll_unpin(context) {
-            Poll::Pending if self.gateway.stop.is_time_up() => {
-                let problem = Problem::new(Kind::Unknown, "the gateway is stopping. Send the same request again");
-                Poll::Ready(Err(problem.with_outcome(Outcome::Unknown).into_response()))
+        let path = request.uri.path();
+        self.finish(match request.method {
+            Method::POST if [FARES, OPERATIONS].contains(&path) => {
+                let mut sent =
+                    self.known.check(path, &request.method, &request.uri).and_then(|()| Sent::read(&request, caller?));
+                drop(request);
+                match sent {
+                    Ok(ref mut sent) => sent.settle(&self.gateway).await.into_response(),
+                    Err(problem) => problem.into_response(),
+                }
             }
-            polled => polled,
-        });
-        let (Ok(response) | Err(response)) = answer.await;
-        self.finish(response, has_body)
+            Method::OPTIONS if self.origin.is_some() => preflight(),
+            _ => {
+                let mut request = request.to_http();
+                request.extensions_mut().insert(caller);
+                let Ok(response) = Box::pin(self.router.clone().call(request)).await;
+                response
+            }
+        })
     }
 
     /// What holds for every answer belongs here, and not in a layer of the router, which fares do not pass.
-    pub fn finish(&self, mut response: Response, has_body: bool) -> Response {
-        // A request may be turned away before its body has arrived, and its connection is then closed. A caller that
-        // is not told so would send its next request there, and lose it.
-        let must_close = has_body && matches!(response.status().as_u16(), 400 | 401 | 404 | 405 | 413);
+    pub fn finish(&self, mut response: Response) -> Response {
         let headers = response.headers_mut();
-        if must_close {
-            headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
-        }
         // CORS. There are no cookies, so a page can do only what the token that it holds allows.
         if let Some(origin) = &self.origin {
             headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin.clone());
@@ -141,24 +137,6 @@ impl Routes {
         // Answers depend on the caller's tokens and on the moment, so no cache may keep one. Pages say otherwise.
         headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
         response
-    }
-
-    /// A fare goes straight to its handler. Each of the router's layers would keep a future for it, which is cold by the
-    /// time that the receipt comes.
-    async fn dispatch(&self, mut request: Request, caller: Result<Caller, Refusal>) -> Result<Response, Response> {
-        let path = request.uri().path();
-        match *request.method() {
-            Method::POST if [FARES, OPERATIONS].contains(&path) => {
-                self.known.check(path, &request).map_err(Problem::into_response)?;
-                let sent = Sent::read(request, caller).await?;
-                submissions::settle(&self.gateway, sent).await.map_err(Problem::into_response)
-            }
-            Method::OPTIONS if self.origin.is_some() => Ok(preflight()),
-            _ => {
-                request.extensions_mut().insert(caller);
-                self.router.call(request).boxed().await.map_err(|never| match never {})
-            }
-        }
     }
 }
 

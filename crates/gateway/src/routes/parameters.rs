@@ -2,10 +2,11 @@
 
 use crate::problem::Problem;
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::Method;
+use axum::http::{Method, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use std::collections::{BTreeSet, HashMap};
+use foldhash::HashMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use utoipa::openapi::path::{Operation, ParameterIn};
 use utoipa::openapi::{OpenApi, RefOr};
@@ -33,13 +34,13 @@ impl Known {
         )
     }
 
-    pub fn check(&self, path: &str, request: &Request) -> Result<(), Problem> {
-        let of_method = self.0.get(path).and_then(|[get, post]| match *request.method() {
+    pub fn check(&self, path: &str, method: &Method, uri: &Uri) -> Result<(), Problem> {
+        let of_method = self.0.get(path).and_then(|[get, post]| match *method {
             Method::GET | Method::HEAD => get.as_ref(),
             Method::POST => post.as_ref(),
             _ => None,
         });
-        let (Some(known), Some(query)) = (of_method, request.uri().query()) else { return Ok(()) };
+        let (Some(known), Some(query)) = (of_method, uri.query()) else { return Ok(()) };
         let Some((name, _)) = form_urlencoded::parse(query.as_bytes()).find(|(name, _)| !known.contains(&**name))
         else {
             return Ok(());
@@ -55,7 +56,7 @@ pub(super) async fn refuse_unknown(
     request: Request,
     next: Next,
 ) -> Response {
-    match known.check(path.as_str(), &request) {
+    match known.check(path.as_str(), request.method(), request.uri()) {
         Ok(()) => next.run(request).await,
         Err(problem) => problem.into_response(),
     }

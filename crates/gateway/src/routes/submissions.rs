@@ -2,23 +2,25 @@
 
 use super::FARES;
 use crate::Gateway;
-use crate::access::{Caller, Refusal};
-use crate::extract::{Body, Patience, Seen, SeenHeader, Wait};
+use crate::access::Caller;
+use crate::extract::{Patience, Seen, SeenHeader, Wait, json_in, request_of};
 use crate::grant::Scope;
 use crate::json::{self, Bytes, Outcome, Settled, SettledOperation};
 use crate::payers::Ending;
 use crate::problem::{Kind, Problem};
-use axum::extract::{FromRequest, Request, State};
+use crate::server::Request;
+use axum::extract::{FromRequestParts, State};
+use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use client::{ReadToken, Unknown, fresh};
-use protocol::{AccountAction, Invalid, Signature, Transaction, Verifier, Zip215};
+use protocol::{AccountAction, Invalid, Transaction, Verifier, Zip215};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use utoipa::ToSchema;
 
 /// A request to submit something, which its caller may submit.
-pub struct Sent {
+pub(crate) struct Sent {
     caller: Caller,
     patience: Duration,
     token: ReadToken,
@@ -27,24 +29,12 @@ pub struct Sent {
     prefers_minimal: bool,
 }
 
-impl Sent {
-    pub async fn read(request: Request, caller: Result<Caller, Refusal>) -> Result<Self, Response> {
-        let head = || Ok((caller?, Patience::in_query(request.uri())?, Seen::of(request.headers())?));
-        let (caller, Patience(patience), Seen(token)) = head().map_err(Problem::into_response)?;
-        let is_transfer = request.uri().path() == FARES;
-        let prefers_minimal = request.headers().get("prefer").is_some_and(|it| it == "return=minimal");
-        let Body(Submission { bytes }) = Body::<_>::from_request(request, &()).await?;
-        let signed = admit(&caller, &bytes, is_transfer).map_err(Problem::into_response)?;
-        Ok(Self { caller, patience, token, signed, prefers_minimal })
-    }
-}
+impl FromRequestParts<Arc<Gateway>> for Sent {
+    type Rejection = Problem;
 
-impl FromRequest<Arc<Gateway>> for Sent {
-    type Rejection = Response;
-
-    async fn from_request(mut request: Request, _: &Arc<Gateway>) -> Result<Self, Response> {
-        let caller = request.extensions_mut().remove().expect("`Routes` has put it there");
-        Self::read(request, caller).await
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Problem> {
+        let caller = Caller::from_request_parts(parts, gateway).await?;
+        Self::read(request_of(parts), caller)
     }
 }
 
@@ -70,8 +60,8 @@ pub struct Submission {
         (status = 422, description = "`invalid`: a bad signature, a zero amount, a weak key, or a payee off the curve"),
         (status = 504, description = "`unknown`: it may have been paid. Send the same bytes again; never sign anew"),
     ))]
-pub async fn submit(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<Response, Problem> {
-    settle(&gateway, sent).await
+pub async fn submit(State(gateway): State<Arc<Gateway>>, mut sent: Sent) -> Result<Response, Problem> {
+    sent.settle(&gateway).await
 }
 
 /// Authorize, debit, close or change control, or learn what became of an operation that was sent before
@@ -88,8 +78,8 @@ pub async fn submit(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<R
         (status = 422, description = "`invalid`: a bad signature, a sum that is zero or overflows, terms that contradict each other, or a weak key"),
         (status = 504, description = "`unknown`: it may have been executed. Send the same bytes again"),
     ))]
-pub async fn submit_operation(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<Response, Problem> {
-    settle(&gateway, sent).await
+pub async fn submit_operation(State(gateway): State<Arc<Gateway>>, mut sent: Sent) -> Result<Response, Problem> {
+    sent.settle(&gateway).await
 }
 
 /// Top up an account, and wait until it can spend the money
@@ -107,134 +97,109 @@ pub async fn submit_operation(State(gateway): State<Arc<Gateway>>, sent: Sent) -
         (status = 422, description = "`invalid`"),
         (status = 504, description = "`unknown`. With the code `awaiting-credit`, it is paid and has not been seen to land"),
     ))]
-pub async fn top_up(State(gateway): State<Arc<Gateway>>, sent: Sent) -> Result<Settled, Problem> {
-    let (Sent { caller, patience, mut token, signed, .. }, began) = (sent, Instant::now());
-    if !matches!(&signed, Transaction::Operation(it) if matches!(it.operation.action, AccountAction::Pay(_))) {
+pub async fn top_up(State(gateway): State<Arc<Gateway>>, mut sent: Sent) -> Result<Settled, Problem> {
+    let (Sent { caller, patience, signed, .. }, began) = (&sent, Instant::now());
+    if !matches!(signed, Transaction::Operation(it) if matches!(it.operation.action, AccountAction::Pay(_))) {
         return Err(Problem::malformed("bytes", "a top-up is a debit with an idempotency key"));
     }
-    let (signature, shard, id) = (*signed.signature(), gateway.payers.shard_of(&signed), signed.id());
     // M7: the wait for the credit counts against the caller's share too.
-    let turn = gateway.fares.admit(caller.holder.clone(), shard, id);
-    let _turn = turn.ok_or_else(|| Problem::from(Unknown::Overloaded).with_outcome(Outcome::Unknown))?;
-    let ending = execute(&gateway, &caller, signed, &mut token, patience).await;
+    let (turn, patience) =
+        (gateway.fares.admit(&caller.holder, gateway.payers.shard_of(signed), signed.id()), *patience);
+    let _turn = turn.ok_or_else(|| Problem::unknown_outcome(Unknown::Overloaded))?;
+    let ending = gateway.counters.begin().end(sent.pay(&gateway).await);
     if let Ending::Operation(receipt) = &ending {
-        let landing = gateway.reader.await_landing(receipt, &mut token, fresh::time_left(began, patience));
-        landing.await.map_err(|why| Problem::from(why).with_outcome(Outcome::Unknown))?;
+        let landing = gateway.reader.await_landing(receipt, &mut sent.token, fresh::time_left(began, patience));
+        landing.await.map_err(Problem::unknown_outcome)?;
         if matches!(receipt.settlement().outcome, protocol::Outcome::Denied(why) if why.is_repeat()) {
-            return Ok(Settled { outcome: Outcome::Repeated, ..Settled::of_operation(receipt, None, token) });
+            return Ok(Settled { outcome: Outcome::Repeated, ..Settled::of_operation(receipt, None, sent.token) });
         }
     }
-    answer(ending, &signature, token)
+    sent.answer(ending)
 }
 
-pub async fn settle(gateway: &Gateway, sent: Sent) -> Result<Response, Problem> {
-    let Sent { caller, patience, mut token, signed, prefers_minimal } = sent;
-    let (signature, is_success) =
-        (*signed.signature(), |it| matches!(it, protocol::Outcome::Paid(_) | protocol::Outcome::Done));
-    match execute(gateway, &caller, signed, &mut token, patience).await {
-        Ending::Transfer(it) if prefers_minimal && is_success(it.settlement.outcome) => {
-            token.observe_receipt(&it);
-            Ok(json::minimal(it.settlement.outcome, Bytes::of(&**it), &token))
+/// It is borrowed throughout, since each future that took it would hold a copy.
+impl Sent {
+    pub fn read(request: &Request, caller: Caller) -> Result<Self, Problem> {
+        let (Patience(patience), Seen(token)) = (Patience::in_query(&request.uri)?, Seen::of(request)?);
+        let Submission { bytes } = json_in(&request.body)?;
+        if caller.rider.is_none() {
+            caller.require(Scope::Pay)?;
         }
-        Ending::Operation(it) if prefers_minimal && is_success(it.settlement().outcome) => {
-            token.observe_operation(&it);
-            Ok(json::minimal(it.settlement().outcome, Bytes::of(&**it), &token))
-        }
-        ending => answer(ending, &signature, token).map(Settled::into_response),
+        let signed = match request.uri.path() {
+            FARES => bytes.decode().map(Transaction::Transfer),
+            _ => bytes.decode().map(Transaction::Operation),
+        };
+        let signed = signed.map_err(|why| Problem::malformed("bytes", why))?;
+        caller.require_may_submit(&signed)?;
+        Ok(Self { caller, patience, token, signed, prefers_minimal: request.lists("prefer", "return=minimal") })
     }
-}
 
-fn admit(caller: &Caller, bytes: &Bytes, is_transfer: bool) -> Result<Transaction, Problem> {
-    if caller.rider.is_none() {
-        caller.require(Scope::Pay)?;
-    }
-    let signed = if is_transfer {
-        bytes.decode().map(Transaction::Transfer)
-    } else {
-        bytes.decode().map(Transaction::Operation)
-    };
-    let signed = signed.map_err(|why| Problem::malformed("bytes", why))?;
-    caller.require_may_submit(&signed)?;
-    Ok(signed)
-}
-
-async fn execute(
-    gateway: &Gateway,
-    caller: &Caller,
-    signed: Transaction,
-    token: &mut ReadToken,
-    patience: Duration,
-) -> Ending {
-    let counted = gateway.counters.begin();
-    let ending = pay(gateway, caller, signed, token, patience).await;
-    counted.end(ending.word());
-    ending
-}
-
-fn answer(ending: Ending, signature: &Signature, token: ReadToken) -> Result<Settled, Problem> {
-    let (settlement, settled) = match ending {
-        Ending::Transfer(it) => (it.settlement, Settled::new(&it, it.settlement.balance.open(signature), token)),
-        Ending::Operation(it) => {
-            (*it.settlement(), Settled::of_operation(&it, it.settlement().balance.open(signature), token))
-        }
-        Ending::Invalid(why) => return Err(Problem::new(Kind::Invalid, why).with_outcome(Outcome::Invalid)),
-        Ending::Unknown(why) => return Err(Problem::from(why).with_outcome(Outcome::Unknown)),
-    };
-    let problem = match settlement.outcome {
-        protocol::Outcome::Paid(_) | protocol::Outcome::Done => return Ok(settled),
-        protocol::Outcome::Declined if let Some(why) = settlement.denial() => Problem::new(Kind::Declined, why),
-        protocol::Outcome::Declined => Problem::new(Kind::Declined, "the payer had too little available"),
-        protocol::Outcome::Denied(why) => Problem::new(Kind::Denied, why),
-        protocol::Outcome::Expired => Problem::new(Kind::Expired, "it reached its shard after its expiry"),
-    };
-    Err(problem.with_receipt(settled))
-}
-
-async fn pay(
-    gateway: &Gateway,
-    caller: &Caller,
-    signed: Transaction,
-    token: &mut ReadToken,
-    mut patience: Duration,
-) -> Ending {
-    match signed.check_form(gateway.genesis.network) {
-        Ok(()) => {}
-        // D8: it may have been paid there. Its signature is not checked, since no turn bounds that work yet.
-        Err(Invalid::WrongNetwork) => return Ending::Unknown(Unknown::OtherNetwork),
-        Err(invalid) => return Ending::Invalid(invalid),
-    }
-    let shard = gateway.payers.shard_of(&signed);
-    let Some(turn) = gateway.fares.admit(caller.holder.clone(), shard, signed.id()) else {
-        return Ending::Unknown(Unknown::Overloaded);
-    };
-    let may_wait = token.awaited_by(signed.account()).is_some() || token.has_unnamed_credits(SystemTime::now().into());
-    if signed.needs_money() && may_wait {
-        // Boxed, since few fares come here, and all would carry its state.
-        match Box::pin(await_credits(gateway, &signed, token, patience)).await {
-            Ok(Some(left)) => patience = left,
-            Ok(None) => return Ending::Invalid(Invalid::BadSignature),
-            Err(why) => return Ending::Unknown(why),
+    pub async fn settle(&mut self, gateway: &Gateway) -> Result<Response, Problem> {
+        match gateway.counters.begin().end(self.pay(gateway).await) {
+            Ending::Transfer(it) if self.prefers_minimal && it.settlement.outcome.is_success() => {
+                self.token.observe_receipt(&it);
+                Ok(json::minimal(it.settlement.outcome, Bytes::of(&**it), &self.token))
+            }
+            Ending::Operation(it) if self.prefers_minimal && it.settlement().outcome.is_success() => {
+                self.token.observe_operation(&it);
+                Ok(json::minimal(it.settlement().outcome, Bytes::of(&**it), &self.token))
+            }
+            ending => self.answer(ending).map(Settled::into_response),
         }
     }
-    let payer = signed.account();
-    let ending = gateway.payers.pay(signed, turn, patience).await;
-    match &ending {
-        Ending::Transfer(receipt) if may_wait => gateway.reader.note_settled(payer, &receipt.settlement).await,
-        Ending::Operation(receipt) if may_wait => gateway.reader.note_settled(payer, receipt.settlement()).await,
-        _ => {}
-    }
-    ending
-}
 
-/// Q6. Returns what is left of `patience`, or none for a forgery, which gets no balance read.
-async fn await_credits(
-    gateway: &Gateway,
-    signed: &Transaction,
-    token: &mut ReadToken,
-    patience: Duration,
-) -> Result<Option<Duration>, Unknown> {
-    if !Zip215.all_valid(&[signed.check()]) {
-        return Ok(None);
+    fn answer(&mut self, ending: Ending) -> Result<Settled, Problem> {
+        let (signature, token) = (self.signed.signature(), std::mem::take(&mut self.token));
+        let (settlement, settled) = match ending {
+            Ending::Transfer(it) => (it.settlement, Settled::new(&it, it.settlement.balance.open(signature), token)),
+            Ending::Operation(it) => {
+                (*it.settlement(), Settled::of_operation(&it, it.settlement().balance.open(signature), token))
+            }
+            Ending::Invalid(why) => return Err(Problem::new(Kind::Invalid, why).with_outcome(Outcome::Invalid)),
+            Ending::Unknown(why) => return Err(Problem::unknown_outcome(why)),
+        };
+        let problem = match settlement.outcome {
+            protocol::Outcome::Paid(_) | protocol::Outcome::Done => return Ok(settled),
+            protocol::Outcome::Declined if let Some(why) = settlement.denial() => Problem::new(Kind::Declined, why),
+            protocol::Outcome::Declined => Problem::new(Kind::Declined, "the payer had too little available"),
+            protocol::Outcome::Denied(why) => Problem::new(Kind::Denied, why),
+            protocol::Outcome::Expired => Problem::new(Kind::Expired, "it reached its shard after its expiry"),
+        };
+        Err(problem.with_receipt(settled))
     }
-    gateway.reader.await_credits_for(signed, token, patience).await.map(Some)
+
+    async fn pay(&mut self, gateway: &Gateway) -> Ending {
+        let Self { caller, patience, token, signed, .. } = self;
+        match signed.check_form(gateway.genesis.network) {
+            Ok(()) => {}
+            // D8: it may have been paid there. Its signature is not checked, since no turn bounds that work yet.
+            Err(Invalid::WrongNetwork) => return Ending::Unknown(Unknown::OtherNetwork),
+            Err(invalid) => return Ending::Invalid(invalid),
+        }
+        let Some(turn) = gateway.fares.admit(&caller.holder, gateway.payers.shard_of(signed), signed.id()) else {
+            return Ending::Unknown(Unknown::Overloaded);
+        };
+        if token.awaited_by(signed.account()).is_none() && !token.has_unnamed_credits(SystemTime::now().into()) {
+            return gateway.payers.pay(signed, turn, *patience).await;
+        }
+        // Q6. Boxed, since few fares come here, and all would carry its state.
+        Box::pin(async {
+            if signed.needs_money() {
+                // A forgery gets no balance read.
+                if !Zip215.all_valid(&[signed.check()]) {
+                    return Ending::Invalid(Invalid::BadSignature);
+                }
+                match gateway.reader.await_credits_for(signed, token, *patience).await {
+                    Ok(left) => *patience = left,
+                    Err(why) => return Ending::Unknown(why),
+                }
+            }
+            let ending = gateway.payers.pay(signed, turn, *patience).await;
+            if let Some(settlement) = ending.settlement() {
+                gateway.reader.note_settled(signed.account(), settlement).await;
+            }
+            ending
+        })
+        .await
+    }
 }

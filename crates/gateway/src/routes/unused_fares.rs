@@ -2,12 +2,13 @@
 
 use crate::Gateway;
 use crate::access::Caller;
-use crate::extract::Body;
+use crate::extract::json_in;
 use crate::grant::Scope;
 use crate::json::{Bytes, Number, TransferId};
 use crate::problem::{Kind, Problem};
-use axum::Json;
+use crate::server::Request;
 use axum::extract::State;
+use axum::{Extension, Json};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use client::Unknown;
 use client::gate::{Charge, Report, Setback, Settled, decode};
@@ -21,7 +22,6 @@ use tokio::sync::Semaphore;
 use utoipa::ToSchema;
 
 /// A receipt's file carries up to 16 KB of changes of keys, in base64.
-const MAX_BODY_BYTES: usize = 64 << 10;
 /// After an outage every gate reports at once. Those beyond this are told to come again.
 const MAX_AT_ONCE: usize = 1024;
 const OUTCOMES: [&str; 5] = ["refunded", "released", "unpaid", "unknown", "stuck"];
@@ -96,8 +96,9 @@ pub struct SettledFare {
 pub async fn report(
     State(gateway): State<Arc<Gateway>>,
     caller: Caller,
-    Body(unused): Body<UnusedFare, MAX_BODY_BYTES>,
+    Extension(request): Extension<Request>,
 ) -> Result<Json<SettledFare>, Problem> {
+    let unused: UnusedFare = json_in(&request.body)?;
     const NO_SERVICE: &str = "this is a gateway. Report unused fares to the merchant's `ridgeline refund-service`";
     let refunds = gateway.refunds.as_ref().ok_or_else(|| Problem::new(Kind::NoSuchRoute, NO_SERVICE))?;
     caller.require(Scope::Refund(Some(refunds.merchant))).inspect_err(|_| refunds.count("stuck"))?;

@@ -1,17 +1,28 @@
 use super::*;
 use crate::Listener;
-use axum::response::IntoResponse;
-use std::time::Duration;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use axum::body::Body;
+use tokio::io::{AsyncReadExt, DuplexStream, duplex};
 
-/// It answers with the path and the body, except that `/deaf` reads no body.
+/// It answers with the path and the body. `/stream` comes in pieces, and `/broken` fails after those.
 struct Echo;
 
 impl Service for Echo {
+    fn max_body_bytes(&self, _: &Request) -> usize {
+        0x10000
+    }
+
     async fn answer(&self, request: Request, _: &Place) -> Response {
-        let (head, body) = request.into_parts();
-        let body = if head.uri == "/deaf" { Bytes::new() } else { axum::body::to_bytes(body, 1 << 20).await.unwrap() };
-        format!("<{} {}>", head.uri, str::from_utf8(&body).unwrap()).into_response()
+        let pieces = ["<a", "", "b>"].map(Ok).into_iter().chain([Err(std::fmt::Error)]);
+        let body = request.body.map_or_else(|why| format!("{why:?}"), |it| String::from_utf8_lossy(&it).into());
+        match request.uri.path() {
+            "/stream" => Body::from_stream(futures_util::stream::iter(pieces.take(3))).into_response(),
+            "/broken" => Body::from_stream(futures_util::stream::iter(pieces)).into_response(),
+            path => format!("<{path} {body}>").into_response(),
+        }
+    }
+
+    fn last_answer(&self) -> Response {
+        unreachable!("it never waits")
     }
 }
 
@@ -29,7 +40,7 @@ fn connect(room: usize, idle_timeout: Duration) -> DuplexStream {
 }
 
 /// The server has its turns between the pieces.
-async fn answers_to(pieces: &[&str], room: usize) -> Vec<String> {
+async fn said_to(pieces: &[&str], room: usize) -> String {
     let (mut reader, mut writer) = tokio::io::split(connect(room, Duration::from_secs(3600)));
     let (mut text, last) = (String::new(), "GET /last HTTP/1.1\r\nconnection: close\r\n\r\n");
     let writing = async {
@@ -39,9 +50,14 @@ async fn answers_to(pieces: &[&str], room: usize) -> Vec<String> {
                 tokio::task::yield_now().await;
             }
         }
+        let _ = writer.shutdown().await;
     };
     tokio::join!(writing, reader.read_to_string(&mut text)).1.unwrap();
-    text.split('<').skip(1).map(|it| it.split_once('>').unwrap().0.into()).collect()
+    text
+}
+
+async fn answers_to(pieces: &[&str], room: usize) -> Vec<String> {
+    said_to(pieces, room).await.split('<').skip(1).map(|it| it.split_once('>').unwrap().0.into()).collect()
 }
 
 #[tokio::test]
@@ -75,7 +91,9 @@ async fn so_do_unusual_requests() {
 
 #[tokio::test]
 async fn nothing_is_served_behind_a_request_whose_length_is_in_doubt() {
-    for lengths in ["+3", "", "3\r\ncontent-length: 0"] {
+    for lengths in
+        ["+3", "", "3, 4", "3\r\ncontent-length: 0", "3\r\ntransfer-encoding: chunked", "99999999999999999999"]
+    {
         let requests = format!("GET /a HTTP/1.1\r\n\r\nPOST /b HTTP/1.1\r\ncontent-length: {lengths}\r\n\r\none");
         for cut in 0..requests.len() {
             assert_eq!(answers_to(&[&requests[..cut], &requests[cut..]], 4096).await, ["/a "], "{lengths}, {cut}");
@@ -85,11 +103,47 @@ async fn nothing_is_served_behind_a_request_whose_length_is_in_doubt() {
 
 #[tokio::test]
 async fn a_body_that_was_not_read_is_never_taken_for_a_request() {
-    let body = "GET /smuggled HTTP/1.1\r\n\r\n";
-    let request = format!("POST /deaf HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len());
-    for cut in 0..request.len() {
-        let answers = answers_to(&[&request[..cut], &request[cut..]], 4096).await;
-        assert!(answers == ["/deaf ", "/last "] || answers == ["/deaf "], "{cut}: {answers:?}");
+    let chunked = "transfer-encoding: chunked\r\n\r\n";
+    let cases = [
+        ("expect: 100-continue\r\ncontent-length: 65537\r\n\r\n", "", "/a TooLarge(65536)"),
+        (chunked, "10001\r\n", "/a TooLarge(65536)"),
+        (chunked, "\r\n\r\n", "/a Malformed"),
+        (chunked, "1;a\nb\r\n1\r\n0\r\n\r\n", "/a Malformed"),
+        (chunked, "1\r\n1..0\r\n\r\n", "/a Malformed"),
+        (chunked, "0\r\n\n", "/a Malformed"),
+        ("transfer-encoding: gzip, chunked\r\n\r\n", "0\r\n\r\n", ""),
+        ("transfer-encoding : chunked\r\n\r\n", "0\r\n\r\n", ""),
+    ];
+    for (head, body, answer) in cases {
+        let request = format!("POST /a HTTP/1.1\r\n{head}{body}GET /smuggled HTTP/1.1\r\n\r\n");
+        for cut in 0..request.len() {
+            assert_eq!(
+                answers_to(&[&request[..cut], &request[cut..]], 4096).await.concat(),
+                answer,
+                "{request}, {cut}"
+            );
+        }
+        assert!(!said_to(&[&request], 4096).await.contains("100 Continue"));
+    }
+}
+
+#[tokio::test]
+async fn a_stream_shows_whether_it_is_whole() {
+    let chunks = "\r\n\r\n2\r\n<a\r\n2\r\nb>\r\n";
+    assert!(said_to(&["GET /stream HTTP/1.1\r\n\r\n"], 7).await.contains(&format!("{chunks}0\r\n\r\nHTTP/1.1 200")));
+    assert!(said_to(&["GET /broken HTTP/1.1\r\n\r\n"], 7).await.ends_with(chunks));
+    let old = said_to(&["GET /stream HTTP/1.0\r\nconnection: keep-alive\r\n\r\n"], 7).await;
+    assert!(old.ends_with("connection: close\r\n\r\n<ab>"), "{old}");
+}
+
+#[tokio::test]
+async fn a_head_past_its_limits_is_refused() {
+    assert!(said_to(&["HEAD /\0 HTTP/1.1\r\n\r\n"], 4096).await.ends_with("close\r\n\r\n"));
+    let (long, blank) = (format!("GET /{}", "a".repeat(MAX_HEAD_BYTES)), "\r\n".repeat(MAX_HEAD_BYTES));
+    for head in [long, blank, format!("GET / HTTP/1.1\r\n{}\r\n", "a: b\r\n".repeat(MAX_FIELDS + 1))] {
+        for room in [7, 1 << 20] {
+            assert!(said_to(&[&head], room).await.starts_with("HTTP/1.1 431"), "{head:.20}, {room}");
+        }
     }
 }
 

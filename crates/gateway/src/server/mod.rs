@@ -5,13 +5,14 @@
 
 mod connection;
 mod handshakes;
+mod http1;
 mod places;
-mod progress;
 mod stop;
 mod tls;
 mod weighed;
 
 pub(crate) use connection::Service;
+pub(crate) use http1::{BadBody, Request};
 pub(crate) use places::Place;
 pub use stop::DEFAULT_STOP_DELAY;
 pub(crate) use stop::Stop;
@@ -62,8 +63,8 @@ pub(crate) struct Server {
     pub stop: Arc<Stop>,
     /// Also for the head of a request.
     pub idle_timeout: Duration,
-    /// The value of the header `Keep-Alive`, without which Node.js drops a connection after 4 idle seconds.
-    pub keep_alive: HeaderValue,
+    /// The lines of an answer after which the connection stays, for HTTP/1.1 and for 1.0.
+    keep_alive: [String; 2],
 }
 
 fn most_connections() -> usize {
@@ -71,10 +72,11 @@ fn most_connections() -> usize {
     MAX_CONNECTIONS.min(files - FILES_KEPT_BACK.min(files / 2))
 }
 
-/// No more than the default, since routers on the way forget a connection that is idle for long, and tell neither end.
-fn keep_alive(idle_timeout: Duration) -> HeaderValue {
-    // Static, so that the threads share no count of its clones.
-    HeaderValue::from_static(format!("timeout={}", idle_timeout.min(DEFAULT_IDLE_TIMEOUT).as_secs()).leak())
+/// Without `Keep-Alive`, Node.js drops a connection after 4 idle seconds. It says no more than the default, since routers on
+/// the way forget a connection that is idle for long, and tell neither end.
+fn keep_alive(idle_timeout: Duration) -> [String; 2] {
+    let seconds = idle_timeout.min(DEFAULT_IDLE_TIMEOUT).as_secs();
+    ["", "connection: keep-alive\r\n"].map(|first| format!("{first}keep-alive: timeout={seconds}\r\n"))
 }
 
 impl Listener {
@@ -233,11 +235,7 @@ impl Opening {
     fn hand_over(self, mut stream: Box<dyn Stream>, service: Arc<impl Service>) {
         let (connection, held) = (self.connection, (self.file, self.thread.clone()));
         self.thread.spawn(async move {
-            tokio::select! {
-                biased;
-                () = connection.place.lost() => {}
-                () = connection.serve(&mut *stream, &*service) => {}
-            }
+            connection.serve(&mut *stream, &*service).await;
             drop(stream);
             drop(held);
         });

@@ -210,6 +210,10 @@ impl Place {
         self.occupant.lost.notified().await;
     }
 
+    pub(super) fn is_lost(&self) -> bool {
+        lock(&self.occupant.state).is_lost
+    }
+
     /// It is then the last of its holder's to be turned out.
     pub fn show_life(&self, holder: Option<Holder>) {
         self.renew(holder, false);

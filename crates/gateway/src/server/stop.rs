@@ -52,7 +52,7 @@ impl Stop {
         self.began.get().is_some()
     }
 
-    pub fn is_time_up(&self) -> bool {
-        self.began.get().is_some_and(|began| began.elapsed() >= DRAIN_PATIENCE)
+    pub(super) fn began(&self) -> Option<Instant> {
+        self.began.get().copied()
     }
 }
