@@ -26,7 +26,7 @@ struct Desk {
 /// A route that needs no caller overlooks a refusal.
 impl Service for Desk {
     fn max_body_bytes(&self, request: &Request) -> usize {
-        // A report may have a receipt with all its committees.
+        // A report has a receipt's file, with up to 16 KB of changes of keys, in base64.
         if request.uri.path() == "/v1/unused-fares" { 64 << 10 } else { 4096 }
     }
 

@@ -7,6 +7,7 @@ use crate::credentials::{Verifier, now_s};
 use crate::extract::{Patience, Seen};
 use crate::grant::Scope;
 use crate::server::Request;
+use crate::threads::Checker;
 use client::{Client, ReadToken};
 use protocol::{Address, Authorization, AuthorizationKind, Control, NetworkId, PublicKey, ShardId, Transaction};
 use serde::Deserialize;
@@ -23,10 +24,9 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Riders {
     network: NetworkId,
-    checks: Semaphore,
+    checker: Checker,
     /// Apart, so that a stalled shard's riders take nobody else's places.
     reads: Mutex<HashMap<ShardId, Arc<Semaphore>>>,
-    core: Arc<Mutex<()>>,
 }
 
 /// Whoever has proved to hold `key`. That says nothing yet of its right to the account.
@@ -78,18 +78,12 @@ fn refusal(why: &str) -> Refusal {
 
 impl Riders {
     pub fn new(network: NetworkId) -> Self {
-        Self { network, checks: Semaphore::new(MAX_CHECKS), reads: Mutex::default(), core: Arc::default() }
+        Self { network, checker: Checker::start("riders", MAX_CHECKS), reads: Mutex::default() }
     }
 
     pub async fn verify(&self, jwt: Box<[u8]>, key: PublicKey) -> Result<Rider, Refusal> {
-        let _check = self.checks.try_acquire().map_err(|_| Refusal::Busy)?;
-        // It goes with the work, which outlives a caller who hangs up.
-        let (core, network) = (self.core.clone().lock_owned().await, self.network);
-        let verified = tokio::task::spawn_blocking(move || {
-            let _core = core;
-            Rider::of(&jwt, key, network)
-        });
-        verified.await.map_err(|_| Refusal::Busy)?.map_err(|why| refusal(&why))
+        let network = self.network;
+        self.checker.run(move || Rider::of(&jwt, key, network)).await.ok_or(Refusal::Busy)?.map_err(|why| refusal(&why))
     }
 
     /// Lets a rider read its account, if its key is the owner's present one (C3) or an open card's. Any other caller stays as it is.

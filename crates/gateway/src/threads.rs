@@ -3,11 +3,11 @@
 
 use crate::fares::Fares;
 use std::num::NonZeroUsize;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 /// Beyond this many, an operator must ask: every two more take another connection to each validator of governance.
 const MAX_CORES_BY_DEFAULT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
@@ -83,6 +83,25 @@ fn spawn(name: String, runtime: &mut Builder, mut stop: watch::Receiver<()>) -> 
         runtime.shutdown_background();
     })?;
     Ok(handle)
+}
+
+/// One thread behind a bounded queue, for the signatures of callers who are not known yet. So forgeries fill at most a core.
+pub(crate) struct Checker(mpsc::SyncSender<Box<dyn FnOnce() + Send>>);
+
+impl Checker {
+    pub fn start(name: &str, most_queued: usize) -> Self {
+        let (queue, queued) = mpsc::sync_channel::<Box<dyn FnOnce() + Send>>(most_queued);
+        let work = move || queued.into_iter().for_each(|job| job());
+        thread::Builder::new().name(name.into()).spawn(work).expect("the system starts a thread");
+        Self(queue)
+    }
+
+    /// None if the queue is full. The check is skipped if its caller has left.
+    pub async fn run<T: Send + 'static>(&self, check: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+        let (caller, verdict) = oneshot::channel();
+        self.0.try_send(Box::new(move || drop((!caller.is_closed()).then(|| caller.send(check()))))).ok()?;
+        verdict.await.ok()
+    }
 }
 
 #[cfg(test)]

@@ -20,8 +20,13 @@ pub struct Equation {
 impl Equation {
     /// None unless `s` is canonical. It uses no arithmetic of ours.
     pub fn new((key, digest, signature): Signed) -> Option<Self> {
+        Self::of_message(key, digest, signature)
+    }
+
+    /// The same for a message of any length.
+    pub fn of_message(key: &Bytes, message: &[u8], signature: &[u8; 64]) -> Option<Self> {
         let (r, s) = (*signature.first_chunk()?, *signature.last_chunk()?);
-        let k = Sha512::new_with_prefix(r).chain_update(key).chain_update(digest).finalize();
+        let k = Sha512::new_with_prefix(r).chain_update(key).chain_update(message).finalize();
         let (s, k) = (Scalar::from_canonical_bytes(s).into_option()?, Scalar::from_bytes_mod_order_wide(&k.into()));
         Some(Self { key: *key, r, s: s.into(), k: k.into() })
     }

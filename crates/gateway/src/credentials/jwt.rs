@@ -2,12 +2,14 @@
 
 use crate::{Grant, Scope};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use jsonwebtoken::crypto::{CryptoProvider, JwtVerifier, aws_lc};
 use jsonwebtoken::errors::{Error, ErrorKind};
-use jsonwebtoken::{Algorithm, DecodingKey, Header, Validation};
-use protocol::{Address, Amount, NetworkId, PublicKey, SecretKey};
+use jsonwebtoken::{Algorithm, DecodingKey, Header, Validation, signature};
+use protocol::{Address, Amount, NetworkId, PublicKey, SecretKey, Signature, Zip215};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 
 /// It has room for 20 payees, and leaves a fare under the 8 KB that make a connection heavy.
 pub const MAX_CREDENTIAL_BYTES: usize = 3072;
@@ -130,6 +132,30 @@ impl Signer {
     }
 }
 
+/// M6. An issuer's key gets a table, with which a credential takes a quarter of the library's time.
+static PROVIDER: LazyLock<CryptoProvider> = LazyLock::new(|| CryptoProvider {
+    verifier_factory: |_, key| {
+        let key = key.try_get_as_bytes()?.try_into().map_err(|_| ErrorKind::InvalidKeyFormat)?;
+        Ok(Box::new(Ed25519(PublicKey(key))))
+    },
+    ..aws_lc::DEFAULT_PROVIDER.clone()
+});
+
+struct Ed25519(PublicKey);
+
+impl signature::Verifier<Vec<u8>> for Ed25519 {
+    fn verify(&self, message: &[u8], signature: &Vec<u8>) -> Result<(), signature::Error> {
+        let holds = signature[..].try_into().is_ok_and(|it| Zip215::has_signed(&self.0, message, &Signature(it)));
+        holds.then_some(()).ok_or_else(signature::Error::new)
+    }
+}
+
+impl JwtVerifier for Ed25519 {
+    fn algorithm(&self) -> Algorithm {
+        Algorithm::EdDSA
+    }
+}
+
 /// It leaves `exp` to its caller, who must look at that on every use.
 pub struct Verifier {
     key: DecodingKey,
@@ -138,6 +164,8 @@ pub struct Verifier {
 
 impl Verifier {
     pub fn new(issuer: &str, key: PublicKey, network: NetworkId) -> Self {
+        // It fails only if it has been done.
+        let _ = PROVIDER.install_default();
         let mut rules = Validation { validate_exp: false, validate_nbf: true, ..Validation::new(Algorithm::EdDSA) };
         rules.set_required_spec_claims(&["iss", "aud"]);
         rules.set_issuer(&[issuer]);

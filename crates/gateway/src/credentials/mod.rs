@@ -16,6 +16,7 @@ pub(crate) use jwt::{alleged_issuer, whole_seconds};
 
 use crate::access::{Caller, Refusal};
 use crate::listing::BadListing;
+use crate::threads::Checker;
 use crate::tokens::digest;
 use crate::{Grant, Scope};
 use monitor::Sheet;
@@ -28,14 +29,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, RwLock, RwLockReadGuard, Weak, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
-use tokio::sync::oneshot;
 
 const MAX_CACHED: u64 = 2_000_000;
 /// Fares wait while a shard of the cache grows, so each is small.
 const CACHE_SHARDS: usize = 1024;
 /// Devices with equal grants share one copy.
 const MAX_SHARED_GRANTS: usize = 1 << 16;
-/// About a quarter of a second's work.
+/// About a tenth of a second's work.
 const MAX_QUEUED: usize = 4096;
 /// While an issuer is refused for want of its list.
 const FIRST_FETCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,13 +48,11 @@ pub(crate) struct Credentials {
     issuers: RwLock<HashMap<String, Arc<Listed>>>,
     cache: Cache<Hash, Device>,
     grants: Cache<Grant, Arc<Grant>>,
-    queue: mpsc::SyncSender<Queued>,
+    checker: Checker,
     accepted: AtomicU64,
     refused: AtomicU64,
     busy: AtomicU64,
 }
-
-type Queued = (Box<[u8]>, oneshot::Sender<Result<Caller, Refusal>>);
 
 struct Listed {
     name: String,
@@ -97,7 +95,6 @@ impl Credentials {
         network: NetworkId,
         anonymous: Vec<Scope>,
     ) -> Result<Arc<Self>, BadListing> {
-        let (queue, queued) = mpsc::sync_channel(MAX_QUEUED);
         let size = quick_cache::OptionsBuilder::new().shards(CACHE_SHARDS).weight_capacity(MAX_CACHED).build();
         let this = Arc::new(Self {
             file,
@@ -112,14 +109,12 @@ impl Credentials {
                 Default::default(),
             ),
             grants: Cache::new(MAX_SHARED_GRANTS),
-            queue,
+            checker: Checker::start("credentials", MAX_QUEUED),
             accepted: AtomicU64::new(0),
             refused: AtomicU64::new(0),
             busy: AtomicU64::new(0),
         });
         let _ = this.reload(false)?.recv();
-        let weak = Arc::downgrade(&this);
-        spawn("credentials", move || verify_queued(&weak, queued));
         Ok(this)
     }
 
@@ -161,7 +156,9 @@ impl Credentials {
         let asking = Some(asking.clone());
         let listed = Arc::new(Listed { name, issuer, revocations, is_superseded: false.into() });
         let weak = Arc::downgrade(&listed);
-        spawn("revocations", move || follow_revocations(&weak, asking));
+        let following =
+            thread::Builder::new().name("revocations".into()).spawn(move || follow_revocations(&weak, asking));
+        following.expect("the system starts a thread");
         listed
     }
 
@@ -171,11 +168,11 @@ impl Credentials {
         Some(device.admit().map_err(refusal))
     }
 
-    pub async fn verify(&self, jwt: Box<[u8]>) -> Result<Caller, Refusal> {
-        let (caller, verdict) = oneshot::channel();
-        // A full queue drops the sender.
-        drop(self.queue.try_send((jwt, caller)));
-        let verdict = verdict.await.unwrap_or(Err(Refusal::Busy));
+    pub async fn verify(self: &Arc<Self>, jwt: Box<[u8]>) -> Result<Caller, Refusal> {
+        let (this, hash) = (self.clone(), digest(&jwt));
+        // A copy may have been ahead of it in the queue.
+        let check = move || this.cached(&hash).unwrap_or_else(|| this.verify_now(&jwt, hash).map_err(refusal));
+        let verdict = self.checker.run(check).await.unwrap_or(Err(Refusal::Busy));
         let counter = match verdict {
             Ok(_) => &self.accepted,
             Err(Refusal::Unauthorized(_)) => &self.refused,
@@ -222,19 +219,6 @@ impl Credentials {
 
     fn issuers(&self) -> RwLockReadGuard<'_, HashMap<String, Arc<Listed>>> {
         self.issuers.read().expect("nothing panics under this lock")
-    }
-}
-
-fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
-    thread::Builder::new().name(name.into()).spawn(work).expect("the system starts a thread");
-}
-
-fn verify_queued(credentials: &Weak<Credentials>, queued: mpsc::Receiver<Queued>) {
-    for (jwt, caller) in queued.into_iter().filter(|(_, caller)| !caller.is_closed()) {
-        let (Some(credentials), hash) = (credentials.upgrade(), digest(&jwt)) else { return };
-        // A copy may have been ahead of it in the queue.
-        let verdict = credentials.cached(&hash).unwrap_or_else(|| credentials.verify_now(&jwt, hash).map_err(refusal));
-        let _ = caller.send(verdict);
     }
 }
 

@@ -153,6 +153,17 @@ async fn the_cache_follows_a_change_of_the_issuer_and_a_weak_key_changes_nothing
 }
 
 #[tokio::test]
+async fn a_forgery_is_refused_before_and_after_its_issuers_key_has_a_table() {
+    let stage = Stage::new();
+    for number in 0..40 {
+        let [good, other] = ["gate", "other"].map(|name| stage.good(&format!("{name}-{number}")));
+        let [(claims, _), (_, signature)] = [&good, &other].map(|jwt| jwt.rsplit_once('.').unwrap());
+        stage.refuses(&format!("{claims}.{signature}"), "signature is not").await;
+        stage.admit(&good).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_full_queue_refuses_at_once_and_holds_up_no_cached_device() {
     let stage = Stage::new();
     let (known, new) = (stage.good("known"), stage.good("new"));

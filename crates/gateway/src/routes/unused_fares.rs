@@ -21,7 +21,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tokio::sync::Semaphore;
 use utoipa::ToSchema;
 
-/// A receipt's file carries up to 16 KB of changes of keys, in base64.
 /// After an outage every gate reports at once. Those beyond this are told to come again.
 const MAX_AT_ONCE: usize = 1024;
 const OUTCOMES: [&str; 5] = ["refunded", "released", "unpaid", "unknown", "stuck"];

@@ -1,6 +1,7 @@
 //! The verifiers: ours in lanes where the processor has them, and curve25519-dalek's for the rest and for every refusal.
 
 use super::{Check, Verifier};
+use crate::{PublicKey, Signature};
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
@@ -53,6 +54,13 @@ impl Zip215 {
         Ok(())
     }
 
+    /// For a JWT, which is longer than any digest.
+    pub fn has_signed(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
+        let Some(equation) = Equation::of_message(&key.0, message, &signature.0) else { return false };
+        LANES.with_borrow_mut(|lanes| by_tables(&mut **lanes.as_mut()?, &[equation])) == Some(true)
+            || all_hold(&[equation])
+    }
+
     /// Each thread keeps a table of about 60 KB for at most so many of the keys that sign often.
     pub fn keep_tables_for(keys: usize) {
         MAX_KEYS.store(keys, Ordering::Relaxed);
@@ -69,14 +77,14 @@ fn in_lanes(checks: &[Check], hints: &mut [Hint]) -> Option<bool> {
     LANES.with_borrow_mut(|lanes| {
         let lanes = lanes.as_mut()?;
         let Some(equations) = lanes.equations(&signed(checks)) else { return Some(false) };
-        if checks.len() <= FEW
-            && let Some(verdicts) =
-                lanes.each_holds_for_regulars(&equations, LEARN_AFTER, MAX_KEYS.load(Ordering::Relaxed))
-        {
-            return Some(!verdicts.contains(&false));
-        }
-        Some(lanes.all_hold(&equations, hints))
+        by_tables(&mut **lanes, &equations).or_else(|| Some(lanes.all_hold(&equations, hints)))
     })
+}
+
+/// None unless they are few, and all their keys sign often.
+fn by_tables(lanes: &mut dyn Lanes, equations: &[Equation]) -> Option<bool> {
+    let few = Some(equations).filter(|it| it.len() <= FEW)?;
+    lanes.each_holds_for_regulars(few, LEARN_AFTER, MAX_KEYS.load(Ordering::Relaxed)).map(|it| !it.contains(&false))
 }
 
 impl Verifier for Zip215 {
@@ -112,8 +120,12 @@ pub struct Portable;
 
 impl Verifier for Portable {
     fn all_valid(&self, checks: &[Check]) -> bool {
-        weighted_sum(checks).is_some_and(|sum| sum.mul_by_cofactor().is_identity())
+        signed(checks).into_iter().map(Equation::new).collect::<Option<Vec<_>>>().is_some_and(|it| all_hold(&it))
     }
+}
+
+fn all_hold(equations: &[Equation]) -> bool {
+    weighted_sum(equations).is_some_and(|sum| sum.mul_by_cofactor().is_identity())
 }
 
 pub(crate) fn signed(checks: &[Check]) -> Vec<Signed<'_>> {
@@ -121,8 +133,7 @@ pub(crate) fn signed(checks: &[Check]) -> Vec<Signed<'_>> {
 }
 
 /// None if a signature or a key is malformed.
-fn weighted_sum(checks: &[Check]) -> Option<EdwardsPoint> {
-    let equations = signed(checks).into_iter().map(Equation::new).collect::<Option<Vec<_>>>()?;
+fn weighted_sum(equations: &[Equation]) -> Option<EdwardsPoint> {
     let point = |bytes| CompressedEdwardsY(bytes).decompress();
     if let [Equation { key, r, s, k }] = equations[..] {
         return Some(
@@ -130,7 +141,7 @@ fn weighted_sum(checks: &[Check]) -> Option<EdwardsPoint> {
         );
     }
     let (mut scalars, mut points) = (vec![Scalar::ZERO], vec![ED25519_BASEPOINT_POINT]);
-    for (equation, weight) in equations.iter().zip(weights(&equations)) {
+    for (equation, weight) in equations.iter().zip(weights(equations)) {
         let [weight, s, k] = [weight, equation.s, equation.k].map(Scalar::from);
         scalars[0] -= weight * s;
         scalars.extend([weight, weight * k]);
