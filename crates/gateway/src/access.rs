@@ -33,15 +33,6 @@ pub struct Access {
 /// The name of a token, or a credential's `DEVICE@ISSUER`.
 pub(crate) type Holder = Arc<str>;
 
-/// What a request's `Authorization` shows at a glance.
-pub(crate) enum Bearer {
-    Known(Caller),
-    /// A credential that is not in the cache.
-    Unverified(Box<[u8]>),
-    /// P23: a JWT that says it is this key's.
-    Rider(Box<[u8]>, Box<PublicKey>),
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Refusal {
     Unauthorized(String),
@@ -139,18 +130,19 @@ impl Access {
         Ok(())
     }
 
-    /// Whoever sends this `Authorization`, or none. It checks no signature.
-    pub(crate) fn recognize(&self, authorization: Option<&[u8]>) -> Result<Bearer, Refusal> {
+    /// Whoever sends this `Authorization`, or none. It waits only if a signature must be checked.
+    pub(crate) async fn admit(&self, authorization: Option<&[u8]>) -> Result<Caller, Refusal> {
+        let anonymous = |rider| Caller { grant: self.anonymous.clone(), holder: None, rider };
         let Some(authorization) = authorization else {
             if self.anonymous.scopes.is_empty() {
                 return Err(Refusal::because("send a token in the header `Authorization: Bearer …`"));
             }
-            return Ok(Bearer::Known(Caller { grant: self.anonymous.clone(), holder: None, rider: None }));
+            return Ok(anonymous(None));
         };
         let secret = secret_in(authorization).ok_or_else(not_one_bearer)?;
         let hash = digest(secret);
         if let Some(caller) = self.tokens.read().expect("nothing panics under this lock").get(&hash) {
-            return Ok(Bearer::Known(caller.clone()));
+            return Ok(caller.clone());
         }
         let unknown = || Refusal::because("the bearer token is not known here, or was removed");
         // A JWT has dots, and a token has none.
@@ -162,33 +154,22 @@ impl Access {
         }
         let credentials = self.credentials.as_ref();
         if let Some(cached) = credentials.and_then(|it| it.cached(&hash)) {
-            return cached.map(Bearer::Known);
+            return cached;
         }
         let is_listed = |name: &str| credentials.is_some_and(|it| it.knows(name));
         let rider = |name: String| name.parse::<PublicKey>().ok().filter(|_| !is_listed(&name));
-        match alleged_issuer(secret).ok().and_then(rider) {
-            Some(key) if self.riders.is_some() => Ok(Bearer::Rider(secret.into(), key.into())),
-            Some(_) => Err(Refusal::because("this gateway takes no rider's JWT: it runs without --riders")),
-            None => credentials.map(|_| Bearer::Unverified(secret.into())).ok_or_else(unknown),
+        // Boxed, since every fare would carry their state.
+        match (alleged_issuer(secret).ok().and_then(rider), &self.riders) {
+            (Some(key), Some(riders)) => Ok(anonymous(Some(Box::pin(riders.verify(secret.into(), key)).await?.into()))),
+            (Some(_), None) => Err(Refusal::because("this gateway takes no rider's JWT: it runs without --riders")),
+            (None, _) => Box::pin(credentials.ok_or_else(unknown)?.verify(secret.into())).await,
         }
     }
 
     pub(crate) async fn identify(&self, request: &Request) -> Result<Caller, Refusal> {
         let mut shown = request.values("authorization");
         let (authorization, None) = (shown.next(), shown.next()) else { return Err(not_one_bearer()) };
-        self.admit(self.recognize(authorization)?).await
-    }
-
-    pub(crate) async fn admit(&self, bearer: Bearer) -> Result<Caller, Refusal> {
-        match bearer {
-            Bearer::Known(caller) => Ok(caller),
-            Bearer::Unverified(jwt) => self.credentials.as_ref().expect("they recognized it").verify(jwt).await,
-            Bearer::Rider(jwt, key) => {
-                // Boxed, since every fare would carry its state.
-                let rider = Box::pin(self.riders.as_ref().expect("they are admitted").verify(jwt, *key)).await?;
-                Ok(Caller { grant: self.anonymous.clone(), holder: None, rider: Some(rider.into()) })
-            }
-        }
+        self.admit(authorization).await
     }
 
     pub(crate) fn files(&self) -> [Option<&Path>; 2] {

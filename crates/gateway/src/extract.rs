@@ -1,5 +1,7 @@
 //! The parts of a request. Whatever is wrong with one comes back as a problem, and never as axum's plain text.
 
+use crate::Gateway;
+use crate::access::Caller;
 use crate::json::Outcome;
 use crate::problem::{Kind, Problem};
 use crate::server::{BadBody, Request};
@@ -9,13 +11,32 @@ use axum::http::request::Parts;
 use bytes::Bytes;
 use client::{ReadToken, Unknown};
 use serde::de::DeserializeOwned;
+use std::sync::Arc;
 use std::time::Duration;
 
 const MAX_WAIT_MS: u32 = 30_000;
 
 /// As the server has read it.
-pub(crate) fn request_of(parts: &Parts) -> &Request {
+fn request_of(parts: &Parts) -> &Request {
     parts.extensions.get().expect("the server has put it there")
+}
+
+/// What nearly every request has.
+pub(crate) struct Asked {
+    pub gateway: Arc<Gateway>,
+    pub caller: Caller,
+    pub patience: Duration,
+    pub token: ReadToken,
+}
+
+impl FromRequestParts<Arc<Gateway>> for Asked {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Problem> {
+        let caller = Caller::from_request_parts(parts, gateway).await?;
+        let (Patience(patience), Seen(token)) = (Patience::in_query(&parts.uri)?, Seen::of(request_of(parts))?);
+        Ok(Self { gateway: gateway.clone(), caller, patience, token })
+    }
 }
 
 pub(crate) struct Path<T>(pub T);
@@ -35,13 +56,7 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
-        Self::of(&parts.uri)
-    }
-}
-
-impl<T: DeserializeOwned> Query<T> {
-    fn of(uri: &Uri) -> Result<Self, Problem> {
-        let query = axum::extract::Query::try_from_uri(uri);
+        let query = axum::extract::Query::try_from_uri(&parts.uri);
         query.map(|query| Self(query.0)).map_err(|why| Problem::new(Kind::Malformed, why))
     }
 }
@@ -99,8 +114,9 @@ pub(crate) struct SeenHeader {
     token: String,
 }
 
-#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[derive(utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
+#[expect(dead_code)]
 pub(crate) struct Wait {
     /// How long the gateway may wait for what was asked.
     #[param(maximum = 30_000, default = 5_000, nullable = false)]
@@ -112,13 +128,13 @@ pub(crate) struct Patience(pub Duration);
 
 impl Patience {
     pub fn in_query(uri: &Uri) -> Result<Self, Problem> {
-        Self::of(Query::<Wait>::of(uri)?.0.wait_ms)
-    }
-
-    pub fn of(wait_ms: Option<u32>) -> Result<Self, Problem> {
-        match wait_ms.unwrap_or(5_000) {
-            wait @ 0..=MAX_WAIT_MS => Ok(Self(Duration::from_millis(wait.into()))),
-            _ => Err(Problem::malformed("wait_ms", format!("at most {MAX_WAIT_MS}"))),
+        let fields = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+        let mut given = fields.filter(|(name, _)| name == "wait_ms").map(|(_, value)| value.parse::<u32>());
+        match (given.next().unwrap_or(Ok(5_000)), given.next()) {
+            (Ok(wait @ ..=MAX_WAIT_MS), None) => Ok(Self(Duration::from_millis(wait.into()))),
+            _ => {
+                Err(Problem::malformed("wait_ms", format!("give it once, as a whole number of at most {MAX_WAIT_MS}")))
+            }
         }
     }
 }

@@ -1,6 +1,5 @@
 use super::*;
 use crate::Access;
-use crate::access::Bearer;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
@@ -56,12 +55,8 @@ impl Stage {
         self.signer.sign(&claims_with("sub", device.into()))
     }
 
-    fn recognize(&self, jwt: &str) -> Result<Bearer, Refusal> {
-        self.access.recognize(Some(format!("Bearer {jwt}").as_bytes()))
-    }
-
     async fn admit(&self, jwt: &str) -> Result<Caller, Refusal> {
-        self.access.admit(self.recognize(jwt)?).await
+        self.access.admit(Some(format!("Bearer {jwt}").as_bytes())).await
     }
 
     async fn refuses(&self, jwt: &str, phrase: &str) {
@@ -132,7 +127,9 @@ async fn a_cached_credential_expires() {
     let brief = stage.signer.sign(&claims_with("exp", json!(now_s() + 5)));
     stage.admit(&brief).await.unwrap();
     thread::sleep(Duration::from_secs(5));
-    assert!(matches!(stage.recognize(&brief), Err(Refusal::Unauthorized(why)) if why.contains("expired")));
+    assert!(
+        matches!(stage.admit(&brief).now_or_never(), Some(Err(Refusal::Unauthorized(why))) if why.contains("expired"))
+    );
 }
 
 #[tokio::test]
@@ -195,7 +192,7 @@ async fn a_cold_gateway_verifies_each_of_a_whole_fleet_once() {
         assert!(join_all(crowd.iter().map(|jwt| stage.admit(jwt))).await.iter().all(Result::is_ok));
     }
     let cold = began.elapsed();
-    assert!(fleet.iter().all(|jwt| matches!(stage.recognize(jwt), Ok(Bearer::Known(_)))));
+    assert!(fleet.iter().all(|jwt| matches!(stage.admit(jwt).now_or_never(), Some(Ok(_)))));
     println!(
         "each: {:?} cold, {:?} cached; {before:?} to {:?}",
         cold / count,

@@ -244,31 +244,11 @@ pub(crate) fn minimal(outcome: protocol::Outcome, Bytes(receipt): Bytes, token: 
 }
 
 impl IntoResponse for Settled {
+    /// As `axum::Json`, whose buffer would grow five times on the way.
     fn into_response(self) -> Response {
-        response(self.into_json())
-    }
-}
-
-impl Settled {
-    /// As `axum::Json`, whose buffer would grow five times on the way. And base64 needs no escapes, so the receipt's
-    /// bytes, which are three quarters of the answer, are put in as they are.
-    fn into_json(mut self) -> Vec<u8> {
-        const FIELD: &[u8] = br#""bytes":""#;
-        let bytes = match &mut self.receipt {
-            Proof::Transfer(receipt) => receipt.bytes.as_mut(),
-            Proof::Operation(receipt) => Some(&mut receipt.bytes),
-        };
-        let base64 = bytes.map(|Bytes(text)| std::mem::take(text));
         let mut json = Vec::with_capacity(USUAL_SETTLED_BYTES);
         serde_json::to_writer(&mut json, &self).expect("it is JSON");
-        if let Some(base64) = base64 {
-            let field = json.windows(FIELD.len()).position(|it| it == FIELD).expect("it was written, empty");
-            let (at, end) = (field + FIELD.len(), json.len());
-            json.resize(end + base64.len(), 0);
-            json.copy_within(at..end, at + base64.len());
-            json[at..][..base64.len()].copy_from_slice(base64.as_bytes());
-        }
-        json
+        response(json)
     }
 }
 
@@ -293,44 +273,6 @@ impl From<&Verified<protocol::Reading>> for Reading {
             epoch: header.epoch.0.into(),
             time: header.time.into(),
             directory_version: header.directory_version.into(),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn settled(bytes: Option<Bytes>) -> Settled {
-        let address = || Address(protocol::Address(protocol::PublicKey([7; 32])));
-        let transfer = Transfer {
-            outcome: Outcome::Paid,
-            id: TransferId(protocol::TransferId([1; 32])),
-            payer: address(),
-            payee: address(),
-            amount: 250.into(),
-            reference: r#""bytes":"é"#.into(),
-            time: protocol::Time(0).into(),
-            shard: Shard(protocol::ShardId(0)),
-            height: 1.into(),
-            index: 0,
-            leg: None,
-        };
-        let balance = Some(5.into());
-        let receipt =
-            Receipt { bytes, transfer, denial: None, balance, epoch: 0.into(), certificate: Certificate::Fast };
-        Settled {
-            outcome: Outcome::Paid,
-            receipt: Proof::Transfer(receipt),
-            read_token: ReadToken::default().to_string(),
-        }
-    }
-
-    #[tokio::test]
-    async fn an_answer_has_the_bytes_that_serde_would_write() {
-        for settled in [Some(Bytes::of(&[0xfb_u8; 1000])), None].map(settled) {
-            let expected = serde_json::to_vec(&settled).unwrap();
-            assert_eq!(axum::body::to_bytes(settled.into_response().into_body(), usize::MAX).await.unwrap(), expected);
         }
     }
 }

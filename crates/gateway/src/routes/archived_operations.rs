@@ -5,16 +5,14 @@ use super::history::{List, Paging, list, parse_reference};
 use super::transfers::Hints;
 use crate::Gateway;
 use crate::access::Caller;
-use crate::extract::{Path, Patience, Query, Seen, SeenHeader, Wait};
+use crate::extract::{Asked, Path, Query, SeenHeader, Wait};
 use crate::grant::Scope;
 use crate::json::{Address, Bytes, Number, Shard, Time, TransferId};
 use crate::problem::{Kind, Problem};
 use archive::{Archive, Cursor};
 use axum::Json;
-use axum::extract::State;
 use protocol::{AccountAction, OperationId, Outcome};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 use std::time::Duration;
 use utoipa::{IntoParams, ToSchema};
 
@@ -99,12 +97,9 @@ pub struct FoundOperation {
         (status = 409, description = "`gap`: it may be in blocks that this archive never got"),
     ))]
 pub async fn look_up_operation(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Asked { gateway, caller, patience, mut token }: Asked,
     Path(TransferId(id)): Path<TransferId>,
     Query(hints): Query<Hints>,
-    Patience(patience): Patience,
-    Seen(mut token): Seen,
 ) -> Result<Json<FoundOperation>, Problem> {
     let is_gate = caller.may(Scope::Pay);
     if !is_gate {
@@ -228,11 +223,8 @@ pub struct FoundAuthorization {
         (status = 409, description = "`gap`: it may have changed in blocks that this archive never got"),
     ))]
 pub async fn archived_authorization(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Asked { gateway, caller, patience, mut token }: Asked,
     Path((Address(account), TransferId(id))): Path<(Address, TransferId)>,
-    Patience(patience): Patience,
-    Seen(mut token): Seen,
 ) -> Result<Json<FoundAuthorization>, Problem> {
     require_party(&gateway, &caller, (account, id), (&token, patience)).await?;
     let floor = token.clone();
@@ -272,12 +264,9 @@ impl Steps {
     params(("address" = Address, Path), ("id" = TransferId, Path), Steps, Wait, SeenHeader),
     responses((status = 200, description = "A page", body = List<ArchivedOperation>)))]
 pub async fn operations_under(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Asked { gateway, caller, patience, token }: Asked,
     Path((Address(account), TransferId(id))): Path<(Address, TransferId)>,
     Query(steps): Query<Steps>,
-    Patience(patience): Patience,
-    Seen(token): Seen,
 ) -> Result<Json<List<ArchivedOperation>>, Problem> {
     require_party(&gateway, &caller, (account, id), (&token, patience)).await?;
     let ((cursor, limit), floor) = (steps.parse(Cursor::END)?, token.clone());
@@ -305,12 +294,9 @@ pub struct ByReference {
     params(("address" = Address, Path), ByReference, Paging, Wait, SeenHeader),
     responses((status = 200, description = "A page", body = List<ArchivedOperation>)))]
 pub async fn operations_by_reference(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Asked { gateway, caller, patience, token }: Asked,
     Path(Address(account)): Path<Address>,
     (Query(search), Query(paging)): (Query<ByReference>, Query<Paging>),
-    Patience(patience): Patience,
-    Seen(token): Seen,
 ) -> Result<Json<List<ArchivedOperation>>, Problem> {
     caller.require(Scope::History(Some(account)))?;
     let (reference, (cursor, limit), floor) =
@@ -329,11 +315,8 @@ pub async fn operations_by_reference(
     params(Steps, Wait, SeenHeader),
     responses((status = 200, description = "A page", body = List<ArchivedAuthorization>)))]
 pub async fn overdue_holds(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Asked { gateway, caller, patience, token }: Asked,
     Query(steps): Query<Steps>,
-    Patience(patience): Patience,
-    Seen(token): Seen,
 ) -> Result<Json<List<ArchivedAuthorization>>, Problem> {
     caller.require(Scope::History(None))?;
     let ((cursor, limit), floor) = (steps.parse(Cursor::START)?, token.clone());

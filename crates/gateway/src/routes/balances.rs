@@ -2,8 +2,7 @@
 
 use super::network::{read_shard, shard_problem};
 use crate::Gateway;
-use crate::access::Caller;
-use crate::extract::{Path, Patience, Seen, SeenHeader, Wait};
+use crate::extract::{Asked, Path, Patience, Seen, SeenHeader, Wait};
 use crate::grant::Scope;
 use crate::json::{Address, Authorization, Bytes, Control, Number, Reading, Shard};
 use crate::problem::Problem;
@@ -52,11 +51,8 @@ struct Attestation {
         (status = 504, description = "`unknown`: no validator gave a proof that covers the token, or fewer than five attested it"),
     ))]
 pub async fn balance(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Asked { gateway, caller, patience, mut token }: Asked,
     Path(address): Path<Address>,
-    Patience(patience): Patience,
-    Seen(mut token): Seen,
 ) -> Result<Json<Balance>, Problem> {
     caller.require(Scope::Balance(Some(address.0)))?;
     let (amounts, records, reading, attestation) = if caller.may(Scope::Balance(None)) {

@@ -2,17 +2,13 @@
 
 use super::archived_operations::ArchivedOperation;
 use super::asking::{Queue, archive_of, patiently};
-use crate::Gateway;
-use crate::access::Caller;
-use crate::extract::{Patience, Query, Seen, SeenHeader, Wait};
+use crate::extract::{Asked, Query, SeenHeader, Wait};
 use crate::grant::Scope;
 use crate::json::{Number, Shard, Time, Transfer};
 use crate::problem::Problem;
 use archive::{Archive, EventCursor};
 use axum::Json;
-use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
@@ -91,11 +87,8 @@ impl EventPage {
         (status = 409, description = "`gap`: the next are in blocks that this archive never got"),
     ))]
 pub async fn events(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Asked { gateway, caller, patience, token }: Asked,
     Query(paging): Query<EventPaging>,
-    Patience(patience): Patience,
-    Seen(token): Seen,
 ) -> Result<Json<EventPage>, Problem> {
     caller.require(Scope::History(None))?;
     let cursor = paging.cursor.as_deref().map_or(Ok(EventCursor::Start), str::parse);

@@ -3,17 +3,14 @@
 use super::asking::{Queue, archive_of, ask_archive, patiently};
 use super::waiting_feeds::wait_for_news;
 use crate::Gateway;
-use crate::access::Caller;
-use crate::extract::{Path, Patience, Query, Seen, SeenHeader, Wait};
+use crate::extract::{Asked, Path, Query, SeenHeader, Wait};
 use crate::grant::Scope;
 use crate::json::{Address, Number, Time, Transfer};
 use crate::problem::Problem;
 use archive::{Archive, Cursor, Direction, Newest, PROOF_PATIENCE, Page, calendar};
 use axum::Json;
-use axum::extract::State;
 use client::ReadToken;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
@@ -143,12 +140,9 @@ pub(super) async fn list<A, T: for<'a> From<&'a A>>(
     params(("address" = Address, Path), Paging, Wait, SeenHeader),
     responses((status = 200, description = "A page", body = List<Movement>)))]
 pub async fn history(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Asked { gateway, caller, patience, token }: Asked,
     Path(Address(account)): Path<Address>,
     Query(paging): Query<Paging>,
-    Patience(patience): Patience,
-    Seen(token): Seen,
 ) -> Result<Json<List<Movement>>, Problem> {
     caller.require(Scope::History(Some(account)))?;
     let (cursor, limit) = paging.parse(Cursor::END)?;
@@ -172,12 +166,9 @@ pub async fn history(
     params(("address" = Address, Path), Paging, Wait, SeenHeader),
     responses((status = 200, description = "What follows the cursor, which may be nothing", body = List<Movement>)))]
 pub async fn feed(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Asked { gateway, caller, patience, token }: Asked,
     Path(Address(account)): Path<Address>,
     Query(paging): Query<Paging>,
-    Patience(patience): Patience,
-    Seen(token): Seen,
 ) -> Result<Json<List<Movement>>, Problem> {
     caller.require(Scope::History(Some(account)))?;
     let ((cursor, limit), deadline) = (paging.parse(Cursor::START)?, Instant::now() + patience);
@@ -230,12 +221,9 @@ pub(super) fn parse_reference(text: &str) -> Result<protocol::Reference, Problem
     params(("address" = Address, Path), Search, Paging, Wait, SeenHeader),
     responses((status = 200, description = "A page", body = List<Transfer>)))]
 pub async fn by_reference(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Asked { gateway, caller, patience, token }: Asked,
     Path(Address(account)): Path<Address>,
     (Query(search), Query(paging)): (Query<Search>, Query<Paging>),
-    Patience(patience): Patience,
-    Seen(token): Seen,
 ) -> Result<Json<List<Transfer>>, Problem> {
     caller.require(Scope::History(Some(account)))?;
     let reference = parse_reference(&search.reference)?;

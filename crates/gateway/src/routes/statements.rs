@@ -3,15 +3,13 @@
 use super::asking::{Queue, archive_of, ask_archive, patiently};
 use super::history::check_end;
 use crate::Gateway;
-use crate::access::Caller;
-use crate::extract::{Path, Patience, Query, Seen, SeenHeader, Wait};
+use crate::extract::{Asked, Path, Query, SeenHeader, Wait};
 use crate::grant::Scope;
 use crate::json::Address;
 use crate::problem::{Kind, Problem};
 use archive::calendar::{self, Day};
 use archive::{Grouping, Layout, Statement, Totals};
 use axum::body::Body;
-use axum::extract::State;
 use axum::http::{HeaderName, header};
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, stream};
@@ -82,12 +80,9 @@ fn whole_since(gateway: &Gateway, days: &[calendar::Day]) -> Result<Option<[(&'s
         (status = 409, description = "`gap`: this archive never got some of that day's blocks"),
     ))]
 pub async fn statement(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Asked { gateway, caller, patience, mut token }: Asked,
     Path((Address(account), date)): Path<(Address, String)>,
     Query(period): Query<Period>,
-    Patience(patience): Patience,
-    Seen(mut token): Seen,
 ) -> Result<impl IntoResponse, Problem> {
     caller.require(Scope::History(Some(account)))?;
     let (days, layout) = period.parse(&date)?;
@@ -148,12 +143,9 @@ pub struct Prefixes {
         (status = 409, description = "`gap`: this archive never got some of those days' blocks"),
     ))]
 pub async fn totals(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Asked { gateway, caller, patience, mut token }: Asked,
     Path((Address(account), date)): Path<(Address, String)>,
     (Query(period), Query(Prefixes { prefix, delimiter })): (Query<Period>, Query<Prefixes>),
-    Patience(patience): Patience,
-    Seen(mut token): Seen,
 ) -> Result<impl IntoResponse, Problem> {
     caller.require(Scope::History(Some(account)))?;
     let ((days, layout), grouping) = (period.parse(&date)?, Grouping::of(prefix, delimiter));

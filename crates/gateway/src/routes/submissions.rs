@@ -3,19 +3,17 @@
 use super::FARES;
 use crate::Gateway;
 use crate::access::Caller;
-use crate::extract::{Patience, Seen, SeenHeader, Wait, json_in, request_of};
+use crate::extract::{Asked, Patience, Seen, SeenHeader, Wait, json_in};
 use crate::grant::Scope;
 use crate::json::{self, Bytes, Outcome, Settled, SettledOperation};
 use crate::payers::Ending;
 use crate::problem::{Kind, Problem};
 use crate::server::Request;
-use axum::extract::{FromRequestParts, State};
-use axum::http::request::Parts;
+use axum::Extension;
 use axum::response::{IntoResponse, Response};
 use client::{ReadToken, Unknown, fresh};
 use protocol::{AccountAction, Invalid, Transaction, Verifier, Zip215};
 use serde::Deserialize;
-use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use utoipa::ToSchema;
 
@@ -27,15 +25,6 @@ pub(crate) struct Sent {
     signed: Transaction,
     /// RFC 7240. A gate reads only what it can verify.
     prefers_minimal: bool,
-}
-
-impl FromRequestParts<Arc<Gateway>> for Sent {
-    type Rejection = Problem;
-
-    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Problem> {
-        let caller = Caller::from_request_parts(parts, gateway).await?;
-        Self::read(request_of(parts), caller)
-    }
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -60,8 +49,8 @@ pub struct Submission {
         (status = 422, description = "`invalid`: a bad signature, a zero amount, a weak key, or a payee off the curve"),
         (status = 504, description = "`unknown`: it may have been paid. Send the same bytes again; never sign anew"),
     ))]
-pub async fn submit(State(gateway): State<Arc<Gateway>>, mut sent: Sent) -> Result<Response, Problem> {
-    sent.settle(&gateway).await
+pub async fn submit(asked: Asked, request: Extension<Request>) -> Result<Response, Problem> {
+    Sent::read(&request, asked.caller)?.settle(&asked.gateway).await
 }
 
 /// Authorize, debit, close or change control, or learn what became of an operation that was sent before
@@ -78,8 +67,8 @@ pub async fn submit(State(gateway): State<Arc<Gateway>>, mut sent: Sent) -> Resu
         (status = 422, description = "`invalid`: a bad signature, a sum that is zero or overflows, terms that contradict each other, or a weak key"),
         (status = 504, description = "`unknown`: it may have been executed. Send the same bytes again"),
     ))]
-pub async fn submit_operation(State(gateway): State<Arc<Gateway>>, mut sent: Sent) -> Result<Response, Problem> {
-    sent.settle(&gateway).await
+pub async fn submit_operation(asked: Asked, request: Extension<Request>) -> Result<Response, Problem> {
+    Sent::read(&request, asked.caller)?.settle(&asked.gateway).await
 }
 
 /// Top up an account, and wait until it can spend the money
@@ -97,7 +86,8 @@ pub async fn submit_operation(State(gateway): State<Arc<Gateway>>, mut sent: Sen
         (status = 422, description = "`invalid`"),
         (status = 504, description = "`unknown`. With the code `awaiting-credit`, it is paid and has not been seen to land"),
     ))]
-pub async fn top_up(State(gateway): State<Arc<Gateway>>, mut sent: Sent) -> Result<Settled, Problem> {
+pub async fn top_up(asked: Asked, request: Extension<Request>) -> Result<Settled, Problem> {
+    let (gateway, mut sent) = (asked.gateway, Sent::read(&request, asked.caller)?);
     let (Sent { caller, patience, signed, .. }, began) = (&sent, Instant::now());
     if !matches!(signed, Transaction::Operation(it) if matches!(it.operation.action, AccountAction::Pay(_))) {
         return Err(Problem::malformed("bytes", "a top-up is a debit with an idempotency key"));

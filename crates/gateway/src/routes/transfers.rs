@@ -2,19 +2,16 @@
 
 use super::asking::{Queue, ask_archive};
 use crate::Gateway;
-use crate::access::Caller;
-use crate::extract::{Path, Patience, Query, Seen, SeenHeader, Wait};
+use crate::extract::{Asked, Path, Query, SeenHeader, Wait};
 use crate::grant::Scope;
 use crate::json::{Settled, TransferId};
 use crate::problem::{Kind, Problem};
 use archive::{Absence, calendar};
 use axum::Json;
-use axum::extract::{FromRequestParts, State};
-use axum::http::request::Parts;
+use axum::http::HeaderMap;
 use client::Unknown;
 use protocol::{NetworkId, Receipt, Signature, SignedTransfer, Verifier, Zip215};
 use serde::Deserialize;
-use std::sync::Arc;
 use std::time::Instant;
 use utoipa::IntoParams;
 
@@ -63,19 +60,11 @@ impl Hints {
 /// The `Transfer-Signature` header. It is no parameter of the URL, since proxies log those.
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header)]
+#[expect(dead_code)]
 pub(crate) struct Shown {
     /// The payer's signature of this transfer, in hexadecimal. Whoever has the signed transfer may have its receipt.
     #[param(rename = "Transfer-Signature", value_type = Option<String>, nullable = false, pattern = "^[0-9a-fA-F]{128}$")]
     signature: Option<Signature>,
-}
-
-impl<S: Send + Sync> FromRequestParts<S> for Shown {
-    type Rejection = Problem;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
-        let signature = parts.headers.get("transfer-signature").map(|it| it.to_str().unwrap_or_default().parse());
-        Ok(Self { signature: signature.transpose().map_err(|why| Problem::malformed("Transfer-Signature", why))? })
-    }
 }
 
 /// Look up a transfer of any age, and get its receipt
@@ -94,14 +83,13 @@ impl<S: Send + Sync> FromRequestParts<S> for Shown {
         (status = 409, description = "`gap`: it may be in blocks that this archive never got, or in a network that this one continues"),
     ))]
 pub async fn look_up(
-    State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Asked { gateway, caller, patience, token }: Asked,
     Path(TransferId(id)): Path<TransferId>,
     Query(hints): Query<Hints>,
-    Shown { signature }: Shown,
-    Patience(patience): Patience,
-    Seen(token): Seen,
+    headers: HeaderMap,
 ) -> Result<Json<Settled>, Problem> {
+    let signature = headers.get("transfer-signature").map(|it| it.to_str().unwrap_or_default().parse());
+    let signature = signature.transpose().map_err(|why| Problem::malformed("Transfer-Signature", why))?;
     // A gate must learn what became of its own fares, with a token that lists no riders. An id covers a random nonce,
     // so only those who have seen the transfer know it.
     let is_gate = caller.may(Scope::Pay);

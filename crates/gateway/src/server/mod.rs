@@ -203,41 +203,25 @@ impl<S: Service> Door<S> {
             Weighed(TcpStream::from_std(stream)?, self.server.places.take())
         };
         let (server, place, service) = (self.server.clone(), stream.1.clone(), self.service.clone());
-        let opening =
-            Opening { connection: Connection { server, place, stopping: self.stopping.clone() }, thread, file };
-        let Some(config) = self.server.tls.as_ref().map(Tls::config) else {
-            opening.hand_over(Box::new(stream), service);
-            return Ok(());
+        let connection = Connection { server: server.clone(), place: place.clone(), stopping: self.stopping.clone() };
+        let hand_over = move |mut stream: Box<dyn Stream>| {
+            thread.clone().spawn(async move {
+                connection.serve(&mut *stream, &*service).await;
+                drop((stream, file, thread));
+            });
         };
-        tokio::spawn(async move {
-            let Connection { server, place, .. } = &opening.connection;
-            let secured = tokio::select! {
-                biased;
-                () = place.lost() => None,
-                secured = server.handshakes.shake(stream, config) => secured,
-            };
-            if let Some(stream) = secured {
-                opening.hand_over(Box::new(stream), service);
-            }
-        });
+        match server.tls.as_ref().map(Tls::config) {
+            None => hand_over(Box::new(stream)),
+            Some(config) => drop(tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    () = place.lost() => {}
+                    secured = server.handshakes.shake(stream, config) => if let Some(stream) = secured {
+                        hand_over(Box::new(stream));
+                    },
+                }
+            })),
+        }
         Ok(())
-    }
-}
-
-/// A connection on its way to its thread.
-struct Opening {
-    connection: Connection,
-    thread: Arc<Handle>,
-    file: Option<OwnedSemaphorePermit>,
-}
-
-impl Opening {
-    fn hand_over(self, mut stream: Box<dyn Stream>, service: Arc<impl Service>) {
-        let (connection, held) = (self.connection, (self.file, self.thread.clone()));
-        self.thread.spawn(async move {
-            connection.serve(&mut *stream, &*service).await;
-            drop(stream);
-            drop(held);
-        });
     }
 }
