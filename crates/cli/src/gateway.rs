@@ -134,6 +134,7 @@ pub fn run_with(args: Args, terminal: &Terminal, extend: impl FnOnce(Gateway) ->
         // Gateways that share a port share the machine too.
         let by_default = if args.share_port { NonZeroUsize::MIN } else { gateway::default_cores() };
         let cores = args.cores.and_then(|it| NonZeroUsize::new(it.into())).unwrap_or(by_default);
+        ::node::put_code_in_huge_pages();
         let gateway = Gateway::new(connector, access, archive, cores).context("cannot start the gateway's threads")?;
         let gateway = gateway.auditing_with(auditor);
         let gateway = extend(gateway.with_pages(pages))?;

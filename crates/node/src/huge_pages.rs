@@ -11,6 +11,12 @@ const MADV_COLLAPSE: i32 = 25;
 /// The accounts are loaded by now, and keep theirs. From here on, a buffer of a few kilobytes that lands on a new huge
 /// page would have two megabytes cleared while a fare waits: on a virtual machine, for ten milliseconds.
 pub(crate) fn take_the_last() {
+    put_code_in_huge_pages();
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+}
+
+/// A gateway gains by this too.
+pub fn put_code_in_huge_pages() {
     let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
     if let Some(code) = whole_pages_around(take_the_last as *const () as usize, &maps) {
         // All validators of a machine share these pages. The program's build script aligns its code for them.
@@ -18,7 +24,6 @@ pub(crate) fn take_the_last() {
         #[allow(unsafe_code)]
         let _ = unsafe { libc::madvise(code.start as *mut _, code.len(), MADV_COLLAPSE) };
     }
-    let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
 /// The huge pages that fit in the mapping that has `address`.

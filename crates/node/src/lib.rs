@@ -57,6 +57,7 @@ pub use error::Error;
 pub use folder::{
     CONFIG_FILE, DATA_FOLDER, KEY_FILE, RETIRED_FILE, create, is_running, read_genesis, read_json, require_network,
 };
+pub use huge_pages::put_code_in_huge_pages;
 pub use loader::Loader;
 pub use monitor::{flush_log, log_to_stderr};
 pub use process::{Options, run, run_with};
