@@ -3,6 +3,8 @@
 **The problem.** A gateway had two HTTP servers on its public port: [a loop of our own](paying-side.md) for plain requests, and hyper for the rest. An idle TLS connection took 21 to 25 KB, against an aim of 12.
 The aim for a fare's CPU was a half. **Memory is met, at 10.5 KB. CPU is not: this work left it where it was.**
 
+Hyper has since made way for [a loop of our own](cheap-fares-at-the-gateway.md#the-server), which serves every request.
+
 ## Hyper, only while a request is under way
 
 Hyper allocates 16 KB of buffers for a connection, and cannot give them back. But it can hand the socket back, with what it has not parsed. So an idle connection is a small task that waits for bytes, and each request gets a new hyper.

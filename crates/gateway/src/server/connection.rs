@@ -1,6 +1,7 @@
 //! One connection, once it is open: its requests in turn, its idle timeout, and its end when the server stops.
 //!
-//! A gate is idle nearly always, so a connection holds no buffer between requests. `journal/decisions/one-http-server.md` has the costs.
+//! A gate is idle nearly always, so a connection holds no buffer between requests. `journal/decisions/cheap-fares-at-the-gateway.md`
+//! has the costs.
 
 use super::Server;
 use super::http1::{self, BadBody, BadHead, Framing, MAX_FIELDS, MAX_HEAD_BYTES, Request};
