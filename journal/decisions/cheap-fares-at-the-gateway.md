@@ -19,8 +19,8 @@ RESULT
 
 **So the rise was hyper, and after that the wake-ups.** We did not find why those doubled. No ballots come in this set-up: a leader whose blocks are further apart than a round trip sends them to two clients at most.
 
-A fare is one read of 439 bytes, and one write of 2,040, of which 1,690 are the receipt in base64. It is at most one write to its leader, and a fifth of a read. The probe's counts of the validators' packets were taken while
-gates closed, and are of no use. Allocations and timers were not counted.
+A fare is one read of 439 bytes, and one write of 2,040, of which 1,690 are the receipt in base64. It is at most one write to its leader, and a fifth of a read. The first two are by `ss`,
+whose counts for the validators' links came too late to be of use. Allocations and timers were not counted.
 
 ## How changes were compared
 

@@ -1,4 +1,4 @@
-"""Plays packed rush hour once, and says what a fare costs its gateways once they are warm. It needs perf and ss.
+"""Plays packed rush hour once, and says what a fare costs its gateways once they are warm. It needs perf.
 
     python3 journal/trials/gateway_profile.py target/measure [FIRST_SYMBOL]
 
@@ -50,16 +50,6 @@ def counts(pids: list[str]) -> Counter[str]:
     return found
 
 
-def packets(pids: list[str]) -> Counter[str]:
-    found: Counter[str] = Counter()
-    for line in say("ss -tipnHO").splitlines():
-        if (owner := re.search(r"pid=(\d+)", line)) and owner[1] in pids:
-            side = "gates" if re.search(r":80[01]\d$", line.split()[3]) else "validators"
-            for name, count in re.findall(r" (data_segs_in|data_segs_out|bytes_sent|bytes_received):(\d+)", line):
-                found[f"{side} {name}"] += int(count)
-    return found
-
-
 def play(programs: Path, folder: str, first_symbol: int | None) -> None:
     command = [str(programs / "ridgeline-lab"), *RUN.split(), f"--out={folder}/run"]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as lab:
@@ -71,9 +61,6 @@ def play(programs: Path, folder: str, first_symbol: int | None) -> None:
                 say(f"perf record -q -F 499 -o {folder}/perf -p {','.join(pids)} sleep {SPAN_S}")
                 spent, fares = counts(pids) - before, FARES_PER_S * (time.monotonic() - began)
                 print("warm, a fare:", ", ".join(f"{name} {it / fares:.2f}" for name, it in spent.items()))
-                sent = packets(pids)
-                fares = sent["gates data_segs_in"]
-                print(", ".join(f"{name} {it / fares:.2f}" for name, it in sorted(sent.items())))
     report = json.loads(Path(f"{folder}/run/report.json").read_text())
     steal = max(it["steal"] for it in report["busy_cores"])
     waits = [report["wait_ms"][it] for it in ("p50", "p99", "max")]

@@ -63,21 +63,11 @@ pub struct AttestedPayment {
 /// The `Signed-Bytes` header. Validators keep no payer with what they have forgotten, so only these show who paid.
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header)]
+#[expect(dead_code)]
 struct SignedBytes {
     /// The `bytes` that were submitted: the signed transfer or operation, in base64.
     #[param(rename = "Signed-Bytes", value_type = String, pattern = "^[A-Za-z0-9+/]*={0,2}$")]
     bytes: Bytes,
-}
-
-impl SignedBytes {
-    fn of(headers: &HeaderMap) -> Option<Self> {
-        Some(Self { bytes: Bytes(headers.get("signed-bytes")?.to_str().ok()?.into()) })
-    }
-
-    fn matching(&self, claim: AbsenceClaim) -> Option<Transaction> {
-        let kinds = [self.bytes.decode().map(Transaction::Transfer), self.bytes.decode().map(Transaction::Operation)];
-        kinds.into_iter().flatten().find(|it| AbsenceClaim::of(it) == claim)
-    }
 }
 
 /// Prove that an account's transfer or debit was paid, though its shard has forgotten the receipt
@@ -101,7 +91,9 @@ pub async fn attested_payment(
     caller.require(Scope::Pay)?;
     let expiry = calendar::parse(&expiry).map_err(|why| Problem::malformed("expiry", why))?;
     let claim = AbsenceClaim { network: gateway.genesis.network, account, id, expiry };
-    let signed = SignedBytes::of(&headers).and_then(|it| it.matching(claim));
+    let bytes = Bytes(headers.get("signed-bytes").and_then(|it| it.to_str().ok()).unwrap_or_default().into());
+    let kinds = [bytes.decode().map(Transaction::Transfer), bytes.decode().map(Transaction::Operation)];
+    let signed = kinds.into_iter().flatten().find(|it| AbsenceClaim::of(it) == claim);
     let signed = signed.ok_or_else(|| Problem::malformed("Signed-Bytes", UNMATCHED))?;
     Ok(Json(AttestedPayment { bytes: Bytes::of(&*gateway.reader.attested_payment(&signed, patience).await?) }))
 }
