@@ -1,7 +1,7 @@
 # What a fare costs a gateway of packed rush hour
 
 **The problem.** Each of twelve gateways takes 5,000 fares a second for 48 shards. A fare cost 87 µs in `054f3004`, then [108](../measurements/the-whole-path-together.md), and the aim was 43.
-RESULT
+**It is now 86, so the aim is missed by a factor of two.** That is a fifth less than it was, and 0.85 to 0.9 of what the old build costs in turn with it.
 
 ## Where it went
 
@@ -56,12 +56,25 @@ Now its seven signatures join the cards' batch, with the keys' square roots reme
 
 The session's task was woken by a turn's first packet, and so ran before most of that turn's requests had been read, and again after them. It now lets the others run first.
 
+## All together
+
+The probe again, three runs each in turn, on such an EPYC. "Now" has other changes too, to the validators and the lab's gates, so the waits are not this work's alone. No fare was given up, and the checker passed.
+
+| | Steal, in the worst second | µs a fare, whole run | Once warm | p50 / p99, ms |
+|---|---|---|---|---|
+| old | 2.3; 0.1; 1.5 | 101; 95; 100 | 86; 89; 89 | 1,674 / 2,834; 1,100 / 1,520; 1,517 / 2,526 |
+| before, on another host | 1.3; 0.4; 2.5 | 109; 108; 109 | 104; 105; 102 | 1,223 / 1,617; 912 / 1,216; 1,123 / 1,892 |
+| now | 1.6; 0.3; 0.2 | 87; 85; 86 | 89; 86; 87 | 310 / 819; 172 / 516; 181 / 519 |
+
+Once warm it costs what the old build does, but that one is over a second behind, and a queue makes batches larger. The new figure for the whole run leaves out more of the start, since the lab now warms the gateways up.
+A gateway's thread still waits for a processor longer than it runs, and is switched in 0.32 times a fare. So the machine is full, and its turns are the kernel's and not ours.
+
 ## What binds
 
-In the last profile, signatures have 27% and the two writes 17%, with their delivery on loopback. No function of ours has 1%, and most samples are on a first touch of memory, which is cold again when the receipt comes.
-The roofline of 16 µs supposes batches of 50, IFMA, warm caches, and no certificate. **Without IFMA, the kernel and the signatures alone are over 43 µs.** These could remove them, and none was built:
+There the kernel now has 30 µs, with the delivery of both writes on loopback, and signatures have 25. In the other 31, no function of ours has over 1%. We take them to be first touches of memory, which is cold again when the receipt comes.
+The roofline of 16 µs supposes batches of 50, IFMA, warm caches, and no certificate. **Without IFMA, the kernel and the signatures alone take 55 µs.** These could remove them, and none was built:
 
-| | Saves, of about 80 µs | Why not |
+| | Saves, by estimate, of 86 µs | Why not |
 |---|---|---|
 | pass a certificate on unchecked, to a gate that asks for that | about 9 | a lying leader could make the gateway answer 200, and write a false read token |
 | leave the cards to the validators | about 14 | [it shows a thief whether a rider has money](paying-side.md#an-independent-review) |
@@ -75,5 +88,14 @@ By a profile with ECDSA on that Xeon, a gate cost 480 µs: 190 in the signing th
 A credential is now checked by our own verifier, with a table of its issuer's key. The storm's CPU fell from 8.4 and 7.7 s to 6.7 and 6.4, and its length from 5.2 and 4.2 s to 4.5 and 3.4, with the other changes above.
 Riders' JWTs now have a thread of their own, as credentials do, so that only one thread can be made to keep tables for strangers' keys.
 
-**RSA cannot reach 10 s on two cores without IFMA.** With that switched off, the signature alone took 1.0 ms, which is 8.1 s of two cores, and the key exchange 1 s more. All else would have to take 110 µs a gate, and took 590, of which 100 were
+On the EPYC, with no steal to speak of:
+
+| Three runs | All back after, s | Connected gates' p99, ms | CPU, s |
+|---|---|---|---|
+| ECDSA | 3.8; 3.0; 2.6 | 31; 42; 33 | 5.9; 6.2; 5.9 |
+| RSA | 11.9; 11.7; 11.5 | 15; 15; 17 | 23.4; 23.3; 23.1 |
+
+So ECDSA meets its 4 s, and RSA misses its 10.
+
+**We see no way to 10 s on two cores without IFMA.** On the Xeon with that switched off, and before the change to credentials, the signature alone took 1.0 ms, which is 8.1 s of two cores, and the key exchange 1 s more. All else would have to take 110 µs a gate, and took 590, of which we guess that 100 were
 for gates that gave up after 3 s and dialled again. The kernel's backlog overflowed three times in all of these runs, so it is not what makes a slow one.
