@@ -45,7 +45,8 @@ def counts(pids: list[str]) -> Counter[str]:
     found: Counter[str] = Counter()
     for pid in pids:
         for task in Path(f"/proc/{pid}/task").iterdir():
-            found.update(dict(zip(("ns", "queued ns", "turns"), map(int, (task / "schedstat").read_text().split()))))
+            figures = map(int, (task / "schedstat").read_text().split())
+            found.update(dict(zip(("ns", "queued ns", "turns"), figures, strict=True)))
         found["page faults"] += int(Path(f"/proc/{pid}/stat").read_text().split()[9])
     return found
 
