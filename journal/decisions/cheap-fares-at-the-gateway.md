@@ -49,6 +49,9 @@ since two things are simpler than in hyper. A body is read whole before its rout
 
 A caller that is refused for its head now hears so only once its body has come, or after 10 s. In return it keeps its connection. An idle TLS connection takes 10.2 KB, against 9.8, with 15,000 on one gateway.
 
+Someone who had not written it used it for 30 minutes, with 152 raw requests against both builds, nginx and haproxy, and four runs with kills and pauses, in which the merchant got exactly the 393,150 fares that were answered as paid.
+A malformed `HEAD` got a body, which is mended. `Expect: 100-continue` now gets its 100 before the token is judged, which stays. Device credentials, a browser and more than 2,500 connections were not tried.
+
 ## One batch for a turn
 
 Without IFMA a batch costs about 70 µs, and each signature in it 9. A turn had five cards, so most of their cost was the batch's. A certificate went by its keys' tables, at 80 µs or more, since 343 tables of 60 KB are never in the cache.
