@@ -195,6 +195,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A new TypeScript client's batch flooded itself (turnstiles-15)](clients/turnstiles-15-a-new-clients-batch.md)
 - [Two fares at once did not wait for their top-up (receipts-3)](clients/receipts-3-two-fares-at-once.md)
 - [At a low `shard_rate`, fares are given up as `busy` in and after a stall (vaults-1)](clients/vaults-1-fares-given-up-in-a-stall.md)
+- [The command of 054f3004 pays again what only the new archive knows (keys-2)](clients/keys-2-an-older-command-with-a-stale-archive.md)
 
 ## Clocks
 
@@ -207,6 +208,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [Leaps of the clocks gave governance's liars the longest timeout (clocks-x7)](clocks/clocks-x7-leaps-lengthened-the-timeout.md)
 - [Wrong clocks in governance can keep a dead seat empty (clocks-x8)](clocks/clocks-x8-answers-that-seem-early.md)
 - [Idempotency keys lapse early, if three clocks are days ahead (clocks-x9)](clocks/clocks-x9-keys-lapse-early.md)
+- [A hold gave back limit that it had not taken from this count (clocks-x10)](clocks/clocks-x10-a-hold-from-another-count.md)
 - [Each jump of the clocks frees another period's limit (K30)](clocks/K30-a-jump-frees-a-limit.md)
 - [A dead validator was said to be back (vaults-3)](clocks/vaults-3-a-dead-validator-was-said-to-be-back.md)
 

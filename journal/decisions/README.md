@@ -151,3 +151,10 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [running-once.md](running-once.md) | how the ledger refuses a repeated order, refund or payout, with bounded state |
 | [checking-cards.md](checking-cards.md) | operations in the lab, the checker and the simulator; their independent review; their cost under load |
 | [format-5.md](format-5.md) | changing the rules of a network that holds money; sealed balances and marks |
+| [hedges-at-the-gate.md](hedges-at-the-gate.md) | why a gate's hedges back off |
+| [cheap-fares-at-the-gateway.md](cheap-fares-at-the-gateway.md) | what a fare costs a gateway, its own HTTP server, and the floor of a storm |
+| [pacing-by-the-run-queue.md](pacing-by-the-run-queue.md) | the floor in four sites, the pacer's signal, starved leaders, and floods |
+| [deleting-history.md](deleting-history.md) | how long history is kept, and rebuilding without the genesis |
+| [views-for-analysts.md](views-for-analysts.md) | one DuckDB query for all days |
+| [a-gate-in-c.md](a-gate-in-c.md) | a header over the Rust gate, and what a tap costs in C, Go and Java |
+| [a-days-scheme.md](a-days-scheme.md) | the example scheme, its GTFS reader, and its trial |

@@ -34,3 +34,6 @@ Runs, in full and with their failures. Today's figures are in [the benchmarks](.
 | [control-under-faults.md](control-under-faults.md) | an independent try at spending from a frozen account |
 | [the-whole-path-together.md](the-whole-path-together.md) | packed and deployed with all of that, and what binds them |
 | [what-checks-each-promise.md](what-checks-each-promise.md) | which test or run stands behind each guarantee |
+| [tests-after-sql.md](tests-after-sql.md) | a second reading of the tests that went with the SQL back ends |
+| [the-labs-gates.md](the-labs-gates.md) | more gates in the lab, and what they cost |
+| [whole-path-on-many-machines.md](whole-path-on-many-machines.md) | 210,000 gates, 28 gateways, 21 servers and two archives, and what they showed |
