@@ -91,8 +91,9 @@ export function nodeAccepts(key: Hex, digest: Hex, signature: Hex): boolean {
 /** WebCrypto has the same threads, but takes a rider a millisecond more to reach them. */
 export function nodesPoolAccepts(key: Hex, digest: Hex, signature: Hex): Promise<boolean> {
   return new Promise<boolean>((done) => {
+    if (!native) return done(false);
     const known = nativeKey(key) as KeyObject;
-    native?.verify(null, hexToBytes(digest), known, hexToBytes(signature), (error, isGood) => done(!error && isGood));
+    native.verify(null, hexToBytes(digest), known, hexToBytes(signature), (error, isGood) => done(!error && isGood));
   }).catch(() => false);
 }
 
