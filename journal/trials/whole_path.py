@@ -33,6 +33,8 @@ PARTS: dict[str, dict[str, Any]] = {
     | {"gateways": 4, "gates": 2000, "https": True, "spare-after-ms": 150, "archives": 2},
     "quarter": {"shards": 4, "wallets": 400_000, "rate": 5000, "gates": 500},
     "lost": {"FAULTS": FAULTS},
+    "cut": {"FAULTS": "".join(row for row in FAULTS.splitlines(keepends=True) if "gateways" not in row)},
+    "small": {"wallets": 480_000},
     "short": {"seconds": 12},
     "noise": {"noise": 2, "patience-ms": 8000},
     "cores2": {"CORES": 2},
