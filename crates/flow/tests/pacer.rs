@@ -141,3 +141,13 @@ fn rounds_that_are_slow_only_for_some_followers_shrink_the_window_only_after_a_s
     });
     assert!(windows[0] == 1_024 && windows[1] <= 256, "{windows:?}");
 }
+
+#[test]
+fn a_busy_disk_counts_twice_on_a_full_machine() {
+    let intervals = [500, 800].map(|queued_us| {
+        let mut leader = Leader::after(20, 10, [10; 6], 10);
+        (0..100).for_each(|_| leader.pacer.queued(Duration::from_micros(queued_us)));
+        leader.decisions().0
+    });
+    assert_eq!(intervals, [25, 51]);
+}

@@ -184,7 +184,9 @@ impl Pacer {
     fn for_machines(&self) -> Duration {
         // If our own ballots meet no queue, most of the excess is the network's jitter, which fewer blocks would not lessen.
         let for_disks = self.excess().min(self.own.get() * 2 + UNNOTICED * 3 / 4) * self.spacing.factor;
-        for_disks.max(self.for_processors.get())
+        // On a full machine, each of a sync's sleeps ends in the queue for a processor too.
+        let for_processors = self.for_processors.get();
+        for_processors.max(for_disks * if for_processors >= PRESSED.1 { 2 } else { 1 })
     }
 
     pub fn interval(&self) -> Duration {
