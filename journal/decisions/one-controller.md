@@ -119,7 +119,7 @@ Of the 60, the pacer has 9 (it had 16), the queue 4 (6), and the client's `Servi
 
 - **L1 Stable leader.** One leader a view, with up to `WINDOW` blocks above its lock, and thrice that above the final block. No block is proposed or voted for
   on top of 6 MiB that is not final. Whoever ended an epoch leads view 0 of the next, and views rotate from there. Whoever had given it up suspects it at once, and votes for no further end of its.
-  1. *Pacing.* Blocks come every second, and 4 to 60 ms apart under load: [40 times as far](pacing-by-the-run-queue.md) as the leader's turns wait for a processor, or six times as far as a typical follower's vote is later than its quickest.
+  1. *Pacing.* Blocks come every second, and 4 to 60 ms apart under load: [40 times as far](pacing-by-the-run-queue.md) as the leader's turns wait for a processor, or six times as far as a typical follower's vote is later than its quickest, and twice that on a full machine.
      Only a leader whose own ballots queue goes beyond 18 ms for the votes. From 30 ms, the **pressure is high**, and a block waits for overdue votes.
      From 128 to 8,192 entries may await their votes: what the shard serves in two unloaded rounds, and 23 ms or two stalls. Before a cut of a third stands, the leader times two
      light blocks. If those are slow too, the delay is not its load's, and the window grows instead. All this is timed by the leader, and rests on nobody's word.

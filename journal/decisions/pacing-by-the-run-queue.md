@@ -41,6 +41,24 @@ These are 2 s each, **once**, with [switches](../trials/run-queue-switches.patch
 
 **The best interval is flat, and far from 100 ms of p99.** On the EPYC with a disk, 48 shards and their gateways were beyond the machine at any spacing: even at 60 ms the median rose by the second.
 
+## Whole runs
+
+`4e7fb717` and `2ab70925` in turn, three times, on 32 EPYC cores without IFMA, `--profile measure`, by [the probe](../trials/whole_path.py). Steal was under 0.3, and every run passed the checker.
+
+| p99; longest | Before | After |
+|---|---|---|
+| `deployed+cut+small+cores4` | 96, 89, 88; 269, 270, 220 | 89, 90, 91; 241, 247, 234 |
+| its seconds while healthy; with the site away; that of the return | 78 to 95; 80 to 99; 93 to 108 | mostly 64 to 79; 83 to 102; 94 to 97 |
+| its blocks, ms apart; validators' µs a fare | 17 to 20; 677 to 713 | 14; 739 to 743 |
+| `packed+short+small+memory` | 911, 564, 934; 50 to 438 fares unanswered | 287, 360, 283; 769, 995, 623 |
+| its changes of view | 47, 62, 49 | 24, 20, 12 |
+| `packed+short+small` | 316, 259, 325; 605, 410, 577 | **547, 416, 418;** 917, 896, 660 |
+
+**No target is met.** Deployed, the interval is now right for a healthy shard, but with five seats every sync's tail is a fare's: a round's p99 is 63 to 66 where 44 would do. The closer blocks cost 6% more CPU, so slack is still spent.
+A cold start's first second still has a p99 of 440 to 600. The changes of view in memory were not traced.
+
+**Packed on a disk became worse,** with blocks 46 to 48 ms apart for 51 to 59. So on a full machine the votes' excess counts twice again, which makes no interval there shorter than it was. That was not measured on real processes.
+
 ## The other changes, each by itself
 
 On the virtual clock, with two shards in the four sites and blocks 18 ms apart, one seed.
