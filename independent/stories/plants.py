@@ -152,7 +152,7 @@ def plants_of_a_scheme(rows: list[dict]) -> Plants:
     ride = first(lambda it: it["what"] == "tap" and it["said"] == "open" and not it["is_killed"])
     unridden = [it for it in rows if it["what"] != "tap" or (it["card"], it["price"]) != (ride["card"], ride["price"])]
     yield "a fare with no ride is kept", "P133 a fare had", unridden
-    yield "a gate opens for nothing", "P133 a ride had", [*rows, ride | {"card": 99}]
+    yield "a gate opens for nothing", "P133 a ride had", [*rows, ride | {"card": 0}]
     refunds = [signed[it[4]] for it in feeds[SHOP]["items"] if it[1] == "debit"]
     unused, by_hand = (
         first_of(refunds, lambda it: it["key"] == UNUSED),

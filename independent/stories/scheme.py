@@ -86,6 +86,8 @@ def of_gates(of: Kinds, sent: dict, settled: dict, feeds: dict) -> Cases:
             rides[last[row["gate"]]] += 1
         if row["is_killed"]:
             gifts[last.pop(row["gate"], None)] += 1
+        elif row["said"] != "open":
+            last.pop(row["gate"], None)
     kept = collections.Counter((fare["payer"], fare["amount"]) for id, fare in fares.items() if left[id])
     for card in {*rides, *kept}:
         if kept[card] > rides[card]:
