@@ -1,5 +1,6 @@
 //! An archive's metrics, health and readiness. Those of its index are read as any reader does, so they tell what is really written.
 
+use crate::progress::ShardState;
 use crate::{Archive, Freshness, Progress, Settings, Share, calendar, lock, within};
 use monitor::{Sheet, Subject};
 use protocol::{Genesis, Height, ShardId, Time};
@@ -52,9 +53,14 @@ impl Watch {
         }
     }
 
-    /// Of the shards that it should be following.
+    /// Of the shards that it should be following. Each has its last block's own time, which answers stop trusting once it is
+    /// old. Only a block that is dated ahead goes by the steady clock (M3), since it would hide any lag.
     fn progress(&self) -> Result<Vec<Progress>, String> {
-        let mut shards = within(PATIENCE, || self.archive.progress()).map_err(|why| why.to_string())?;
+        let ask = || self.archive.ask(|view, coverage| Ok((coverage.written.clone(), ShardState::load_all(view)?)));
+        let (mut shards, stored) = within(PATIENCE, ask).map_err(|why| why.to_string())?;
+        for last in stored.iter().map(|it| &it.progress).filter(|it| it.time <= calendar::now()) {
+            shards.iter_mut().filter(|it| it.shard == last.shard).for_each(|it| it.time = last.time);
+        }
         shards.retain(|progress| self.share.has(progress.shard) && !progress.retired);
         Ok(shards)
     }

@@ -3,7 +3,8 @@
 use crate::world::*;
 use client::ReadToken;
 use protocol::{Entry, ShardId, Time, Transfer, fixtures};
-use ridgeline_archive::{Absence, Cursor, Error, calendar};
+use ridgeline_archive::{Absence, Cursor, Error, Watch, calendar};
+use std::io::{Read, Write};
 use std::time::Duration;
 
 const YEAR: Duration = Duration::from_secs(365 * 86_400);
@@ -262,4 +263,32 @@ fn an_old_owner_whose_steady_clock_is_in_the_future_keeps_no_movement_out_of_its
     world.pass(DAY);
     books.catch_up(&world, SHARDS);
     assert_eq!(books.money(rider, FIRST_DAY).unwrap(), ["opening,,,1000", "debit,2,,998", "closing,2,0,998"]);
+}
+
+/// The first blocks come an hour after the genesis, which leaves the steady clocks far behind.
+#[test]
+fn the_gauge_of_lag_is_the_age_of_the_last_block_unless_that_is_dated_ahead() {
+    let began = calendar::now();
+    let made_at = began - HOUR / 2;
+    for (dated, is_believed) in [(made_at, true), (began + YEAR, false)] {
+        let mut world = World::founded_at(made_at - HOUR);
+        let mut books = Books::new(&world);
+        world.at(dated, |world| world.block(SHARDS[0], []));
+        books.catch_up(&world, SHARDS);
+        let steady_time = world.chain(SHARDS[0]).tip().steady_time();
+        assert!(steady_time < made_at - HOUR / 2 || !is_believed);
+        assert_eq!(books.archive.progress().unwrap()[0].time, steady_time, "answers go by the steady clock");
+
+        let watch = Watch::new(world.genesis.clone(), &crate::salvage::settings(&books, None));
+        let monitor = monitor::Monitor::start("127.0.0.1:0", watch).unwrap();
+        let mut stream = std::net::TcpStream::connect(monitor.url().split('/').nth(2).unwrap()).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        let mut sheet = String::new();
+        stream.read_to_string(&mut sheet).unwrap();
+        let lag = sheet.lines().find_map(|it| it.strip_prefix("ridgeline_archive_lag_seconds{shard=\"0\"} "));
+        let lag: f64 = lag.expect(&sheet).parse().unwrap();
+        let since = if is_believed { world.chain(SHARDS[0]).tip().time() } else { steady_time };
+        let [least, most] = [began, calendar::now()].map(|now| now.since(since).as_secs_f64());
+        assert!((least..=most).contains(&lag), "{lag} s, and not {least} to {most}");
+    }
 }

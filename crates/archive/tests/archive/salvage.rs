@@ -1092,7 +1092,7 @@ fn connector(world: &World, (directory, copy): (Directory, Option<Directory>), f
     Connector { genesis, access_key, checkpoint_file: Some(path), contacts: Vec::new() }
 }
 
-fn settings(books: &Books, key: Option<SecretKey>) -> Settings {
+pub fn settings(books: &Books, key: Option<SecretKey>) -> Settings {
     books.harm().hand_to_an_archive();
     Settings {
         listening: None,
