@@ -195,7 +195,7 @@ fn a_validator_that_missed_its_replacement_and_its_shards_retirement_erases_its_
     eventually("it has erased its key", || !rig.network.can_run(seat(3)));
 }
 
-/// It follows docs/runbooks.md, "An archive has lost its database".
+/// It follows docs/runbooks.md, "An archive has lost its record".
 #[test]
 fn an_archive_that_loses_its_database_is_restored_from_the_other() {
     let rig = start(1, 0, 2, short_log);
