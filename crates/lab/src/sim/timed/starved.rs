@@ -2,6 +2,7 @@
 
 use super::Figures;
 use super::tests::figures;
+use protocol::fixtures::expected_failure;
 
 /// From 3 s to 9 s, these seats stop for 10 ms to `longest` at a time, and run for 10 to 60 in between.
 fn starve(seats: &[u8], longest: u32, options: &str) -> Figures {
@@ -35,4 +36,13 @@ fn a_starved_leader_hands_over_within_a_second_and_so_does_a_starved_successor()
 fn the_lead_does_not_go_round_when_all_are_starved() {
     let figures = starve(&[0, 1, 2, 3, 4, 5, 6], 60, "--set leader_timeout_ms=60");
     assert!(figures.view_changes <= 1 && worst_p99_from(3, &figures) <= 400.0, "{figures}");
+}
+
+#[test]
+fn a_starved_leader_that_is_kept_turns_no_fare_away() {
+    // `figures` finds no violation, and some fares that are unknown.
+    expected_failure("stops-x41", "left: ([], ", || {
+        let figures = starve(&[0, 1, 3], 150, "--set leader_timeout_ms=400");
+        assert!(worst_p99_from(3, &figures) <= 700.0, "{figures}");
+    });
 }
