@@ -2,6 +2,7 @@
 
 import csv
 import json
+import os
 import subprocess
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -45,8 +46,8 @@ def originals(trace: Path) -> dict[int, int]:
     return found
 
 
-def call(*command: object) -> str:
-    done = subprocess.run(list(map(str, command)), capture_output=True, text=True)
+def call(*command: object, environment: dict[str, str] | None = None) -> str:
+    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, env=environment)
     if done.returncode == 0:
         return done.stdout
     lines = (done.stderr + done.stdout).splitlines()
@@ -81,7 +82,9 @@ def play(lab: Path, setup: str, case: Case, seed: int, folder: Path, more: list[
         report = call(lab, "virtual", "--json", "--requests", requests, *options)
     else:
         requests = folder / "run/requests.csv"
-        call(lab, "run", "--out", folder / "run", *options)
+        # A deployed gateway has the cores that it ships with. The lab's default is one.
+        cores = {"RIDGELINE_GATEWAY_CORES": "4"} if setup == "deployed" else {}
+        call(lab, "run", "--out", folder / "run", *options, environment={**cores, **os.environ})
         report = (folder / "run/report.json").read_text()
     has_resends = any(phase.resend_ms for phase in case.phases)
     return Run(case, json.loads(report), requests, hot_rows, originals(folder / "trace.csv") if has_resends else {})

@@ -60,7 +60,7 @@ Runs 4 and 5 differ in their processors too, so they do not show what the mends 
 ## What binds
 
 - **With a site away, every seat that is left is needed.** In run 5, the shards that gave most up had a seat on a host that got two of its eight cores, tunnel and all. They made 3 to 7 blocks a second. No rule of pacing mends that.
-  Governance replaced no seat meanwhile: one that is slow is not dead. A third site's worth of spare seats, or replacing slow seats, would be a change of design.
+  These networks had no standbys, so nothing could take a slow seat's place.
 - **Gates give up a second after `busy`.** A starved spell lasts longer than that, so it costs fares where it might have cost waits.
 - **A gate whose gateway hangs loses 150 ms,** and then finds a shard that is changing its leader. The lost site's gates had medians of 240 to 470 ms for two or three seconds.
 - **A site's return brings changes of view:** 136 to 270 views were entered, by seven validators each, within 11 s of it. The commonest reasons were a forwarded entry that stayed out, and no final block. That was not traced.

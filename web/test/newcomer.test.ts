@@ -85,6 +85,8 @@ describe("the demo from nothing", NEEDS_CHROMIUM, () => {
     const { url } = await gateway.event<{ url: string }>("listening");
     await page.goto(`${url}/#look-up`);
     await lookUp(address);
+    for (const where of ["Account", "History"]) await panel(where).getByText("This gateway needs a token").waitFor();
+    assert.equal(await page.getByRole("button", { name: "Use this token" }).count(), 1);
     await useToken("Account", token);
     await panel("Account").getByText("Verified in this browser").waitFor();
     await panel("History").getByText("on the archive's word").waitFor();
