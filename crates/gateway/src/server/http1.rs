@@ -113,9 +113,9 @@ impl Request {
         .map_err(|()| malformed("send one Content-Length, or under HTTP/1.1 `Transfer-Encoding: chunked` alone"))
     }
 
-    /// For a router. It has no body, and this as an extension.
+    /// For a router. It has this as an extension, which says why a body that could not be read is empty.
     pub fn to_http(&self) -> axum::extract::Request {
-        let mut request = axum::extract::Request::default();
+        let mut request = axum::extract::Request::new(self.body.clone().unwrap_or_default().into());
         (*request.method_mut(), *request.uri_mut()) = (self.method.clone(), self.uri.clone());
         request.headers_mut().extend(self.fields.iter().cloned().filter_map(|[name, value]| {
             HeaderName::from_bytes(&self.head[name])
