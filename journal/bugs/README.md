@@ -127,6 +127,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [Deleting a retired validator's folder stopped both archives from signing (cellars-2)](archive/cellars-2-a-deleted-folder.md)
 - [A restart of PostgreSQL made an archive forget that it lies apart (cellars-4)](archive/cellars-4-a-restart-of-postgresql.md)
 - [An archive that ran before it was listed signed without lying apart (cellars-5)](archive/cellars-5-an-unlisted-archive.md)
+- [The index's lag jumped by half a minute (lag-1)](archive/lag-1-the-gauge-showed-the-steady-clock.md)
 
 ## Clients
 
@@ -642,6 +643,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [An idle leader outwaits its followers](stops/an-idle-leader-outwaits-its-followers.md)
 - [One slow sync lengthens the wait for a paused leader (K59)](stops/K59-a-slow-sync-lengthens-the-timeout.md)
 - [Copies of credits choke a slow link between two shards (vaults-2)](stops/vaults-2-copies-of-credits-choke-a-slow-link.md)
+- [A starved leader that is kept turns fares away (stops-x41)](stops/stops-x41-a-starved-leader-that-is-kept.md)
 
 ## Tables
 
