@@ -2,6 +2,31 @@
 
 What [the check](../../independent/README.md) found apart from [its last whole results](../../independent/results.md), and every change to it. The newest come first.
 
+## A whole scheme
+
+A tester who wrote none of the code, and read only the example gates, added P139 to P147 and judged what the last check could not: gates, the refund service, top-ups and events under faults, and keys through a rescue and a recovery.
+[The results](../../independent/results.md) are of `07e5b833`. **No run found a fault of the product.** Later commits, among them changes to pacing, were not checked. The Rust gate was a `dev` build from shortly before, with the same `client::gate`.
+
+| Earlier runs, on `b8782d58` | Seed | Verdict |
+|---|---|---|
+| All 91 stories of that time | 18101 | 87 passed, and 2 failed as expected. `unused-fares` could not be staged, and `storm-with-liars` was void |
+| `storm-over-a-scheme`, as it grew | 18002, 18003, 18006 | passed |
+| `liars-over-a-scheme`, `unused-fares` | 18005 | passed |
+| `keys-through-disasters`, `jobs-after-a-recovery` | 18007 | passed |
+
+The first trial of the new storm was on `e2cee67a`, and failed P104 and P105. The replay already followed two later changes of rules 8, which is the likely cause; it was not traced.
+
+**What changed in the check.** Nobody else has read these changes yet.
+
+- **`unused-fares`** paused the gateway, and expected it to pay afterwards the fares of a gate that had given up. A gateway drops a request whose caller has hung up before it is read, as that of `e2cee67a` does too, and nothing promises otherwise.
+  The gate now gets to the gateway through a link that holds the answers back. Every amount and case is as before. The new storms pause gateways under gates.
+- **The plant "a freeze is not kept" was no fault** with seed 18101, since another client froze the same account one block later. It now undoes every freeze. The same record shows all 34 plants.
+- **The plant "a gate opens for nothing" was no fault** with seed 18201: its card had been given rides too, and a kill allowed it one for free. It now takes a card that never rides.
+  The allowance was too wide as well, and now holds only for the tap that was killed or the one before. Both records were judged again, and passed.
+- All storms now require that a declined transfer names a freeze exactly when there is one, and that a feed which is read twice is the same.
+
+**What failed.** The lab's `cut_from` takes no access key, so gateways and archives are cut off only from their callers, or by isolating validators. With 12 cards, riders came back so soon that the service refunded only 4 fares in a storm; they now stay away, and it refunds 22 to 31.
+
 ## Rules 8
 
 **Seed 14101, with liars, which had been cut off, passed** on `461adb01`, in the `measure` profile, beside a campaign of the simulator: 187,963 requests to pay, 108,599 paid, 63,308 readings, 67 faults and 14 jumps of clocks.
