@@ -182,16 +182,20 @@ fn old_history_leaves_s3_under_load_and_kills_and_the_rest_rebuilds_an_index_and
     rig.shell.env.extend(variables.map(|(name, value)| (name, value.into())));
     let today = calendar::show(now() + Duration::from_secs(86_000));
     let deleting = format!("--delete-after 32s --confirm-delete {today:.10}");
-    let line = format!("{ARCHIVE} --store {store} --files old --partition-size 300 --keep 0s {deleting}");
+    let keeping = format!("{ARCHIVE} --store {store} --files old --partition-size 300 --keep 0s");
+    let line = format!("{keeping} {deleting}");
     rig.shell.says(&format!("{ARCHIVE} --delete-after 7s"), 1, "at least 8 seconds");
 
-    let (mut payments, mut archive) = (rig.pay(&rig.fares(100)), Service::start(&rig, &line));
+    let (mut payments, mut archive) = (rig.pay(&rig.fares(100)), Service::start(&rig, &keeping));
     let first = payments[0].receipt().unwrap().settlement.id;
     let kept_since = || {
         let page = reader(&rig, DATABASE).feed(Merchant(0).address(), archive::Cursor::START, 1);
         page.ok().and_then(|it| it.freshness.whole_since)
     };
     let has_segment = |number: u64| server.has(&format!("a/segments/000000/{number:010}.segment"));
+    eventually("the store has a segment", || has_segment(0));
+    drop(archive);
+    archive = Service::start(&rig, &line);
     for round in 1..=3 {
         eventually("more segments have gone", || {
             payments.extend(rig.pay(&rig.further_fares(20)));
