@@ -34,3 +34,5 @@ Found while the suites were brought back to passing. None has a test.
 - `cash-out --close-authorizations` sends a debit that is meant to fail.
 - Nobody but their author has read the gateway's batched checks and its new check of credentials, and its trial used no credential. The fuzzer has not run on its server.
 - The release archive lacks its dependencies' licence notices.
+- **Keeping a leader's waiting slices across an epoch was built, and taken back.** After a power cut an order to seat then overtook the rejoins, and two deaths stopped the shard, as in [muster-x31](../muster/muster-x31-a-seating-overtakes-the-rejoins.md).
+  `so_does_one_whose_order_was_on_its_way` showed it. So the end of an epoch still costs an order or a credit up to a second.

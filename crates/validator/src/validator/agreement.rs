@@ -44,7 +44,7 @@ impl Validator {
                     self.relay.take_over(self.replica.pacer().excess(), now.moment);
                 }
             }
-            self.relay.begin_view(self.replica.is_leader(), now.moment);
+            self.relay.begin_view(now.moment);
             self.rejoin_due = now.moment;
         }
     }
