@@ -39,8 +39,9 @@ With 1 or 2, this run has paid nothing.";
 ///
 /// With an --idempotency-key, the ledger pays it once, from whichever machine, and a repeat names the first payment. With only a
 /// --reference, the key is derived from the payee, the amount and the reference. A repeat from the same --state folder, until a
-/// minute after the first's expiry, warns and exits with 0 and the first's receipt. Any other repeat exits with 1. With neither,
-/// it is paid once from one --state folder, and two folders make two payments.
+/// minute after the first's expiry, warns and exits with 0 and the first's receipt. Any other repeat exits with 1.
+///
+/// With neither, it is paid once from one --state folder, and two folders make two payments.
 ///
 /// After a recovery, --resend settles a transfer of the old network by the old archive, which --database must name.
 #[derive(clap::Args)]

@@ -148,7 +148,7 @@ fn the_runbook_takes_a_network_that_dies_in_mid_move_to_one_that_pays() {
     let lines = Vec::from_iter(
         text.lines().filter(|it| it.starts_with("    ")).filter_map(|it| it.trim().strip_prefix("ridgeline ")),
     );
-    let [monday, tuesday, last, init, up, status, audit, verify] = lines[..] else { panic!("{lines:?}") };
+    let [monday, tuesday, last, init, up, status, audit, reindex, verify] = lines[..] else { panic!("{lines:?}") };
     let (rig, host) = (Rig::start(2), private_host());
     let command = |line: &str| {
         let mut command = Command::new("sh");
@@ -190,7 +190,7 @@ fn the_runbook_takes_a_network_that_dies_in_mid_move_to_one_that_pays() {
 
     [last, init].into_iter().for_each(run);
     let _new = Service::spawn(&mut command(up));
-    [status, audit].into_iter().for_each(run);
+    [status, audit, reindex].into_iter().for_each(run);
 
     let (export, mut verdicts) = (exported(&rig, "last"), BTreeMap::new());
     for receipt in payments.iter().filter_map(Payment::receipt) {
