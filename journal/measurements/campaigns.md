@@ -147,3 +147,13 @@ Seeds 411000000..411000300 then passed, with the seal that names a freeze. 213 o
 |---|---|
 | `665326df`, which lets a start pass over damaged files of changes | Looser than it had to be. Its count never fell, so a disk that was wiped or pruned kept its excuse. A file is now excused only while its flipped page is on the disk. Seed 1259 passes |
 | `142a3593`, which hires an added shard's rescuers early | As strict for crashes: the points begin at the rescue's order either way, with the same victims and the same end. There are 372 without reboots, and all pass. Hiring late took 9.1 to 10.5 s over 13 seeds, so its storm of 10 s passed by chance. It now takes 8.9 s. `rescues.rs` still hires late, without crashes |
+
+## On `07e5b833`
+
+    cargo build --release
+    ridgeline-lab sim --seeds 420000000..420001000
+    ridgeline-lab sim --seeds 420001000..420010000
+
+**All 10,000 passed,** in 681 s on 32 virtual EPYC cores without IFMA, or 2.1 CPU-seconds a seed. They had 231,913 faults and 7.4 million transfers. The slowest recovery took 41.9 s (seed 420004606).
+
+**The aim was 20,000, and only half were played.** Go on from 420010000. They came before the pacer's change in `95d20e76`.

@@ -45,3 +45,34 @@ So we suspect the shared machine, but have not ruled out the snapshots. In its c
 | disk | 48 GB, and more if saves are slow enough to overlap. The lab asks for 52 |
 | writes at 25,000 fares a second | 285 MB/s |
 | the lab | 9 GB for the openings, 8 under load, and about 12 while it checks |
+
+## With cards, and saved changes
+
+**Both targets are missed: the worst 5 s had a p99 of 128 ms, against 100, and a restart took up to 9.4 s, against 3.**
+This is one run of `798a0902`, built with `--release`, alone on 32 virtual EPYC cores without IFMA. It passed the checker, and all 2,665,678 fares were paid.
+
+    python3 journal/trials/large_cards.py target/release /tmp/large
+
+[That probe](../trials/large_cards.py) gives one shard of 6,250,000 wallets with cards 4,167 fares a second, with round trips of 20 ms. After ten minutes it kills three validators, 15 s apart, and starts each a second later.
+
+| | |
+|---|---|
+| p99 of each 5 s before the kills, ms | median 44. The worst are **128** (from 545 s), 95 (from 480 s) and 59. One of 120 is over 100 |
+| the worst 5 s among the kills | 101, when the leader was killed |
+| the whole run: p50; p99; longest | 39; 53; 154 |
+| syncs, ms: p50; p99; longest | 0.7; 2.0; 62 |
+| steal; busy cores | at most 0.02; 2.3 on average |
+| the largest validator, MB, in each 100 s | 2,438; 1,414; 1,432; 1,445; 1,552; 1,565; 1,567. Its peak was 2,567 |
+| the largest validator's disk, likewise | 270; 549; 832; 1,139; 1,972; 2,281; 2,566 |
+| written for a fare by all validators; the lab's peak | 10.1 KB; 8.8 GB |
+
+| Killed | Its last snapshot ended | Files of changes | Seconds to a vote |
+|---|---|---|---|
+| seat 4 | at about 428 s | 31 | 2.2 |
+| seat 5 | just before the kill | 5 | 1.9 |
+| seat 0, the leader | it had saved none | 99 | **9.4** |
+
+- **The slow restart spent about 8 of its seconds loading.** It differs in two ways: it had no snapshot, and thrice the files. Which costs the time was not traced.
+  We suspect the first, since the network's first start took 12 s, and [77 files after a snapshot](../decisions/saving-changes.md#a-start) loaded in 2.2 to 3.6 s on another machine.
+- **The two bad spans were not traced.** Only three followers finished a snapshot, at about 428, 538 and 615 s. No leader did, so this run says nothing of that.
+- One shard had the disk to itself, and sent no credits. Many large shards on one disk (K52) were not run.

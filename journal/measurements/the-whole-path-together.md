@@ -120,3 +120,24 @@ Best first. Each gain is an estimate from the variant named, and none was built.
 | 4 | **Keep gateways off the validators' cores,** and gates off both. Packed cannot, with 32 such cores | the only way seen to 100: `direct` has 99. `parted` on one machine gives 170. Under noise, `direct` has 176, so 120 needs more than gateways |
 | 5 | **Cheaper fares:** the [guided build](../decisions/cheap-blocks.md#all-together), and gateways back at 89 µs | about 3 of the 8 cores that packed lacks. By `less`, a settled p99 of 170 to 195. It will not reach 100 alone |
 | 6 | **For deployed: the leader's place and the direct ballots,** and then the site's return | 75 needs 15 ms off a healthy p99 and 35 off that with a site away. No variant here gave any of it, and four cores a gateway did not. The return sets the longest wait |
+
+## Again, on `798a0902`
+
+That has the pacer's change in `95d20e76`. The build is plain `--release`, on 32 virtual EPYC cores without IFMA. The two set-ups took turns, and no older build ran beside them. Every run passed the checker, and gave no fare up.
+
+    python3 journal/trials/whole_path.py target/release packed+short+small
+    python3 journal/trials/whole_path.py target/release deployed+lost+cores4
+
+| | Steal | p50 | p99 | Longest | Settled: p99 | Blocks, ms apart | Changes of view | µs a fare: validators; gateways | Syncs, p50 / p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| packed 1 | 2.03 | 215 | 658 | 1,717 | 513 | 62 | 2 | 284; 85 | 7 / 45 |
+| packed 2 | 1.80 | 199 | 702 | 1,211 | 739 | 64 | 0 | 292; 86 | 8 / 67 |
+| packed 3 | 0.59 | 138 | 507 | 946 | 245 | 55 | 4 | 293; 88 | 5 / 33 |
+| deployed 1 | 2.69 | 58 | 124 | 352 | 132 | 19 | 17 | 627; 230 | 3 / 10 |
+| deployed 2 | 1.31 | 56 | 121 | 329 | 127 | 16 | 17 | 667; 233 | 3 / 8 |
+| deployed 3 | 0.32 | 54 | 118 | 292 | 123 | 15 | 17 | 692; 236 | 3 / 8 |
+
+**These do not show that packed on a disk is mended.** [Before the pacer read the run queue](../decisions/pacing-by-the-run-queue.md#whole-runs) its p99 was 259 to 325, and after it 416 to 547, with steal under 0.3.
+The blocks are as far apart again as they were, but every run here had more steal, so neither gain nor loss follows.
+
+Deployed held 118 to 124 under as much as 2.7 cores of steal. Its archives' p99 was at most 442 ms for kept, and 476 for searchable.
