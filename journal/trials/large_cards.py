@@ -1,4 +1,4 @@
-"""Plays one shard of 6,250,000 wallets with cards for ten minutes, and then kills and restarts three validators in turn.
+"""Plays one shard of 6,250,000 wallets with cards for ten minutes, then kills and restarts three validators in turn.
 
     python3 journal/trials/large_cards.py target/release /tmp/large
 
