@@ -32,7 +32,8 @@ An earlier run had the moves and no kills, by a fault in its script: 3,226 paid 
 No money was wrong.
 
 1. **A repeated `cash-out --close-authorizations` closed a card that was issued after the first,** and said only `repeated`. It closed before it asked.
-   It now first sends the cash-out with an amount of 0, which the ledger denies wherever it would deny the real one. That also replaced its special case for a frozen account.
+   The first mend sent the cash-out with an amount of 0 beforehand, which the ledger denies wherever it would deny the real one. That brought back a debit that is meant to fail.
+   So the option is gone: `close` frees a deposit, and `cash-out` only pays.
 2. **`trial-balance` failed if one reserve had never moved,** as a cold one has not, nor any after a recovery. The archive knows balances only from movements, and leaving that reserve out overstated what is outstanding by all of it.
    It now reads that balance from the validators.
 3. **A signer that hung kept the command for ever.** It now has the `--timeout`.

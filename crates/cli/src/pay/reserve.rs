@@ -8,12 +8,8 @@ use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::Result;
 use clap::builder::NonEmptyStringValueParser;
-use client::{ErrorCode, Submission, new_operation};
-use protocol::{
-    AccountAction, Address, Amount, DEPOSIT, Idempotency, IdempotencyKey, Leg, Pay, PublicKey, Reference,
-    SignedOperation,
-};
-use serde_json::json;
+use client::new_operation;
+use protocol::{Address, Amount, DEPOSIT, Idempotency, IdempotencyKey, Leg, Pay, PublicKey, Reference};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -100,6 +96,7 @@ pub fn deposit(
 /// Pay an account's money back to a reserve, once
 ///
 /// Pay out at the bank what its receipt shows. For 400 days a repeat names the first payment, which `ridgeline lookup` finds.
+/// Deposits and holds stay in the account, so to empty it, first close its cards with `ridgeline close`.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
@@ -112,63 +109,29 @@ pub struct CashOutArgs {
     /// Whole minor units [default: all that is available]
     #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
     amount: Option<Amount>,
-    /// First close its cards and mandates, so that their deposits are paid too
-    #[arg(long, conflicts_with = "amount")]
-    close_authorizations: bool,
 }
 
-pub fn cash_out(args: CashOutArgs, terminal: &Terminal) -> Result<Code> {
-    let CashOutArgs { keyed: args, amount: asked, close_authorizations } = args;
+pub fn cash_out(CashOutArgs { keyed: args, amount: asked }: CashOutArgs, terminal: &Terminal) -> Result<Code> {
     let gate = Gate::open(args.gate)?;
     let ((account, key), network) = (args.from.open(args.account, gate.genesis())?, gate.genesis().network);
     let (payee, sender) = (args.to.payee(gate.genesis())?, Sender::new(&gate, args.receipt, &args.database, terminal)?);
-    let sign = |action| new_operation(network, account, key.public(), action).sign(&key);
-    let payment = |amount| {
-        let leg = Leg { payee, amount, reference: args.reference.clone().unwrap_or_default() };
-        let debit = Order::of_owner(network, (account, &key), leg).debit;
-        let idempotency = Idempotency::new(IdempotencyKey::of_text(&args.idempotency_key));
-        sign(Pay { idempotency, all: asked.is_none(), debit }.into())
-    };
-    let closes = match close_authorizations {
-        true => is_payable(payment(Amount::ZERO), &gate, terminal)?,
-        false => Some(false),
-    };
-    let Some(closes) = closes else { return Ok(Code::Unknown) };
     let amount = match asked {
         Some(amount) => amount,
-        None => loop {
+        None => {
             let Some(read) = crate::balance::read(&gate, account, terminal)? else { return Ok(Code::Unknown) };
-            let Some(open) = read.authorizations().iter().find(|it| closes && !it.reserve) else {
-                let locked = read.balance().0 - read.available().0;
-                if locked > 0 {
-                    terminal.warn(format!(
-                        "deposits and holds keep {}. `ridgeline authorizations` lists them",
-                        grouped(locked)
-                    ));
-                }
-                break read.available();
-            };
-            let mut closer = Sender::new(&gate, None, &args.database, terminal)?;
-            closer.shown = Shown::Nothing;
-            match closer.send_new(sign(AccountAction::Close(open.id)).into(), None, true)? {
-                Code::Done => {}
-                code => return Ok(code),
+            let locked = read.balance().0 - read.available().0;
+            if locked > 0 {
+                terminal.warn(format!(
+                    "deposits and holds keep {}. `ridgeline authorizations` lists them, and `ridgeline close` frees them",
+                    grouped(locked)
+                ));
             }
-        },
+            read.available()
+        }
     };
-    sender.send_new(payment(amount).into(), None, true)
-}
-
-/// A repeat or a refusal must close no card. The ledger denies a payment of nothing wherever it would deny the real one, and
-/// otherwise declines it. None if no proof comes, which it has then told the user.
-fn is_payable(of_nothing: SignedOperation, gate: &Gate, terminal: &Terminal) -> Result<Option<bool>> {
-    let (code, why) = match gate.connected(async |client| client.submit(of_nothing, gate.patience).await)? {
-        Submission::Declined(_) => return Ok(Some(true)),
-        Submission::Unknown(why) => (ErrorCode::from(why), why.to_string()),
-        Submission::Expired(_) => (ErrorCode::Expired, "the shard answered too late".into()),
-        _ => return Ok(Some(false)),
-    };
-    let text = format!("unknown: {why}. Run the same command again, which can never pay twice.");
-    terminal.result(json!({ "outcome": "unknown", "code": code, "reason": why }), text);
-    Ok(None)
+    let leg = Leg { payee, amount, reference: args.reference.unwrap_or_default() };
+    let debit = Order::of_owner(network, (account, &key), leg).debit;
+    let idempotency = Idempotency::new(IdempotencyKey::of_text(&args.idempotency_key));
+    let action = Pay { idempotency, all: asked.is_none(), debit }.into();
+    sender.send_new(new_operation(network, account, key.public(), action).sign(&key).into(), None, true)
 }

@@ -111,25 +111,18 @@ fn the_trial_balance_has_what_was_topped_up_and_cashed_out_once_and_a_file_refun
     let _archive = Service::start(&rig, "archive");
     let ([near], [far]) = (wallets(&rig, 0, WALLETS), wallets(&rig, 1, WALLETS));
     run(&rig, &format!("card issue --owner {far} --deposit-from m1 --key {} --limit 9", near.address()), 0);
+    let card = run(&rig, &format!("authorizations {far}"), 0)["authorizations"][0]["id"].as_str().unwrap().to_owned();
+    run(&rig, &format!("close {card} --account {far} --signer {far}"), 0);
     for _ in 0..2 {
         for rider in [near, far] {
             run(&rig, &format!("top-up --from m1 --to {rider} --amount 2000 --idempotency-key {rider}"), 0);
         }
         run(&rig, &format!("cash-out --from {near} --to m1 --amount 300 --idempotency-key bank-8"), 0);
-        run(&rig, &format!("cash-out --from {far} --to m2 --close-authorizations --idempotency-key bank-9"), 0);
+        run(&rig, &format!("cash-out --from {far} --to m2 --idempotency-key bank-9"), 0);
         run(&rig, "pay --from m1 --to m2 --amount 77 --idempotency-key between", 0);
     }
     assert_eq!(run(&rig, &format!("balance {far}"), 0)["balance"], 0);
-    // Neither a repeat nor a refusal closes a card that came later.
-    run(&rig, &format!("card issue --owner {far} --deposit-from w999 --key {} --limit 8", near.address()), 0);
-    for (reserve, code) in [("m2", 0), ("m1", 3)] {
-        run(
-            &rig,
-            &format!("cash-out --from {far} --to {reserve} --close-authorizations --idempotency-key bank-9"),
-            code,
-        );
-        assert_eq!(run(&rig, &format!("authorizations {far}"), 0)["authorizations"][0]["limit"], 8);
-    }
+    run(&rig, &format!("cash-out --from {far} --to m1 --idempotency-key bank-9"), 3);
     // So that the day does not end while this runs.
     let start = archive::calendar::show(now() - Duration::from_secs(12 * 3600));
     // Nothing has moved to or from m3.
