@@ -6,6 +6,7 @@ The options after the build's folder are the scorecard's. See journal/measuremen
 """
 
 import json
+import math
 import os
 import subprocess
 import sys
@@ -23,7 +24,7 @@ def short(value: float | None) -> str:
 def line(report: dict[str, Any]) -> str:
     waits = "/".join(short(report["wait_ms"][it]) for it in ("p50", "p99", "max"))
     cpu = "+".join(short(report["cpu_us_per_transfer"].get(it) or 0) for it in ("validators", "gateways"))
-    steal = max(it["steal"] for it in report["busy_cores"])
+    steal = max(it.get("steal", math.nan) for it in report["busy_cores"])
     sync = report.get("sync_ms", {}).get("p99")
     counts = f"unknown {report['pays']['unknown']} views {report['view_changes']}"
     return f"{waits} {counts} us {cpu} steal {steal:.1f} sync {'-' if sync is None else short(sync)}"
