@@ -7,7 +7,7 @@
 At scale 1 that is ten minutes of 100,000 fares a second, a third of them to one merchant. It needs 70 GB of disk, and
 is meant for 8 cores: use `taskset`. The kernel is told every second to forget the index's files, so that its cache
 does not stand in for the archive's own memory. The step `index` asks while it writes. `read` then asks a gateway. No
-validators run, so those answers do not reach an account's newest movement. The figures are in docs/archive.md.
+validators run, so those answers do not reach an account's newest movement. The figures are in docs/sizing.md.
 """
 
 import argparse

@@ -6,7 +6,7 @@
 
 Each shard gets its share of rush hour's load and accounts. It fails if any fare takes over 500 ms, or the load ends
 before the roll does. With --to it rolls forward to that build and back again, and the limit is 300 ms.
-The figures are in docs/deploying.md.
+The figures are in journal/decisions/deploying.md.
 """
 import argparse
 import json

@@ -1,4 +1,4 @@
-"""Stories of a network that the last release made, by the steps of docs/runbooks.md. They need --old-program."""
+"""Stories of a network that the last release made, by the steps of docs/upgrades.md. They need --old-program."""
 
 import hashlib
 import pathlib

@@ -1,4 +1,4 @@
-"""Holds a record to docs/events.md, gates.md and reserves.md, and to the top-ups of paying-once.md."""
+"""Holds a record to docs/history.md, gates.md and reserves.md, and to the top-ups of paying-once.md."""
 
 import collections
 from collections.abc import Iterator

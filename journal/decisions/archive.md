@@ -46,4 +46,4 @@ second, taking its last blocks with them, so they now wait for their archives.
 - A look-up without a token said "not found" of a fare paid a moment before, since the archive was only "not behind" by ten
   seconds. It now waits until every shard is past the time of the request.
 
-**Speed** is in [docs/archive.md](../../docs/archive.md#how-many-rush-hour-needs).
+**Speed** is in [docs/sizing.md](../../docs/sizing.md#archives).

@@ -1,7 +1,7 @@
 # History for years: partitions and files
 
 **The problem.** A fare took 1,500 bytes in tables that were never pruned, which is 110 TB a year at 200 million a day. Its indexes are written all over, so
-their rate depends on their fitting the cache. [The manual](../../docs/archive.md#how-many-rush-hour-needs) has today's figures and the method.
+their rate depends on their fitting the cache. [The manual](../../docs/sizing.md#archives) has today's figures and the method.
 
 The largest run has 6 million fares, a merchant with 2 million, and a fifth of the cache, since 18 GB of disk were to be had. Its 8 cores were shared with builds and tests.
 So no aim is shown to be met at the full size. Two figures are two runs.

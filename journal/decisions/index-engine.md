@@ -1,6 +1,6 @@
 # The engine of the archive's index
 
-**The problem.** SQL cost 82 µs and 1,770 bytes a fare, and took 45,000 fares a second. The index is now derived from the [record](../../docs/record.md), so it needs no
+**The problem.** SQL cost 82 µs and 1,770 bytes a fare, and took 45,000 fares a second. The index is now derived from the [record](../../docs/archive.md), so it needs no
 transactions, no replication and no synced commit. It needs sorted keys, batches that readers see whole, checksums, and fast scattered writes.
 
 **The trial** ([source](../trials/engines/src/main.rs)). Ten million fares with the index's own keys and values, on eight cores, with 256 MB of cache and 128 MB of memtable. The kernel's cache of

@@ -92,7 +92,7 @@ A wrong turn in measuring: we first gave each gateway a core of its own. That ve
 
 ## On a machine of its own
 
-Three runs each, in turn with `7bca130`, by [the manual's method](../../docs/gateway.md#measured), on an EPYC without IFMA. The validators changed too. They now make blocks more often, which shortens the wait and
+Three runs each, in turn with `7bca130`, by [the manual's method](../../docs/sizing.md#a-million-gates), on an EPYC without IFMA. The validators changed too. They now make blocks more often, which shortens the wait and
 gives a gateway up to three times the certificates. So this is the product's change, and not that of the three above.
 
 | | `7bca130` | After |

@@ -47,7 +47,7 @@ and had not yet sent a request, so the work was thrown away, and the door spent 
 | AES-128 with SHA-256 is preferred | SHA-384 was 9% of a storm's samples. It did not show in the time: 7.6 s of CPU before and after |
 | The signing threads have niceness 5 | six busy threads shared two cores equally. With ECDSA, connected gates' p99 went from 172 ms to 77, in one run each |
 
-The first three were one build, and ended the storm in 8.8 s with RSA and 3.7 with ECDSA. [Sizing](../../docs/sizing.md#a-storm) has the later runs.
+The first three were one build, and ended the storm in 8.8 s with RSA and 3.7 with ECDSA. [Sizing](../../docs/sizing.md#a-million-gates) has the later runs.
 
 We also thought of a door that stops accepting while the line is long. The kernel's backlog is then the line, oldest first, which is the design that collapsed.
 

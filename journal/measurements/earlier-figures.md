@@ -193,4 +193,4 @@ Fastest, one run each.
   one silent (**missed**: 100); no fare over 877 ms while a site is lost (met), and up to 2.2 s as it returns; the rate grows 75%
   as fast as the cores (**missed**: 85%). It also works out 500 shards on paper.
 - [Governance](governance-on-real-processes.md): moves, replacements and drains.
-- [The gateway](../../docs/gateway.md#measured), [the archive](../decisions/archive.md), and [a rolling restart](../decisions/deploying.md).
+- [The gateway](../../docs/sizing.md#a-million-gates), [the archive](../decisions/archive.md), and [a rolling restart](../decisions/deploying.md).

@@ -103,6 +103,6 @@ An overloaded machine makes larger blocks, which are cheaper for each fare. So c
 | view changes | 24, 0, 12 | 0, 0, 0 | |
 
 One shard without delay (`--case lone-shard`) held 30,000 fares a second at p99 <= 100 and not 50,000, against a target of 100,000. That is one run of `2e2547a`, on the same kind of machine.
-[The gateway](../../docs/gateway.md#measured) has its own figures. A [profile-guided build](profile-guided.md) was slower.
+[The gateway](../../docs/sizing.md#a-million-gates) has its own figures. A [profile-guided build](profile-guided.md) was slower.
 
 Runs on separate machines, and beside other programs, exist only [for older code](earlier-figures.md).

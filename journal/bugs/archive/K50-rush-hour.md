@@ -1,6 +1,6 @@
 # No archive has kept up with rush hour (K50)
 
-**Found by** [a benchmark](../../../docs/archive.md#how-many-rush-hour-needs). **Fixed.** Offered 60,000 fares a second, PostgreSQL took 45,000. Nothing is lost: answers say `behind`, and validators keep their logs.
+**Found by** [a benchmark](../../../docs/sizing.md#archives). **Fixed.** Offered 60,000 fares a second, PostgreSQL took 45,000. Nothing is lost: answers say `behind`, and validators keep their logs.
 
 No fix was tried, since any is work on speed. The fix of [K20](K20-a-lost-write.md) makes it worse.
 

@@ -29,7 +29,7 @@ The same experiment, with the two new tables harmed too, then gave no wrong answ
 **How it failed.**
 
 - **Writing to PostgreSQL took 30% longer:** 3.1 s against 2.4 s for 30,000 fares, each with a reference. That is the mean of eight pairs of runs on a busy machine, which ranged from 10 to 58%.
-  One archive [only just kept up with rush hour](../../../docs/archive.md#how-many-rush-hour-needs) before that, and validators refuse transfers if an archive stays behind until their disks are full.
+  One archive [only just kept up with rush hour](../../../docs/sizing.md#archives) before that, and validators refuse transfers if an archive stays behind until their disks are full.
   A SQLite file grew by 33%, and its times varied too much to tell. Rush hour itself was not run.
 - **The third rule called a sound database damaged.** In `a_false_forward_names_no_payer`, a thief's rows leave a credit without its transfer, though the rule finds no gap. A narrower rule may avoid that, but would save no writing.
 

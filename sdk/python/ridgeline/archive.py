@@ -1,4 +1,4 @@
-"""The questions of docs/archive.md. Their answers are the gateway's word: `Client.look_up` proves any of them."""
+"""The questions of docs/history.md. Their answers are the gateway's word: `Client.look_up` proves any of them."""
 
 import json
 import time

@@ -34,10 +34,7 @@ pub fn move_file(from: &Path, to: &Path) -> Result<(), Error> {
 pub fn set_aside(file: &Path) -> Result<(), Error> {
     let aside = file.with_extension(format!("replaced-{}", calendar::now().0));
     move_file(file, &aside)?;
-    tracing::warn!(
-        "the index does not list {}: see \"Files that are set aside\" in docs/history-files.md",
-        aside.display()
-    );
+    tracing::warn!("the index does not list {}: see \"Parquet files\" in docs/archive.md", aside.display());
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! The columns of each file. `docs/history-files.md` describes them, and files stay for years: only ever append one.
+//! The columns of each file. Analysts read them, and files stay for years: only ever append one.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub enum Kind {

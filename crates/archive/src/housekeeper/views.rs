@@ -154,7 +154,7 @@ fn views(files: &[PathBuf], as_of: Time, coverage: &Coverage) -> String {
     let (files, whole_since) = (String::from_iter(files.iter().map(quoted)), time(coverage.freshness().whole_since));
     let (as_of, kept_since) = (time(Some(as_of)), time(Some(coverage.horizon().time)));
     format!(
-        "-- The archive replaces this file every minute. See docs/history-files.md.
+        "-- The archive replaces this file every minute. See docs/history.md.
 CREATE OR REPLACE TEMP VIEW freshness AS SELECT {as_of} AS as_of, {whole_since} AS whole_since;
 CREATE OR REPLACE TEMP VIEW attempts AS SELECT {COLUMNS} FROM read_parquet([
 {files}], hive_partitioning = false) WHERE paid_at >= {kept_since};

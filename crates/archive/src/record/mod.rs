@@ -2,7 +2,6 @@
 //!
 //! It is one log of [`Frame`]s for all shards, cut into numbered segments. One [`Writer`] appends to the open segment,
 //! and seals it. A sealed segment never changes. Beside the segments lie snapshots, from which execution can begin.
-//! `docs/record.md` has the layout.
 
 mod bases;
 mod entry;

@@ -111,7 +111,7 @@ impl Scene {
     }
 
     fn partitions_that_the_manual_reads(&self) -> Vec<u64> {
-        let manual = include_str!("../../../../docs/history-files.md").lines();
+        let manual = include_str!("../../../../docs/history.md").lines();
         let code = manual.skip_while(|it| !it.contains("def files(")).map_while(|it| it.strip_prefix("    "));
         let program = format!("import glob, os\n{}\nprint(*files('debits'))", Vec::from_iter(code).join("\n"));
         let output = Command::new("python3").args(["-c", &program]).current_dir(&self.folder).output().unwrap();

@@ -76,7 +76,7 @@ fn each_payment_is_in_the_views_once_while_days_close_and_files_merge() {
     assert_eq!(duckdb.ask(folder, EACH), certain);
     assert_eq!(folder.join("listed").read_dir().unwrap().count(), 3 * 2 + 1);
     assert_eq!(duckdb.ask(folder, "SELECT count(*) FROM attempts WHERE outcome = 'declined'"), ["36"]);
-    let manual = include_str!("../../../../docs/history-files.md");
+    let manual = include_str!("../../../../docs/history.md");
     let query = manual.split_once("views.sql -c \"").unwrap().1.split_once('"').unwrap().0;
     assert_eq!(duckdb.ask(folder, query), [format!("{FIRST_DAY},{},{}", certain.len(), 36 * 18)]);
 }

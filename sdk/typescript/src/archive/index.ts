@@ -1,4 +1,4 @@
-// The questions of docs/archive.md. Their answers are the gateway's word: `Client.lookUp` proves whatever is in dispute.
+// The questions of docs/history.md. Their answers are the gateway's word: `Client.lookUp` proves whatever is in dispute.
 
 import { type Address, parseAddress } from "../account.js";
 import { bytesOf } from "../answer.js";
