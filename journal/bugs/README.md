@@ -1,7 +1,7 @@
 # Bugs
 
 One page each: how it showed, its cause, its fix, its test and its cost. [bugs.md](bugs.md) has the earliest, and why tests had missed them.
-Those that are open are among the [known issues](../../docs/known-issues.md). [verdicts.md](verdicts.md) has a verdict for each that was known at `4eb78bfe`.
+[open.md](open.md) lists those that are open. [verdicts.md](verdicts.md) has a verdict for each that was known at `4eb78bfe`.
 The names `turnstiles` and `vaults` were each given to two testers, so the later one's finds are called "the second".
 
 ## Agreement

@@ -5,7 +5,7 @@ It did not play the fixes again. Numbers such as P28 are those of [the list of p
 
 - **Fixed:** the bug's page names the test.
 - **Outside:** it still happens, and breaks a condition of [the guarantees](../../docs/guarantees.md), or lies within a limit that they stated. More than two faults in a shard, and stolen keys, are outside all of them.
-- **Open:** it still happens, and is in the [known issues](../../docs/known-issues.md).
+- **Open:** it still happens, and is in [the list of open bugs](open.md).
 - **Review:** the second review checked the claim that no fix is possible. It does not hold if a fix exists that costs speed, availability or a format.
 
 ## Data lost, or money made or paid twice

@@ -52,7 +52,7 @@ cost does not grow with the run, and five minutes of rush hour take 69 s. Ten mi
 
 ## The checker in detail
 
-[The manual](../../docs/checker.md) says how to read a verdict. This is what stands behind one.
+[The manual](../../docs/testing.md#the-checker) says how to read a verdict. This is what stands behind one.
 
 ### What it trusts
 

@@ -4,7 +4,7 @@
 
 The worst bug of the review needed a restart between two writes: after a peer's snapshot was saved, and before the view
 that came with it was. The simulator cut the power at random moments, and 40,000 seeds had not shown it. Such a window is
-a few milliseconds of a rare event. [The simulator's page](../../docs/simulator.md#a-crash-at-every-write) describes the
+a few milliseconds of a rare event. [The simulator's page](../../docs/testing.md#the-simulator) describes the
 sweep that now tries every window.
 
 ## How a run gets to its crash
@@ -60,7 +60,7 @@ every role crashing in that form too, the sweep had 2,379 crash points and 5,663
 
 ## The scenarios
 
-[The manual](../../docs/simulator.md#a-crash-at-every-write) says how to run them.
+[The manual](../../docs/testing.md#the-simulator) says how to run them.
 
 A scenario is played once without a crash, to count the changes of each disk: every write, every sync, and every file that
 is made, renamed or removed. It is then played again for each change, and the machine goes down just before it. If the disk

@@ -97,7 +97,7 @@ Real processes could be run only beside other work, at a load average of about 1
      | no stalls, by its own word, in three of five spans of 300 ms | a third of a timeout, or four times your own |
      | finality of each block that you signed; of its first | two timeouts; three. Up to about 1 s while two other followers are slow, have missed a heartbeat or a change of view, or flood you (M7) |
      | finality of each fare that you forwarded; of any other entry | two timeouts, likewise; three long ones. A low `shard_rate` lengthens both |
-     | service to its clients | [see below](../../docs/protocol.md#a-leader-that-clients-go-round-l3) |
+     | service to its clients | [see below](#a-leader-that-clients-go-round-l3) |
 
      A new leader has a backlog. For 1.5 s, once it has made a block final, its messages and blocks get two more allowances, up to 400 ms. That is not for a quiet shard.
 

@@ -69,6 +69,14 @@ It found nothing to mend within two faults a shard. What needs more is in [the g
 - **The links do close.** On an idle network of four shards a process had 22 sockets, 51 after a power cut, and 24 from the 16th second on. The 238 files above are set against
   a count from before the load, which opens links of its own. The 48 shards were not measured again.
 
+## Why a muster is enough
+
+All six answers come from processes that ran at one instant, and within R4 any five signers
+include one that remembers. To cast a ballot in a view you needed five signatures of it, so the fence is at least that
+view, and you can have forgotten only a report for the next. A commit certificate up to the fence has a signer that remembers, and
+its lock is among the seven. A fast certificate has three, who list the block, and no honest validator lists a rival in that
+view. So your reports cover all that your forgotten ones would have.
+
 ## R6, R7 and R10 in detail
 
 [The manual](../../docs/protocol.md) states the rule. These are its steps and constants, under rules 8.

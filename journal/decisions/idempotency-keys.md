@@ -146,7 +146,7 @@ All 12,079 orders were paid, each once by the balances, and the audit balanced. 
   From 90 days after the day of the fare's expiry, it is `too-old`. So is every fare up to the last day of any refund that the shard has swept, whatever the clocks say then. A move passes that day on.
   The ledger does not know that the fare was paid. So a key that may refund is a key that may spend. **Money that is paid back by a plain transfer or debit is not counted.**
 - **I5 Nothing is evicted.** A row stays for the rest of its day in UTC, and for the 1 to 400 days that its payment named. A refund's stays while its fare can be refunded.
-  Each block then sweeps up to 1,024 rows, by [M3's `now`](../../docs/system.md#forgetting-m3). So only clocks that are ahead for over a quarter of an hour can end a key early.
+  Each block then sweeps up to 1,024 rows, by [M3's `now`](../../docs/system.md#money). So only clocks that are ahead for over a quarter of an hour can end a key early.
 - **I6 The time before rules 8** is known by [its fingerprints](../../docs/system.md#running-once-m10). A key that a caller chose has no past. A payment whose key is derived from its reference asks for one, and so does a payout's hold.
   It is `repeated` if the fingerprints have it as a transfer, or as a debit by its signer, the owner or an open authorization. It is `forgotten` if they may have lost it within its days,
   or have any order of its account in those days, since that may be the same under a card that is closed. Its signer then looks in an archive, and sends it again as checked.

@@ -57,7 +57,7 @@ scripted stories exist (see `weakenings.md`).
 On 2027-01-01, while the code was still changing: seeds 0..1500 and a further 22,606 from 1500 on, with shared signature
 checks (S9) in, and none failed. Earlier builds had played some 35,000 more, which found the bugs in `bugs.md`. Among the
 1,500, recovery took 1.1 simulated seconds at the median, 5.6 at p99 and 18.7 at most; the limit is 60.
-That was before governance was played. The counts with it are in [docs/simulator.md](../measurements/campaigns.md).
+That was before governance was played. The counts with it are in [campaigns.md](../measurements/campaigns.md).
 
 On 2027-01-02, seeds 4000000..4019000 passed on `3e0a855`, with reboots that erase bookmarks, and with rushes.
 
@@ -67,7 +67,7 @@ One lying leader could stop every fare (known-1, agreement-2) or hold credits ba
 
 | It lacked | It now has |
 |---|---|
-| load: a seed offered about 40 fares a second, which the followers' quota could carry | [rushes](../../docs/simulator.md#rushes), in one seed of 64, with up to 1,250 fares a second |
+| load: a seed offered about 40 fares a second, which the followers' quota could carry | [rushes](../../docs/testing.md#the-simulator), in one seed of 64, with up to 1,250 fares a second |
 | a measure: one fare in 60 s counted as service | the invariant `share`: 95% of fares have a receipt within a second, and every credit lands within 25 s |
 | liars that sign nothing wrong | leaders that serve only followers, trickle, bury followers in certificates, end epochs, skew dates and hide reports |
 
@@ -131,7 +131,7 @@ later view until it is active again. The whole attack is therefore still shown o
 **Closer to the node.** The simulator let a validator work while its disk synced, never encoded a message, saved every
 snapshot within 30 syncs, delivered messages to a process that had replaced the one they were sent to, and never ran with the
 default hold on locks. It told validators of crowding only from seed 100,000 on. All that is changed, and
-[docs/simulator.md](../../docs/simulator.md#where-it-is-kinder-than-the-real-node) lists what remains. In one seed of four a
+[The manual](../../docs/testing.md#the-simulator) lists what remains. In one seed of four a
 validator still works during a sync, since the core's interface allows a shell to do that.
 
 **The cost.** In one quick build on a busy machine, a seed took 0.48 CPU-seconds before and 0.62 after. The second figure
@@ -139,7 +139,7 @@ includes other changes of the same days, such as checking every signature. The p
 
 ## The simulator in detail
 
-[The manual](../../docs/simulator.md) says how to use it. This is what seeds play and check, for whoever changes that.
+[The manual](../../docs/testing.md#the-simulator) says how to use it. This is what seeds play and check, for whoever changes that.
 
 Each seed draws a **mix**: its shards, load, latencies and settings, up to two traitors a shard, and which kinds of
 fault it has. Most seeds last a few simulated seconds; one in fifty is long and has bursts of up to 3,000 fares. In

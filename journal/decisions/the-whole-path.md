@@ -3,7 +3,7 @@
 **The problem.** The published waits came from threads that talk straight to validators. The lab's gateways spoke plain HTTP under one token, could not be hit by a fault, and had no archive behind them.
 A rider queued for a free gate for ever, so an overload showed as waits of over a minute that nobody would stand through.
 
-**What was built** is in [the lab's page](../../docs/lab.md#through-gateways). `86fa36b7` is `054f3004` with only that change, so it stands for the last release when a run needs the new options.
+**What was built** is in [the lab's page](../../docs/lab.md). `86fa36b7` is `054f3004` with only that change, so it stands for the last release when a run needs the new options.
 
 ## Choices
 

@@ -17,7 +17,7 @@ must serve at once. So no rule for voters can keep a wrong time out, and the sta
   during the jump and is later forgotten. Then the shard is frozen for a year again.
 - *The same with several ranges, and a minimum age for forgetting.* The present stays open. But a liar who fills two
   seconds of wrong clocks with expiries closes three minutes, and those are an outage when the true time reaches them.
-- *Ranges, a steady clock, and renewal.* Chosen. [system.md](../../docs/system.md#forgetting-m3) has the rule.
+- *Ranges, a steady clock, and renewal.* Chosen. [system.md](../../docs/system.md#money) has the rule.
 
 **Three parts, each with one job.** The closed ranges give safety, and their proof names no clock. The steady clock delays
 forgetting after a jump, so that nothing of the future is closed. Renewal lets a settlement from the future stay without
@@ -134,7 +134,7 @@ passed. A shard with bounded memory must forget the transfers of that time, and 
   memory is the records of the last few minutes' blocks, which every later header certifies through its history root,
   and which every snapshot holds. So a resend gets that same settlement, with proof, even from a validator that never had
   the block. A transfer that is not remembered and arrives within the grace, by block time, executes as `expired`. After
-  the grace it is refused, and only the log knows its fate. [Forgetting](../../docs/system.md#forgetting-m3) has the exact rule.
+  the grace it is refused, and only the log knows its fate.
 
 The closed expiries are at most 16 ranges.
 

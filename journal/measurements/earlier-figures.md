@@ -6,7 +6,7 @@ These figures are of code in which followers shared the checking of signatures. 
 [costs more](../decisions/every-signature.md#what-it-costs). That was measured at [healthy rush hour](../decisions/format-4.md#what-all-the-fixes-cost-at-rush-hour),
 and [with two seats of every shard lost](soak.md#at-format-4). Twice that load was last run [at format 2](price-of-format-2.md).
 
-Every run here had signatures, TLS and syncs on, and passed [the checker](../../docs/checker.md). Waits are in ms, from the scheduled
+Every run here had signatures, TLS and syncs on, and passed [the checker](../../docs/testing.md#the-checker). Waits are in ms, from the scheduled
 tap to the verified receipt. "Never" means that more than that share of fares got no receipt in time.
 
 **Rush hour** is 48 shards and governance (343 processes), 30,000,000 wallets, 9,000 merchants, and 60,000 fares a second.

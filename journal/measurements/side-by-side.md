@@ -33,7 +33,7 @@ The machine was a virtual AMD EPYC with 32 cores and AVX2, without AVX-512 IFMA.
 
 Signatures, TLS and syncs are on, and round trips between all processes take 20 ms. Waits are in ms, from the scheduled tap to the verified receipt.
 "Never" means that more than that share of fares got no receipt in time. The gates run on the same machine, and verify each certificate once.
-Every run of the lab passed [the checker](../../docs/checker.md). Runs last 8 to 40 s, so they say nothing of memory or snapshots over minutes.
+Every run of the lab passed [the checker](../../docs/testing.md#the-checker). Runs last 8 to 40 s, so they say nothing of memory or snapshots over minutes.
 
 ## With processors to spare
 

@@ -4,7 +4,7 @@ Why each promise of [the guarantees](../../docs/guarantees.md) holds, which test
 
 Tests are named by their files: *stories* are in `crates/validator/tests/stories/`, *sieges* in `crates/validator/tests/sieges/`, *runs* in `crates/lab/tests/runs/`,
 and *processes* in `crates/cli/tests/processes/`. Every simulated seed is held to all the
-[invariants](../../docs/simulator.md), and every run of the lab to all five promises, by [the checker](../../docs/checker.md).
+[invariants](../../docs/testing.md#the-simulator), and every run of the lab to all five promises, by [the checker](../../docs/testing.md#the-checker).
 
 ## 1. A final transfer is never lost, reversed or reordered
 
@@ -80,8 +80,8 @@ Each page has its own counts, and says what it leaves out.
 |---|---|---|
 | A proof, without bounds, that S1 to S8 and R3 cannot fork a shard, nor R6 an epoch | `make model` | [model/](../../model/README.md), and [its journal](../decisions/proof.md) |
 | Each rule weakened in the real code, to see the stories fail | `model/weaken.py` | [weakenings](weakenings.md) |
-| The real validator and client, on simulated networks, clocks and disks | `make campaign` | [simulator.md](../../docs/simulator.md), and [its journal](../decisions/simulator.md) |
-| A crash at every write of a snapshot's install, an epoch's end, a move and a rescue | `make test` | [simulator.md](../../docs/simulator.md), and [its journal](../decisions/crash-points.md) |
+| The real validator and client, on simulated networks, clocks and disks | `make campaign` | [testing.md](../../docs/testing.md#the-simulator), and [its journal](../decisions/simulator.md) |
+| A crash at every write of a snapshot's install, an epoch's end, a move and a rescue | `make test` | [testing.md](../../docs/testing.md#the-simulator), and [its journal](../decisions/crash-points.md) |
 | All 343 processes: each fault alone, two liars everywhere, and 30 minutes of random faults | `make soak` | [soak](soak.md) |
 | Fuzzing, floods, full and failing disks, jumping clocks | `make fuzz`, `make test` | [hostile input](../decisions/hostile-input.md) |
 | Power loss and partitions, on separate machines. Those cuts kept direct writes, so only the simulator and the store's tests would notice a missing sync of the log | `benchmarks/fleet` | [four sites](four-sites.md), [separate machines](separate-machines.md) |

@@ -163,7 +163,7 @@ pub fn transfer(payer: u64, payee: u64, amount: u64, nonce: u64) -> SignedTransf
     transfer.sign(&wallet(payer))
 }
 
-/// Plays the test of a bug that is still open, and is listed in `docs/known-issues.md`. The test asserts the
+/// Plays the test of a bug that is still open, and is listed in `journal/bugs/open.md`. The test asserts the
 /// right behaviour, so it must fail, with a message that contains `symptom`.
 ///
 /// # Panics
@@ -172,7 +172,7 @@ pub fn transfer(payer: u64, payee: u64, amount: u64, nonce: u64) -> SignedTransf
 pub fn expected_failure(bug: &str, symptom: &str, test: impl FnOnce()) {
     assert!(!symptom.is_empty(), "an expected failure must say how {bug} shows");
     let Err(panic) = std::panic::catch_unwind(std::panic::AssertUnwindSafe(test)) else {
-        panic!("{bug} no longer shows: make this an ordinary test, and take it off docs/known-issues.md");
+        panic!("{bug} no longer shows: make this an ordinary test, and take it off journal/bugs/open.md");
     };
     let message = panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref::<&str>().copied());
     let message = message.unwrap_or_default();

@@ -13,14 +13,14 @@
 though they are a small part of a shard's load. And in a crowd a client gave a `busy` fare up before it had shown it to any follower.
 
 **Fix.** A follower suspects a leader to which it has had to carry fares for 2.5 s: see
-[L3](../../../docs/protocol.md#a-leader-that-clients-go-round-l3) and `validator/src/detours.rs`. In a crowd the client shows `busy` fares to the
+[L3](../../decisions/failure-detector.md#a-leader-that-clients-go-round-l3) and `validator/src/detours.rs`. In a crowd the client shows `busy` fares to the
 followers at once, within the budget that it had. A larger quota was tried too, and left known-1 at 0 of 10,000.
 
 **Tests.** `a_leader_that_says_busy_to_every_client_cannot_starve_the_shard`, `a_leader_that_the_gate_cannot_reach_does_not_starve_the_shard`,
 `a_leader_that_teaches_its_followers_patience_cannot_starve_the_shard`, `a_leader_that_takes_only_what_is_forwarded_cannot_starve_the_shard`.
 
 On real processes at 1,250 fares a second, with the leader out of reach, all of 12,541 fares now got receipts where none had. With a leader
-170 ms late, 9 of 40,242 ended as unknown. The simulator now plays such leaders in its [rushes](../../../docs/simulator.md#rushes).
+170 ms late, 9 of 40,242 ended as unknown. The simulator now plays such leaders in its [rushes](../../../docs/testing.md#the-simulator).
 
 Two older runs with liars, in `lab/tests/runs/{faults,full_size}.rs`, let their gates bear `busy` for 35 s. They ask that every fare is paid once, and would not notice
 refusals that end sooner. The four tests above are the ones that do.

@@ -7,7 +7,7 @@ liar still led. It took the receiver's leader and one lying validator of the sen
 The leader's own silences raised those to nearly 3 s. Its accomplice saw to it that the watched slice was half of a full one, which no other displaces.
 
 **Fix** (`Forwarder::has_late_slice`). Once a watched slice has been out for two timeouts, not counting what a leader's silences have added,
-each further 100 ms counts as [a detour](../../../docs/protocol.md#a-leader-that-clients-go-round-l3). By the code, a leader that is kept must now take
+each further 100 ms counts as [a detour](../../decisions/failure-detector.md#a-leader-that-clients-go-round-l3). By the code, a leader that is kept must now take
 a slice about every 500 ms, which is over 4,000 credits a second for each stream.
 
 **Test.** `a_stream_of_1250_credits_a_second_keeps_up_though_the_receivers_leader_takes_each_slice_just_in_time`, in `client/tests/misled/trickle.rs`.

@@ -8,7 +8,7 @@ Found by [an independent review](../../measurements/two-liars.md#a-second-review
 The leader freed the places just in time, every 2 s. The liars kept the queue so long that a true report expired, or nearly, before it had a place.
 
 **Fix** (`Forwarder::has_late_queue`). Once an entry has waited for a place for ten timeouts, not counting what a leader's silences have added,
-each further 100 ms counts as [a detour](../../../docs/protocol.md#a-leader-that-clients-go-round-l3). That is after 2 s as a rule, and a report expires after 10.
+each further 100 ms counts as [a detour](../../decisions/failure-detector.md#a-leader-that-clients-go-round-l3). That is after 2 s as a rule, and a report expires after 10.
 
 **Tests.** `a_shard_is_heard_though_governances_leader_lets_its_reports_expire_…`, in `client/tests/misled/queues.rs`. In the control there,
 the same liars cannot depose an honest leader, though its clock is 4.8 s wrong and its peers are 40 ms away.

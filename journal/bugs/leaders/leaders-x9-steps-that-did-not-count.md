@@ -6,7 +6,7 @@ the second for over 8 s, where L3 says 2.5 and 5. The rushes of 732479, 732799, 
 **Cause.** A follower began each step of 100 ms with the transfer that it counted, and passed over any other within it. A client's budget lets it go round a leader about
 every 95 ms, and on a fast network a liar serves each such fare within milliseconds. So only every second fare counted, while steps were forgiven as fast as ever.
 
-**Fix** (`validator/src/detours.rs`). Steps lie on a fixed grid, so every step with a transfer in it counts, as [the rule](../../../docs/protocol.md#a-leader-that-clients-go-round-l3) always said.
+**Fix** (`validator/src/detours.rs`). Steps lie on a fixed grid, so every step with a transfer in it counts, as [the rule](../../decisions/failure-detector.md#a-leader-that-clients-go-round-l3) always said.
 
 **Test.** `every_step_with_a_transfer_counts_however_the_transfers_are_spaced`.
 

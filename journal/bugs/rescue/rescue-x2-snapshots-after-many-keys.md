@@ -21,4 +21,4 @@ Neither runs on real sockets. An independent review made a build with pages of 2
 
 **Cost.** `WantBulletin` has two more fields, and there is a new message, `Page`. Snapshots that hold a warrant or over a page of successions change.
 A process's first bulletin takes half a second more for each 200 successions. A page and the directory must still arrive within 0.75 s and four round trips,
-which works out at about 3 Mbit/s. Governance's state is [still one piece](../../../docs/governance.md#where-the-growth-ends).
+which works out at about 3 Mbit/s. Governance's state is [still one piece](../../../docs/governance.md#what-grows-with-age).

@@ -16,7 +16,7 @@ honest gates stay: `thousands_of_gates_that_connect_at_once_under_one_token_are_
 **Cost.** A few locks and one more hash for each request. At most 8,192 connections without a token, which binds a gateway that is run with
 `--anonymous`. At most 1,024 that have sent over 8 KB in one request. A flood of requests can still fill the core.
 
-**Rush hour.** A twelfth of it, [through one gateway](../../../docs/lab.md#through-gateways), passed the checker: 4 shards, 2,500,000 wallets, 5,000 fares a second for
+**Rush hour.** A twelfth of it, [through one gateway](../../../docs/lab.md), passed the checker: 4 shards, 2,500,000 wallets, 5,000 fares a second for
 30 s, and 4,167 gates under one token. No gate was turned out, and all 149,959 fares were paid, with a p99 of 42 ms on a machine that was
 shared. All of rush hour passed too, on `2f478bc` and one 32-core machine with IFMA: 48 shards, 60,000 fares a second for 60 s, and 12 gateways. All 3,597,369 fares
 were paid, with a p99 of 70.5 ms. That run had 1,000 gates at each gateway, since the machine allowed a process 20,000 file descriptors. With 1,250 the lab ran out of them

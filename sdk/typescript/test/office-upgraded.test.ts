@@ -161,6 +161,6 @@ test("expected to fail (K13): a gateway that hides a refund by hand from before 
   await payBack(shop, 250n, {});
   await upgrade();
   await refund(officeWith({ fetch: hiding(9) }), "a", 250n).catch((error) => assert.ok(error instanceof sdk.Unknown));
-  const mended = "K13 no longer shows: make this an ordinary test, and take it off docs/known-issues.md";
+  const mended = "K13 no longer shows: make this an ordinary test, and take it off journal/bugs/open.md";
   assert.equal(await balance(payer), 10_250n, mended);
 });

@@ -179,7 +179,7 @@ fn shards_catch_up_page_by_page_with_more_changes_of_keys_than_a_slice_holds() {
     network.audit();
 }
 
-/// The arithmetic of "Where the growth ends" in docs/governance.md.
+/// The arithmetic of "Successions in pages" in journal/decisions/epochs.md.
 #[test]
 fn a_shard_carries_its_own_changes_of_keys_and_with_its_warrant_all_of_governances() {
     let mut network = Network::start(Setting::paused(1, 3 + SEATS as u64 + 2));

@@ -2,7 +2,7 @@
 //!
 //! It sees only the [`record`](crate::record), and shares no code with the ledger, the chain or the client. It first
 //! works out what happened (`logs`, `replay`), and then each promise has a file that compares that with what clients
-//! were told. `docs/checker.md` lists every check.
+//! were told. `journal/decisions/checker.md` lists every check.
 
 // What happened.
 mod anchors;

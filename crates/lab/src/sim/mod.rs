@@ -1,5 +1,5 @@
 //! The deterministic simulator: production's validator, client session, store and start-up, over a network, clocks and
-//! disks that follow from one seed. `docs/simulator.md` describes it.
+//! disks that follow from one seed. `docs/testing.md` describes it.
 //!
 //! A seed draws a `mix`, and the `world` plays it: a storm of `faults`, and then a `recovery` that must succeed in
 //! time. The `checks` watch every step.

@@ -1,7 +1,7 @@
 //! Plays a scenario once to count each disk's changes, and then once more for every change, with a crash just before it.
 //!
 //! A change is a write, a sync, or the making, renaming or removing of a file. Runs are deterministic, so each one
-//! follows the first exactly up to its crash. `docs/simulator.md` says how to replay one.
+//! follows the first exactly up to its crash. `docs/testing.md` says how to replay one.
 
 use crate::sim::checks::Seen;
 use crate::sim::mix::{Mix, ms, pick};
