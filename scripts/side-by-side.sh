@@ -16,4 +16,11 @@ grep -aE -e '^make.*\*\*\*|^SKIPPING' -e '^Proved of |IS NOT PROVED' -e '^seed .
   -e '^Ran [0-9]+ tests? in |^OK( |$)|^FAILED \(' -e '^ℹ (tests|pass|fail|skipped) ' -e '^test result: .* [1-9][0-9]* (passed|failed)' "$log"
 # nextest lists its failures after its summary.
 sed -n '/^ *Summary \[/,/^[^ ]/{/^ /p}' "$log"
+# Last of all, why they failed: a reader of a long log may be shown only its end.
+if [ "$status" != 0 ]; then
+  { grep -aE '^(FAIL|ERROR): |^[A-Za-z_.]*(Error|Exception|Expired)\b|^ *A service had ended' "$log" | head -n 6
+    sed -n '/^✖ failing tests:/,/^make/p' "$log" | grep -aA2 '^✖ .*ms)$' | head -n 9
+    grep -aA2 "^ *thread '.* panicked at " "$log" | grep -av 'stack backtrace:' | head -n 12
+  } | cut -c1-300
+fi
 exit "$status"

@@ -33,7 +33,7 @@ A span that is too short from the first day, and over 402 days, cannot be told f
 - A trial from the manual retired a shard that was drained before the horizon. The keeper looked for the block that the notice names, in a deleted segment, and waited for ever. It now treats that as it does a gap.
 - In the same trial a base was declared and then not deleted, since the next step was refused first. Each step now ends before the next.
 - The test with S3 first opened the store in its own process, which has no keys, so `object_store` asked the cloud's metadata address. Cargo's configuration now points that at loopback.
-- It also waited to see segment 0 in the bucket, which lasts only until it is deleted. Twice it never did, on a machine with a full disk or a load of 130, though deleting went on. The cause was not found.
+- It also waited to see segment 0 in the bucket, which lasts only until it is deleted. Twice it never did, on a machine with a full disk or a load of 130, though deleting went on. The cause was [in the fixture](../bugs/tests/tests-x9-an-answer-whose-connection-stayed-open.md).
   It now sees that segment before it turns deleting on, looks again when the archive has stopped, and fails on any answer but 200 or 404.
 
 ## Not done

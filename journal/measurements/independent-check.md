@@ -16,7 +16,7 @@ A tester who wrote none of the code, and read only the example gates, added P139
 
 The first trial of the new storm was on `e2cee67a`, and failed P104 and P105. The replay already followed two later changes of rules 8, which is the likely cause; it was not traced.
 
-**What changed in the check.** Nobody else has read these changes yet.
+**What changed in the check.** These changes have had [a second reading](../bugs/tests/review-of-changed-tests.md#later-second-readings).
 
 - **`unused-fares`** paused the gateway, and expected it to pay afterwards the fares of a gate that had given up. A gateway drops a request whose caller has hung up before it is read, as that of `e2cee67a` does too, and nothing promises otherwise.
   The gate now gets to the gateway through a link that holds the answers back. Every amount and case is as before. The new storms pause gateways under gates.

@@ -143,3 +143,14 @@ The numbers are those of [the list of promises](../../../independent/promises-li
 | P101: at most 16 records | Liens may bring them to 32 | **Weaker,** as the cost of K7. The changelog says so, and the list still has 16 |
 | P20: another network's transfer is `invalid` | The list now says `unknown` | Safer (gate-9), and the list says that it was reworded |
 | `pay --reference` needs no archive | In an upgraded network it needs one, or `--not-before` | **Less available,** as the cost of K1. The changelog has the step |
+
+## Later second readings
+
+Each by someone who did not write the change, and by reading alone.
+
+| Change | Judgement |
+|---|---|
+| `6ca3ae74` deletes `what_waits_for_a_block_outlasts_an_epoch_only_at_its_leader` | Nothing is lost. The test came with `cd7e6a39`, and asked for just the behaviour that was taken back. `begin_view` is again as in `054f3004`, and `so_does_one_whose_order_was_on_its_way` holds it there |
+| `5b2c638c`: `unused-fares` holds answers back, and pauses no gateway | As strict. Three fares are still paid behind a gate that says `unknown`, and every case and sum is the same. The old story needed a gateway to pay for a caller that had left, which nothing promises |
+| `3144d61b`: two plants undo every freeze, and every new key | **They ask less of the judge,** which now passes if it notices any one of them. The old plants could be no fault, so they were wrong. No verdict on the product depends on this. All changes of one account would be as sure, and smaller |
+| `47b6bd1f`: a free ride only just before a kill; the plant takes card 0 | The judge is stricter: a ride is no longer excused once a later tap was answered. Only cards 90 to 111 ride, so the plant is always a fault. It no longer shows that a free ride is noticed among a card's paid ones |

@@ -21,10 +21,12 @@ pub const WALLETS: u64 = 1000;
 pub const MERCHANTS: u64 = 20;
 pub const SHARD: ShardId = ShardId(0);
 
+#[track_caller]
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let started = Instant::now();
     while !holds() {
-        assert!(started.elapsed() < DEADLINE, "waited in vain until {what}");
+        let waited = started.elapsed();
+        assert!(waited < DEADLINE, "waited in vain for {waited:.0?} until {what}");
         thread::sleep(Duration::from_millis(20));
     }
 }

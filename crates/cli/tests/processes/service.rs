@@ -52,6 +52,10 @@ impl Service {
 
 impl Drop for Service {
     fn drop(&mut self) {
+        // With `--json`, its last words are on standard output.
+        if let (true, Ok(Some(status))) = (thread::panicking(), self.child.try_wait()) {
+            eprintln!("A service had ended ({status}): {}", self.lines.try_iter().last().unwrap_or_default());
+        }
         let _ = self.child.kill().and_then(|()| self.child.wait());
     }
 }
