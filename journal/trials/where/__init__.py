@@ -1,0 +1,1 @@
+"""Where a fare's time goes. See journal/measurements/where-the-time-goes.md."""
