@@ -30,11 +30,11 @@ def name(text: str) -> str:
     return text
 
 
-def load(text: str) -> tuple[float, float]:
+def load(text: str) -> tuple[int, int]:
     if not re.fullmatch(r"[1-9][0-9]*:[1-9][0-9]*", text):
         raise argparse.ArgumentTypeError("give the fares a second for each shard, and the seconds, such as 1250:60")
     rate, seconds = text.split(":")
-    return float(rate), float(seconds)
+    return int(rate), int(seconds)
 
 
 def parse() -> argparse.Namespace:
@@ -61,6 +61,7 @@ def parse() -> argparse.Namespace:
     prepare.add_argument("--gates", type=int, default=7500, metavar="N", help="on each load host, with two files each")
     play.add_argument("loads", type=load, nargs="+", metavar="PER_SHARD:SECONDS")
     play.add_argument("--start-in", type=int, default=30, metavar="SECONDS", help="the time to start and to sign")
+    play.add_argument("--day", action="store_true", help="uneven traffic, as from `ridgeline-lab day`, with this peak")
     play.add_argument("--seed", type=int, default=1)
     show = step("show", help="print waits in ms and usage, from results that you have copied to one machine")
     show.add_argument("folders", type=Path, nargs="+")
@@ -84,8 +85,10 @@ def carry_out(args: argparse.Namespace) -> int:
             files.offer(run)
         case "prepare":
             steps.prepare(run, args.shards, args.shards * args.wallets_per_shard, args.gates)
+        case "play" if args.day and len(args.loads) > 1:
+            raise ValueError("a day has one peak and one length: give one PER_SHARD:SECONDS")
         case "play":
-            steps.play(run, args.loads, args.start_in, args.seed)
+            steps.play(run, args.loads, args.start_in, args.seed, args.day)
         case "check":
             return steps.check(run)
         case "clear":

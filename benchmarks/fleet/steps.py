@@ -146,7 +146,7 @@ def fetch(run: Run) -> None:
     call("sync", "--file-system", run.network)
 
 
-def play(run: Run, loads: list[tuple[float, float]], start_in_s: int, seed: int) -> None:
+def play(run: Run, loads: list[tuple[int, int]], start_in_s: int, seed: int, is_day: bool) -> None:
     run.results.mkdir(parents=True, exist_ok=True)
     ridgeline, monitor = run.programs / "ridgeline", run.me.address(FIRST_MONITOR_PORT)
     match run.me.role:
@@ -160,7 +160,7 @@ def play(run: Run, loads: list[tuple[float, float]], start_in_s: int, seed: int)
             gateway = [ridgeline, "gateway", "--dir", run.network, *listen, *tls]
             part = run.loaders.index(run.me)
             try:
-                usage.watch(run, [lab(run, loads, start_in_s, seed), gateway], {"gateway": monitor})
+                usage.watch(run, [lab(run, loads, start_in_s, seed, is_day), gateway], {"gateway": monitor})
             finally:
                 (run.folder / f"ended-{part}").touch()
             waits = figures.tally(run.folder / f"part-{part}/requests.csv")
@@ -180,7 +180,7 @@ def monitor_validators(run: Run) -> dict[str, str]:
     return monitors
 
 
-def lab(run: Run, loads: list[tuple[float, float]], start_in_s: int, seed: int) -> list[object]:
+def lab(run: Run, loads: list[tuple[int, int]], start_in_s: int, seed: int, is_day: bool) -> list[object]:
     """Its gates use their own host's gateway, and have their spares in the other sites."""
     size = json.loads((run.folder / "size.json").read_text())
     gateways = [run.me, *(host for host in run.loaders if host.site != run.me.site)]
@@ -196,6 +196,11 @@ def lab(run: Run, loads: list[tuple[float, float]], start_in_s: int, seed: int) 
     command = [run.programs / "ridgeline-lab", "run", "--network", run.network, "--out", run.folder / f"part-{part}"]
     sharing = ["--part", f"{part}/{len(run.loaders)}", "--start-at", start.read_text(), "--seed", seed]
     load = ["--wallets", size["wallets"], "--merchants", rush.MERCHANTS, "--rate", rate, "--seconds", seconds]
+    if is_day:
+        day = run.folder / "day"
+        call(run.programs / "ridgeline-lab", "day", "--out", day, "--shards", size["shards"], "--seed", seed, *load)
+        (day / "faults.csv").unlink()
+        load = ["--workload", day]
     return [*command, *via, *sharing, *load, *(f"--then={it[0]}:{it[1]}" for it in later), *LAB_OPTIONS]
 
 

@@ -87,7 +87,8 @@ def trace(fare: Fare, own: list[Mark], marks: Marks, offsets: Offsets) -> None:
     def when(mark: Mark) -> float:
         return mark.time - offsets[mark.by.host]
 
-    done, answered = those(own, Kind.DONE)[0], those(own, Kind.ANSWERED)[-1]
+    done = those(own, Kind.DONE)[0]
+    answered = [it for it in those(own, Kind.ANSWERED) if it.time <= done.time][-1]
     # If two gateways answered, the gate took the first.
     settled = min(those(own, Kind.SETTLED), key=when)
     gateway = settled.by

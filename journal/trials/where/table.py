@@ -48,13 +48,14 @@ def phases(traced: list[Fare], typical: list[Fare], slowest: list[Fare]) -> Iter
     yield f"shards' p99 {shown(tails)}; 4th to 7th vote left {shown(votes)}"
 
 
-def causes(traced: list[Fare], typical: list[Fare], slowest: list[Fare], processes: list[Process]) -> str:
+def causes(traced: list[Fare], typical: list[Fare], slowest: list[Fare], processes: list[Process]) -> Iterator[str]:
     """Each slow fare is put down to the phase in which it lost most, and to the state of that phase's process then."""
     start, end = min(it.tap for it in traced), max(it.tap for it in traced)
     usual, entries = means(typical), at((it.block_entries for it in traced), 0.5)[0]
     usual_steal = at((it[1] for it in usage.of_hosts(processes, start, end).values()), 0.5)[0]
     usual_queue = at((usage.queued(it, start, end) for it in processes if it.shard), 0.5)[0]
     found: Counter[str] = Counter()
+    hosts: Counter[str] = Counter()
     for fare in slowest:
         worst = max(range(len(PHASES)), key=lambda it: fare.phases[it] - usual[it])
         place, during = fare.places[worst], (fare.tap, fare.tap + 1e3 * fare.wait)
@@ -69,8 +70,11 @@ def causes(traced: list[Fare], typical: list[Fare], slowest: list[Fare], process
             why = "large block"
         else:
             why = "disk" if worst == SYNC else "waiting"
-        found[f"{PHASES[worst]} ({why})"] += 1
-    return "slowest: " + ", ".join(f"{why} {count / len(slowest):.0%}" for why, count in found.most_common(6))
+        found.update([why, f"{PHASES[worst]} ({why})"])
+        hosts[place.host] += 1
+    yield "slowest: " + ", ".join(f"{why} {count / len(slowest):.0%}" for why, count in found.most_common(10))
+    if len(hosts) > 1:
+        yield "on: " + ", ".join(f"{host} {count / len(slowest):.0%}" for host, count in hosts.most_common(3))
 
 
 def spent(traced: list[Fare], processes: list[Process], start: float, end: float) -> Iterator[str]:
@@ -118,7 +122,7 @@ def stretch(marks: Marks, chosen: list[tuple[int, list[Mark]]], start: float, en
             f" window {shown(at((it.window for it in traced), 0.01, 0.5))}"
         )
         yield from phases(traced, typical, slowest)
-        yield causes(traced, typical, slowest, marks.processes)
+        yield from causes(traced, typical, slowest, marks.processes)
         yield from spent(traced, marks.processes, start, end)
 
 
