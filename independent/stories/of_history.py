@@ -6,6 +6,7 @@ import csv
 import datetime
 import pathlib
 import random
+import shutil
 import signal
 import struct
 import time
@@ -13,8 +14,10 @@ import time
 from harness import RIDGELINE, Network, Process
 from holders import Holders
 from judge import close, verdict
+from of_devices import compare
 from of_operating import judge
 from of_records import delete_archive, restore_from, stop_cleanly
+from of_recovery import open_anew
 from of_riders import disturb
 from riders import Client
 from telling import Unfit, story, until, wait_for
@@ -182,3 +185,50 @@ def short_tokens(network: Network) -> tuple[bool, str]:
         raise Unfit(f"none of {len(tokens)} tokens was shortened")
     lowered = [row for row in tokens if row["lowered"]]
     return judge(network, {"P112 a height is lowered": lowered}, f"{shortened} of {len(tokens)} tokens were shortened")
+
+
+@story
+def deleted_history(network: Network) -> tuple[bool, str]:
+    """An archive deletes old history. It then says `gap`, nothing is paid again, and its record still opens a network."""
+    network.start(2, archive=True)
+    stop_cleanly(network.archive)
+    network.archive.command += ["--delete-after", "40s", "--sign-after", "1"]
+    network.archive.start()
+    payer, shop, rider = network.wallet_in(0), network.wallet_in(1), Client(network, "rider")
+    pathlib.Path(network.folder, "wages.csv").write_text(f"payee,amount,reference\n{shop},7,wages\n")
+    network.load()
+    network.spawn(disturb, network, ["0", "1"])
+
+    def run(line: str) -> tuple[int | None, dict]:
+        return network.run(f"{line} --state state-{len(network.rows)} --timeout 30")
+
+    fare = rider.pay(payer, shop, 250, lasts=10)["id"]
+    run(f"payout prepare wages.csv --signer {payer} --plan wages.plan")
+    jobs = [f"{it} --from {payer} --to {shop} --amount 10 --idempotency-key {it}" for it in ("pay", "top-up")]
+    jobs += [f"payout run wages.csv --signer {payer} --plan wages.plan"]
+    refund = f"refund {fare} --signer {shop} --amount 200 --idempotency-key"
+    cases = {"at first": ([run(it)[0] for it in (*jobs, f"{refund} a")], [0] * 4)}
+    began, kept = time.time(), []
+    while time.time() < began + 130:  # until its shard has forgotten the fare too
+        kept.append((time.time(), rider.pay(payer, "m0", 1, lasts=110)["id"]))
+        at, id = next(it for it in kept if it[0] > time.time() - 25 or it is kept[-1])
+        if (code := run(f"lookup {id}")[1].get("code")) in ("gap", "not-found") and time.time() < at + 40:
+            cases[f"{id} is not yet due"] = code, "paid"
+        time.sleep(2)
+    network.end_load()
+    gone = [f"lookup {fare}", f"{refund} a", f"{refund} b"]
+    cases["what is gone"] = [run(it)[1].get("code") for it in gone], ["gap"] * 3
+    cases["it is not denied"] = rider.look_up(fare, for_good=True, wait_ms=5000)["status"] != 404, True
+    cases["repeats"] = [run(it)[0] for it in jobs], [0] * 3
+    stop_cleanly(network.archive)
+    shutil.rmtree(pathlib.Path(network.folder, "network/archive.index"))
+    network.archive.start()
+    last = rider.pay(payer, "m0", 1)["id"]
+    until("the index is made again", lambda: run(f"lookup {last}")[0] == 0)
+    cases["what is gone, by a new index"] = run(gone[0])[1].get("code"), "gap"
+    stop_cleanly(network.archive)
+    network.must("export last --record network/archive.record")
+    open_anew(network, "last")
+    cases["repeats in a new network"] = [run(f"{it} --dir new")[0] for it in jobs], [0] * 3
+    balances = [run(f"balance {it} --dir new")[1].get("balance") for it in (payer, shop)]
+    return compare(cases | {"balances": (balances, [10_000 - 78 - len(kept), 10_077])})

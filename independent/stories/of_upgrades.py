@@ -2,11 +2,13 @@
 
 import hashlib
 import pathlib
+import signal
 import time
 
-from harness import RIDGELINE, Network, Validator, kill_at_once
+from harness import RIDGELINE, Network, Process, Validator, kill_at_once
 from holders import Holder, debit
 from keyers import dated, key_of, keyed
+from of_devices import compare
 from of_operating import judge
 from of_riders import disturb
 from riders import Client
@@ -161,3 +163,50 @@ def going_back(network: Network) -> tuple[bool, str]:
     network.end_load()
     broken = wrong_switches(network, began, done) | {"P90 a key is not taken": [True] * (not takes_keys(network))}
     return judge(network, broken, f"the upgrade took {done - began:.1f} s")
+
+
+@story
+def recovered_before(network: Network) -> tuple[bool, str]:
+    """The last release has recovered a network with debts. Before its upgrade and after, nothing is paid again."""
+    start_old(network, 0)
+    payer, debtor = network.wallet_in(0), network.wallet_in(0, 1)
+    rider, shop, spender = (network.wallet_in(1, n) for n in range(3))
+    mandate = network.must(f"mandate --owner {debtor} --key {KEYS['w0'].address} --to {spender} --limit 900")["id"]
+    till = network.must(f"card issue --owner {shop} --key {KEYS['w0'].address} --limit 900")["id"]
+    kept, lost = (f"pay --from {it} --to {shop} --amount 250 --reference invoice" for it in (rider, payer))
+    refund = f"refund {network.must(kept)['id']} --account {shop} --under {till} --signer w0 --idempotency-key"
+    network.must(f"{refund} a --amount 100")
+    until("the archive has the mandate", lambda: network.run(f"lookup {mandate}")[0] == 0)
+    network.archive.kill()
+    network.must(f"{lost} --receipt lost.json")
+    network.must(collect := f"collect {mandate} --account {debtor} --signer w0 --to {spender} --owed 500")
+    spent = network.must(f"pay --from {spender} --to {rider} --amount 10500")["id"]
+    kill_at_once(network.seats("0"))
+    network.archive.start()
+    until("the archive has what was spent", lambda: network.run(f"lookup {spent}")[0] == 0)
+    kill_at_once(network.processes())
+    network.must(f"export last --archive network/archive.sqlite --shortfalls-from {KEYS['m5'].address}")
+    network.must(f"init --dir new --balances last --shards 1 --ignore-size --host {network.host} --base-port 23000")
+    network.others.append(up := Process(network, "up", [network.program, "up", "--dir", "new"]))
+    cases, old = {}, "--old-database network/archive.index"
+
+    def run(line: str) -> int | None:
+        return network.run(f"{line} --dir new --state state-{len(network.rows)}")[0]
+
+    for when in "by the last release", "before the upgrade":
+        up.start()
+        network.must("status --dir new --wait 100")
+        cases[f"the order that was kept, {when}"] = run(kept) != 0, True
+        if network.program != RIDGELINE:
+            up.signal(signal.SIGTERM)
+            until("the network has stopped", lambda: not up.runs())
+            network.program = up.command[0] = RIDGELINE
+    network.must("migrate-archive network/archive.sqlite")
+    network.must("admin upgrade --dir new --timeout 60")
+    cases["orders after the upgrade"] = [run(kept), run(lost)], [1, 1]
+    owners = f"{payer} lost.json", rider, shop
+    cases["reconciling"] = [run(f"reconcile --owner {it} --nothing-else {old}") for it in owners], [0] * 3
+    again = kept, lost, f"{refund} a --amount 100 {old}", f"{refund} b --amount 151 {old}", collect, collect
+    cases["once reconciled"] = [run(it) for it in (*again, "holds release")], [1, 1, 0, 1, 0, 0, 0]
+    due = {payer: 10_000, debtor: 9_500, rider: 20_350, shop: 10_400, spender: 0, "m5": 10**8 - 250}
+    return compare(cases | {"balances": ({it: network.must(f"balance {it} --dir new")["balance"] for it in due}, due)})

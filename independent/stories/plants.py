@@ -74,7 +74,11 @@ def plants(rows: list[dict]) -> Plants:
     yield "an archived total is wrong", "P106", changed(archived, total=archived["total"] + 1)
 
     frozen = first(lambda it: ended(it, "done") and it.get("change") == "frozen" and it["to"])
-    yield "a freeze is not kept", "P10", [it | {"to": False} if it.get("change") == "frozen" else it for it in rows]
+
+    def is_its_freeze(row: dict) -> bool:
+        return row.get("change") == "frozen" and row["payer"] == frozen["payer"]
+
+    yield "a freeze is not kept", "P10", [it | {"to": False} if is_its_freeze(it) else it for it in rows]
     yield "a stranger freezes", RULES, changed(frozen, signer="00" * 32)
 
     named = {row["id"] for row in rows if isinstance(row.get("detail"), str) and "settled" in row}

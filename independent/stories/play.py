@@ -23,6 +23,7 @@ import sys
 import tempfile
 import time
 
+import of_callers  # noqa: F401
 import of_changes  # noqa: F401
 import of_devices  # noqa: F401
 import of_disks  # noqa: F401
