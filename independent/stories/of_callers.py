@@ -75,11 +75,9 @@ class Offices:
             return killed or until(f"{job} ends in {caller}", partial(self.attempt, caller, job, 60), 200)
 
         with concurrent.futures.ThreadPoolExecutor(len(work)) as pool:
-            ends = list(zip((job.key for _, job in work), pool.map(run, *zip(*work))))
-        by_key = {key: [it for other, it in ends if other == key] for key, _ in ends}
-        return {
-            key: (len({it["id"] for it in all} - {None}), sum(it["is_new"] for it in all)) for key, all in by_key.items()
-        }
+            runs = [(job.key, pool.submit(run, caller, job)) for caller, job in work]
+        ends = {key: [it.result() for other, it in runs if other == key] for key, _ in runs}
+        return {key: (len({a["id"] for a in it} - {None}), sum(a["is_new"] for a in it)) for key, it in ends.items()}
 
     def meddle(self) -> None:
         network, rng = self.network, random.Random(f"controller {self.network.options.seed}")
@@ -128,8 +126,8 @@ def every_caller(network: Network) -> tuple[bool, str]:
         counts = offices.race([(caller, job) for caller in callers for job in jobs])
         keys = random.Random(f"{network.options.seed} {rider}").sample([f"{it}-{rider}" for it in "aabbcc"], 6)
         refunds = [Job("refund", SHOP, fare, 100, key) for key in keys]
-        counts |= offices.race(list(zip([*callers, "file", "file"], refunds)))
-        until("the credits have landed", lambda: card.read(rider).get("balance", 0) >= 10_057)
+        counts |= offices.race(list(zip([*callers, "file", "file"], refunds, strict=True)))
+        until("the credits have landed", lambda it=rider: card.read(it).get("balance", 0) >= 10_057)
         cash_out = [(caller, Job("cash-out", rider, RESERVE, None, "bank")) for caller in callers[:2]]
         counts |= offices.race(cash_out)
         offices.race([("command", Job("top-up", RESERVE, rider, 3, f"late-{rider}"))])
@@ -200,15 +198,17 @@ def gates_in_c(network: Network) -> tuple[bool, str]:
     time.sleep(60)
     network.end_load()
     link.is_mute = False
-    cases["all fares are settled"] = wait_for(lambda: not any(pathlib.Path(network.folder).glob("*/un*/toll*")), 250), True
+    folder = pathlib.Path(network.folder)
+    cases["all fares are settled"] = wait_for(lambda: not any(folder.glob("*/un*/toll*")), 250), True
     costs = {rider: -gain for rider, (gain, _) in gains_other_than(network, {}).items() if rider in RIDERS}
     for rider in RIDERS:
         cases[f"{rider} pays for its rides"] = 0 <= rides[rider] - costs.get(rider, 0) <= kills[rider], True
-        cases[f"{rider} has only its card"] = len(until("a read", lambda: clerk.read(rider).get("records"))), 1
+        cases[f"{rider} has only its card"] = len(until("a read", lambda it=rider: clerk.read(it).get("records"))), 1
     cases["the riders' script"] = [row for row in network.rows if row["what"] == "script-failed"], []
     taps = collections.Counter(row["said"] for row in network.rows if row["what"] == "tap")
     said = network.others[0].said()
     settled = {it: said.count(f"as unused: {it}") for it in ("refunded", "released")}
     cases["some of each were unused"] = all(settled.values()), True
     is_right, seen = compare(cases)
-    return is_right, f"taps {dict(taps)}, {len(captures)} captures, {settled}, {rides.total() - sum(costs.values())} free; {seen}"
+    free = rides.total() - sum(costs.values())
+    return is_right, f"taps {dict(taps)}, {len(captures)} captures, {settled}, {free} free rides; {seen}"

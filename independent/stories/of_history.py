@@ -189,7 +189,7 @@ def short_tokens(network: Network) -> tuple[bool, str]:
 
 @story
 def deleted_history(network: Network) -> tuple[bool, str]:
-    """An archive deletes old history. It then says `gap`, nothing is paid again, and its record still opens a network."""
+    """An archive deletes old history, and then says `gap`. Nothing is paid again, and its record opens a network."""
     network.start(2, archive=True)
     stop_cleanly(network.archive)
     network.archive.command += ["--delete-after", "40s", "--sign-after", "1"]

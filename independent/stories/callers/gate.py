@@ -42,9 +42,9 @@ def open_the_barrier(_context: None, fare: bytes) -> int:
 
 
 library, gate, message = ctypes.CDLL(os.environ["LIBRARY"]), c_uint64(), ctypes.create_string_buffer(512)
-texts = dict(zip(("gateways", "genesis", "folder", "merchant"), sys.argv[1:]), hold_key=os.environ["HOLD_KEY"])
+texts = dict(zip(("gateways", "genesis", "folder", "merchant"), sys.argv[1:], strict=True))
 texts |= {"bearer": os.environ["RIDGELINE_TOKEN"], "refunds": os.environ["RIDGELINE_REFUNDS"]}
-texts |= {"refunds_bearer": os.environ["RIDGELINE_REFUNDS_TOKEN"]}
+texts |= {"refunds_bearer": os.environ["RIDGELINE_REFUNDS_TOKEN"], "hold_key": os.environ["HOLD_KEY"]}
 options = Options(**{name: text.encode() for name, text in texts.items()}, hold_seconds=3600 * bool(texts["hold_key"]))
 if library.rl_gate_open(byref(options), byref(gate), message, c_size_t(512)):
     sys.exit(message.value.decode())
