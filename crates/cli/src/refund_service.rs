@@ -9,7 +9,7 @@ use client::gate::{Charge, Report, Setback, Settled, Till, paid_to};
 use client::{AnyReceipt, Client, Options, ReadToken, SavedReceipt, fresh};
 use fleet::Network;
 use gateway::Refunds;
-use protocol::{Address, Amount, OperationReceipt, Outcome, Receipt, Transaction, Zip215};
+use protocol::{Address, Amount, Control, OperationReceipt, Outcome, Receipt, Transaction, Zip215};
 use serde::Deserialize;
 use serde_json::Value;
 use std::sync::Arc;
@@ -42,7 +42,7 @@ pub struct Args {
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open(&args.gateway.network.dir)?;
     let (till, merchant) = args.till.open(network.genesis())?;
-    require_card(&network, &till, merchant)?;
+    require_signer(&network, &till, merchant)?;
     let archive = args.gateway.archive.clone().map(|it| Archive::new(it, network.genesis().clone()));
     crate::gateway::run_with(args.gateway, terminal, |gateway| {
         let client = network.connector()?.connect(Options::default());
@@ -54,25 +54,31 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     })
 }
 
-/// It starts while the network is down, but not with a card that could never refund.
-fn require_card(network: &Network, till: &Till, merchant: Address) -> Result<()> {
-    let Some(card) = till.under else { return Ok(()) };
-    let is_open = connected(network, Options::default(), async |client| {
-        // A validator may not have heard yet of a card that has just been issued.
+/// It starts while the network is down, but not with a key that could never refund.
+fn require_signer(network: &Network, till: &Till, merchant: Address) -> Result<()> {
+    let key = till.key.public();
+    let lacks = match till.under {
+        Some(card) => format!("{merchant} has no open card {card} for the key of --till"),
+        None if key == merchant.0 => return Ok(()),
+        None => format!("--till is not the key of {merchant}, so name its card with --under"),
+    };
+    let may_sign = connected(network, Options::default(), async |client| {
+        // A validator may not have heard yet of a card or a key that is new.
         let (mut token, deadline) = (ReadToken::default(), Instant::now() + PATIENCE);
         loop {
             let read = client.balance(merchant, &mut token, PATIENCE).await.ok()?;
-            let is_open = read.authorizations().iter().any(|it| it.id == card && it.key == till.key.public());
-            if is_open || Instant::now() > deadline {
-                return Some(is_open);
+            let (records, control) = (read.authorizations(), Control::of(merchant, read.authorizations()));
+            let may_sign = match till.under {
+                Some(card) => records.iter().any(|it| it.id == card && control.signer_of(merchant, it) == key),
+                None => control.key == key,
+            };
+            if may_sign || Instant::now() > deadline {
+                return Some(may_sign);
             }
             tokio::time::sleep(PATIENCE / 10).await;
         }
     })?;
-    ensure!(
-        is_open != Some(false),
-        "{merchant} has no open card {card} for the key of --till. See `ridgeline authorizations`"
-    );
+    ensure!(may_sign != Some(false), "{lacks}. See `ridgeline authorizations`");
     Ok(())
 }
 

@@ -21,8 +21,8 @@ pub struct TillArgs {
     /// The key that signs: a key file, or a demo account such as m0. Without --under, it is the merchant's own
     #[arg(long, value_name = "KEY")]
     till: Signer,
-    /// The merchant's account, which the fares were paid to
-    #[arg(long, value_name = "ACCOUNT", requires = "under")]
+    /// The merchant's account, which the fares were paid to [default: that of --till]
+    #[arg(long, value_name = "ACCOUNT")]
     account: Option<Account>,
     /// The id of the merchant's card or hold for that key
     #[arg(long, value_name = "ID", requires = "account")]

@@ -43,6 +43,22 @@ fn receipt_of(rig: &Rig, fare: &SignedTransfer) -> Value {
     serde_json::to_value(rig.block_on(rig.client.save(payment.receipt().unwrap())).unwrap()).unwrap()
 }
 
+#[test]
+fn it_refunds_by_the_merchants_new_key_with_or_without_a_card() {
+    let rig = Rig::start(1);
+    let new = keygen(&rig, "new.key");
+    run(&rig, &format!("account set-key m0 {new} --signer m0"), 0);
+    let card = id_of(&rig, &format!("card issue --account m0 --owner new.key --key {new} --limit 9000"));
+    rig.shell.says("refund-service --listen 127.0.0.1:0 --account m0 --till w2", 1, "is not the key of");
+    let token = add_token(&rig, "gate", &format!("refund:{}", Merchant(0).address()));
+    for (rider, under) in [(0, String::new()), (1, format!("--under {card}"))] {
+        let line = format!("refund-service --listen 127.0.0.1:0 --account m0 --till new.key {under}");
+        let (service, fare) = (Service::start(&rig, &line), rig.fare(Wallet(rider), Merchant(0), 250));
+        let settled = settle(&Caller::of(&service).bearing(&token), &fare, &receipt_of(&rig, &fare));
+        assert_eq!(settled, [json!("refunded"), json!("250")]);
+    }
+}
+
 /// K2.
 #[test]
 fn a_rider_who_walks_away_from_a_gate_without_a_key_pays_once() {
