@@ -1,18 +1,39 @@
 //! M2: when two signed transfers or operations are one order.
 
-use protocol::{AccountAction, AccountOperation, NetworkId, Past, Reference, Time, Transaction, Transfer, TransferId};
+use protocol::{
+    AccountAction, AccountOperation, Debit, Leg, NetworkId, Past, Reference, Time, Transaction, Transfer, TransferId,
+};
 
 /// The same whenever one command is run: it leaves out the nonce, and the times that are counted from now.
 pub fn order_of(signed: &Transaction) -> TransferId {
-    order_in(signed.network(), signed)
+    match signed {
+        Transaction::Transfer(it) => of_transfer(signed.network(), &it.transfer),
+        Transaction::Operation(it) => of_operation(signed.network(), &it.operation),
+    }
 }
 
-/// What that would be, had the command been run in `network`.
-pub fn order_in(network: NetworkId, signed: &Transaction) -> TransferId {
-    match signed {
-        Transaction::Transfer(it) => of_transfer(network, &it.transfer),
-        Transaction::Operation(it) => of_operation(network, &it.operation),
-    }
+/// What that may be for the same order in `network`. An owner pays one payee by a transfer or by a debit, and without a
+/// reference the ledger cannot tell that they are one order.
+pub fn orders_in(network: NetworkId, signed: &Transaction) -> Vec<TransferId> {
+    let (account, leg) = match signed {
+        Transaction::Transfer(it) if is_named(signed) => return vec![of_transfer(network, &it.transfer)],
+        Transaction::Transfer(it) => {
+            let Transfer { payer, payee, amount, reference, .. } = it.transfer.clone();
+            (payer, Leg { payee, amount, reference })
+        }
+        Transaction::Operation(it) => match &it.operation.action {
+            AccountAction::Debit(Debit { authorization: None, legs, .. }) if legs.len() == 1 && !is_named(signed) => {
+                (it.operation.account, legs[0].clone())
+            }
+            _ => return vec![of_operation(network, &it.operation)],
+        },
+    };
+    let (Leg { payee, amount, reference }, nonce, expiry) = (leg.clone(), [0; 16], Time(0));
+    let action = Debit { authorization: None, expected: None, close: false, legs: vec![leg] }.into();
+    vec![
+        Transfer { network, payer: account, payee, amount, nonce, reference, expiry }.id(),
+        AccountOperation { network, account, signer: account.0, nonce, expiry, action }.id(),
+    ]
 }
 
 fn of_transfer(network: NetworkId, transfer: &Transfer) -> TransferId {
@@ -27,6 +48,10 @@ fn of_operation(network: NetworkId, operation: &AccountOperation) -> TransferId 
         // Its key says no more than its terms do, and folders of format 7 have such an order with none.
         AccountAction::Pay(pay) if pay.idempotency.past != Past::None => order.action = pay.debit.clone().into(),
         _ => {}
+    }
+    // C3: the owner's payment is the same one after a change of key.
+    if matches!(order.action, AccountAction::Debit(Debit { authorization: None, .. })) {
+        order.signer = order.account.0;
     }
     order.id()
 }

@@ -1,7 +1,7 @@
 //! M2: the signed transfers and operations whose outcome this client has not learnt, each in a file of its own; and the paid orders,
 //! which are kept for good, through recoveries too (D8).
 
-use super::order::{is_named, order_in, order_of, validity};
+use super::order::{is_named, order_of, orders_in, validity};
 use crate::archive::DatabaseArg;
 use crate::gate::Gate;
 use crate::saving::{parse, save_new};
@@ -90,8 +90,8 @@ fn settled_file(unsettled: &Path) -> PathBuf {
 /// The file of the one by which this folder has seen the same order succeed, in this network or in an earlier one.
 pub fn success_of(gate: &Gate, signed: &Transaction) -> Result<Option<PathBuf>> {
     let earlier = if counts_across_networks(gate, signed) { earlier_networks(gate) } else { Vec::new() };
-    for network in [signed.network()].into_iter().chain(earlier) {
-        let file = gate.paid_file(order_in(network, signed));
+    for order in [signed.network()].into_iter().chain(earlier).flat_map(|network| orders_in(network, signed)) {
+        let file = gate.paid_file(order);
         if file.try_exists()? && !load(&file).is_ok_and(|paid| is_void(gate, &paid)) {
             return Ok(Some(file));
         }
@@ -274,7 +274,9 @@ fn find_duplicate(
     for entry in fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))? {
         let path = entry?.path();
         match load(&path) {
-            Ok(old) if counts(&old) && order_of(&old) == order_in(old.network(), new) => return Ok(Some((old, path))),
+            Ok(old) if counts(&old) && orders_in(old.network(), new).contains(&order_of(&old)) => {
+                return Ok(Some((old, path)));
+            }
             // One that is gone has just been settled.
             Err(why) if path.exists() && is_named_by_id(&path) => bail!(
                 "{why:#}\nThat transfer may have been paid, and may be this order's, so nothing was sent. Its id begins \

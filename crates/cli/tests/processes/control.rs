@@ -71,6 +71,29 @@ fn a_theft_is_stopped_for_good_through_a_move_and_a_recovery() {
 }
 
 #[test]
+fn a_folder_knows_its_orders_whichever_command_and_key_of_the_owner_pay_them() {
+    let rig = Rig::start(1);
+    let new = keygen(&rig, "new.key");
+    let orders = |signer: &str| {
+        [
+            "pay --from KEY --to m0 --amount 10",
+            "debit --signer KEY --to m0=11",
+            "debit --signer KEY --to m0=1 --to m1=2",
+        ]
+        .map(|it| format!("{} --timeout 100", it.replace("KEY", signer)))
+    };
+    orders("w0").iter().for_each(|it| drop(rig.shell.run(it, 0)));
+    for line in ["debit --signer w0 --to m0=10", "pay --from w0 --to m0 --amount 11"] {
+        rig.shell.says(line, 1, "before, by the");
+    }
+    run(&rig, &format!("account set-key w0 {new} --signer w0"), 0);
+    for line in orders("new.key --account w0") {
+        rig.shell.says(&line, 1, "before, by the");
+    }
+    run(&rig, "pay --from new.key --account w0 --to m0 --amount 12", 0);
+}
+
+#[test]
 fn collecting_from_a_frozen_account_names_the_freeze() {
     let rig = Rig::start(1);
     let office = keygen(&rig, "office.key");
