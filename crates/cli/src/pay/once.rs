@@ -101,8 +101,9 @@ impl Sender<'_> {
                 Some(Err(why)) => self.terminal.warn(format!("cannot search the archive for this order: {why}")),
                 _ => {}
             }
-            // Rules from before 7 would pay it whatever its nonce asks.
-            if past == Past::Ask && !self.require_rules(Rules::V7, "an order with a --reference was not sent")? {
+            // Rules from before 7 would pay it whatever its nonce asks, and rules 7 know nothing of an earlier network.
+            let needed = if gate.genesis().continues.is_empty() { Rules::V7 } else { Rules::KEYS };
+            if past == Past::Ask && !self.require_rules(needed, "an order with a --reference was not sent")? {
                 return Ok(Code::Failed);
             }
         }

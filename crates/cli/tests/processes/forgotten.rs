@@ -223,6 +223,19 @@ fn under_rules_5_two_folders_at_once_pay_nothing_and_after_the_upgrade_they_pay_
 }
 
 #[test]
+fn a_recovered_network_of_rules_7_pays_no_order_that_the_earlier_one_may_have_paid() {
+    let rig = Rig::planned(|_| ());
+    let (version, continues) = (Rules::V7.0, vec![protocol::NetworkId([7; 16])]);
+    let genesis = protocol::Genesis { version, continues, ..(**rig.network.genesis()).clone() };
+    rig.shell.write("network/genesis.json", &serde_json::to_string(&genesis).unwrap());
+    let _up = Service::start(&rig, "up");
+    rig.shell.run("status --wait 100", 0);
+    let order = "pay --from w0 --to m0 --amount 250 --reference old";
+    eventually("it is refused", || run(&rig, order, 1)["code"] == "needs-upgrade");
+    run(&rig, "pay --from w0 --to m0 --amount 250", 0);
+}
+
+#[test]
 fn an_order_whose_network_cannot_be_asked_for_its_rules_has_the_code_of_that() {
     let rig = Rig::opening_with(Rules::V5, |_| ());
     assert_eq!(
