@@ -207,7 +207,7 @@ pub enum Denial {
         "the account, the card or the fare has as many idempotency keys as it may. A fare has at most 256 refunds; other keys make room as they lapse"
     )]
     TooManyKeys,
-    #[error("a recovery may have lost this account's idempotency keys, and its owner has not reconciled them")]
+    #[error("an upgrade or a recovery may have left out this account's keys, and its owner has not reconciled them")]
     Gap,
     /// What earlier rules could execute is declined instead, which older gates understand.
     #[error("the account is frozen, and only its controller can unfreeze it")]

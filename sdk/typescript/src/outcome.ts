@@ -50,7 +50,7 @@ export function endingOf(receipt: AnyReceipt): Payment | Submission {
   if (isKeyed && "denial" in why && why.denial === "repeated")
     return { outcome: "repeated", first: why.first ?? null, receipt };
   if ("denial" in why && why.denial === "gap") {
-    const detail = "a recovery may have lost this payment's key. The account's owner must run `ridgeline reconcile`";
+    const detail = "an upgrade or a recovery may have left out its key. The owner must run `ridgeline reconcile`";
     return { outcome: "unknown", code: "gap", reason: "gap", detail };
   }
   return { outcome: kind, code: kind, ...why, receipt } as Submission;
