@@ -489,7 +489,16 @@ tests:
     input_series:
       - { series: 'ridgeline_archive_not_apart{instance="a"}', values: 0x9 1x50 }
       - { series: 'ridgeline_archive_damaged_files{instance="a"}', values: 0x9 2x50 }
+      - { series: 'ridgeline_archive_not_deleting{instance="a"}', values: 0x9 1x50 }
     alert_rule_test:
+      - { alertname: HistoryNotDeleted, eval_time: 24m }
+      - alertname: HistoryNotDeleted
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "a" }
+            exp_annotations:
+              summary: The archive a keeps history that is due to be deleted
+              runbook: docs/runbooks.md#old-history-is-not-deleted
       - { alertname: ArchiveNotApart, eval_time: 14m }
       - alertname: ArchiveNotApart
         eval_time: 16m

@@ -290,6 +290,13 @@ groups:
         annotations:
           summary: "The archive {{ $labels.instance }} has history files that are damaged or missing"
           runbook: docs/runbooks.md#a-history-file-is-damaged
+      - alert: HistoryNotDeleted
+        expr: ridgeline_archive_not_deleting > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The archive {{ $labels.instance }} keeps history that is due to be deleted"
+          runbook: docs/runbooks.md#old-history-is-not-deleted
       - alert: TooFewArchives
         expr: max(ridgeline_missing_archives) > 0
         for: 5m

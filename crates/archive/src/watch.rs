@@ -18,6 +18,8 @@ pub struct Findings {
     pub(crate) may_sign: Mutex<bool>,
     pub(crate) damaged_files: Mutex<BTreeSet<PathBuf>>,
     pub(crate) damaged_record: Mutex<BTreeSet<PathBuf>>,
+    /// Whether the last try to delete old history has failed, or was refused.
+    pub(crate) is_not_deleting: Mutex<bool>,
     /// The last block of each running shard that is on the record's disk.
     pub(crate) kept: Mutex<BTreeMap<ShardId, (Height, Time)>>,
     /// Of the newest block that is sealed and stored.
@@ -103,6 +105,8 @@ impl Subject for Watch {
         sheet.gauges("ridgeline_archive_lag_seconds", "The age of the last block indexed", "shard", lags);
         let help = "1 while it signs for nothing, since it is not known to be a separate copy";
         sheet.gauge("ridgeline_archive_not_apart", help, f64::from(self.has_key && !*lock(&self.findings.may_sign)));
+        let help = "1 while old history is due and is not deleted, as until --confirm-delete is given";
+        sheet.gauge("ridgeline_archive_not_deleting", help, f64::from(*lock(&self.findings.is_not_deleting)));
         let damaged = self.findings.damaged();
         sheet.gauge("ridgeline_archive_damaged_files", "History files that are damaged or missing", damaged as f64);
         Ok(())

@@ -2,7 +2,7 @@
 
 use super::Stop;
 use crate::record::Record;
-use crate::{Database, Error, Findings, Housekeeper, Pause, migration};
+use crate::{Database, Error, Findings, Housekeeper, Pause, lock, migration};
 use std::thread::Scope;
 use std::time::Duration;
 
@@ -29,7 +29,9 @@ pub(super) fn start<'a>(
         move |pause: Pause| Ok(is_rebuilt() && (!housekeeper.write_views(VIEWS_GRACE, pause)? || pause(BETWEEN_VIEWS)));
     scope.spawn(move || repeat(stop, "write the analysts' views", write_views));
     let delete = move |pause: Pause| {
-        Ok(is_rebuilt() && housekeeper.delete_old(record, pause).map(|()| pause(housekeeper.keeping.step() / 24))?)
+        let deleted = if is_rebuilt() { housekeeper.delete_old(record, pause) } else { return Ok(false) };
+        *lock(&findings.is_not_deleting) = deleted.is_err();
+        deleted.map(|()| pause(housekeeper.keeping.step() / 24))
     };
     scope.spawn(move || repeat(stop, "delete old history", delete));
     scope.spawn(move || {
@@ -41,6 +43,7 @@ pub(super) fn start<'a>(
 
 /// `chore` says whether it found something to do.
 fn repeat(stop: &Stop, name: &str, chore: impl Fn(Pause) -> Result<bool, Error>) {
+    crate::give_way();
     let rest = |span| {
         stop.sleep(span);
         !stop.is_asked()

@@ -247,6 +247,21 @@ fn old_history_leaves_s3_under_load_and_kills_and_the_rest_rebuilds_an_index_and
 }
 
 #[test]
+fn a_metric_shows_that_deleting_waits_for_a_confirmation() {
+    let (rig, front, today) = (start(1), Monitored::anywhere(), calendar::show(now() + Duration::from_secs(86_000)));
+    let (began, line) = (now(), format!("{ARCHIVE} --delete-after 8s --monitor {}", front.0));
+    eventually("over seven steps are due", || now() > began + Duration::from_secs(17));
+    let archive = Service::start(&rig, &line);
+    front.says("/metrics", 200, "ridgeline_archive_not_deleting 1\n");
+    archive.stop();
+
+    let _archive = Service::start(&rig, &format!("{line} --confirm-delete {today:.10}"));
+    let kept_since = || reader(&rig, DATABASE).events(&archive::EventCursor::Now, 1, false).ok()?.freshness.whole_since;
+    eventually("they are deleted", || kept_since() > Some(began));
+    front.says("/metrics", 200, "ridgeline_archive_not_deleting 0\n");
+}
+
+#[test]
 fn a_shard_retires_though_the_block_that_its_notice_names_is_deleted() {
     let (rig, today) = (start(2), calendar::show(now() + Duration::from_secs(86_000)));
     let archive = Service::start(&rig, &format!("{ARCHIVE} --delete-after 8s --confirm-delete {today:.10}"));
