@@ -1,6 +1,7 @@
 //! Block times as people write them.
 
 use jiff::civil::{self, Date};
+use jiff::fmt::temporal::DateTimePrinter;
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
 use protocol::Time;
@@ -17,8 +18,16 @@ pub fn now() -> Time {
 
 /// RFC 3339 in UTC, always with six decimals, so that times sort as text.
 pub fn show(time: Time) -> String {
+    let mut text = String::new();
+    write(time, &mut text);
+    text
+}
+
+/// Appends what [`show`] gives.
+pub(crate) fn write(time: Time, text: impl jiff::fmt::Write) {
+    const PRINTER: DateTimePrinter = DateTimePrinter::new().precision(Some(6));
     let stamp = i64::try_from(time.0).ok().and_then(|micros| Timestamp::from_microsecond(micros).ok());
-    format!("{:.6}", stamp.unwrap_or(Timestamp::MAX))
+    PRINTER.print_timestamp(&stamp.unwrap_or(Timestamp::MAX), text).expect("memory takes any time");
 }
 
 /// RFC 3339. A time before 1970 counts as 1970.

@@ -35,8 +35,7 @@ pub fn riders(archive: &Archive, mut riders: Vec<Address>, goes_on: impl Fn() ->
         for (number, &rider) in (0..).zip(riders).skip(first).step_by(ASKERS).take_while(|_| goes_on()) {
             let due = began + INTERVAL * number;
             std::thread::sleep(due.saturating_duration_since(Instant::now()));
-            let page = archive.history(rider, Cursor::END, 20, &ReadToken::default())?;
-            archive.token_of_movements(rider, &page.items)?;
+            let (page, _) = archive.history_and_token(rider, Cursor::END, 20, &ReadToken::default())?;
             answers.lock().expect("nothing panics").push((IS_STATING.load(Relaxed), page.items.len(), due.elapsed()));
         }
         Ok(())
@@ -53,21 +52,21 @@ pub fn riders(archive: &Archive, mut riders: Vec<Address>, goes_on: impl Fn() ->
     Ok(())
 }
 
-/// Of the largest merchant's day so far.
-pub fn statement(archive: &Archive) -> Result {
-    let (day, began) = (calendar::day(&calendar::show(archive.genesis().time)[..10], "UTC")?, Instant::now());
-    IS_STATING.store(true, Relaxed);
-    let mut statement =
-        archive.clone().accepting_lag(true).statement(fixtures::address(0), day, &ReadToken::default())?;
-    let mut lines = 0;
-    while let Some(piece) = statement.next_piece()? {
-        lines += piece.lines().count();
+/// Of the largest merchant's day so far, again and again, with a pause as long as each took.
+pub fn statements(archive: &Archive, goes_on: impl Fn() -> bool) -> Result {
+    let (day, mut paces) = (calendar::day(&calendar::show(archive.genesis().time)[..10], "UTC")?, Vec::new());
+    let archive = archive.clone().accepting_lag(true);
+    while goes_on() {
+        let (began, mut lines) = (Instant::now(), 0);
+        IS_STATING.store(true, Relaxed);
+        let mut statement = archive.statement(fixtures::address(0), day.clone(), &ReadToken::default())?;
+        while let Some(piece) = statement.next_piece()? {
+            lines += piece.bytes().filter(|&it| it == b'\n').count();
+        }
+        IS_STATING.store(false, Relaxed);
+        paces.push((lines, (began.elapsed().as_secs_f64() * 1e8 / lines as f64).round() / 100.0));
+        std::thread::sleep(began.elapsed());
     }
-    IS_STATING.store(false, Relaxed);
-    let seconds = began.elapsed().as_secs_f64() * 1e6 / lines as f64;
-    println!(
-        "{}",
-        json!({ "question": "a statement", "lines": lines, "seconds_a_million": (seconds * 100.0).round() / 100.0 })
-    );
+    println!("{}", json!({ "question": "statements", "lines_and_seconds_a_million": paces }));
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! The parts of `benchmarks/history.py` that need the library. Each prints objects of JSON, one a line.
 //!
 //! Blocks come from files, so that no validator shares the cores. They are verified, recorded, executed and indexed as an
-//! archive's are. Meanwhile a reader asks through the index's socket, as a gateway does.
+//! archive's are, and the analysts' views are written. Meanwhile a reader asks through the index's socket, as a gateway does.
 
 mod asking;
 mod traffic;
@@ -30,6 +30,8 @@ const MAX_RUNS_AT_ONCE: usize = 12;
 /// As an archive's, for a state of this size.
 const CHECKPOINT_BYTES: usize = 64 << 20;
 const SYNC_INTERVAL: Duration = Duration::from_millis(50);
+const MARK_INTERVAL: Duration = Duration::from_secs(5);
+const VIEWS_INTERVAL: Duration = Duration::from_secs(60);
 /// A run at a given rate ends when it is so far behind.
 const MAX_LAG: Duration = Duration::from_secs(120);
 const SEGMENT_BYTES: u64 = 64 << 20;
@@ -108,7 +110,8 @@ impl Bench {
             let (archive, riders) = (&archive, &riders);
             let askers = [
                 scope.spawn(move || asking::riders(archive, codec::decode(riders)?, || is_on(statement_after / 2))),
-                scope.spawn(move || if is_on(statement_after) { asking::statement(archive) } else { Ok(()) }),
+                scope.spawn(move || asking::statements(archive, || is_on(statement_after))),
+                scope.spawn(|| self.keep_views(&is_done)),
             ];
             while !followers.iter().all(|it| it.is_finished()) {
                 thread::sleep(SYNC_INTERVAL);
@@ -132,6 +135,21 @@ impl Bench {
         Ok(())
     }
 
+    fn keep_views(&self, is_done: &AtomicBool) -> Result {
+        let housekeeper = Housekeeper::new(self.database.clone(), self.genesis.clone(), Keeping::default(), None)?;
+        ridgeline_archive::give_way();
+        let (mut due, mut times) = (Instant::now(), Vec::new());
+        while !is_done.load(Relaxed) {
+            if Instant::now() >= due && housekeeper.write_views(VIEWS_INTERVAL, &|_| true)? {
+                times.push(due.elapsed());
+                due = Instant::now() + VIEWS_INTERVAL;
+            }
+            thread::sleep(SYNC_INTERVAL);
+        }
+        asking::report("the views are written", times);
+        Ok(())
+    }
+
     /// A run becomes final after each `interval`.
     fn follow(&self, chain: Chain, writer: &Writer, began: Instant, interval: Duration) -> Result {
         ridgeline_archive::give_way();
@@ -140,7 +158,7 @@ impl Bench {
         let (committee, mut file) =
             (chain.committee().clone(), BufReader::new(File::open(blocks_file(&self.dir, shard))?));
         let (mut indexer, mut length) = (Indexer::new(self.database.clone(), chain), [0; 4]);
-        let mut due = began + interval.mul_f64(1.0 + fastrand::f64());
+        let (mut due, mut marked_at) = (began + interval.mul_f64(1.0 + fastrand::f64()), began);
         loop {
             thread::sleep(due.saturating_duration_since(Instant::now()));
             let (oldest, mut runs) = (due - interval, Vec::<FinalRun>::new());
@@ -162,6 +180,10 @@ impl Bench {
             indexer.take(run, &committee).and_then(|()| indexer.write())?;
             self.written.fetch_add(fares as u64, Relaxed);
             self.lags.lock().expect("nothing panics").push(oldest.elapsed());
+            if marked_at.elapsed() >= MARK_INTERVAL {
+                Indexer::mark(&self.database, shard, calendar::now(), (indexer.height(), calendar::now()))?;
+                marked_at = Instant::now();
+            }
             if since_checkpoint >= CHECKPOINT_BYTES {
                 indexer.checkpoint().map(|()| since_checkpoint = 0)?;
             }

@@ -1,11 +1,12 @@
 //! The questions that a volume answers.
 
 use super::lines::Line;
-use super::schema::{Column, Kind};
+use super::schema::Kind;
 use super::table::{Caches, Table};
 use super::{FileName, failed, keys};
 use crate::index::View;
-use crate::index::rows::decode_transfers;
+use crate::index::keys::{Table::OldTransfers, key};
+use crate::index::rows::{decode_transfer, decode_transfers};
 use crate::query::{Change, Listing, Scan};
 use crate::{ArchivedTransfer, Cursor, Error, Movement, Origin};
 use protocol::{Address, Height, NetworkId, ShardId};
@@ -189,31 +190,18 @@ impl<'a> Reader<'a> {
         shard: ShardId,
         heights: &RangeInclusive<Height>,
     ) -> Result<Vec<ArchivedTransfer>, Error> {
-        let (mut found, network, blocks) = (Vec::new(), self.network, self.table(Kind::Blocks)?);
+        let (mut found, mut old, network) = (Vec::new(), Vec::new(), self.network);
+        let blocks = self.table(Kind::Blocks)?;
         for row in blocks.blocks(shard, heights)? {
             match blocks.transfers_of_block(row)? {
-                [] => return self.scan_for_blocks(shard, heights),
+                [] => old.push(blocks.number(row, 1)?),
                 transfers => found.extend(decode_transfers(transfers, network)?),
             }
         }
-        Ok(found)
-    }
-
-    /// It reads two columns of all the volume's transfers.
-    fn scan_for_blocks(
-        &mut self,
-        shard: ShardId,
-        heights: &RangeInclusive<Height>,
-    ) -> Result<Vec<ArchivedTransfer>, Error> {
-        let (mut found, network) = (Vec::new(), self.network);
-        for kind in [Kind::Debits, Kind::Others] {
-            let table = self.table(kind)?;
-            for row in table.rows() {
-                if table.number(row, Column::Shard as usize)? == u64::from(shard.0)
-                    && heights.contains(&Height(table.number(row, Column::Height as usize)?))
-                {
-                    found.extend(table.line(row, network)?.transfer);
-                }
+        if let Some((&first, &last)) = old.first().zip(old.last()) {
+            let bound = |height: u64| key![OldTransfers, shard, height];
+            for (_, transfer) in self.view.all(bound(first)..bound(last + 1))?.iter() {
+                found.push(decode_transfer(transfer, network)?);
             }
         }
         Ok(found)

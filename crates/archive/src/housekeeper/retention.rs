@@ -137,6 +137,8 @@ impl Housekeeper {
         })?;
         for (&shard, edge) in &horizon.shards {
             delete(key![Table::Timeline, shard]..timeline::key_of(shard, horizon.time - DAY), &|_| Ok(true))?;
+            let kept = key![Table::OldTransfers, shard, horizon.first_kept(shard)];
+            delete(key![Table::OldTransfers, shard]..kept, &|_| Ok(true))?;
             // Later proofs need the last whole subtree of each level.
             for level in 0..u64::from(u64::BITS) {
                 let last = ((edge.height + 1) >> level).saturating_sub(1);

@@ -35,6 +35,19 @@ pub(super) fn failed(path: &Path) -> impl Fn(io::Error) -> Error {
     move |why| Error::Database(format!("{}: {why}", path.display()))
 }
 
+/// For the files that hold its rows. If one is lost, short or unreadable, the index is made again.
+pub(super) fn damaged(path: &Path) -> impl Fn(io::Error) -> Error {
+    use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+    move |why| {
+        let is_of_the_disk = why.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
+        if is_of_the_disk || matches!(why.kind(), NotFound | UnexpectedEof | InvalidData | InvalidInput) {
+            Error::Corrupt(format!("{}: {why}", path.display()))
+        } else {
+            failed(path)(why)
+        }
+    }
+}
+
 fn unless_missing(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|why| if why.kind() == ErrorKind::NotFound { Ok(()) } else { Err(why) })
 }
@@ -112,7 +125,7 @@ impl Folder {
             ErrorKind::NotFound => Error::Corrupt("it is not whole".into()),
             _ => failed(&path)(why),
         })?;
-        let text = io::read_to_string(file)?;
+        let text = io::read_to_string(file).map_err(damaged(&path))?;
         match text.trim_end().split_once(" of network ").map(|(format, of)| (format, of.parse::<NetworkId>())) {
             Some((_, Ok(other))) if other != network => {
                 Err(Error::Unfit(format!("it is the archive of network {other}, not of {network}")))

@@ -7,7 +7,7 @@ use protocol::{Address, Bucket, Epoch, Generation, Height, PublicKey, ShardId, T
 use std::ops::Range;
 
 /// Of the keys and values. An index of another format is made again from the record.
-pub(crate) const FORMAT: u32 = 3;
+pub(crate) const FORMAT: u32 = 4;
 
 /// What each partition has.
 #[derive(Clone, Copy)]
@@ -73,6 +73,8 @@ pub(crate) enum Table {
     Recent,
     /// Shard: the height of its checkpoint.
     CheckpointHeights,
+    /// Shard, height, entry: a transfer in an earlier release's files, which have them only by account.
+    OldTransfers,
     /// Shard, number: a part of the shard's state at that height. They come last, since they are a [`Family`].
     Checkpoints = 0xfe,
 }
@@ -104,6 +106,18 @@ impl Family {
 
     pub fn keys(&self) -> Range<&[u8]> {
         &self.start..&self.end
+    }
+}
+
+/// It sorts as its key does. Most keys differ in their first bytes, which then compare as one number.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Ranked<'a>(pub u128, pub &'a [u8]);
+
+impl<'a> Ranked<'a> {
+    #[inline]
+    pub fn of(key: &'a [u8]) -> Self {
+        let padded = || std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
+        Self(u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded)), key)
     }
 }
 

@@ -146,7 +146,12 @@ impl Database {
     /// Fails once it must be opened again.
     pub fn require_sound(&self) -> Result<(), Error> {
         self.index.require_sound()?;
-        if self.index.folder.is_whole() { Ok(()) } else { Err(self.index.fail(Error::Corrupt("it is lost".into()))) }
+        let found = if self.index.folder.is_whole() {
+            self.index.tree.require_files()
+        } else {
+            Err(Error::Corrupt("it is lost".into()))
+        };
+        found.map_err(|why| self.index.fail(why))
     }
 
     /// All that is written outlasts a power cut when this returns.

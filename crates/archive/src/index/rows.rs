@@ -83,13 +83,6 @@ pub(crate) struct Moved<'a> {
 }
 
 impl<'a> Moved<'a> {
-    /// The shard and the position of the one with this key.
-    pub fn place_in(key: &[u8]) -> Result<(ShardId, [u64; 3]), Error> {
-        let mut parts = Parts::of_rows(key)?.skip(size_of::<Address>())?;
-        let position = parts.numbers()?;
-        Ok((parts.shard()?, position))
-    }
-
     pub fn read((key, mut value): (&[u8], &'a [u8])) -> Result<Self, Error> {
         let mut parts = Parts::of_rows(key)?;
         let (account, position, shard) = (parts.address()?, parts.numbers()?, parts.shard()?);

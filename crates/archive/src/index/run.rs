@@ -2,12 +2,13 @@
 //! keys, places and checksums of those below it. So a block counts only where it was written.
 
 use super::Pairs;
+use super::folder::damaged;
 use super::keys::Key;
 use crate::Error;
 use borsh::{BorshDeserialize, BorshSerialize};
 use quick_cache::sync::Cache;
 use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::{self, BufWriter, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -39,6 +40,7 @@ impl Block {
         self.starts.len()
     }
 
+    #[inline]
     pub fn entry(&self, index: usize) -> (&[u8], Option<&[u8]>) {
         self.pairs.at(self.starts[index])
     }
@@ -138,10 +140,21 @@ impl Files {
             File::open(self.path(number))?.read_exact_at(&mut bytes, pointer.start)?;
             let sound = Some(bytes).filter(|it| crc32fast::hash(it) == pointer.checksum);
             let pairs = sound.and_then(|it| snap::raw::Decoder::new().decompress_vec(&it).ok());
-            let damaged = || Error::Corrupt("a block differs from its checksum".into());
-            Ok(Arc::new(Block::of(Pairs(pairs.ok_or_else(damaged)?))))
+            let differs = || io::Error::new(ErrorKind::InvalidData, "a block differs from its checksum");
+            Ok(Arc::new(Block::of(Pairs(pairs.ok_or_else(differs)?))))
         };
-        if caches { self.cache.get_or_insert_with(&(number, pointer.start), read) } else { read() }
+        // Two may read one block at once. That is quicker than for one to wait until the other has had its turn at a core.
+        let keep = |block: &Arc<Block>| caches.then(|| self.cache.insert((number, pointer.start), block.clone()));
+        let block = self.cache.get(&(number, pointer.start)).map_or_else(|| read().inspect(|it| _ = keep(it)), Ok);
+        block.map_err(|why| damaged(&self.path(number))(why))
+    }
+
+    /// It reads none of the file.
+    pub fn require_present(&self, head: &Head) -> Result<(), Error> {
+        let path = self.path(head.number);
+        let whole =
+            |it: std::fs::Metadata| (it.len() >= head.bytes).then_some(()).ok_or(ErrorKind::UnexpectedEof.into());
+        path.metadata().and_then(whole).map_err(damaged(&path))
     }
 }
 
@@ -154,14 +167,14 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub fn create(files: &Files, number: u64) -> Result<Self, Error> {
+    pub fn create(files: &Files, number: u64) -> io::Result<Self> {
         let file = BufWriter::with_capacity(1 << 20, File::create_new(files.path(number))?);
         let head = Head { number, ..Head::default() };
         Ok(Self { file, head, levels: Vec::new(), encoder: snap::raw::Encoder::new() })
     }
 
     /// Keys must ascend.
-    pub fn add(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
+    pub fn add(&mut self, key: &[u8], value: Option<&[u8]>) -> io::Result<()> {
         if self.levels.is_empty() {
             self.head.first = key.into();
         }
@@ -169,7 +182,7 @@ impl Writer {
     }
 
     /// It is synced. None if nothing was added.
-    pub fn finish(mut self) -> Result<Option<Head>, Error> {
+    pub fn finish(mut self) -> io::Result<Option<Head>> {
         if self.levels.is_empty() {
             return Ok(None);
         }
@@ -183,7 +196,7 @@ impl Writer {
         self.sync().map(|()| Some(self.head))
     }
 
-    fn add_to(&mut self, level: usize, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
+    fn add_to(&mut self, level: usize, key: &[u8], value: Option<&[u8]>) -> io::Result<()> {
         if level == self.levels.len() {
             self.levels.push(Block::default());
         } else if self.levels[level].pairs.0.len() >= BLOCK_BYTES {
@@ -193,7 +206,7 @@ impl Writer {
         Ok(())
     }
 
-    fn close(&mut self, level: usize) -> Result<(), Error> {
+    fn close(&mut self, level: usize) -> io::Result<()> {
         let mut block = std::mem::take(&mut self.levels[level]);
         let pointer = protocol::codec::encode(&self.write(&block)?);
         self.add_to(level + 1, block.last(), Some(&pointer))?;
@@ -203,14 +216,14 @@ impl Writer {
         Ok(())
     }
 
-    fn write(&mut self, block: &Block) -> Result<Pointer, Error> {
+    fn write(&mut self, block: &Block) -> io::Result<Pointer> {
         let (bytes, start) = (self.encoder.compress_vec(&block.pairs.0).expect("no value has 4 GB"), self.head.bytes);
         self.file.write_all(&bytes)?;
         self.head.bytes += bytes.len() as u64;
         Ok(Pointer { start, length: bytes.len() as u32, checksum: crc32fast::hash(&bytes) })
     }
 
-    pub fn sync(&mut self) -> Result<(), Error> {
-        Ok(self.file.flush().and_then(|()| self.file.get_ref().sync_data())?)
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.file.flush().and_then(|()| self.file.get_ref().sync_data())
     }
 }

@@ -2,8 +2,9 @@
 //! merged, first in memory and then on disk. See journal/decisions/index-engine.md.
 
 use super::Pairs;
+use super::folder::damaged;
 use super::journal::{self, Journal};
-use super::keys::{self, Family};
+use super::keys::{self, Family, Ranked};
 use super::run::{Block, Files, Head, Run, Writer};
 use super::turns::Turns;
 use super::walk::{Walk, Way};
@@ -11,7 +12,7 @@ use crate::{Error, lock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::codec;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -51,10 +52,11 @@ struct Manifest {
 
 impl Manifest {
     fn read(folder: &Path) -> Result<Self, Error> {
-        let bytes = fs::read(folder.join(MANIFEST))?;
+        let path = folder.join(MANIFEST);
+        let bytes = fs::read(&path).map_err(damaged(&path))?;
         match bytes.split_first_chunk() {
             Some((&checksum, rest)) if checksum == crc32fast::hash(rest).to_le_bytes() => Ok(codec::decode(rest)?),
-            _ => Err(Error::Corrupt("its list of files differs from its checksum".into())),
+            _ => Err(Error::Corrupt(format!("{} differs from its checksum", path.display()))),
         }
     }
 
@@ -91,8 +93,8 @@ pub(super) struct Tree {
 
 impl Tree {
     pub fn create(folder: &Path) -> Result<(), Error> {
-        [JOURNAL, TABLES].iter().try_for_each(|name| fs::create_dir_all(folder.join(name)))?;
-        Ok(Manifest::default().write(folder)?)
+        let made = [JOURNAL, TABLES].iter().try_for_each(|name| fs::create_dir_all(folder.join(name)));
+        made.and_then(|()| Manifest::default().write(folder)).map_err(damaged(folder))
     }
 
     pub fn open(folder: &Path, writes: bool) -> Result<Self, Error> {
@@ -110,19 +112,26 @@ impl Tree {
             next_file: numbers.iter().max().map_or(0, |last| last + 1).into(),
             retired: Mutex::default(),
         };
-        let next = journal::replay(&folder.join(JOURNAL), flushed + 1, |number, batch| {
+        let (journal, tables) = (folder.join(JOURNAL), &this.files.folder);
+        let show = |number, batch| {
             this.show(number, Block::of(batch));
             this.merge_in_memory();
-        })?;
+        };
+        let next = journal::replay(&journal, flushed + 1, show).map_err(damaged(&journal))?;
         if writes {
-            journal::delete(&this.files.folder, |number| !numbers.contains(&number))?;
-            *lock(&this.journal) = Ok((Journal::open(folder.join(JOURNAL), next)?, next));
+            journal::delete(tables, |number| !numbers.contains(&number)).map_err(damaged(tables))?;
+            *lock(&this.journal) = Ok((Journal::open(journal.clone(), next).map_err(damaged(&journal))?, next));
         }
         Ok(this)
     }
 
     pub fn snapshot(&self) -> Snapshot {
         lock(&self.shown).clone()
+    }
+
+    /// Fails if a file is lost or cut short, which a question might show only much later.
+    pub fn require_files(&self) -> Result<(), Error> {
+        self.snapshot().on_disk.iter().try_for_each(|run| self.files.require_present(&run.head))
     }
 
     pub fn walk<'a>(&'a self, snapshot: &'a Snapshot, keys: Range<&'a [u8]>, way: Way) -> Walk<'a> {
@@ -132,16 +141,18 @@ impl Tree {
     /// Any number of threads may write at once. The batch must have an entry, and a key's last counts.
     pub fn write(&self, batch: &Pairs) -> Result<(), Error> {
         let _turn = self.turns.take();
-        let (mut entries, mut block) = (Vec::from_iter(batch.entries()), Block::default());
+        let (mut entries, mut block) =
+            (Vec::from_iter(batch.entries().map(|(key, value)| (Ranked::of(key), value))), Block::default());
         entries.sort_by_key(|&(key, _)| key);
         block.pairs.0.reserve(batch.0.len());
-        entries.chunk_by(|a, b| a.0 == b.0).for_each(|same| block.push(same[0].0, same[same.len() - 1].1));
+        entries.chunk_by(|a, b| a.0 == b.0).for_each(|same| block.push(same[0].0.1, same[same.len() - 1].1));
         let checksum = journal::checksum(&block.pairs);
         {
             let mut guard = lock(&self.journal);
             let (journal, next) = guard.as_mut().map_err(|why| why.clone())?;
             let number = std::mem::replace(next, *next + 1);
-            let appended = journal.append(number, checksum, &block.pairs).map_err(Error::from);
+            let path = self.folder.join(JOURNAL);
+            let appended = journal.append(number, checksum, &block.pairs).map_err(damaged(&path));
             appended.inspect_err(|why| *guard = Err(why.clone()))?;
             self.show(number, block);
         }
@@ -190,20 +201,21 @@ impl Tree {
         let families = Vec::from_iter(std::iter::successors(first_from(&[]), |it| first_from(it.keys().end)));
         let written = std::thread::scope(|scope| {
             let threads = Vec::from_iter(families.iter().map(|family| {
-                let (writer, runs) = (self.new_file(), &runs);
-                scope.spawn(move || self.fill(writer?, runs, family.keys(), |_| Ok(true)))
+                let (number, runs) = (self.new_file(), &runs);
+                scope.spawn(move || self.fill(number, runs, family.keys(), |_| Ok(true)))
             }));
             threads.into_iter().map(|it| it.join().expect("it does not panic")).collect::<Result<Vec<_>, _>>()
         })?;
         self.commit(last, |on_disk| on_disk.extend(written.into_iter().flatten()))?;
-        Ok(journal::delete(&self.folder.join(JOURNAL), |first| first <= last)?)
+        let journal = self.folder.join(JOURNAL);
+        journal::delete(&journal, |first| first <= last).map_err(damaged(&journal))
     }
 
     /// The next that is due. It must be given to [`Self::merge`], and only one thread may ask.
     pub fn next_merge(&self) -> Result<Option<Merge>, Error> {
         self.delete_retired()?;
-        let (snapshot, disk) = (self.snapshot(), rustix::fs::statvfs(&self.folder).map_err(io::Error::from)?);
-        let mut runs = Vec::clone(&snapshot.on_disk);
+        let disk = rustix::fs::statvfs(&self.folder).map_err(|why| damaged(&self.folder)(why.into()))?;
+        let mut runs = Vec::clone(&self.snapshot().on_disk);
         let family = |run: &Arc<Run>| Family::of(&run.head.first);
         runs.sort_by_cached_key(family);
         let newest = runs.iter().rev().find_map(|run| family(run).partition);
@@ -221,7 +233,7 @@ impl Tree {
     /// It is given up as soon as `go_on` fails.
     pub fn merge(&self, Merge { runs, has_oldest }: Merge, go_on: impl Fn() -> Result<(), Error>) -> Result<(), Error> {
         let is_kept = |has_value: bool| go_on().map(|()| has_value || !has_oldest);
-        let merged = self.fill(self.new_file()?, &runs, keys::ALL, is_kept)?;
+        let merged = self.fill(self.new_file(), &runs, keys::ALL, is_kept)?;
         lock(&self.retired).extend(merged.clone());
         self.commit(0, |on_disk| replace(on_disk, &runs, merged))
     }
@@ -232,31 +244,36 @@ impl Tree {
         self.commit(0, |on_disk| on_disk.retain(is_kept)).and_then(|()| self.delete_retired())
     }
 
-    fn new_file(&self) -> Result<Writer, Error> {
-        Writer::create(&self.files, self.next_file.fetch_add(1, Relaxed))
+    fn new_file(&self) -> u64 {
+        self.next_file.fetch_add(1, Relaxed)
     }
 
     /// The file is deleted unless it becomes a run.
     fn fill(
         &self,
-        mut writer: Writer,
+        number: u64,
         runs: &Runs,
         keys: Range<&[u8]>,
         is_kept: impl Fn(bool) -> Result<bool, Error>,
     ) -> Result<Option<Arc<Run>>, Error> {
-        let (number, mut synced, mut turn) = (writer.head.number, 0, None);
+        let (path, mut synced, mut turn) = (&self.files.path(number), 0, None);
+        let mut writer = Writer::create(&self.files, number).map_err(damaged(path))?;
         let added = Walk::new(&self.files, runs, keys, Way::Once).visit(|key, value| {
             if writer.head.bytes >= synced + SYNC_BYTES {
                 (synced, turn) = (writer.head.bytes, None);
-                writer.sync()?;
+                writer.sync().map_err(damaged(path))?;
             }
             turn.get_or_insert_with(|| self.turns.take());
-            if is_kept(value.is_some())? { writer.add(key, value).map(|()| true) } else { Ok(true) }
+            if is_kept(value.is_some())? {
+                writer.add(key, value).map(|()| true).map_err(damaged(path))
+            } else {
+                Ok(true)
+            }
         });
         drop(turn);
-        let head = added.and_then(|()| writer.finish());
+        let head = added.and_then(|()| writer.finish().map_err(damaged(path)));
         if !matches!(head, Ok(Some(_))) {
-            fs::remove_file(self.files.path(number))?;
+            fs::remove_file(path).map_err(damaged(path))?;
         }
         head?.map(|head| self.files.open(head)).transpose()
     }
@@ -267,7 +284,8 @@ impl Tree {
         let mut runs = Vec::clone(&before.on_disk);
         change(&mut runs);
         *flushed = last.max(*flushed);
-        Manifest { flushed: *flushed, runs: runs.iter().map(|it| it.head.clone()).collect() }.write(&self.folder)?;
+        let manifest = Manifest { flushed: *flushed, runs: runs.iter().map(|it| it.head.clone()).collect() };
+        manifest.write(&self.folder).map_err(damaged(&self.folder.join(MANIFEST)))?;
         let is_listed = |run: &Arc<Run>| runs.iter().any(|it| Arc::ptr_eq(it, run));
         let mut retired = lock(&self.retired);
         retired.extend(before.on_disk.iter().cloned());
@@ -280,7 +298,8 @@ impl Tree {
 
     fn delete_retired(&self) -> Result<(), Error> {
         let unused = Vec::from_iter(lock(&self.retired).extract_if(.., |run| Arc::strong_count(run) == 1));
-        Ok(unused.iter().try_for_each(|run| fs::remove_file(self.files.path(run.head.number)))?)
+        let mut paths = unused.iter().map(|run| self.files.path(run.head.number));
+        paths.try_for_each(|path| fs::remove_file(&path).map_err(damaged(&path)))
     }
 }
 
@@ -312,19 +331,6 @@ fn replace(runs: &mut Runs, old: &Runs, new: Option<Arc<Run>>) {
     if let Some(place) = runs.iter().position(|run| Arc::ptr_eq(run, &old[0])) {
         runs.retain(|run| !old.iter().any(|it| Arc::ptr_eq(it, run)));
         runs.splice(place..place, new);
-    }
-}
-
-impl From<io::Error> for Error {
-    fn from(error: io::Error) -> Self {
-        let is_of_the_disk = error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
-        match error.kind() {
-            ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData | ErrorKind::InvalidInput => {
-                Self::Corrupt(error.to_string())
-            }
-            _ if is_of_the_disk => Self::Corrupt(error.to_string()),
-            _ => Self::Database(error.to_string()),
-        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Reads several runs as one. Of the entries of a key, the newest run's counts.
 
+use super::keys::Ranked;
 use super::run::{Block, Files, Pointer, Run};
 use crate::Error;
 use protocol::codec;
@@ -22,6 +23,7 @@ struct Cursor<'a> {
 }
 
 impl Cursor<'_> {
+    #[inline]
     fn entry(&self) -> Option<(&[u8], Option<&[u8]>)> {
         self.path.last().map(|(block, index)| block.entry(*index))
     }
@@ -110,17 +112,20 @@ impl<'a> Walk<'a> {
         let (Self { files, keys, way, mut cursors }, mut shown) = (self, Vec::new());
         // The cursors that have not ended, with the next to be shown last. For so few, this is quicker than a heap.
         let mut queue = Vec::with_capacity(cursors.len());
-        let enqueue = |queue: &mut Vec<usize>, cursors: &[Cursor], one: usize| {
-            let Some((key, _)) = cursors[one].entry().filter(|(key, _)| keys.contains(key)) else { return };
-            let goes_before = |&other: &usize| {
-                let order = key.cmp(cursors[other].entry().expect("it has not ended").0);
+        let bounds = Ranked::of(keys.start)..Ranked::of(keys.end);
+        let enqueue = |queue: &mut Vec<(u128, usize)>, cursors: &[Cursor], one: usize| {
+            let next = cursors[one].entry().map(|(key, _)| Ranked::of(key));
+            let Some(Ranked(start, key)) = next.filter(|it| bounds.contains(it)) else { return };
+            let goes_before = |&(others_start, other): &(u128, usize)| {
+                let whole = || key.cmp(cursors[other].entry().expect("it has not ended").0);
+                let order = start.cmp(&others_start).then_with(whole);
                 if way == Way::Backward { order.reverse() } else { order }.then(other.cmp(&one)).is_lt()
             };
             let stays_next = queue.last().is_none_or(goes_before);
-            queue.insert(if stays_next { queue.len() } else { queue.partition_point(goes_before) }, one);
+            queue.insert(if stays_next { queue.len() } else { queue.partition_point(goes_before) }, (start, one));
         };
         (0..cursors.len()).for_each(|one| enqueue(&mut queue, &cursors, one));
-        while let Some(one) = queue.pop() {
+        while let Some((_, one)) = queue.pop() {
             let (key, value) = cursors[one].entry().expect("it has not ended");
             if key != shown {
                 if !visit(key, value)? {

@@ -140,7 +140,7 @@ impl Server {
                 let send_some = |pairs: &mut Pairs| match pairs.0.len() {
                     ..FRAME_BYTES => Ok(()),
                     _ => stream
-                        .send(&[&std::mem::take(pairs).0, &[MORE]])
+                        .send(&[pairs.0.drain(..).as_slice(), &[MORE]])
                         .map_err(|why| Error::Database(why.to_string())),
                 };
                 let answer = moment.answer(&codec::decode(&request).map_err(io::Error::other)?, send_some);

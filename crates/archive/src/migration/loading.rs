@@ -6,10 +6,11 @@ use super::row::{Row, damaged};
 use super::volumes::File;
 use super::{Folders, Show};
 use crate::catalog::{Contents, Filed, Heights};
-use crate::files::FileName;
+use crate::files::schema::Kind;
+use crate::files::{Caches, FileName, Reader};
 use crate::index::Pairs;
 use crate::index::keys::{Table, key};
-use crate::index::rows::{Cause, OwnerAfterGap, PartitionWriter, key_of_anchor, key_of_records};
+use crate::index::rows::{Cause, OwnerAfterGap, PartitionWriter, Stored, key_of_anchor, key_of_records};
 use crate::progress::{Gap, Marks, ShardState};
 use crate::query::{Change, StreamPlace, attest, records_of};
 use crate::scribe::{add_forward, read_checkpoint};
@@ -62,7 +63,7 @@ pub(super) fn load(database: &Database, folders: Folders, pieces: &[Hash], show:
             loader.add(table, &mut row)?;
         }
     }
-    loader.finish()
+    loader.finish(show)
 }
 
 impl Loader<'_> {
@@ -215,7 +216,7 @@ impl Loader<'_> {
         Ok(())
     }
 
-    fn finish(mut self) -> Result<(), Error> {
+    fn finish(mut self, show: Show) -> Result<(), Error> {
         self.end_block()?;
         for (&shard, state) in &self.states {
             let Shard { blocks, whole_blocks, paid, debits, marks } = self.shards.remove(&shard).unwrap_or_default();
@@ -246,7 +247,29 @@ impl Loader<'_> {
         }
         self.contents.write(&self.database.view(), &mut self.batch)?;
         self.database.write(&self.batch)?;
+        for (done, filed) in (0..).zip(&self.contents.volumes) {
+            show("indexing migrated files", done, self.contents.volumes.len() as u64);
+            self.sort_by_block(filed)?;
+        }
         self.states.values().try_for_each(|state| self.take_over(state))
+    }
+
+    /// The feed of events, and a recovery, would otherwise read all of a volume for each few blocks.
+    fn sort_by_block(&self, filed: &Filed) -> Result<(), Error> {
+        let (network, caches, mut batch) = (self.folders.genesis.network, Caches::default(), Pairs::default());
+        let reader = Reader::new(self.database.index.live_view(), filed.files, &caches, network);
+        for kind in [Kind::Debits, Kind::Others] {
+            let mut table = reader.open(kind)?;
+            for row in table.rows() {
+                let Some(archived) = table.line(row, network)?.transfer else { continue };
+                let at = archived.settlement.position;
+                batch.put(&key![Table::OldTransfers, at.shard, at.height, archived.entry()], &Stored::of(&archived));
+                if batch.0.len() > BATCH_BYTES {
+                    self.database.write(&std::mem::take(&mut batch))?;
+                }
+            }
+        }
+        self.database.write(&batch)
     }
 
     /// The record goes on from the shard's checkpoint.

@@ -97,14 +97,20 @@ impl Archive {
         limit: u32,
         token: &ReadToken,
     ) -> Result<Page<Movement>, Error> {
+        self.account(account, |account| account.history(before, limit, token))
+    }
+
+    /// With the read token of whoever is shown the page. One question takes half the round trips of two.
+    pub fn history_and_token(
+        &self,
+        account: Address,
+        before: Cursor,
+        limit: u32,
+        token: &ReadToken,
+    ) -> Result<(Page<Movement>, ReadToken), Error> {
         self.account(account, |account| {
-            account.require(token)?;
-            let before = account.in_this_network(before)?;
-            account.require_reached(before)?;
-            account.require_kept(before)?;
-            let (items, newest) = account.page(Walk::Before(before), limit)?;
-            let next = items.last().map(|last| last.cursor).filter(|_| items.len() == limit as usize);
-            Ok(Page { items, next, freshness: account.freshness(), newest })
+            let page = account.history(before, limit, token)?;
+            account.token_of(&page.items).map(|seen| (page, seen))
         })
     }
 
@@ -150,6 +156,16 @@ impl Account<'_> {
 
     pub fn was_in(&self, shard: ShardId) -> bool {
         self.owners.all.contains(&shard)
+    }
+
+    fn history(&mut self, before: Cursor, limit: u32, token: &ReadToken) -> Result<Page<Movement>, Error> {
+        self.require(token)?;
+        let before = self.in_this_network(before)?;
+        self.require_reached(before)?;
+        self.require_kept(before)?;
+        let (items, newest) = self.page(Walk::Before(before), limit)?;
+        let next = items.last().map(|last| last.cursor).filter(|_| items.len() == limit as usize);
+        Ok(Page { items, next, freshness: self.freshness(), newest })
     }
 
     /// Whether it is by an owner that came after blocks which may be in doubt.

@@ -38,17 +38,13 @@ impl Tally {
 impl Account<'_> {
     /// Adds some of the rest, or all of it.
     pub fn add_up(&mut self, mut tally: Tally) -> Result<Tally, Error> {
-        let bound = |end: Cursor| after(key![Table::Sums, self.address, end.position()]);
-        let runs = self.view.scan(vec![bound(tally.rest.after)..bound(tally.rest.last)], false, MAX_ROWS as u32)?;
-        let (has_all_runs, mut budget) = (runs.iter().count() < MAX_ROWS, MAX_ROWS);
-        for (key, value) in runs.iter() {
-            let (mut parts, run) = (Parts::of_table(key)?.skip(size_of::<Address>())?, codec::decode::<Run>(value)?);
-            let [last, after] = [parts.numbers()?, run.after].map(|it| Cursor::at(tally.rest.after.time(), it));
-            if run.after >= self.first_position() {
+        let runs = self.runs(tally.rest, MAX_ROWS)?;
+        let (has_all_runs, mut budget) = (runs.len() < MAX_ROWS, MAX_ROWS);
+        for (Span { after, last }, run) in runs {
+            if after.position() >= self.first_position() {
                 self.add_each(&mut tally, after, &mut budget)?;
             }
-            let is_next = tally.rest.after.position() == after.position();
-            if is_next && self.coverage.shows_block(parts.shard()?, last.position()[1]) {
+            if let Some(run) = run.filter(|_| tally.rest.after.position() == after.position()) {
                 tally.add(run.sum, last, run.balance);
             }
         }
@@ -57,6 +53,17 @@ impl Account<'_> {
             self.add_each(&mut tally, last, &mut budget)?;
         }
         Ok(tally)
+    }
+
+    /// The first that end within the span. Each has its sums, unless no answer may show its block.
+    pub fn runs(&self, within: Span, most: usize) -> Result<Vec<(Span, Option<Run>)>, Error> {
+        let bound = |end: Cursor| after(key![Table::Sums, self.address, end.position()]);
+        let read = |(key, value)| {
+            let (mut parts, run) = (Parts::of_table(key)?.skip(size_of::<Address>())?, codec::decode::<Run>(value)?);
+            let [last, after] = [parts.numbers()?, run.after].map(|it| Cursor::at(within.after.time(), it));
+            Ok((Span { after, last }, self.shows(parts.shard()?, last.position()).then_some(run)))
+        };
+        self.view.scan(vec![bound(within.after)..bound(within.last)], false, most as u32)?.iter().map(read).collect()
     }
 
     fn add_each(&mut self, tally: &mut Tally, last: Cursor, budget: &mut usize) -> Result<(), Error> {

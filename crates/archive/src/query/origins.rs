@@ -9,8 +9,8 @@ use crate::files::keys;
 use crate::index::keys::{Table, key};
 use crate::index::rows::{Moved, decode_transfer, key_of_sent};
 use crate::{ArchivedTransfer, Error};
+use foldhash::{HashMap, HashMapExt};
 use protocol::{Address, Outcome, ShardId};
-use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
 /// A place in the stream from one shard to another.

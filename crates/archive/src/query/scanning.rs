@@ -4,7 +4,6 @@ use super::account::Account;
 use super::{Cursor, Direction, Movement};
 use crate::Error;
 use crate::catalog::{Home, Store};
-use crate::index::Pairs;
 use crate::index::keys::{Rows, key};
 use crate::index::rows::Moved;
 use protocol::{Amount, Generation, ShardId};
@@ -60,7 +59,7 @@ impl Account<'_> {
             |account, home, scan| match home {
                 Home::Files(volume) => account.searcher().read(volume).changes(account.address, scan),
                 Home::Partition(number) => {
-                    account.select(number, scan)?.iter().map(|it| Ok(Moved::read(it)?.change)).collect()
+                    account.select(number, scan, |rows| Ok(rows.iter().map(|it| it.change).collect()))
                 }
             },
         )
@@ -77,8 +76,7 @@ impl Account<'_> {
                     .read(volume)
                     .movements(account.address, scan, |it| account.coverage.shows(it.settlement.position)),
                 Home::Partition(number) => {
-                    let pairs = account.select(number, scan)?;
-                    account.searcher().movements(number, &pairs.iter().map(Moved::read).collect::<Result<Vec<_>, _>>()?)
+                    account.select(number, scan, |rows| account.searcher().movements(number, rows))
                 }
             },
         )
@@ -124,29 +122,33 @@ impl Account<'_> {
         })
     }
 
-    /// Those of one partition that an answer may show. G2: a thief's state can hold any account, so a row of one shard may
-    /// have the position of another's. Each generation has one owner.
-    fn select(&self, partition: u64, scan: &Scan) -> Result<Pairs, Error> {
+    /// G2: a thief's state can hold any account, so a row of one shard may have the position of another's. Each generation has one owner.
+    pub fn shows(&self, shard: ShardId, [generation, height, _]: [u64; 3]) -> bool {
+        self.owners.of(Generation(generation as u32)).is_none_or(|owner| owner == shard)
+            && self.coverage.shows_block(shard, height)
+    }
+
+    /// What `read` makes of the rows of one partition that an answer may show.
+    fn select<T>(
+        &self,
+        partition: u64,
+        scan: &Scan,
+        read: impl Fn(&[Moved]) -> Result<Vec<T>, Error>,
+    ) -> Result<Vec<T>, Error> {
         let bound = |position: [u64; 3]| key![partition, Rows::Movements, self.address, position];
-        let (mut keys, mut found, mut wanted) =
-            (bound(scan.positions.start)..bound(scan.positions.end), Pairs::default(), scan.limit);
+        let (mut keys, mut wanted) = (bound(scan.positions.start)..bound(scan.positions.end), scan.limit as usize);
+        let mut found = Vec::new();
         while wanted > 0 {
-            let (pairs, mut hidden) = (self.view.scan(vec![keys.clone()], scan.is_backward, wanted)?, 0);
-            for (key, value) in pairs.iter() {
-                let (shard, [generation, height, _]) = Moved::place_in(key)?;
-                let is_owner = self.owners.of(Generation(generation as u32)).is_none_or(|owner| owner == shard);
-                if is_owner && self.coverage.shows_block(shard, height) {
-                    found.push(key, Some(value));
-                } else {
-                    hidden += 1;
-                }
-            }
-            match pairs.iter().nth(wanted as usize - 1).filter(|_| hidden > 0) {
+            let pairs = self.view.scan(vec![keys.clone()], scan.is_backward, wanted as u32)?;
+            let mut rows = pairs.iter().map(Moved::read).collect::<Result<Vec<_>, _>>()?;
+            rows.retain(|it| self.shows(it.change.shard, it.change.cursor.position()));
+            found.append(&mut read(&rows)?);
+            match (rows.len() < wanted).then(|| pairs.iter().nth(wanted - 1)).flatten() {
                 Some((last, _)) if scan.is_backward => keys.end = last.into(),
                 Some((last, _)) => keys.start = [last, &[0]].concat(),
                 None => break,
             }
-            wanted = hidden;
+            wanted -= rows.len();
         }
         Ok(found)
     }

@@ -1,8 +1,9 @@
 //! Q2: the read token of whoever has been shown a list.
 
 use super::account::{Account, Walk};
-use super::{Archive, ArchivedTransfer, Cursor, Movement, Searcher};
+use super::{Archive, ArchivedTransfer, Cursor, Movement};
 use crate::Error;
+use crate::progress::Coverage;
 use client::ReadToken;
 use protocol::{Address, Position};
 use std::collections::BTreeMap;
@@ -17,7 +18,15 @@ impl Archive {
         shown: impl IntoIterator<Item = &'a ArchivedTransfer>,
     ) -> Result<ReadToken, Error> {
         let shown = Vec::from_iter(shown);
-        self.ask(|view, coverage| token_of(Searcher { view, coverage }, &shown))
+        self.ask(|_, coverage| {
+            let mut token = token_of(coverage, shown.iter().copied())?;
+            // Q8: a page of many shards' events would otherwise wait for their validators to shorten it.
+            if token.is_long() {
+                let running = coverage.shards.iter().filter(|it| !it.retired);
+                running.for_each(|it| token.replace_counts(it.shard, it.height, &it.counts));
+            }
+            Ok(token)
+        })
     }
 
     pub fn token_of_movements(&self, account: Address, shown: &[Movement]) -> Result<ReadToken, Error> {
@@ -50,7 +59,7 @@ impl Account<'_> {
     }
 
     pub fn token_of(&mut self, shown: &[Movement]) -> Result<ReadToken, Error> {
-        let mut token = token_of(self.searcher(), &Vec::from_iter(shown.iter().filter_map(Movement::transfer)))?;
+        let mut token = token_of(self.coverage, shown.iter().filter_map(Movement::transfer))?;
         // A credit that is listed without its transfer has no receipt here. It is among those that the owners have applied.
         if shown.iter().any(|movement| movement.transfer().is_none()) {
             for progress in self.coverage.shards.iter().filter(|progress| self.was_in(progress.shard)) {
@@ -63,17 +72,19 @@ impl Account<'_> {
     }
 }
 
-fn token_of(searcher: Searcher, shown: &[&ArchivedTransfer]) -> Result<ReadToken, Error> {
-    // Q5: the causes of a shard's later block stand for those of its earlier ones.
-    let mut last = BTreeMap::new();
-    for Position { shard, height, .. } in shown.iter().map(|it| it.settlement.position) {
+fn token_of<'a>(coverage: &Coverage, shown: impl Iterator<Item = &'a ArchivedTransfer>) -> Result<ReadToken, Error> {
+    let (mut token, mut last) = (ReadToken::default(), BTreeMap::new());
+    for ArchivedTransfer { transfer, settlement, time, .. } in shown {
+        token.observe_settlement(settlement);
+        token.observe_payee(transfer.payee, settlement, *time);
+        let Position { shard, height, .. } = settlement.position;
         last.entry(shard).and_modify(|it| *it = height.max(*it)).or_insert(height);
     }
-    let anchors = searcher.anchors(&Vec::from_iter(last.clone()))?;
-    let (anchors, mut token) = (BTreeMap::from_iter(last.into_keys().zip(anchors)), ReadToken::default());
-    for ArchivedTransfer { transfer, settlement, time, .. } in shown {
-        token.observe_settlement(settlement, anchors[&settlement.position.shard].header());
-        token.observe_payee(transfer.payee, settlement, *time);
+    for (shard, height) in last {
+        // Q5: the causes of a shard's last block stand for those of its earlier ones, which are on the disk.
+        let progress = coverage.of(shard);
+        progress.require(progress.height >= height)?;
+        token.observe_dependencies(&progress.dependencies, progress.directory_version);
     }
     Ok(token)
 }

@@ -5,7 +5,7 @@
 
 use super::account::{Account, Walk, does_not_add_up};
 use super::adding::Tally;
-use super::statement_lines::{Layout, Line};
+use super::statement_lines::{COLUMNS, Layout, end_line, line_of};
 use super::statement_pieces::{PIECES_AT_ONCE, Piece, Span};
 use super::{Archive, BEHIND_AFTER, CLOSES_AFTER, Cursor, Movement, Newest};
 use crate::sums::Sum;
@@ -131,18 +131,19 @@ impl Statement {
         if self.ended {
             return Ok(None);
         }
-        let render = |movements: &[Movement]| layout.render(movements.iter().map(Line::of));
+        let render = |movements: &[Movement]| layout.render(&COLUMNS, movements.iter().map(line_of));
         let mut text = if self.begun {
             self.go_on(render)?.concat()
         } else {
-            layout.heading::<Line>()
-                + &layout.render([Line::opening(self.start, self.opening)])
+            layout.heading(&COLUMNS)
+                + &layout.render(&COLUMNS, [end_line(self.start, "opening", None, self.opening)])
                 + &self.begin(render)?
         };
         if let Tally { rest, sum, balance } = self.tally
             && rest.is_empty()
         {
-            text += &layout.render([Line::last(self.end, self.last_line, sum.debit, sum.credit, balance)]);
+            text +=
+                &layout.render(&COLUMNS, [end_line(self.end, self.last_line, Some([sum.debit, sum.credit]), balance)]);
             self.ended = true;
         }
         Ok(Some(text))

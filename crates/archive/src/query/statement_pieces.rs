@@ -4,17 +4,19 @@
 use super::account::{Account, Walk, does_not_add_up};
 use super::scanning::Scan;
 use super::{Archive, Cursor, Movement, Origin};
-use crate::sums::Sum;
+use crate::sums::{RUN_LENGTH, Sum};
 use crate::{Error, time_left, within};
 use client::ReadToken;
 use protocol::{Address, Time};
+use std::iter::successors;
 use std::ops::Range;
 use std::sync::LazyLock;
 use std::thread;
 
+/// Of the sums. Each piece must find its place among the transfers from every shard.
+const RUNS_PER_PIECE: usize = 2;
 /// A statement of up to so many lines is one piece, so it is given whole or not at all.
-const LINES_OF_ONLY_PIECE: u32 = 4096;
-const LINES_PER_PIECE: u32 = 2048;
+const LINES_PER_PIECE: u32 = RUNS_PER_PIECE as u32 * RUN_LENGTH as u32;
 /// Of a statement that has several, so that it begins soon.
 const LINES_OF_FIRST_PIECE: u32 = 256;
 /// The most links that one statement uses.
@@ -58,11 +60,18 @@ impl<T> Piece<T> {
 }
 
 impl Account<'_> {
-    /// The first pieces of a span: at least one, and at most `most`.
+    /// The first pieces of a span: at least one, and at most `most`. The runs of a busy account's sums spare reading it twice.
     pub fn divide(&mut self, mut rest: Span, most: usize) -> Result<Vec<Span>, Error> {
-        let mut spans = Vec::new();
+        let (runs, mut spans) = (self.runs(rest, most * RUNS_PER_PIECE)?, Vec::new());
+        let run_after = |at: &Cursor| {
+            let has_next = |run: &Span| (run.after.position()..run.last.position()).contains(&at.position());
+            runs.iter().find(|(run, sums)| sums.is_some() && has_next(run)).map(|(run, _)| run.last)
+        };
         loop {
-            let span = self.cut(rest, LINES_PER_PIECE)?;
+            let span = match successors(run_after(&rest.after), run_after).take(RUNS_PER_PIECE).last() {
+                Some(last) => Span { last, ..rest },
+                None => self.cut(rest, LINES_PER_PIECE)?,
+            };
             rest.after = span.last;
             spans.push(span);
             if rest.is_empty() || spans.len() == most {
@@ -73,8 +82,8 @@ impl Account<'_> {
 
     /// The first movements of the statement of `period`, and the read token of all of it (Q2).
     pub fn read_first_piece(&mut self, all: Span, period: Range<Time>) -> Result<(Vec<Movement>, ReadToken), Error> {
-        if self.cut(all, LINES_OF_ONLY_PIECE)?.last == all.last {
-            let movements = self.read_piece(all, LINES_OF_ONLY_PIECE, period)?;
+        if self.cut(all, LINES_PER_PIECE)?.last == all.last {
+            let movements = self.read_piece(all, LINES_PER_PIECE, period)?;
             return self.token_of(&movements).map(|token| (movements, token));
         }
         let first = self.cut(all, LINES_OF_FIRST_PIECE)?;

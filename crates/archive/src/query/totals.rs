@@ -1,13 +1,12 @@
 //! What each day's statement would add up to, in all and by the start of the references, without its lines.
 
-use super::statement_lines::{Layout, Listed};
+use super::statement_lines::{Cell, Columns, Layout, Line};
 use super::{Archive, Cursor, Movement, Newest, Statement};
 use crate::Error;
 use crate::calendar::Day;
 use crate::sums::Sum;
 use client::ReadToken;
-use protocol::Address;
-use serde::Serialize;
+use protocol::{Address, Amount};
 use std::collections::{BTreeMap, VecDeque};
 
 /// Of all days together. They are held in memory, and payers choose the references.
@@ -50,32 +49,25 @@ impl Grouping {
     }
 }
 
-/// One line. Its fields are the columns.
-#[derive(Clone, Debug, Serialize)]
+const COLUMNS: Columns =
+    ["day", "kind", "prefix", "debit_count", "debit", "credit_count", "credit", "opening_balance", "balance"];
+
 struct Total {
     day: String,
     kind: &'static str,
     prefix: Option<String>,
-    debit_count: u64,
-    debit: u128,
-    credit_count: u64,
-    credit: u128,
-    opening_balance: Option<u64>,
-    balance: Option<u64>,
+    sum: Sum,
+    /// Before it, and after.
+    balances: [Option<Amount>; 2],
 }
 
 impl Total {
-    fn of(day: &Day, kind: &'static str, prefix: Option<String>, sum: Sum) -> Self {
-        let (day, Sum { debit_count, debit, credit_count, credit }) = (day.date.clone(), sum);
-        Self { day, kind, prefix, debit_count, debit, credit_count, credit, opening_balance: None, balance: None }
-    }
-}
-
-impl Listed for Total {
-    const HEADING: &str = "day,kind,prefix,debit_count,debit,credit_count,credit,opening_balance,balance";
-
-    fn strangers_text(&mut self) -> Option<&mut String> {
-        self.prefix.as_mut()
+    fn line(&self) -> Line<'_> {
+        let (Sum { debit_count, debit, credit_count, credit }, [opening, closing]) = (self.sum, self.balances);
+        let [debits, debit, credits, credit] =
+            [debit_count.into(), debit, credit_count.into(), credit].map(Cell::Number);
+        let (day, prefix) = (Cell::Word(&self.day), self.prefix.as_deref().map_or(Cell::Empty, Cell::Text));
+        [day, Cell::Word(self.kind), prefix, debits, debit, credits, credit, opening.into(), closing.into()]
     }
 }
 
@@ -136,14 +128,12 @@ impl Totals {
             return Ok(false);
         }
         for (prefix, sum) in std::mem::take(&mut self.groups) {
-            self.lines.push(Total::of(day, if prefix.is_some() { "prefix" } else { "unknown" }, prefix, sum));
+            let kind = if prefix.is_some() { "prefix" } else { "unknown" };
+            self.lines.push(Total { day: day.date.clone(), kind, prefix, sum, balances: [None; 2] });
         }
-        let [opening_balance, balance] = [statement.opening, statement.tally.balance].map(|it| it.map(|it| it.0));
-        self.lines.push(Total {
-            opening_balance,
-            balance,
-            ..Total::of(day, statement.last_line, None, statement.tally.sum)
-        });
+        let (kind, sum, balances) =
+            (statement.last_line, statement.tally.sum, [statement.opening, statement.tally.balance]);
+        self.lines.push(Total { day: day.date.clone(), kind, prefix: None, sum, balances });
         (self.last, self.newest) = (statement.tally.rest.last, Newest::of_both(self.newest, statement.newest()));
         let done = if statement.has_next_day { 1 } else { self.days.len() };
         self.days.drain(..done);
@@ -168,6 +158,6 @@ impl Totals {
 
     /// After the last step: each day's prefixes, and then its whole.
     pub fn into_text(self, layout: Layout) -> String {
-        layout.heading::<Total>() + &layout.render(self.lines)
+        layout.heading(&COLUMNS) + &layout.render(&COLUMNS, self.lines.iter().map(Total::line))
     }
 }

@@ -247,10 +247,16 @@ fn a_lost_handover_or_block_gives_no_list_that_passes_for_whole() {
         shop.world.move_to(shop.wallet, SHARDS[2]);
         shop.world.pay(shop.wallet, WALLETS, 1, "");
         shop.books.catch_up(&shop.world, SHARDS);
-        let list = || shop.archive().token_of_movements(fixtures::address(shop.wallet), &shop.history(9)?);
-        list().unwrap();
+        let receipts = || {
+            let list = shop.history(9)?;
+            list.iter().map(|it| shop.archive().receipt(it.transfer().unwrap())).collect::<Result<Vec<_>, _>>()
+        };
+        receipts().unwrap();
+        let whole = shop.history(9);
         shop.books.harm().lose(table);
-        assert!(list().is_err(), "{table:?}");
+        assert!(receipts().is_err(), "{table:?}");
+        // A list rests on no block's anchor.
+        assert!(shop.history(9).is_err() || (matches!(table, Kept::Anchors) && shop.history(9) == whole), "{table:?}");
     }
 }
 

@@ -169,6 +169,20 @@ fn an_index_whose_damage_was_noticed_or_of_another_format_begins_again() {
 }
 
 #[test]
+fn a_file_that_is_lost_or_cut_short_under_its_archive_is_named_though_nobody_reads_it() {
+    for length in [None, Some(10)] {
+        let scene = Scene::new();
+        let file = scene.files("tree/tables").remove(0);
+        let running = Books::at(scene.books.location.clone(), &scene.world);
+        running.database.require_sound().unwrap();
+        length.map_or_else(|| fs::remove_file(&file), |length| fs::write(&file, vec![0; length])).unwrap();
+        let why = running.database.require_sound().unwrap_err();
+        assert!(matches!(&why, Error::Corrupt(text) if text.contains(file.to_str().unwrap())), "{why}");
+        assert!(running.archive.progress().is_err());
+    }
+}
+
+#[test]
 fn a_sound_index_is_never_called_damaged_while_it_is_written_flushed_and_compacted() {
     let (mut world, folder) = (World::new(), TempDir::new().unwrap());
     let mut books = Books::at(Location::Local(folder.path().join("archive")), &world);

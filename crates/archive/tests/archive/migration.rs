@@ -3,11 +3,14 @@
 
 use crate::questions::ask_everything;
 use crate::world::{DAY, take};
+use client::ReadToken;
 use protocol::wire::FinalRun;
-use protocol::{Genesis, Height, NetworkId, ShardId, TransferId, codec};
+use protocol::{Genesis, Height, NetworkId, ShardId, Time, TransferId, codec};
 use ridgeline_archive::fixtures::Postgres;
 use ridgeline_archive::record::Record;
-use ridgeline_archive::{Archive, Database, Error, Folders, Housekeeper, Indexer, Keeping, Location, calendar};
+use ridgeline_archive::{
+    Absence, Archive, Database, Error, EventCursor, Folders, Housekeeper, Indexer, Keeping, Location, calendar,
+};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -105,6 +108,24 @@ fn every_answer_is_the_same_after_a_migration_and_from_the_record_alone() {
         drop(old.open().unwrap());
         assert_eq!(old.differences(name), NONE);
     }
+}
+
+#[test]
+fn the_feed_of_events_has_each_transfer_of_the_older_files_once_and_in_order() {
+    let old = Old::unpack();
+    let _running = old.migrate(&old.sqlite()).unwrap();
+    let (archive, mut cursor, mut fed) =
+        (Archive::new(old.sqlite(), old.genesis.clone()), EventCursor::Start, Vec::new());
+    loop {
+        let page = archive.events(&cursor, 2, true).unwrap();
+        fed.extend(page.items.iter().map(|it| (it.settlement.position, it.id())));
+        cursor = if page.has_more { page.next } else { break };
+    }
+    fed.sort_by_key(|(position, _)| position.shard);
+    assert!(fed.is_sorted_by(|a, b| a.0 < b.0));
+    let find = |id| archive.transfer(id, Absence::Expired(Time(0)), &ReadToken::default());
+    let found = old.ids.iter().filter(|&&id| matches!(find(id), Ok(Some(_)) | Err(Error::IsOperation(_))));
+    assert!(found.clone().count() > 10 && found.into_iter().all(|id| fed.iter().any(|it| it.1 == *id)), "{fed:?}");
 }
 
 #[test]

@@ -98,9 +98,9 @@ impl<'a> Source<'a> {
             Self::Gateway(remote) => remote.page(account, "history", paging(before, limit)),
             Self::Database(reader @ Reader { archive, gate, .. }) => {
                 let token = gate.token()?;
-                let page = reader.patiently(|| archive.history(account, before, limit, &token))?;
+                let (page, seen) = reader.patiently(|| archive.history_and_token(account, before, limit, &token))?;
                 let is_checked = reader.check_end(page.newest, reader.time_left())?;
-                reader.remember(&reader.patiently(|| archive.token_of_movements(account, &page.items))?)?;
+                reader.remember(&seen)?;
                 Ok(ShownPage::of(&page, is_checked))
             }
         }

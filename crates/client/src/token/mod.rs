@@ -39,7 +39,8 @@ pub struct ReadToken {
 impl ReadToken {
     /// From now on, reads show this transfer's debit and its credit, and the payee's fares wait for the credit.
     pub fn observe_receipt(&mut self, receipt: &Verified<Receipt>) {
-        self.observe_settlement(&receipt.settlement, receipt.anchor.header());
+        self.observe_causes(receipt.anchor.header());
+        self.observe_settlement(&receipt.settlement);
         self.observe_payee(receipt.transfer.payee, &receipt.settlement, receipt.anchor.header().time);
     }
 
@@ -47,7 +48,8 @@ impl ReadToken {
     pub fn observe_operation(&mut self, receipt: &Verified<OperationReceipt>) {
         let (header, mut legs) = (receipt.anchor.header(), receipt.operation.paying_legs());
         for (settlement, _) in &receipt.settlements {
-            self.observe_settlement(settlement, header);
+            self.observe_causes(header);
+            self.observe_settlement(settlement);
             legs.next().inspect(|leg| self.observe_payee(leg.payee, settlement, header.time));
         }
     }
@@ -102,11 +104,10 @@ impl ReadToken {
         self.credits.mark_landed(account);
     }
 
-    /// What [`Self::observe_receipt`] does for reads. It is for an archive, which has verified the block of that header.
-    pub fn observe_settlement(&mut self, settlement: &Settlement, header: &Header) {
+    /// What [`Self::observe_receipt`] does for reads, but for [the block's causes](Self::observe_dependencies).
+    pub fn observe_settlement(&mut self, settlement: &Settlement) {
         let shard = settlement.position.shard;
         self.heights.raise(shard, settlement.position.height);
-        self.observe_causes(header);
         if let Outcome::Paid(credit) = settlement.outcome
             && let Some(position) = credit.position
         {
@@ -125,7 +126,7 @@ impl ReadToken {
     }
 
     /// Counts only grow, so a height of `shard` stands for those that it had reached by then.
-    pub(crate) fn replace_counts(&mut self, shard: ShardId, height: Height, counts: &[StreamCounts]) {
+    pub fn replace_counts(&mut self, shard: ShardId, height: Height, counts: &[StreamCounts]) {
         let reached = |peer: ShardId| counts.get(peer.slot()).copied().unwrap_or_default();
         let before = self.sent.0.len() + self.received.0.len();
         self.sent.0.retain(|&((owner, peer), least)| owner != shard || reached(peer).sent < least);
@@ -136,7 +137,7 @@ impl ReadToken {
     }
 
     /// Q8.
-    pub(crate) fn is_long(&self) -> bool {
+    pub fn is_long(&self) -> bool {
         codec::encoded_len(&(self, self.credits.with_overflow(0))) > SHORT_BYTES
     }
 

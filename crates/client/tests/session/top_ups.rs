@@ -8,7 +8,7 @@ use ridgeline_client::ReadToken;
 fn see_credit(token: &mut ReadToken, payee: Address, from: ShardId, position: u64) {
     let route = CreditRoute { shard: B, position: Some(position), generation: Generation(1) };
     let block = Settled::new(header(from, 5), &[fare(0)], |_| Outcome::Paid(route));
-    token.observe_settlement(&block.settlements[0].0, &block.header);
+    token.observe_settlement(&block.settlements[0].0);
     token.observe_payee(payee, &block.settlements[0].0, Time(position));
 }
 

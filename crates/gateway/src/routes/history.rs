@@ -147,10 +147,7 @@ pub async fn history(
     caller.require(Scope::History(Some(account)))?;
     let (cursor, limit) = paging.parse(Cursor::END)?;
     let floor = token.clone();
-    let question = move |archive: &Archive| {
-        let page = archive.history(account, cursor, limit, &floor)?;
-        archive.token_of_movements(account, &page.items).map(|seen| (page, seen))
-    };
+    let question = move |archive: &Archive| archive.history_and_token(account, cursor, limit, &floor);
     let started = Instant::now();
     let (page, seen) = ask_archive(&gateway, Queue::Lists, patience, question).await?;
     let left = patience.saturating_sub(started.elapsed());
