@@ -21,10 +21,12 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::sync::watch;
 use tokio::task::unconstrained;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 /// More than a gate's request, which therefore takes one system call.
 const READ_BYTES: usize = 4096;
+/// A caller must take so much of its answer within the idle timeout.
+const WRITE_BYTES: usize = 64 << 10;
 const USUAL_ANSWER_BYTES: usize = 3072;
 const BODY_PATIENCE: Duration = Duration::from_secs(10);
 /// Closing a socket with unread bytes resets it, and the caller may then lose the answer that says why.
@@ -116,7 +118,7 @@ impl Wire<'_> {
         if self.send(response, manner).await? {
             return Some(true);
         }
-        self.stream.shutdown().await.ok()?;
+        timeout(self.server.idle_timeout, self.stream.shutdown()).await.ok()?.ok()?;
         let patience = Patience::from_now(LINGER, LINGER);
         while manner.lingers && patience.since.elapsed() < LINGER && self.fill(patience).await.is_ok() {
             self.unread.clear();
@@ -266,9 +268,16 @@ impl Wire<'_> {
         self.write(&out).await.map(|()| stays)
     }
 
+    /// A caller that stops reading is idle too, and its answer may hold megabytes.
     async fn write(&mut self, bytes: &[u8]) -> Option<()> {
-        self.stream.write_all(bytes).await.ok()?;
-        self.stream.flush().await.ok()
+        for piece in bytes.chunks(WRITE_BYTES) {
+            let writing = async {
+                self.stream.write_all(piece).await?;
+                self.stream.flush().await
+            };
+            timeout(self.server.idle_timeout, writing).await.ok()?.ok()?;
+        }
+        Some(())
     }
 }
 
@@ -292,3 +301,7 @@ impl Manner {
 #[cfg(test)]
 #[path = "connection_tests.rs"]
 mod tests;
+
+#[cfg(test)]
+#[path = "framing_tests.rs"]
+mod framing_tests;

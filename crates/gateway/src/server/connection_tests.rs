@@ -27,13 +27,13 @@ impl Service for Echo {
 }
 
 /// So many bytes fit between the two ends.
-fn connect(room: usize, idle_timeout: Duration) -> DuplexStream {
+pub fn connect(service: impl Service, room: usize, idle_timeout: Duration) -> DuplexStream {
     let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), false, None, None).unwrap();
     let server = Arc::new(listener.with_idle_timeout(idle_timeout).server);
     let ((near, mut far), (open, stopping)) = (duplex(room), watch::channel(()));
     let connection = Connection { place: server.places.take(), server, stopping };
     tokio::spawn(async move {
-        connection.serve(&mut far, &Echo).await;
+        connection.serve(&mut far, &service).await;
         drop(open);
     });
     near
@@ -41,7 +41,7 @@ fn connect(room: usize, idle_timeout: Duration) -> DuplexStream {
 
 /// The server has its turns between the pieces.
 async fn said_to(pieces: &[&str], room: usize) -> String {
-    let (mut reader, mut writer) = tokio::io::split(connect(room, Duration::from_secs(3600)));
+    let (mut reader, mut writer) = tokio::io::split(connect(Echo, room, Duration::from_secs(3600)));
     let (mut text, last) = (String::new(), "GET /last HTTP/1.1\r\nconnection: close\r\n\r\n");
     let writing = async {
         for piece in pieces.iter().chain([&last]) {
@@ -149,7 +149,7 @@ async fn a_head_past_its_limits_is_refused() {
 
 #[tokio::test]
 async fn a_head_that_never_ends_does_not_keep_the_connection() {
-    let mut near = connect(4096, Duration::from_millis(100));
+    let mut near = connect(Echo, 4096, Duration::from_millis(100));
     near.write_all(b"GET /a HTTP/1.1\r\n\r\nGET /").await.unwrap();
     while near.write_all(b"b").await.is_ok() {
         sleep(Duration::from_millis(10)).await;
@@ -157,4 +157,20 @@ async fn a_head_that_never_ends_does_not_keep_the_connection() {
     let mut text = String::new();
     near.read_to_string(&mut text).await.unwrap();
     assert!(text.ends_with("</a >"), "{text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_may_be_read_slowly_but_is_not_kept_for_a_caller_that_has_stopped() {
+    let request =
+        format!("POST /a HTTP/1.1\r\nconnection: close\r\ncontent-length: 65536\r\n\r\n{}", "b".repeat(65536));
+    for (pause_s, is_whole) in [(59, true), (61, false)] {
+        let (mut near, mut start, mut rest) =
+            (connect(Echo, 7, Duration::from_secs(60)), [0; WRITE_BYTES], String::new());
+        near.write_all(request.as_bytes()).await.unwrap();
+        sleep(Duration::from_secs(59)).await;
+        near.read_exact(&mut start).await.unwrap();
+        sleep(Duration::from_secs(pause_s)).await;
+        near.read_to_string(&mut rest).await.unwrap();
+        assert_eq!(rest.ends_with("b>"), is_whole);
+    }
 }

@@ -70,7 +70,7 @@ impl Loaded {
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
             .map_err(|why| bad(certificates, why))?;
-        config.alpn_protocols = vec![b"http/1.1".into()];
+        config.alpn_protocols = vec![b"http/1.1".into(), b"http/1.0".into()];
         config.ignore_client_order = true;
         // A ticket would resume a session only here, and only for the last few hundred callers.
         config.send_tls13_tickets = 0;
