@@ -156,13 +156,18 @@ pub fn openapi() -> String {
     let mut document = api().into_openapi();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
-    let operations = document.paths.paths.values_mut().flat_map(|path| [&mut path.get, &mut path.post]).flatten();
-    operations.for_each(describe_problems);
+    for (path, item) in &mut document.paths.paths {
+        [&mut item.get, &mut item.post].into_iter().flatten().for_each(|it| describe_problems(path, it));
+    }
     document.to_pretty_json().expect("the document is JSON")
 }
 
-fn describe_problems(operation: &mut openapi::path::Operation) {
+fn describe_problems(path: &str, operation: &mut openapi::path::Operation) {
     let mut common = vec![("400", "`malformed`")];
+    common.extend(operation.request_body.as_ref().map(|_| ("413", "`too-large`")));
+    if [FARES, OPERATIONS, "/v1/top-ups"].contains(&path) {
+        common.extend(submissions::PROBLEMS);
+    }
     if operation.security.is_some() {
         common.push(("401", "`unauthorized`: no valid token"));
         common.push(("403", "`forbidden`: the token lacks the scope, or the payee or the amount is beyond it"));

@@ -34,21 +34,22 @@ pub struct Submission {
     bytes: Bytes,
 }
 
+/// What each route here may answer, for the OpenAPI document.
+pub(super) const PROBLEMS: [(&str, &str); 4] = [
+    ("402", "`declined` or `denied`. The receipt's `denial` says why; without one, too little was available. Final"),
+    ("410", "`expired`: nothing changed, and nothing will. Final, with a receipt"),
+    ("422", "`invalid`: a bad signature, a sum that is zero or overflows, terms in conflict, or an unusable key"),
+    ("504", "`unknown`: it may have been executed. Send the same bytes again"),
+];
+
 /// Pay, or learn what became of a transfer that was sent before
 ///
 /// Only `paid` is a success, so a gate that opens on 200 opens only for money. The same bytes may be sent any number of
-/// times, to any gateway: the money moves at most once. If the read token has seen a top-up of the payer, the transfer
-/// waits for its credit. With the header `Prefer: return=minimal`, the receipt of a success has only its `bytes`. Scope: `pay`.
+/// times, to any gateway: the money moves at most once. After `unknown`, never sign anew. If the read token has seen a top-up
+/// of the payer, the transfer waits for its credit. With the header `Prefer: return=minimal`, the receipt
+/// of a success has only its `bytes`. Scope: `pay`.
 #[utoipa::path(post, path = "/v1/transfers", tag = "pay", security(("token" = [])), params(Wait, SeenHeader),
-    request_body = Submission,
-    responses(
-        (status = 200, description = "Paid", body = Settled),
-        (status = 402, description = "`declined`: the payer had too little available, unless the receipt has a `denial`. Final, with a receipt"),
-        (status = 410, description = "`expired`: no money moved, and none will. Final, with a receipt"),
-        (status = 413, description = "`too-large`"),
-        (status = 422, description = "`invalid`: a bad signature, a zero amount, a weak key, or a payee off the curve"),
-        (status = 504, description = "`unknown`: it may have been paid. Send the same bytes again; never sign anew"),
-    ))]
+    request_body = Submission, responses((status = 200, description = "Paid", body = Settled)))]
 pub async fn submit(asked: Asked, request: Extension<Request>) -> Result<Response, Problem> {
     Sent::read(&request, asked.caller)?.settle(&asked.gateway).await
 }
@@ -58,15 +59,7 @@ pub async fn submit(asked: Asked, request: Extension<Request>) -> Result<Respons
 /// It works as `/v1/transfers` does. A debit succeeds as `paid`, and the others as `done`. A repeat of an idempotency key is
 /// denied as `repeated`, and its receipt's `first` names what has succeeded. A credential that is bound to payees submits only debits and holds to those. Scope: `pay`.
 #[utoipa::path(post, path = "/v1/operations", tag = "pay", security(("token" = [])), params(Wait, SeenHeader),
-    request_body = Submission,
-    responses(
-        (status = 200, description = "Paid, or done", body = SettledOperation),
-        (status = 402, description = "`declined` or `denied`. The receipt's `denial` says why; without one, too little was available. Final, with a receipt"),
-        (status = 410, description = "`expired`: nothing changed, and nothing will. Final, with a receipt"),
-        (status = 413, description = "`too-large`"),
-        (status = 422, description = "`invalid`: a bad signature, a sum that is zero or overflows, terms that contradict each other, or a weak key"),
-        (status = 504, description = "`unknown`: it may have been executed. Send the same bytes again"),
-    ))]
+    request_body = Submission, responses((status = 200, description = "Paid, or done", body = SettledOperation)))]
 pub async fn submit_operation(asked: Asked, request: Extension<Request>) -> Result<Response, Problem> {
     Sent::read(&request, asked.caller)?.settle(&asked.gateway).await
 }
@@ -75,17 +68,10 @@ pub async fn submit_operation(asked: Asked, request: Extension<Request>) -> Resu
 ///
 /// The body is a debit with an idempotency key. It succeeds, as `paid` or as `repeated`, only once the payee's shard shows
 /// the credit. That last part is the gateway's word. After `unknown`, send it again, or sign it anew with the same key.
-/// Scope: `pay`.
+/// With the code `awaiting-credit`, it is paid and has not been seen to land. Scope: `pay`.
 #[utoipa::path(post, path = "/v1/top-ups", tag = "pay", security(("token" = [])), params(Wait, SeenHeader),
     request_body = Submission,
-    responses(
-        (status = 200, description = "It has landed. If it is `repeated`, the receipt's `first` names the payment", body = SettledOperation),
-        (status = 402, description = "`declined` or `denied`. Final, with a receipt"),
-        (status = 410, description = "`expired`. Final, with a receipt"),
-        (status = 413, description = "`too-large`"),
-        (status = 422, description = "`invalid`"),
-        (status = 504, description = "`unknown`. With the code `awaiting-credit`, it is paid and has not been seen to land"),
-    ))]
+    responses((status = 200, description = "It has landed. If it is `repeated`, the receipt's `first` names the payment", body = SettledOperation)))]
 pub async fn top_up(asked: Asked, request: Extension<Request>) -> Result<Settled, Problem> {
     let (gateway, mut sent) = (asked.gateway, Sent::read(&request, asked.caller)?);
     let (Sent { caller, patience, signed, .. }, began) = (&sent, Instant::now());

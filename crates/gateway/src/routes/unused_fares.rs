@@ -89,7 +89,6 @@ pub struct SettledFare {
         (status = 200, description = "It has cost its rider nothing", body = SettledFare),
         (status = 402, description = "`denied`: the merchant's operator must act on the `detail`"),
         (status = 404, description = "`no-such-route`: this is a gateway, and no refund service"),
-        (status = 413, description = "`too-large`"),
         (status = 504, description = "`unknown`: nothing is proven yet"),
     ))]
 pub async fn report(
