@@ -116,11 +116,10 @@ typedef int (*rl_open_fn)(void *context, const char *fare_id);
 // A rider at the gate.
 typedef struct {
     // The 32 bytes of the Ed25519 public key that signs. With the next two NULL, that key's own account pays.
-    // An account whose key has been changed pays by a card.
     const uint8_t *key;
-    // For a card from `ridgeline card issue`: the address of the account that pays. A gate that makes holds needs one.
+    // The address of the account that pays, if `key` is a card's or has replaced the first. A gate that makes holds needs it.
     const char *account;
-    // That card's id, in hexadecimal.
+    // The id from `ridgeline card issue`, in hexadecimal, or NULL if `key` is the account's own.
     const char *card;
     // In the ledger's units.
     uint64_t price;

@@ -3,7 +3,7 @@
 use crate::boundary::{c_text, key_at, optional};
 use crate::status::{Answer, Status};
 use anyhow::{Context, Result, bail};
-use client::gate::{Card, Gate, Remote};
+use client::gate::{Authority, Gate, Remote};
 use protocol::{
     AccountOperation, Address, Amount, PublicKey, Signature, SignedOperation, SignedTransfer, Transfer, TransferId,
     codec,
@@ -37,11 +37,10 @@ pub type Open = Option<unsafe extern "C" fn(context: *mut c_void, fare_id: *cons
 #[repr(C)]
 pub struct Tap {
     /// The 32 bytes of the Ed25519 public key that signs. With the next two NULL, that key's own account pays.
-    /// An account whose key has been changed pays by a card.
     pub key: *const u8,
-    /// For a card from `ridgeline card issue`: the address of the account that pays. A gate that makes holds needs one.
+    /// The address of the account that pays, if `key` is a card's or has replaced the first. A gate that makes holds needs it.
     pub account: *const c_char,
-    /// That card's id, in hexadecimal.
+    /// The id from `ridgeline card issue`, in hexadecimal, or NULL if `key` is the account's own.
     pub card: *const c_char,
     /// In the ledger's units.
     pub price: u64,
@@ -55,7 +54,7 @@ pub struct Tap {
 pub(crate) struct Rider<'a> {
     tap: &'a Tap,
     key: PublicKey,
-    card: Option<Card>,
+    card: Option<Authority>,
     /// What an error of the gate's would mean, by how far the tap has come.
     on_error: Cell<Status>,
 }
@@ -70,7 +69,7 @@ impl Tap {
         self.sign.context("`sign` is NULL")?;
         self.open.context("`open` is NULL")?;
         let card = match (account, card) {
-            (Some(account), Some(authorization)) => Some(Card { account, authorization, key }),
+            (Some(account), authorization) => Some(Authority { account, authorization, key }),
             (None, None) => None,
             _ => bail!("a card needs both `account` and `card`"),
         };
@@ -98,7 +97,7 @@ impl Rider<'_> {
         match (ended, self.on_error.get()) {
             (Ok(charge), _) => Answer::new(charge.into(), gate.advice(address, charge)),
             (Err(why), Status::RL_DISK_FAILED) if why.kind() == InvalidInput && why.raw_os_error().is_none() => {
-                Answer::new(Status::RL_BAD_CALL, "this gate makes holds, so a tap needs `account` and `card`")
+                Answer::new(Status::RL_BAD_CALL, "this gate makes holds, so a tap needs `account`")
             }
             (Err(why), status @ (Status::RL_DISK_FAILED | Status::RL_STOPPED)) => {
                 Answer::new(status, format!("the gate's folder has failed: {why}"))

@@ -38,7 +38,7 @@ static void until(atomic_bool *is_so) {
 }
 
 static int sign(void *context, const uint8_t *id, const uint8_t *fare, size_t fare_size, uint8_t *signature) {
-    uint8_t hashed[1024] = {sound.card ? 43 : 32}, hash[32];
+    uint8_t hashed[1024] = {sound.account ? 43 : 32}, hash[32];
     CHECK(context == card && fare_size < sizeof hashed);
     memcpy(hashed + 1, fare, fare_size);
     CHECK(EVP_Digest(hashed, 1 + fare_size, hash, NULL, EVP_sha256(), NULL) && !memcmp(hash, id, 32));
@@ -129,7 +129,7 @@ static void bad_input(void) {
     REFUSES_TAP(key, NULL, "`key` is NULL");
     REFUSES_TAP(sign, NULL, "`sign` is NULL");
     REFUSES_TAP(open, NULL, "`open` is NULL");
-    REFUSES_TAP(account, options.merchant, "both");
+    REFUSES_TAP(card, "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef", "both");
     REFUSES_TAP(card, "\xff", "not UTF-8");
     CHECK(signs == 0);
     tap = sound, tap.price = 0;
@@ -270,6 +270,14 @@ static void cards_and_holds(void) {
     CHECK(!strcmp(outcome, "released") && !strcmp(settled_id, last_id));
 }
 
+// The wallet's key has replaced the first key of ACCOUNT.
+static void changed_key(void) {
+    sound.account = getenv("ACCOUNT");
+    CHECK(OPEN(&options) == RL_OK && ride(&sound) == RL_PAID);
+    sound.account = options.merchant;
+    CHECK(ride(&sound) == RL_DENIED);
+}
+
 int main(int argc, char **argv) {
     CHECK(argc == 7);
     options = (rl_options){
@@ -291,8 +299,10 @@ int main(int argc, char **argv) {
     CHECK(EVP_PKEY_get_raw_public_key(card, key, &size));
     sound = (rl_tap){.key = key, .price = 3, .sign = sign, .open = open_barrier, .context = card};
 
-    const char *names[] = {"bad input", "failing callbacks", "a slow callback", "threads", "panics", "cards and holds"};
-    void (*stories[])(void) = {bad_input, failing_callbacks, slow_callback, threads, panics, cards_and_holds};
+    const char *names[] = {"bad input", "failing callbacks", "a slow callback", "threads", "panics", "cards and holds",
+                           "a changed key"};
+    void (*stories[])(void) = {bad_input, failing_callbacks, slow_callback, threads, panics, cards_and_holds,
+                               changed_key};
     for (size_t i = 0; i < sizeof names / sizeof *names; i++) {
         if (!strcmp(names[i], argv[1])) stories[i]();
     }

@@ -41,6 +41,12 @@ describe("the C library", { concurrency: true }, () => {
     assert.equal((await station.client.balance(address(owner), PATIENT)).available, 9_992n);
   });
 
+  test("debits an account whose key has been changed", async () => {
+    const [heir, owner, address] = [12, 13, (it: number) => station.wallet(it).address];
+    await network.run(`account set-key w${owner} ${address(heir)} --signer w${owner} --timeout 100`);
+    assert.equal(await play("a changed key", heir, owner, { ACCOUNT: address(owner) }), 0);
+  });
+
   test("has gates in C, Go and Java ride on through a replaced validator and a lost gateway", async (context) => {
     const network = new Network();
     context.after(() => network.close());

@@ -92,9 +92,9 @@ function gateIn(name: string, options: Partial<GateOptions> = {}) {
     },
     ...{ now: () => Date.now() + world.aheadMs, fetch: (...request) => world.fetch(...request), ...options },
   });
-  const tap = (card: sdk.Signer | sdk.Authority, price: bigint) =>
+  const tap = (card: sdk.Signer | sdk.Authority | sdk.ForAccount, price: bigint) =>
     gate.tap(card, price, (id) => void world.opened.push(id));
-  const ride = async (card: sdk.Signer | sdk.Authority, price: bigint) => {
+  const ride = async (card: sdk.Signer | sdk.Authority | sdk.ForAccount, price: bigint) => {
     let charge = "";
     await eventually("the gate has an outcome", async () => {
       charge = await tap(card, price);
@@ -110,6 +110,14 @@ const withholding: typeof fetch = async (...request) => {
   await eventually("it is executed", async () => (await fetch(...request)).ok);
   return problem(504, "unknown");
 };
+
+test("a changed key taps for its account, and the old one is denied", async () => {
+  const [owner, next, { ride }] = [rider(60), newKey(), gateIn("heirs")];
+  await submit(owner, { kind: "set-key", key: next.address });
+  assert.equal(await ride({ account: owner.address, signer: next }, 250n), "paid");
+  assert.equal(await ride({ account: owner.address, signer: owner }, 250n), "denied");
+  assert.equal(await balance(owner), 9_750n);
+});
 
 test("a card whose debit was unknown at a restart pays once, and a closed card is denied", async () => {
   const [card, first] = [await issue(rider(5)), gateIn("flat")];

@@ -1,9 +1,9 @@
 //! One ride, one charge, for a card's debit and for its hold.
 
-use crate::client_gates::options;
+use crate::client_gates::{options, ride};
 use crate::recipes::{id_of, run};
 use crate::rig::{Rig, SHARD, eventually, seats_of};
-use client::gate::{Card, Charge, Gate, GateOptions, HoldTerms};
+use client::gate::{Authority, Card, Charge, Gate, GateOptions, HoldTerms};
 use fleet::Derived::{Merchant, Wallet};
 use protocol::{AccountOperation, Amount, SecretKey};
 use std::cell::Cell;
@@ -79,4 +79,21 @@ fn a_kept_hold_opens_nothing_for_another_account_or_once_half_of_its_time_is_ove
         released >= 2 && gate.backlog().unwrap() == Default::default()
     });
     assert_eq!(run(&rig, "balance w0", 0)["available"], 9995);
+}
+
+#[test]
+fn a_changed_key_pays_and_holds_for_its_account_and_the_old_key_does_not() {
+    let (rig, new, old) = (Rig::start(1), SecretKey::derived("heir", 0), Wallet(0).key());
+    run(&rig, &format!("account set-key w0 {} --signer w0", new.public()), 0);
+    let hold = HoldTerms { key: Merchant(5).address().0, other_payees: Vec::new(), lasts: Duration::from_secs(3600) };
+    for (folder, hold) in [("flat", None), ("entry", Some(hold))] {
+        let gate =
+            Gate::open(&rig.shell.path(folder), rig.client.clone(), GateOptions { hold, ..options(&rig) }).unwrap();
+        for (key, charge) in [(&new, Charge::Paid), (&old, Charge::Denied)] {
+            let owner = Authority { account: Wallet(0).address(), authorization: None, key: key.public() };
+            let tap = || rig.block_on(gate.tap_card(owner, Amount(900), |it| Ok(it.sign(key)), |_| Ok(()))).unwrap();
+            assert_eq!(ride(tap), charge);
+        }
+    }
+    assert_eq!(run(&rig, "balance w0", 0)["balance"], 9100);
 }

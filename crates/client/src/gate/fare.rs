@@ -15,6 +15,21 @@ pub struct Card {
     pub key: PublicKey,
 }
 
+/// A key that signs for an account: under a card, or with no `authorization` as the account's own. So an account
+/// whose key has been changed pays.
+#[derive(Clone, Copy, Debug)]
+pub struct Authority {
+    pub account: Address,
+    pub authorization: Option<OperationId>,
+    pub key: PublicKey,
+}
+
+impl From<Card> for Authority {
+    fn from(Card { account, authorization, key }: Card) -> Self {
+        Self { account, authorization: Some(authorization), key }
+    }
+}
+
 /// The hold that an entry gate asks of each card.
 #[derive(Clone, Debug)]
 pub struct HoldTerms {

@@ -12,7 +12,7 @@ mod reports;
 mod till;
 
 pub use charge::{Charge, Setback, Settled};
-pub use fare::{Card, HoldTerms, decode, is_past_grace, paid_to};
+pub use fare::{Authority, Card, HoldTerms, decode, is_past_grace, paid_to};
 pub use folder::{Backlog, save_whole};
 pub use hedge::HedgeDelay;
 pub use ledger::{Ledger, Verdict, blames_gate, is_refusal};
@@ -103,15 +103,16 @@ impl<L: Ledger> Gate<L> {
         self.ride(&ride.into(), fare, open).await
     }
 
-    /// As [`Self::tap`], for a card that signs a debit, or else the options' hold. `open` is given the operation's id. The
-    /// back office needs that to capture a hold, so record it before the barrier opens.
+    /// As [`Self::tap`], for a [`Card`] or an [`Authority`] that signs a debit, or else the options' hold. `open` is given
+    /// the operation's id. The back office needs that to capture a hold, so record it before the barrier opens.
     pub async fn tap_card(
         &self,
-        card: Card,
+        card: impl Into<Authority>,
         price: Amount,
         sign: impl FnOnce(AccountOperation) -> io::Result<SignedOperation>,
         open: impl FnOnce(OperationId) -> io::Result<()>,
     ) -> io::Result<Charge> {
+        let card = card.into();
         let operation = |expiry| self.options.operation(card, price, expiry);
         let ride = SignedOperation { operation: operation(LONG_EXPIRED), signature: Signature([0; 64]) };
         let fare = |expiry| {

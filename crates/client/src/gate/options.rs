@@ -1,6 +1,6 @@
 //! A gate's settings, and the fares that follow from them.
 
-use super::{Card, HoldTerms, RefundService, Till};
+use super::{Authority, HoldTerms, RefundService, Till};
 use crate::{new_operation, now, random_nonce};
 use protocol::{
     AccountAction, AccountOperation, Address, Amount, Authorize, Debit, Leg, MAX_CARD_HOLD, MAX_LIFETIME, NetworkId,
@@ -29,12 +29,12 @@ impl GateOptions {
         Transfer { network, payer, payee, amount, nonce: random_nonce(), reference, expiry }
     }
 
-    pub(super) fn operation(&self, card: Card, amount: Amount, expiry: Time) -> AccountOperation {
+    pub(super) fn operation(&self, card: Authority, amount: Amount, expiry: Time) -> AccountOperation {
         AccountOperation { expiry, ..new_operation(self.network, card.account, card.key, self.action(card, amount)) }
     }
 
-    fn action(&self, card: Card, price: Amount) -> AccountAction {
-        let (card, reference) = (Some(card.authorization), self.reference.clone());
+    fn action(&self, card: Authority, price: Amount) -> AccountAction {
+        let (card, reference) = (card.authorization, self.reference.clone());
         let Some(HoldTerms { key, other_payees, lasts }) = &self.hold else {
             let legs = vec![Leg { payee: self.merchant, amount: price, reference }];
             return Debit { authorization: card, expected: None, close: false, legs }.into();

@@ -16,7 +16,16 @@ import { isWellSigned, priceOf } from "./fare.js";
 import { chargeOf, Reporter, send } from "./reports.js";
 import { refundService } from "./service.js";
 import { GateState, type GateStore } from "./state.js";
-import { type FullTerms, type GateTerms, isSameRide, MAX_HOLD_MS, type Payer, pinned, signFare } from "./terms.js";
+import {
+  type FullTerms,
+  type GateTerms,
+  isForAccount,
+  isSameRide,
+  MAX_HOLD_MS,
+  type Payer,
+  pinned,
+  signFare,
+} from "./terms.js";
 import { Till, withoutArchive } from "./till.js";
 
 /** Rule 3: the expiry of a fare that only shows who has the card's key. It is in 1970, so no shard can execute it. */
@@ -53,7 +62,7 @@ export class BaseGate {
   }
 
   /**
-   * An account's own key pays by a transfer, and a card by a debit or a hold. `open` opens the barrier. If that throws, the
+   * An account's first key pays by a transfer, and a card or a later key by a debit or a hold. `open` opens the barrier. If that throws, the
    * card's next tap opens it or the fare is refunded. It is given the fare's id, which the back office needs to capture a
    * hold, so record that first. If `tap` throws after `open`, stop the gate: it could not note that the fare has had its ride.
    * No tap ends as `honoured`, but a program may compare with that.
@@ -66,11 +75,11 @@ export class BaseGate {
     // All in one turn, so that no fare is taken for unused while it can still open the barrier.
     return this.store.inTurn(async () => {
       const [{ client }, terms] = [this, this.#terms];
-      if (terms.hold && !("authorization" in card)) {
+      if (terms.hold && !isForAccount(card)) {
         throw new TypeError("this gate makes holds, so it needs the card's account and authorization");
       }
       // It names a file, and the card chooses it.
-      const key = addressOf(keyOf(("authorization" in card ? card.signer : card).address));
+      const key = addressOf(keyOf((isForAccount(card) ? card.signer : card).address));
       const [payer, obstacle] = [pinned(card, key), await this.#prepare()];
       if (obstacle) return obstacle;
       const kept = await this.#state.liveFaresOf(key, terms.now());

@@ -4,7 +4,7 @@ import { type Address, parseAddress } from "../account.js";
 import type { Hex } from "../borsh.js";
 import type { Client } from "../client.js";
 import type { GatewayOptions } from "../gateway.js";
-import { type Authority, MAX_LIFETIME_MS } from "../signing.js";
+import { type Authority, type ForAccount, MAX_LIFETIME_MS } from "../signing.js";
 import { headOf, type Transaction } from "../transaction.js";
 import type { OperationSigner, Signer } from "../wallet.js";
 import { holdOf, paidTo } from "./fare.js";
@@ -42,19 +42,21 @@ export interface GateTerms extends Pick<GatewayOptions, "bearer" | "fetch"> {
 
 export type FullTerms = GateTerms & Required<Pick<GateTerms, "patienceMs" | "warn" | "now">>;
 
-/** An account's own key, or a card. */
-export type Payer = Signer | Authority;
+/** An account's first key, a card, or a key that has replaced the first. */
+export type Payer = Signer | Authority | ForAccount;
+
+export const isForAccount = (by: Payer): by is Authority | ForAccount => "account" in by && "signer" in by;
 
 /** The same payer, under an address that cannot change in mid-tap. */
 export function pinned(card: Payer, address: Address): Payer {
-  if (!("authorization" in card)) return { address, sign: (it) => card.sign(it) };
-  const { account, authorization, signer } = card;
-  return { account, authorization, signer: { address, signOperation: (it) => signer.signOperation(it) } };
+  if (!isForAccount(card)) return { address, sign: (it) => card.sign(it) };
+  const [{ account, signer }, under] = [card, "authorization" in card && { authorization: card.authorization }];
+  return { account, ...under, signer: { address, signOperation: (it) => signer.signOperation(it) } };
 }
 
 /** Rule 3: whether a fare of this card's is what it would sign now for that price. */
 export function isSameRide(fare: Transaction, network: Hex, terms: GateTerms, by: Payer, price: bigint): boolean {
-  const account = "authorization" in by ? parseAddress(by.account) : by.address;
+  const account = isForAccount(by) ? parseAddress(by.account) : by.address;
   const isSameAccount = headOf(fare).network === network && headOf(fare).account === account;
   const holdKey = terms.hold && parseAddress(terms.hold.key);
   return isSameAccount && paidTo(terms.merchant, fare) === price && holdOf(fare)?.key === holdKey;
@@ -66,7 +68,7 @@ export function signFare(
   by: Payer,
   fare: { amount: bigint; lifetimeMs?: number },
 ): Promise<Transaction> {
-  if (!("authorization" in by)) return client.sign(by, { ...fare, to, reference });
+  if (!isForAccount(by)) return client.sign(by, { ...fare, to, reference });
   if (!hold) return client.signOperation(by, { ...fare, kind: "debit", to, reference });
   // P9's limit goes by the shard's clock, which takes no fare from one that is further ahead than this leeway.
   const until = new Date(now() + Math.min(hold.lastsMs, MAX_HOLD_MS - MAX_LIFETIME_MS));
