@@ -19,7 +19,7 @@ import type { SignedOperation } from "./operation.js";
 import { type EndingOf, endingOf, type Payment, type Submission } from "./outcome.js";
 import { type AnyReceipt, networkOf, openReceipt, type Receipt, settlementOf } from "./receipt.js";
 import { parseAnyReceipt, parseReceipt } from "./saved.js";
-import { type Authority, type Fare, type ForAccount, type Intent, signOperation, signTransfer } from "./signing.js";
+import { type Fare, type Intent, type Signatory, signOperation, signTransfer } from "./signing.js";
 import { ReadToken } from "./token.js";
 import {
   encodeTransaction,
@@ -34,7 +34,7 @@ import {
 } from "./transaction.js";
 import { expiryOf, isPastGrace, millisOf, type SignedTransfer } from "./transfer.js";
 import { Trust } from "./trust.js";
-import { knownDemoAddresses, type OperationSigner, type Signer } from "./wallet.js";
+import { knownDemoAddresses, type Signer } from "./wallet.js";
 
 /** The directory changes with every step of a move, and is tens of kilobytes. */
 const DIRECTORY_INTERVAL_MS = 10_000;
@@ -125,17 +125,14 @@ export class Client {
   /** Makes a new transfer, and sends nothing. Put it somewhere safe before you pay it. */
   sign(payer: Signer, fare: Fare & { idempotencyKey?: never }): Promise<SignedTransfer>;
   /** With an idempotency key it is a debit, which need not be kept: it is safe to sign the same anew. */
-  sign(
-    payer: OperationSigner | Authority | ForAccount,
-    fare: Fare & Keyed & { idempotencyKey: string },
-  ): Promise<SignedOperation>;
-  sign(payer: Signer | OperationSigner | Authority | ForAccount, fare: Fare & Keyed): Promise<Transaction> {
+  sign(payer: Signatory, fare: Fare & Keyed & { idempotencyKey: string }): Promise<SignedOperation>;
+  sign(payer: Signer | Signatory, fare: Fare & Keyed): Promise<Transaction> {
     if (fare.idempotencyKey === undefined) return signTransfer(this.genesis, payer as Signer, fare, this.#now());
-    return this.signOperation(payer as OperationSigner | Authority | ForAccount, { ...fare, kind: "debit" });
+    return this.signOperation(payer as Signatory, { ...fare, kind: "debit" });
   }
 
   /** The same for an operation. `by` is the account's own key, or one that it has authorized. */
-  signOperation(by: OperationSigner | Authority | ForAccount, intent: Intent): Promise<SignedOperation> {
+  signOperation(by: Signatory, intent: Intent): Promise<SignedOperation> {
     return signOperation(this.genesis, by, intent, this.#now());
   }
 
@@ -157,11 +154,7 @@ export class Client {
    * Q10: pays once for each idempotency key, and ends as `paid` or `repeated` only once the rider's shard shows the credit.
    * Until then it is `unknown`: call it again with the same key.
    */
-  async topUp(
-    from: OperationSigner | Authority | ForAccount,
-    order: TopUp,
-    patience: Patience = {},
-  ): Promise<Submission> {
+  async topUp(from: Signatory, order: TopUp, patience: Patience = {}): Promise<Submission> {
     ensure(order.idempotencyKey !== undefined, "BadTerms", "a top-up needs an `idempotencyKey`");
     const signed = await this.sign(from, { ...order, keyDays: order.keyDays ?? TOP_UP_KEY_DAYS });
     return this.#send(signed, patience, true) as Promise<Submission>;

@@ -72,6 +72,7 @@ export {
   type ForAccount,
   type Intent,
   type Share,
+  type Signatory,
   signOperation,
   signTransfer,
 } from "./signing.js";

@@ -55,6 +55,14 @@ export interface ForAccount {
   signer: OperationSigner;
 }
 
+/** Whoever may sign an operation. */
+export type Signatory = OperationSigner | Authority | ForAccount;
+
+export const holderOf = (by: Signatory): ForAccount =>
+  "signOperation" in by
+    ? { account: by.address, signer: by }
+    : { account: parseAddress(by.account), signer: by.signer };
+
 interface Grant extends Keyed {
   /** The address of the key that may use it. */
   key: Address;
@@ -122,11 +130,11 @@ export async function signTransfer(
 /** The same goes for an operation. `by` is the account's own key, or one that it has authorized. */
 export async function signOperation(
   genesis: Genesis,
-  by: OperationSigner | Authority | ForAccount,
+  by: Signatory,
   intent: Intent,
   now = Date.now(),
 ): Promise<SignedOperation> {
-  const [signer, account] = "signOperation" in by ? [by, by.address] : [by.signer, parseAddress(by.account)];
+  const { signer, account } = holderOf(by);
   const under = "authorization" in by ? parseId(by.authorization) : null;
   const [head, action] = [newHead(genesis, intent, now), actionOf(genesis, intent, under)];
   const operation = { ...head, nonce: intent.nonce ?? head.nonce, account, signer: signer.address, action };

@@ -181,6 +181,21 @@ test("the SDK runs the plan of the command line, and neither pays those lines ag
   assert.equal(await balance(from), 100_000_000n - 45_150n);
 });
 
+test("a changed key refunds, finishes the old key's payout, and makes one of its own", async () => {
+  const [old, signer, shop] = [rider(60), newKey(), rider(60).address];
+  const [heir, lines] = [{ account: shop, signer }, [{ to: rider(61).address, amount: 7n }]];
+  const fare = await client.pay(await client.sign(rider(62), { to: shop, amount: 250n }), PATIENT);
+  assert.ok(fare.outcome === "paid");
+  const begun = await office.preparePayout(lines, { from: old, until: inAnHour(), name: "old" });
+  await submit(old, { kind: "set-key", key: signer.address });
+
+  assert.ok((await office.refund(heir, { fare: fare.receipt, amount: 100n, idempotencyKey: "a" })).isNew);
+  await assert.rejects(office.runPayout(lines, begun, old), { reason: "wrong-key" });
+  const own = await office.preparePayout(lines, { from: heir, until: inAnHour(), name: "new" });
+  for (const plan of [begun, own]) assert.deepEqual(await office.runPayout(lines, plan, signer), []);
+  assert.deepEqual([await balance(rider(61)), await balance(rider(62))], [10_014n, 9_850n]);
+});
+
 test("only overdue holds are released", async () => {
   const hold = (until: Date) => grant(rider(5), (key) => ({ kind: "hold", key, payees: [to], amount: 100n, until }));
   await Promise.all([hold(new Date(Date.now() + 8_000)), hold(inAnHour())]);

@@ -4,9 +4,9 @@ import { type Address, parseAddress } from "../account.js";
 import type { Hex } from "../borsh.js";
 import type { Client } from "../client.js";
 import type { GatewayOptions } from "../gateway.js";
-import { type Authority, type ForAccount, MAX_LIFETIME_MS } from "../signing.js";
+import { type Authority, type ForAccount, MAX_LIFETIME_MS, type Signatory } from "../signing.js";
 import { headOf, type Transaction } from "../transaction.js";
-import type { OperationSigner, Signer } from "../wallet.js";
+import type { Signer } from "../wallet.js";
 import { holdOf, paidTo } from "./fare.js";
 import type { Refunds } from "./reports.js";
 
@@ -32,7 +32,7 @@ export interface GateTerms extends Pick<GatewayOptions, "bearer" | "fetch"> {
   /** For that URL alone, with the scope `refund:MERCHANT`. A gateway that saw it could have every ride refunded. */
   refundsBearer?: string;
   /** A card or a hold of the merchant's, or its own key, to sign those refunds with. Whoever steals the gate can spend it. */
-  till?: Authority | OperationSigner;
+  till?: Signatory;
   /** How long a rider is kept waiting for one fare: 1 s unless given. */
   patienceMs?: number;
   /** Hears what the operator should know. `console.error` unless given. */
@@ -45,7 +45,7 @@ export type FullTerms = GateTerms & Required<Pick<GateTerms, "patienceMs" | "war
 /** An account's first key, a card, or a key that has replaced the first. */
 export type Payer = Signer | Authority | ForAccount;
 
-export const isForAccount = (by: Payer): by is Authority | ForAccount => "account" in by && "signer" in by;
+export const isForAccount = (by: Payer): by is Authority | ForAccount => "authorization" in by || !("sign" in by);
 
 /** The same payer, under an address that cannot change in mid-tap. */
 export function pinned(card: Payer, address: Address): Payer {

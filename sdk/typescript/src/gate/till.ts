@@ -5,10 +5,9 @@ import type { Client } from "../client.js";
 import { parseId } from "../hash.js";
 import { UNUSED } from "../idempotency.js";
 import { anchoredHeader } from "../receipt.js";
-import type { Authority, Intent } from "../signing.js";
+import { holderOf, type Intent, type Signatory } from "../signing.js";
 import { headOf, idOf, type Transaction } from "../transaction.js";
 import { millisOf } from "../transfer.js";
-import type { OperationSigner } from "../wallet.js";
 import { type Charge, Setback } from "./charge.js";
 import { holdOf, paidTo } from "./fare.js";
 import type { Refunds } from "./reports.js";
@@ -29,12 +28,12 @@ export class Till {
 
   constructor(
     private readonly client: Client,
-    private readonly by: Authority | OperationSigner,
+    private readonly by: Signatory,
     private readonly terms: Pick<GateTerms, "merchant" | "patienceMs" | "now">,
   ) {
     this.#merchant = parseAddress(terms.merchant);
     if ("authorization" in by) parseId(by.authorization);
-    if (parseAddress("authorization" in by ? by.account : by.address) !== this.#merchant) {
+    if (parseAddress(holderOf(by).account) !== this.#merchant) {
       throw new TypeError("a till needs a card or a hold of the merchant's");
     }
   }
@@ -72,7 +71,7 @@ export class Till {
 
   /** P12: its own key closes it, or any once it is overdue. */
   async #release(fare: Transaction, { key, until }: { key: Address; until: bigint }): Promise<Charge> {
-    const signer = "authorization" in this.by ? this.by.signer : this.by;
+    const { signer } = holderOf(this.by);
     if (key !== parseAddress(signer.address) && (this.terms.now ?? Date.now)() <= millisOf(until)) {
       throw new Setback(`only the key ${key} can release this hold before it is overdue`);
     }
@@ -84,7 +83,7 @@ export class Till {
     throw new Setback(`its release has ended as ${answer.outcome}`);
   }
 
-  async #submit(by: Authority | OperationSigner, intent: Intent) {
+  async #submit(by: Signatory, intent: Intent) {
     const signed = await this.client.signOperation(by, intent);
     const answer = await this.client.submit(signed, { patienceMs: this.terms.patienceMs });
     if (!("receipt" in answer)) throw new Setback(`its refund has no receipt yet: ${answer.detail}`);

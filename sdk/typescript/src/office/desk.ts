@@ -4,7 +4,7 @@
 import { type Address, parseAddress } from "../account.js";
 import type { Paging } from "../archive/index.js";
 import type { Page } from "../archive/shapes.js";
-import { type Authorization, isLien, remainingOf, repayableOf } from "../authorization.js";
+import { type Authorization, controlOf, isLien, remainingOf, repayableOf } from "../authorization.js";
 import type { Balance } from "../balance.js";
 import type { Hex } from "../borsh.js";
 import type { Client } from "../client.js";
@@ -14,9 +14,8 @@ import { parseId } from "../hash.js";
 import { accountOf, idOf, type SignedOperation } from "../operation.js";
 import { type AnyReceipt, settlementOf } from "../receipt.js";
 import { type Denial, type Denied, verdictOf } from "../settlement.js";
-import type { Authority, Intent } from "../signing.js";
+import type { Authority, Intent, Signatory } from "../signing.js";
 import { millisOf } from "../transfer.js";
-import type { OperationSigner } from "../wallet.js";
 
 const PAUSE_MS = 100;
 const DEFAULT_PATIENCE_MS = 10_000;
@@ -104,7 +103,11 @@ export class Desk {
   /** It may be seconds old, unless something was submitted before it. */
   async read(account: Address): Promise<Proven> {
     const balance = await this.client.balance(account, this.patience);
-    return { ...balance, account: parseAddress(account), time: balance.reading.at.header.time };
+    const owner = parseAddress(account);
+    // C3: what is granted to the account's own key follows that key.
+    const { key } = controlOf(owner, balance.authorizations);
+    const authorizations = balance.authorizations.map((it) => (it.key === owner ? { ...it, key } : it));
+    return { ...balance, authorizations, account: owner, time: balance.reading.at.header.time };
   }
 
   /** One that is dated after this call began, so it has all that was final by then. */
@@ -142,7 +145,7 @@ export class Desk {
   }
 
   /** It throws if the operation fails in a way that is not `borne`. */
-  async submit(by: Authority | OperationSigner, intent: Intent, borne: Why[] = []): Promise<Ruling> {
+  async submit(by: Signatory, intent: Intent, borne: Why[] = []): Promise<Ruling> {
     return this.send(await this.client.signOperation(by, intent), borne);
   }
 

@@ -7,7 +7,7 @@ import type { Client } from "../client.js";
 import { routeOf } from "../directory.js";
 import { Unknown } from "../errors.js";
 import type { Patience } from "../gateway.js";
-import { type Authority, legOf, type Share } from "../signing.js";
+import { type Authority, legOf, type Share, type Signatory } from "../signing.js";
 import { millisOf } from "../transfer.js";
 import { type OperationSigner, Wallet } from "../wallet.js";
 import { type Card, type CardStatus, cardStatus } from "./card.js";
@@ -70,7 +70,7 @@ export class Office {
    * P18: pays `amount` back to the account of `fare`, once for each `idempotencyKey`, and never more than the fare in all.
    * `by` is the merchant's own key, or any card of its.
    */
-  refund(by: Authority | OperationSigner, order: RefundOrder): Promise<Refunded> {
+  refund(by: Signatory, order: RefundOrder): Promise<Refunded> {
     return refund(this.#desk, by, order);
   }
 

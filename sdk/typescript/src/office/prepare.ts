@@ -1,6 +1,6 @@
 // P17: reserving a payout's money. Each part's hold has an idempotency key, so a part has one hold, whichever call has made it.
 
-import { type Address, parseAddress } from "../account.js";
+import type { Address } from "../account.js";
 import {
   DEPOSIT,
   isControl,
@@ -13,30 +13,21 @@ import type { Hex } from "../borsh.js";
 import { Unknown } from "../errors.js";
 import { parseId } from "../hash.js";
 import { operationId, sumOf } from "../operation.js";
-import type { Authority } from "../signing.js";
-import type { OperationSigner } from "../wallet.js";
+import { holderOf, type Signatory } from "../signing.js";
 import { type Desk, hidden, type Proven, requireKey, Stopped } from "./desk.js";
 import type { Part, Payout, Plan } from "./plan.js";
 
 export interface Funding {
   /** The account's own key, or a card. It is also the key of the holds. */
-  from: OperationSigner | Authority;
+  from: Signatory;
   /** When the holds become overdue, and anyone may release what is left in them. */
   until: Date;
   /** The same lines under another name are another payout. */
   name?: string;
 }
 
-type Source = Omit<Funding, "until">;
-
-function holderOf({ from }: Source): { account: Address; signer: OperationSigner } {
-  return "authorization" in from
-    ? { ...from, account: parseAddress(from.account) }
-    : { account: from.address, signer: from };
-}
-
 export async function preparePayout(desk: Desk, payout: Payout, funding: Funding): Promise<Plan> {
-  const [holder, holds] = [holderOf(funding), [] as Hex[]];
+  const [holder, holds] = [holderOf(funding.from), [] as Hex[]];
   await requireRoom(desk, payout, funding);
   for (const part of payout.parts) {
     const { id, isNew } = await holdFor(desk, part, funding).catch((error) => {
@@ -58,7 +49,7 @@ export async function preparePayout(desk: Desk, payout: Payout, funding: Funding
 }
 
 async function holdFor(desk: Desk, part: Part, funding: Funding): Promise<{ id: Hex; isNew: boolean }> {
-  const [{ account, signer }, { from, until }] = [holderOf(funding), funding];
+  const [{ account, signer }, { from, until }] = [holderOf(funding.from), funding];
   const terms = { key: signer.address, payees: [], amount: part.amount, until, reference: part.reference };
   const send = (past: "ask" | "checked") =>
     desk.submit(from, { kind: "hold", ...terms, idempotencyKey: part.reference, past }, ["repeated", "forgotten"]);
@@ -83,8 +74,8 @@ async function archivedHold(desk: Desk, account: Address, { reference }: Part, s
   return oldest && operationId(oldest);
 }
 
-export async function recoverPlan(desk: Desk, payout: Payout, source: Source): Promise<Plan> {
-  const { account } = await desk.read(holderOf(source).account);
+export async function recoverPlan(desk: Desk, payout: Payout, source: Omit<Funding, "until">): Promise<Plan> {
+  const { account } = await desk.read(holderOf(source.from).account);
   const holds = await Promise.all(payout.parts.map((it) => archivedHold(desk, account, it, 0n)));
   if (holds.every((it) => it !== undefined)) return payout.planWith(account, holds);
   throw new Stopped("never-prepared", "the archive does not have the holds of such a payout from this account");
@@ -92,7 +83,7 @@ export async function recoverPlan(desk: Desk, payout: Payout, source: Source): P
 
 /** So that a payout which cannot be prepared whole locks nothing. */
 async function requireRoom(desk: Desk, { parts }: Payout, funding: Funding): Promise<void> {
-  const { account, signer } = holderOf(funding);
+  const { account, signer } = holderOf(funding.from);
   if (!lackOfRoom(await desk.read(account), parts, funding)) return;
   const proven = await desk.readAnew(account);
   const [lack, first] = [lackOfRoom(proven, parts, funding), parts[0] as Part];

@@ -6,8 +6,7 @@ import { ensure } from "../errors.js";
 import { keyOfText } from "../idempotency.js";
 import { type EarlierRefunds, idOf, shareOf, sumOf } from "../operation.js";
 import { type AnyReceipt, settlementOf } from "../receipt.js";
-import type { Authority } from "../signing.js";
-import type { OperationSigner } from "../wallet.js";
+import { holderOf, type Signatory } from "../signing.js";
 import { type Desk, hidden, type Ruling, requireKey, Stopped, type Why } from "./desk.js";
 import { olderRefunds, olderReturns } from "./older.js";
 
@@ -28,10 +27,10 @@ export interface Refunded {
 
 const ANSWERS: Why[] = ["repeated", "key-reused", "exceeds-fare", "forgotten", "not-authorized"];
 
-export async function refund(desk: Desk, by: Authority | OperationSigner, order: RefundOrder): Promise<Refunded> {
+export async function refund(desk: Desk, by: Signatory, order: RefundOrder): Promise<Refunded> {
   const { amount, idempotencyKey } = order;
   ensure(amount > 0n, "ZeroAmount", "a refund's amount must be above zero");
-  const merchant = parseAddress("authorization" in by ? by.account : by.address);
+  const merchant = parseAddress(holderOf(by).account);
   const fare = await paidFare(desk, order.fare);
   const paid = settlementOf(fare).outcome.kind === "paid" ? shareOf(fare, merchant) : 0n;
   if (paid === 0n) throw new Stopped("exceeds-fare", "that fare paid nothing to this account");
