@@ -168,8 +168,7 @@ impl Wire<'_> {
             let chunk = self.take(length as usize + 2, patience).await?;
             body.extend_from_slice(chunk.strip_suffix(b"\r\n").ok_or(BadBody::Malformed)?);
         }
-        // Trailers are passed over.
-        while self.line(&mut room_for_lines, patience).await? != "\r\n" {}
+        while http1::is_trailer(&self.line(&mut room_for_lines, patience).await?)? {}
         Ok(body.into())
     }
 

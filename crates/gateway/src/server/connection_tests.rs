@@ -111,6 +111,7 @@ async fn a_body_that_was_not_read_is_never_taken_for_a_request() {
         (chunked, "1;a\nb\r\n1\r\n0\r\n\r\n", "/a Malformed"),
         (chunked, "1\r\n1..0\r\n\r\n", "/a Malformed"),
         (chunked, "0\r\n\n", "/a Malformed"),
+        (chunked, "0\r\n", "/a Malformed"),
         ("transfer-encoding: gzip, chunked\r\n\r\n", "0\r\n\r\n", ""),
         ("transfer-encoding : chunked\r\n\r\n", "0\r\n\r\n", ""),
     ];

@@ -124,9 +124,7 @@ async fn it_serves_only_what_another_parser_finds_however_the_bytes_are_cut() {
         (0..dice.usize(1..4)).for_each(|_| damage(dice, &mut stream));
         let (ours, theirs) = (served_by_us(&stream, 1 << 16).await, served_by_hyper(&stream).await);
         assert_eq!(served_by_us(&stream, dice.usize(1..100)).await, ours, "{}", stream.escape_ascii());
-        if !theirs.starts_with(&ours) {
-            println!("DIFF {} {} {}", ours.len(), theirs.len(), stream.escape_ascii());
-        }
+        assert!(theirs.starts_with(&ours), "{ours:?} against {theirs:?}: {}", stream.escape_ascii());
         served_past_damage += u64::from(!meant.starts_with(&ours));
     }
     assert!(served_past_damage > seeds / 20, "{served_past_damage}");

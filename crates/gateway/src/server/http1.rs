@@ -135,6 +135,13 @@ pub(super) fn chunk_length(line: &[u8]) -> Result<u64, BadBody> {
     }
 }
 
+/// False for the empty line that ends them. No route reads them, but a proxy may take a line that is no field for a request.
+pub(super) fn is_trailer(line: &[u8]) -> Result<bool, BadBody> {
+    httparse::parse_headers(line, &mut [httparse::EMPTY_HEADER])
+        .map(|it| it.is_partial())
+        .map_err(|_| BadBody::Malformed)
+}
+
 /// Without `framing`, the answer has no body, or ends with the connection. `connection` is whole lines.
 pub(super) fn write_head(out: &mut Vec<u8>, head: &response::Parts, framing: Option<Framing>, connection: &str) {
     let mut line = |parts: &[&[u8]]| parts.iter().chain([&&b"\r\n"[..]]).for_each(|it| out.extend_from_slice(it));
