@@ -11,6 +11,8 @@ use std::net::{TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::{Child, Stdio};
+use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
+use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned, crypto::aws_lc_rs};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 /// One for each of the gateway's two ways to serve HTTP.
@@ -36,7 +38,7 @@ fn certify_from(rig: &Rig, first_year: i32, last_year: i32) -> ureq::Agent {
 }
 
 fn dial(api: &Caller) -> TcpStream {
-    let socket = TcpStream::connect(api.url.trim_start_matches("http://")).unwrap();
+    let socket = TcpStream::connect(api.url.split_once("://").unwrap().1).unwrap();
     socket.set_read_timeout(Some(DEADLINE)).unwrap();
     socket
 }
@@ -83,6 +85,22 @@ fn a_renewed_certificate_is_served_without_a_restart_and_an_expired_one_is_not_r
     let second = certify(&rig, 3001);
     eventually("the second renewal is served", || is_served(&second));
     assert!(is_served(&first), "an open connection goes on");
+}
+
+#[test]
+fn a_caller_that_offers_only_http_1_0_is_served_over_tls() {
+    let (rig, mut roots) = (Rig::stopped(1, |_| ()), RootCertStore::empty());
+    certify(&rig, 3000);
+    let (_service, api) = gateway(&rig, "--tls-cert cert.pem --tls-key key.pem");
+    roots.add(CertificateDer::from_pem_file(rig.shell.path("cert.pem")).unwrap()).unwrap();
+    let config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    let (config, name) = (config.with_no_client_auth().into(), "127.0.0.1".try_into().unwrap());
+    let session = ClientConnection::new_with_alpn(config, name, vec![b"http/1.0".into()]).unwrap();
+    let (mut stream, mut answer) = (StreamOwned::new(session, dial(&api)), String::new());
+    stream.write_all(b"GET /v1/genesis HTTP/1.0\r\n\r\n").unwrap();
+    stream.read_to_string(&mut answer).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 200"), "{answer}");
 }
 
 #[test]

@@ -109,7 +109,7 @@ async fn served_by_hyper(stream: &[u8]) -> Vec<Served> {
     let mut server = hyper::server::conn::http1::Builder::new();
     let (far, service) = (hyper_util::rt::TokioIo::new(far), hyper::service::service_fn(note));
     let serving = server.half_close(true).serve_connection(far, service);
-    let _ = tokio::join!(async { serving.await }, say(near, stream));
+    let _ = tokio::join!(serving, say(near, stream));
     served.into_inner().unwrap()
 }
 
