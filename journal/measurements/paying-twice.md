@@ -95,3 +95,32 @@ The next is the refund of an older fare, which waits for an idle shard's next bl
 | [ramps-6](../bugs/clients/ramps-6-a-key-that-only-pays.md) | a key that only pays waits | Right without a new request to validators, and it ends as `unknown`. Read, and not run | it was missing, and is now under "Top-ups" |
 
 Find 9 changed three tests in `lost_tails.rs`. They no longer reconcile before `payout run`, as in `054f3004`, and expect the same balances. They are as strict.
+
+## A second try
+
+Key changes, reserves, the C gate, deleting history and the gateway's new server came later. So another tester, who wrote none of it, tried again from the manual, on `46ac63ea` in the `measure` profile.
+**No idempotency key paid twice, and no fare was refunded beyond its amount. Two orders without such a key were paid twice.**
+
+| | What happened | Now |
+|---|---|---|
+| 1 | One `--state` folder **paid the same order twice,** with no reference or key: as `pay`, and again after `set-key`, or as `debit`. The folder kept transfers and debits apart | NOW1 |
+| 2 | After a cash-out of all, the same key with `--amount` was `key-reused`, though the manual said that any later one is a repeat | NOW2 |
+| 3 | `refund --file` takes no `--old-database`, and no page said so | NOW3 |
+| 4 | TypeScript's `Office.refund` called a changed key's `{ account, signer }` a bad address | NOW4 |
+| 5 | The refund service refused a card for the account's own present key | NOW5 |
+| 6 | In a network that `054f3004` had recovered, between the roll and the upgrade, `pay --reference` from a new folder **paid again** what the earlier network had paid. That release refuses it | NOW6 |
+| 7 | After an upgrade from rules 4 or 5, the logs blamed `gap` on a recovery | NOW7 |
+
+What held:
+
+- The story `every-caller`. The command, a signer's program, `refund --file` and both SDKs raced 10 rounds of an invoice, a top-up, three refunds and a cash-out. There were 112 kills, 40 new keys, 15 freezes and 10 moves, while validators and the gateway failed.
+- Keys, refunds and payouts across `set-key`. Deposits that four machines raced were paid once.
+- A recovery that lost a top-up, two cash-outs, refunds by the office and by the service, and payments by a changed key. Each got `gap`. A false `--nothing-else` had the service refund twice, as the guarantees say.
+- Exports from validators, from backups, from a chain of exports, and from a record whose old history was deleted: each kept the keys and refunds. The first three had a freeze too, and kept it.
+- With history deleted, `refund`, `collect`, `lookup` and `payout prepare --recover` said `gap`, and keys still named their first payments.
+- A second recovery of a network that `054f3004` had recovered, and that network after its upgrade.
+- The C and TypeScript gates: a second gate or `give-back` on a live folder is refused, and `give-back` refunds no fare that can still ride. Their reports waited while `set-key` had closed the service's card.
+- A day that closed during 4,593 top-ups and cash-outs, with a shard paused over midnight and a reserve moved. The trial balance had our own sums on both days, and 40 units in transit. It was the same from a new index.
+NOW8
+
+Not tried: a lying gateway against the back office, PostgreSQL, a real HSM, and the Go and Java gates.

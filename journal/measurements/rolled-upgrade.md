@@ -56,3 +56,26 @@ A migration now leaves the old SQLite file as it was, so the old programs read a
 
 So the runbook was wrong to say that the old `refund` works until `admin upgrade`: it stops at the migration. The runbook now migrates last.
 Refunds then pause only from the migration to the switch, which is also the window of [keys-2](../bugs/clients/keys-2-an-older-command-with-a-stale-archive.md). And the whole roll can be undone, archives included.
+
+On `46ac63ea`, in the `measure` profile, with seed 18301, `rolled-upgrade` passed: 23 validators in 47 s, 10,999 fares, 81 old orders, 737 rides of which 349 came after the upgrade, and all 30 wallets exact.
+
+## What the three earlier releases stored
+
+Each cell names the test that opens it, in `crates/cli/tests/processes` unless it says otherwise. *By hand* means once, on `46ac63ea`, with real processes.
+
+| | Format 4, `6ab2237` | Format 5, `4eb78bfe` | Format 7, `054f3004` |
+|---|---|---|---|
+| Validators' disks | `stored::it_finishes_…`, `it_is_upgraded_…`, `each_disk_…` | `stored_5::its_cards_…`, `stored::each_disk_…` | `stored_7::it_finishes_…`, `stored::each_disk_…`; the stories `rolled-…` |
+| Backups | `stored::it_is_upgraded_…`, `its_archive_and_its_backups_…` | **none, and not tried** | `stored_7::its_export_…` exports from them. Restored by hand |
+| SQLite archives | `stored::it_finishes_…` | `stored_5::its_cards_…` | `stored_7::it_finishes_…`; the archive's `migration::` |
+| PostgreSQL archives | the same | `stored_5::a_postgres_archive_…` | the archive's `migration::` |
+| History files | it had none | both of those | both of those |
+| Exports | it had none | `stored_5::its_export_…` makes a genesis. By hand, that network ran its card, hold, mandate and plan, and knew its refund | `stored_7::its_export_…`. One with debts and a lien, by hand |
+| A recovered network | it had none | **none, and not tried** | the story `recovered-before`, which [found a payment that was made twice](paying-twice.md#a-second-try) |
+| Payout plans | it had none | `stored_5::its_cards_…` | `stored_7::after_an_upgrade_…`; the stories `rolled-…` |
+| Commands' folders | `stored::its_client_remembers_…` | by hand: all 67 orders were resent, and one was refused as paid | `stored_7::after_an_upgrade_…` |
+| Gates' folders | by hand, for TypeScript's | the SDK's `cases.test.ts`, with a mock service. By hand, for TypeScript's | `stored_gates::`, `cases.test.ts`; the stories `rolled-…` |
+| Receipts | `stored::its_receipts_…`; the SDK's `stored.test.ts` | `stored::its_receipts_…` | the same |
+
+For the gates by hand, each release's own TypeScript gate ran against its stored network, and was left with an owed ride and an unsettled fare. The network was upgraded, and today's Rust and TypeScript gates each took such a folder.
+The refunds waited as `gap` until the merchant had run `reconcile`, and then all four riders had their money back exactly.

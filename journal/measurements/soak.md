@@ -192,3 +192,13 @@ The slowest credit took 4.3 s. There were 235 view changes, and every validator 
 `benchmarks/soak.py --seed 16 --reboots` passed on `e5c76a5a`, for 30 minutes, with its disks in memory, beside other work that kept 22 cores busy. So the waits say little, and some faults came up to 1.1 s late.
 All 2,699,711 fares were paid, and 24 seats were replaced. The median validator's memory rose from 39 to 46 MB, and that of those which were never restarted from 39 to 50, where it was still rising.
 The soak without `--reboots`, and that with `--default-policy`, were not run again.
+
+## With rules 8, on twelve shards
+
+`benchmarks/soak.py --shards 12 --seed 18301 --reboots` passed on `46ac63ea`, in the `measure` profile, for 30 minutes. That size fits 6 cores: 111 processes, 1,000,000 wallets, 1,500 fares a second, and 6.5 GB at the validators' peaks.
+It was not run at 48 shards. All 2,699,734 fares were paid, through 784 rows of faults and remedies, 471 view changes and 284 restarts. 55 buckets moved, 6 seats were replaced, and no validator logged an error.
+
+The median validator's memory was 52 MB after three minutes, and from 53 to 56 MB for the rest. The largest had 94 MB, and disks stayed at 15 MB. Every validator was restarted at some time, so a slow leak would not show.
+
+Other work shared those cores and the disk, and one sync took 9.8 s, so the waits say little: p99 was 2.3 s. All waits of over 12.5 s were in power cuts of five or more of a shard.
+The longest, 23 s, was in a shard whose seven machines came back just before a second shard lost power. Its log shows 10 s between the muster and its first vote, which is what R7 waits for a shard that is down.
