@@ -103,13 +103,13 @@ Key changes, reserves, the C gate, deleting history and the gateway's new server
 
 | | What happened | Now |
 |---|---|---|
-| 1 | One `--state` folder **paid the same order twice,** with no reference or key: as `pay`, and again after `set-key`, or as `debit`. The folder kept transfers and debits apart | NOW1 |
-| 2 | After a cash-out of all, the same key with `--amount` was `key-reused`, though the manual said that any later one is a repeat | NOW2 |
-| 3 | `refund --file` takes no `--old-database`, and no page said so | NOW3 |
-| 4 | TypeScript's `Office.refund` called a changed key's `{ account, signer }` a bad address | NOW4 |
-| 5 | The refund service refused a card for the account's own present key | NOW5 |
-| 6 | In a network that `054f3004` had recovered, between the roll and the upgrade, `pay --reference` from a new folder **paid again** what the earlier network had paid. That release refuses it | NOW6 |
-| 7 | After an upgrade from rules 4 or 5, the logs blamed `gap` on a recovery | NOW7 |
+| 1 | One `--state` folder **paid the same order twice,** with no reference or key: as `pay`, and again after `set-key`, or as `debit`. The folder kept transfers and debits apart | the folder knows an owner's order, whoever signs and by either command |
+| 2 | After a cash-out of all, the same key with `--amount` was `key-reused`, though the manual said that any later one is a repeat | the manual is put right |
+| 3 | `refund --file` takes no `--old-database`, and no page said so | the manual says so |
+| 4 | TypeScript's `Office.refund` called a changed key's `{ account, signer }` a bad address | mended |
+| 5 | The refund service refused a card for the account's own present key | mended |
+| 6 | In a network that `054f3004` had recovered, between the roll and the upgrade, `pay --reference` from a new folder **paid again** what the earlier network had paid. That release refuses it | it ends with `needs-upgrade`. The story `recovered-before` failed before that, and passes |
+| 7 | After an upgrade from rules 4 or 5, the logs blamed `gap` on a recovery | reworded |
 
 What held:
 
@@ -121,6 +121,6 @@ What held:
 - A second recovery of a network that `054f3004` had recovered, and that network after its upgrade.
 - The C and TypeScript gates: a second gate or `give-back` on a live folder is refused, and `give-back` refunds no fare that can still ride. Their reports waited while `set-key` had closed the service's card.
 - A day that closed during 4,593 top-ups and cash-outs, with a shard paused over midnight and a reserve moved. The trial balance had our own sums on both days, and 40 units in transit. It was the same from a new index.
-NOW8
+- Every process was restarted 91 days later. Fifteen minutes on, keys of 1, 89 and 90 days paid again, as documented, and those of 91, 92 and 400 did not. The fare's refunds were `too-old`, and nothing was paid when the clocks went back.
 
 Not tried: a lying gateway against the back office, PostgreSQL, a real HSM, and the Go and Java gates.
