@@ -27,6 +27,8 @@ pub struct Peers([Peer; SEATS]);
 struct Peer {
     heard_at: Moment,
     link_down: bool,
+    /// It was gone, and has not yet told of a height near ours. Until then it is heard, but cannot vote.
+    is_returning: bool,
     /// When it last sent more than its ration (M7).
     flooded_at: Option<Moment>,
     inactive: bool,
@@ -62,8 +64,13 @@ impl Peers {
     }
 
     pub(crate) fn heard(&mut self, seat: Seat, now: Moment) {
+        let is_returning = self.is_gone(seat, now);
         let peer = &mut self.0[seat.index()];
-        (peer.heard_at, peer.link_down) = (now, false);
+        (peer.heard_at, peer.link_down, peer.is_returning) = (now, false, is_returning);
+    }
+
+    pub(crate) fn caught_up(&mut self, seat: Seat) {
+        self.0[seat.index()].is_returning = false;
     }
 
     pub(crate) fn flooded(&mut self, seat: Seat, now: Moment) {
@@ -169,11 +176,11 @@ impl Peers {
         delays[SEATS - 2]
     }
 
-    /// Whether no leader can count on its votes: it has missed a heartbeat, or floods us, as only a liar does.
+    /// Whether no leader can count on its votes: it has missed a heartbeat and not caught up since, or floods us, as only a liar does.
     pub(crate) fn is_gone(&self, seat: Seat, now: Moment) -> bool {
         let peer = &self.0[seat.index()];
         let is_recent = |at| now.since(at) <= GONE_AFTER;
-        peer.link_down || !is_recent(peer.heard_at) || peer.flooded_at.is_some_and(is_recent)
+        peer.link_down || peer.is_returning || !is_recent(peer.heard_at) || peer.flooded_at.is_some_and(is_recent)
     }
 
     pub fn heard_at(&self, seat: Seat) -> Moment {

@@ -1,6 +1,7 @@
 //! Whether we may take part at all (R1 to R3), and the heartbeats by which everyone knows where the others stand.
 
 use super::Replica;
+use super::follow::MAX_UNFINAL;
 use crate::peers::{CRAWLING_BALLOT_MS, GOSSIP_INTERVAL};
 use crate::restart::{Forgotten, RollCall};
 use crate::voting::Token;
@@ -290,6 +291,9 @@ impl Replica {
         self.peers.set_active(from, heartbeat.active);
         self.outside.active.extend(heartbeat.active.then_some(from));
         self.peers.set_final_height(from, heartbeat.final_height);
+        if self.known_final.0.saturating_sub(heartbeat.final_height.0) <= MAX_UNFINAL {
+            self.peers.caught_up(from);
+        }
         self.peers.time_heartbeat(from, heartbeat, now);
         self.detector
             .set_round_trip(RoundTrip { usual: self.peers.round_trip(), least: self.peers.least_round_trip() });
