@@ -95,7 +95,7 @@ Real processes could be run only beside other work, at a load average of about 1
      | a message | three quarters of an undisturbed timeout (45 ms), or half of one plus the allowance. Half a timeout, if it is new and has long been silent. In a quiet shard, the long timeout |
      | one round trip in three, and one sync | a third of a timeout, or the allowance, beyond the network's share |
      | no stalls, by its own word, in three of five spans of 300 ms | a third of a timeout, or four times your own |
-     | finality of each block that you signed; of its first | two timeouts; three. Up to about 1 s while two other followers are slow, have missed a heartbeat or a change of view, or flood you (M7) |
+     | finality of each block that you signed; of its first | two timeouts; three. Up to about 1 s while two other followers are slow, have missed a heartbeat and not caught up since, have missed a change of view, or flood you (M7) |
      | finality of each fare that you forwarded; of any other entry | two timeouts, likewise; three long ones. A low `shard_rate` lengthens both |
      | service to its clients | [see below](#a-leader-that-clients-go-round-l3) |
 

@@ -8,7 +8,7 @@ and from then on new fares come exactly as fast as old ones end. The backlog sto
 ## The rule
 
 A gateway sheds load once the leader **serves it at least three quarters as fast as usual, and refuses twice as many new riders as it serves**. Receipts cannot be forged, and a liar or a stall makes them fewer. So this needs a real surge, and the leader's word alone still ends no fare.
-It is judged again every 250 ms. A milder overload is proven by the older rule, after a second or two, and then shed alike.
+The refused must also be twice its usual rate, [counted from when the first of them began](../bugs/stops/stops-x43-a-short-stall-looked-like-a-surge.md). It is judged again every 250 ms. A milder overload is proven by the older rule, after a second or two, and then shed alike.
 
 - The gateway keeps as many fares open as the leader held when it last refused one, and one more for every eight receipts. The rest are answered before their signatures are checked.
 - The answer is the old one, `unknown` with the reason `busy`, since another copy may be paid. It has `Retry-After: 1`, which tells a gate that its spare would do no better.

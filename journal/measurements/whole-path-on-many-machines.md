@@ -63,6 +63,6 @@ Runs 4 and 5 differ in their processors too, so they do not show what the mends 
   These networks had no standbys, so nothing could take a slow seat's place.
 - **Gates give up a second after `busy`.** A starved spell lasts longer than that, so it costs fares where it might have cost waits.
 - **A gate whose gateway hangs loses 150 ms,** and then finds a shard that is changing its leader. The lost site's gates had medians of 240 to 470 ms for two or three seconds.
-- **A site's return brings changes of view:** 136 to 270 views were entered, by seven validators each, within 11 s of it. The commonest reasons were a forwarded entry that stayed out, and no final block. That was not traced.
+- **A site's return brings changes of view:** 136 to 270 views were entered, by seven validators each, within 11 s of it. The commonest reasons were a forwarded entry that stayed out, and no final block. [One cause is mended](../bugs/stops/stops-x42-two-seats-that-return.md).
 
 **A wrong guess:** that our own packets and wake-ups caused the steal. Run 6 halved the packets, and the steal did not fall. Its waits are no worse than run 5's with a quarter less processor time, so `block_spacing_factor = 2` may buy nothing on such hosts. That is one run of each.

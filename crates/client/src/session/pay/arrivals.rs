@@ -25,7 +25,7 @@ impl Session {
         }
         for (op, fare) in waiting {
             if self.priority(&fare) == Priority::Rider {
-                self.shards[fare.shard.slot()].shedding.record_refusal(now);
+                self.shards[fare.shard.slot()].shedding.record_refusal(now, now);
             }
             self.unanswered.insert(fare.id);
             self.finish(op, fare.unknown(Unknown::Shed(fare.shard)));

@@ -210,7 +210,7 @@ impl Session {
                 if fare.busy {
                     state.busy_until = now + NO_ROOM_FOR;
                     if self.options.sheds_load && fare.priority == Priority::Rider && fare.copies == 1 {
-                        state.shedding.record_busy(state.fares.len() - 1, now);
+                        state.shedding.record_busy(state.fares.len() - 1, fare.started, now);
                     }
                 } else {
                     fare.rejected = true;

@@ -68,9 +68,13 @@ struct Refusals {
 }
 
 impl Refusals {
+    fn expected(&self, usual: f32, now: Moment) -> f32 {
+        self.expected + usual * now.since(self.judged_at).as_secs_f32()
+    }
+
     /// A leader that lies or is stalled serves less than it did. One that is overloaded serves all that it can.
     fn serves_as_usual(&self, usual: f32, now: Moment) -> bool {
-        let expected = self.expected + usual * now.since(self.judged_at).as_secs_f32();
+        let expected = self.expected(usual, now);
         self.served >= 0.75 * expected - expected.sqrt()
     }
 }
@@ -89,19 +93,19 @@ impl Shedding {
     }
 
     /// The leader has refused a rider, and holds so many other fares of ours.
-    pub fn record_busy(&mut self, held: usize, now: Moment) {
-        self.record_refusal(now);
+    pub fn record_busy(&mut self, held: usize, started: Moment, now: Moment) {
+        self.record_refusal(started, now);
         self.refusals.iter_mut().for_each(|it| it.window = held as f32);
     }
 
-    /// Of a rider, by the leader or by us.
-    pub fn record_refusal(&mut self, now: Moment) {
+    /// Of a rider whose fare was `started` then, by the leader or by us. Those who gathered in a stall are refused all at once.
+    pub fn record_refusal(&mut self, started: Moment, now: Moment) {
         self.refusals.take_if(|it| now.since(it.last) > LAPSE);
-        let it = self.refusals.get_or_insert(Refusals { judged_at: now, ..Refusals::default() });
+        let it = self.refusals.get_or_insert(Refusals { judged_at: started, ..Refusals::default() });
         let (span, usual) = (now.since(it.judged_at), self.usual.per_second());
         if span >= LAPSE {
             it.is_overload &= it.refused >= it.served * PROBE && it.serves_as_usual(usual, now);
-            it.expected = (it.expected + usual * span.as_secs_f32()) / 2.0;
+            it.expected = it.expected(usual, now) / 2.0;
             (it.refused, it.served, it.judged_at) = (it.refused / 2.0, it.served / 2.0, now);
         }
         (it.refused, it.last) = (it.refused + 1.0, now);
@@ -125,8 +129,10 @@ impl Shedding {
         let before = it.backlog.take_if(|(_, at)| now.since(*at) >= 4 * LAPSE);
         it.backlog.get_or_insert((backlog, now));
         let standing = before.filter(|&(before, _)| backlog * 16 >= before * 15).map_or(0, |(before, _)| before);
-        let is_excess = it.refused.max(standing as f32) >= FEW_REFUSED.max(2.0 * it.served);
-        it.is_overload |= is_excess && it.serves_as_usual(self.usual.per_second(), now);
+        let usual = self.usual.per_second();
+        let is_excess =
+            it.refused.max(standing as f32) >= FEW_REFUSED.max(2.0 * it.served.max(it.expected(usual, now)));
+        it.is_overload |= is_excess && it.serves_as_usual(usual, now);
     }
 
     pub fn record_new_leader(&mut self) {

@@ -52,6 +52,13 @@ fn nor_has_a_shard_that_catches_up_after_a_stall() {
     }
 }
 
+/// It is too short for a client to mark it as a stall, and the new leader refuses some of what has gathered.
+#[test]
+fn nor_has_a_short_stall() {
+    let options = format!("{SHARD} --gateways 4 --rate 8000 --rtt-ms 20 --seconds 6 --from-ms 3000");
+    figures(&options, "4000,pause,0,4+5+6, 4350,resume,0,faulted,");
+}
+
 /// The first site has the leader, and one more seat. Blocks are as far apart as on a machine that is two thirds full.
 #[test]
 fn four_sites_lose_one_and_get_it_back() {

@@ -40,9 +40,20 @@ fn the_lead_does_not_go_round_when_all_are_starved() {
 
 #[test]
 fn a_starved_leader_that_is_kept_turns_no_fare_away() {
-    // `figures` finds no violation, and some fares that are unknown.
-    expected_failure("stops-x41", "left: ([], ", || {
+    // Every fare is paid, but those that were turned away wait too long.
+    expected_failure("stops-x41", "45004 offered, 45004 paid", || {
         let figures = starve(&[0, 1, 3], 150, "--set leader_timeout_ms=400");
         assert!(worst_p99_from(3, &figures) <= 700.0, "{figures}");
     });
+}
+
+/// A third seat stalls while the two are heard again, but have yet to catch up. No leader could do without its vote.
+#[test]
+fn two_seats_that_return_cost_a_shard_with_a_starved_follower_no_leader() {
+    let shard = "--shards 1 --wallets 10000 --merchants 500 --as-gateways --gateways 4 --rate 4200 --rtt-ms 20";
+    for (away, back) in [("isolate", "heal"), ("pause", "resume")] {
+        let faults = format!("1000,{away},0,3+4, 7000,{back},0,3+4, 7100,pause,0,5, 7550,resume,0,5,");
+        let figures = figures(&format!("{shard} --seconds 9 --from-ms 5000"), &faults);
+        assert!(figures.view_changes == 0, "{away}\n{figures}");
+    }
 }
