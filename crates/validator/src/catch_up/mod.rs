@@ -129,7 +129,10 @@ impl CatchUp {
             .into_iter()
             .for_each(|it| it.notice_idle_link(replica, now));
         if let Some(wanted) = self.wanted {
-            if let Some(peer) = self.branch.next((replica, contacts), |_| true, replica.resend_interval(), now) {
+            // L3: a view must open within three timeouts, though two liars keep its start from us.
+            let haste = if replica.voting().is_open() { Duration::MAX } else { replica.detector().timeout() / 2 };
+            let patience = replica.resend_interval().min(haste);
+            if let Some(peer) = self.branch.next((replica, contacts), |_| true, patience, now) {
                 ask(peer, wire::CatchUp::WantBranch { tip: wanted, above: tip }, out);
             }
             self.deadline = self.branch.due;

@@ -145,3 +145,11 @@ fn a_validator_that_sends_heartbeats_and_never_votes_is_replaced_like_a_dead_one
     assert!(dead.fast_share > 0.9, "{dead}");
     assert!(mute.fast_share > 0.9, "only {}% are fast", 100.0 * mute.fast_share);
 }
+
+/// In shard 1, the next leader and a follower lack the view's start, and ask the two liars for it first.
+#[test]
+fn liars_that_keep_a_views_start_from_its_leader_cost_no_second_change() {
+    let rows = ["0", "1", "gov"].map(|it| format!("1000,lie,{it},leader,withhold 1000,lie,{it},follower,withhold"));
+    let figures = figures("--shards 2 --wallets 20000 --rate 2500 --rtt-ms 20 --seconds 2 --seed 3", &rows.join(" "));
+    assert!(figures.wait_ms.max.ms().unwrap() <= 550.0, "{figures}");
+}
