@@ -1,6 +1,6 @@
 # The open bugs
 
-Each list has the worst first. A bug's page says what was tried, or why no fix is known. All but N4 have a test that CI expects to fail, which `git grep '"ID"'` finds.
+Each list has the worst first. A bug's page says what was tried, or why no fix is known. Each has a test that CI expects to fail, which `git grep '"ID"'` finds.
 
 ## Within two faults
 

@@ -57,7 +57,7 @@ These are 2 s each, **once**, with [switches](../trials/run-queue-switches.patch
 **No target is met.** Deployed, the interval is now right for a healthy shard, but with five seats every sync's tail is a fare's: a round's p99 is 63 to 66 where 44 would do. The closer blocks cost 6% more CPU, so slack is still spent.
 A cold start's first second still has a p99 of 440 to 600. The changes of view in memory were not traced.
 
-**Packed on a disk became worse,** with blocks 46 to 48 ms apart for 51 to 59. So on a full machine the votes' excess counts twice again, which makes no interval there shorter than it was. That was not measured on real processes.
+**Packed on a disk became worse,** with blocks 46 to 48 ms apart for 51 to 59. So on a full machine the votes' excess counts twice again, which makes no interval there shorter than it was. [Measured later](../measurements/what-binds-rush-hour.md#no-regression), it is no worse than before.
 
 ## The other changes, each by itself
 
@@ -98,7 +98,7 @@ Beyond its 64th open fare, a signer's fares now go last, and show no overload. W
 | before | 526 | 1,040 | 353 | 498 | 1,544 | 92 |
 | after | 0 | 0 | 0 | 0 | 0 | **626** |
 
-"After" also has the later changes to the window. The last column was not traced.
+"After" also has the later changes to the window. The last column was not traced. On `46ac63ea` it is 0 in three seeds, and the test now has that lie too.
 
 A client now takes 500 ms without a receipt for a stall, where it took 2 s. Gateways otherwise shed 235 fares while a shard caught up after a stall of one second, by a hair's difference in timing.
 

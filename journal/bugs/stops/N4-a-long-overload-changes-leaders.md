@@ -36,3 +36,7 @@ Starved followers made fares late, and the others deposed honest leaders for it,
 - A follower judged the new leader by the old one's detours, for one turn. That suspicion seldom left it, but it was logged.
 
 **Tried, and not kept:** ample service excuses a leader without the followers' backing, so that full processors change none either. It fails `load_is_an_excuse_for_ten_seconds_only`, since a liar could then do without the shard's rate.
+Its test, `a_long_overload_of_the_processors_changes_no_leader`, went with it. That is back as an expected failure, with the same load, limits and seed.
+
+**Not built:** followers that back `busy` while their own processors are full. On a packed machine they always are, so a liar there could hold each client to 250 receipts a second for good.
+And where only the leader's thread is full, as on separate machines, its followers would see nothing.

@@ -26,9 +26,6 @@ Found while the suites were brought back to passing. None has a test.
 
 ## After the new index, retention and the gateway's own server
 
-- A site's return brings many changes of view [on real links](../../measurements/whole-path-on-many-machines.md#what-binds). One machine has not shown that.
-- An overload of the processors that lasts over 10 s changes leaders. Its test went with a fix that was taken back.
-- Under the lie `starve`, a flood now costs riders 626 fares on the virtual clock, for 92 before.
 - One `refund --file` on a loaded machine had its shard change leader six times in two minutes.
 - "The index is damaged: No such file or directory" does not name the file, and `/ready` holds until something reads it.
 - Nobody but their author has read the gateway's batched checks and its new check of credentials, and its trial used no credential. The fuzzer has not run on its server.

@@ -2,6 +2,7 @@
 
 use super::Figures;
 use super::tests::{figures, try_to_play};
+use protocol::fixtures::expected_failure;
 use std::fmt::Write;
 
 /// Of an upgraded network, which the busy payers below fill, and of a new one.
@@ -263,7 +264,7 @@ fn a_flood_beside_liars_on_a_full_machine_costs_riders_no_fare() {
     std::fs::write(folder.path().join("trace.csv"), trace).unwrap();
     std::fs::write(folder.path().join("genesis.json"), r#"{"shards":2,"wallets":9010,"merchants":2}"#).unwrap();
     let files = format!("--workload {0} --requests {0}/requests.csv", folder.path().display());
-    for lie in ["censor", "busy"] {
+    for lie in ["censor", "busy", "starve"] {
         let faults = format!("3000,lie,all,0+4,{lie}");
         let figures = try_to_play(&format!("--rtt-ms 20 --cores 1 --gateways 4 {files}"), &faults).unwrap();
         let mut requests = csv::Reader::from_path(folder.path().join("requests.csv")).unwrap();
@@ -271,6 +272,17 @@ fn a_flood_beside_liars_on_a_full_machine_costs_riders_no_fare() {
         let unpaid = rows.filter(|(row, .., outcome)| is_rider[*row] && outcome == "unknown").count();
         assert!(figures.violations.is_empty() && unpaid == 0, "{lie}: {unpaid} riders are unpaid\n{figures}");
     }
+}
+
+/// Followers back a leader's `busy` only at the shard's rate, which this one is far from.
+#[test]
+fn a_long_overload_of_the_processors_changes_no_leader() {
+    expected_failure("N4", "Every invariant held", || {
+        let shard = "--shards 1 --wallets 100000 --merchants 500 --rtt-ms 20 --cores 1 --gateways 4 --as-gateways";
+        let figures = try_to_play(&format!("{shard} --rate 8000 --seconds 18 --from-ms 1000"), "").unwrap();
+        assert!(figures.violations.is_empty() && figures.view_changes == 0, "{figures}");
+        assert!(figures.final_per_s >= 4_500.0, "{figures}");
+    });
 }
 
 #[test]
