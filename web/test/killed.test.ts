@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { ReadToken } from "@ridgeline/sdk";
 import { chromium, type Page } from "playwright-core";
 import { DEADLINE_MS, eventually, Network } from "../../sdk/typescript/test/processes.js";
@@ -16,17 +16,34 @@ const ride = (page: Page) =>
     return (await status.innerText()).startsWith("Open");
   });
 
-test("a browser that is killed in mid-fare charges once, and keeps its token", NEEDS_CHROMIUM, async (context) => {
-  const network = new Network();
-  let close = async () => {};
-  context.after(() => close().finally(() => network.close()));
+/** A network, and the link to its gate page. Whatever `browser.close` has become is called before the network ends. */
+async function openNetwork(context: TestContext) {
+  const [network, browser] = [new Network(), { close: async () => {} }];
+  context.after(() => browser.close().finally(() => network.close()));
   await network.init("--shards 1");
   await network.up();
   const { url, genesis } = await network.gateway("--anonymous pay,balance:all,operate --console", CONSOLE);
+  const debited = async () => {
+    // After another payment in the one shard, so that it includes all that is final by now.
+    await network.run("pay --from w99 --to m1 --amount 1 --timeout 100");
+    return 10_000 - (await network.run<{ balance: number }>("balance w0 --timeout 100")).balance;
+  };
+  return { browser, debited, link: `${url}/?genesis=${genesis}#gate`, profile: join(network.folder, "profile") };
+}
+
+async function openWindow(context: TestContext) {
+  const { browser, debited, link } = await openNetwork(context);
+  const window = await Window.open();
+  browser.close = () => window.close();
+  return { debited, link, page: window.page };
+}
+
+test("a browser that is killed in mid-fare charges once, and keeps its token", NEEDS_CHROMIUM, async (context) => {
+  const { browser: last, debited, link, profile } = await openNetwork(context);
   const launch = async () => {
     const options = { executablePath: process.env.CHROMIUM ?? "", args: ["--no-proxy-server"] };
-    const browser = await chromium.launchPersistentContext(join(network.folder, "profile"), options);
-    close = () => browser.close();
+    const browser = await chromium.launchPersistentContext(profile, options);
+    last.close = () => browser.close();
     const page = await browser.newPage();
     page.setDefaultTimeout(DEADLINE_MS);
     const session = await browser.browser()?.newBrowserCDPSession();
@@ -36,7 +53,6 @@ test("a browser that is killed in mid-fare charges once, and keeps its token", N
     const kill = () => new Promise((done) => browser.on("close", done) && process.kill(-leader.id, "SIGKILL"));
     return { page, kill };
   };
-  const link = `${url}/?genesis=${genesis}#gate`;
 
   // It is killed as the fare is sent.
   const first = await launch();
@@ -59,24 +75,13 @@ test("a browser that is killed in mid-fare charges once, and keeps its token", N
   const [read] = await Promise.all([third.page.waitForRequest("**/balance?*"), third.page.goto(link)]);
   const hasToken = read.headers()["read-token"] !== new ReadToken().toString();
   await ride(third.page);
-  // After another payment in the one shard, so that it includes all that is final by now.
-  await network.run("pay --from w99 --to m1 --amount 1 --timeout 100");
-  const { balance } = await network.run<{ balance: number }>("balance w0 --timeout 100");
-  assert.deepEqual({ debited: 10_000 - balance, hasToken }, { debited: 250, hasToken: true });
+  assert.deepEqual({ debited: await debited(), hasToken }, { debited: 250, hasToken: true });
 });
 
 test("a tap does not wipe out an outcome that has not been drawn", NEEDS_CHROMIUM, async (context) => {
-  const network = new Network();
-  let close = async () => {};
-  context.after(() => close().finally(() => network.close()));
-  await network.init("--shards 1");
-  await network.up();
-  const { url, genesis } = await network.gateway("--anonymous pay,balance:all,operate --console", CONSOLE);
-  const browser = await Window.open();
-  close = () => browser.close();
-  const { page } = browser;
+  const { link, page } = await openWindow(context);
   await page.addInitScript("window.requestAnimationFrame = () => 0");
-  await page.goto(`${url}/?genesis=${genesis}#gate`);
+  await page.goto(link);
   await ride(page);
   // The click is handled, and the page rendered, before the next call.
   await page.evaluate("document.querySelector('button.reader').click()");
@@ -88,27 +93,19 @@ test(
   "a tab that is hidden in mid-tap holds up no other, and its ride is given once",
   NEEDS_CHROMIUM,
   async (context) => {
-    const network = new Network();
-    let close = async () => {};
-    context.after(() => close().finally(() => network.close()));
-    await network.init("--shards 1");
-    await network.up();
-    const { url, genesis } = await network.gateway("--anonymous pay,balance:all,operate --console", CONSOLE);
-    const browser = await Window.open();
-    close = () => browser.close();
-    const [hidden, other] = [browser.page, await browser.page.context().newPage()];
+    const { debited, link, page: hidden } = await openWindow(context);
+    const other = await hidden.context().newPage();
     // A headless browser hides no tab.
     await hidden.addInitScript("window.requestAnimationFrame = () => 0");
-    await hidden.goto(`${url}/?genesis=${genesis}#gate`);
+    await hidden.goto(link);
     await ride(hidden);
     await hidden.evaluate(`Object.defineProperty(document, "hidden", { value: true });
     document.dispatchEvent(new Event("visibilitychange"))`);
 
-    await other.goto(`${url}/?genesis=${genesis}#gate`);
+    await other.goto(link);
     await ride(other);
     assert.doesNotMatch(await hidden.getByRole("status").innerText(), /^Open/);
-    await network.run("pay --from w99 --to m1 --amount 1 --timeout 100");
-    assert.equal((await network.run<{ balance: number }>("balance w0 --timeout 100")).balance, 9_750);
+    assert.equal(await debited(), 250);
   },
 );
 
@@ -116,16 +113,8 @@ test(
   "a ride that is paid behind another page of the console waits for the next tap",
   NEEDS_CHROMIUM,
   async (context) => {
-    const network = new Network();
-    let close = async () => {};
-    context.after(() => close().finally(() => network.close()));
-    await network.init("--shards 1");
-    await network.up();
-    const { url, genesis } = await network.gateway("--anonymous pay,balance:all,operate --console", CONSOLE);
-    const browser = await Window.open();
-    close = () => browser.close();
-    const { page } = browser;
-    await page.goto(`${url}/?genesis=${genesis}#gate`);
+    const { debited, link, page } = await openWindow(context);
+    await page.goto(link);
     let hasLeft = false;
     await page.route("**/v1/transfers?*", async (route) => {
       await page.evaluate(`location.hash = "#look-up"`);
@@ -145,7 +134,6 @@ test(
     await page.reload();
     await page.getByRole("link", { name: "Gate" }).click();
     await ride(page);
-    await network.run("pay --from w99 --to m1 --amount 1 --timeout 100");
-    assert.equal((await network.run<{ balance: number }>("balance w0 --timeout 100")).balance, 9_750);
+    assert.equal(await debited(), 250);
   },
 );
