@@ -154,3 +154,4 @@ Each by someone who did not write the change, and by reading alone.
 | `5b2c638c`: `unused-fares` holds answers back, and pauses no gateway | As strict. Three fares are still paid behind a gate that says `unknown`, and every case and sum is the same. The old story needed a gateway to pay for a caller that had left, which nothing promises |
 | `3144d61b`: two plants undo every freeze, and every new key | **They ask less of the judge,** which now passes if it notices any one of them. The old plants could be no fault, so they were wrong. No verdict on the product depends on this. All changes of one account would be as sure, and smaller |
 | `47b6bd1f`: a free ride only just before a kill; the plant takes card 0 | The judge is stricter: a ride is no longer excused once a later tap was answered. Only cards 90 to 111 ride, so the plant is always a fault. It no longer shows that a free ride is noticed among a card's paid ones |
+| `a_lost_handover_or_block_gives_no_list_that_passes_for_whole`, since a list's token reads no anchor | As strict. With a handover lost, the list itself must now fail. With the anchors lost it must fail or be the same as before, and its receipts must fail |
