@@ -26,6 +26,10 @@ try() {
 archive=$(scripts/dist.sh)
 mkdir "$work/unpacked"
 tar -xf "$archive" -C "$work/unpacked" --strip-components 1
+crates=$(cargo tree --locked --package ridgeline-cli --package ridgeline-c --edges normal,no-proc-macro --prefix none)
+for part in $(sed '/^ridgeline-\|^$/d; s/ v/-/; s/ .*//' <<<"$crates" | sort -u) preact @noble/curves "NOTICE.txt of parquet" "LICENSE of aws-lc-sys"; do
+  says "$part" <"$work/unpacked/THIRD-PARTY-NOTICES"
+done
 try "$work/unpacked/ridgeline" main.js
 for file in main.js style.css icon.svg; do curl -fsS "$url/$file" | cmp - "$root/web/dist/$file"; done
 
