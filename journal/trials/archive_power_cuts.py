@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """An archive on an ext4 disk of its own loses power again and again under load, and twice the disk fills.
 
-Run it as root from the project's root, with the options of independent/stories/play.py: `archive_power_cuts.py power-cuts`.
-The disk is a loop device. A copy of its image has what the file system has written, and nothing that it only holds in memory.
+Run `archive_power_cuts.py power-cuts` as root from the project's root, with the options of independent/stories/play.py.
+The disk is a loop device. A copy of its image has what the file system has written, and not what it holds in memory.
 """
 
 import contextlib
@@ -58,7 +58,8 @@ def power_cuts(network: Network) -> tuple[bool, str]:
     """Validators drop each block that the archive has signed for, so one that it loses is lost for good."""
     small = {"retain_bytes": 0, "segment_bytes": 65_536, "snapshot_every_bytes": 100_000}
     network.start(2, archive=True, recent_blocks_bytes=100_000, **small)
-    folder, rng, shrunk = pathlib.Path(network.folder), random.Random(network.options.seed), []
+    folder, rng = pathlib.Path(network.folder), random.Random(network.options.seed)
+    shrunk: list[int] = []
     disk, image = folder / "disk", folder / "disk.img"
     stop_cleanly(network.archive)
     disk.mkdir()
