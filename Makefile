@@ -36,7 +36,7 @@ test-dist: c-tools
 	scripts/test-dist.sh
 
 demo:
-	cargo build --release --locked --package ridgeline-cli
+	cargo build --release --locked --bin ridgeline
 	@$(MAKE) --no-print-directory console || echo "The demo goes on without the console."
 	@scripts/demo.sh "$${CARGO_TARGET_DIR:-target}/release/ridgeline" web/dist
 

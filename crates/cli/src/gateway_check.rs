@@ -12,7 +12,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Gateways {
-    /// Each gateway's --monitor address
+    /// The --monitor address of each gateway and refund service
     #[arg(value_name = "HOST:PORT", required = true)]
     monitors: Vec<String>,
     #[command(flatten)]
@@ -22,7 +22,7 @@ pub struct Gateways {
 /// For a command that takes access away.
 #[derive(clap::Args)]
 pub struct Check {
-    /// Each gateway's --monitor address. Exits with 0 only once they have the change, and otherwise with 6
+    /// The --monitor address of each gateway and refund service. Exits with 0 only once they have the change, and otherwise with 6
     #[arg(long, env = "RIDGELINE_GATEWAY_MONITORS", value_name = "HOST:PORT", value_delimiter = ',')]
     check: Vec<String>,
     #[command(flatten)]

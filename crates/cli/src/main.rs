@@ -77,7 +77,8 @@ Exit codes:
   3  declined or denied    7  a shard has no quorum, or the books do not balance
                            8  governance refuses the command: nothing changed
                            9  the archive says that no shard has executed the transfer
-                          10  a receipt of an earlier network was not carried over";
+                          10  a receipt of an earlier network was not carried over
+                          11  `node` can now read a file that it could not: start it again";
 
 /// Ridgeline: a sharded payment ledger whose fares are final in one round.
 #[derive(Parser)]
