@@ -48,7 +48,8 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let (mut given, mut setbacks) = (Vec::new(), BTreeMap::new());
     let left = office.connected(async |client| {
         let deadline = Instant::now() + office.patience;
-        let ledger = WithArchive::new(office.network.clone(), client, archive, args.till.old_database);
+        let mut ledger = WithArchive::new(office.network.clone(), client, archive, args.till.old_database);
+        ledger.awaits_refunds = true;
         let gate = client::gate::Gate::open(&args.folder, ledger, options)
             .with_context(|| format!("cannot use {shown}. If its gate runs, stop that first"))?;
         loop {

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(3);
 /// A database that is down must not use up the time of fares that the validators can settle.
 const ARCHIVE_REST: Duration = Duration::from_secs(10);
+const REFUND_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct TillArgs {
@@ -44,6 +45,8 @@ impl TillArgs {
 pub struct WithArchive {
     pub network: Network,
     pub client: Client,
+    /// It asks for a refund's receipt until that expires. The next attempt would be a repeat, which does not say what was paid.
+    pub awaits_refunds: bool,
     archive: Option<Archive>,
     old_databases: Vec<Location>,
     rests_until: Mutex<Instant>,
@@ -51,7 +54,7 @@ pub struct WithArchive {
 
 impl WithArchive {
     pub fn new(network: Network, client: Client, archive: Option<Archive>, old_databases: Vec<Location>) -> Self {
-        Self { network, client, archive, old_databases, rests_until: Instant::now().into() }
+        Self { network, client, awaits_refunds: false, archive, old_databases, rests_until: Instant::now().into() }
     }
 
     /// `question` is given the network of the fare, which this one continues, and its archive.
@@ -75,7 +78,12 @@ impl WithArchive {
 
 impl Ledger for WithArchive {
     async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
-        let verdict = Ledger::ask(&self.client, fare).await;
+        let is_refund = matches!(fare, Transaction::Operation(it) if it.operation.action.refund().is_some());
+        let mut verdict = Ledger::ask(&self.client, fare).await;
+        while verdict.is_none() && self.awaits_refunds && is_refund && archive::calendar::now() < fare.expiry() {
+            tokio::time::sleep(REFUND_PAUSE).await;
+            verdict = Ledger::ask(&self.client, fare).await;
+        }
         let rests_until = || self.rests_until.lock().expect("nothing panics under this lock");
         if verdict.is_some() || !is_past_grace(fare) || Instant::now() < *rests_until() {
             return verdict;

@@ -55,7 +55,7 @@ fn it_refunds_by_the_merchants_new_key_with_or_without_a_card() {
         let line = format!("refund-service --listen 127.0.0.1:0 --account m0 --till new.key {under}");
         let (service, fare) = (Service::start(&rig, &line), rig.fare(Wallet(rider), Merchant(0), 250));
         let settled = settle(&Caller::of(&service).bearing(&token), &fare, &receipt_of(&rig, &fare));
-        assert_eq!(settled, [json!("refunded"), json!("250")]);
+        assert_eq!((&settled[0], debited(&rig, rider)), (&json!("refunded"), 0));
     }
 }
 

@@ -5,7 +5,7 @@ use crate::client_gates::{options, ride, tap};
 use crate::example_gate::{debited, fares_in, leave, never_sent};
 use crate::recipes::{id_of, run};
 use crate::recovery::{ARCHIVE, await_archive};
-use crate::rig::{Rig, SHARD, eventually, now};
+use crate::rig::{Rig, SHARD, eventually, now, seats_of};
 use crate::service::Service;
 use crate::shell::private_host;
 use client::gate::{Backlog, Charge, Gate, Ledger, Verdict, is_past_grace};
@@ -175,6 +175,20 @@ fn give_back_says_which_fares_need_the_operator_and_keeps_them() {
     let ended = run(&rig, "give-back gate --till m0", 3);
     assert!(ended["given"][0]["amount"] == 250 && ended["setbacks"][0]["why"].to_string().contains("damaged"));
     assert_eq!((debited(&rig, 0), &ended["left"]["unused"]), (0, &json!(1)));
+}
+
+#[test]
+fn give_back_lists_a_refund_whose_receipt_comes_late() {
+    let rig = Rig::start(1);
+    let fare = paid_unseen(&rig, 0).transfer.id().to_string();
+    // There is no such card. But the folder gets its proof of payment, so only the next refund waits for the validators.
+    run(&rig, &format!("give-back gate --till w2 --account m0 --under {fare}"), 3);
+    seats_of(SHARD).skip(4).for_each(|id| rig.validators.pause(id).unwrap());
+    let giving = Service::start(&rig, "give-back gate --till m0 --timeout 100");
+    std::thread::sleep(Duration::from_secs(4));
+    seats_of(SHARD).skip(4).for_each(|id| rig.validators.resume(id).unwrap());
+    assert_eq!(giving.json()["given"], json!([{ "fare": fare, "amount": 250 }]));
+    assert_eq!(debited(&rig, 0), 0);
 }
 
 #[test]
