@@ -62,6 +62,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
     /// If the validators no longer have the next blocks, record a gap and go on from the present
+    // Off, since a gap is for good. It is for when no other archive or backup has those blocks. See journal/decisions/switches.md.
     #[arg(long)]
     accept_gaps: bool,
     /// Accept a gap although these validators do not say that they lack its blocks: seats such as 3/5, or a whole shard's
@@ -82,6 +83,8 @@ pub struct Args {
     #[arg(long, value_name = "SPAN", default_value_t = Keeping::default().keep.into())]
     keep: humantime::Duration,
     /// Delete history once it is so old, such as 7y or 500d: the record, the Parquet files and the index. At least 402 days
+    // It bounds the disk, and is off since it cannot be undone. Set it to the time for which the law lets history be kept.
+    // See journal/decisions/deleting-history.md.
     #[arg(long, env = "RIDGELINE_DELETE_AFTER", value_name = "SPAN", default_value = "never", value_parser = span_or_never)]
     delete_after: MaybeSpan,
     /// Let it delete all up to this day at once. Otherwise it refuses to delete over a week's history in one step

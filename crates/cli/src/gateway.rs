@@ -38,6 +38,7 @@ pub struct Args {
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8080")]
     listen: SocketAddr,
     /// Let other gateways on this machine, started with this option too, listen on the same port
+    // Off, so that a second gateway on a port is an error. It is for more gates than one process may hold. See journal/decisions/switches.md.
     #[arg(long)]
     share_port: bool,
     /// How many cores to fill [default: those that it may use, up to 4; with --share-port, 1]
@@ -50,6 +51,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
     /// Listen beyond this machine without TLS, because something in front provides it
+    // Off, since tokens would otherwise cross the network in the clear. See journal/decisions/stops-renewals-and-proxies.md.
     #[arg(long, conflicts_with = "tls_cert")]
     plain_http: bool,
     /// Close a connection that is idle for this long. A proxy in front must close its own sooner [default: 120; with

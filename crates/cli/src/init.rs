@@ -72,6 +72,7 @@ pub struct Args {
     archive: bool,
     /// Make no archives for `up` to run, and let validators drop blocks that fewer than two hold. Receipts and statements
     /// may then be lost for good
+    // It saves two processes and their disks, for a trial whose history nobody needs. See journal/decisions/two-archives.md.
     #[arg(long, requires = "balances")]
     lose_history: bool,
     /// Take fewer shards and wallets if this machine is too small for those asked for

@@ -22,7 +22,8 @@ pub struct NodeConfig {
     /// The shard's opening balances, needed only until the first snapshot. Without them, a ledger shard's validator
     /// gets its state from its peers.
     pub opening: Option<PathBuf>,
-    /// Threads that share large batches of signatures with the main one.
+    /// Threads that share large batches of signatures with the main one. They raise a shard's highest rate, and only cost
+    /// wake-ups where cores are shared, so there are none. Set some where a validator has cores to spare. See journal/decisions/lone-shard.md.
     #[serde(default)]
     pub verify_threads: usize,
     #[serde(default)]

@@ -14,7 +14,8 @@ pub struct Config {
     pub longest_lock_hold_ms: u32,
     /// L1: blocks are spaced by the leader's wait for a processor, or by this times the delay that queues add to a vote...
     pub block_spacing_factor: u32,
-    /// ...but at least this far apart...
+    /// ...but at least this far apart, which saves processor time and lengthens waits, and so is 0. Set it where a host's
+    /// processors are paid for by use (journal/decisions/pacing-by-the-run-queue.md)...
     pub shortest_block_interval_ms: u32,
     /// ...and at most this far while anything waits, or twice as far on a machine that cannot keep up.
     /// L3: above 40, either interval raises `leader_timeout_ms` to twice itself, up to 200. Neither counts for more than
@@ -32,12 +33,14 @@ pub struct Config {
     /// L4: how much of the newest final blocks stays in memory for peers that are behind. The rest comes from disk.
     pub recent_blocks_bytes: usize,
     /// L4: it catches up gently even if it meets no queue for a processor. That spares other programs on its host, and leaves
-    /// the shard short of a validator for longer, so it is off. See journal/decisions/catching-up.md.
+    /// the shard short of a validator for longer, so it is off. Turn it on where the host has other work.
+    /// See journal/decisions/catching-up.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub catch_up_gently: bool,
     /// N3: archives that must have a block before it may leave the log, besides those that the directory lists.
     pub archives: Vec<PublicKey>,
     /// Listed archives that it does not wait for. It is for disks that are too full for the shard to hear of a removal.
+    /// It is empty, since those archives may then miss blocks for good. See journal/bugs/disks/disks-4-standbys-ignored-the-archive.md.
     pub ignored_archives: Vec<PublicKey>,
     /// N3: it drops blocks that fewer than two archives hold, as after `ridgeline admin lose-history`. That saves the
     /// disk and risks the history, so it is off. It is for disks that are too full for the shard to hear of that command.

@@ -57,7 +57,10 @@ export interface Options extends GatewayOptions {
    * An old one hides the changes of keys since, until the client hears governance again.
    */
   checkpoint?: Uint8Array | undefined;
-  /** Do not wait to hear governance. Only for a caller who knows that no key has left since the genesis. */
+  /**
+   * Do not wait to hear governance. It is off, since keys that have left could then forge a receipt. It is only for a caller
+   * who knows that none has left since the genesis (journal/decisions/switches.md).
+   */
   trustGenesis?: boolean;
   /** Q4: a balance is refused if its header is older than this, or as far in the future: 10 s unless given. */
   maxHeaderAgeMs?: number;

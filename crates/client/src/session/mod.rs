@@ -36,7 +36,8 @@ use vouching::Vouched;
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Verify the certificate anew for every receipt and reading, as separate gates would.
+    /// Verify the certificate anew for every receipt and reading, as separate gates would. That costs up to 19 times as much
+    /// and proves no more, so it is only for measuring. See journal/decisions/hedging.md.
     pub verify_each: bool,
     /// Verify a transfer's signature before sending it. If not, it is verified only once it seems to have failed.
     pub check_signatures: bool,
@@ -44,7 +45,8 @@ pub struct Options {
     /// up to seven more packets for each block that holds a transfer of this session.
     pub direct_ballots: bool,
     /// Ballots are not asked of a shard whose receipts come sooner than this without them, unless this session
-    /// brings a sixth of its transfers.
+    /// brings a sixth of its transfers. That spares validators packets and costs a trip, so it is zero. Set it where dozens of
+    /// sessions share the shards. See journal/decisions/ballots-for-many-gateways.md.
     pub unnoticed_wait: Duration,
     /// The least time for which one validator is left alone with a request. It grows when a shard is slow.
     pub hedge_after: Duration,
@@ -53,7 +55,8 @@ pub struct Options {
     /// followers say busy too, or its payer is over its rate, a refused transfer ends at this age. The leader's word alone ends none.
     pub busy_patience: Duration,
     /// M4: while a leader serves as many as usual and refuses twice as many, send it only what it takes, riders first. The rest end at once
-    /// as [`Unknown::Shed`]. It is for a session whose callers decide themselves whether to try again.
+    /// as [`Unknown::Shed`]. It is for a session whose callers decide themselves whether to try again. It keeps waits short in an overload,
+    /// and is off since other callers would lose transfers that could have waited. See journal/decisions/overload-at-the-edge.md.
     pub sheds_load: bool,
     /// G4: a transfer for a shard that the directory marks as stalled ends as unknown once it is this old.
     pub stalled_patience: Duration,
@@ -62,8 +65,8 @@ pub struct Options {
     pub max_header_age: Duration,
     /// Operations beyond this many at once end as [`Unknown::Overloaded`].
     pub max_pending: usize,
-    /// G1: do not wait to hear governance before the first fare or read. Only for a caller who knows that no key has
-    /// left since the genesis.
+    /// G1: do not wait to hear governance before the first fare or read. It is off, since keys that have left could then forge
+    /// a receipt. It is only for a caller who knows that none has left since the genesis. See journal/decisions/switches.md.
     pub trust_genesis: bool,
 }
 
