@@ -277,11 +277,11 @@ fn a_flood_beside_liars_on_a_full_machine_costs_riders_no_fare() {
 /// Followers back a leader's `busy` only at the shard's rate, which this one is far from.
 #[test]
 fn a_long_overload_of_the_processors_changes_no_leader() {
-    expected_failure("N4", "Every invariant held", || {
-        let shard = "--shards 1 --wallets 100000 --merchants 500 --rtt-ms 20 --cores 1 --gateways 4 --as-gateways";
-        let figures = try_to_play(&format!("{shard} --rate 8000 --seconds 18 --from-ms 1000"), "").unwrap();
-        assert!(figures.violations.is_empty() && figures.view_changes == 0, "{figures}");
-        assert!(figures.final_per_s >= 4_500.0, "{figures}");
+    let shard = "--shards 1 --wallets 100000 --merchants 500 --rtt-ms 20 --cores 1 --gateways 4 --as-gateways";
+    let figures = try_to_play(&format!("{shard} --rate 8000 --seconds 18 --from-ms 1000"), "").unwrap();
+    assert!(figures.violations.is_empty() && figures.final_per_s >= 4_500.0, "{figures}");
+    expected_failure("N4", "leaders were changed", || {
+        assert!(figures.view_changes == 0, "leaders were changed\n{figures}")
     });
 }
 
