@@ -8,7 +8,7 @@ Each list has the worst first. A bug's page says what was tried, or why no fix i
 
 - [K13](office/K13-a-gateway-hides-a-refund.md): a fare that was paid back by hand is refunded again. No fix is known.
 - [keys-2](clients/keys-2-an-older-command-with-a-stale-archive.md): the command of `054f3004` pays again what only a migrated archive knows. No fix is known.
-- [stops-x41](stops/stops-x41-a-starved-leader-that-is-kept.md): a starved leader that is kept turns fares away. A fix failed, or is partial.
+- [stops-x41](stops/stops-x41-a-starved-leader-that-is-kept.md): with a long timeout, a starved leader that is kept turns fares away for a moment. A fix is known.
 - [N4](stops/N4-a-long-overload-changes-leaders.md): a long overload changes honest leaders. A fix failed, or is partial.
 - [stops-x40](stops/stops-x40-growth-after-an-outage.md): honest leaders are changed after an outage. No fix is known.
 - [K52](stops/K52-snapshots-on-a-shared-disk.md): snapshots on a shared disk slow votes. A fix failed, or is partial.

@@ -72,7 +72,6 @@ This is one run of `798a0902`, built with `--release`, alone on 32 virtual EPYC 
 | seat 5 | just before the kill | 5 | 1.9 |
 | seat 0, the leader | it had saved none | 99 | **9.4** |
 
-- **The slow restart spent about 8 of its seconds loading.** It differs in two ways: it had no snapshot, and thrice the files. Which costs the time was not traced.
-  We suspect the first, since the network's first start took 12 s, and [77 files after a snapshot](../decisions/saving-changes.md#a-start) loaded in 2.2 to 3.6 s on another machine.
+- **The slow restart spent about 8 of its seconds loading.** It differs in two ways: it had no snapshot, and thrice the files. [It is the first](what-binds-rush-hour.md#a-start-without-a-snapshot).
 - **The two bad spans were not traced.** Only three followers finished a snapshot, at about 428, 538 and 615 s. No leader did, so this run says nothing of that.
 - One shard had the disk to itself, and sent no credits. Many large shards on one disk (K52) were not run.

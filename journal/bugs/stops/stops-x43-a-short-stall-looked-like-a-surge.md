@@ -9,7 +9,7 @@ After a stall the refusals come in one burst: 41 of them and one receipt within 
 
 **Mend.** The count begins when the first refused fare did. And the refused must also be twice what the usual rate would have served, so it takes a real surge.
 
-| Rule | Given up in stops-x41, before its own mend: the test's pattern; the worst other |
+| Rule | Given up in stops-x41, the test's pattern; the worst other |
 |---|---|
 | before | 1,320; 1,966 |
 | count from the first fare's start | 1,404; 1,187 |
