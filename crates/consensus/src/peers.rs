@@ -29,6 +29,8 @@ struct Peer {
     link_down: bool,
     /// It was gone, and has not yet told of a height near ours. Until then it is heard, but cannot vote.
     is_returning: bool,
+    /// It has told of a height since, and that was far below ours. It cannot lead either.
+    is_behind: bool,
     /// When it last sent more than its ration (M7).
     flooded_at: Option<Moment>,
     inactive: bool,
@@ -69,8 +71,14 @@ impl Peers {
         (peer.heard_at, peer.link_down, peer.is_returning) = (now, false, is_returning);
     }
 
-    pub(crate) fn caught_up(&mut self, seat: Seat) {
-        self.0[seat.index()].is_returning = false;
+    pub(crate) fn told_height(&mut self, seat: Seat, is_near_ours: bool) {
+        let peer = &mut self.0[seat.index()];
+        peer.is_returning &= !is_near_ours;
+        peer.is_behind = peer.is_returning;
+    }
+
+    pub(crate) fn can_lead(&self, seat: Seat) -> bool {
+        self.is_active(seat) && !self.0[seat.index()].is_behind
     }
 
     pub(crate) fn flooded(&mut self, seat: Seat, now: Moment) {

@@ -13,4 +13,12 @@ On the virtual clock, a backlog of 4 to 8 s that came late changed no leader by 
 
 **Test.** `two_seats_that_return_cost_a_shard_with_a_starved_follower_no_leader`. Before, its cut changed the leader and 186 fares were given up.
 
-**Not run:** the mend on separate machines. It may not be the only cause there, since those who catch up also load the five that serve them.
+## On separate machines, and what the mend cost
+
+On 14 servers at 60,000 fares a second, a site's return then brought 8 changes of view, in 4 of 49 shards, and no fare was given up. That is one run, with other hosts and less load than before.
+
+But its longest wait was 2 s. In each of the four a leader stalled just after the return, and the next in turn was a seat that had returned, still 1,800 blocks behind in one of them. It opened its view, and could make no block.
+The other returned seat now counted as gone, so followers bore that for over a second.
+
+**So a seat that is returning cannot lead,** once its heartbeat has told of a height over 24 blocks below ours. It is passed like one that has restarted. Whoever is furthest ahead is never passed so.
+On the virtual clock the longest wait went from 348 ms to 182: `a_seat_that_returns_is_passed_over_at_once_while_it_is_far_behind`. There such a leader also fell silent, so the servers' whole second was not reproduced. This second mend has not run on separate machines.

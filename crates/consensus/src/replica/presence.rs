@@ -291,9 +291,7 @@ impl Replica {
         self.peers.set_active(from, heartbeat.active);
         self.outside.active.extend(heartbeat.active.then_some(from));
         self.peers.set_final_height(from, heartbeat.final_height);
-        if self.known_final.0.saturating_sub(heartbeat.final_height.0) <= MAX_UNFINAL {
-            self.peers.caught_up(from);
-        }
+        self.peers.told_height(from, self.known_final.0.saturating_sub(heartbeat.final_height.0) <= MAX_UNFINAL);
         self.peers.time_heartbeat(from, heartbeat, now);
         self.detector
             .set_round_trip(RoundTrip { usual: self.peers.round_trip(), least: self.peers.least_round_trip() });

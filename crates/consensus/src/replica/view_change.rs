@@ -76,8 +76,7 @@ impl Replica {
             Some(Reason::Lied)
         } else if leading {
             self.lead.stepped_down.then_some(Reason::SteppedDown)
-        } else if self.suspects(now).any(|(seat, _)| seat == leader) || judge_presence && !self.peers.is_active(leader)
-        {
+        } else if self.suspects(now).any(|(seat, _)| seat == leader) || judge_presence && !self.peers.can_lead(leader) {
             Some(Reason::SteppedDown)
         } else {
             let gone = self.peers.is_link_down(leader) || self.peers.is_quiet(leader, now) && !self.voting.is_open();

@@ -57,3 +57,12 @@ fn two_seats_that_return_cost_a_shard_with_a_starved_follower_no_leader() {
         assert!(figures.view_changes == 0, "{away}\n{figures}");
     }
 }
+
+/// The leader stalls just after the return, and the next in turn is one of the two.
+#[test]
+fn a_seat_that_returns_is_passed_over_at_once_while_it_is_far_behind() {
+    let shard = "--shards 1 --wallets 10000 --merchants 500 --as-gateways --gateways 4 --rate 4200 --rtt-ms 20";
+    let faults = "1000,isolate,0,1+4, 9000,heal,0,1+4, 9100,pause,0,0, 9200,resume,0,0,";
+    let figures = figures(&format!("{shard} --seconds 11 --from-ms 8000"), faults);
+    assert!(figures.view_changes == 2 && figures.wait_ms.max.ms().unwrap() <= 250.0, "{figures}");
+}
