@@ -10,7 +10,7 @@ Unless a row says otherwise, the machine has 32 virtual EPYC cores without IFMA.
 | Validators' CPU a fare: 0.5 | 0.93 to 0.95; [guided, 0.85 to 0.86](../decisions/cheap-blocks.md#all-together) | **Seven checks, seven syncs and their wake-ups.** A program that only verifies, hashes, syncs and votes [takes 280 µs with blocks 50 ms apart](where-the-time-goes.md#on-one-machine), where validators take 298 with 59. Half needs fewer checks or fewer syncs, and each of those gives up a promise |
 | Deployed, a site's validators lost: p99 75; longest 200 | [89 to 91; 234 to 247](../decisions/pacing-by-the-run-queue.md#whole-runs) | **All five are needed.** The trips take 48, and every sync's tail is a fare's. The loss itself takes 167 by trips and timeout alone |
 | The same under noise: 120; 400 | not run with the loss. Healthy, [992 or more](../decisions/hedges-at-the-gate.md) | **Processors again.** Even without gateways [the p99 is 176](the-whole-path-together.md#deployed-under-noise), and the pacer cannot tell a neighbour's load from its own |
-| The window's rows: none given up below capacity, and none worse | [below](#the-windows-rows) | |
+| The window's rows: none given up below capacity, and none worse | the first is met; [full links give up 2 to 14% more](#the-windows-rows) | Not traced |
 | 6,250,000 cards: p99 100 in the worst 5 s | [128, in one span of 120](large-shards.md#with-cards-and-saved-changes) | Not traced |
 | Such a validator votes within 3 s | 1.9 and 2.2 s; 9.4 before its first snapshot | **The opening file,** [below](#a-start-without-a-snapshot) |
 
@@ -41,6 +41,29 @@ This does not isolate the pacer. The runs that gave 259 to 325 were of `4e7fb717
 With like steal it gains 5% once settled, and nothing over the whole run, whose p99 is the cold start's. Under noise it would cost up to 20 ms. **Not kept.**
 
 `block_spacing_factor = 2`, which fleets have, was left alone too. Its only evidence is [one run of each](whole-path-on-many-machines.md#what-binds), and one machine has no such network.
+
+## The window's rows
+
+The rows of [the one controller](../decisions/one-controller.md#the-window) and five more, on the virtual clock, with seeds 1, 2 and 3. "Now" is the code of `17486efb`. The p99 is of those served.
+
+| Row | Given up: `054f3004` | Now | p99: `054f3004` | Now |
+|---|---|---|---|---|
+| jitter of 20 ms, the leader and its successor cut off | 14,902; 14,823; 14,645 | 0 | 1,390; 1,479; 1,610 | 1,547; 978; 805 |
+| the same, two followers | 14,834; 13,274; 11,577 | 0 | 1,077; 1,201; 1,178 | 405; 380; 394 |
+| two cut off, and a third syncs in 100 ms | 16,425; 16,946; 16,909 | 0 | 1,308; 1,539; 1,444 | 1,132; 1,091; 1,127 |
+| 12,000 a second, with jitter | 1,156; 10,513; 0 | 0 | 2,043; 1,328; 326 | 337; 347; 339 |
+| all disks take 100 ms | 14,200; 15,102; 14,879 | 0 | 997; 1,061; 1,019 | 433; 425; 401 |
+| the path grows by 80 ms | 0 | 0 | 284; 299; 423 | 166; 173; 169 |
+| healthy, 1,250 a second | 0 | 0 | 38; 38; 38 | 38; 38; 38 |
+| the same, with jitter of 5 ms | 0 | 0 | 127; 119; 125 | 97; 98; 98 |
+| six shards on four processors | 0 | 0 | 56; 52; 53 | 42; 42; 42 |
+| beyond capacity: a full processor | 27,202; 27,225; 26,545 | 26,111; 24,606; 26,514 | 254; 249; 261 | 170; 262; 165 |
+| the same, with jitter | 28,876; 29,924; 30,295 | 23,687; 23,939; 24,694 | 402; 374; 358 | 427; 404; 370 |
+| beyond capacity: full links | 11,674; 11,131; 10,900 | 11,346; 12,491; 10,602 | 386; 1,595; 757 | 268; 1,926; 1,715 |
+| the same, and gates pass `busy` on at once | 8,425; 9,919; 10,032 | 11,123; 12,287; 8,846 | 320; 1,572; 1,003 | 226; 944; 554 |
+
+**No fare is given up below capacity. "No row is worse" is missed on full links:** over the three seeds they give up 2% more, and 14% more where gates pass `busy` on at once, though they serve 10% and 2% more a second.
+Their p99 swings from seed to seed in both builds. Why both counts rose was not traced. With jitter on a full processor, those served wait up to 30 ms longer, and a third more are served.
 
 ## A start without a snapshot
 
