@@ -167,9 +167,9 @@ target/model/installed: model/requirements.txt
 	touch $@
 
 # Real processes under faults and load, checked from outside. Other seeds: make independent INDEPENDENT="--seeds 7 8" STORIES="--seed 7"
-independent: target/independent/installed console test-wheel
+independent: target/independent/installed console test-wheel library
 	target/independent/bin/pip install --quiet --force-reinstall target/python/wheels/*.whl
-	cargo build --release --locked --package ridgeline-cli --package ridgeline-lab --package ridgeline-c
+	cargo build --release --locked --package ridgeline-cli --package ridgeline-lab
 	cargo build --release --locked --package ridgeline-cli --example gate
 	target/independent/bin/python independent/run.py --binaries "$${CARGO_TARGET_DIR:-target}/release" $(INDEPENDENT)
 	target/independent/bin/python independent/stories/play.py $(STORIES)

@@ -22,6 +22,7 @@ from telling import story, until, wait_for
 from wire import KEYS
 
 CALLERS = pathlib.Path(__file__).resolve().parent / "callers"
+LIBRARY = pathlib.Path(RELEASE).parent / "wheel/libridgeline_gate.so"
 HSM = f"--signer-command {CALLERS / 'hsm.py'}"
 SDKS = {"python": [sys.executable, CALLERS / "python.py"], "typescript": ["node", CALLERS / "typescript.mjs"]}
 ISSUER, SHOP, RESERVE, RIDERS = "w119", "w118", "w117", [f"w{n}" for n in range(100, 110)]
@@ -150,7 +151,7 @@ def start_gates_in_c(network: Network, link: Link) -> list[Barrier]:
     issue = f"card issue --key {KEYS['w1'].address} --limit 9000 --owner"
     cards = {rider[1:]: network.must(f"{issue} {rider}")["id"] for rider in RIDERS}
     pathlib.Path(network.folder, "cards.json").write_text(json.dumps(cards))
-    env = {"LIBRARY": f"{RELEASE}/libridgeline_gate.so", "RIDGELINE_REFUNDS": f"http://{network.host}:{REFUNDS}"}
+    env = {"LIBRARY": str(LIBRARY), "RIDGELINE_REFUNDS": f"http://{network.host}:{REFUNDS}"}
     env["RIDGELINE_TOKEN"] = network.must("token add gate --scope pay")["token"]
     env["RIDGELINE_REFUNDS_TOKEN"] = network.must(f"token add refunds --scope refund:{shop}")["token"]
     card = network.must(f"card issue --owner {SHOP} --key {till} --limit 9000")["id"]
