@@ -40,6 +40,9 @@ pub struct Checksums {
     pub blocks: Vec<u32>,
 }
 
+/// Whole blocks. One sync of all of a large file would hold up the record's, and every reader.
+const SYNC_BYTES: u64 = 256 * BLOCK_BYTES as u64;
+
 /// Sums what is written, before the disk has seen it.
 pub struct SummingFile {
     pub file: File,
@@ -55,6 +58,9 @@ impl Write for SummingFile {
         crc.update(&bytes[..count]);
         blocks.push(crc.finalize());
         *size += count as u64;
+        if count > 0 && size.is_multiple_of(SYNC_BYTES) {
+            self.file.sync_data()?;
+        }
         Ok(count)
     }
 
