@@ -4,6 +4,7 @@
     python3 -m where play target/release packed          # on one machine; the set-ups are in `SETUPS`
     python3 -m where pack /dev/shm/probe results/probe   # on each host of a fleet, with RIDGELINE_PROBE=/dev/shm/probe
     python3 -m where show 5:30,30:50 */results/probe
+    python3 -m where views */results/first
     python3 -m where least benchmarks/scorecard/four-sites.csv
 """
 
@@ -16,7 +17,7 @@ from pathlib import Path
 
 import whole_path
 
-from . import least, marks, table
+from . import least, marks, table, views
 
 SITE_LOST = whole_path.FAULTS.replace("15200", "25000").replace("5200", "15000")
 FOUR_SITES = f"--sites {whole_path.SITES} --gateways 4 --spare-after-ms 150 --archives 2 --faults faults"
@@ -59,5 +60,7 @@ if __name__ == "__main__":
             show(stretches, [Path(it) for it in hosts])
         case ["least", sites]:
             print(*least.describe(Path(sites)), sep="\n")
+        case ["views", *hosts] if hosts:
+            print(*views.describe([Path(it) for it in hosts]), sep="\n")
         case _:
             sys.exit(__doc__)
