@@ -26,7 +26,7 @@ def trips(own: list[Mark], marks: Marks) -> Iterator[tuple[Mark, Mark]]:
         for settled in those(own, Kind.SETTLED):
             sender = (settled.small >> 4 & 15) - 1, 1 if settled.small & 1 else 3
             left = those(block, Kind.FINAL) if sender[0] < 0 else [released[sender]] if sender in released else []
-            yield from ((it, settled._replace(time=settled.value)) for it in left[:1])
+            yield from ((it, settled) for it in left[:1])
 
 
 def offsets(fares: list[list[Mark]], marks: Marks) -> tuple[Offsets, float]:

@@ -7,7 +7,7 @@ from statistics import fmean
 
 from . import clocks, usage
 from .fares import PHASES, SEATS, Fare, follow, taps
-from .marks import Mark, Marks, Process
+from .marks import Kind, Mark, Marks, Process
 
 # A host or a thread is slow if it lost this much more of its time than is usual in the stretch.
 WORSE_BY = 0.1
@@ -77,6 +77,23 @@ def causes(traced: list[Fare], typical: list[Fare], slowest: list[Fare], process
         yield "on: " + ", ".join(f"{host} {count / len(slowest):.0%}" for host, count in hosts.most_common(3))
 
 
+def subsets(traced: list[Fare], processes: list[Process]) -> str:
+    """The waits by the kind of receipt, and of the fares on whose path no host lost much to steal."""
+    watchers: dict[str, list[Process]] = defaultdict(list)
+    for process in processes:
+        watchers[process.host] += [process] if any(kind == Kind.HOST for kind, _ in process.totals) else []
+    groups = defaultdict(list)
+    for fare in traced:
+        groups[f"{'fast' if fare.is_fast else 'commit'} {'direct' if fare.is_direct else 'by leader'}"].append(fare)
+        on_path = [it for host in {place.host for place in fare.places} for it in watchers[host]]
+        if all(it[1] < WORSE_BY for it in usage.of_hosts(on_path, fare.tap, fare.tap + 1e3 * fare.wait).values()):
+            groups["little steal"].append(fare)
+    return ", ".join(
+        f"{name} {len(each) / len(traced):.0%} {shown(at((it.wait for it in each), 0.5, 0.99))}"
+        for name, each in sorted(groups.items())
+    )
+
+
 def spent(traced: list[Fare], processes: list[Process], start: float, end: float) -> Iterator[str]:
     leaders = {it.places[BLOCK] for it in traced}
     validators = [it for it in processes if it.shard not in (None, "gov") and it.totals]
@@ -117,7 +134,7 @@ def stretch(marks: Marks, chosen: list[tuple[int, list[Mark]]], start: float, en
     )
     if typical and slowest:
         yield (
-            f"fast {fmean(it.is_fast for it in traced):.0%}, direct {fmean(it.is_direct for it in traced):.0%},"
+            f"{subsets(traced, marks.processes)};"
             f" entries {shown(at((it.block_entries for it in traced), 0.5, 0.99))},"
             f" window {shown(at((it.window for it in traced), 0.01, 0.5))}"
         )
