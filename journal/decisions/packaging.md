@@ -10,5 +10,5 @@
 
 **A wrong guess.** The test first wanted the same `--version` from both programs. That ends in the build's id, which differs. It now compares the verifier.
 
-**The dependencies' notices** come from cargo-about, with the licences that `deny.toml` allows. It leaves out Apache's NOTICE files and npm's packages. For seven crates, among them AWS-LC, it gives a standard text with no copyright holder.
+**The dependencies' notices** come from cargo-about, with the licences that `deny.toml` allows. It leaves out Apache's NOTICE files and npm's packages. For eight crates, among them AWS-LC, it gives a standard text with no copyright holder.
 So `scripts/notices.sh` adds those files as they are. It takes a minute; an unoptimized cargo-about had not ended after ten. The check in `test-dist.sh` goes by `cargo tree`, and was tried on an archive with stand-ins for the programs. All of `make test-dist` was not run again.
