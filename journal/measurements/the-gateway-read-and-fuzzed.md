@@ -7,6 +7,7 @@ Its HTTP server, its batch of a turn's signatures and its check of JWTs were [ne
 
 [A seeded test](../../crates/gateway/src/server/framing_tests.rs) writes streams of requests, and then damages them. The server must serve a sound stream as it was meant, and any stream alike however its bytes are cut. It may serve no request that hyper would not, which stands for a proxy.
 It is no target of `make fuzz`, whose crate would have to build the gateway and the archive. CI plays 5,000 seeds.
+It caught all three faults that we planted: a length beside chunks, two different lengths, and a bare line end among chunks.
 
 | Found | By | Now |
 |---|---|---|
@@ -20,6 +21,7 @@ These stay, as they were under hyper: a head may end its lines with a bare LF, a
 
 A card is marked as checked only if its whole batch holds, and a certificate is believed only for the very same keys, digest and signatures. The batch's weights come from a secret.
 [A test](../../crates/client/tests/session/ahead.rs) plays 300 seeds of two turns, with forged cards, copies and damaged certificates, with the batch and without. The endings and what is sent must be equal.
+It caught both planted faults: a card left out of the batch, and a certificate believed for its size alone.
 
 ## Credentials
 
@@ -31,26 +33,29 @@ Meanwhile damaged requests arrive, a shard is paused, a validator is killed, the
 | | True cards: 200, 401, 504, no answer | Forged: 422, 401, no answer | Damaged requests | Paid, with resends, and what the merchant got | Wrong |
 |---|---|---|---|---|---|
 | `46ac63ea`, one core | 17,100; 24,766; 138; 506 | 3,838; 5,521; 103 | 852 | 17,805 | 0 |
+| `11146ebd`, four cores, a debug build | 27,533; 29,858; 129; 441 | 6,184; 6,646; 115 | 1,581 | 28,164 | 0 |
 
 Wrong would be another fare's receipt, any answer but 401 at its expiry or 15 s after its revocation, or a 401 before those.
 
 ## The fuzzers
 
-`scripts/fuzz.sh 60 4`, on a crowded host, with nightly 1.97. Nothing failed. A minute is little for the first three.
+`scripts/fuzz.sh 60 4`, on a crowded host, with nightly 1.97. Nothing failed. A minute is little for the first three. The second run began with the first one's corpus.
 
-| Runs, and edges | `46ac63ea` with these mends |
-|---|---|
-| liars | 374; 23,371 |
-| government | 472; 11,767 |
-| signatures | 1,320; 1,781 |
-| snapshot | 143,465; 4,397 |
-| session | 834,493; 4,228 |
-| proofs | 912,959; 3,207 |
-| text | 536,497; 3,818 |
-| wire | 1,047,840; 6,023 |
-| log | 104,803; 996 |
-| opening | 479,145; 1,428 |
-| table | 39,384; 1,481 |
+| Runs, and edges | `46ac63ea` with these mends | `11146ebd` |
+|---|---|---|
+| liars | 374; 23,371 | 307; 23,331 |
+| government | 472; 11,767 | 351; 11,767 |
+| signatures | 1,320; 1,781 | 639; 1,778 |
+| snapshot | 143,465; 4,397 | 73,168; 4,457 |
+| session | 834,493; 4,228 | 667,364; 4,391 |
+| proofs | 912,959; 3,207 | 755,550; 3,329 |
+| text | 536,497; 3,818 | 719,244; 3,985 |
+| wire | 1,047,840; 6,023 | 1,234,670; 6,326 |
+| log | 104,803; 996 | 79,263; 1,005 |
+| opening | 479,145; 1,428 | 370,640; 1,436 |
+| table | 39,384; 1,481 | 35,438; 1,516 |
+
+`make fuzz-gateway` passed all 4,587 cases with these mends, and all 4,608 on `11146ebd`. It runs no refund service, so it gets only 404 from that route.
 
 ## Sizing
 
@@ -74,6 +79,11 @@ Both outliers were in the first run, of `46ac63ea`. **We had guessed that the ma
 |---|---|---|---|
 | Rust | 1.4; 1.3; 0.8 | 1.3; 1.0; 1.0 | 200 |
 | TypeScript (aim 5) | 7.7; 6.2; 6.0 | 6.7; 6.1; 7.9 | 211 |
+
+These two are from a crowded Xeon, over TLS:
+
+- **An idle gate** takes 10.4 KB, with 15,000 on a gateway that had 98 MB before them (one run). 100,000 were not measured again. One try ran out of time, and in the other, at a load of 200, a fare that was signed beforehand had expired when its gate came.
+- **The request that keeps a connection open** had never been timed. At the plan's 1,000 a second, from up to 1,000 connections with a token, it took 93, 117 and 116 µs, or a tenth of a core. So with a site lost a gateway needs about 1.1 of its two cores.
 
 ## What binds the three misses
 
