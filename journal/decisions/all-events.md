@@ -38,7 +38,7 @@ Each row of `blocks` now has a copy of its transfers, and drops the hashes of it
 | One scan that fills a cache | a window's rows lie on every page, so a nation's day is decoded hundreds of times |
 | Executing the record's blocks | needs a state for each reader |
 
-Files that an earlier release wrote have no copy, and are scanned as before.
+Files that an earlier release wrote have no copy, and were scanned as before. [Now the index has one](../measurements/history-at-full-size.md#what-changed).
 
 **A wrong guess.** With 48 shards every page over HTTP took a second, also from the index. That was the gateway waiting to shorten its read token, since the benchmark has no validators.
-So a feed of many shards makes a page a second while the validators are down. That is left as it is.
+So a feed of many shards makes a page a second while the validators are down. The archive now shortens the token itself.

@@ -86,7 +86,7 @@ A refused write sometimes said only "a write has failed", since another writer r
 
 ### Not done
 
-- **A statement reads each movement twice,** once to cut it into pieces, on one thread. The sums' runs already have such cuts. Writing an address as text is another 0.6 µs of a line's 4.7.
+- **A statement read each movement twice.** [That is mended, and the run repeated](../measurements/history-at-full-size.md), with power cuts of a real disk.
 - **A transfer is still kept three times,** and rows by height are merged like the rest. Without its copy, a debit would cost the day's export a seek. The disk was not the limit.
 - **On real links,** with 16 large shards on Zen 3 cores, two archives fell 5 to 8 s behind for half a minute. Their memory and writes rose as they would with all shards' checkpoints, but that was not traced.
 - **A whole day** was not run, nor the last merge of one, at its real size.

@@ -27,7 +27,6 @@ Found while the suites were brought back to passing. None has a test.
 ## After the new index, retention and the gateway's own server
 
 - One `refund --file` on a loaded machine had its shard change leader six times in two minutes.
-- "The index is damaged: No such file or directory" does not name the file, and `/ready` holds until something reads it.
 - Nobody but their author has read the gateway's batched checks and its new check of credentials, and its trial used no credential. The fuzzer has not run on its server.
 - The release archive lacks its dependencies' licence notices.
 - **Keeping a leader's waiting slices across an epoch was built, and taken back.** After a power cut an order to seat then overtook the rejoins, and two deaths stopped the shard, as in [muster-x31](../muster/muster-x31-a-seating-overtakes-the-rejoins.md).
