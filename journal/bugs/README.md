@@ -644,6 +644,9 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [One slow sync lengthens the wait for a paused leader (K59)](stops/K59-a-slow-sync-lengthens-the-timeout.md)
 - [Copies of credits choke a slow link between two shards (vaults-2)](stops/vaults-2-copies-of-credits-choke-a-slow-link.md)
 - [A starved leader that is kept turns fares away (stops-x41)](stops/stops-x41-a-starved-leader-that-is-kept.md)
+- [Two seats that returned cost a shard its leader (stops-x42)](stops/stops-x42-two-seats-that-return.md)
+- [Gateways took a short stall for a surge (stops-x43)](stops/stops-x43-a-short-stall-looked-like-a-surge.md)
+- [Liars that kept a view's start cost a second change of view (stops-x44)](stops/stops-x44-a-views-start-is-asked-of-liars.md)
 
 ## Tables
 
@@ -673,6 +676,8 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [Six tests had become less strict (tests-x6)](tests/tests-x6-tests-that-had-become-less-strict.md)
 - [The kill at a rollover came late when the log's writer changed threads (tests-x7)](tests/tests-x7-writes-counted-by-thread.md)
 - [A rush that ended with two absent liars failed for a right refusal (tests-x8)](tests/tests-x8-a-rush-that-ends-with-two-absent-liars.md)
+- [A test waited two minutes for an answer that it had (tests-x9)](tests/tests-x9-an-answer-whose-connection-stayed-open.md)
+- [`give-back` left out a refund whose receipt came late (tests-x10)](tests/tests-x10-a-refund-that-give-back-did-not-list.md)
 - [Two tests of the console failed on a busy machine](tests/tests-x-two-console-tests.md)
 - [With a silent follower, a full machine saves fewer syncs and packets than its test asked (timed-1)](tests/timed-1-rounds-that-are-not-chained.md)
 - [After a leader falls silent among 16 shards, the slowest credit takes a second (timed-2)](tests/timed-2-credits-after-a-silent-leader.md)

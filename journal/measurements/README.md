@@ -21,7 +21,7 @@ Runs, in full and with their failures. Today's figures are in [the benchmarks](.
 | [both-machines.md](both-machines.md) | `b925749` in turn with `6ab2237`, with IFMA and without: every run |
 | [after-pacing.md](after-pacing.md) | `c3ab1202` in turn with `4980a43c`: rush hour on one machine, with faults and without; then busy shards, 75,000,000 wallets and gateways |
 | [national-fleet.md](national-fleet.md) | 21 servers in four sites, with 300,000,000 wallets: whether the rate grows with the machines |
-| [final.md](final.md) | `abb4ee88` in turn with `6ab2237` and CometBFT: the runs behind the benchmarks |
+| [final.md](final.md) | `abb4ee88` in turn with `6ab2237` and CometBFT |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | `9c9380be` in turn with `4eb78bfe`: what the fixes cost a fare |
 | [cost-of-rules-8.md](cost-of-rules-8.md) | whether idempotency keys cost a plain fare anything |
 | [paying-twice.md](paying-twice.md) | an independent try at being paid twice, under rules 8 |
@@ -37,3 +37,7 @@ Runs, in full and with their failures. Today's figures are in [the benchmarks](.
 | [tests-after-sql.md](tests-after-sql.md) | a second reading of the tests that went with the SQL back ends |
 | [the-labs-gates.md](the-labs-gates.md) | more gates in the lab, and what they cost |
 | [whole-path-on-many-machines.md](whole-path-on-many-machines.md) | 210,000 gates, 28 gateways, 21 servers and two archives, and what they showed |
+| [the-gateway-read-and-fuzzed.md](the-gateway-read-and-fuzzed.md) | a second reading of the HTTP server, the fuzzers' runs, and what a gateway costs |
+| [where-the-time-goes.md](where-the-time-goes.md) | each phase of a fare beside the hardware's limit, on one machine and at full size |
+| [what-binds-rush-hour.md](what-binds-rush-hour.md) | each missed target of the validators, and what stands in its way |
+| [closing-figures.md](closing-figures.md) | in turn with `054f3004`, CometBFT and the floor: the runs behind the benchmarks |
