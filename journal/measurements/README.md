@@ -41,3 +41,4 @@ Runs, in full and with their failures. Today's figures are in [the benchmarks](.
 | [where-the-time-goes.md](where-the-time-goes.md) | each phase of a fare beside the hardware's limit, on one machine and at full size |
 | [what-binds-rush-hour.md](what-binds-rush-hour.md) | each missed target of the validators, and what stands in its way |
 | [closing-figures.md](closing-figures.md) | in turn with `054f3004`, CometBFT and the floor: the runs behind the benchmarks |
+| [history-at-full-size.md](history-at-full-size.md) | an archive for ten minutes at 100,000 fares a second, quicker statements, and power cuts of a real disk |
