@@ -7,9 +7,9 @@ Unless a row says otherwise, the machine has 32 virtual EPYC cores without IFMA.
 |---|---|---|
 | Packed, through gateways: p99 100, and no fare over 500 | 358 to 749; 742 to 1,116 | **Processors.** A fare costs 455 µs of validators, gateways and gates, which is 27.3 cores, and the machine gives about 28. Validators then wait 1.2 to 1.9 ms for each turn, and [a gateway's thread is never idle](where-the-time-goes.md). Without gateways [it is 99](the-whole-path-together.md) |
 | The same, with two faults in every shard | not run here | The same, and a second round for each block |
-| Validators' CPU a fare: 0.5 | 0.93 to 0.95; [guided, 0.85 to 0.86](../decisions/cheap-blocks.md#all-together) | **Seven checks, seven syncs and their wake-ups.** A program that only verifies, hashes, syncs and votes [takes 280 µs with blocks 50 ms apart](where-the-time-goes.md#the-table), where validators take 298 with 59. Half needs fewer checks or fewer syncs, and each of those gives up a promise |
-| Deployed, a site's validators lost: p99 75; longest 200 | [89 to 91; 234 to 247](../decisions/pacing-by-the-run-queue.md#whole-runs) | **All five are needed.** The trips take 48, and every sync's tail is a fare's. The loss itself takes 167 by trips and timeout alone |
-| The same under noise: 120; 400 | not run with the loss. Healthy, [992 or more](../decisions/hedges-at-the-gate.md) | **Processors again.** Even without gateways [the p99 is 176](the-whole-path-together.md#deployed-under-noise), and the pacer cannot tell a neighbour's load from its own |
+| Validators' CPU a fare: 0.5 | 0.93 to 0.95; [guided, 0.85 to 0.86](../decisions/cheap-blocks.md#all-together) | **Seven checks, seven syncs and their wake-ups.** A program that only verifies, hashes, syncs and votes [takes 280 µs with blocks 50 ms apart](where-the-time-goes.md#the-table), where validators take 298 with 59. Half needs fewer checks or fewer syncs, and each of those gives up a promise. Deployed, with the default spacing, closer blocks spend the slack: 689 to 733 µs, where `054f3004` takes 404 to 419 |
+| Deployed, a site's validators lost: p99 75; longest 200 | 86 in three runs of `28910f59`; 218 to 234 | **All five are needed.** The trips take 48, and every sync's tail is a fare's. The loss itself takes 167 by trips and timeout alone |
+| The same under noise: 120; 400 | 1,328 to 2,592; and 2,166 to 4,546 of about 600,000 fares were given up | **Probably processors again.** Those runs were not traced. Even without gateways [the p99 is 176](the-whole-path-together.md#deployed-under-noise), and the pacer cannot tell a neighbour's load from its own |
 | The window's rows: none given up below capacity, and none worse | the first is met; [full links give up 2 to 14% more](#the-windows-rows) | Not traced |
 | 6,250,000 cards: p99 100 in the worst 5 s | [128, in one span of 120](large-shards.md#with-cards-and-saved-changes) | Not traced |
 | Such a validator votes within 3 s | 1.9 and 2.2 s; 9.4 before its first snapshot | **The opening file,** [below](#a-start-without-a-snapshot) |
