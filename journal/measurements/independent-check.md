@@ -2,10 +2,41 @@
 
 What [the check](../../independent/README.md) found apart from [its last whole results](../../independent/results.md), and every change to it. The newest come first.
 
+## The last code with rules 8
+
+Another tester, who wrote none of the code, ran the whole check on `17486efb`: two seeds of `run.py`, and all 99 stories. After the last fixes, a third seed and 15 stories ran on `510c8395`.
+**No run found a fault of the product.** [The results](../../independent/results.md) have each. Earlier that day, [a try by hand](paying-twice.md#a-second-try) found two orders that were paid twice, and both are mended.
+
+| Of 150 promises | | |
+|---|---|---|
+| Held | 133 | each as far as the results say. Many name a case that was not played |
+| Held in part | 5 | P38 (no unsynced write is lost), P72 (alerts and metrics), P112 (a token's size), P125 (forgeries shown to Python), P144 (a store that is away) |
+| Broken, as is documented | 6 | P9 and P40 by three empty disks (agreement-10). P13 by a shard without a quorum (promises-11). P23 by credits that wait while governance is down (money-x63). P130 and P131 by K13 and keys-2, which these runs do not play |
+| Not judgeable here | 6 | P14, P96 and P115 are speeds, and P78 a proof. No story judges P122 (when `busy` is passed on) or P124 (error codes) |
+
+The guarantees' limits beyond two faults, such as old keys and three wrong clocks for minutes, are not played, and would break more.
+
+**How it ran.** `make independent` was not run as a whole. Its two scripts ran on a build of the `measure` profile, up to five networks at once, at load averages of 120 to 240.
+Its new steps, which build and install the wheel and the C library, were run one by one. `510c8395` had no seed of `run.py` with liars: only `liars-over-a-scheme` and `storm-far-apart` steered its validators. Its Python SDK was that of `17486efb`.
+
+**One alarm was the check's.** `gates-in-c` failed with no tap made, since the library refuses to start if it is built to abort on a panic, as the `measure` profile does. With that of `make library`, the same seed passed.
+
+**What changed in the check.** Nobody else has read these changes yet.
+
+- `every-caller`, `gates-in-c`, `deleted-history` and `recovered-before` are new. They judge P125, P146 and P147, the SDKs' refunds, and a gate's holds. Only the last has failed on a faulty build, and none has plants.
+- The plant "a freeze is not kept" now undoes one account's freezes, and not all, as its second reader advised. That asks more of the judge.
+
+**Money that no story judges yet.** These were tried once by hand, and held: a key's lapse, a day that closes, and keys in exports from validators and backups.
+These were not tried: a change of control in lost blocks that a later source shows, books that do not balance, a gate's full disk, and TypeScript's `collect` and payouts under faults.
+
+**Others' changed tests.** The tester read the changes to fault tests from `46ac63ea` to `510c8395`, and found none weaker. N4's test asserted the shard's rate inside its expected failure, where it was never reached. It now does so outside.
+
+**The shorter manual.** A comparison of the guarantees and the pages on paying once and gates with those of `46ac63ea` found no promise weaker. Sixteen limits and steps were lost or missing, and are back.
+
 ## A whole scheme
 
 A tester who wrote none of the code, and read only the example gates, added P139 to P147 and judged what the last check could not: gates, the refund service, top-ups and events under faults, and keys through a rescue and a recovery.
-[The results](../../independent/results.md) are of `07e5b833`. **No run found a fault of the product.** Later commits, among them changes to pacing, were not checked. The Rust gate was a `dev` build from shortly before, with the same `client::gate`.
+That check was of `07e5b833`, and its results are in the history of [that page](../../independent/results.md). **No run found a fault of the product.** Later commits, among them changes to pacing, were not checked. The Rust gate was a `dev` build from shortly before, with the same `client::gate`.
 
 | Earlier runs, on `b8782d58` | Seed | Verdict |
 |---|---|---|
