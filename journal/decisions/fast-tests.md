@@ -62,6 +62,19 @@ on a shared machine. All had the same fingerprint.
 | Tests at `opt-level` 2, with the heap | 57.8 to 50.8 | Not taken. Less the heap it is about 9%. The lab's program alone then took 576 CPU-seconds to build, and we did not time the build of all 53 test programs |
 | The tests' profile against `measure` | 68.0 against 48.6 | The gap has grown since the table above. Play long campaigns with `make campaign` |
 
+## What takes the time at 2,934 tests
+
+CI had gone from 20 minutes to 26, of which the Rust tests took 21. We read the times of a run of `17486efb` on a machine with a load of 150 to 235. It was stopped after 44 minutes, so use only the proportions.
+
+| Tests | Time |
+|---|---|
+| The two `the_first_seeds_…` campaigns | over 2,900 CPU-seconds each, or 2 s a seed. Seeds 0..100 took 184 s in the table above, so a seed costs about the same |
+| `while_a_bucket_moves_between_snapshots` | over 1,600 CPU-seconds |
+| All 2,911 that are no campaign, sweep or `full_size` | 24,400 s of slots, of which `processes` has 6,700. They had ended at 2,186 s |
+
+With `while_a_bucket_moves`, those three held all places of their group until 2,245 s. So 17 other campaigns and sweeps had not begun when all other tests had ended, and they make the run's end.
+They are bound by the processor, so another order would gain little. **Nothing was changed.** What is left is the tests' `opt-level`, with the 9% above, or playing the campaigns from a release build, which lacks the debug assertions.
+
 ## The profile `measure`
 
 It is `release` without link-time optimization, with 16 code units, and incremental. With six jobs on the crowded machine, the first build
