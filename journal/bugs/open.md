@@ -60,6 +60,7 @@ Each list has the worst first. A bug's page says what was tried, or why no fix i
 
 The other known issues have none. These entries have their runs:
 
+- [many gateways, whose direct ballots fill the links](../measurements/where-the-time-goes.md#many-gateways-fill-the-links);
 - [a flood beside liars on a full machine](../decisions/pacing-by-the-run-queue.md#a-flood-beside-liars);
 - [gates that turn to their spare late](../decisions/hedges-at-the-gate.md);
 - [the slow restart of a large validator](../measurements/large-shards.md).

@@ -158,3 +158,4 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [views-for-analysts.md](views-for-analysts.md) | one DuckDB query for all days |
 | [a-gate-in-c.md](a-gate-in-c.md) | a header over the Rust gate, and what a tap costs in C, Go and Java |
 | [a-days-scheme.md](a-days-scheme.md) | the example scheme, its GTFS reader, and its trial |
+| [switches.md](switches.md) | the switches that are off by default, and when to turn each on |

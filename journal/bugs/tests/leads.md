@@ -27,7 +27,14 @@ Found while the suites were brought back to passing. None has a test.
 ## After the new index, retention and the gateway's own server
 
 - One `refund --file` on a loaded machine had its shard change leader six times in two minutes.
-- Nobody but their author has read the gateway's batched checks and its new check of credentials, and its trial used no credential. The fuzzer has not run on its server.
-- The release archive lacks its dependencies' licence notices.
 - **Keeping a leader's waiting slices across an epoch was built, and taken back.** After a power cut an order to seat then overtook the rejoins, and two deaths stopped the shard, as in [muster-x31](../muster/muster-x31-a-seating-overtakes-the-rejoins.md).
   `so_does_one_whose_order_was_on_its_way` showed it. So the end of an epoch still costs an order or a credit up to a second.
+
+## After the closing checks
+
+- Under the lie `censor`, the longest wait is over 550 ms in 4 of 9 seeds on the virtual clock, and 692 at worst. `054f3004` has none over. Not traced.
+- `the_first_slow_syncs_hold_up_reads…` passes by its seed: four of six others exceed its limit.
+- Format 5's backups and recovered networks have no test that opens them.
+- Nobody but their author has read the stories `every-caller`, `gates-in-c`, `deleted-history` and `recovered-before`.
+- `lookup` of a refunded fare shows no refund. `archive --delete-after` logs nothing of its limit, and `--keep` shows its default of 35 days in months and seconds.
+- `account freeze` of an account without a controller should point to `set-key`.
