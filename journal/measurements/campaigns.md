@@ -157,3 +157,19 @@ Seeds 411000000..411000300 then passed, with the seal that names a freeze. 213 o
 **All 10,000 passed,** in 681 s on 32 virtual EPYC cores without IFMA, or 2.1 CPU-seconds a seed. They had 231,913 faults and 7.4 million transfers. The slowest recovery took 41.9 s (seed 420004606).
 
 **The aim was 20,000, and only half were played.** Go on from 420010000. They came before the pacer's change in `95d20e76`.
+
+## Up to `510c8395`
+
+    cargo build --profile measure
+    ridgeline-lab sim --seeds 420011500..420026500
+
+**All 15,000 passed,** on the spare time of a busy Xeon. They were played as the last mends came in.
+
+| Code | Seeds | |
+|---|---|---|
+| `46ac63ea` | 10,000 | 420011500..420021500 |
+| `17486efb` | 2,500 | 420021500..420024000 |
+| `510c8395`, which has the last change of consensus | 2,500 | 420024000..420026500 |
+
+With those of `07e5b833`, 25,000 new seeds have sent keys and refunds under today's ledger rules. **The aim of 100,000 on the final code is missed:** it takes about 60 core-hours. Go on from 420026500.
+By mistake, 420010000..420011000 were played on `e2cee67a`. They passed too.
