@@ -161,15 +161,15 @@ Seeds 411000000..411000300 then passed, with the seal that names a freeze. 213 o
 ## Up to `510c8395`
 
     cargo build --profile measure
-    ridgeline-lab sim --seeds 420011500..420026500
+    ridgeline-lab sim --seeds 420011500..420030000
 
-**All 15,000 passed,** on the spare time of a busy Xeon. They were played as the last mends came in.
+**All 18,500 passed,** on the spare time of a busy Xeon. They were played as the last mends came in.
 
 | Code | Seeds | |
 |---|---|---|
 | `46ac63ea` | 10,000 | 420011500..420021500 |
 | `17486efb` | 2,500 | 420021500..420024000 |
-| `510c8395`, which has the last change of consensus | 2,500 | 420024000..420026500 |
+| `510c8395`, which has the last change of consensus | 6,000 | 420024000..420030000 |
 
-With those of `07e5b833`, 25,000 new seeds have sent keys and refunds under today's ledger rules. **The aim of 100,000 on the final code is missed:** it takes about 60 core-hours. Go on from 420026500.
+With those of `07e5b833`, 28,500 new seeds have sent keys and refunds under today's ledger rules. **The aim of 100,000 on the final code is missed:** it takes about 60 core-hours. Go on from 420030000.
 By mistake, 420010000..420011000 were played on `e2cee67a`. They passed too.
