@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// In the hello of every link. It rises when the messages change, and with new rules, by one in a release. A build
-/// speaks the last release's too (U6). What version 7 adds is sent only from rules 8 on.
+/// In the hello of every link. It rises when the messages change, by one in a release, which cuts off the gates of two
+/// versions ago. A build speaks the one before too (U6). What version 7 adds is sent only from rules 8 on.
 pub const LINK_VERSION: u16 = 7;
 
 /// The rules by which a shard's blocks execute. A genesis's `version` names those of height 0, and operators raise
@@ -21,9 +21,10 @@ impl Rules {
     pub const V6: Self = Self(6);
     pub const V7: Self = Self(7);
     pub const V8: Self = Self(8);
+    pub const V9: Self = Self(9);
     pub const OLDEST: Self = Self::V4;
     /// The last that this build knows. New networks open with them.
-    pub const NEWEST: Self = Self::V8;
+    pub const NEWEST: Self = Self::V9;
 }
 
 /// Every switch: the first rules under which something holds.

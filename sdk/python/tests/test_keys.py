@@ -140,7 +140,7 @@ class Keys(unittest.TestCase):
     def test_a_fare_that_may_have_had_refunds_before_the_upgrade_is_left_to_the_command(self):
         run(f"init --dir early --shards 1 --archive --host {private_host()} --wallets 3 --ignore-size")
         genesis = Path("early/genesis.json")
-        genesis.write_text(genesis.read_text().replace('"version": 8', '"version": 7', 1))
+        genesis.write_text(genesis.read_text().replace('"version": 9', '"version": 7', 1))
         start("up --dir early --ignore-size", "ready", self.addCleanup)
         start("archive --dir early", None, self.addCleanup)
         line = "gateway --dir early --listen 127.0.0.1:0 --archive early/archive.sqlite --anonymous history:all"

@@ -25,7 +25,7 @@ import { Hash } from "./hash.js";
 import { Key } from "./signature.js";
 import { Network } from "./transfer.js";
 
-const VERSIONS: unknown[] = [4, 5, 6, 7, 8];
+const VERSIONS: unknown[] = [4, 5, 6, 7, 8, 9];
 
 /** The part of a genesis that concerns a client. */
 export interface Genesis {

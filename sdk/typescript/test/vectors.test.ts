@@ -180,8 +180,8 @@ test("a genesis is the same from JSON and from bytes, and its receipts verify", 
   assert.throws(() => sdk.genesisFromBytes(hexToBytes(`02${VERDICTS.genesis.slice(2)}`)), /version 2/);
   assert.throws(() => sdk.genesisFromJson(JSON.stringify({ ...VECTORS.genesis, version: 3 })), /version 3/);
   assert.throws(() => sdk.genesisFromBytes(hexToBytes(`03${VERDICTS.genesis.slice(2)}`)), /version 3/);
-  assert.throws(() => sdk.genesisFromJson(JSON.stringify({ ...VECTORS.genesis, version: 9 })), /version 9/);
-  assert.throws(() => sdk.genesisFromBytes(hexToBytes(`09${VERDICTS.genesis.slice(2)}`)), /version 9/);
+  assert.throws(() => sdk.genesisFromJson(JSON.stringify({ ...VECTORS.genesis, version: 10 })), /version 10/);
+  assert.throws(() => sdk.genesisFromBytes(hexToBytes(`0a${VERDICTS.genesis.slice(2)}`)), /version 10/);
 });
 
 test("the operations of rules 8 have the pinned bytes and ids", () => {

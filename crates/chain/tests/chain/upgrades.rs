@@ -83,7 +83,7 @@ fn an_upgrade_to_unknown_or_present_rules_enters_no_block() {
         other => panic!("{other}"),
     };
     let (old, new) = (at_rules_4(), ordered());
-    assert_eq!([refusal(&old, 9), refusal(&new, 9)], [WrongRules::Unknown(Rules(9)); 2]);
+    assert_eq!([refusal(&old, 10), refusal(&new, 10)], [WrongRules::Unknown(Rules(10)); 2]);
     assert_eq!([refusal(&old, 3), refusal(&old, 4)], [WrongRules::Reached(Rules::V4); 2]);
     assert_eq!([refusal(&new, 4), refusal(&new, 5)], [WrongRules::Reached(Rules::V5); 2]);
     assert_eq!([Action::GoOnWithout { shard: A }, Action::Upgrade { rules: Rules::V5 }].map(|it| it.rules().0), [4, 5]);
@@ -93,12 +93,12 @@ fn an_upgrade_to_unknown_or_present_rules_enters_no_block() {
 fn an_order_of_a_later_release_gets_no_vote() {
     let all = ordered();
     let mut slice = all.governance.slice_for(&all.a);
-    slice.entries = vec![StreamEntry::Order(Box::new(Order::Rules(Rules(9))))];
+    slice.entries = vec![StreamEntry::Order(Box::new(Order::Rules(Rules(10))))];
     (slice.link.stream, slice.link.counts.sent) = (slice.entries[0].hash(), 1);
     slice.link_proof = Proof { len: 1, start: 0, outside: Vec::new() };
     slice.entries_proof = slice.link_proof.clone();
     slice.source.header.links = Frontier::from_iter([slice.link.hash()]).root();
-    assert_eq!(all.a.rejection(entry(&fixtures::attested(slice))), Rejected::TooNew(Rules(9)));
+    assert_eq!(all.a.rejection(entry(&fixtures::attested(slice))), Rejected::TooNew(Rules(10)));
 }
 
 #[test]
@@ -113,10 +113,10 @@ fn a_snapshot_has_the_layout_of_its_rules_and_cannot_hide_them() {
         assert_eq!((parts[0][0], copy.tip().rules()), (layout, Rules(layout.into())));
         assert_eq!(copy.child(copy.tip(), START, []).id(), chain.child(chain.tip(), START, []).id());
 
-        parts[0][0] = 9 - layout;
+        parts[0][0] = 10 - layout;
         assert!(matches!(restored(chain, &parts), Err(BadSnapshot::Mismatch("version"))));
-        parts[0][0] = 9;
-        assert!(matches!(restored(chain, &parts), Err(BadSnapshot::Version(9))));
+        parts[0][0] = 10;
+        assert!(matches!(restored(chain, &parts), Err(BadSnapshot::Version(10))));
     }
 
     let mut parts = parts(&new.a);

@@ -221,9 +221,9 @@ fn it_is_upgraded_under_load_and_all_that_was_saved_goes_on_working() {
     let at_the_switch = takings();
     assert!(load.wait().unwrap().success(), "the lab's checker has not passed");
     assert_ne!(takings(), at_the_switch, "the load ended before the switch");
-    assert_eq!(shell.json("status", 0)["governance"]["rules"], 8);
-    assert_eq!(stored.layouts(), BTreeSet::from([4, 8]));
-    shell.says("admin upgrade", 8, "has rules 8 already");
+    assert_eq!(shell.json("status", 0)["governance"]["rules"], 9);
+    assert_eq!(stored.layouts(), BTreeSet::from([4, 9]));
+    shell.says("admin upgrade", 8, "has rules 9 already");
 
     // Logs that hold both rules are replayed, and a backup of rules 4 catches up across the switch.
     drop(validators);

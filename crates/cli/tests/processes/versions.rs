@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use std::fs;
 
 const FOLDER: &str = "network/validators/shard-0-seat-3";
-const REFUSAL: &str = "has format version 9, and this build reads version";
+const REFUSAL: &str = "has format version 10, and this build reads version";
 
 /// Runs the commands while the file is changed.
 fn refused_with(rig: &Rig, file: &str, change: impl FnOnce(&mut Vec<u8>), commands: &[&str]) {
@@ -25,28 +25,28 @@ fn refused_with(rig: &Rig, file: &str, change: impl FnOnce(&mut Vec<u8>), comman
 fn from_the_future(present: u16) -> impl FnOnce(&mut Vec<u8>) {
     move |bytes| {
         assert_eq!(serde_json::from_slice::<Value>(bytes).unwrap()["version"], present);
-        *bytes = json!({ "novelty": [], "version": 9 }).to_string().into();
+        *bytes = json!({ "novelty": [], "version": 10 }).to_string().into();
     }
 }
 
 #[test]
 fn a_genesis_opening_log_snapshot_or_backup_of_another_version_is_refused_and_left_alone() {
     let rig = Rig::stopped(1, |_| ());
-    rig.shell.says("--version", 0, &format!("(format 8) link 7 verifier {} build ", protocol::Zip215::name()));
+    rig.shell.says("--version", 0, &format!("(format 9) link 7 verifier {} build ", protocol::Zip215::name()));
     let node = format!("node {FOLDER}");
-    refused_with(&rig, "network/genesis.json", from_the_future(8), &[&node, "status", "gateway", "archive"]);
+    refused_with(&rig, "network/genesis.json", from_the_future(9), &[&node, "status", "gateway", "archive"]);
 
-    rig.shell.write("receipt.json", r#"{ "novelty": [], "version": 9 }"#);
+    rig.shell.write("receipt.json", r#"{ "novelty": [], "version": 10 }"#);
     rig.shell.refuses("verify receipt.json", 1, REFUSAL);
 
     let raise_opening = |bytes: &mut Vec<u8>| {
         let version = bytes.windows(2).position(|pair| pair == [4, 0]).unwrap();
-        bytes[version] = 9;
+        bytes[version] = 10;
     };
     refused_with(&rig, "network/openings/shard-0.bin", raise_opening, &[&node]);
 
     let raise_page = |bytes: &mut Vec<u8>| {
-        bytes[6] = 9;
+        bytes[6] = 10;
         let checksum = crc32fast::hash(&bytes[4..4096]);
         bytes[..4].copy_from_slice(&checksum.to_le_bytes());
     };
@@ -116,14 +116,14 @@ fn an_upgrade_is_refused_by_name_while_anyone_is_too_old_and_lists_the_silent() 
             0,
         )
     };
-    sign("later.json", drafted.replace("\"rules\": 8", "\"rules\": 9"));
-    rig.shell.says("admin submit later.json --timeout 100", 8, "this build knows no rules 9");
+    sign("later.json", drafted.replace("\"rules\": 9", "\"rules\": 10"));
+    rig.shell.says("admin submit later.json --timeout 100", 8, "this build knows no rules 10");
     rig.shell.write("novel.json", &drafted.replace("upgrade", "novelty"));
     assert_eq!(rules(), 4);
 
     sign("upgrade.json", drafted);
     rig.shell.events("admin submit upgrade.json --timeout 100", 0);
-    assert_eq!(rules(), 8);
+    assert_eq!(rules(), 9);
 
     // Validators that run would change their own files meanwhile.
     rig.kill(crate::rig::seats_of(protocol::ShardId::GOVERNANCE).chain([0, 1, 3, 4, 6].map(seat)));

@@ -387,7 +387,7 @@ impl Marks {
             Mark::RefundedAfterUpgrade,
             outcome.is_success() && earlier.is_some() && truth.genesis.rules() == Rules::V7,
         );
-        let is_return = number_of(operation) == Some(0) && truth.genesis.rules() == Rules::V8;
+        let is_return = number_of(operation) == Some(0) && truth.genesis.rules() >= Rules::V8;
         self.mark(Mark::OldReturnRepeated, is_return && denied(Denial::Repeated));
         self.mark(Mark::RefundTooOld, denied(Denial::TooOld));
         self.mark(Mark::GapDenied, denied(Denial::Gap));

@@ -23,6 +23,8 @@ pub const FIRST_WITH_ORDERS: u64 = 250_000_000;
 pub const FIRST_WITH_KEYS: u64 = 300_000_000;
 /// From this seed on, keys change and accounts are frozen too (C1 to C5).
 pub const FIRST_WITH_CONTROL: u64 = 400_000_000;
+/// From this seed on, networks open with rules 9 or are upgraded from rules 8. Those before it that have keys open with rules 8.
+pub const FIRST_WITH_RULES_9: u64 = 410_000_000;
 
 #[derive(Clone)]
 pub struct Mix {
@@ -207,6 +209,12 @@ impl Mix {
             }
             1 if is_newest => government.origin = Origin::Recovered,
             _ => {}
+        }
+        let mut of_rules = Rng::with_seed(self.seed ^ u64::from_le_bytes(*b"rulesof9")).fork();
+        if government.rules == Rules::NEWEST && self.seed < FIRST_WITH_RULES_9 {
+            government.rules = Rules::V8;
+        } else if government.rules == Rules::NEWEST && of_rules.bool() {
+            (government.rules, government.upgrade) = (Rules::V8, Some(self.storm * of_rules.u32(10..70) / 100));
         }
         // A shard needs some fifty blocks to believe a new date.
         if self.one_way < ms(10) && rng.u8(..3) == 0 {

@@ -61,7 +61,7 @@ impl Books {
             records,
             block_time: at.time,
             steady_clock: self.memory(at).steady_clock(),
-            rules: Rules::V8,
+            rules: self.rules(at.shard),
         };
         match self.shelves.entry(at.shard).or_default().table.decide_order(transfer.id(), &case, &self.orders) {
             Ok(records) => {
