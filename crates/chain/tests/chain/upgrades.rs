@@ -113,7 +113,7 @@ fn a_snapshot_has_the_layout_of_its_rules_and_cannot_hide_them() {
         assert_eq!((parts[0][0], copy.tip().rules()), (layout, Rules(layout.into())));
         assert_eq!(copy.child(copy.tip(), START, []).id(), chain.child(chain.tip(), START, []).id());
 
-        parts[0][0] = 10 - layout;
+        parts[0][0] = 9 - layout;
         assert!(matches!(restored(chain, &parts), Err(BadSnapshot::Mismatch("version"))));
         parts[0][0] = 10;
         assert!(matches!(restored(chain, &parts), Err(BadSnapshot::Version(10))));
