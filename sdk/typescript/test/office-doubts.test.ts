@@ -8,6 +8,11 @@ import { inAnHour, merchant, rider, transit } from "./transit.js";
 
 const { network, access, client, submit, grant, issue, balance } = await transit({ after });
 const office = new sdk.Office(client, PATIENT);
+/** Only one's own gateway is believed on what a closed hold has left unpaid. */
+const trusting = new sdk.Office(
+  new sdk.Client(client.genesis, { ...access, trustedGateway: access.gateways, readToken: client.readToken }),
+  PATIENT,
+);
 const to = merchant(0).address;
 
 /** On another machine, which has seen nothing. */
@@ -95,7 +100,7 @@ test("any key learns what became of a payout, and one spoiled hold hides no othe
   await submit(from, { kind: "close", authorization: closed });
   for (const signer of [from.signer, shop]) {
     const due = { reason: "tampered", unknown: lines.slice(0, 256), unpaid: lines.slice(512) };
-    await assert.rejects(office.runPayout(lines, plan, signer), due);
+    await assert.rejects(trusting.runPayout(lines, plan, signer), due);
   }
   await assert.rejects(office.preparePayout(lines, { from: shop, until }), { reason: "seen-before" });
 });

@@ -10,6 +10,11 @@ import { inAnHour, merchant, newKey, rider, transit } from "./transit.js";
 
 const { network, url, pinned, access, client, submit, grant, issue, balance } = await transit({ after });
 const office = new sdk.Office(client, PATIENT);
+/** Only one's own gateway is believed on what a closed hold has left unpaid. */
+const trusting = new sdk.Office(
+  new sdk.Client(client.genesis, { ...access, trustedGateway: access.gateways, readToken: client.readToken }),
+  PATIENT,
+);
 const to = merchant(0).address;
 const mandateOf = (owner: sdk.Wallet, limit: bigint) =>
   grant(owner, (key) => ({ kind: "mandate", key, payees: [to], limit }));
@@ -146,7 +151,7 @@ test("a payout that is too large locks nothing, and one whose hold was closed na
   });
   const plan = await office.preparePayout([line], { from, until: inAnHour() });
   await submit(from, { kind: "close", authorization: plan.holds[0] ?? "" });
-  assert.deepEqual(await office.runPayout([line], plan, from), [line]);
+  assert.deepEqual(await trusting.runPayout([line], plan, from), [line]);
   assert.equal((await client.balance(from.address, PATIENT)).available, 10_000n);
 });
 
@@ -282,10 +287,10 @@ test("a hold that was closed half-way has its unpaid lines named rightly, or not
   const plan = await office.preparePayout(lines, { from, until: inAnHour() });
   await assert.rejects(killedAfter(1).runPayout(lines, plan, from), sdk.Unknown);
   await submit(from, { kind: "close", authorization: plan.holds[0] ?? "" });
-  for (const signer of [from, newKey()]) assert.equal((await office.runPayout(lines, plan, signer)).length, 16);
+  for (const signer of [from, newKey()]) assert.equal((await trusting.runPayout(lines, plan, signer)).length, 16);
   await assert.rejects(claiming(0n).runPayout(lines, plan, from), /leaves out a debit/);
   for (const total of [16n, 24n])
-    await assert.rejects(claiming(total).runPayout(lines, plan, from), { unknown: lines });
+    await assert.rejects(claiming(total).runPayout(lines, plan, from), { unknown: lines.slice(8) });
 });
 
 test("a gateway gets no made-up hold into a plan", async () => {

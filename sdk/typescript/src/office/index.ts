@@ -87,8 +87,8 @@ export class Office {
   }
 
   /**
-   * Pays the lines that are not paid yet. It returns those that never will be, since their hold was closed first. If the fate
-   * of some holds cannot be learned, it finishes the others, and throws an error that is `Unfinished`.
+   * Pays the lines that are not paid yet. It returns those that never will be, since their hold was closed first, which takes
+   * a `trustedGateway`. If the fate of some lines cannot be learned, it pays the others, and throws an error that is `Unfinished`.
    */
   runPayout<T extends Share>(lines: T[], plan: Plan, signer: OperationSigner): Promise<T[]> {
     return runPayout(this.#desk, lines, plan, signer);

@@ -12,6 +12,7 @@ import {
 import type { Hex } from "../borsh.js";
 import { Unknown } from "../errors.js";
 import { parseId } from "../hash.js";
+import { keyOfText } from "../idempotency.js";
 import { operationId, sumOf } from "../operation.js";
 import { holderOf, type Signatory } from "../signing.js";
 import { type Desk, hidden, type Proven, requireKey, Stopped } from "./desk.js";
@@ -66,12 +67,17 @@ async function holdFor(desk: Desk, part: Part, funding: Funding): Promise<{ id: 
   return { id: first ?? id, isNew: failure === null };
 }
 
-/** The oldest that bears the part's reference, proven. It throws if the archive may lack one from after `since`. */
+/**
+ * The part's hold, proven: the last with its key, since a key lapses, or else the oldest that bears its reference. It throws if
+ * the archive may lack one from after `since`.
+ */
 async function archivedHold(desk: Desk, account: Address, { reference }: Part, since = 1n << 64n) {
   const listed = await desk.wholeList(since, (it) => desk.client.archive.operations(account, reference, it));
-  const oldest = listed.findLast(({ action }) => action.kind === "authorize" && action.reference === reference);
-  if (oldest) await desk.prove(operationId(oldest), account);
-  return oldest && operationId(oldest);
+  const holds = listed.filter(({ action }) => action.kind === "authorize" && action.reference === reference);
+  const key = keyOfText(reference);
+  const hold = holds.find(({ action }) => "idempotency" in action && action.idempotency?.key === key) ?? holds.at(-1);
+  if (hold) await desk.prove(operationId(hold), account);
+  return hold && operationId(hold);
 }
 
 export async function recoverPlan(desk: Desk, payout: Payout, source: Omit<Funding, "until">): Promise<Plan> {
@@ -102,7 +108,8 @@ function lackOfRoom(
   const open = authorizations.filter((it) => !isKeyDeposit(it) && !isControl(it));
   const card = open.find((it) => "authorization" in from && it.id === parseId(from.authorization));
   const ofCard = open.filter((it) => it.card === card?.id).length;
-  const needed = sumOf(parts);
+  // I3: an account that pays for its keys pays a unit for that of each hold.
+  const needed = sumOf(parts) + BigInt(parts.length > 1 && authorizations.some(isKeyDeposit) ? parts.length : 0);
   if (card && needed > remainingOf(card, time))
     return new Stopped("over-limit", `the payout needs ${needed}, and the card has ${remainingOf(card, time)} left`);
   if (parts.length > Math.min(MOST_AUTHORIZATIONS - open.length, MOST_HOLDS_OF_A_CARD - ofCard))
