@@ -60,6 +60,11 @@ pub enum Error {
     /// `unpaid` and `unknown` have the numbers of lines. The holds of the first were closed, and `cause` hides the others' fate.
     #[error("{paid} lines are known to be paid, {} stay unpaid, and {} may or may not be paid: {cause}", .unpaid.len(), .unknown.len())]
     Unfinished { paid: usize, unpaid: Vec<u64>, unknown: Vec<u64>, cause: Box<Error> },
+    /// Another run may pay the rest.
+    #[error("at least {paid} of {lines} lines are paid, and the run has stopped: {cause}")]
+    PartlyPaid { paid: usize, lines: usize, cause: Box<Error> },
+    #[error("the total of the hold {0} counts them, but by debits of an earlier network that have left no key")]
+    DebitedEarlier(OperationId),
     #[error(
         "their holds were lost with the old network, but each of their payees has kept a credit of that amount. Unless \
          another payer's receipt claims it, the line is paid, and you owe it to the account that bore the shortfalls"
@@ -91,10 +96,13 @@ impl Error {
             Self::Gap(_)
             | Self::Unreconciled
             | Self::MayBeAdvanced
+            | Self::DebitedEarlier(_)
             | Self::NotCarriedOver(_)
             | Self::MayBeOldFare(_) => ErrorCode::Gap,
-            Self::PartlyPrepared { cause, .. } | Self::Unfinished { cause, .. } => cause.code(),
-            Self::Denied(_) | Self::Tampered(_) | Self::NoSuchAuthorization(_) => ErrorCode::Denied,
+            Self::PartlyPrepared { cause, .. } | Self::PartlyPaid { cause, .. } | Self::Unfinished { cause, .. } => {
+                cause.code()
+            }
+            Self::Denied(_) | Self::WrongKey(_) | Self::Tampered(_) | Self::NoSuchAuthorization(_) => ErrorCode::Denied,
             Self::Declined => ErrorCode::Declined,
             Self::Expired => ErrorCode::Expired,
             Self::Invalid(_) => ErrorCode::Invalid,

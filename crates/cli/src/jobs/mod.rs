@@ -69,7 +69,9 @@ impl<'a> Desk<'a> {
             (Ok(()), Ok(result)) => return show(result),
         };
         let cause = match &error {
-            Error::PartlyPrepared { cause, .. } | Error::Unfinished { cause, .. } => cause,
+            Error::PartlyPrepared { cause, .. } | Error::PartlyPaid { cause, .. } | Error::Unfinished { cause, .. } => {
+                cause
+            }
             other => other,
         };
         // None of these says that nothing was paid: an earlier run, or an earlier step of this one, may have paid.
@@ -87,13 +89,16 @@ impl<'a> Desk<'a> {
             Error::Unknown(_) | Error::Archive(_) | Error::Expired => {
                 ("unknown", Code::Unknown, "\nIt is safe to run this again.")
             }
-            Error::NotCarriedOver(_) | Error::MayBeAdvanced => (
+            Error::NotCarriedOver(_) | Error::DebitedEarlier(_) | Error::MayBeAdvanced => (
                 "unknown",
                 Code::Unknown,
                 "\nBefore you pay or charge this anew, see \"After a recovery\" in docs/payments.md.",
             ),
             Error::Declined => ("declined", Code::Declined, ""),
             Error::Denied(_) | Error::Tampered(_) | Error::NoSuchAuthorization(_) => ("denied", Code::Declined, ""),
+            Error::WrongKey(_) => {
+                ("denied", Code::Declined, "\nRun this again with that key, which pays only what is left.")
+            }
             Error::Invalid(_) => ("invalid", Code::Invalid, ""),
             Error::NoSuchFare(_) => ("not-found", Code::NotFound, ""),
             Error::SeenBefore => bail!(
@@ -105,8 +110,13 @@ impl<'a> Desk<'a> {
         };
         let mut json = json!({ "outcome": outcome, "code": name, "reason": reason });
         let mut text = format!("{outcome}: {reason}.{advice}");
-        if let Error::Unfinished { paid, unpaid, unknown, .. } = &error {
+        if let Error::Denied(denial) = cause {
+            json["denial"] = json!(denial.word());
+        }
+        if let Error::PartlyPaid { paid, .. } | Error::Unfinished { paid, .. } = &error {
             json["paid"] = json!(paid);
+        }
+        if let Error::Unfinished { unpaid, unknown, .. } = &error {
             for (fate, lines) in [("unpaid", unpaid), ("unknown", unknown)] {
                 json[format!("{fate}_lines")] = json!(lines);
                 text.extend(lines.iter().map(|number| format!("\n  line {number}: {fate}")));

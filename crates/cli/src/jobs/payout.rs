@@ -8,6 +8,7 @@ use crate::saving::{parse, write_whole};
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Context, Error, Result, ensure};
 use archive::calendar;
+use clap::builder::NonEmptyStringValueParser;
 use office::Spender;
 use office::payout::{Line, Payout, Plan};
 use protocol::{Genesis, OperationId};
@@ -59,8 +60,11 @@ struct Prepare {
     #[arg(long, value_name = "ID", requires = "account")]
     under: Option<OperationId>,
     /// It tells this payout from an earlier one of the same lines, such as last month's
-    #[arg(long, value_name = "TEXT", visible_alias = "idempotency-key", default_value = "", hide_default_value = true)]
+    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     name: String,
+    /// Your name for this payout, which is also its --name. For 400 days, other lines under it are denied as `key-reused`
+    #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new(), conflicts_with = "name")]
+    idempotency_key: Option<String>,
     /// The sum of the amounts, from your own books. A file with commas needs it if a digit follows an amount's comma
     #[arg(long, value_name = "AMOUNT", value_parser = input::whole_number)]
     total: Option<u64>,
@@ -96,7 +100,8 @@ pub fn payout(args: PayoutArgs, terminal: &Terminal) -> Result<Code> {
 }
 
 fn prepare(args: Prepare, terminal: &Terminal) -> Result<Code> {
-    let (desk, path, name) = (Desk::open(args.desk, terminal)?, &args.files.plan, &args.name);
+    let (desk, path) = (Desk::open(args.desk, terminal)?, &args.files.plan);
+    let name = args.idempotency_key.as_ref().unwrap_or(&args.name);
     let ((payout, doubt), (account, key)) =
         (read(&args.files.file, desk.gate.genesis())?, args.party.open(desk.gate.genesis())?);
     let (count, sum) = (payout.lines().len() as u64, payout.sum());
@@ -121,6 +126,7 @@ fn prepare(args: Prepare, terminal: &Terminal) -> Result<Code> {
             _ if args.recover => office.recover_plan(&payout, name, account).await,
             // Its holds' keys may have lapsed, or been lost in a recovery.
             Some(plan) if plan.is_for(&payout) => office.require_unused(&plan, from).await.map(|()| plan),
+            _ if args.idempotency_key.is_some() => office.prepare_keyed_payout(&payout, name, from, until).await,
             _ => office.prepare_payout(&payout, name, from, until).await,
         },
         |plan| {

@@ -142,7 +142,7 @@ fn taps_are_charged_once_though_they_come_twice_or_late_or_after_a_new_card_or_a
     assert_eq!([collect(500, 0), collect(250, 0)], [[0, 500, 0]; 2]);
     run(&rig, &format!("card replace {card} --owner w0 --key {new} --limit 1"), 0);
     assert_eq!(collect(750, 0), [250, 750, 0]);
-    rig.shell.says(&format!("{} --timeout 100", line(800).replace("office.key", "new.key")), 1, "another key's");
+    rig.shell.says(&format!("{} --timeout 100", line(800).replace("office.key", "new.key")), 3, "another key's");
     assert_eq!(run(&rig, &line(800).replace("m0", "m1"), 3)["outcome"], "denied");
 
     // First the balance runs out, and then the limit.

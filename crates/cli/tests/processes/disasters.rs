@@ -93,10 +93,10 @@ impl Order {
                 // As a run that is killed after its first debit.
                 (
                     format!(
-                        "debit --under ID --account {payer} --signer {payer} --expected 0 --to {a}={} RECEIPT",
-                        8 * x
+                        "debit --under ID --account {payer} --signer {payer} --expected 0 {}RECEIPT",
+                        format!("--to {a}={x} ").repeat(8)
                     ),
-                    vec![(payer, a, 8 * x)],
+                    vec![(payer, a, x); 8],
                 ),
                 (format!("payout run {payout}"), vec![(payer, b, 64 * y)]),
             ],

@@ -51,6 +51,7 @@ mod monitoring;
 mod near_misses;
 mod old_keys_at_the_gate;
 mod paying_once;
+mod payout_proofs;
 mod privacy;
 mod proofs_of_payment;
 mod questions;

@@ -31,7 +31,10 @@ fn through_two_recoveries_old_jobs_go_on_and_pay_nothing_again() {
     run(&rig, PREPARE, 0);
     // As a run leaves them that is killed: the first hold has paid 8 lines, and the second all its 44.
     let plan: office::payout::Plan = serde_json::from_str(&rig.shell.read("plan")).unwrap();
-    run(&rig, &format!("debit --account m0 --under {} --signer m0 --to w1=8", plan.holds[0]), 0);
+    let legs = "--to w1=1 ".repeat(8);
+    let debit =
+        format!("debit --account m0 --under {} --signer m0 {legs} --timeout 100 --idempotency-key", plan.holds[0]);
+    assert!(rig.shell.command(&debit).arg(format!("payout {}/0/0", plan.hash)).output().unwrap().status.success());
     run(&rig, &format!("capture {} --account m0 --signer m0 --to w1=44", plan.holds[1]), 0);
     let refund = till(&rig, "till.key")(&id_of(&rig, "pay --from w1 --to m0 --amount 250"), 250, "a");
     let mandate = id_of(&rig, &format!("mandate --owner w1 --key {} --to m0 --limit 900", keygen(&rig, "office.key")));

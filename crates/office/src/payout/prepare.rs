@@ -6,8 +6,8 @@ use crate::desk::Desk;
 use crate::{Authority, Error, Office, Spender, past};
 use client::ReadToken;
 use protocol::{
-    Address, Amount, Authorize, AuthorizeOnce, DEPOSIT, Denial, Hash, Idempotency, MAX_AUTHORIZATIONS,
-    MAX_HOLDS_OF_A_CARD, OperationId, Outcome, Past, Position, Rules, Time,
+    Address, Amount, Authorize, AuthorizeOnce, DEPOSIT, Denial, Hash, Idempotency, IdempotencyKey, MAX_AUTHORIZATIONS,
+    MAX_HOLDS_OF_A_CARD, OperationId, Outcome, Past, Position, Rules, SecretKey, Time,
 };
 use std::time::Duration;
 
@@ -47,6 +47,37 @@ impl Office {
             }
         }
         Ok(self.plan(from.account, (name, hash), holds).await)
+    }
+
+    /// The same with `key` as its name, which is then denied for any other lines (I1).
+    pub async fn prepare_keyed_payout(
+        &mut self,
+        payout: &Payout,
+        key: &str,
+        from: Spender<'_>,
+        until: Time,
+    ) -> Result<Plan, Error> {
+        // The ledger compares only the payees and the amount under a key. So the key goes to a hold that is closed at once, and
+        // whose payee stands for the lines. It is for the whole sum, so that a payout which is declined does not use its key up.
+        let terms = Authorize {
+            card: from.under,
+            key: from.key.public(),
+            payees: vec![Address(SecretKey::from_seed(payout.hash(key).0).public())],
+            limit: payout.sum(),
+            period_s: 0,
+            until,
+            reserve: true,
+            reference: "payout key".parse().expect("it is short"),
+        };
+        let (mut desk, idempotency) = (Desk::with_deadline(self), Idempotency::new(IdempotencyKey::of_text(key)));
+        let settlement = desk.settle(from.account, from.key, AuthorizeOnce { idempotency, terms }).await?;
+        let id = match (settlement.first(), settlement.outcome) {
+            (Some(first), _) => first,
+            (_, Outcome::Done) => settlement.id,
+            (_, failure) => return Err(Error::of_failure(failure)),
+        };
+        desk.close(Authority { account: from.account, id, key: from.key }).await?;
+        self.prepare_payout(payout, key, from, until).await
     }
 
     /// The plan of a payout that was prepared, however far it has come. It finds the holds in the archive, and makes none.
@@ -148,7 +179,10 @@ impl Desk<'_> {
         for hold in open.iter().filter(|it| it.reserve) {
             missing.iter().position(|&sum| sum == hold.limit).map(|at| missing.swap_remove(at));
         }
-        let (count, sum) = (missing.len(), Amount(missing.iter().map(|it| it.0).sum()));
+        // I3: an account that pays for its keys pays a unit for that of each hold.
+        let (count, pays_for_keys) = (missing.len(), proven.open().iter().any(|it| it.is_key_deposit()));
+        let sum =
+            Amount(missing.iter().fold(0, |sum, it| it.0.saturating_add(sum).saturating_add(pays_for_keys.into())));
         let card = from.under.and_then(|id| proven.find(id));
         let of_card = open.iter().filter(|it| card.is_some() && it.card == from.under).count();
         if card.is_some_and(|card| sum > card.remaining(proven.time())) {
