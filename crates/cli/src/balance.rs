@@ -5,8 +5,8 @@ use crate::connection::explain;
 use crate::gate::{Gate, GateArgs};
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::Result;
-use client::{ErrorCode, Read};
-use protocol::{Address, Header};
+use client::{Client, ErrorCode, Read, ReadToken, Submission, Unknown, new_operation};
+use protocol::{AccountAction, Address, Header, NO_AUTHORIZATION};
 use serde_json::json;
 
 const EXAMPLES: &str = "\
@@ -44,8 +44,36 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
 
 /// None if no proof comes, which it has then told the user.
 pub fn read(gate: &Gate, address: Address, terminal: &Terminal) -> Result<Option<Read>> {
+    read_after(async |_, _| Ok(()), gate, address, terminal)
+}
+
+/// The same, with all that was final when the call began, whatever any clock says and however far a validator lags. An operation
+/// that can only be denied gets it a block that is younger than the call.
+pub fn read_anew(gate: &Gate, address: Address, terminal: &Terminal) -> Result<Option<Read>> {
+    let key = node::key_file::generate();
+    let nothing = new_operation(gate.genesis().network, address, key.public(), AccountAction::Close(NO_AUTHORIZATION));
+    let mark = async |client: &Client, token: &mut ReadToken| match client
+        .submit_after(nothing.sign(&key), token, gate.patience)
+        .await
+    {
+        Submission::Unknown(why) => Err(why),
+        _ => Ok(()),
+    };
+    read_after(mark, gate, address, terminal)
+}
+
+fn read_after(
+    first: impl AsyncFnOnce(&Client, &mut ReadToken) -> Result<(), Unknown>,
+    gate: &Gate,
+    address: Address,
+    terminal: &Terminal,
+) -> Result<Option<Read>> {
     let mut token = gate.token()?;
-    let answer = gate.connected(async |client| match client.balance(address, &mut token, gate.patience).await {
+    let read = async |client: &Client| {
+        first(client, &mut token).await?;
+        client.balance(address, &mut token, gate.patience).await
+    };
+    let answer = gate.connected(async |client| match read(&client).await {
         Ok(read) => client
             .governances_directory()
             .await

@@ -5,6 +5,7 @@
 //! checkpoint-NETWORK   the committees and the directory that it has verified
 //! unsettled/ID.json    M2: signed transfers and operations whose outcome it has not learnt
 //! paid/ORDER.json      the one that paid or carried out each order
+//! alike/NAME.json      links to those of payments, by their payees, amounts and references
 //! settled/ID.json      those that have left `unsettled/`, for a resend that is repeated
 //! ```
 

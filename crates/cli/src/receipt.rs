@@ -181,6 +181,9 @@ impl Described for OperationReceipt {
         let headline = match settlement.outcome {
             Outcome::Paid(_) | Outcome::Done => success,
             Outcome::Declined if let Some(why) = settlement.denial() => format!("declined: {why}. Nothing changed."),
+            Outcome::Declined if self.operation.action.debit().is_some_and(|it| it.sum() == Some(Amount::ZERO)) => {
+                "declined: nothing is available, so nothing was paid. Its idempotency key can be used again.".into()
+            }
             Outcome::Declined => format!("declined: too little is available for the {asked}. Nothing changed.{LOCKED}"),
             Outcome::Denied(why @ protocol::Denial::NotAuthorized) if is_capture => format!(
                 "denied: {why}. This {asked} changed nothing, but an earlier capture may have been paid: \

@@ -73,7 +73,7 @@ pub fn fare_of(row: &ArchivedTransfer) -> Option<Fare> {
     }
 }
 
-/// The payment of the same amounts to the same payees, with the same references, whoever signed it.
+/// The payment of the same amounts to the same payees, with the same references, in any order and whoever signed it.
 pub fn earlier_payment(
     archive: &Archive,
     account: Address,
@@ -81,7 +81,7 @@ pub fn earlier_payment(
     token: &ReadToken,
 ) -> Result<Option<ArchivedTransfer>, Error> {
     let Some(leg) = debit.paying_legs().next() else { return Ok(None) };
-    let (order, mut found) = (IdempotencyKey::of_order(debit), None);
+    let (order, mut found) = (IdempotencyKey::name_of(debit), None);
     let search = |party, before| archive.search(party, &leg.reference, before, PAGE, token);
     // A payer may have used one reference a million times. The payee's list is as good, unless a token must be waited for.
     let is_short =
@@ -89,7 +89,7 @@ pub fn earlier_payment(
     let party = if is_short { (leg.payee, Direction::Credit) } else { (account, Direction::Debit) };
     let list = |before| search(party, before);
     walk(archive, start_of_keys(), list, |row| {
-        let is_it = debit_of(&row).is_some_and(|it| IdempotencyKey::of_order(&it) == order);
+        let is_it = debit_of(&row).is_some_and(|it| IdempotencyKey::name_of(&it) == order);
         found = (is_it && row.transfer.payer == account && fare_of(&row).is_some()).then_some(row);
         found.is_none()
     })?;
@@ -97,7 +97,8 @@ pub fn earlier_payment(
     Ok(found)
 }
 
-/// The oldest hold that bears this reference. Calls that raced under rules 5 may have made more, and none of those may be used.
+/// The payout's hold that bears this reference. That is the last one with the reference as its key, since a key lapses. With none
+/// such it is the oldest: calls that raced under rules 5 may have made more, and none of those may be used.
 pub(crate) fn earlier_hold(
     archive: &Archive,
     account: Address,
@@ -110,6 +111,10 @@ pub(crate) fn earlier_hold(
         holds.extend((it.settlement.outcome.is_success() && it.left(it.id).is_some()).then_some(it));
         true
     });
+    let key = IdempotencyKey::of_text(reference.as_str());
+    if let Some(last) = holds.iter().find(|it| it.operation.action.idempotency().is_some_and(|it| it.key == key)) {
+        return Ok(archive.operation_receipt(last).map(|_| Some(last.clone()))?);
+    }
     let oldest = match (holds.pop(), walked) {
         (Some(oldest), Ok(()) | Err(Error::Gap(_))) => oldest,
         (_, walked) => return walked.map(|()| None),

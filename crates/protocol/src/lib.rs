@@ -37,6 +37,7 @@ mod once;
 mod operation;
 mod operation_receipt;
 mod order;
+mod order_name;
 mod pages;
 mod payees;
 mod placement;

@@ -3,7 +3,7 @@
 use super::Sending;
 use crate::accounts::{Account, Signer};
 use crate::keys::public_key;
-use crate::pay::reserve;
+use crate::signer_command;
 use crate::terminal::{Code, Terminal};
 use anyhow::Result;
 use protocol::{Address, ChangeControl, ControlChange, Genesis, OperationId, PublicKey, Reference};
@@ -73,7 +73,7 @@ struct Open {
     /// The account's own key: a key file, or a demo account such as w0
     #[arg(long, value_name = "KEY")]
     key: Signer,
-    /// An address; or a key file, whose account then pays the deposit if this one lacks it
+    /// An address or a key file. With a key file or --signer-command, its account pays the deposit if this one lacks it
     #[arg(long, value_name = "KEY")]
     controller: Signer,
     /// Another account to pay that deposit
@@ -126,15 +126,12 @@ fn open(args: Open, terminal: &Terminal) -> Result<Code> {
     let (gate, owner) = (sending.gate()?, super::Party { signer: args.key, account: None });
     let Address(controller) = args.controller.address()?;
     let change = checked(ControlChange::SetController(Some(controller)), reason, gate.genesis())?;
-    let payer = args.deposit_from.or(Some(args.controller).filter(|it| it.as_address().is_none()));
-    if let Some(payer) = payer {
-        let (account, _) = owner.open(gate.genesis())?;
-        match reserve::deposit(&payer, account, None, (&gate, &sending.database), terminal)? {
-            Code::Done => {}
-            code => return Ok(code),
-        }
-    }
-    sending.send(&owner, change.into(), &gate, terminal)
+    let can_sign = |it: &Signer| it.as_address().is_none_or(|it| signer_command::external(it.0).is_some());
+    let (payer, (account, _)) =
+        (args.deposit_from.or(Some(args.controller).filter(can_sign)), owner.open(gate.genesis())?);
+    sending
+        .deposit(payer.as_ref(), (account, None), &gate, terminal)?
+        .before(|| sending.send(&owner, change.into(), &gate, terminal))
 }
 
 fn checked(change: ControlChange, reason: Option<Reference>, genesis: &Genesis) -> Result<ChangeControl> {

@@ -4,12 +4,12 @@ use super::replace::Replacement;
 use super::{Party, Sending, span};
 use crate::accounts::{Account, Signer};
 use crate::keys::public_key;
-use crate::pay::{Keying, reserve, units};
+use crate::pay::{Keying, derived, units};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Result, ensure};
 use protocol::{
-    AccountAction, Address, Amount, Authorize, AuthorizeOnce, Genesis, MAX_LEGS, OperationId, PublicKey, Reference,
-    Time,
+    AccountAction, Address, Amount, Authorize, AuthorizeOnce, Genesis, IdempotencyKey, MAX_LEGS, OperationId,
+    PublicKey, Reference, Time,
 };
 use std::time::Duration;
 
@@ -110,7 +110,7 @@ pub struct HoldArgs {
     /// After this, anyone may release it. A card's hold has at most 48 hours
     #[arg(long, value_name = "TIME", value_parser = span, default_value = "24h")]
     valid_for: Duration,
-    /// A note of up to 64 bytes. It tells this hold from others of the same amount
+    /// A note of up to 64 bytes, such as the ride's name. With the same payees and amount, it is held once, from whichever machine
     #[arg(long, value_name = "TEXT")]
     reference: Option<Reference>,
     #[command(flatten)]
@@ -160,34 +160,35 @@ fn grant(args: Grant, payees: &[Account], lost: Option<OperationId>, terminal: &
     ensure!(is_of_minutes, "with --utc-offset, --per must be whole minutes");
     let shift = args.utc_offset.map_or(0, |it| (-it).rem_euclid(24 * 60) % i64::from(terms.period_s / 60)) as u16;
     let sign = || owner.sign_terms(terms.clone(), |it| it.shifted(shift), args.valid_for, gate.genesis());
-    if let Some(payer) = &args.deposit_from {
+    let (sending, (account, _)) = (&args.sending, owner.open(gate.genesis())?);
+    let deposit = sending.deposit(args.deposit_from.as_ref(), (account, Some(args.key)), &gate, terminal)?;
+    if let Some(lost) = lost {
+        return Replacement { lost, new_key: args.key, owner: &owner, sending, gate: &gate, terminal }
+            .run(&deposit, sign);
+    }
+    if deposit.payer.is_some() {
         // A mistake in the terms must cost nothing.
-        let issuing = sign()?;
-        issuing.check_form(gate.genesis().network)?;
-        match reserve::deposit(payer, issuing.account(), Some(args.key), (&gate, &args.sending.database), terminal)? {
-            Code::Done => {}
-            code => return Ok(code),
-        }
+        sign()?.check_form(gate.genesis().network)?;
     }
-    match lost {
-        Some(lost) => {
-            Replacement { lost, new_key: args.key, owner: &owner, sending: &args.sending, gate: &gate, terminal }
-                .run(sign)
-        }
-        None => args.sending.send_signed(sign()?, &gate, terminal),
-    }
+    deposit.before(|| sending.issue(sign()?, &gate, terminal))
 }
 
 pub fn hold(args: HoldArgs, terminal: &Terminal) -> Result<Code> {
-    let gate = args.sending.gate()?;
+    let (gate, sending) = (args.sending.gate()?, &args.sending);
     let terms = terms(args.key, &args.to, args.amount, args.reference, gate.genesis())?;
     let terms = Authorize { card: args.under, reserve: true, ..terms };
-    let form = |terms| match args.keying.chosen() {
+    let key = match (args.keying.chosen(), IdempotencyKey::name_of_hold(&terms)) {
+        (None, Some(name)) if !sending.allow_duplicate && sending.sender(&gate, terminal)?.may_use_keys()? => {
+            Some(derived(name))
+        }
+        (chosen, _) => chosen,
+    };
+    let form = |terms| match key {
         Some(idempotency) => AuthorizeOnce { idempotency, terms }.into(),
         None => AccountAction::Authorize(terms),
     };
     let signed = args.party.sign_terms(terms, form, Some(args.valid_for), gate.genesis())?;
-    args.sending.send_signed(signed, &gate, terminal)
+    sending.send_signed(signed, &gate, terminal)
 }
 
 fn terms(

@@ -12,11 +12,13 @@ pub use spend::{CaptureArgs, CloseArgs, DebitArgs, capture, close, debit};
 use crate::accounts::{Account, Signer};
 use crate::archive::DatabaseArg;
 use crate::gate::{Gate, GateArgs};
-use crate::pay::{Sender, Shown};
+use crate::pay::deposit::Deposit;
+use crate::pay::{Sender, Shown, unsettled};
 use crate::terminal::{Code, Terminal};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use protocol::{
-    AccountAction, AccountOperation, Address, Authorize, DEFAULT_LIFETIME, Genesis, SecretKey, Time, Transaction,
+    AccountAction, AccountOperation, Address, Authorize, DEFAULT_LIFETIME, Genesis, PublicKey, SecretKey, Time,
+    Transaction,
 };
 use std::path::PathBuf;
 use std::time::Duration;
@@ -94,12 +96,39 @@ impl Sending {
 
     fn send_signed(&self, signed: Transaction, gate: &Gate, terminal: &Terminal) -> Result<Code> {
         let sender = self.sender(gate, terminal)?;
-        // The ledger answers for one that has an idempotency key. And an account may be frozen many times.
+        // An account may be frozen many times.
         let is_of_control =
             matches!(&signed, Transaction::Operation(it) if it.operation.action.control_change().is_some());
-        let may_duplicate = self.allow_duplicate || is_of_control || signed.unsigned().subject().is_some();
+        let may_duplicate = self.allow_duplicate || is_of_control;
         let code = sender.send_new(signed, self.save_operation.as_deref(), may_duplicate)?;
         Ok(self.ended(code, terminal))
+    }
+
+    /// A card or a mandate. The folder would answer for one that it has just issued, even if that has been closed since.
+    fn issue(&self, signed: Transaction, gate: &Gate, terminal: &Terminal) -> Result<Code> {
+        let earlier = unsettled::success_of(gate, &signed)?.and_then(|file| unsettled::load(&file).ok());
+        if let Some(earlier) = earlier.filter(|it| !self.allow_duplicate && it.network() == signed.network()) {
+            let Some(read) = crate::balance::read(gate, signed.account(), terminal)? else { return Ok(Code::Unknown) };
+            let id = earlier.id();
+            ensure!(
+                read.authorizations().iter().any(|it| it.id == id),
+                "this order was carried out before, and what it made, {id}, has been closed. Nothing was sent. To let that key \
+                 spend again, add --allow-duplicate"
+            );
+        }
+        self.send_signed(signed, gate, terminal)
+    }
+
+    /// Fails for a mistake in these options, which must cost no deposit.
+    fn deposit<'a>(
+        &'a self,
+        payer: Option<&'a Signer>,
+        (account, authorized): (Address, Option<PublicKey>),
+        gate: &'a Gate,
+        terminal: &'a Terminal,
+    ) -> Result<Deposit<'a>> {
+        self.sender(gate, terminal)?;
+        Ok(Deposit { payer, account, authorized, gate, database: &self.database, terminal })
     }
 
     fn ended(&self, code: Code, terminal: &Terminal) -> Code {

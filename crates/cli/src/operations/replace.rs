@@ -2,9 +2,10 @@
 
 use super::{Party, Sending};
 use crate::gate::Gate;
+use crate::pay::deposit::Deposit;
 use crate::pay::{Sender, Shown, unsettled};
 use crate::terminal::{Code, Terminal};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use archive::calendar;
 use client::Read;
 use protocol::{AccountAction, AuthorizationKind, OperationId, PublicKey, Timing, Transaction};
@@ -20,7 +21,7 @@ pub struct Replacement<'a> {
 
 impl Replacement<'_> {
     /// `sign` makes the operation that issues the new card.
-    pub fn run(&self, sign: impl Fn() -> Result<Transaction>) -> Result<Code> {
+    pub fn run(&self, deposit: &Deposit, sign: impl Fn() -> Result<Transaction>) -> Result<Code> {
         let Self { gate, terminal, sending, .. } = *self;
         // A mistake in the new card's arguments must not leave half the job done.
         let (issuing, sender) = (sign()?, sending.sender(gate, terminal)?);
@@ -32,10 +33,11 @@ impl Replacement<'_> {
         let code = if !sending.allow_duplicate
             && let Some((earlier, file)) = unsettled::earlier(gate, &issuing, terminal)?
         {
-            sender.resend(earlier, file)?
+            sender.resend(earlier, file)
         } else {
-            sending.send_signed(sign()?, gate, terminal)?
+            deposit.before(|| sending.issue(sign()?, gate, terminal))
         };
+        let code = code.with_context(|| format!("the card {} is closed", self.lost))?;
         // As with a lien (D9), which takes a record and all that is available. The lost card must not stay open for that.
         if matches!(code, Code::Declined | Code::Expired) {
             terminal.warn(format!(
@@ -55,7 +57,7 @@ impl Replacement<'_> {
             Some((it, file)) if Timing::of(it.expiry(), calendar::now()) != Timing::PastGrace => {
                 return sender.resend(it, file);
             }
-            None if unsettled::success_of(gate, &closing)?.is_some() => return Ok(Code::Done),
+            None if unsettled::success_of(gate, &closing)?.is_some() => return self.require_no_other_card(issuing),
             earlier => earlier.map(|(it, _)| it),
         };
         let Some(read) = crate::balance::read(gate, closing.account(), terminal)? else { return Ok(Code::Unknown) };
@@ -81,6 +83,26 @@ impl Replacement<'_> {
             self.make_way_for(issuing, &read)?;
         }
         sender.send_new(closing, None, false)
+    }
+
+    /// An earlier run has closed the lost card, and may have issued the new one on other terms.
+    fn require_no_other_card(&self, issuing: &Transaction) -> Result<Code> {
+        let Self { gate, terminal, .. } = *self;
+        let is_known =
+            unsettled::earlier(gate, issuing, terminal)?.is_some() || unsettled::success_of(gate, issuing)?.is_some();
+        if is_known || self.sending.allow_duplicate {
+            return Ok(Code::Done);
+        }
+        let Some(read) = crate::balance::read(gate, issuing.account(), terminal)? else { return Ok(Code::Unknown) };
+        match read.authorizations().iter().find(|it| it.key == self.new_key && it.kind() == AuthorizationKind::Card) {
+            Some(card) => anyhow::bail!(
+                "the card {} is closed, and that key has the open card {} on other terms, so nothing was sent. To change the \
+                 terms, close that card and run this again",
+                self.lost,
+                card.id
+            ),
+            None => Ok(Code::Done),
+        }
     }
 
     /// Nothing is closed yet, so a card that this folder has issued on the same terms was not this replacement's.

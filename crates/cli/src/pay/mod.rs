@@ -1,5 +1,7 @@
 //! `ridgeline pay`.
 
+mod alike;
+pub mod deposit;
 pub mod earlier_network;
 mod once;
 mod order;
@@ -9,7 +11,7 @@ mod sending;
 pub mod unsettled;
 
 pub use earlier_network::inherit_orders;
-pub use once::{Keying, Order};
+pub use once::{Keying, Order, derived};
 pub use repeats::UNKNOWN_ID;
 pub use sending::{Sender, Shown};
 

@@ -16,6 +16,9 @@ use protocol::{
 use std::path::Path;
 use std::time::Duration;
 
+/// A hold or a capture must not wait long for governance.
+const RULES_PATIENCE: Duration = Duration::from_secs(2);
+
 pub const ADVICE: &str = "To make a second payment, give it a --reference of its own, or add --allow-duplicate";
 
 #[derive(clap::Args)]
@@ -37,6 +40,11 @@ impl Keying {
         let key = Idempotency::new(IdempotencyKey::of_text(self.idempotency_key.as_ref()?));
         Some(Idempotency { days: self.key_days.unwrap_or(key.days), ..key })
     }
+}
+
+/// For a key that no earlier rules can have left a trace of.
+pub fn derived(key: IdempotencyKey) -> Idempotency {
+    Idempotency { past: Past::Checked, ..Idempotency::new(key) }
 }
 
 /// What a command has been asked to pay. It is signed only as it is sent, since the checks before that may wait.
@@ -83,11 +91,10 @@ impl<'a> Order<'a> {
 impl Sender<'_> {
     pub fn pay(&self, order: &Order, copy: Option<&Path>, may_duplicate: bool) -> Result<Code> {
         if let Some(chosen) = order.chosen {
-            return self.send_new(order.keyed(chosen), copy, true);
+            return self.send_new(order.keyed(chosen), copy, may_duplicate);
         }
         let (plain, gate) = (order.plain(random_nonce()), self.gate);
-        let has_reference = order.debit.legs.iter().any(|leg| !leg.reference.as_str().is_empty());
-        if may_duplicate || !has_reference || plain.verify(order.network, &Zip215).is_err() {
+        if may_duplicate || !order.debit.has_reference() || plain.verify(order.network, &Zip215).is_err() {
             return self.send_new(plain, copy, may_duplicate);
         }
         // A capture, or a debit with `expected`, is denied by its authorization once it has been paid.
@@ -132,6 +139,11 @@ impl Sender<'_> {
             copy.filter(|_| ended.is_none()).map(std::fs::remove_file).transpose()?;
             Ok(ended)
         };
+        // A key that the ledger derived from a capture would be of its hold alone.
+        let plain = order.debit.as_order();
+        if plain != order.debit && self.may_use_keys()? {
+            return attempt(order.keyed(derived(IdempotencyKey::of_order(&plain))), false);
+        }
         // The ledger derives the key from such a nonce, and the receipt is that of a plain payment.
         let nonce = match past {
             Past::Ask => protocol::once_since(Second::OF_KEYS, random_nonce()),
@@ -168,28 +180,34 @@ impl Sender<'_> {
 
     /// If some shard may lack these rules, it says so, after the `consequence`.
     fn require_rules(&self, rules: Rules, consequence: &str) -> Result<bool> {
+        let Some((code, why)) = self.lack_of(rules, self.gate.patience)? else { return Ok(true) };
+        self.terminal.error(code, &format!("{consequence}: {why}"));
+        Ok(false)
+    }
+
+    /// True unless the network is known to lack them. If it does, what has a key is not executed.
+    pub fn may_use_keys(&self) -> Result<bool> {
+        let lack = self.lack_of(Rules::KEYS, self.gate.patience.min(RULES_PATIENCE))?;
+        Ok(lack.is_none_or(|(code, _)| code != ErrorCode::NeedsUpgrade))
+    }
+
+    /// Why some shard may lack these rules.
+    fn lack_of(&self, rules: Rules, patience: Duration) -> Result<Option<(ErrorCode, String)>> {
         if self.gate.genesis().rules() >= rules {
-            return Ok(true);
+            return Ok(None);
         }
-        let patience = self.gate.patience;
         let is_upgraded = |it: &governance::Governance| it.rules() >= rules && it.upgrade_under_way().is_none();
-        let asked = self.gate.connected(async |client| {
+        self.gate.connected(async |client| {
             let state = match client.governance(patience).await {
-                Ok(known) if is_upgraded(&known.state) => return Ok(true),
+                Ok(known) if is_upgraded(&known.state) => return None,
                 Ok(_) => fresh::governance(&client, patience).await,
                 Err(why) => Err(why),
             };
             match state {
-                Ok(state) => Ok(is_upgraded(&state)),
-                Err(why) => Err((client.code_of(why).await, explain(why, &client).await)),
+                Ok(state) if is_upgraded(&state) => None,
+                Ok(_) => Some((ErrorCode::NeedsUpgrade, "the network needs `ridgeline admin upgrade`".into())),
+                Err(why) => Some((client.code_of(why).await, explain(why, &client).await)),
             }
-        })?;
-        let (code, why) = match asked {
-            Ok(true) => return Ok(true),
-            Ok(false) => (ErrorCode::NeedsUpgrade, "the network needs `ridgeline admin upgrade`".into()),
-            Err(unknown) => unknown,
-        };
-        self.terminal.error(code, &format!("{consequence}: {why}"));
-        Ok(false)
+        })
     }
 }

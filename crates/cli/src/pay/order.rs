@@ -1,8 +1,36 @@
 //! M2: when two signed transfers or operations are one order.
 
 use protocol::{
-    AccountAction, AccountOperation, Debit, Leg, NetworkId, Past, Reference, Time, Transaction, Transfer, TransferId,
+    AccountAction, AccountOperation, Authorize, Debit, IdempotencyKey, Leg, NetworkId, Past, Reference, Time,
+    Transaction, Transfer, TransferId,
 };
+
+/// None unless it is a payment, or a hold with a reference.
+pub fn name_of(signed: &Transaction) -> Option<IdempotencyKey> {
+    match signed {
+        Transaction::Transfer(it) => Some(IdempotencyKey::name_of(&it.transfer.as_debit())),
+        Transaction::Operation(it) => match &it.operation.action {
+            AccountAction::Refund(_) => None,
+            action => {
+                action.debit().map(IdempotencyKey::name_of).or(action.terms().and_then(IdempotencyKey::name_of_hold))
+            }
+        },
+    }
+}
+
+pub fn has_reference(signed: &Transaction) -> bool {
+    match signed {
+        Transaction::Transfer(it) => it.transfer.as_debit().has_reference(),
+        Transaction::Operation(it) => {
+            it.operation.action.debit().map_or(name_of(signed).is_some(), Debit::has_reference)
+        }
+    }
+}
+
+pub fn has_chosen_key(signed: &Transaction) -> bool {
+    let Transaction::Operation(it) = signed else { return false };
+    it.operation.action.refund().is_some() || it.operation.action.idempotency().is_some_and(|it| it.past == Past::None)
+}
 
 /// The same whenever one command is run: it leaves out the nonce, and the times that are counted from now.
 pub fn order_of(signed: &Transaction) -> TransferId {
@@ -45,6 +73,9 @@ fn of_operation(network: NetworkId, operation: &AccountOperation) -> TransferId 
     match &mut order.action {
         AccountAction::Authorize(terms) => terms.until = Time(0),
         AccountAction::AuthorizeShifted(it) => it.terms.until = Time(0),
+        AccountAction::AuthorizeOnce(it) if it.idempotency.past != Past::None => {
+            order.action = Authorize { until: Time(0), ..it.terms.clone() }.into();
+        }
         // Its key says no more than its terms do, and folders of format 7 have such an order with none.
         AccountAction::Pay(pay) if pay.idempotency.past != Past::None => order.action = pay.debit.clone().into(),
         _ => {}
@@ -60,7 +91,7 @@ fn of_operation(network: NetworkId, operation: &AccountOperation) -> TransferId 
 /// of format 5 counts its two times from different instants.
 pub fn validity(signed: &Transaction) -> Option<i128> {
     let Transaction::Operation(it) = signed else { return None };
-    let terms = it.operation.action.terms().filter(|_| it.operation.action.idempotency().is_none())?;
+    let terms = it.operation.action.terms().filter(|_| !has_chosen_key(signed))?;
     let micros = i128::from(terms.until.0) - i128::from(it.operation.expiry.0);
     (terms.until != Time::NEVER).then_some((micros + 500_000).div_euclid(1_000_000))
 }
@@ -73,7 +104,7 @@ pub fn is_named(signed: &Transaction) -> bool {
         Transaction::Operation(it) => match &it.operation.action {
             AccountAction::Authorize(terms) => is_some(&terms.reference),
             AccountAction::AuthorizeShifted(it) => is_some(&it.terms.reference),
-            AccountAction::Debit(debit) => debit.close || debit.legs.iter().any(|leg| is_some(&leg.reference)),
+            AccountAction::Debit(debit) => debit.close || debit.has_reference(),
             _ => true,
         },
     }

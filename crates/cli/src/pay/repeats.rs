@@ -57,10 +57,14 @@ impl Sender<'_> {
             "the {witness} shows that this order was paid before{by}, and it is not paid again.\nTo see that payment:\n  \
              {search}\n{ADVICE}"
         );
+        self.duplicate(&text, first)
+    }
+
+    pub(super) fn duplicate(&self, text: &str, first: Option<TransferId>) -> Code {
         if self.terminal.is_json() {
             self.terminal.for_programs(json!({ "error": text, "code": ErrorCode::Other, "first": first }));
         } else {
-            self.terminal.error(ErrorCode::Other, &text);
+            self.terminal.error(ErrorCode::Other, text);
         }
         Code::Failed
     }

@@ -1,7 +1,7 @@
 //! `ridgeline top-up` (Q10) and `cash-out`: money out of a reserve and back, under a key that the caller must choose.
 
 use super::once::{Order, key_days};
-use super::{Sender, Shown, units};
+use super::{Sender, units};
 use crate::accounts::{Account, Signer};
 use crate::archive::DatabaseArg;
 use crate::gate::{Gate, GateArgs};
@@ -9,7 +9,7 @@ use crate::terminal::{Code, Terminal, grouped};
 use anyhow::Result;
 use clap::builder::NonEmptyStringValueParser;
 use client::new_operation;
-use protocol::{Address, Amount, DEPOSIT, Idempotency, IdempotencyKey, Leg, Pay, PublicKey, Reference};
+use protocol::{Amount, Idempotency, IdempotencyKey, Leg, Pay, Reference};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -69,30 +69,6 @@ pub fn top_up(TopUpArgs { amount, keyed: args, key_days: days }: TopUpArgs, term
     sender.pay(&Order { chosen, ..Order::of_owner(gate.genesis().network, (account, &key), leg) }, None, false)
 }
 
-/// P14: pays the deposit of the authorization with this key, or else of the account's control, if the account lacks it.
-/// An account without money does not exist, so a new one needs that first.
-pub fn deposit(
-    payer: &Signer,
-    payee: Address,
-    authorized: Option<PublicKey>,
-    (gate, database): (&Gate, &DatabaseArg),
-    terminal: &Terminal,
-) -> Result<Code> {
-    let (account, key) = payer.open(None, gate.genesis())?;
-    let Some(read) = crate::balance::read(gate, payee, terminal)? else { return Ok(Code::Unknown) };
-    let is_locked =
-        authorized.map_or(read.control().is_some(), |key| read.authorizations().iter().any(|it| it.key == key));
-    if is_locked || read.available() >= DEPOSIT {
-        return Ok(Code::Done);
-    }
-    let name = IdempotencyKey::of_text(&format!("deposit/{payee}/{}", authorized.unwrap_or(payee.0)));
-    let leg = Leg { payee, amount: DEPOSIT, reference: "deposit".parse().expect("it is short") };
-    let chosen = Some(Idempotency { days: 1, ..Idempotency::new(name) });
-    let mut sender = Sender::new(gate, None, database, terminal)?;
-    (sender.awaits_landing, sender.shown) = (true, Shown::Nothing);
-    sender.pay(&Order { chosen, ..Order::of_owner(gate.genesis().network, (account, &key), leg) }, None, false)
-}
-
 /// Pay an account's money back to a reserve, once
 ///
 /// Pay out at the bank what its receipt shows. For 400 days a repeat names the first payment, which `ridgeline lookup` finds.
@@ -118,7 +94,7 @@ pub fn cash_out(CashOutArgs { keyed: args, amount: asked }: CashOutArgs, termina
     let amount = match asked {
         Some(amount) => amount,
         None => {
-            let Some(read) = crate::balance::read(&gate, account, terminal)? else { return Ok(Code::Unknown) };
+            let Some(read) = crate::balance::read_anew(&gate, account, terminal)? else { return Ok(Code::Unknown) };
             let locked = read.balance().0 - read.available().0;
             if locked > 0 {
                 terminal.warn(format!(
@@ -132,6 +108,7 @@ pub fn cash_out(CashOutArgs { keyed: args, amount: asked }: CashOutArgs, termina
     let leg = Leg { payee, amount, reference: args.reference.unwrap_or_default() };
     let debit = Order::of_owner(network, (account, &key), leg).debit;
     let idempotency = Idempotency::new(IdempotencyKey::of_text(&args.idempotency_key));
+    // With nothing available it is still sent, since only the ledger can say whether its key has been paid.
     let action = Pay { idempotency, all: asked.is_none(), debit }.into();
     sender.send_new(new_operation(network, account, key.public(), action).sign(&key).into(), None, true)
 }

@@ -1,7 +1,8 @@
 //! M2 to M4: sending a transfer or an operation so that it runs at most once, and showing what became of it.
 
 use super::earlier_network::{self, Earlier};
-use super::unsettled;
+use super::order::has_chosen_key;
+use super::unsettled::{self, Duplicate};
 use crate::archive::DatabaseArg;
 use crate::connection::explain;
 use crate::gate::Gate;
@@ -12,8 +13,9 @@ use anyhow::{Result, bail, ensure};
 use archive::{Absence, Archive, calendar, patiently};
 use client::{Client, ErrorCode, Payment, ReadToken, SavedReceipt, Submission, Unknown};
 use protocol::wire::Refusal;
-use protocol::{Committees, Denial, GRACE, Invalid, Outcome, Past, Timing, Transaction, Verified, Zip215};
+use protocol::{Committees, Denial, GRACE, Invalid, Outcome, Timing, Transaction, Verified, Zip215};
 use serde_json::json;
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -31,6 +33,8 @@ pub struct Sender<'a> {
     pub shown: Shown,
     /// Q10: whether it sends top-ups.
     pub(super) awaits_landing: bool,
+    /// Whether it has seen a success of its own, which a repeat is not.
+    pub(super) has_succeeded: Cell<bool>,
     /// The timeout counts from here.
     began: Instant,
 }
@@ -69,6 +73,7 @@ impl<'a> Sender<'a> {
             database: database.clone(),
             shown: Shown::Receipt,
             awaits_landing: false,
+            has_succeeded: Cell::new(false),
             began: Instant::now(),
         })
     }
@@ -82,11 +87,14 @@ impl<'a> Sender<'a> {
         if let Err(why) = new.verify(self.gate.genesis().network, &Zip215) {
             return Ok(Some(invalid(why, self.terminal)));
         }
-        if !may_duplicate {
+        if !may_duplicate && !has_chosen_key(&new) {
             earlier_network::forget_if_lost(&new, self.gate, self.terminal)?;
         }
         let folder = (self.gate, &self.database);
-        let (signed, file) = unsettled::record(folder, new.clone(), copy, may_duplicate, self.terminal)?;
+        let (signed, file) = match unsettled::record(folder, new.clone(), copy, may_duplicate, self.terminal) {
+            Ok(recorded) => recorded,
+            Err(why) => return why.downcast().map(|Duplicate { text, first }| Some(self.duplicate(&text, first))),
+        };
         let is_new = signed == new;
         self.send(signed, file, is_new)
     }
@@ -171,11 +179,11 @@ impl Sending<'_> {
             && self.signed.unsigned().subject().is_some()
             && (self.by.awaits_landing || error == ErrorCode::NeedsUpgrade)
         {
-            self.forget();
-            let advice = "Run the same command again, which can never pay twice.";
-            let json = json!({ "outcome": "unknown", "code": error, "reason": explanation, "advice": advice });
-            self.by.terminal.result(json, format!("unknown: {explanation}.\n{advice}"));
-            return Ok(Some(Code::Unknown));
+            match error {
+                ErrorCode::NeedsUpgrade => self.forget(),
+                _ => unsettled::leave_to_key(self.by.gate, &self.signed),
+            }
+            return Ok(Some(self.run_again(error, &explanation)));
         }
         let is_forgotten = why == Unknown::Refused(Refusal::PastGrace)
             || Timing::of(self.signed.expiry(), calendar::now()) == Timing::PastGrace;
@@ -235,9 +243,20 @@ impl Sending<'_> {
     }
 
     fn has_chosen_key(&self) -> bool {
-        let Transaction::Operation(it) = &self.signed else { return false };
-        it.operation.action.refund().is_some()
-            || it.operation.action.idempotency().is_some_and(|it| it.past == Past::None)
+        has_chosen_key(&self.signed)
+    }
+
+    fn run_again(&self, error: ErrorCode, why: &str) -> Code {
+        let advice = "Run the command that made this payment again, which can never pay twice.";
+        let json = json!({ "outcome": "unknown", "code": error, "reason": why, "advice": advice });
+        self.by.terminal.result(json, format!("unknown: {why}.\n{advice}"));
+        Code::Unknown
+    }
+
+    /// I1: the ledger has not looked at its key, so this attempt's end is not the payment's.
+    fn key_unheard(&self, end: &str) -> Code {
+        self.forget();
+        self.run_again(ErrorCode::Other, &format!("this attempt {end}, but another may have been paid under its key"))
     }
 
     fn archived(&self, (receipt, committees): (Verified<impl Described>, Committees), seen: &ReadToken) -> Ended {
@@ -258,6 +277,9 @@ impl Sending<'_> {
     }
 
     pub fn never_executed(&self) -> Code {
+        if self.has_chosen_key() {
+            return self.key_unheard("was never executed");
+        }
         let id = self.signed.id();
         let text = "never executed: no shard has run this transfer, and none can any more. No money moved, so you may pay \
                     again.\nThat is the archive's word: there is no receipt.";
@@ -284,6 +306,7 @@ impl Sending<'_> {
         }
         let kept = self.keep(saved);
         let balance = settlement.balance.open(self.signed.signature());
+        self.by.has_succeeded.set(settlement.outcome.is_success());
         let code = match (self.by.shown, settlement.outcome.is_success()) {
             (Shown::Nothing, true) => Code::Done,
             (Shown::Id, true) => {
@@ -315,10 +338,14 @@ impl Sending<'_> {
             }
             (Outcome::Denied(Denial::Gap), _) => Some(self.by.in_doubt("")),
             (Outcome::Denied(Denial::Forgotten), _) => None,
+            (Outcome::Expired, _) if self.has_chosen_key() => Some(self.key_unheard("came after its expiry")),
             _ if receipt.is_refused_transfer() => None,
             _ => return None,
         };
-        self.forget();
+        match settlement.first() {
+            Some(_) if self.has_chosen_key() => unsettled::leave_to_key(self.by.gate, &self.signed),
+            _ => self.forget(),
+        }
         Some(ended)
     }
 

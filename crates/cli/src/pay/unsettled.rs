@@ -1,7 +1,9 @@
 //! M2: the signed transfers and operations whose outcome this client has not learnt, each in a file of its own; and the paid orders,
 //! which are kept for good, through recoveries too (D8).
 
-use super::order::{is_named, order_of, orders_in, validity};
+use super::alike;
+use super::once::ADVICE;
+use super::order::{has_chosen_key, is_named, order_of, orders_in, validity};
 use crate::archive::DatabaseArg;
 use crate::gate::Gate;
 use crate::saving::{parse, save_new};
@@ -89,14 +91,18 @@ fn settled_file(unsettled: &Path) -> PathBuf {
 
 /// The file of the one by which this folder has seen the same order succeed, in this network or in an earlier one.
 pub fn success_of(gate: &Gate, signed: &Transaction) -> Result<Option<PathBuf>> {
-    let earlier = if counts_across_networks(gate, signed) { earlier_networks(gate) } else { Vec::new() };
-    for order in [signed.network()].into_iter().chain(earlier).flat_map(|network| orders_in(network, signed)) {
+    for order in networks_for(gate, signed).flat_map(|network| orders_in(network, signed)) {
         let file = gate.paid_file(order);
         if file.try_exists()? && !load(&file).is_ok_and(|paid| is_void(gate, &paid)) {
             return Ok(Some(file));
         }
     }
     Ok(None)
+}
+
+fn networks_for(gate: &Gate, signed: &Transaction) -> impl Iterator<Item = NetworkId> {
+    let earlier = if counts_across_networks(gate, signed) { earlier_networks(gate) } else { Vec::new() };
+    [signed.network()].into_iter().chain(earlier)
 }
 
 /// A close may always be made again, and must be if a recovery has lost it.
@@ -127,7 +133,47 @@ pub fn resend_command(gate: &Gate, database: &DatabaseArg, signed: &Transaction,
 /// An unsettled one of the same order, and its file.
 pub fn earlier(gate: &Gate, signed: &Transaction, terminal: &Terminal) -> Result<Option<(Transaction, PathBuf)>> {
     let folder = gate.unsettled_file(signed.id()).with_file_name("");
-    if folder.try_exists()? { find_duplicate(gate, &folder, signed, terminal) } else { Ok(None) }
+    if folder.try_exists()? { find(gate, signed, |old| is_same(signed, old), terminal) } else { Ok(None) }
+}
+
+fn is_same(new: &Transaction, old: &Transaction) -> bool {
+    orders_in(old.network(), new).contains(&order_of(old))
+}
+
+/// Nothing was sent, since another command of this folder's has paid the same order, or may have.
+#[derive(Debug)]
+pub struct Duplicate {
+    pub text: String,
+    /// If this folder has seen it paid, in this network.
+    pub first: Option<TransferId>,
+}
+
+impl std::fmt::Display for Duplicate {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(&self.text)
+    }
+}
+
+fn refuse_if_alike((gate, database): (&Gate, &DatabaseArg), new: &Transaction) -> Result<()> {
+    for network in networks_for(gate, new) {
+        for file in alike::files(gate, network, new).context("cannot look among this folder's payments")? {
+            let old = load(&file).context("this order may have been paid before, so nothing was sent")?;
+            if alike::may_repeat(new, &old, true) && !is_void(gate, &old) {
+                let first = (network == new.network() && is_noted_as_paid(gate, &old)).then(|| old.id());
+                let known = first.map_or("may have been paid before".into(), |it| format!("was paid before, by {it}"));
+                let keyed = if has_chosen_key(&old) { ", under an idempotency key" } else { "" };
+                let advice =
+                    if has_chosen_key(new) { "To make a second payment, give it another --reference" } else { ADVICE };
+                let resend = resend_command(gate, database, &old, &file);
+                let text = format!(
+                    "an order with these payees, amounts and reference {known}{keyed}, so nothing was sent.\nTo see that \
+                     payment:\n  {resend}\n{advice}"
+                );
+                bail!(Duplicate { text, first });
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Saves a new transfer before it is sent, and in `copy` too. Unless `may_duplicate`, it refuses one that repeats a
@@ -149,16 +195,20 @@ pub fn record(
         Transaction::Transfer(_) => ("transfer", "this payer, payee, amount and reference", "paid"),
         Transaction::Operation(_) => ("operation", "these terms", "carried out"),
     };
-    if !may_duplicate && let Some((earlier, file)) = find_duplicate(gate, folder, &signed, terminal)? {
+    // The ledger answers for a key that its caller chose. This folder only keeps a retry from adding one.
+    let is_keyed = has_chosen_key(&signed);
+    let is_checked = !(may_duplicate || is_keyed && success_of(gate, &signed)?.is_some());
+    let is_first = |old: &Transaction| !is_keyed && is_same(&signed, old) || alike::may_repeat(&signed, old, false);
+    if is_checked && let Some((earlier, file)) = find(gate, &signed, is_first, terminal)? {
+        let advice = if is_keyed { "" } else { "\nTo make a second payment as well, add --allow-duplicate" };
         bail!(
             "an earlier {noun} with {terms} may have been {paid_or_done}, so nothing was sent.\n\
-             To learn its outcome, which can never pay twice:\n  {}\n\
-             To make a second payment as well, add --allow-duplicate",
+             To learn its outcome, which can never pay twice:\n  {}{advice}",
             resend_command(gate, database, &earlier, &file)
         );
     }
     // Only after the unsettled ones, since another command may be moving it from there to here.
-    if !may_duplicate && let Some(paid) = success_of(gate, &signed)? {
+    if is_checked && let Some(paid) = success_of(gate, &signed)? {
         let earlier = load(&paid).context("this order was paid before, so nothing was sent")?;
         let difference = if earlier.network() != signed.network() {
             format!(" in the network {}", earlier.network())
@@ -168,18 +218,20 @@ pub fn record(
             String::new()
         };
         let said = format!("this order was {paid_or_done} before, by the {noun} {}{difference}", earlier.id());
-        let advice = super::once::ADVICE;
         // Without a reference, or so long after, it may be meant as a new payment. Exit code 0 would say that one was made.
         ensure!(
             difference.is_empty()
                 && is_named(&earlier)
                 && Timing::of(earlier.expiry(), calendar::now()) != Timing::PastGrace,
-            "{said}, so nothing was sent.\nTo get its receipt:\n  {}\n{advice}",
+            "{said}, so nothing was sent.\nTo get its receipt:\n  {}\n{ADVICE}",
             resend_command(gate, database, &earlier, &paid)
         );
-        terminal.warn(format!("{said}, and is not {paid_or_done} again. What follows is of that {noun}.\n{advice}"));
+        terminal.warn(format!("{said}, and is not {paid_or_done} again. What follows is of that {noun}.\n{ADVICE}"));
         copy.into_iter().try_for_each(|path| save_new(path, &Saved::of(&earlier)))?;
         return Ok((earlier, paid));
+    }
+    if is_checked {
+        refuse_if_alike((gate, database), &signed)?;
     }
     // Q2: it could not be shown as paid.
     gate.token().context("nothing was sent")?;
@@ -223,8 +275,17 @@ pub fn note_paid(gate: &Gate, signed: &Transaction) -> std::io::Result<()> {
     let sync = |folder: &Path| File::open(folder)?.sync_all();
     let folder = paid.parent().expect("it is in a folder");
     fs::create_dir_all(folder).and_then(|()| sync(&folder.join("..")))?;
+    alike::note(gate, signed, &file)?;
     keep_as_settled(&file);
     fs::rename(file, &paid).and_then(|()| sync(folder))
+}
+
+/// For one with a chosen key that has been paid, or may have been, by this attempt or another. Its own command may run again.
+pub fn leave_to_key(gate: &Gate, signed: &Transaction) {
+    // If this fails it stays unsettled, which stops a second payment just as well.
+    if alike::note(gate, signed, &gate.unsettled_file(signed.id())).is_ok() {
+        forget(gate, signed);
+    }
 }
 
 /// For one that has moved no money in this network, and never will. Its order can be made anew.
@@ -263,22 +324,23 @@ fn keep_as_settled(file: &Path) {
     drop(fs::create_dir_all(settled.with_file_name("")).and_then(|()| fs::hard_link(file, settled)));
 }
 
-fn find_duplicate(
+fn find(
     gate: &Gate,
-    folder: &Path,
     new: &Transaction,
+    is_first: impl Fn(&Transaction) -> bool,
     terminal: &Terminal,
 ) -> Result<Option<(Transaction, PathBuf)>> {
     let counts =
         |old: &Transaction| old.network() == new.network() || counts_across_networks(gate, new) && !is_void(gate, old);
-    for entry in fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))? {
+    let folder = gate.unsettled_file(new.id()).with_file_name("");
+    for entry in fs::read_dir(&folder).with_context(|| format!("cannot list {}", folder.display()))? {
         let path = entry?.path();
         match load(&path) {
-            Ok(old) if counts(&old) && orders_in(old.network(), new).contains(&order_of(&old)) => {
+            Ok(old) if counts(&old) && is_first(&old) => {
                 return Ok(Some((old, path)));
             }
             // One that is gone has just been settled.
-            Err(why) if path.exists() && is_named_by_id(&path) => bail!(
+            Err(why) if path.exists() && is_named_by_id(&path) && !has_chosen_key(new) => bail!(
                 "{why:#}\nThat transfer may have been paid, and may be this order's, so nothing was sent. Its id begins \
                  with the file's name. Once it has expired, look for it with `ridgeline history`, and then delete the \
                  file.\nTo pay all the same, add --allow-duplicate"

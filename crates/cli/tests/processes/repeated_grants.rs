@@ -69,7 +69,7 @@ fn a_stored_order_whose_times_are_a_moment_apart_has_the_same_validity() {
     let rig = Rig::start(1);
     let key = printed(&rig, "keygen office.key");
     let hold = format!("hold -q --signer w0 --key {key} --to m0 --amount 9 --reference a --valid-for 4h --timeout 100");
-    printed(&rig, &format!("{hold} --state other --save-operation hold.json"));
+    printed(&rig, &format!("{hold} --state other --allow-duplicate --save-operation hold.json"));
     let saved: serde_json::Value = serde_json::from_str(&rig.shell.read("hold.json")).unwrap();
     let bytes = hex::decode(saved["signed"].as_str().unwrap()).unwrap();
     let mut old = codec::decode::<protocol::SignedOperation>(&bytes).unwrap().operation;

@@ -59,6 +59,8 @@ fn a_key_in_an_hsm_pays_controls_and_issues_credentials() {
     refuses(&format!("{pay} --signer-command ./hung --timeout 1"), "did not answer");
     assert_eq!(run(&rig, &format!("{pay} --signer-command ./hsm"), 0)["balance"], 60);
 
+    rig.shell.run("keygen empty.key", 0);
+    run(&rig, &format!("account open --key empty.key --controller {address} --signer-command ./hsm"), 0);
     run(&rig, &format!("account open --key w0 --controller {address}"), 0);
     run(&rig, &format!("account freeze w0 --signer {address} --signer-command ./hsm"), 0);
     run(&rig, "pay --from w0 --to m0 --amount 1", 3);

@@ -27,7 +27,7 @@ fn its_cards_holds_and_jobs_go_on_where_they_were_and_it_has_all_its_money_and_h
     let [card, lost, hold, mandate, till, split] =
         ["card", "lost", "hold", "mandate", "till", "split"].map(|name| stored.text(name));
     run(&format!("debit --account w0 --under {card} --signer card.key --to m1=7"), 0);
-    assert_eq!(run(&format!("debit --account w0 --under {lost} --signer lost.key --to m1=7"), 3)["outcome"], "denied");
+    assert_eq!(run(&format!("debit --account w0 --under {lost} --signer lost.key --to m1=8"), 3)["outcome"], "denied");
     run(&format!("capture {hold} --account w0 --signer office.key --to m0=0 --to m1=900"), 0);
     run(&format!("collect {mandate} --account w1 --signer office.key --to m0 --owed 750"), 0);
     let refund =

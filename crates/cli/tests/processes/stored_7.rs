@@ -68,7 +68,7 @@ fn it_finishes_its_move_and_has_all_its_money_and_history() {
 
     stored.run(&format!("debit --account w9 --under {} --signer card.key --to m1=7", stored.text("card")));
     stored.run(&format!("capture {} --account w9 --signer office.key --to m0=0 --to m1=900", stored.text("hold")));
-    let fare = stored.run("pay --from w9 --to m1 --amount 7");
+    let fare = stored.run("pay --from w9 --to m1 --amount 7 --allow-duplicate");
     assert_eq!(fare["balance"], 10_000 - 1200 - 300 - 7 - 900 - 7);
     assert_eq!(stored.run("audit")["outcome"], "balanced");
     stored.read_the_history(DATABASE, &fare);
