@@ -1,15 +1,16 @@
 //! Block times as people write them.
 
+use jiff::Timestamp;
 use jiff::civil::{self, Date};
 use jiff::fmt::temporal::DateTimePrinter;
 use jiff::tz::TimeZone;
-use jiff::{Timestamp, ToSpan};
 use protocol::Time;
 use std::ops::Range;
 use std::time::SystemTime;
 
 /// Ten years.
-const MAX_DAYS: usize = 3660;
+const MAX_DAYS: i32 = 3660;
+const WITHIN_BOUNDS: &str = "the start of the first day and the end of the last are times, and so are all between";
 const NOT_A_DAY: &str = "expected a day as YYYY-MM-DD, such as 2027-01-31";
 
 pub fn now() -> Time {
@@ -47,26 +48,61 @@ pub struct Day {
     pub span: Range<Time>,
 }
 
-/// From `first` up to and with `last`. Each starts at the time `starts` in `zone`, which is `UTC` or a name from the machine's
-/// time zone database. If the clocks skip that time, it starts as much later. If they repeat it, it starts at the first.
+/// Days in a row. Each is made when it is due, so a request that waits holds no more for ten years than for one day.
+#[derive(Clone, Debug)]
+pub struct Days {
+    zone: TimeZone,
+    starts: civil::Time,
+    next: Date,
+    last: Date,
+}
+
+impl Days {
+    /// From `first` up to and with `last`. Each starts at the time `starts` in `zone`, which is `UTC` or a name from the machine's
+    /// time zone database. If the clocks skip that time, it starts as much later. If they repeat it, it starts at the first.
+    pub fn new(first: &str, last: Option<&str>, zone: &str, starts: &str) -> Result<Self, String> {
+        let zone = match zone {
+            "UTC" => TimeZone::UTC,
+            name => TimeZone::get(name).map_err(|_| "expected a time zone such as UTC or Europe/Oslo")?,
+        };
+        let starts = civil::Time::strptime("%H:%M", starts);
+        let starts = starts.map_err(|_| "expected the start of the day as HH:MM, from 00:00 to 23:59")?;
+        let (first, last) = (parse_date(first)?, parse_date(last.unwrap_or(first))?);
+        if last < first {
+            return Err(format!("the last day, {last}, is before the first, {first}"));
+        }
+        if (last - first).get_days() >= MAX_DAYS {
+            return Err(format!("ask for at most {MAX_DAYS} days at a time"));
+        }
+        let days = Self { zone, starts, next: first, last };
+        days.span_between(first, last).map_err(|_| NOT_A_DAY)?;
+        Ok(days)
+    }
+
+    /// Of those that are left.
+    pub fn span(&self) -> Range<Time> {
+        self.span_between(self.next, self.last).expect(WITHIN_BOUNDS)
+    }
+
+    fn span_between(&self, first: Date, last: Date) -> Result<Range<Time>, jiff::Error> {
+        let start = |date: Date| self.zone.to_timestamp(date.to_datetime(self.starts)).map(from_stamp);
+        Ok(start(first)?..start(last.tomorrow()?)?)
+    }
+}
+
+impl Iterator for Days {
+    type Item = Day;
+
+    fn next(&mut self) -> Option<Day> {
+        let date = Some(self.next).filter(|&it| it <= self.last)?;
+        self.next = date.tomorrow().expect(WITHIN_BOUNDS);
+        Some(Day { date: date.to_string(), span: self.span_between(date, date).expect(WITHIN_BOUNDS) })
+    }
+}
+
+/// All of [`Days::new`] at once.
 pub fn days(first: &str, last: Option<&str>, zone: &str, starts: &str) -> Result<Vec<Day>, String> {
-    let zone = match zone {
-        "UTC" => TimeZone::UTC,
-        name => TimeZone::get(name).map_err(|_| "expected a time zone such as UTC or Europe/Oslo")?,
-    };
-    let starts = civil::Time::strptime("%H:%M", starts);
-    let starts = starts.map_err(|_| "expected the start of the day as HH:MM, from 00:00 to 23:59")?;
-    let (first, last) = (parse_date(first)?, parse_date(last.unwrap_or(first))?);
-    let dates = Vec::from_iter(first.series(1.day()).take_while(|&date| date <= last).take(MAX_DAYS + 1));
-    if dates.is_empty() {
-        return Err(format!("the last day, {last}, is before the first, {first}"));
-    }
-    if dates.len() > MAX_DAYS {
-        return Err(format!("ask for at most {MAX_DAYS} days at a time"));
-    }
-    let start = |date: Date| zone.to_timestamp(date.to_datetime(starts)).map(from_stamp);
-    let day = |date: Date| Ok(Day { date: date.to_string(), span: start(date)?..start(date.tomorrow()?)? });
-    dates.into_iter().map(day).collect::<Result<_, jiff::Error>>().map_err(|_| NOT_A_DAY.into())
+    Days::new(first, last, zone, starts).map(Vec::from_iter)
 }
 
 /// Of what [`days`] has given.

@@ -163,7 +163,18 @@ fn check<R: Described>(bytes: Vec<u8>, network: Network, args: Args, terminal: &
     let verdict = verdict.and_then(|(receipt, basis)| {
         let doubt =
             |why| Doubt::Unknown(ErrorCode::Other, format!("{why:#}. Mend that, or name another folder with --state"));
-        gate.remember_receipt(&receipt).map(|()| (receipt, basis)).map_err(doubt)
+        let is_online = matches!(basis, Basis::Network);
+        gate.remember_receipt(&receipt).map_err(doubt)?;
+        // Q2: a repeat shows an earlier payment too, and only its shard can say where that went.
+        if is_online && R::settled(&receipt).denial().is_some_and(protocol::Denial::is_repeat) {
+            let mut seen = client::ReadToken::default();
+            let observed = gate.connected(async |it| it.observe(&receipt, &mut seen, gate.patience).await);
+            let unread =
+                |why: anyhow::Error| Doubt::Unknown(ErrorCode::Other, format!("{why:#}. Check it with --offline"));
+            observed.and_then(|it| Ok(it?)).map_err(unread)?;
+            gate.remember(&seen, &gate.genesis().directory).map_err(doubt)?;
+        }
+        Ok((receipt, basis))
     });
     Ok(match verdict {
         Ok((receipt, basis)) => {

@@ -93,9 +93,14 @@ impl Seen {
     pub fn of(request: &Request) -> Result<Self, Problem> {
         const MISSING: &str = "this header is missing. Send the `read_token` of your last answer, or `Read-Token: none` if \
                                you have seen no transfer or balance yet";
-        let (mut items, mut seen) = (request.items("read-token").peekable(), ReadToken::default());
-        items.peek().ok_or_else(|| Problem::malformed("Read-Token", MISSING))?;
-        let texts = items.map(|it| str::from_utf8(it).unwrap_or_default().trim_matches('"'));
+        request.items("read-token").next().ok_or_else(|| Problem::malformed("Read-Token", MISSING))?;
+        Self::if_any(request)
+    }
+
+    /// For a route whose answer does not depend on it.
+    pub fn if_any(request: &Request) -> Result<Self, Problem> {
+        let mut seen = ReadToken::default();
+        let texts = request.items("read-token").map(|it| str::from_utf8(it).unwrap_or_default().trim_matches('"'));
         for text in texts.filter(|it| !it.eq_ignore_ascii_case("none")) {
             seen.merge(&text.parse().map_err(|why| Problem::malformed("Read-Token", why))?);
         }

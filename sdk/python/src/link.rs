@@ -81,7 +81,8 @@ impl Shared {
         let (expiry, mut token) = (signed.expiry(), ReadToken::default());
         let had_lied = self.seen().has_lied();
         let has_unnamed = self.seen().token.has_unnamed_credits(SystemTime::now().into());
-        if has_unnamed || self.seen().token.awaited_by(signed.account()).is_some() {
+        let is_copy = has_unnamed || self.seen().token.awaited_by(signed.account()).is_some();
+        if is_copy {
             token = self.seen().token.for_account(signed.account());
         }
         let ended = match signed {
@@ -102,7 +103,10 @@ impl Shared {
                 }
             }
         };
-        self.seen().merge_copy(&token, had_lied);
+        match is_copy {
+            true => self.seen().merge_copy(&token, had_lied),
+            false => self.seen().learn(|seen| seen.merge(&token)),
+        }
         match ended {
             Ok(ended) => ended,
             Err(why) => {
@@ -231,7 +235,12 @@ impl Link {
             let proof: Vec<u8> = prove.call1((shard.to_string(), header.height.0, history.height.0))?.extract()?;
             history.includes(header, &decode(&proof)?).map_err(|why| error(ErrorCode::RetiredKeys, why))?;
         }
-        self.shared.seen().learn(|token| R::add_to(&receipt, token));
+        self.wait(prove.py(), |it| async move {
+            let mut shown = ReadToken::default();
+            it.known(it.client.observe(&receipt, &mut shown, patience).await).await?;
+            it.seen().learn(|token| token.merge(&shown));
+            Ok(())
+        })?;
         Ok(file.to_string())
     }
 }

@@ -15,6 +15,7 @@ import { parseId } from "./hash.js";
 import { Hearsay } from "./hearsay.js";
 import type { Keyed } from "./idempotency.js";
 import { proveLanding } from "./landing.js";
+import { isRepeat, shownBy, shownByAttestation } from "./observing.js";
 import type { SignedOperation } from "./operation.js";
 import { type EndingOf, endingOf, type Payment, type Submission } from "./outcome.js";
 import { type AnyReceipt, networkOf, openReceipt, type Receipt, settlementOf } from "./receipt.js";
@@ -203,7 +204,7 @@ export class Client {
       await this.#trust.begin(gateway);
       const receipt = await this.#trust.receipt(decode(kind.codec, answer.bytes("receipt")), gateway, true);
       ensure(settlementOf(receipt).id === id, "WrongSubject", "the receipt is of something else");
-      this.readToken.observeReceipt(receipt);
+      await this.#observe(receipt, gateway);
       return receipt;
     };
     return nullIfAbsent(this.#askArchive(patience, attempt));
@@ -214,9 +215,14 @@ export class Client {
    * archive. Throws `Unknown` without them, which says nothing of whether it was paid.
    */
   attestedPayment(signed: Transaction, patience: Patience = {}): Promise<Uint8Array> {
-    return this.#persist({ ...patience, topic: "forgotten" }, (it) =>
-      this.#attested("payment", signed, it, ABSENCE_MS),
-    );
+    const { account, expiry } = headOf(signed);
+    let paidByMs: number | undefined;
+    return this.#persist({ ...patience, topic: "forgotten" }, async (gateway) => {
+      const proof = await this.#attested("payment", signed, gateway, ABSENCE_MS);
+      paidByMs ??= Math.min(this.#now(), millisOf(expiry));
+      this.readToken.merge(await shownByAttestation(account, paidByMs, this.#trust, gateway));
+      return proof;
+    });
   }
 
   /** A proven, recent balance that includes all that the read token has seen. Throws `Unknown` if there is none. */
@@ -268,9 +274,17 @@ export class Client {
       this.#trust.requireSigners(decoded.anchor.certified.header, gateway),
     );
     this.#trust.judge(decoded);
-    await this.#gateways.persist(patience, (gateway) => this.#trust.checkOldKeys(decoded, gateway));
-    this.readToken.observeReceipt(decoded);
+    await this.#gateways.persist(patience, async (gateway) => {
+      await this.#trust.checkOldKeys(decoded, gateway);
+      await this.#observe(decoded, gateway);
+    });
     return decoded;
+  }
+
+  /** Q2: no receipt is returned until the read token covers all that it shows. */
+  async #observe(receipt: AnyReceipt, gateway: Gateway): Promise<void> {
+    if (isRepeat(receipt)) this.readToken.merge(await shownBy(receipt, this.#trust, gateway));
+    else this.readToken.observeReceipt(receipt);
   }
 
   /** The newest that any gateway proves. Throws `Unknown` if none has a proof. */
@@ -347,6 +361,7 @@ export class Client {
         const receipt = await this.#settle(signed, { awaited, isTopUp }, gateway, () => (isRefused = true));
         // The token learns only of a top-up that has landed, so one that is stuck holds up no other read.
         if (isTopUp && receipt) this.readToken.merge(await proveLanding(receipt, this.#trust, gateway));
+        else if (receipt) await this.#observe(receipt, gateway);
         return receipt;
       });
       if (receipt === null)
@@ -357,7 +372,6 @@ export class Client {
         };
       // Q6: a gateway waits only with a transfer that has not expired.
       if (awaited && this.#now() < millisOf(expiry)) this.readToken.markLanded(account, awaited);
-      this.readToken.observeReceipt(receipt);
       const isNews = receipt.anchor.certified.header.directoryVersion > this.#trust.directory.version;
       if (isNews) this.#followDirectory(DIRECTORY_INTERVAL_MS);
       return endingOf(receipt);

@@ -57,12 +57,20 @@ function operationSummary(receipt: OperationReceipt) {
   return {
     outcome: outcome.kind,
     ...(outcome.kind === "denied" && { denial: outcome.denial }),
-    ...{ id, network, account, signer, action: action.kind },
+    ...{ id, network, account, signer, action: wordOf(action) },
     authorization: ("card" in action ? action.card : "authorization" in action && action.authorization) || undefined,
     legs: legsOf(receipt).map(({ payee, amount, reference }) => ({ payee, amount, reference })),
     ...(action.kind === "authorize" && { terms: termsSummary(action) }),
     ...{ time, shard: shardName(shard), height },
   };
+}
+
+/** As the command and the gateway say it. */
+function wordOf(action: Action): string {
+  if (action.kind !== "control") return action.kind;
+  const { change } = action;
+  if (change.kind !== "set-frozen") return change.kind;
+  return change.isFrozen ? "freeze" : "unfreeze";
 }
 
 function termsSummary(terms: Action & { kind: "authorize" }) {
@@ -120,7 +128,10 @@ function parseText(text: string): SavedReceipt<AnyReceipt> {
   const bytes = parsing("the receipt's proof is damaged", () => base64.decode(file.proof));
   const saved = decodeEither(TransferProof, OperationProof, bytes);
   // A reader might take an unknown or repeated field for proven.
-  const proven = formatExactly(summaryOf(saved.receipt));
+  const isControl = "operation" in saved.receipt && saved.receipt.operation.action.kind === "control";
+  // Stored files may have this one word for every change of control.
+  const broader = isControl && file.summary?.action === "control" && { action: "control" };
+  const proven = formatExactly({ ...summaryOf(saved.receipt), ...broader });
   const hasNoOthers = countNames(text) === 3 + countNames(proven) + Number("needs_epoch" in file);
   const isTrue = hasNoOthers && isSame(parseExactly(proven), file.summary);
   ensure(isTrue, "WrongSubject", "the receipt's summary has been altered: it is not what its proof shows");

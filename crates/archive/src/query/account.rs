@@ -117,19 +117,20 @@ impl Archive {
     /// Oldest first, and never past a movement that is not written yet: whoever goes on from `next` each time sees every
     /// movement once. It has no last page.
     pub fn feed(&self, account: Address, after: Cursor, limit: u32) -> Result<Page<Movement>, Error> {
+        self.account(account, |account| account.feed(after, limit, &ReadToken::default()))
+    }
+
+    /// With the read token of whoever is shown the page. One that is not full reaches all that `token` has seen, or fails as behind.
+    pub fn feed_and_token(
+        &self,
+        account: Address,
+        after: Cursor,
+        limit: u32,
+        token: &ReadToken,
+    ) -> Result<(Page<Movement>, ReadToken), Error> {
         self.account(account, |account| {
-            let start = account.in_this_network(after)?;
-            account.require_kept(start)?;
-            let ((mut items, mut newest), mut freshness) =
-                (account.page(Walk::After(start), limit)?, account.freshness());
-            // G2: what a shard in doubt did after its mark may be shown later, so no later owner's movement may pass it.
-            let must_wait = |it: &Movement| matches!(it.origin, Origin::Awaited(_)) || account.may_follow_doubt(it);
-            if let Some(awaited) = items.iter().position(must_wait) {
-                freshness.as_of = freshness.as_of.min(items[awaited].time());
-                items.truncate(awaited);
-                newest = None;
-            }
-            Ok(Page { next: Some(items.last().map_or(after, |last| last.cursor)), items, freshness, newest })
+            let page = account.feed(after, limit, token)?;
+            account.token_of(&page.items).map(|seen| (page, seen))
         })
     }
 
@@ -166,6 +167,38 @@ impl Account<'_> {
         let (items, newest) = self.page(Walk::Before(before), limit)?;
         let next = items.last().map(|last| last.cursor).filter(|_| items.len() == limit as usize);
         Ok(Page { items, next, freshness: self.freshness(), newest })
+    }
+
+    fn feed(&mut self, after: Cursor, limit: u32, token: &ReadToken) -> Result<Page<Movement>, Error> {
+        let start = self.in_this_network(after)?;
+        self.require_kept(start)?;
+        let ((mut items, mut newest), mut freshness) = (self.page(Walk::After(start), limit)?, self.freshness());
+        // G2: what a shard in doubt did after its mark may be shown later, so no later owner's movement may pass it.
+        let must_wait = |it: &Movement| matches!(it.origin, Origin::Awaited(_)) || self.may_follow_doubt(it);
+        let is_full = items.len() == limit as usize;
+        let held_back = items.split_off(items.iter().position(must_wait).unwrap_or(items.len()));
+        if items.len() < limit as usize {
+            self.require(token)?;
+        }
+        if let Some(first) = held_back.first() {
+            // Behind a full page there may be any others.
+            if (is_full && *token != ReadToken::default()) || held_back.iter().any(|it| self.may_be_seen(it, token)) {
+                let shard = if let Origin::Awaited(shard) = first.origin { shard } else { self.owners.latest.shard };
+                return Err(Error::Behind { shard, time: self.coverage.of(shard).time.min(first.time()) });
+            }
+            (freshness.as_of, newest) = (freshness.as_of.min(first.time()), None);
+        }
+        Ok(Page { next: Some(items.last().map_or(after, |last| last.cursor)), items, freshness, newest })
+    }
+
+    /// Whether the token has seen its block, or that of its transfer.
+    fn may_be_seen(&self, movement: &Movement, token: &ReadToken) -> bool {
+        let is_seen = |shard, height| token.floor(shard).height.0 >= height;
+        let paid_at = movement.transfer().map(|it| it.settlement.position);
+        let [generation, height, _] = movement.cursor.position();
+        // An earlier owner's heights are not known here, but all its movements come before the latest one's.
+        is_seen(self.owners.latest.shard, if generation == u64::from(self.generation().0) { height } else { 1 })
+            || paid_at.is_some_and(|it| is_seen(it.shard, it.height.0))
     }
 
     /// Whether it is by an owner that came after blocks which may be in doubt.

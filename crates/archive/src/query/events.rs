@@ -2,6 +2,7 @@
 
 use super::{Archive, ArchivedTransfer, Freshness, Searcher};
 use crate::{Error, subtrees};
+use client::ReadToken;
 use protocol::{Height, NetworkId, ShardId, Time};
 use std::fmt;
 use std::time::{Duration, Instant};
@@ -63,6 +64,8 @@ impl std::str::FromStr for EventCursor {
 pub struct Events {
     /// One for each transfer or operation. A page has whole blocks.
     pub items: Vec<ArchivedTransfer>,
+    /// An operation's item is the row of its first leg, and shows these too.
+    later_legs: Vec<ArchivedTransfer>,
     pub next: EventCursor,
     /// Whether the archive has blocks after `next`.
     pub has_more: bool,
@@ -77,6 +80,29 @@ impl Archive {
     /// Those that follow the cursor, up to the end of the block in which there are `limit`. It fails where a shard has a gap,
     /// unless it `accepts_gaps`.
     pub fn events(&self, after: &EventCursor, limit: u32, accepts_gaps: bool) -> Result<Events, Error> {
+        self.events_reaching(after, limit, accepts_gaps, &ReadToken::default())
+    }
+
+    /// With the read token of whoever is shown them. A page after which there are no more reaches all that `token` has seen,
+    /// or fails as behind.
+    pub fn events_and_token(
+        &self,
+        after: &EventCursor,
+        limit: u32,
+        accepts_gaps: bool,
+        token: &ReadToken,
+    ) -> Result<(Events, ReadToken), Error> {
+        let events = self.events_reaching(after, limit, accepts_gaps, token)?;
+        self.token_of_transfers(events.items.iter().chain(&events.later_legs)).map(|seen| (events, seen))
+    }
+
+    fn events_reaching(
+        &self,
+        after: &EventCursor,
+        limit: u32,
+        accepts_gaps: bool,
+        token: &ReadToken,
+    ) -> Result<Events, Error> {
         let network = short(self.genesis.network);
         self.ask(|view, coverage| {
             let mut heights = match after {
@@ -113,6 +139,7 @@ impl Archive {
             let turn = heights.iter().fold(0u64, |sum, it| sum.wrapping_add(it.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
             let shards = (0..ends.len()).cycle().skip((turn >> 32) as usize % ends.len()).take(ends.len());
             let (began, mut items, mut window) = (Instant::now(), Vec::new(), FIRST_WINDOW);
+            let mut later_legs = Vec::new();
             let has_more = |heights: &[Height]| heights.iter().zip(&ends).any(|(at, end)| at < end);
             'page: while has_more(&heights) {
                 for number in shards.clone() {
@@ -120,12 +147,13 @@ impl Archive {
                     if at >= last {
                         continue;
                     }
-                    let mut found =
-                        Searcher { view, coverage }.in_blocks(ShardId(number as u16), &(at.next()..=last))?;
-                    found.retain(|it| it.leg().unwrap_or(0) == 0);
+                    let rows = Searcher { view, coverage }.in_blocks(ShardId(number as u16), &(at.next()..=last))?;
+                    let (found, legs): (Vec<_>, Vec<_>) = rows.into_iter().partition(|it| it.leg().unwrap_or(0) == 0);
                     let filling = found.get((limit as usize).saturating_sub(items.len() + 1));
                     heights[number] = filling.map_or(last, |it| it.settlement.position.height);
-                    items.extend(found.into_iter().take_while(|it| it.settlement.position.height <= heights[number]));
+                    let is_in_page = |it: &ArchivedTransfer| it.settlement.position.height <= heights[number];
+                    items.extend(found.into_iter().take_while(is_in_page));
+                    later_legs.extend(legs.into_iter().take_while(is_in_page));
                     if items.len() >= limit as usize || began.elapsed() > PAGE_TIME {
                         break 'page;
                     }
@@ -133,7 +161,10 @@ impl Archive {
                 window = LAST_WINDOW.min(2 * window);
             }
             let (has_more, freshness) = (has_more(&heights), coverage.freshness());
-            Ok(Events { items, next: EventCursor::After { network, heights }, has_more, freshness })
+            if !has_more {
+                coverage.require_transfers(token)?;
+            }
+            Ok(Events { items, later_legs, next: EventCursor::After { network, heights }, has_more, freshness })
         })
     }
 }

@@ -11,6 +11,8 @@ use protocol::{
     Address, Authorization, Committees, OperationId, OperationReceipt, Reference, Time, Verified, Zip215, codec,
 };
 
+const PASSED_OVER_AT_ONCE: u32 = 1000;
+
 /// An authorization, as far as the archive has its account's shard.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ArchivedAuthorization {
@@ -94,10 +96,33 @@ impl Archive {
         limit: u32,
         token: &ReadToken,
     ) -> Result<Page<ArchivedOperation>, Error> {
+        self.operations_shown_under(account, id, (before, limit), token, |_| true)
+    }
+
+    /// Only those that `is_shown`. Neither the page's length nor its cursor tells of the others.
+    pub fn operations_shown_under(
+        &self,
+        account: Address,
+        id: OperationId,
+        (before, limit): (Cursor, u32),
+        token: &ReadToken,
+        is_shown: impl Fn(&ArchivedOperation) -> bool,
+    ) -> Result<Page<ArchivedOperation>, Error> {
         self.account(account, |account| {
             account.require_owners(token)?;
             account.require_reached(before)?;
-            account.operations_under(id, before, limit)
+            let mut page = account.operations_under(id, before, limit)?;
+            page.items.retain(&is_shown);
+            while let Some(next) = page.next.filter(|_| page.items.len() < limit as usize) {
+                let more = account.operations_under(id, next, limit.max(PASSED_OVER_AT_ONCE))?;
+                page.items.extend(more.items.into_iter().filter(&is_shown));
+                page.next = more.next;
+                if let Some(last) = page.items.get(limit as usize - 1) {
+                    page.next = Some(Listing::Authorization(id).cursor_of(&last.clone().into()));
+                    page.items.truncate(limit as usize);
+                }
+            }
+            Ok(page)
         })
     }
 

@@ -1,12 +1,13 @@
 //! Q2: the read token of whoever has been shown a list.
 
 use super::account::{Account, Walk};
+use super::owners::Owners;
 use super::{Archive, ArchivedTransfer, Cursor, Movement};
 use crate::Error;
 use crate::progress::Coverage;
 use client::ReadToken;
-use protocol::{Address, Position};
-use std::collections::BTreeMap;
+use protocol::{Address, Outcome, Position};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Q6: a token remembers the payees of only its latest credits. These many movements are searched for them.
 const LATEST_MOVEMENTS: u32 = 1000;
@@ -18,13 +19,28 @@ impl Archive {
         shown: impl IntoIterator<Item = &'a ArchivedTransfer>,
     ) -> Result<ReadToken, Error> {
         let shown = Vec::from_iter(shown);
-        self.ask(|_, coverage| {
+        self.ask(|view, coverage| {
             let mut token = token_of(coverage, shown.iter().copied())?;
+            // A repeat shows an earlier payment, and not where its credit went.
+            let repeats =
+                shown.iter().filter(|it| matches!(it.settlement.outcome, Outcome::Denied(why) if why.is_repeat()));
+            for bucket in BTreeSet::from_iter(repeats.map(|it| it.settlement.bucket)) {
+                observe_owners(&mut token, coverage, &Owners::load(view, &self.genesis, coverage, bucket)?);
+            }
             // Q8: a page of many shards' events would otherwise wait for their validators to shorten it.
             if token.is_long() {
                 let running = coverage.shards.iter().filter(|it| !it.retired);
                 running.for_each(|it| token.replace_counts(it.shard, it.height, &it.counts));
             }
+            Ok(token)
+        })
+    }
+
+    /// As a balance's: it covers all that the account has done so far, and names none of it.
+    pub fn token_of_account(&self, account: Address) -> Result<ReadToken, Error> {
+        self.account(account, |account| {
+            let mut token = ReadToken::default();
+            observe_owners(&mut token, account.coverage, &account.owners);
             Ok(token)
         })
     }
@@ -45,16 +61,7 @@ impl Account<'_> {
         // The index may have been replaced by one that has less.
         self.owner().require(latest.first().is_some_and(|it| it.cursor == last))?;
         let mut token = self.token_of(&latest)?;
-        for progress in self.coverage.shards.iter().filter(|progress| self.was_in(progress.shard)) {
-            // Q5: the directory that retired a shard stands for all that it did.
-            if progress.retired {
-                token.observe_dependencies(&[], progress.directory_version);
-            } else {
-                token.observe_credits(progress.shard, progress.height, &progress.counts);
-                token.observe_debits(progress.shard, &progress.counts);
-                token.observe_dependencies(&progress.dependencies, progress.directory_version);
-            }
-        }
+        observe_owners(&mut token, self.coverage, &self.owners);
         Ok(token)
     }
 
@@ -69,6 +76,20 @@ impl Account<'_> {
             }
         }
         Ok(token)
+    }
+}
+
+/// All that they have done, as far as it is written.
+fn observe_owners(token: &mut ReadToken, coverage: &Coverage, owners: &Owners) {
+    for progress in coverage.shards.iter().filter(|progress| owners.all.contains(&progress.shard)) {
+        // Q5: the directory that retired a shard stands for all that it did.
+        if progress.retired {
+            token.observe_dependencies(&[], progress.directory_version);
+        } else {
+            token.observe_credits(progress.shard, progress.height, &progress.counts);
+            token.observe_debits(progress.shard, &progress.counts);
+            token.observe_dependencies(&progress.dependencies, progress.directory_version);
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use crate::calendar::Day;
 use crate::sums::Sum;
 use client::ReadToken;
 use protocol::{Address, Amount};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 /// Of all days together. They are held in memory, and payers choose the references.
 const MAX_PREFIXES: usize = 100_000;
@@ -77,8 +77,9 @@ pub struct Totals {
     account: Address,
     grouping: Option<Grouping>,
     floor: ReadToken,
-    /// Those that are not done, with what there is of the first.
-    days: VecDeque<Day>,
+    /// The first that is not done, with what there is of it.
+    day: Option<Day>,
+    later_days: Box<dyn Iterator<Item = Day> + Send>,
     begun: Option<Statement>,
     groups: Groups,
     lines: Vec<Total>,
@@ -90,19 +91,29 @@ pub struct Totals {
 
 impl Archive {
     /// Days that ended before the network began are left out, and so are those that have not begun. There must be one.
-    pub fn totals(&self, account: Address, days: Vec<Day>, grouping: Option<Grouping>, token: &ReadToken) -> Totals {
-        let mut days = VecDeque::from(days);
-        while days.len() > 1 && days.pop_front_if(|day| day.span.end <= self.genesis.time).is_some() {}
+    pub fn totals(
+        &self,
+        account: Address,
+        days: impl IntoIterator<Item = Day, IntoIter: Send + 'static>,
+        grouping: Option<Grouping>,
+        token: &ReadToken,
+    ) -> Totals {
+        let (mut later_days, mut day) = (Box::new(days.into_iter()), None);
+        for next in &mut later_days {
+            if day.insert(next).span.end > self.genesis.time {
+                break;
+            }
+        }
         let (archive, floor, last) = (self.clone(), token.clone(), Cursor::START);
         let (begun, groups, lines, token, newest) = Default::default();
-        Totals { archive, account, grouping, floor, days, begun, groups, lines, last, token, newest }
+        Totals { archive, account, grouping, floor, day, later_days, begun, groups, lines, last, token, newest }
     }
 }
 
 impl Totals {
     /// Takes one step, and says whether it was the last. A failed call changes nothing that a later one would count twice.
     pub fn advance(&mut self) -> Result<bool, Error> {
-        let Some(day) = self.days.front() else {
+        let Some(day) = &self.day else {
             if self.last != Cursor::START {
                 self.token = self.archive.account(self.account, |account| account.token_up_to(self.last))?;
             }
@@ -135,8 +146,7 @@ impl Totals {
             (statement.last_line, statement.tally.sum, [statement.opening, statement.tally.balance]);
         self.lines.push(Total { day: day.date.clone(), kind, prefix: None, sum, balances });
         (self.last, self.newest) = (statement.tally.rest.last, Newest::of_both(self.newest, statement.newest()));
-        let done = if statement.has_next_day { 1 } else { self.days.len() };
-        self.days.drain(..done);
+        self.day = self.later_days.next().filter(|_| statement.has_next_day);
         self.begun = None;
         Ok(false)
     }

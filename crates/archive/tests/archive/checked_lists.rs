@@ -266,7 +266,7 @@ fn nor_do_totals_of_several_days_vouch_for_a_first_movement_without_the_openings
     shop.books.harm().movements(|it| it.amount != 11);
     let archive = Archive::new(shop.books.location.clone(), shop.world.genesis.clone());
     let days = [FIRST_DAY, SECOND_DAY].map(|it| ridgeline_archive::calendar::Day { date: it.into(), span: day(it) });
-    let mut totals = archive.totals(fixtures::address(shop.wallet), days.into(), None, &ReadToken::default());
+    let mut totals = archive.totals(fixtures::address(shop.wallet), days, None, &ReadToken::default());
     while !totals.advance().unwrap() {}
     let proven =
         ProvenBalance { shard: SHARDS[1], height: Default::default(), balance: shop.world.balance(shop.wallet) };

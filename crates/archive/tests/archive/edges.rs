@@ -12,7 +12,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// Of the days between these times: the kind, the debits and both balances.
 fn totals(archive: &Archive, wallet: u64, edges: &[Time]) -> Result<Vec<String>, Error> {
-    let days = edges.windows(2).map(|it| Day { date: "day".into(), span: it[0]..it[1] }).collect();
+    let days: Vec<_> = edges.windows(2).map(|it| Day { date: "day".into(), span: it[0]..it[1] }).collect();
     let mut totals = archive.totals(address(wallet), days, None, &ReadToken::default());
     while !totals.advance()? {}
     let columns = |line: &str| [1, 4, 7, 8].map(|it| line.split(',').nth(it).unwrap()).join(",");

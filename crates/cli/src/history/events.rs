@@ -1,7 +1,7 @@
 //! `ridgeline events`.
 
 use super::POLL_INTERVAL;
-use super::source::{Source, SourceArgs};
+use super::source::{Source, SourceArgs, outlasting_lag};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result};
 use archive::EventCursor;
@@ -39,7 +39,8 @@ pub fn events(args: EventsArgs, terminal: &Terminal) -> Result<Code> {
     Source::run_for_all(source, terminal, |source| {
         let (mut is_first, mut was_behind) = (true, false);
         loop {
-            let page = page_after(source, &cursor, accept_gaps, !catch_up)?;
+            let ask = || page_after(source, &cursor, accept_gaps, !catch_up);
+            let page = if catch_up { ask() } else { outlasting_lag(terminal, ask) }?;
             let (items, next) =
                 page["items"].as_array().zip(page["next"].as_str()).context("the page is unreadable")?;
             let (is_behind, has_more) = (page["behind"] == true, page["more"] == true);
@@ -71,8 +72,10 @@ fn page_after(source: Source, cursor: &EventCursor, accepts_gaps: bool, waits: b
             remote.events(query.map(|(name, value)| (name, Some(value))).into(), waits)
         }
         Source::Database(reader) => {
-            let events = reader.patiently(|| reader.archive.events(cursor, PAGE, accepts_gaps))?;
-            reader.remember(&reader.patiently(|| reader.archive.token_of_transfers(&events.items))?)?;
+            let token = reader.gate.token()?;
+            let (events, seen) =
+                reader.patiently(|| reader.archive.events_and_token(cursor, PAGE, accepts_gaps, &token))?;
+            reader.remember(&seen)?;
             Ok(serde_json::to_value(EventPage::new(&events, String::new()))?)
         }
     }

@@ -139,6 +139,7 @@ fn show_operation(
 ) -> Result<Code> {
     let (receipt, committees) = reader.patiently(|| reader.archive.operation_receipt(archived))?;
     reader.gate.remember_receipt(&receipt).context(OWN_FOLDER)?;
+    reader.remember(&reader.patiently(|| reader.archive.token_of_operations([archived]))?)?;
     file.iter().try_for_each(|path| save_new(path, &SavedReceipt::whole(&receipt, &committees)))?;
     Ok(crate::receipt::show(&receipt, None, None, reader.gate.genesis(), terminal))
 }
@@ -170,7 +171,8 @@ pub fn feed(args: FeedArgs, terminal: &Terminal) -> Result<Code> {
         let (mut left, mut warned_of) = (args.count.unwrap_or(u64::MAX), None);
         let (mut next_check, mut has_passed_a_gap) = (Instant::now(), false);
         while left > 0 {
-            let page = source.feed(account, cursor, left.min(LARGEST_PAGE.into()) as u32, &mut next_check)?;
+            let limit = left.min(LARGEST_PAGE.into()) as u32;
+            let page = source::outlasting_lag(terminal, || source.feed(account, cursor, limit, &mut next_check))?;
             has_passed_a_gap |= page.has_gap_after(cursor, source.opened())?;
             let state = (page.behind, page.whole_since.clone());
             if warned_of.replace(state.clone()) != Some(state) {

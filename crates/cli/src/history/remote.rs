@@ -2,6 +2,7 @@
 
 use super::OWN_FOLDER;
 use super::shown::{ShownPage, verdict, warn_of_start};
+use super::source::is_behind;
 use crate::gate::GateArgs;
 use crate::terminal::{Code, Terminal};
 use crate::token_file::TokenFile;
@@ -195,12 +196,17 @@ impl Remote {
         Ok(self.tokens.as_ref().map(TokenFile::read).transpose()?.unwrap_or_default())
     }
 
-    /// A page of them. Unless it `waits`, the gateway is not to wait for news.
+    /// A page of them. Unless it `waits`, the gateway is not to wait for news, but the archive may still catch up with the token.
     pub fn events(&self, query: Query, waits: bool) -> Result<Value> {
-        let (link, seen) = (&self.link, self.seen()?);
-        let asked = match waits {
-            true => link.get("events", query, &seen, false),
-            false => link.judge(link.send("events", &query, &seen, false, Duration::ZERO)),
+        let (link, seen, deadline) = (&self.link, self.seen()?, Instant::now() + self.patience);
+        let asked = loop {
+            if waits {
+                break link.get("events", query, &seen, false);
+            }
+            match link.judge(link.send("events", &query, &seen, false, Duration::ZERO)) {
+                Err(why) if is_behind(&why) && Instant::now() < deadline => std::thread::sleep(super::POLL_INTERVAL),
+                asked => break asked,
+            }
         };
         let page: Value = json_of(&mut asked?)?;
         self.remember(page["read_token"].as_str()).map(|()| page)

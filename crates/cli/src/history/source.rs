@@ -138,9 +138,10 @@ impl<'a> Source<'a> {
     ) -> Result<ShownPage<ShownMovement>> {
         match self {
             Self::Gateway(remote) => remote.page(account, "feed", paging(after, limit)),
-            Self::Database(reader @ Reader { archive, .. }) => {
-                let page = reader.patiently(|| archive.feed(account, after, limit))?;
-                reader.remember(&reader.patiently(|| archive.token_of_movements(account, &page.items))?)?;
+            Self::Database(reader @ Reader { archive, gate, .. }) => {
+                let token = gate.token()?;
+                let (page, seen) = reader.patiently(|| archive.feed_and_token(account, after, limit, &token))?;
+                reader.remember(&seen)?;
                 if page.items.is_empty() && Instant::now() >= *next_check {
                     reader.check_end(page.newest, PROOF_PATIENCE.min(reader.gate.patience))?;
                     *next_check = Instant::now() + CHECK_INTERVAL;
@@ -149,6 +150,27 @@ impl<'a> Source<'a> {
             }
         }
     }
+}
+
+/// For a command that follows until it is stopped: it outlasts an archive that is behind its read token.
+pub fn outlasting_lag<T>(terminal: &Terminal, mut ask: impl FnMut() -> Result<T>) -> Result<T> {
+    let mut has_warned = false;
+    loop {
+        match ask() {
+            Err(why) if is_behind(&why) => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    terminal.warn(why);
+                }
+                std::thread::sleep(super::POLL_INTERVAL);
+            }
+            answer => return answer,
+        }
+    }
+}
+
+pub fn is_behind(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|it: &Problem| it.name == "behind")
+        || error.downcast_ref().is_some_and(|it: &Error| matches!(it, Error::Behind { .. }))
 }
 
 fn paging(cursor: Cursor, limit: u32) -> Query {

@@ -19,9 +19,6 @@ use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-/// An order is refused as a repeat even if no reading comes.
-const READ_PATIENCE: Duration = Duration::from_secs(5);
-
 #[derive(Clone)]
 pub struct Sender<'a> {
     pub(super) gate: &'a Gate,
@@ -230,15 +227,10 @@ impl Sending<'_> {
     async fn answered<R: Described>(
         &self,
         receipt: Option<&Verified<R>>,
-        mut seen: ReadToken,
+        seen: ReadToken,
         client: &Client,
     ) -> Result<Ended, Unknown> {
         let receipt = receipt.expect("every final outcome has one");
-        if matches!(R::settled(receipt).outcome, Outcome::Denied(why) if why.is_repeat()) && !self.by.awaits_landing {
-            let patience = if self.has_chosen_key() { self.time_left() } else { self.time_left().min(READ_PATIENCE) };
-            let observed = client.observe_payments_of(self.signed.account(), &mut seen, patience).await;
-            observed.or_else(|why| if self.has_chosen_key() { Err(why) } else { Ok(()) })?;
-        }
         Ok(self.settled(receipt, &seen, client.save(receipt).await.map_err(Into::into)))
     }
 
@@ -268,7 +260,11 @@ impl Sending<'_> {
         let (id, absence, token) = (self.signed.id(), Absence::Expired(self.signed.expiry()), self.by.gate.token()?);
         let find = || {
             let show = |found: archive::ArchivedTransfer| match &found.part_of {
-                Some(whole) => archive.operation_receipt(whole).map(|it| self.archived(it, &token)),
+                Some(whole) => {
+                    let mut seen = archive.token_of_operations([&**whole])?;
+                    seen.merge(&token);
+                    archive.operation_receipt(whole).map(|it| self.archived(it, &seen))
+                }
                 None => archive.receipt(&found).map(|it| self.archived(it, &token)),
             };
             Absence::of_own_network(archive.transfer(id, absence.clone(), &token))?.map(show).transpose()

@@ -4,6 +4,7 @@
 
 mod accountant;
 mod admin;
+mod answers_then_reads;
 mod archive_damage;
 mod archive_files;
 mod archive_routes;

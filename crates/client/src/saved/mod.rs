@@ -52,6 +52,10 @@ pub trait AnyReceipt: Clone + Debug + Eq + BorshSerialize + BorshDeserialize + S
     type Summary: Clone + Debug + Eq + Serialize + DeserializeOwned + Send;
 
     fn summary(&self) -> Self::Summary;
+    /// Whether a file may say this of it.
+    fn is_summed_up_by(&self, said: &Self::Summary) -> bool {
+        self.summary() == *said
+    }
     /// Where a summary says that it ran.
     fn origin(summary: &Self::Summary) -> (NetworkId, ShardId);
     fn network(&self) -> NetworkId;
@@ -167,7 +171,7 @@ impl<R: AnyReceipt> SavedReceipt<R> {
             committees.admit(introduction, &Zip215)?;
         }
         let receipt = receipt.verified(committees)?;
-        if receipt.summary() != self.summary {
+        if !receipt.is_summed_up_by(&self.summary) {
             return Err(BadReceipt::Altered);
         }
         if committees.lineage(shard).is_some_and(|lineage| lineage.has_superseded(&receipt.anchor().certified.header)) {

@@ -112,6 +112,15 @@ impl AnyReceipt for OperationReceipt {
         OperationSummary::of(self)
     }
 
+    /// Stored files may have one word for every change of control.
+    fn is_summed_up_by(&self, said: &OperationSummary) -> bool {
+        let mut proven = self.summary();
+        if said.action == "control" && self.operation.action.control_change().is_some() {
+            proven.action.clone_from(&said.action);
+        }
+        proven == *said
+    }
+
     fn origin(summary: &Self::Summary) -> (NetworkId, ShardId) {
         (summary.network, summary.shard)
     }

@@ -1,8 +1,7 @@
 //! Q10: a top-up is done only once its payee's shard shows the credit. No other shard can count one that is stuck in a dead one.
 
-use crate::{Client, ReadToken, Subject, Submission, Unknown, fresh};
-use protocol::wire::Refusal;
-use protocol::{Address, OperationReceipt, Outcome, ShardId, SignedOperation, Verified};
+use crate::{Client, ReadToken, Submission, Unknown, fresh};
+use protocol::{OperationReceipt, Outcome, SignedOperation, Verified};
 use std::time::{Duration, Instant};
 
 impl Client {
@@ -30,40 +29,16 @@ impl Client {
     ) -> Result<(), Unknown> {
         let (began, mut seen) = (Instant::now(), ReadToken::default());
         let left = || fresh::time_left(began, patience);
-        seen.observe_operation(receipt);
-        match receipt.settlement().outcome {
-            Outcome::Paid(_) => {}
-            Outcome::Denied(why) if why.is_repeat() => {
-                self.observe_payments_of(receipt.operation.account, &mut seen, left()).await?;
-            }
-            _ => return Ok(()),
+        let outcome = receipt.settlement().outcome;
+        if !matches!(outcome, Outcome::Paid(_)) && !matches!(outcome, Outcome::Denied(why) if why.is_repeat()) {
+            return Ok(());
         }
+        self.observe(receipt, &mut seen, left()).await?;
         for leg in receipt.operation.paying_legs() {
-            self.available(leg.payee, seen.clone(), left()).await.map_err(|_| Unknown::NotLanded)?;
+            self.read_after(leg.payee, seen.clone(), left()).await.map_err(|_| Unknown::NotLanded)?;
             seen.mark_landed(leg.payee);
         }
         token.merge(&seen);
         Ok(())
-    }
-
-    /// Q2: a repeat does not say where the first payment's credit went. So the token takes all that the payer has sent by then.
-    pub async fn observe_payments_of(
-        &self,
-        payer: Address,
-        token: &mut ReadToken,
-        patience: Duration,
-    ) -> Result<(), Unknown> {
-        let began = Instant::now();
-        match self.balance(payer, token, patience).await {
-            // V4: a key that may not read learns nothing of the account's earlier owners, so it asks every shard.
-            Err(Unknown::Refused(Refusal::Lacks(_))) => {
-                let directory = self.directory().await?;
-                for shard in directory.sitting().map(|it| it.shard()).filter(|&it| it != ShardId::GOVERNANCE) {
-                    self.read(Subject::Counts(shard), token, fresh::time_left(began, patience)).await?;
-                }
-                Ok(())
-            }
-            read => read.map(drop),
-        }
     }
 }

@@ -8,6 +8,7 @@ mod contact;
 mod driver;
 mod folders;
 mod landing;
+mod observing;
 mod shortener;
 mod spending;
 mod top_ups;

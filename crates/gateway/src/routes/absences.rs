@@ -2,17 +2,20 @@
 
 use crate::Gateway;
 use crate::access::Caller;
-use crate::extract::{Path, Patience, Query, Wait};
+use crate::extract::{Path, Patience, Query, Seen, Wait};
 use crate::grant::Scope;
 use crate::json::{Address, Bytes, TransferId};
 use crate::problem::Problem;
+use crate::server::Request;
 use archive::calendar;
-use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
+use axum::{Extension, Json};
+use client::fresh;
 use protocol::{AbsenceClaim, Transaction};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 #[derive(Deserialize, IntoParams)]
@@ -23,10 +26,22 @@ pub struct Expiry {
     expiry: String,
 }
 
+/// For the OpenAPI document.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code)]
+struct OptionalToken {
+    /// The `read_token` of the last answer. This answer's then has all that it has seen.
+    #[param(rename = "Read-Token", nullable = false, pattern = "^(none|seen[12]\\.[A-Za-z0-9_-]+)$", example = "none")]
+    token: Option<String>,
+}
+
 /// Five validators' signatures of the network, the account, the id and the expiry.
 #[derive(Serialize, ToSchema)]
 pub struct AttestedAbsence {
     bytes: Bytes,
+    /// The request's token.
+    read_token: String,
 }
 
 /// Prove that an account's transfer or operation was never executed, and never will be
@@ -34,7 +49,7 @@ pub struct AttestedAbsence {
 /// Ask once its grace is over. Check that all four parts of the claim are those of what was signed. It needs no archive.
 /// Scope: `pay`, or the account's `history`.
 #[utoipa::path(get, path = "/v1/accounts/{address}/absences/{id}", tag = "pay", security(("token" = [])),
-    params(("address" = Address, Path), ("id" = TransferId, Path), Expiry, Wait),
+    params(("address" = Address, Path), ("id" = TransferId, Path), Expiry, Wait, OptionalToken),
     responses(
         (status = 200, description = "It is safe to sign anew", body = AttestedAbsence),
         (status = 504, description = "`unknown`: it may have run, or may yet, or fewer than five validators can tell"),
@@ -45,19 +60,24 @@ pub async fn absence(
     Path((Address(account), TransferId(id))): Path<(Address, TransferId)>,
     Query(Expiry { expiry }): Query<Expiry>,
     Patience(patience): Patience,
+    request: Extension<Request>,
 ) -> Result<Json<AttestedAbsence>, Problem> {
     if !caller.may(Scope::History(Some(account))) {
         caller.require(Scope::Pay)?;
     }
     let expiry = calendar::parse(&expiry).map_err(|why| Problem::malformed("expiry", why))?;
     let claim = AbsenceClaim { network: gateway.genesis.network, account, id, expiry };
-    Ok(Json(AttestedAbsence { bytes: Bytes::of(&*gateway.reader.absence(claim, patience).await?) }))
+    let Seen(token) = Seen::if_any(&request)?;
+    let bytes = Bytes::of(&*gateway.reader.absence(claim, patience).await?);
+    Ok(Json(AttestedAbsence { bytes, read_token: token.to_string() }))
 }
 
 /// As an absence, but signed as paid.
 #[derive(Serialize, ToSchema)]
 pub struct AttestedPayment {
     bytes: Bytes,
+    /// The request's token, and this payment.
+    read_token: String,
 }
 
 /// The `Signed-Bytes` header. Validators keep no payer with what they have forgotten, so only these show who paid.
@@ -74,7 +94,7 @@ struct SignedBytes {
 ///
 /// Check that all four parts of the claim are those of what was signed. It needs no archive. Scope: `pay`.
 #[utoipa::path(get, path = "/v1/accounts/{address}/payments/{id}", tag = "pay", security(("token" = [])),
-    params(("address" = Address, Path), ("id" = TransferId, Path), Expiry, SignedBytes, Wait),
+    params(("address" = Address, Path), ("id" = TransferId, Path), Expiry, SignedBytes, Wait, OptionalToken),
     responses(
         (status = 200, description = "It was paid", body = AttestedPayment),
         (status = 504, description = "`unknown`: it may not have been paid, or fewer than five validators can tell"),
@@ -85,7 +105,7 @@ pub async fn attested_payment(
     Path((Address(account), TransferId(id))): Path<(Address, TransferId)>,
     Query(Expiry { expiry }): Query<Expiry>,
     Patience(patience): Patience,
-    headers: HeaderMap,
+    (headers, request): (HeaderMap, Extension<Request>),
 ) -> Result<Json<AttestedPayment>, Problem> {
     const UNMATCHED: &str = "send the signed transfer or operation of this network, account, id and expiry, in base64";
     caller.require(Scope::Pay)?;
@@ -95,5 +115,8 @@ pub async fn attested_payment(
     let kinds = [bytes.decode().map(Transaction::Transfer), bytes.decode().map(Transaction::Operation)];
     let signed = kinds.into_iter().flatten().find(|it| AbsenceClaim::of(it) == claim);
     let signed = signed.ok_or_else(|| Problem::malformed("Signed-Bytes", UNMATCHED))?;
-    Ok(Json(AttestedPayment { bytes: Bytes::of(&*gateway.reader.attested_payment(&signed, patience).await?) }))
+    let (Seen(mut token), began) = (Seen::if_any(&request)?, Instant::now());
+    let bytes = Bytes::of(&*gateway.reader.attested_payment(&signed, patience).await?);
+    gateway.reader.observe_attested(&signed, &mut token, fresh::time_left(began, patience)).await?;
+    Ok(Json(AttestedPayment { bytes, read_token: gateway.token_text(token).await }))
 }

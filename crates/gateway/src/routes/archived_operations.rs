@@ -108,9 +108,10 @@ pub async fn look_up_operation(
     let (sought, seen) = (hints.sought(&gateway)?, token.clone());
     let found = ask_archive(&gateway, Queue::LookUps, patience, move |archive| {
         let found = sought.find(|absence| archive.operation(id, absence, &seen))?;
-        found.map(|archived| Ok((archive.operation_receipt(&archived)?.0, archived))).transpose()
+        let proven = |it| Ok((archive.operation_receipt(&it)?.0, archive.token_of_operations([&it])?, it));
+        found.map(proven).transpose()
     });
-    let (receipt, archived) =
+    let (receipt, shown, archived) =
         found.await?.ok_or_else(|| Problem::new(Kind::NotFound, format!("no shard has executed {id}")))?;
     let is_bound_payee = !is_gate && !is_party(&caller, &archived);
     if is_bound_payee {
@@ -121,6 +122,7 @@ pub async fn look_up_operation(
         require_party(&gateway, &caller, (archived.operation.account, closed), (&token, patience)).await?;
     }
     token.observe_operation(&receipt);
+    token.merge(&shown);
     let mut operation = ArchivedOperation::from(&archived);
     operation.total.take_if(|_| !is_bound_payee && !may_see_total(&caller, &archived));
     Ok(Json(FoundOperation { operation, receipt: Bytes::of(&*receipt), read_token: gateway.token_text(token).await }))
@@ -132,6 +134,11 @@ fn is_party(caller: &Caller, archive::ArchivedOperation { operation, .. }: &arch
     let bound = operation.action.terms().map_or(&[][..], |terms| &terms.payees);
     let mut parties = operation.paying_legs().map(|leg| &leg.payee).chain(bound).chain([&operation.account]);
     parties.any(|&party| caller.may(Scope::History(Some(party))))
+}
+
+/// To a party of its authorization.
+fn is_shown(caller: &Caller, archived: &archive::ArchivedOperation) -> bool {
+    archived.operation.paying_legs().next().is_none() || is_party(caller, archived)
 }
 
 /// A card's total would tell a shop, or a gate, what the rider spends everywhere else.
@@ -230,7 +237,12 @@ pub async fn archived_authorization(
     let floor = token.clone();
     let question = move |archive: &Archive| {
         let found = archive.authorization(account, id, &floor)?;
-        Ok((archive.token_of_operations(found.iter().flat_map(|it| &it.last))?, found))
+        let seen = match found.as_ref().and_then(|it| it.last.as_ref()) {
+            // Its own token would name whom it paid, and when.
+            Some(last) if !is_shown(&caller, last) => archive.token_of_account(account)?,
+            last => archive.token_of_operations(last)?,
+        };
+        Ok((seen, found))
     };
     let (seen, found) = ask_archive(&gateway, Queue::Lists, patience, question).await?;
     let found =
@@ -259,7 +271,7 @@ impl Steps {
 ///
 /// Only those that succeeded are listed. The one that made it has its id, and is not among them.
 /// Scope: the `history` of the account, or of a payee to whom the authorization is bound. A payee is not shown the debits that
-/// paid only others, so its page may be short, or empty, and yet not the last.
+/// paid only others.
 #[utoipa::path(get, path = "/v1/accounts/{address}/authorizations/{id}/operations", tag = "archive", security(("token" = [])),
     params(("address" = Address, Path), ("id" = TransferId, Path), Steps, Wait, SeenHeader),
     responses((status = 200, description = "A page", body = List<ArchivedOperation>)))]
@@ -271,12 +283,10 @@ pub async fn operations_under(
     require_party(&gateway, &caller, (account, id), (&token, patience)).await?;
     let ((cursor, limit), floor) = (steps.parse(Cursor::END)?, token.clone());
     let question = move |archive: &Archive| {
-        let page = archive.operations_under(account, id, cursor, limit, &floor)?;
+        let page = archive.operations_shown_under(account, id, (cursor, limit), &floor, |it| is_shown(&caller, it))?;
         archive.token_of_operations(&page.items).map(|seen| (page, seen))
     };
-    let (mut page, seen) = ask_archive(&gateway, Queue::Lists, patience, question).await?;
-    page.items.retain(|it| it.operation.paying_legs().next().is_none() || is_party(&caller, it));
-    Ok(list(&gateway, (page, seen), &token, true).await)
+    Ok(list(&gateway, ask_archive(&gateway, Queue::Lists, patience, question).await?, &token, true).await)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -79,7 +79,8 @@ impl EventPage {
 /// Follow every account's transfers and operations
 ///
 /// It waits up to `wait_ms` for the first. Whoever goes on from `next` sees each exactly once, and those of one shard in the
-/// order of their execution, through any gateway and any archive of the network. Scope: `history:all`.
+/// order of their execution, through any gateway and any archive of the network. A page without `more` reaches all that the
+/// read token has seen, or fails as `behind`. Scope: `history:all`.
 #[utoipa::path(get, path = "/v1/events", tag = "archive", security(("token" = [])),
     params(EventPaging, Wait, SeenHeader),
     responses(
@@ -99,10 +100,8 @@ pub async fn events(
     let (archive, deadline) = (archive_of(&gateway)?, Instant::now() + patience);
     let left = || deadline.saturating_duration_since(Instant::now());
     loop {
-        let question = move |archive: &mut Archive| {
-            let events = archive.events(&cursor, limit, paging.accept_gaps == Some(true))?;
-            archive.token_of_transfers(&events.items).map(|seen| (events, seen))
-        };
+        let (floor, accepts_gaps) = (token.clone(), paging.accept_gaps == Some(true));
+        let question = move |archive: &mut Archive| archive.events_and_token(&cursor, limit, accepts_gaps, &floor);
         let ((events, mut seen), _) = patiently(&gateway, Queue::Feeds, left(), archive.clone(), question).await?;
         if !events.items.is_empty() || events.has_more || left() < POLL_INTERVAL || gateway.stop.has_begun() {
             seen.merge(&token);

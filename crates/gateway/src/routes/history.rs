@@ -158,7 +158,8 @@ pub async fn history(
 /// Follow an account's debits and credits, oldest first
 ///
 /// It waits up to `wait_ms` for the first. Whoever goes on from `next` sees each exactly once, in the order in which
-/// the balance changed, through any gateway and any archive of the network.
+/// the balance changed, through any gateway and any archive of the network. A page that is not full reaches all that the read
+/// token has seen, or fails as `behind`.
 #[utoipa::path(get, path = "/v1/accounts/{address}/feed", tag = "archive", security(("token" = [])),
     params(("address" = Address, Path), Paging, Wait, SeenHeader),
     responses((status = 200, description = "What follows the cursor, which may be nothing", body = List<Movement>)))]
@@ -170,12 +171,10 @@ pub async fn feed(
     caller.require(Scope::History(Some(account)))?;
     let ((cursor, limit), deadline) = (paging.parse(Cursor::START)?, Instant::now() + patience);
     let archive = archive_of(&gateway)?;
-    let question = move |archive: &mut Archive| {
-        let page = archive.feed(account, cursor, limit)?;
-        archive.token_of_movements(account, &page.items).map(|seen| (page, seen))
-    };
+    let floor = token.clone();
+    let question = move |archive: &mut Archive| archive.feed_and_token(account, cursor, limit, &floor);
     let left = || deadline.saturating_duration_since(Instant::now());
-    let ask = || patiently(&gateway, Queue::Feeds, left(), archive.clone(), question);
+    let ask = || patiently(&gateway, Queue::Feeds, left(), archive.clone(), question.clone());
     let ((mut page, mut seen), _) = ask().await?;
     while page.items.is_empty() && !left().is_zero() && !gateway.stop.has_begun() {
         let last = page.newest.map_or(cursor, |newest| newest.cursor);

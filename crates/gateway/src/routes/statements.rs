@@ -7,7 +7,7 @@ use crate::extract::{Asked, Path, Query, SeenHeader, Wait};
 use crate::grant::Scope;
 use crate::json::Address;
 use crate::problem::{Kind, Problem};
-use archive::calendar::{self, Day};
+use archive::calendar::{self, Days};
 use archive::{Grouping, Layout, Statement, Totals};
 use axum::body::Body;
 use axum::http::{HeaderName, header};
@@ -40,9 +40,9 @@ pub struct Period {
 }
 
 impl Period {
-    fn parse(&self, first: &str) -> Result<(Vec<Day>, Layout), Problem> {
+    fn parse(&self, first: &str) -> Result<(Days, Layout), Problem> {
         let (zone, starts) = (self.zone.as_deref().unwrap_or("UTC"), self.day_starts.as_deref().unwrap_or("00:00"));
-        let days = calendar::days(first, self.last_day.as_deref(), zone, starts);
+        let days = Days::new(first, self.last_day.as_deref(), zone, starts);
         let layout = match self.format.as_deref() {
             None | Some("csv") => Layout::Csv,
             Some("jsonl") => Layout::JsonLines,
@@ -61,8 +61,8 @@ fn headers(layout: Layout, token: String, is_checked: bool) -> [(HeaderName, Str
     ]
 }
 
-fn whole_since(gateway: &Gateway, days: &[calendar::Day]) -> Result<Option<[(&'static str, String); 1]>, Problem> {
-    let opened = archive_of(gateway)?.continued_after(calendar::span_of(days).start);
+fn whole_since(gateway: &Gateway, days: &Days) -> Result<Option<[(&'static str, String); 1]>, Problem> {
+    let opened = archive_of(gateway)?.continued_after(days.span().start);
     Ok(opened.map(|time| [("whole-since", calendar::show(time))]))
 }
 
@@ -89,7 +89,7 @@ pub async fn statement(
     let whole_since = whole_since(&gateway, &days)?;
     let (started, floor) = (Instant::now(), token.clone());
     let statement = ask_archive(&gateway, Queue::Statements, patience, move |it| {
-        it.clone().accepting_lag(period.so_far == Some(true)).statement(account, calendar::span_of(&days), &floor)
+        it.clone().accepting_lag(period.so_far == Some(true)).statement(account, days.span(), &floor)
     })
     .await?;
     // The first piece is all that most statements have, so their failures still get a status.

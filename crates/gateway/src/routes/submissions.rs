@@ -111,13 +111,12 @@ impl Sent {
     }
 
     pub async fn settle(&mut self, gateway: &Gateway) -> Result<Response, Problem> {
-        match gateway.counters.begin().end(self.pay(gateway).await) {
+        match gateway.counters.begin().end(self.pay_and_observe(gateway).await) {
             Ending::Transfer(it) if self.prefers_minimal && it.settlement.outcome.is_success() => {
                 self.token.observe_receipt(&it);
                 Ok(json::minimal(it.settlement.outcome, Bytes::of(&**it), &self.token))
             }
             Ending::Operation(it) if self.prefers_minimal && it.settlement().outcome.is_success() => {
-                self.token.observe_operation(&it);
                 Ok(json::minimal(it.settlement().outcome, Bytes::of(&**it), &self.token))
             }
             ending => self.answer(ending).map(Settled::into_response),
@@ -144,6 +143,15 @@ impl Sent {
         Err(problem.with_receipt(settled))
     }
 
+    /// Q2: no operation's receipt is shown until the token covers all that it shows.
+    async fn pay_and_observe(&mut self, gateway: &Gateway) -> Ending {
+        let (began, patience) = (Instant::now(), self.patience);
+        let ending = self.pay(gateway).await;
+        let Ending::Operation(receipt) = &ending else { return ending };
+        let observed = gateway.reader.observe(receipt, &mut self.token, fresh::time_left(began, patience)).await;
+        observed.map_or_else(Ending::Unknown, |()| ending)
+    }
+
     async fn pay(&mut self, gateway: &Gateway) -> Ending {
         let Self { caller, patience, token, signed, .. } = self;
         match signed.check_form(gateway.genesis.network) {
@@ -165,7 +173,7 @@ impl Sent {
                 if !Zip215.all_valid(&[signed.check()]) {
                     return Ending::Invalid(Invalid::BadSignature);
                 }
-                match gateway.reader.await_credits_for(signed, token, *patience).await {
+                match gateway.reader.await_credits(signed, token, *patience).await {
                     Ok(left) => *patience = left,
                     Err(why) => return Ending::Unknown(why),
                 }
