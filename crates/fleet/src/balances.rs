@@ -18,6 +18,7 @@ const MISTAKES_SHOWN: usize = 10;
 const LAYOUT: Layout<2> = Layout {
     columns: ["address", "balance"],
     numbers: &["balance"],
+    optional: &[],
     is_data: &|cell| cell.to_ascii_lowercase().contains("toll1"),
 };
 

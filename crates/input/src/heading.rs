@@ -4,11 +4,12 @@ use crate::number::looks_like_a_number;
 use crate::records::{END, Records, SEPARATORS};
 use crate::table::Layout;
 use crate::text::flaw;
+use std::borrow::Cow;
 use std::io::{self, Read};
 
 pub(crate) struct Heading<const N: usize> {
     pub line: u64,
-    /// Of each of the layout's columns.
+    /// Of each of the layout's columns. One that the file lacks is just beyond its last, where cells are empty.
     pub places: [usize; N],
     /// Up to its last name.
     pub width: usize,
@@ -42,7 +43,7 @@ pub(crate) fn survey<const N: usize>(head: &[u8], layout: &Layout<N>) -> io::Res
 }
 
 impl<const N: usize> Heading<N> {
-    /// A row that holds no data, and names the first column, or either of two.
+    /// A row that holds no data, and names the first column, or either of two. A column is known only by its name.
     pub fn of(row: &Records<impl Read>, layout: &Layout<N>) -> io::Result<Option<Self>> {
         let names: Vec<_> = row.cells().collect();
         let width = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
@@ -50,19 +51,22 @@ impl<const N: usize> Heading<N> {
             let places = |name| Vec::from_iter((0..width).filter(|&place| is_named(&names[place], name)));
             spellings(column).map(places).find(|places| !places.is_empty()).unwrap_or_default()
         };
-        // Of two columns, the one that is not named can only be the other.
-        let is_a_pair = N == 2 && width == 2 && (0..N).any(|place| named(layout.columns[place]) == [place]);
-        let is_known = is_a_pair || !named(layout.columns[0]).is_empty();
-        if width < N.min(2) || !is_known || names.iter().any(|name| (layout.is_data)(name)) {
+        let is_known = !named(layout.columns[0]).is_empty() || N == 2 && width == 2 && named(layout.columns[1]) == [1];
+        if width < (N - layout.optional.len()).min(2) || !is_known || names.iter().any(|name| (layout.is_data)(name)) {
             return Ok(None);
         }
-        let mut places: [usize; N] = std::array::from_fn(|place| place);
+        let mut places = [width; N];
         for (place, column) in places.iter_mut().zip(layout.columns) {
+            let is_like = |name: &Cow<str>| name.to_lowercase().contains(column);
             match named(column)[..] {
                 [only] => *place = only,
                 [] if width == 2 && looks_like_a_number(&names[1]) => return Ok(None),
-                [] if is_a_pair => {}
-                [] => return Err(flaw(row.line, format!("the heading has no column `{column}`"))),
+                [] if layout.optional.contains(&column) && !names.iter().any(is_like) => {}
+                [] => {
+                    let why = format!("the heading has no column `{column}`. Rename one column to `{column}`");
+                    let unit = ". Money is counted in minor units, so 12 euros are 1200";
+                    return Err(flaw(row.line, if layout.numbers.contains(&column) { why + unit } else { why }));
+                }
                 _ => return Err(flaw(row.line, format!("the heading has `{column}` twice. Rename one"))),
             }
         }

@@ -20,6 +20,8 @@ pub struct Layout<'a, const N: usize> {
     pub columns: [&'static str; N],
     /// Those of them that hold numbers.
     pub numbers: &'static [&'static str],
+    /// Those that a heading may leave out, unless it has one with a like name.
+    pub optional: &'static [&'static str],
     /// Whether a cell is one that only data has, such as an address, right or wrong.
     pub is_data: &'a (dyn Fn(&str) -> bool + Sync),
 }
@@ -75,7 +77,7 @@ pub struct Table<'a, R, const N: usize> {
     numbers: Vec<usize>,
     doubt: Option<Doubt>,
     has_given_a_row: bool,
-    has_a_plain_title: bool,
+    may_have_a_title: bool,
 }
 
 impl<'a, R: Read, const N: usize> Table<'a, R, N> {
@@ -96,13 +98,13 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
             numbers,
             doubt: None,
             has_given_a_row: false,
-            has_a_plain_title: false,
+            may_have_a_title: true,
         })
     }
 
-    /// For a reader that does not know all data when it sees it. A title then has one cell, and any other line is a row.
-    pub fn with_a_plain_title(self) -> Self {
-        Self { has_a_plain_title: true, ..self }
+    /// For rows that begin with a name, since nothing tells a title from such a row. Only a comment is then passed over.
+    pub fn without_a_title(self) -> Self {
+        Self { may_have_a_title: false, ..self }
     }
 
     /// The first so far. Its row was given as two cells, so act on none of them until this is settled.
@@ -183,11 +185,9 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
         }
         // A row may lack its first cell, where a title would have its words.
         let is_filled = |&place: &usize| place == 0 || !self.records.cell(place).is_empty();
-        let may_be_a_row = if self.numbers.is_empty() {
+        let may_be_a_row = if self.numbers.is_empty() || !self.may_have_a_title {
             // In a list of names, nothing tells a title from a mistyped entry. Excel's `sep=;` is neither.
             self.records.line > 1 || self.records.cell(0) != "sep="
-        } else if self.has_a_plain_title {
-            self.records.cells().skip(1).any(|cell| !cell.is_empty())
         } else {
             self.has_a_number() && self.places.iter().all(is_filled)
         };
@@ -223,7 +223,9 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
             return Err("this heading has its columns in other places than the first. Give all rows one order".into());
         }
         if self.is_above_the_heading() && places != in_order() {
-            return Err("this may be a row, and it stands above the heading. Move it below, or take it out".into());
+            return Err(
+                "this may be a row, and it stands above the heading. Move it below, or put `# ` before it".into()
+            );
         }
         let is_first = self.heading.is_none() && !self.has_given_a_row;
         if is_first && !row.cell(1).is_empty() && !self.has_data() && !self.has_a_number() {

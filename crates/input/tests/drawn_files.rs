@@ -4,8 +4,12 @@ use fastrand::Rng;
 use ridgeline_input::{Layout, Table, check_total, whole_number};
 
 const COLUMNS: [&str; 5] = ["payee", "amount", "reference", "name", "staff no"];
-const LAYOUT: Layout<3> =
-    Layout { columns: ["payee", "amount", "reference"], numbers: &["amount"], is_data: &|it| it.starts_with("toll1") };
+const LAYOUT: Layout<3> = Layout {
+    columns: ["payee", "amount", "reference"],
+    numbers: &["amount"],
+    optional: &[],
+    is_data: &|it| it.starts_with("toll1"),
+};
 
 type Wage = (String, u64, String);
 

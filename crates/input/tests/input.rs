@@ -3,8 +3,12 @@
 use ridgeline_input::{Layout, Row, Table, check_total, entries, text, whole_number};
 use std::io::Read;
 
-const LAYOUT: Layout<2> =
-    Layout { columns: ["address", "balance"], numbers: &["balance"], is_data: &|cell| cell.starts_with("toll1") };
+const LAYOUT: Layout<2> = Layout {
+    columns: ["address", "balance"],
+    numbers: &["balance"],
+    optional: &[],
+    is_data: &|cell| cell.starts_with("toll1"),
+};
 
 fn utf16(text: &str, bytes: fn(u16) -> [u8; 2]) -> Vec<u8> {
     text.encode_utf16().flat_map(bytes).collect()
@@ -33,10 +37,10 @@ fn tables_are_read_as_they_are_saved() {
         ("\u{feff}\"Address\",\"BALANCE\"\r\n\r\n\"toll1a\", \"10\"\r\n,\r\n toll1b\u{a0},25,\r\n,\r\n", [3, 5]),
         ("sep=;\nOpening balances, 2027;\n\naddress;balance\ntoll1a;10\ntoll1b;25\n", [5, 6]),
         ("Account,Balance\ntoll1a,10\ntoll1b,25\n", [2, 3]),
-        ("Opening balances\nWallet;Balance\ntoll1a;10\ntoll1b;25\n", [3, 4]),
+        ("Opening balances\nAccount;Balance\ntoll1a;10\ntoll1b;25\n", [3, 4]),
         ("Name,Balance,Account\nDepot,10,toll1a\nKiosk,25,toll1b\n", [2, 3]),
         ("account,address,balance\n4711,toll1a,10\n4712,toll1b,25\n", [2, 3]),
-        ("address\tamount\ntoll1a\t10\ntoll1b\t25\n", [2, 3]),
+        ("address\tbalance\ntoll1a\t10\ntoll1b\t25\n", [2, 3]),
         (",name,balance,address\n0,\"Depot,\nnorth\",10,toll1a\n# shops\n1,Kiosk,25,toll1b\n", [2, 5]),
         ("# a; b\n#address,balance\n####\ntoll1a,10\n#toll1c,7\n# old, gone\ntoll1b,25\n", [4, 7]),
         ("#,address,balance\n#,,\n1,toll1a,10\n2,toll1b,25\n", [3, 4]),
@@ -78,6 +82,9 @@ fn no_row_is_dropped_in_silence() {
         ("address,balance,\ntoll1a,1,500\n", "2: there are more than 2 fields"),
         ("address,balance,Balance\ntoll1a,1,2\n", "line 1: the heading has `balance` twice"),
         ("Title\naddress,debit,credit\ntoll1a,1,2\n", "line 2: the heading has no column `balance`"),
+        ("Account,Debt\ntoll1a,1\n", "line 1: the heading has no column `balance`. Rename one"),
+        ("Address,Balance (EUR)\ntoll1a,1\n", "line 1: the heading has no column `balance`"),
+        ("Opening balances\nWallet;Balance\ntoll1a;10\n", "line 2: the heading has no column `address`"),
         ("PK\u{3}\u{4}\0\0", "line 1: this is not UTF-8 text"),
     ] {
         let rows = rows(file.as_bytes());
@@ -87,7 +94,7 @@ fn no_row_is_dropped_in_silence() {
 
 #[test]
 fn a_name_above_its_heading_is_no_title_though_it_has_a_comma_or_a_typo() {
-    let layout = Layout { columns: ["device"], numbers: &[], is_data: &|cell| cell == "Bank, gate 3" };
+    let layout = Layout { columns: ["device"], numbers: &[], optional: &[], is_data: &|cell| cell == "Bank, gate 3" };
     for (file, first) in [
         ("\"Bank, gate 3\",north\ndevice,where\n", "Bank, gate 3"),
         ("Bus-2\ndevice\n", "Bus-2"),
@@ -97,6 +104,21 @@ fn a_name_above_its_heading_is_no_title_though_it_has_a_comma_or_a_typo() {
         let mut table = Table::new(file.as_bytes(), layout).unwrap();
         assert_eq!(table.next_row().unwrap().map(|row| row.cells), Some(Ok([first.into()])), "{file}");
     }
+}
+
+#[test]
+fn no_other_column_stands_in_for_an_optional_one() {
+    let first = |file: &str| {
+        let mut table = Table::new(file.as_bytes(), Layout { optional: &["balance"], ..LAYOUT })?;
+        std::io::Result::Ok(table.next_row()?.unwrap().cells.unwrap().join("="))
+    };
+    for file in
+        ["address,route\ntoll1a,38\n", "route;address\n38;toll1a\n", "address\ntoll1a\n", "address,a,b\ntoll1a,1,2"]
+    {
+        assert_eq!(first(file).unwrap(), "toll1a=", "{file}");
+    }
+    assert_eq!(first("address,route,balance\ntoll1a,38,7\n").unwrap(), "toll1a=7");
+    assert!(first("address,Balance (EUR)\ntoll1a,7\n").unwrap_err().to_string().contains("no column `balance`"));
 }
 
 #[test]
@@ -133,7 +155,8 @@ fn numbers_are_read_only_where_they_have_one_meaning() {
 
 #[test]
 fn a_row_that_lacks_only_its_payee_is_no_title() {
-    let layout = Layout { columns: ["payee", "amount", "reference"], numbers: &["amount"], is_data: &|_| false };
+    let layout =
+        Layout { columns: ["payee", "amount", "reference"], numbers: &["amount"], optional: &[], is_data: &|_| false };
     let mut table = Table::new(&b"Wages,2027\n,500,bob\npayee,amount,reference\n"[..], layout).unwrap();
     assert_eq!(table.next_row().unwrap().map(|row| row.line), Some(2));
 }

@@ -21,8 +21,18 @@ pub struct Device {
 
 pub fn read(file: &Path, scopes: &[Scope], folder: &Folder) -> Result<Vec<Device>> {
     let (mut devices, mut lines, mut grants) = (Vec::new(), HashMap::new(), HashMap::<_, Arc<Grant>>::new());
-    let layout = Layout { columns: ["device", "payees", "max_amount"], numbers: &["max_amount"], is_data: &is_payees };
-    each_row(Table::new(File::open(file)?, layout)?.with_a_plain_title(), |line, [name, payees, most]| {
+    let layout = Layout {
+        columns: ["device", "payees", "max_amount"],
+        numbers: &["max_amount"],
+        optional: &[],
+        is_data: &is_payees,
+    };
+    each_row(Table::new(File::open(file)?, layout)?.without_a_title(), |line, [name, payees, most]| {
+        ensure!(
+            !payees.is_empty() || !most.is_empty(),
+            "`{}` has no payees and no max_amount. If that is a title, put `# ` before it",
+            gist(name)
+        );
         check_name(name)?;
         if let Some(first) = lines.insert(name.to_owned(), line) {
             return Err(anyhow!("the device {name} is on line {first} too. Give each a name of its own"));
@@ -44,7 +54,8 @@ pub fn read(file: &Path, scopes: &[Scope], folder: &Folder) -> Result<Vec<Device
 pub fn names(file: &Path, folder: &Folder, may_be_unrecorded: bool) -> Result<Vec<String>> {
     let (mut names, known) = (Vec::new(), folder.names()?);
     let is_data = |cell: &str| known.contains(cell) || is_id(cell) || is_payees(cell);
-    let table = Table::new(File::open(file)?, Layout { columns: ["device"], numbers: &[], is_data: &is_data })?;
+    let table =
+        Table::new(File::open(file)?, Layout { columns: ["device"], numbers: &[], optional: &[], is_data: &is_data })?;
     each_row(table, |_, [name]| {
         ensure!(
             known.contains(name) || !name.contains([';', '|', ',']),

@@ -27,7 +27,8 @@ pub struct Line {
 pub fn read(path: &Path, usual: Option<Amount>) -> Result<Vec<Line>> {
     let read = || {
         let is_data = |cell: &str| cell.len() > 32 && cell.bytes().all(|it| it.is_ascii_hexdigit());
-        let layout = Layout { columns: ["fare", "amount"], numbers: &["amount"], is_data: &is_data };
+        let optional: &[&str] = if usual.is_some() { &["amount"] } else { &[] };
+        let layout = Layout { columns: ["fare", "amount"], numbers: &["amount"], optional, is_data: &is_data };
         let mut table = Table::new(std::fs::File::open(path)?, layout)?;
         let (mut lines, mut seen) = (Vec::new(), HashMap::new());
         while let Some(row) = table.next_row()? {

@@ -124,9 +124,11 @@ fn devices_that_were_sorted_above_their_heading_are_revoked_too() {
         shell.says("credential revoke --from-file stolen.csv", 1, &format!("named {row}. If that is a title"));
     }
     for row in ["bus-3,,500", "bus-3,mO,", "bus-3,mO,5OO"] {
-        shell.write("more.csv", &format!("New gates,,\n{row}\ndevice,payees,max_amount\nbus-4,m0,5\n"));
+        shell.write("more.csv", &format!("# New gates,,\n{row}\ndevice,payees,max_amount\nbus-4,m0,5\n"));
         shell.says("credential issue more.csv --out more-issued.csv", 1, "line 2: ");
     }
+    shell.write("more.csv", "bus-3\ndevice,payees,max_amount\nbus-4,m0,5\n");
+    shell.says("credential issue more.csv --out more-issued.csv", 1, "line 1: `bus-3` has no payees");
     shell.write("more.csv", "device,payees,max_amount,floor\nbus-4,m0,1,500\n");
     shell.says("credential issue more.csv --out more-issued.csv", 1, "`1,500` may be one number");
     shell.write("stolen.csv", "# Stolen in January,\nbus-1\ndevice,where\ngate-1,north\n");

@@ -15,8 +15,12 @@ pub fn read<const N: usize>(
 ) -> Result<()> {
     let reading = || format!("reading {}", path.display());
     // Every row has a number.
-    let layout =
-        Layout { columns, numbers: &["at_us", "amount", "rtt_ms"], is_data: &|cell| cell.parse::<f64>().is_ok() };
+    let layout = Layout {
+        columns,
+        numbers: &["at_us", "amount", "rtt_ms"],
+        optional: &[],
+        is_data: &|cell| cell.parse::<f64>().is_ok(),
+    };
     let mut table = File::open(path).and_then(|file| Table::new(file, layout)).with_context(reading)?;
     ensure!(table.has_heading(), "{}, line 1: the first line must be `{}`", path.display(), columns.join(","));
     while let Some(Row { line, cells }) = table.next_row().with_context(reading)? {

@@ -47,7 +47,12 @@ impl Payout {
         file: impl Read,
         address: impl Fn(&str) -> Result<Address, String>,
     ) -> Result<(Self, Option<Doubt>), String> {
-        let layout = Layout { columns: ["payee", "amount", "reference"], numbers: &["amount"], is_data: &is_data };
+        let layout = Layout {
+            columns: ["payee", "amount", "reference"],
+            numbers: &["amount"],
+            optional: &[],
+            is_data: &is_data,
+        };
         let (mut table, mut lines) = (Table::new(file, layout).map_err(|why| why.to_string())?, Vec::new());
         while let Some(row) = table.next_row().map_err(|why| why.to_string())? {
             let leg = row.cells.and_then(|[payee, amount, reference]| {

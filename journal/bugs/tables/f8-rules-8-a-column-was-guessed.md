@@ -1,0 +1,15 @@
+# A column was guessed (f8-rules-8, U2)
+
+**Who found it.** An independent test of the back office. U2 was known, and had been left.
+
+**How it showed.** `refund --file` with the heading `fare,route` and `--amount 100` refunded 38, 7 and 214, the routes' numbers. `Account,Debt` opened as balances, and `Address,Balance (EUR)` was read as cents. A file with the heading `fare` alone was refused.
+
+**Cause.** Of two columns, the one without a known name was taken for the other.
+
+**Fix.** Under a heading, a column is read only by its name. With `--amount`, a list of fares may lack the column `amount`, unless another column has that word in its name: `Amount (EUR)` would otherwise be ignored in silence.
+
+**Tests.** `no_other_column_stands_in_for_an_optional_one`, and three rows of `no_row_is_dropped_in_silence`, in the crate `input`. Two files of `tables_are_read_as_they_are_saved` relied on the guess, and now have the right names.
+
+**Cost.** A heading such as `Wallet;Balance` must be renamed, and the error says so.
+
+**What stays of U2.** `w1,1,O00`, with a letter, is a well-formed row that pays 1 with the reference `O00`. No reader can tell it from a row that means just that. `--total` catches it.
