@@ -2,8 +2,12 @@
 
 use input::{Layout, Table, whole_number};
 
-const WAGES: Layout<3> =
-    Layout { columns: ["payee", "amount", "reference"], numbers: &["amount"], is_data: &|it| it.starts_with("toll1") };
+const WAGES: Layout<3> = Layout {
+    columns: ["payee", "amount", "reference"],
+    numbers: &["amount"],
+    optional: &[],
+    is_data: &|it| it.starts_with("toll1"),
+};
 
 /// Each with its line. None if the file or any row is refused.
 fn rows(file: &[u8]) -> Option<Vec<(u64, [String; 3])>> {

@@ -28,6 +28,7 @@ mod orders;
 mod pay;
 mod receipt;
 mod refund_service;
+mod refund_shares;
 mod roll;
 mod saving;
 mod service;

@@ -1,8 +1,9 @@
 //! `ridgeline refund-service`.
 
 use crate::connection::connected;
+use crate::refund_shares::Shares;
 use crate::terminal::{Code, Terminal};
-use crate::till::{TillArgs, WithArchive};
+use crate::till::{TillArgs, WithArchive, setback};
 use anyhow::{Result, ensure};
 use archive::Archive;
 use client::gate::{Charge, Report, Setback, Settled, Till, paid_to};
@@ -27,7 +28,7 @@ Examples:
 /// Refund the fares that a merchant's gates report as unused, until SIGTERM or Ctrl-C
 ///
 /// It holds the key, so that no gate does. A gate needs a second token or credential for it, with the scope refund:MERCHANT
-/// alone. The service refunds only a fare that is proven paid to the merchant, and only to the account that paid it. It keeps no state, so you
+/// alone. The service refunds only a fare that is proven paid to the merchant, and only to the account that paid it. It keeps no files, so you
 /// can run several. In all else it is a gateway.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES, mut_arg("listen", |it| it.default_value("127.0.0.1:8090")))]
@@ -83,10 +84,10 @@ fn require_signer(network: &Network, till: &Till, merchant: Address) -> Result<(
 }
 
 pub fn refunds(ledger: WithArchive, till: Till, merchant: Address) -> Refunds {
-    let service = Arc::new(Service { ledger, till, merchant });
-    Refunds::new(merchant, move |report| {
+    let service = Arc::new(Service { ledger, till, merchant, shares: Shares::default() });
+    Refunds::new(merchant, move |report, reporter| {
         let service = service.clone();
-        async move { service.settle(report).await }
+        async move { service.settle(report, &reporter).await }
     })
 }
 
@@ -94,10 +95,11 @@ struct Service {
     ledger: WithArchive,
     till: Till,
     merchant: Address,
+    shares: Shares,
 }
 
 impl Service {
-    async fn settle(&self, mut report: Report) -> Result<Settled, Setback> {
+    async fn settle(&self, mut report: Report, reporter: &str) -> Result<Settled, Setback> {
         let network = self.ledger.network.genesis().network;
         if paid_to(self.merchant, &report.fare) == Amount::ZERO {
             return Err(Setback::OtherMerchant(self.merchant));
@@ -110,7 +112,22 @@ impl Service {
         if charge.costs_nothing() {
             return Ok(charge.into());
         }
-        self.till.reverse(&self.ledger, network, self.merchant, &report, charge == Charge::Paid).await
+        // A hold's release costs the card nothing, unless it was captured.
+        let claim = if report.is_of_a_hold() { Amount::ZERO } else { report.claim(self.merchant) };
+        let share = self.card().await?.map(|(left, period)| self.shares.reserve(reporter, claim, left, period));
+        let share = share.transpose()?;
+        let settled = self.till.reverse(&self.ledger, network, self.merchant, &report, charge == Charge::Paid).await?;
+        share.into_iter().for_each(|it| it.spend(settled.amount));
+        Ok(settled)
+    }
+
+    /// What the service's card has left, and its period. None if there is no such card, and so no limit to share.
+    async fn card(&self) -> Result<Option<(Amount, Duration)>, Setback> {
+        let Some(id) = self.till.under else { return Ok(None) };
+        let read = self.ledger.client.balance(self.merchant, &mut ReadToken::default(), PATIENCE).await;
+        let read = read.map_err(|why| setback(why.into()))?;
+        let card = read.authorizations().iter().find(|it| it.id == id);
+        Ok(card.map(|it| (it.remaining(read.reading.at.header.time), Duration::from_secs(it.period_s.into()))))
     }
 
     /// The gate may be a thief's, so its proofs count only by the keys that sit now.

@@ -5,10 +5,13 @@ use crate::pay::earlier_network::Earlier;
 use anyhow::{Context, Result, ensure};
 use archive::{Absence, Archive, Location};
 use client::gate::{Ledger, Setback, Till, Verdict, is_past_grace};
-use client::{Client, ReadToken, SavedReceipt};
+use client::{Client, ErrorCode, ReadToken, SavedReceipt, Unknown};
 use fleet::Network;
-use office::past;
-use protocol::{Address, AttestedPayment, EarlierRefunds, Fare, Genesis, OperationId, Rules, Transaction, Verified};
+use office::{Office, past};
+use protocol::wire::Refusal;
+use protocol::{
+    Address, AttestedPayment, EarlierRefunds, Fare, Genesis, NetworkId, OperationId, Rules, Transaction, Verified,
+};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -57,20 +60,20 @@ impl WithArchive {
         Self { network, client, awaits_refunds: false, archive, old_databases, rests_until: Instant::now().into() }
     }
 
-    /// `question` is given the network of the fare, which this one continues, and its archive.
+    /// `question` is given the network `old`, which this one continues, and its archive.
     async fn ask_old_archive<T: Send + 'static>(
         &self,
-        fare: &Fare,
-        question: impl FnOnce(Earlier, Archive, Fare) -> Result<T> + Send + 'static,
+        old: NetworkId,
+        question: impl FnOnce(Earlier, Archive) -> Result<T> + Send + 'static,
     ) -> Result<T, Setback> {
         if self.old_databases.is_empty() {
             return Err(Setback::OtherNetwork);
         }
-        let (network, databases, fare) = (self.network.clone(), self.old_databases.clone(), fare.clone());
+        let (network, databases) = (self.network.clone(), self.old_databases.clone());
         blocking(move || {
-            let earlier = Earlier::of(fare.network(), &network)?.context("this network does not continue its own")?;
+            let earlier = Earlier::of(old, &network)?.context("this network does not continue its own")?;
             let archive = earlier.archive_among(&databases)?;
-            question(earlier, archive, fare)
+            question(earlier, archive)
         })
         .await
     }
@@ -108,24 +111,39 @@ impl Ledger for WithArchive {
     }
 
     async fn earlier_refunds(&self, merchant: Address, fare: &Fare) -> Result<Option<EarlierRefunds>, Setback> {
-        let refunds = if fare.network() != self.network.genesis().network {
-            self.ask_old_archive(fare, move |earlier, archive, fare| earlier.refunds_of(archive, merchant, &fare))
-                .await?
+        let mut refunds = Vec::new();
+        if fare.network() != self.network.genesis().network {
+            let old = fare.clone();
+            let list = move |earlier: Earlier, archive| earlier.refunds_of(archive, merchant, &old);
+            refunds.extend(self.ask_old_archive(fare.network(), list).await?.unwrap_or_default());
+        }
+        if let Some(archive) = self.archive.clone() {
+            let (client, network, token) = (self.client.clone(), self.network.genesis().network, ReadToken::default());
+            let mut office = Office { client, archive, network, patience: ARCHIVE_PATIENCE, token };
+            office.catch_up(merchant).await.map_err(setback)?;
+            refunds.extend(office.paid_back(merchant, fare).await.map_err(setback)?);
         } else if self.network.genesis().rules() < Rules::KEYS {
-            let archive = self.archive.clone().ok_or(Setback::NeedsArchive)?;
-            // The list must reach the present.
-            let (mut token, fare) = (ReadToken::default(), fare.clone());
-            self.client.balance(merchant, &mut token, ARCHIVE_PATIENCE).await.map_err(|_| Setback::Unknown)?;
-            let list = move || past::earlier_refunds(&archive, merchant, &fare, &token);
-            Some(blocking(move || Ok(past::patiently(ARCHIVE_PATIENCE, &list)?)).await?)
-        } else {
-            None
-        };
-        Ok(refunds.map(|it| past::earlier_of(&it)))
+            return Ok(None);
+        }
+        Ok(Some(past::earlier_of(&refunds)))
+    }
+
+    async fn captures(&self, hold: &Transaction, seen: ReadToken) -> Result<Option<Vec<Fare>>, Setback> {
+        let Some(archive) = self.archive.clone() else { return Ok(None) };
+        let (account, id) = (hold.account(), hold.id());
+        let list = move || past::patiently(ARCHIVE_PATIENCE, || past::captures_of(&archive, account, id, &seen));
+        let here = tokio::task::spawn_blocking(list).await.expect("a question does not panic");
+        let mut captures = here.map_err(setback)?.ok_or(Setback::Unknown)?;
+        if hold.network() != self.network.genesis().network {
+            let list = move |_, archive| Ok(past::captures_of(&archive, account, id, &ReadToken::default())?);
+            captures.extend(self.ask_old_archive(hold.network(), list).await?.unwrap_or_default());
+        }
+        Ok(Some(captures))
     }
 
     async fn was_carried_over(&self, merchant: Address, fare: &Fare) -> Result<bool, Setback> {
-        self.ask_old_archive(fare, move |earlier, archive, fare| {
+        let fare = fare.clone();
+        self.ask_old_archive(fare.network(), move |earlier, archive| {
             let found = archive.transfer(fare.id(), Absence::Expired(fare.expiry()), &ReadToken::default());
             let row = match Absence::of_own_network(found) {
                 // That network stopped before it had closed this expiry.
@@ -142,6 +160,16 @@ impl Ledger for WithArchive {
             }
         })
         .await
+    }
+}
+
+/// An archive that is down or behind, like a shard that is, takes only time.
+pub fn setback(why: office::Error) -> Setback {
+    match why {
+        office::Error::Unknown(Unknown::Refused(Refusal::Lacks(_) | Refusal::Withheld { .. })) => Setback::Refused,
+        office::Error::Unknown(_) => Setback::Unknown,
+        _ if matches!(why.code(), ErrorCode::Behind | ErrorCode::ArchiveDown) => Setback::Behind(why.to_string()),
+        _ => Setback::Archive(why.to_string()),
     }
 }
 

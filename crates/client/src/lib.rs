@@ -23,7 +23,7 @@ pub use saved::{
 };
 pub use session::{Checkpoint, Counters, Options, Output, Session};
 pub use shell::{AttestedRead, Client, Connector, Lane, TokenShortener, lock_folder};
-use signing::now;
+pub use signing::now;
 pub use signing::{new_operation, random_nonce};
 pub use submission::Submission;
 pub use token::{BadToken, ReadToken};

@@ -3,7 +3,7 @@
 use protocol::{AccountAction, AccountOperation, Address, DEFAULT_LIFETIME, NetworkId, PublicKey, Time};
 use std::time::SystemTime;
 
-pub(crate) fn now() -> Time {
+pub fn now() -> Time {
     SystemTime::now().into()
 }
 

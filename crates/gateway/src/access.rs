@@ -12,7 +12,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use client::Unknown;
 use foldhash::HashMap;
-use protocol::{Hash, NetworkId, PublicKey, Transaction};
+use protocol::{Address, Amount, Hash, NetworkId, PublicKey, Transaction};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering::Release};
 use std::sync::{Arc, Mutex, RwLock};
@@ -210,8 +210,12 @@ impl Caller {
             return Ok(());
         }
         self.require(Scope::Pay)?;
-        let forbidden = |what| Problem::new(Kind::Forbidden, format!("this credential does not allow {what}"));
-        self.grant.permits_submitting(signed).map_err(forbidden)
+        self.grant.permits_submitting(signed).map_err(beyond_credential)
+    }
+
+    /// P20: a credential's bounds hold for the fares that it reports, as for those that it pays.
+    pub fn require_refunding(&self, merchant: Address, amount: Amount) -> Result<(), Problem> {
+        self.grant.permits(&[(Some(merchant), amount)]).map_err(beyond_credential)
     }
 
     /// Whether it may see some account's history.
@@ -232,4 +236,8 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
     async fn from_request_parts(parts: &mut Parts, _: &Arc<Gateway>) -> Result<Self, Problem> {
         Ok(parts.extensions.get::<Result<Self, Refusal>>().expect("`Desk::answer` has identified it").clone()?)
     }
+}
+
+fn beyond_credential(what: String) -> Problem {
+    Problem::new(Kind::Forbidden, format!("this credential does not allow {what}"))
 }

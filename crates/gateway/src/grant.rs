@@ -12,7 +12,7 @@ pub struct Grant {
     pub scopes: Vec<Scope>,
     /// None allows any.
     pub payees: Option<BTreeSet<Address>>,
-    /// Of one submission, over all its legs.
+    /// Of one submission, over all its legs; or of one report of an unused fare.
     pub max_amount: Option<Amount>,
 }
 
@@ -52,7 +52,7 @@ impl Grant {
         }
     }
 
-    fn permits(&self, legs: &[Leg]) -> Result<(), String> {
+    pub(crate) fn permits(&self, legs: &[Leg]) -> Result<(), String> {
         legs.iter().try_for_each(|(payee, _)| self.permits_payee(payee.as_ref()))?;
         self.permits_sum(Some(legs.iter().map(|(_, amount)| u128::from(amount.0)).sum()))
     }
@@ -62,7 +62,7 @@ impl Grant {
         if let Some(scope) = other.scopes.iter().find(|&&scope| !self.has(scope)) {
             return Err(format!("the scope {scope}"));
         }
-        if !other.has(Scope::Pay) {
+        if !other.scopes.iter().any(|it| matches!(it, Scope::Pay | Scope::Refund(_))) {
             return Ok(());
         }
         match &other.payees {

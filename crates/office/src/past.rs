@@ -3,10 +3,11 @@
 //! Every function blocks. Each list reaches as far as the token has seen of the account, and what it returns is proven.
 
 use crate::Error;
-use archive::{Archive, ArchivedOperation, ArchivedTransfer, Cursor, Direction, Page, calendar};
+use archive::{Absence, Archive, ArchivedOperation, ArchivedTransfer, Cursor, Direction, Page, calendar};
 use client::ReadToken;
 use protocol::{
-    AccountAction, Address, Amount, Debit, EarlierRefunds, Fare, Idempotency, IdempotencyKey, Reference, Serial, Time,
+    AccountAction, Address, Amount, Debit, EarlierRefunds, Fare, Idempotency, IdempotencyKey, OperationId, Outcome,
+    Reference, Rules, Serial, Time,
 };
 use std::time::Duration;
 
@@ -127,8 +128,8 @@ pub(crate) fn earlier_hold(
     Ok(archive.operation_receipt(&oldest).map(|_| Some(oldest))?)
 }
 
-/// The fare's refunds that were sent as plain debits or transfers. Among them is what any account has paid the rider with the
-/// reference `unused/`, as the tills of format 5 did, as far as the archive has that.
+/// The fare's refunds that were sent as plain debits or transfers. In a network that began before rules 8, that includes what any
+/// account has paid the rider with the reference `unused/`, as the tills of format 5 did, as far as the archive has that.
 pub fn earlier_refunds(
     archive: &Archive,
     merchant: Address,
@@ -140,13 +141,19 @@ pub fn earlier_refunds(
         ((merchant, Direction::Debit), id.to_string(), token),
         ((rider, Direction::Credit), format!("unused/{id:.32}"), &none),
     ];
-    for (party, reference, token) in lists {
+    let has_had_such_tills = archive.genesis().rules() < Rules::KEYS;
+    for (party, reference, token) in lists.into_iter().take(1 + usize::from(has_had_such_tills)) {
         let reference = reference.parse().expect("a reference holds an id");
         let list = |before| archive.search(party, &reference, before, PAGE, token);
-        walk(archive, Serial::start_of_refunds(fare.expiry()), list, |row| {
+        let walked = walk(archive, Serial::start_of_refunds(fare.expiry()), list, |row| {
             found.extend((row.transfer.payee == rider && fare_of(&row).is_some()).then_some(row));
             true
-        })?;
+        });
+        let paid_at = || archive.transfer(id, Absence::Expired(fare.expiry()), &none).ok().flatten().map(|it| it.time);
+        match walked {
+            Err(Error::Gap(end)) if paid_at() >= Some(end) => {}
+            walked => walked?,
+        }
     }
     found.iter().try_for_each(|row| prove(archive, row).map(drop))?;
     Ok(found)
@@ -166,4 +173,28 @@ fn number_of(refund: &ArchivedTransfer) -> Option<u16> {
     let operation = &refund.part_of.as_ref()?.operation;
     let AccountAction::Debit(debit) = &operation.action else { return None };
     Serial::of(&operation.nonce).filter(|_| debit.expected.is_none() && debit.legs.len() == 1).map(|it| it.number)
+}
+
+/// The debits under a hold that have paid something. None while it is open.
+pub fn captures_of(
+    archive: &Archive,
+    account: Address,
+    hold: OperationId,
+    token: &ReadToken,
+) -> Result<Option<Vec<Fare>>, Error> {
+    let Some(found) = Absence::of_own_network(archive.authorization(account, hold, token))? else {
+        return Ok(Some(Vec::new()));
+    };
+    if found.is_open {
+        return Ok(None);
+    }
+    let (mut captures, mut next) = (Vec::new(), Some(Cursor::END));
+    while let Some(before) = next {
+        let page = archive.operations_under(account, hold, before, PAGE, token)?;
+        for paid in page.items.iter().filter(|it| matches!(it.settlement.outcome, Outcome::Paid(_))) {
+            captures.push(Fare::Operation(archive.operation_receipt(paid)?.0.operation.clone()));
+        }
+        next = page.next;
+    }
+    Ok(Some(captures))
 }

@@ -3,11 +3,12 @@
 use crate::codec::refuse;
 use crate::error::require;
 use crate::{
-    AccountAction, AccountOperation, Address, Amount, Day, Debit, IdempotencyKey, Invalid, Leg, MAX_LEGS, NetworkId,
-    OperationId, Pay, Reference, Time, Transaction, Transfer, TransferId,
+    AccountAction, AccountOperation, Address, Amount, Day, Debit, IdempotencyKey, Invalid, Leg, MAX_LEGS, MAX_LIFETIME,
+    NetworkId, OperationId, Pay, Reference, Time, Transaction, Transfer, TransferId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
+use std::time::Duration;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Refund {
@@ -19,10 +20,11 @@ pub struct Refund {
 }
 
 /// I6: what an archive lists of a fare's refunds that were sent as plain debits or transfers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EarlierRefunds {
     /// How many numbers of the fare's [series](crate::Serial) they take.
     pub count: u16,
+    /// The ledger counts it against the fare. So a till that owes only a part of the fare adds the rest here.
     pub sum: Amount,
 }
 
@@ -46,6 +48,11 @@ fn read_payment(reader: &mut impl io::Read) -> io::Result<AccountOperation> {
 }
 
 impl Fare {
+    /// The start of the nonce of a fare that a gate has a card sign.
+    pub const OF_A_GATE: &[u8] = b"gate:";
+    /// So long after a tap, its rider may have left, and the gate no longer opens.
+    pub const RIDER_WAITS: Duration = Duration::from_secs(5);
+
     /// None unless it is a payment, and no refund.
     pub fn of(signed: &Transaction) -> Option<Self> {
         Some(match signed {
@@ -96,6 +103,16 @@ impl Fare {
                 Amount(own.fold(0, |sum, leg| leg.amount.0.saturating_add(sum)))
             }
         }
+    }
+
+    /// How long a second tap can still get a ride for it, if a gate has made it. An office's refund waits that out.
+    pub fn may_open_for(&self, now: Time) -> Duration {
+        let nonce = match self {
+            Self::Transfer(it) => it.nonce,
+            Self::Operation(it) => it.nonce,
+        };
+        let last = if nonce.starts_with(Self::OF_A_GATE) { self.expiry().min(now + MAX_LIFETIME) } else { Time(0) };
+        (last + Self::RIDER_WAITS).since(now)
     }
 
     /// On which it can be refunded.

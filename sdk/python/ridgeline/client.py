@@ -1,14 +1,16 @@
 """Paying and reading. The Rust client signs, sends and verifies."""
 
 import json
+import time
 from base64 import b64decode
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from functools import partial
 from os import PathLike
 
-from ._native import Batch, Key, Link, Signed, is_refund
+from ._native import Batch, Key, Link, Signed, is_refund, may_open_for
 from .archive import Archive
 from .errors import Error
 from .failures import Failures
@@ -145,7 +147,8 @@ class Client:
     def sign_refund(self, by: Key | Authority, fare: str | Receipt, amount: int, *, idempotency_key: str) -> Signed:
         """`fare` is an id, for the archive to look up, or what `pay` or `verify` gave. It raises unless that was paid.
 
-        The ledger pays each of a fare's keys once, and keeps its refunds within what it paid this account.
+        The ledger pays each of a fare's keys once, and keeps its refunds within what it paid this account. A gate's fare is
+        signed for only once it can open the gate no more, up to 35 s after its tap.
         """
         receipt = self.look_up(fare) if isinstance(fare, str) else fare
         if receipt is None:
@@ -153,17 +156,33 @@ class Client:
         merchant = by.account.lower() if isinstance(by, Authority) else by.address
         if receipt.outcome != "paid" or all(leg.payee != merchant for leg in receipt.legs):
             raise Error("invalid", f"the fare {receipt.id} paid nothing to {merchant}")
-        if self._link.began_before_keys():
-            self._require_no_older_refund(merchant, receipt)
-        return self._sign(by, refund={"proof": list(proof_in(receipt.file)), "amount": amount, "key": idempotency_key})
+        proof = proof_in(receipt.file)
+        time.sleep(may_open_for(proof).total_seconds())
+        has_past = self._link.began_before_keys()
+        try:
+            self._require_no_plain_refund(merchant, receipt)
+        except Error as error:
+            # With no archive to ask, a network that has always counted refunds goes by its own count.
+            if has_past or error.code not in ("no-archive", "forbidden"):
+                raise
+        if has_past:
+            self._require_no_return(merchant, receipt)
+        return self._sign(by, refund={"proof": list(proof), "amount": amount, "key": idempotency_key})
 
-    def _require_no_older_refund(self, merchant: str, fare: Receipt) -> None:
-        """Before rules 8 a refund was a plain payment with the fare's id as its reference, which no ledger counts."""
+    def _require_no_plain_refund(self, merchant: str, fare: Receipt) -> None:
+        """The ledger does not count a plain payment with the fare's id as its reference."""
+        self._require_gateway()
+        self._link.catch_up(merchant, self._patience)
         page = self.archive.search(merchant, fare.id, outgoing=True, accept_gaps=True)
         may_lack = page.next or (page.whole_since and page.whole_since > fare.time)
-        receipts = (self.look_up(it.id) for it in page.items if it.outcome == "paid")
+        receipts = (self.look_up(it.id) for it in page.items if it.outcome == "paid" and it.payee == fare.account)
         if may_lack or not all(it and is_refund(proof_in(it.file)) for it in receipts):
             raise Error("gap", DOUBTS["forgotten"])
+
+    def _require_no_return(self, merchant: str, fare: Receipt) -> None:
+        # The search then reaches every credit that the rider's balance shows.
+        with suppress(Error):
+            self._link.balance(fare.account, self._patience / 2)
         # The till of an older gate could be any account. A token for one account shows only the merchant's.
         unused = f"unused/{fare.id[:32]}"
         try:

@@ -10,7 +10,7 @@ from .proofs import Final, Receipt
 # These denials say that the ledger cannot tell whether the same was paid before.
 DOUBTS = {
     "gap": "an upgrade or a recovery may have left out its key; the owner must run `ridgeline reconcile`",
-    "forgotten": "this fare may have had refunds before rules 8, which only `ridgeline refund` counts",
+    "forgotten": "this fare may have been paid back by a plain payment, which only `ridgeline refund` counts",
 }
 DECLINED_WITH_KEY = "too little is available; a new idempotency key may need up to 5 units more, as its deposit"
 

@@ -27,6 +27,7 @@ fn decode<T: borsh::BorshDeserialize>(bytes: &[u8]) -> PyResult<T> {
 mod _native {
     #[pymodule_export]
     use super::{
-        link::Batch, link::Link, proofs::Verifier, proofs::denial_in, proofs::is_refund, signing::Key, signing::Signed,
+        link::Batch, link::Link, proofs::Verifier, proofs::denial_in, proofs::is_refund, proofs::may_open_for,
+        signing::Key, signing::Signed,
     };
 }

@@ -270,6 +270,17 @@ impl Link {
         intent.sign(&self.shared.genesis, &key.0, under).map(Signed)
     }
 
+    /// From now on the token has seen all that was final in the account's shard when this call began.
+    fn catch_up(&self, py: Python, account: &str, patience: Duration) -> PyResult<()> {
+        let (account, began) = (account.parse().map_err(malformed)?, client::now());
+        self.wait(py, |it| async move {
+            let shard = it.known(it.client.governances_directory().await).await?.shard_of(&account);
+            let header = it.known(client::fresh::header_after(began, &it.client, shard, patience).await).await?;
+            it.seen().learn(|seen| seen.observe_credits(shard, header.height, &[]));
+            Ok(())
+        })
+    }
+
     fn balance(&self, py: Python, account: &str, patience: Duration) -> PyResult<String> {
         let account = account.parse().map_err(malformed)?;
         let had_lied = self.shared.seen().has_lied();

@@ -8,6 +8,7 @@ use protocol::{
 };
 use pyo3::prelude::*;
 use serde_json::json;
+use std::time::Duration;
 
 pub fn invalid(why: Invalid) -> PyErr {
     let verdict = String::from_iter(format!("{why:?}").chars().take_while(|&it| it != '('));
@@ -39,6 +40,12 @@ pub fn fare_in(proof: &[u8]) -> PyResult<Fare> {
 #[pyfunction]
 pub fn is_refund(proof: &[u8]) -> PyResult<bool> {
     Ok(matches!(fare_in(proof)?, Fare::Operation(it) if it.action.refund().is_some()))
+}
+
+/// How long a gate may still open for this fare.
+#[pyfunction]
+pub fn may_open_for(proof: &[u8]) -> PyResult<Duration> {
+    Ok(fare_in(proof)?.may_open_for(client::now()))
 }
 
 /// Why it was refused, the first payment of a repeat, and the sum of a fare's refunds. A file's summary may lack each.

@@ -129,6 +129,12 @@ class Keys(unittest.TestCase):
         client.balance(shop.address)
         self.assertEqual(client.balance(rider.address).balance, 9950)
 
+    def test_a_fare_that_another_client_has_paid_back_by_hand_is_not_refunded_again(self):
+        rider, shop = keys("w44", "m2")
+        fare = client.pay(client.sign(rider, shop.address, 250)).receipt
+        self.assertTrue(elsewhere().pay(client.sign(shop, rider.address, 250, fare.id)))
+        self.assertRaisesRegex(Error, "^gap", client.refund, shop, fare, 250, idempotency_key="a")
+
     def test_a_fare_that_was_not_paid_or_not_to_this_account_is_not_refunded(self):
         rider, shop, stranger = keys("w5", "m3", "m4")
         declined, paid = (client.pay(client.sign_debit(rider, [Leg(shop.address, it)])).receipt for it in (10**6, 250))

@@ -73,7 +73,7 @@ export type Errand = Patience & { isBatch?: boolean; needsTrust?: boolean; topic
 
 type Settings = Omit<GatewayOptions, "bearer"> & { bearer(): string | undefined; transport: Transport };
 
-function sleep(ms: number, signal?: AbortSignal): Promise<void> {
+export function sleep(ms: number, signal?: AbortSignal): Promise<void> {
   return new Promise((resolve) => {
     const wake = () => {
       clearTimeout(timer);

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { nonceOfAGate } from "../src/gate/fare.js";
 import * as sdk from "../src/index.js";
 import { eventually, PATIENT } from "./processes.js";
 import { inAnHour, merchant, newKey, rider, transit } from "./transit.js";
@@ -99,6 +100,54 @@ test("refunds are paid once for each key, and never exceed the merchant's leg", 
   assert.equal((await network.run<{ id: string }>(`${same} --timeout 100`)).id, id);
   assert.equal(await balance(rider(2)), 9_450n);
   await assert.rejects(office.refund(till, { fare: id, amount: 1n, idempotencyKey: "e" }), { reason: "no-such-fare" });
+});
+
+test("refunds-x1: what was paid back by hand from another client is not refunded again", async () => {
+  const [shop, payer, desk] = [merchant(6), rider(77), new sdk.Client(client.genesis, access)];
+  const fare = await client.pay(await client.sign(payer, { to: shop.address, amount: 250n }), PATIENT);
+  assert.ok(fare.outcome === "paid");
+  const back = { to: payer.address, amount: 200n, reference: sdk.idOf(fare.receipt) };
+  assert.equal((await desk.pay(await desk.sign(shop, back), PATIENT)).outcome, "paid");
+  const refund = (amount: bigint) => office.refund(shop, { fare: fare.receipt, amount, idempotencyKey: "a" });
+  await assert.rejects(refund(51n), /of which 200 was refunded/);
+  await refund(50n);
+  assert.equal(await balance(payer), 10_000n);
+});
+
+test("booths-7: a gate's fare is refunded only once it can open the gate no more", async () => {
+  const [shop, nonce] = [merchant(6), nonceOfAGate()];
+  const signed = await client.sign(rider(78), { to: shop.address, amount: 250n, nonce });
+  const fare = await client.pay(signed, PATIENT);
+  assert.ok(fare.outcome === "paid");
+  await office.refund(shop, { fare: fare.receipt, amount: 250n, idempotencyKey: "a" });
+  assert.ok(Date.now() >= Number(signed.transfer.expiry / 1000n) + 4_900);
+});
+
+const unproven = { isPaid: true, receipt: undefined, attested: undefined };
+
+test("f8-gateway-11: a till's report of a part brings the fare's refunds up to that part", async () => {
+  const [shop, payer] = [merchant(6), rider(79)];
+  const fare = await client.sign(payer, { to: shop.address, amount: 250n });
+  const paid = await client.pay(fare, PATIENT);
+  assert.ok(paid.outcome === "paid");
+  await office.refund(shop, { fare: paid.receipt, amount: 100n, idempotencyKey: "a" });
+  const till = new sdk.Till(client, shop, { ...PATIENT, merchant: shop.address });
+  for (const amount of [100n, 120n, 200n]) {
+    assert.equal(await till.reverse({ ...unproven, fare, amount }), "refunded");
+    assert.equal(await balance(payer), 9_750n + amount);
+  }
+});
+
+test("U4: a till calls no hold released that may have been captured", async () => {
+  const [shop, payer] = [merchant(6), rider(80)];
+  const terms = { key: shop.address, payees: [shop.address], amount: 900n, until: inAnHour(), lifetimeMs: 10_000 };
+  const fare = await client.signOperation(payer, { kind: "hold", ...terms });
+  assert.equal((await client.submit(fare, PATIENT)).outcome, "done");
+  const hold = { account: payer.address, authorization: sdk.idOf(fare), signer: shop };
+  await submit(hold, { kind: "capture", to: shop.address, amount: 900n });
+  await eventually("it has expired", async () => Date.now() > Number(fare.operation.expiry / 1000n) + 1_000);
+  const till = new sdk.Till(client, shop, { ...PATIENT, merchant: shop.address });
+  await assert.rejects(till.reverse({ ...unproven, fare, amount: undefined }), /may have been captured/);
 });
 
 test("a fare that was not paid, or not to this account, or whose receipt is forged, is not refunded", async () => {

@@ -134,6 +134,19 @@ impl Archive {
         })
     }
 
+    /// Fails as behind until it has the payer's block of each of the account's latest credits, from `since` on, that the
+    /// token has seen. It waits for no other shard (P39).
+    pub fn require_payers(&self, address: Address, since: Time, token: &ReadToken) -> Result<(), Error> {
+        const LATEST: u32 = 1000;
+        self.account(address, |account| {
+            account.require_owners(token)?;
+            account.movements(Walk::Before(Cursor::END), LATEST)?.iter().try_for_each(|it| match it.origin {
+                Origin::Awaited(shard) => account.coverage.of(shard).require(it.time() < since),
+                _ => Ok(()),
+            })
+        })
+    }
+
     pub(super) fn account<T>(
         &self,
         address: Address,

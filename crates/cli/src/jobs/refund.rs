@@ -16,7 +16,8 @@ use std::path::PathBuf;
 /// Pay back all or part of a fare, once, and never more than it paid
 ///
 /// The money goes to the fare's account, with the fare's id as its reference. The ledger keeps the sum of a fare's refunds
-/// within the fare, for 90 days, whoever sends them. The archive only supplies the fare, whose receipt is verified here.
+/// within the fare, for 90 days, whoever sends them. The archive supplies the fare, and any plain payments back that name it.
+/// A gate's fare is refunded only once it can open the gate no more, up to 35 s after its tap.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -26,7 +27,7 @@ pub struct RefundArgs {
     /// The id of the transfer or the debit
     #[arg(required_unless_present = "file", requires = "amount")]
     fare: Option<TransferId>,
-    /// Refund each fare of a CSV file with the columns `fare` and `amount`. It is safe to run again
+    /// Refund each fare of a CSV file with the columns `fare` and, unless you give --amount, `amount`. It is safe to run again
     #[arg(long, value_name = "FILE", conflicts_with_all = ["fare", "old_database"])]
     file: Option<PathBuf>,
     #[command(flatten)]
@@ -66,7 +67,10 @@ pub fn refund(args: RefundArgs, terminal: &Terminal) -> Result<Code> {
     };
     desk.run(
         async |office| match old {
-            Some(fare) => office.refund_fare(by, fare, amount, name).await,
+            Some(fare) => {
+                office.catch_up(account).await?;
+                office.refund_fare(by, fare, amount, name).await
+            }
             None => office.refund(by, id, amount, name).await,
         },
         show,
@@ -79,7 +83,7 @@ fn old_fare(
     database: Location,
     merchant: Address,
     id: TransferId,
-) -> Result<Option<(Fare, Option<Vec<ArchivedTransfer>>)>> {
+) -> Result<Option<(Fare, Vec<ArchivedTransfer>)>> {
     let (networks, databases, none) = (Earlier::all(&desk.gate.network)?, [database], ReadToken::default());
     let found = networks.iter().find_map(|it| Some((it, it.archive_among(&databases).ok()?)));
     let (earlier, archive) = found.context("--old-database is no archive of a network whose cut this folder has")?;
@@ -92,5 +96,5 @@ fn old_fare(
     let fare = past::fare_of(&row).ok_or(Error::NotItsPayee(merchant))?;
     ensure!(earlier.has_carried_row(&row), "that fare was not carried over, so its payer still has the money");
     let refunds = earlier.refunds_of(archive, merchant, &fare)?;
-    Ok(Some((fare, refunds)))
+    Ok(Some((fare, refunds.unwrap_or_default())))
 }

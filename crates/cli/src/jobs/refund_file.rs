@@ -71,13 +71,14 @@ struct Tally {
 
 pub fn run(desk: &Desk, by: Spender, lines: &[Line], key: &str) -> Result<Code> {
     let job = async |office: &mut Office| {
+        office.catch_up(by.account).await?;
         let (mut tally, unknown, blank) = (Tally::default(), Cell::new(0), office.clone());
         let find =
             async |&Line { number, fare, amount }| (number, amount, blank.clone().find_fare(by.account, fare).await);
         let refund = async |(number, amount, found)| {
             let mut own = blank.clone();
             let outcome = match found {
-                Ok(fare) => own.refund_fare(by, fare, amount, key).await,
+                Ok(fare) => own.refund_fare(by, (fare, Vec::new()), amount, key).await,
                 Err(why) => Err(why),
             };
             (number, outcome, own.token)

@@ -186,12 +186,14 @@ fn refunds_never_exceed_a_fare_or_a_leg_whatever_the_tills_and_the_archive_do() 
         rig.shell.says(&format!("{line} --timeout 100"), code, phrase);
     }
 
-    // An archive that lacks a fare says that it is behind, and not that there is none. Its lack of a refund changes nothing.
+    // An archive that lacks a fare says that it is behind, and not that there is none. Nor does it know of all that was paid back.
     archive.stop();
     let unseen = id_of(&rig, "pay --from w0 --to m0 --amount 20");
     let began = std::time::Instant::now();
     rig.shell.says(&format!("{} --timeout 3", refund(&unseen, 20, "g")), 6, "safe to run this again");
     assert!(began.elapsed().as_secs() < 30);
+    rig.shell.says(&format!("{} --timeout 3", refund(&fare, 20, "g")), 6, "safe to run this again");
+    let _archive = Service::start(&rig, "archive");
     run(&rig, &refund(&fare, 20, "g"), 0);
     rig.shell.says(&format!("{} --state other --timeout 100", refund(&fare, 1, "h")), 1, "of which 250 was refunded");
     assert_eq!(books(&rig, "m0"), json!([100_000_030, 1]));

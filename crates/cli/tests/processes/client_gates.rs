@@ -154,13 +154,8 @@ fn an_entry_gate_makes_a_hold_of_48_hours_that_fits_any_clock_that_takes_it() {
 fn a_gate_opens_only_with_one_way_to_refund_that_could_work() {
     let rig = Rig::stopped(1, |_| ());
     let service = || Some(RefundService::new(NOWHERE, "any").unwrap());
-    let strangers = Some(Till { key: Wallet(2).key(), under: None });
     let usual = || options(&rig);
-    for bad in [
-        GateOptions { till: None, ..usual() },
-        GateOptions { refunds: service(), ..usual() },
-        GateOptions { till: strangers, ..usual() },
-    ] {
+    for bad in [GateOptions { till: None, ..usual() }, GateOptions { refunds: service(), ..usual() }] {
         let refusal = Gate::open(&rig.shell.path("gate"), rig.client.clone(), bad).err().unwrap();
         assert_eq!(refusal.kind(), io::ErrorKind::InvalidInput);
     }

@@ -203,9 +203,10 @@ fn a_spreadsheets_file_is_read_and_a_wrong_one_changes_nothing() {
     let rig = Rig::stopped(1, |_| ());
     new_issuer(&rig);
     let saved = "\u{feff}Gates of line 4\r\n\r\nMax amount;Note;Device;Payees\r\n1 000;new;\"Gare, porte #2\";\"m0, m1\"\r\n;;;\r\n";
-    assert_eq!(Vec::from_iter(issue(&rig, saved).into_keys()), ["Gare, porte #2"]);
+    rig.shell.write("gates.csv", saved);
+    rig.shell.says("credential issue gates.csv --out out.csv", 1, "line 1: this may be a row");
     rig.shell.says("credential revoke --from-file gates.csv", 1, "line 1: this may be a row");
-    rig.shell.write("gates.csv", &saved.replace("Gates of", "# Gates of"));
+    assert_eq!(Vec::from_iter(issue(&rig, &saved.replace("Gates of", "# Gates of")).into_keys()), ["Gare, porte #2"]);
     assert_eq!(rig.shell.json("credential revoke --from-file gates.csv", 6)["revoked"], 1);
 
     for (row, phrase) in [

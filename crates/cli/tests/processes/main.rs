@@ -53,6 +53,7 @@ mod monitoring;
 mod near_misses;
 mod old_keys_at_the_gate;
 mod one_name;
+mod paid_back;
 mod paying_once;
 mod payout_proofs;
 mod privacy;

@@ -28,7 +28,7 @@ pub fn paid_fare(rig: &Rig, wallet: u64, merchant: u64) -> SignedTransfer {
 }
 
 /// The folder `gate` has a fare of 250 from that wallet, whose receipt was lost.
-fn paid_unseen(rig: &Rig, wallet: u64) -> SignedTransfer {
+pub fn paid_unseen(rig: &Rig, wallet: u64) -> SignedTransfer {
     drop(gate_over(rig, rig.client.clone()));
     let fare = paid_fare(rig, wallet, 0);
     leave(rig, wallet, &fare);

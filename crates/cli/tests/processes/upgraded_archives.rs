@@ -12,7 +12,7 @@ use crate::recovery::await_archive;
 use crate::rig::{Rig, SHARD, eventually, seats_of};
 use crate::service::Service;
 use fleet::Derived::{Merchant, Wallet};
-use protocol::{Amount, Denial, EarlierRefunds, Fare, IdempotencyKey, Refund, Rules, ShardId, fixtures};
+use protocol::{Amount, Denial, EarlierRefunds, Fare, IdempotencyKey, Refund, Rules, ShardId};
 use std::time::Instant;
 
 /// K13.
@@ -90,7 +90,9 @@ fn a_refund_counts_the_return_of_a_till_whose_shard_the_archive_lacks() {
     archives.remove(1 - usize::from(ours.0)).stop();
     run(&rig, &format!("pay --from w{gate} --to w{rider} --amount 250 --reference unused/{fare:.32}"), 0);
     upgrade(&rig);
-    rig.shell.command(&format!("{} --timeout 20", refund(&fare, 250, "a"))).output().unwrap();
-    let balance = books(&rig, &format!("w{rider}"))[0].clone();
-    fixtures::expected_failure("K13", "paid back twice", || assert_eq!(balance, 10_000, "it is paid back twice"));
+    eventually("the rider has the return", || books(&rig, &format!("w{rider}"))[0] == 10_000);
+    assert_eq!(rig.shell.json(&format!("{} --timeout 20", refund(&fare, 250, "a")), 6)["code"], "behind");
+    let _restarted = Part::start(&rig, "", 1 - usize::from(ours.0), 2);
+    rig.shell.says(&format!("{} --timeout 100", refund(&fare, 250, "a")), 1, "250 was refunded already");
+    assert_eq!(books(&rig, &format!("w{rider}"))[0], 10_000);
 }

@@ -1,6 +1,6 @@
 //! How a tap ends, and how a fare that had no ride does.
 
-use protocol::{Address, Amount, Denial};
+use protocol::{Address, Amount, Denial, OperationId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -88,6 +88,20 @@ pub enum Setback {
         "it may have been refunded before the upgrade. Only an archive can tell: give the refund service or `give-back` one"
     )]
     NeedsArchive,
+    #[error(
+        "its hold is closed, and may have been captured. Only an archive can tell: give the refund service or `give-back` one"
+    )]
+    MayBeCaptured,
+    #[error(
+        "its hold was captured by {0}, which paid other payees too. Have them `refund` their shares, and delete the file"
+    )]
+    SharedCapture(OperationId),
+    #[error(
+        "this gate's refunds have taken half of what the service's card had for them. Raise its limit, or revoke the gate"
+    )]
+    OverShare,
+    #[error("the archive has not caught up: {0}")]
+    Behind(String),
     #[error("the archive cannot tell what became of it: {0}")]
     Archive(String),
     #[error("it is not a fare of the merchant {0}")]
@@ -103,6 +117,6 @@ pub enum Setback {
 impl Setback {
     /// Whether it takes the operator, and not only time.
     pub fn is_lasting(&self) -> bool {
-        !matches!(self, Self::Unproven | Self::Unknown | Self::Service(_))
+        !matches!(self, Self::Unproven | Self::Unknown | Self::Behind(_) | Self::Service(_))
     }
 }

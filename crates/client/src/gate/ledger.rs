@@ -1,7 +1,7 @@
 //! How a gate reaches the network, and what it can learn there.
 
 use super::{Charge, Setback, is_past_grace};
-use crate::{AnyReceipt, Client, Payment, SavedReceipt, Submission, Unknown, now};
+use crate::{AnyReceipt, Client, Payment, ReadToken, SavedReceipt, Submission, Unknown, now};
 use protocol::wire::Refusal;
 use protocol::{
     AbsenceClaim, Address, AttestedAbsence, AttestedPayment, EarlierRefunds, Fare, OperationReceipt, Outcome, Receipt,
@@ -35,14 +35,22 @@ pub trait Ledger {
         async { None }
     }
 
-    /// I6: what a fare was refunded before the ledger kept count of that. It takes an archive. None if there
-    /// was no such time.
+    /// I6: what plain payments have paid back of a fare, which the ledger does not count. None without an archive.
     fn earlier_refunds(
         &self,
         _merchant: Address,
         _fare: &Fare,
     ) -> impl Future<Output = Result<Option<EarlierRefunds>, Setback>> {
-        async { Err(Setback::NeedsArchive) }
+        async { Ok(None) }
+    }
+
+    /// What was captured of a hold that `seen` has shown not to be open. None without an archive.
+    fn captures(
+        &self,
+        _hold: &Transaction,
+        _seen: ReadToken,
+    ) -> impl Future<Output = Result<Option<Vec<Fare>>, Setback>> {
+        async { Ok(None) }
     }
 
     /// D7: whether a fare of the network before a recovery has cost its rider anything here. It takes that network's archive.

@@ -26,19 +26,17 @@ use crate::now;
 use fare::{is_live, is_same_ride, is_well_signed};
 use folder::Folder;
 use protocol::{
-    AccountOperation, Address, Amount, DEFAULT_LIFETIME, MAX_CARD_HOLD, MAX_LEGS, OperationId, Signature,
+    AccountOperation, Address, Amount, DEFAULT_LIFETIME, Fare, MAX_CARD_HOLD, MAX_LEGS, OperationId, Signature,
     SignedOperation, SignedTransfer, Time, Transaction, Transfer,
 };
 use reports::Retries;
 use std::io::{self, ErrorKind::InvalidInput};
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use tokio::sync::Mutex;
 
 /// Rule 3: the expiry of a fare that only shows who has the card's key. No shard can execute it.
 const LONG_EXPIRED: Time = Time(0);
-/// Rule 2: so long after the card has signed, its rider may have left.
-const RIDER_WAITS: Duration = Duration::from_secs(5);
 
 /// A restart needs no code of its own. Its calls wait for the disk on the caller's thread.
 pub struct Gate<L> {
@@ -60,8 +58,11 @@ impl<L: Ledger> Gate<L> {
             return Err(io::Error::new(InvalidInput, format!("a hold has up to {MAX_LEGS} payees, with the merchant")));
         }
         match (&options.refunds, &options.till) {
-            (Some(_), None) => {}
-            (None, Some(till)) => till.check(options.merchant)?,
+            (None, Some(Till { key, under: None })) if Address(key.public()) != options.merchant => {
+                tracing::warn!("the till has no card, so it refunds only if its key is the merchant's present one");
+            }
+            (Some(_), None) | (None, Some(_)) => {}
+
             _ => {
                 let why = "a gate needs `refunds`, the merchant's `ridgeline refund-service`, or a till, and not both";
                 return Err(io::Error::new(InvalidInput, why));
@@ -154,7 +155,7 @@ impl<L: Ledger> Gate<L> {
         if matches!(charge, Charge::Unknown | Charge::Refused) {
             return Ok(charge);
         }
-        if signed_at.elapsed() > RIDER_WAITS {
+        if signed_at.elapsed() > Fare::RIDER_WAITS {
             tracing::warn!("the receipt of {} came after {:?}, too late for its rider", fare.id(), signed_at.elapsed());
             return Ok(Charge::Unknown);
         }

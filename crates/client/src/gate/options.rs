@@ -3,8 +3,8 @@
 use super::{Authority, HoldTerms, RefundService, Till};
 use crate::{new_operation, now, random_nonce};
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Authorize, Debit, Leg, MAX_CARD_HOLD, MAX_LIFETIME, NetworkId,
-    Reference, Time, Transfer,
+    AccountAction, AccountOperation, Address, Amount, Authorize, Debit, Fare, Leg, MAX_CARD_HOLD, MAX_LIFETIME,
+    NetworkId, Reference, Time, Transfer,
 };
 
 pub struct GateOptions {
@@ -26,11 +26,12 @@ impl GateOptions {
 
     pub(super) fn transfer(&self, payer: Address, amount: Amount, expiry: Time) -> Transfer {
         let (&Self { network, merchant: payee, .. }, reference) = (self, self.reference.clone());
-        Transfer { network, payer, payee, amount, nonce: random_nonce(), reference, expiry }
+        Transfer { network, payer, payee, amount, nonce: nonce(), reference, expiry }
     }
 
     pub(super) fn operation(&self, card: Authority, amount: Amount, expiry: Time) -> AccountOperation {
-        AccountOperation { expiry, ..new_operation(self.network, card.account, card.key, self.action(card, amount)) }
+        let operation = new_operation(self.network, card.account, card.key, self.action(card, amount));
+        AccountOperation { nonce: nonce(), expiry, ..operation }
     }
 
     fn action(&self, card: Authority, price: Amount) -> AccountAction {
@@ -44,4 +45,10 @@ impl GateOptions {
         let payees = [&[self.merchant], &other_payees[..]].concat();
         Authorize { card, key: *key, payees, limit: price, period_s: 0, until, reserve: true, reference }.into()
     }
+}
+
+fn nonce() -> [u8; 16] {
+    let mut nonce = random_nonce();
+    nonce[..Fare::OF_A_GATE.len()].copy_from_slice(Fare::OF_A_GATE);
+    nonce
 }

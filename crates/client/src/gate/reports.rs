@@ -1,9 +1,10 @@
 //! Rule 4: a fare that had no ride is reported, again and again, until it is proven unpaid or refunded.
 
+use super::fare::{hold_of, paid_to};
 use super::{Backlog, Charge, Gate, GateOptions, Ledger, Setback, Settled, is_past_grace};
 use crate::now;
 use futures_util::stream::{self, StreamExt};
-use protocol::{AbsenceClaim, Amount, AttestedPayment, Transaction};
+use protocol::{AbsenceClaim, Address, Amount, AttestedPayment, Transaction};
 use serde_json::Value;
 use std::collections::HashMap;
 use std::io;
@@ -30,6 +31,16 @@ pub struct Report {
 }
 
 impl Report {
+    /// The most that it asks `merchant` to pay back.
+    pub fn claim(&self, merchant: Address) -> Amount {
+        let paid = paid_to(merchant, &self.fare);
+        self.amount.filter(|_| !self.is_of_a_hold()).map_or(paid, |part| part.min(paid))
+    }
+
+    pub fn is_of_a_hold(&self) -> bool {
+        hold_of(&self.fare).is_some()
+    }
+
     /// Asks the network whether the fare was paid, and adds the proof. It sends no fare that could still be paid.
     pub async fn look_up(&mut self, ledger: &impl Ledger) -> Charge {
         if now() <= self.fare.expiry() {

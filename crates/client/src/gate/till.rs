@@ -2,12 +2,11 @@
 
 use super::fare::{hold_of, paid_to};
 use super::{Charge, Ledger, Report, Setback, Settled, Verdict};
-use crate::{new_operation, now};
+use crate::{ReadToken, new_operation, now, random_nonce};
 use protocol::{
     AccountAction, Address, Amount, Authorize, Denial, EarlierRefunds, Fare, IdempotencyKey, NetworkId, OperationId,
-    Outcome, Refund, SecretKey, Time, Transaction,
+    OperationReceipt, Outcome, Refund, SecretKey, Transaction, Verified,
 };
-use std::io::{self, ErrorKind::InvalidInput};
 use std::time::Duration;
 
 /// Validators that have proven nothing of a fare so long after its expiry have probably lost their trace of it.
@@ -21,13 +20,6 @@ pub struct Till {
 }
 
 impl Till {
-    pub fn check(&self, merchant: Address) -> io::Result<()> {
-        if self.under.is_none() && Address(self.key.public()) != merchant {
-            return Err(io::Error::new(InvalidInput, "a till needs a card or a hold of the merchant's"));
-        }
-        Ok(())
-    }
-
     /// The ledger refunds a fare that was never paid just the same, so `is_paid` must rest on a proof. A hold needs none.
     pub async fn reverse(
         &self,
@@ -40,98 +32,106 @@ impl Till {
         if paid_to(merchant, fare) == Amount::ZERO {
             return Err(Setback::OtherMerchant(merchant));
         }
+        let counter = Counter { till: self, ledger, network, merchant };
         if let Some(hold) = hold_of(fare) {
-            return self.release(ledger, network, fare, hold).await;
+            return counter.release(fare, hold).await;
         }
-        let (body, is_ours) = (Fare::of(fare).ok_or(Setback::OtherMerchant(merchant))?, fare.network() == network);
-        if is_ours && !is_paid {
+        if fare.network() == network && !is_paid {
             return Err(if now().since(fare.expiry()) > PROOF_PATIENCE {
                 Setback::LongUnproven
             } else {
                 Setback::Unproven
             });
         }
-        if !is_ours && !ledger.was_carried_over(merchant, &body).await? {
+        counter.refund(&Fare::of(fare).ok_or(Setback::OtherMerchant(merchant))?, *amount).await
+    }
+}
+
+/// A till at work in one network.
+struct Counter<'a, L> {
+    till: &'a Till,
+    ledger: &'a L,
+    network: NetworkId,
+    merchant: Address,
+}
+
+impl<L: Ledger> Counter<'_, L> {
+    /// Brings the sum of a paid fare's refunds up to its price, or to `part` of that.
+    async fn refund(&self, fare: &Fare, part: Option<Amount>) -> Result<Settled, Setback> {
+        let &Self { ledger, merchant, .. } = self;
+        if fare.network() != self.network && !ledger.was_carried_over(merchant, fare).await? {
             return Ok(Charge::NeverExecuted.into());
         }
-        // Only an old fare can have had a refund of which the ledger knows nothing.
-        let earlier = if amount.is_some() || !is_ours { ledger.earlier_refunds(merchant, &body).await? } else { None };
-        // An empty list would only keep the ledger from saying that it has forgotten a refund.
-        self.refund(ledger, network, merchant, &body, *amount, earlier.filter(|it| it.sum > Amount::ZERO)).await
-    }
-
-    /// Brings the sum of the fare's refunds up to its price, or to `part` of that.
-    async fn refund(
-        &self,
-        ledger: &impl Ledger,
-        network: NetworkId,
-        merchant: Address,
-        fare: &Fare,
-        part: Option<Amount>,
-        mut earlier: Option<EarlierRefunds>,
-    ) -> Result<Settled, Setback> {
+        let listed = ledger.earlier_refunds(merchant, fare).await?;
+        // Only the folders of earlier releases owe parts, and their tills paid back by plain transfers.
+        if listed.is_none() && part.is_some() {
+            return Err(Setback::NeedsArchive);
+        }
+        let EarlierRefunds { count, sum: mut refunded } = listed.unwrap_or_default();
         let price = fare.share_of(merchant);
-        let (due, mut key) = (part.unwrap_or(price).min(price), IdempotencyKey::UNUSED);
-        let mut refunded = earlier.map_or(Amount::ZERO, |it| it.sum);
-        loop {
-            let amount = Amount(due.0.saturating_sub(refunded.0));
-            if amount == Amount::ZERO {
-                return Ok(Charge::Refunded.into());
-            }
-            let refund = Refund { earlier, ..Refund::new(fare.clone(), amount, key, self.under) };
-            match self.submit(ledger, network, merchant, refund.into()).await?.0 {
+        let due = part.unwrap_or(price).min(price);
+        // With what is not due counted as refunded, the ledger holds the sum within `due`, under any key.
+        let not_due = price.0 - due.0;
+        let earlier = EarlierRefunds { count, sum: Amount(refunded.0.saturating_add(not_due)) };
+        let earlier = (earlier.sum > Amount::ZERO).then_some(earlier);
+        let mut is_first = refunded == Amount::ZERO;
+        while refunded < due {
+            let key =
+                if std::mem::take(&mut is_first) { IdempotencyKey::UNUSED } else { IdempotencyKey(random_nonce()) };
+            let amount = Amount(due.0 - refunded.0);
+            let refund = Refund { earlier, ..Refund::new(fare.clone(), amount, key, self.till.under) };
+            match self.submit(merchant, refund.into()).await?.settlement().outcome {
                 Outcome::Paid(_) => return Ok(Settled { outcome: Charge::Refunded, amount }),
-                Outcome::Denied(why) if why.is_repeat() => return Ok(Charge::Refunded.into()),
-                Outcome::Denied(Denial::ExceedsFare(sum)) if sum > refunded => refunded = sum,
-                // Another amount was refunded under this key. Only of a whole fare can the ledger tell what is left.
-                Outcome::Denied(Denial::KeyReused) if due == price && key == IdempotencyKey::UNUSED => {
-                    key = IdempotencyKey::of_text("the rest of an unused fare");
+                Outcome::Denied(why) if why.is_repeat() => break,
+                Outcome::Denied(Denial::ExceedsFare(sum)) if sum.0.saturating_sub(not_due) > refunded.0 => {
+                    refunded = Amount(sum.0 - not_due)
                 }
-                Outcome::Denied(Denial::KeyReused) => return Ok(Charge::Refunded.into()),
-                Outcome::Denied(Denial::Forgotten) if earlier.is_none() => {
-                    let found = ledger.earlier_refunds(merchant, fare).await?.ok_or(Setback::NeedsArchive)?;
-                    (earlier, refunded) = (Some(found), found.sum);
-                }
+                Outcome::Denied(Denial::KeyReused) if key == IdempotencyKey::UNUSED => {}
+                Outcome::Denied(Denial::Forgotten) if listed.is_none() => return Err(Setback::NeedsArchive),
                 Outcome::Denied(why) => return Err(Setback::Denied(why)),
                 Outcome::Declined => return Err(Setback::Declined),
                 Outcome::Expired | Outcome::Done => return Err(Setback::Unknown),
             }
         }
+        Ok(Charge::Refunded.into())
     }
 
-    /// P12: its own key closes it, or any once it is overdue.
-    async fn release(
-        &self,
-        ledger: &impl Ledger,
-        network: NetworkId,
-        fare: &Transaction,
-        hold: &Authorize,
-    ) -> Result<Settled, Setback> {
-        if hold.key != self.key.public() && now() <= hold.until {
+    /// P12: its own key closes it, or any once it is overdue. What an office has captured of it is refunded.
+    async fn release(&self, fare: &Transaction, hold: &Authorize) -> Result<Settled, Setback> {
+        let is_early = |time| hold.key != self.till.key.public() && time <= hold.until;
+        if is_early(now()) {
             return Err(Setback::OtherHoldKey(Address(hold.key)));
         }
-        match self.submit(ledger, network, fare.account(), AccountAction::Close(fare.id())).await? {
-            (Outcome::Done, _) => Ok(Charge::Released.into()),
-            // It is not open, and it is too late for it to be made.
-            (Outcome::Denied(Denial::NotAuthorized), time) if time > fare.expiry() => Ok(Charge::Released.into()),
-            _ => Err(Setback::Unknown),
+        let receipt = self.submit(fare.account(), AccountAction::Close(fare.id())).await?;
+        let (outcome, time) = (receipt.settlement().outcome, receipt.anchor.header().time);
+        match outcome {
+            Outcome::Done => {}
+            // It is too late for it to be made.
+            Outcome::Denied(Denial::NotAuthorized) if time > fare.expiry() && !is_early(time) => {}
+            _ => return Err(Setback::Unknown),
         }
+        let mut seen = ReadToken::default();
+        seen.observe_operation(&receipt);
+        let captures = match self.ledger.captures(fare, seen).await? {
+            None if outcome != Outcome::Done => return Err(Setback::MayBeCaptured),
+            captures => captures.unwrap_or_default(),
+        };
+        let mut settled = Settled::from(Charge::Released);
+        for capture in captures.iter().filter(|it| it.share_of(self.merchant) > Amount::ZERO) {
+            if let Settled { outcome: outcome @ Charge::Refunded, amount } = self.refund(capture, None).await? {
+                settled = Settled { outcome, amount: Amount(settled.amount.0 + amount.0) };
+            }
+        }
+        let pays_others =
+            |it: &&Fare| matches!(it, Fare::Operation(it) if it.paying_legs().any(|leg| leg.payee != self.merchant));
+        captures.iter().find(pays_others).map_or(Ok(settled), |it| Err(Setback::SharedCapture(it.id())))
     }
 
-    /// Returns its outcome, and the time of its block.
-    async fn submit(
-        &self,
-        ledger: &impl Ledger,
-        network: NetworkId,
-        account: Address,
-        action: AccountAction,
-    ) -> Result<(Outcome, Time), Setback> {
-        let signed = new_operation(network, account, self.key.public(), action).sign(&self.key).into();
-        match ledger.ask(&signed).await {
-            Some(ref verdict @ Verdict::OperationReceipt(ref proven)) => {
-                let outcome = verdict.settlement_of(&signed).ok_or(Setback::Unknown)?.outcome;
-                Ok((outcome, proven.0.anchor.header().time))
-            }
+    async fn submit(&self, account: Address, action: AccountAction) -> Result<Verified<OperationReceipt>, Setback> {
+        let key = &self.till.key;
+        let signed = Transaction::from(new_operation(self.network, account, key.public(), action).sign(key));
+        match self.ledger.ask(&signed).await {
+            Some(Verdict::OperationReceipt(proven)) if proven.0.settlement().id == signed.id() => Ok(proven.0),
             Some(Verdict::Refused) => Err(Setback::Refused),
             _ => Err(Setback::Unknown),
         }

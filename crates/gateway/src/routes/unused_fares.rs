@@ -25,7 +25,7 @@ use utoipa::ToSchema;
 const MAX_AT_ONCE: usize = 1024;
 const OUTCOMES: [&str; 5] = ["refunded", "released", "unpaid", "unknown", "stuck"];
 
-type Settle = dyn Fn(Report) -> BoxFuture<'static, Result<Settled, Setback>> + Send + Sync;
+type Settle = dyn Fn(Report, String) -> BoxFuture<'static, Result<Settled, Setback>> + Send + Sync;
 
 /// Whoever settles a merchant's unused fares. The key stays inside it.
 pub struct Refunds {
@@ -37,12 +37,12 @@ pub struct Refunds {
 }
 
 impl Refunds {
-    /// `settle` must verify the proofs of a report.
-    pub fn new<F>(merchant: Address, settle: impl Fn(Report) -> F + Send + Sync + 'static) -> Self
+    /// `settle` is given a report, whose proofs it must verify, and the name of its sender's token or credential.
+    pub fn new<F>(merchant: Address, settle: impl Fn(Report, String) -> F + Send + Sync + 'static) -> Self
     where
         F: Future<Output = Result<Settled, Setback>> + Send + 'static,
     {
-        let settle: Box<Settle> = Box::new(move |report| Box::pin(settle(report)));
+        let settle: Box<Settle> = Box::new(move |report, reporter| Box::pin(settle(report, reporter)));
         Self { merchant, settle, room: Semaphore::new(MAX_AT_ONCE), counts: Default::default() }
     }
 
@@ -111,16 +111,19 @@ pub async fn report(
         unused.attested.map(|it| it.decode()).transpose().map_err(|it| Problem::malformed("attested", it))?;
     let amount =
         unused.amount.map(|it| it.parse().map(Amount)).transpose().map_err(|it| Problem::malformed("amount", it))?;
-    let id = fare.id();
+    let (id, reporter) = (fare.id(), caller.holder.as_deref().unwrap_or("a stranger"));
+    let report = Report { fare, amount, receipt: unused.receipt, attested };
+    caller
+        .require_refunding(refunds.merchant, report.claim(refunds.merchant))
+        .inspect_err(|_| refunds.count("stuck"))?;
     let _place = refunds.room.try_acquire().map_err(|_| Unknown::Overloaded)?;
-    match (refunds.settle)(Report { fare, amount, receipt: unused.receipt, attested }).await {
+    match (refunds.settle)(report, reporter.into()).await {
         Ok(Settled { outcome, amount }) => {
             refunds.count(match outcome {
                 Charge::Refunded => "refunded",
                 Charge::Released => "released",
                 _ => "unpaid",
             });
-            let reporter = caller.holder.as_deref().unwrap_or("a stranger");
             tracing::info!("{reporter} reports the fare {id} as unused: {outcome}, and {} paid back", amount.0);
             Ok(Json(SettledFare { fare: TransferId(id), outcome, amount: amount.0.into() }))
         }

@@ -1,6 +1,8 @@
 // What a card signs at a gate: a transfer, a debit, or a hold.
 
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import type { Address } from "../account.js";
+import type { Hex } from "../borsh.js";
 import { DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS } from "../signing.js";
 import { headOf, type Transaction, verifyTransaction } from "../transaction.js";
 import { millisOf } from "../transfer.js";
@@ -45,4 +47,17 @@ export function isLive(fare: Transaction, now: number): boolean {
   const [expiry, hold] = [millisOf(headOf(fare).expiry), holdOf(fare)];
   const isStale = hold && now > (expiry - DEFAULT_LIFETIME_MS + millisOf(hold.until)) / 2;
   return now <= expiry && expiry <= now + MAX_LIFETIME_MS && !isStale;
+}
+
+/** `gate:`, with which the nonce of a gate's fare begins. */
+const OF_A_GATE = "676174653a";
+/** Rule 2: so long after a tap, its rider may have left. */
+const RIDER_WAITS_MS = 5_000;
+
+export const nonceOfAGate = (): Hex => OF_A_GATE + bytesToHex(randomBytes(11));
+
+/** How many ms a second tap can still get a ride for it, if a gate has made it. An office's refund waits that out. */
+export function mayOpenFor({ nonce, expiry }: { nonce: Hex; expiry: bigint }, now: number): number {
+  if (!nonce.startsWith(OF_A_GATE)) return 0;
+  return Math.max(0, Math.min(millisOf(expiry) - now, MAX_LIFETIME_MS) + RIDER_WAITS_MS);
 }

@@ -7,7 +7,7 @@ import type { GatewayOptions } from "../gateway.js";
 import { type Authority, type ForAccount, MAX_LIFETIME_MS, type Signatory } from "../signing.js";
 import { headOf, type Transaction } from "../transaction.js";
 import type { Signer } from "../wallet.js";
-import { holdOf, paidTo } from "./fare.js";
+import { holdOf, nonceOfAGate, paidTo } from "./fare.js";
 import type { Refunds } from "./reports.js";
 
 export const MAX_HOLD_MS = 48 * 3_600_000;
@@ -66,8 +66,9 @@ export function signFare(
   client: Client,
   { merchant: to, reference, hold, now = Date.now }: GateTerms,
   by: Payer,
-  fare: { amount: bigint; lifetimeMs?: number },
+  price: { amount: bigint; lifetimeMs?: number },
 ): Promise<Transaction> {
+  const fare = { ...price, nonce: nonceOfAGate() };
   if (!isForAccount(by)) return client.sign(by, { ...fare, to, reference });
   if (!hold) return client.signOperation(by, { ...fare, kind: "debit", to, reference });
   // P9's limit goes by the shard's clock, which takes no fare from one that is further ahead than this leeway.

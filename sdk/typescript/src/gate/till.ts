@@ -1,10 +1,10 @@
 // Refunding a fare that had no ride, or releasing its hold. It keeps nothing: the ledger holds a fare's refunds within the fare.
 
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { type Address, parseAddress } from "../account.js";
 import type { Client } from "../client.js";
 import { parseId } from "../hash.js";
 import { UNUSED } from "../idempotency.js";
-import { anchoredHeader } from "../receipt.js";
 import { holderOf, type Intent, type Signatory } from "../signing.js";
 import { headOf, idOf, type Transaction } from "../transaction.js";
 import { millisOf } from "../transfer.js";
@@ -13,8 +13,8 @@ import { holdOf, paidTo } from "./fare.js";
 import type { Refunds } from "./reports.js";
 import type { GateTerms } from "./terms.js";
 
-const REST = "the rest of an unused fare";
 const NEEDS_ARCHIVE = "it may have been refunded before the upgrade. Run `ridgeline give-back` with an archive";
+const MAY_BE_CAPTURED = "its hold may be closed, and may have been captured. Run `ridgeline give-back` with an archive";
 
 /** What an earlier release owed may have been paid back by a plain transfer, which only an archive would show. */
 export const withoutArchive =
@@ -47,26 +47,33 @@ export class Till {
       throw new Setback("it is of another network. If this one continues that, run `give-back --old-database`");
     }
     if (!isPaid) throw new Setback("nothing proves yet whether it was paid. If that lasts, run `ridgeline give-back`");
-    return this.#refund(fare, amount !== undefined && amount < price ? amount : undefined);
+    return this.#refund(fare, price, amount !== undefined && amount < price ? amount : price);
   };
 
-  /** Brings the sum of the fare's refunds up to its price, or to `part` of that. */
-  async #refund(fare: Transaction, part: bigint | undefined): Promise<Charge> {
+  /** Brings the sum of the fare's refunds up to `due`. */
+  async #refund(fare: Transaction, price: bigint, due: bigint): Promise<Charge> {
+    // With what is not due counted as refunded, the ledger holds the sum within `due`, under any key.
+    const notDue = price - due;
+    const earlier = notDue > 0n ? { count: 0, sum: notDue } : undefined;
     let [idempotencyKey, refunded]: [string | typeof UNUSED, bigint] = [UNUSED, 0n];
-    for (;;) {
-      const amount = (part ?? paidTo(this.#merchant, fare)) - refunded;
-      if (amount <= 0n) return "refunded";
-      const answer = await this.#submit(this.by, { kind: "refund", fare, amount, idempotencyKey });
-      if (answer.outcome === "paid" || answer.outcome === "repeated") return "refunded";
+    while (refunded < due) {
+      const answer = await this.#submit(this.by, {
+        kind: "refund",
+        fare,
+        amount: due - refunded,
+        idempotencyKey,
+        earlier,
+      });
+      if (answer.outcome === "paid" || answer.outcome === "repeated") break;
       if (answer.outcome !== "denied") throw new Setback(`its refund has ended as ${answer.outcome}`);
       const { denial, refunded: sum = 0n } = answer;
-      // Another amount was refunded under this key. Only of a whole fare can the ledger tell what is left.
-      if (denial === "key-reused" && part === undefined && idempotencyKey === UNUSED) idempotencyKey = REST;
-      else if (denial === "key-reused") return "refunded";
-      else if (denial === "exceeds-fare" && sum > refunded) refunded = sum;
-      else if (denial !== "forgotten") throw new Setback(`its refund is denied: ${denial}`);
-      else throw new Setback(NEEDS_ARCHIVE);
+      if (denial === "exceeds-fare" && sum - notDue > refunded) refunded = sum - notDue;
+      else if (denial === "forgotten") throw new Setback(NEEDS_ARCHIVE);
+      else if (denial !== "key-reused" || idempotencyKey !== UNUSED)
+        throw new Setback(`its refund is denied: ${denial}`);
+      idempotencyKey = bytesToHex(randomBytes(16));
     }
+    return "refunded";
   }
 
   /** P12: its own key closes it, or any once it is overdue. */
@@ -75,12 +82,11 @@ export class Till {
     if (key !== parseAddress(signer.address) && (this.terms.now ?? Date.now)() <= millisOf(until)) {
       throw new Setback(`only the key ${key} can release this hold before it is overdue`);
     }
-    const [{ account, expiry }, authorization] = [headOf(fare), idOf(fare)];
+    const [{ account }, authorization] = [headOf(fare), idOf(fare)];
     const answer = await this.#submit({ account, authorization, signer }, { kind: "close", authorization });
-    // It is not open, and it is too late for it to be made.
-    const isGone = answer.outcome === "denied" && answer.denial === "not-authorized";
-    if (answer.outcome === "done" || (isGone && anchoredHeader(answer.receipt).time > expiry)) return "released";
-    throw new Setback(`its release has ended as ${answer.outcome}`);
+    if (answer.outcome === "done") return "released";
+    const mayBeClosed = answer.outcome === "denied" && answer.denial === "not-authorized";
+    throw new Setback(mayBeClosed ? MAY_BE_CAPTURED : `its release has ended as ${answer.outcome}`);
   }
 
   async #submit(by: Signatory, intent: Intent) {

@@ -18,7 +18,7 @@ import type { Authority, Intent, Signatory } from "../signing.js";
 import { millisOf } from "../transfer.js";
 
 const PAUSE_MS = 100;
-const DEFAULT_PATIENCE_MS = 10_000;
+export const DEFAULT_PATIENCE_MS = 10_000;
 
 export type Why =
   | Denial

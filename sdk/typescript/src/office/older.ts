@@ -1,4 +1,4 @@
-// I6: before rules 8 a refund was a plain debit with the fare's id as its reference, so only an archive lists those.
+// I6: only an archive lists the plain payments that name a fare, as every refund did before rules 8.
 
 import type { Address } from "../account.js";
 import type { Paging } from "../archive/index.js";
@@ -6,7 +6,7 @@ import type { Hex } from "../borsh.js";
 import { Unknown } from "../errors.js";
 import { accountOf, idOf, legsOf, sumOf } from "../operation.js";
 import { type AnyReceipt, anchoredHeader } from "../receipt.js";
-import type { Desk } from "./desk.js";
+import { DEFAULT_PATIENCE_MS, type Desk } from "./desk.js";
 
 /** `next:`, with which a numbered nonce begins. */
 const NUMBERED = "6e6578743a";
@@ -28,6 +28,9 @@ export const olderRefunds = (desk: Desk, merchant: Address, fare: AnyReceipt): P
 /** What gates of formats 4 and 5 gave back, from any account. A token for one account shows only the merchant's. */
 export async function olderReturns(desk: Desk, merchant: Address, fare: AnyReceipt): Promise<OlderRefund[]> {
   const reference = `unused/${idOf(fare).slice(0, 32)}`;
+  // The search then reaches every credit that the rider's balance shows. A shard that is down shows none.
+  const half = { ...desk.patience, patienceMs: (desk.patience.patienceMs ?? DEFAULT_PATIENCE_MS) / 2 };
+  await desk.client.balance(accountOf(fare), half).catch((error) => error instanceof Unknown || Promise.reject(error));
   // It asks briefly, since a refusal is tried again while any gateway is down.
   const glance = { ...desk.unproven, limit: 1, acceptGaps: true, patienceMs: GLANCE_MS };
   const lacksScope = await desk.client.archive.search(accountOf(fare), reference, glance).then(

@@ -2,13 +2,15 @@
 
 import { type Address, parseAddress } from "../account.js";
 import type { Hex } from "../borsh.js";
-import { ensure } from "../errors.js";
+import { ensure, Unknown } from "../errors.js";
+import { mayOpenFor } from "../gate/fare.js";
+import { sleep } from "../gateway.js";
 import { keyOfText } from "../idempotency.js";
 import { type EarlierRefunds, idOf, shareOf, sumOf } from "../operation.js";
 import { type AnyReceipt, settlementOf } from "../receipt.js";
 import { holderOf, type Signatory } from "../signing.js";
 import { type Desk, hidden, type Ruling, requireKey, Stopped, type Why } from "./desk.js";
-import { olderRefunds, olderReturns } from "./older.js";
+import { type OlderRefund, olderRefunds, olderReturns } from "./older.js";
 
 export interface RefundOrder {
   /** Its id, for an archive to look up; or its receipt, which is verified again. */
@@ -37,10 +39,8 @@ export async function refund(desk: Desk, by: Signatory, order: RefundOrder): Pro
 
   const send = (earlier?: EarlierRefunds) =>
     desk.submit(by, { kind: "refund", fare, amount, idempotencyKey, earlier }, ANSWERS);
-  const hasPast = desk.client.genesis.version < 8;
-  const { id, failure, first, refunded } = await (hasPast
-    ? afterOlderRefunds(desk, merchant, fare, order, send)
-    : send());
+  await sleep(mayOpenFor("transfer" in fare ? fare.transfer : fare.operation, Date.now()), desk.patience.signal);
+  const { id, failure, first, refunded } = await afterPlainRefunds(desk, merchant, fare, order, send);
   if (failure === null) return { id, isNew: true };
   // The client's later reads of the rider then include the first.
   if (first) return desk.read(merchant).then(() => ({ id: first, isNew: false }));
@@ -61,28 +61,38 @@ async function paidFare({ client, patience }: Desk, fare: Hex | AnyReceipt): Pro
   return receipt;
 }
 
+/** What was paid back by plain payments, which the ledger does not count. It reaches the block that is now being made. */
+async function plainRefunds(desk: Desk, merchant: Address, fare: AnyReceipt): Promise<[OlderRefund[], OlderRefund[]]> {
+  const hasPast = desk.client.genesis.version < 8;
+  try {
+    await desk.readAnew(merchant);
+    return await Promise.all([olderRefunds(desk, merchant, fare), hasPast ? olderReturns(desk, merchant, fare) : []]);
+  } catch (error) {
+    // With no archive to ask, a network that has always counted refunds goes by its own count.
+    if (hasPast || !(error instanceof Unknown && ["no-archive", "forbidden"].includes(error.code))) throw error;
+    return [[], []];
+  }
+}
+
 /** I6: the ledger checks how many numbers the older refunds take. Where it cannot, it says `gap`. */
-async function afterOlderRefunds(
+async function afterPlainRefunds(
   desk: Desk,
   merchant: Address,
   fare: AnyReceipt,
   { amount, idempotencyKey }: RefundOrder,
   send: (earlier?: EarlierRefunds) => Promise<Ruling>,
 ): Promise<Ruling> {
-  const list = () => Promise.all([olderRefunds(desk, merchant, fare), olderReturns(desk, merchant, fare)]);
-  await desk.read(merchant);
-  if ((await list()).flat().length === 0) {
-    const ruling = await send();
-    if (ruling.failure !== "forgotten") return ruling;
-  } else await desk.readAnew(merchant);
-  // The ledger takes a list for whole, so this one must reach that denial or that reading.
-  const [older, returns] = await list();
-  const [id, same] = [idOf(fare), older.find((it) => it.tag === keyOfText(idempotencyKey).slice(20))];
-  if (same) return same.amount === amount ? { id, failure: "repeated", first: same.id } : { id, failure: "key-reused" };
-
-  const sum = sumOf(older) + sumOf(returns);
-  if (sum + amount > shareOf(fare, merchant)) return { id, failure: "exceeds-fare", refunded: sum };
-  let count = 0;
-  while (older.some((it) => it.number === count)) count++;
-  return send({ count, sum });
+  const attempt = async (): Promise<Ruling> => {
+    const [older, returns] = await plainRefunds(desk, merchant, fare);
+    const [id, same] = [idOf(fare), older.find((it) => it.tag === keyOfText(idempotencyKey).slice(20))];
+    if (same)
+      return same.amount === amount ? { id, failure: "repeated", first: same.id } : { id, failure: "key-reused" };
+    const sum = sumOf(older) + sumOf(returns);
+    let count = 0;
+    while (older.some((it) => it.number === count)) count++;
+    return send(sum > 0n ? { count, sum } : undefined);
+  };
+  const ruling = await attempt();
+  // The second list reaches that denial, so it must have what the first lacked.
+  return ruling.failure === "forgotten" ? attempt() : ruling;
 }
