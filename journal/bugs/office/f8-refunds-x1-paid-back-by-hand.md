@@ -20,6 +20,7 @@ TypeScript does the same, and Python leaves such a fare to the command. In an up
 
 **Tests.** `paid_back::a_fare_that_was_paid_back_by_hand_…`, and one in each SDK. `upgraded_archives::a_refund_counts_the_return_of_a_till_…` was the expected failure.
 `back_office::refunds_never_exceed_…` had a refund go through while its archive was stopped. It now demands exit code 6, and the same refund once the archive is back.
+The SDK's `office-upgraded.test.ts` had an archive whose first list lags. The first list now follows a fresh reading, so that archive lags until a reading has been made.
 
 **Cost.** A refund waits for the merchant's next block, which is up to a second on an idle shard, and for the archive to have it. Refunds wait while no archive is up to date. A file of refunds waits once.
 

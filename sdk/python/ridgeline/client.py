@@ -58,6 +58,7 @@ class Client:
             raise Error("malformed", "a timeout is in seconds, from 0 to 86400")
         self._link, self._patience = Link(folder), timedelta(seconds=timeout)
         self._gateway = None if gateway is None else Gateway(gateway, token, self._link, timeout)
+        self._has_token = bool(token)
 
     @property
     def archive(self) -> Archive:
@@ -163,7 +164,7 @@ class Client:
             self._require_no_plain_refund(merchant, receipt)
         except Error as error:
             # With no archive to ask, a network that has always counted refunds goes by its own count.
-            if has_past or error.code not in ("no-archive", "forbidden"):
+            if has_past or error.code not in ("no-archive", "forbidden" if self._has_token else "unauthorized"):
                 raise
         if has_past:
             self._require_no_return(merchant, receipt)

@@ -75,6 +75,7 @@ export class Client {
   /** History, the feed, statements and totals. */
   readonly archive: Archive;
   readonly hasTrustedGateway: boolean;
+  readonly hasBearer: boolean;
   readonly #gateways: Gateways;
   readonly #trust: Trust;
   readonly #hearsay: Hearsay;
@@ -93,6 +94,7 @@ export class Client {
     this.readToken = options.readToken ?? new ReadToken();
     this.#gateways = new Gateways(options, genesis.network);
     this.hasTrustedGateway = Boolean(options.trustedGateway);
+    this.hasBearer = Boolean(options.bearer);
     this.#now = options.now ?? Date.now;
     this.#maxHeaderAgeMs = options.maxHeaderAgeMs ?? 10_000;
     const clock = { now: this.#now, maxHeaderAgeMs: this.#maxHeaderAgeMs };

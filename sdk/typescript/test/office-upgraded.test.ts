@@ -81,10 +81,13 @@ test("refunds and a half-paid plan of rules 7 are counted, whatever a gateway hi
   // By hand, or by a program of rules 5, which leaves the ledger nothing to remember.
   await payBack(shop, 30n, {});
   await assert.rejects(refund(office, "d", 11n), /of which 240 was refunded/);
-  let lists = 0;
+  // Its archive lags, until a reading has told it how far to come.
+  let hasRead = false;
   const lagging = officeWith({
-    fetch: (asked, request) =>
-      (String(asked).includes("reference=") && lists++ === 0 ? hiding(1) : fetch)(asked, request),
+    fetch: (asked, request) => {
+      hasRead ||= String(asked).includes("/balance");
+      return (hasRead ? fetch : hiding(1))(asked, request);
+    },
   });
   await assert.rejects(refund(lagging, "d", 11n), /of which 240 was refunded/);
   await refund(office, "d", 10n);

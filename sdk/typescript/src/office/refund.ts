@@ -69,7 +69,9 @@ async function plainRefunds(desk: Desk, merchant: Address, fare: AnyReceipt): Pr
     return await Promise.all([olderRefunds(desk, merchant, fare), hasPast ? olderReturns(desk, merchant, fare) : []]);
   } catch (error) {
     // With no archive to ask, a network that has always counted refunds goes by its own count.
-    if (hasPast || !(error instanceof Unknown && ["no-archive", "forbidden"].includes(error.code))) throw error;
+    // A 401 for a token may come from a gateway that has yet to get it.
+    const lacks = ["no-archive", desk.client.hasBearer ? "forbidden" : "unauthorized"];
+    if (hasPast || !(error instanceof Unknown && lacks.includes(error.code))) throw error;
     return [[], []];
   }
 }
