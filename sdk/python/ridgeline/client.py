@@ -148,8 +148,8 @@ class Client:
     def sign_refund(self, by: Key | Authority, fare: str | Receipt, amount: int, *, idempotency_key: str) -> Signed:
         """`fare` is an id, for the archive to look up, or what `pay` or `verify` gave. It raises unless that was paid.
 
-        The ledger pays each of a fare's keys once, and keeps its refunds within what it paid this account. A gate's fare is
-        signed for only once it can open the gate no more, up to 35 s after its tap.
+        The ledger pays each of a fare's keys once, and keeps its refunds within what it paid this account.
+        A gate's fare is signed for only once it can open the gate no more, up to 35 s after its tap.
         """
         receipt = self.look_up(fare) if isinstance(fare, str) else fare
         if receipt is None:
