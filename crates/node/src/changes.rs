@@ -1,5 +1,5 @@
-//! R2: the files of changes, which spare a start most of the log since its snapshot. The log leads to each, so one that
-//! is lost, damaged or never written costs only time.
+//! R2: the files of changes, which spare a start most of the log since its snapshot. The log leads to each when it is
+//! written, so one that is lost or never written costs only time. If the log is damaged later, a snapshot is saved at once.
 
 use chain::{Chain, Changes, Pipeline, Preface, Restore, Unpacked, Update};
 use protocol::{Genesis, Height, ShardId, Zip215, codec};

@@ -29,8 +29,8 @@ pub(crate) enum Task<D: Disk> {
     Read(ReadId, LogRead<D>),
     Snapshot(Snapshot),
     Changes(Changes),
-    /// A quick restart is not worth a refused transfer.
-    DropChanges,
+    /// Those above this height. A quick restart is not worth a refused transfer.
+    DropChanges(Height),
     Survey(SegmentSurvey<D>),
     ReadSnapshot(ReadId, PartId),
     PruneSnapshots(Height),
@@ -129,9 +129,9 @@ impl<D: Disk> Worker<D> {
                     waiting.drain(..(waiting.len() + 1).saturating_sub(MAX_WAITING_CHANGES));
                     waiting.push_back(next);
                 }
-                Ok(Task::DropChanges) => {
+                Ok(Task::DropChanges(kept)) => {
                     (changes, waiting) = Default::default();
-                    if let Err(error) = store::prune_changes(&self.disk, Height(u64::MAX)) {
+                    if let Err(error) = store::prune_changes(&self.disk, kept.next()..) {
                         tracing::warn!("saved changes stay for now: {error}");
                     }
                 }

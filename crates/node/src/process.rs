@@ -99,6 +99,7 @@ pub fn run_with<C: Core>(
         None => found.judge(&mut Bookmark::default()),
     };
     let Recovered { log, mut replay, damage, unread, changes, .. } = found;
+    let relied_on = replay.start();
     if changes.taken > 0 {
         tracing::info!("took {} files of changes in place of their log", changes.taken);
     }
@@ -137,6 +138,7 @@ pub fn run_with<C: Core>(
     let core = wrap(validator, waker.clone());
     let rereader = Rereader::start(unread, disk.clone(), waker.clone()).map_err(Error::Resources)?;
     let mut writer = Writer::new(log, disk, waker.clone());
+    writer.relied_on = relied_on;
     (writer.bookmark, writer.marked) = (bookmark, marked);
     let has_spare_cores = config.verify_threads >= MANY_THREADS;
     let mut syncer = Syncer::new(writer, waker.clone(), has_spare_cores, options.during_sync);

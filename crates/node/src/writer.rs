@@ -28,6 +28,8 @@ pub(crate) struct Writer<D: Disk> {
     /// R3: the disk, while it has the mark of an old copy. The first write says that the validator is recovering, and
     /// takes the mark's place. A standby may make that write only much later.
     pub marked: Option<D>,
+    /// R2: the start took the changes up to this height in place of their log, which may have a hole. So they are not spare.
+    pub relied_on: Height,
     log: Log<D>,
     chores: Chores<D>,
     jobs: Vec<Job>,
@@ -45,6 +47,7 @@ impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
         Self {
             bookmark: None,
             marked: None,
+            relied_on: Height(0),
             log,
             chores,
             jobs: Vec::new(),
@@ -135,7 +138,7 @@ impl<D: Disk<File: Send> + Send + 'static> Writer<D> {
         let low = self.log.disk_is_low().inspect_err(|error| tracing::debug!("{error}")).ok()?;
         self.room = Some(self.log.room());
         if low && !self.disk_low {
-            self.chores.give(Task::DropChanges);
+            self.chores.give(Task::DropChanges(self.relied_on));
         }
         (std::mem::replace(&mut self.disk_low, low) != low).then_some(Input::DiskLow(low))
     }
@@ -305,6 +308,21 @@ mod tests {
         writer.space_check_due = Instant::now();
         assert!(!writer.is_idle());
         assert_eq!(synced(&mut writer), Some(WriteId(1)));
+    }
+
+    /// f8-core-1.
+    #[test]
+    fn a_low_disk_keeps_the_changes_that_the_start_has_relied_on() {
+        let disk = MemoryDisk::default();
+        for height in [5, 10, 15] {
+            store::SnapshotWriter::begin_changes(&disk, Height(height), 0).unwrap().finish().unwrap();
+        }
+        disk.set_free_bytes(1000);
+        let (mut writer, _news) = start(&disk);
+        writer.relied_on = Height(10);
+        assert!(writer.work().unwrap().any(|input| matches!(input, Input::DiskLow(true))));
+        writer.finish();
+        assert_eq!(store::changes(&disk).unwrap(), [Height(10), Height(5)]);
     }
 
     #[test]

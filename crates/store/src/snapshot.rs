@@ -7,6 +7,7 @@ use crate::page::{self, Home, Label, Scan};
 use crate::{Disk, DiskFile, Error};
 use protocol::version::FIRST_LAYOUT;
 use protocol::{Height, Rules};
+use std::ops::RangeBounds;
 
 pub(crate) const PREFIX: &str = "snapshot";
 const SNAPSHOT: Kind = Kind { prefix: PREFIX, unfinished: "snapshot-unfinished", magic: *b"RS" };
@@ -30,9 +31,9 @@ impl Kind {
         Ok(numbers(disk, self.prefix)?.into_iter().rev().map(Height).collect())
     }
 
-    fn prune(self, disk: &impl Disk, kept: Height) -> Result<(), Error> {
-        for older in self.list(disk)?.into_iter().filter(|&height| height < kept) {
-            let name = numbered(self.prefix, older.0);
+    fn prune(self, disk: &impl Disk, spare: impl RangeBounds<Height>) -> Result<(), Error> {
+        for height in self.list(disk)?.into_iter().filter(|height| spare.contains(height)) {
+            let name = numbered(self.prefix, height.0);
             disk.remove(&name).doing("remove", &name)?;
         }
         Ok(())
@@ -51,12 +52,12 @@ pub fn changes(disk: &impl Disk) -> Result<Vec<Height>, Error> {
 
 /// Removes those that are older than the one of this height, which must be durable.
 pub fn prune_snapshots(disk: &impl Disk, kept: Height) -> Result<(), Error> {
-    SNAPSHOT.prune(disk, kept)
+    SNAPSHOT.prune(disk, ..kept)
 }
 
-/// Removes those below this height.
-pub fn prune_changes(disk: &impl Disk, kept: Height) -> Result<(), Error> {
-    CHANGES.prune(disk, kept)
+/// Removes those of these heights.
+pub fn prune_changes(disk: &impl Disk, spare: impl RangeBounds<Height>) -> Result<(), Error> {
+    CHANGES.prune(disk, spare)
 }
 
 /// One part, without reading those before it. It is an error if the snapshot has no such part.
@@ -153,7 +154,7 @@ impl<D: Disk> SnapshotWriter<D> {
         sync_names(&self.disk)?;
         if self.kind == SNAPSHOT {
             let last = changes(&self.disk).unwrap_or_default().into_iter().find(|&it| it <= self.height);
-            last.map(|last| prune_changes(&self.disk, last));
+            last.map(|last| prune_changes(&self.disk, ..last));
         }
         Ok(())
     }

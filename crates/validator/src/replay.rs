@@ -132,6 +132,11 @@ impl Replay {
         Self { base, start: (chain.tip().id().height, logged_bytes), ..Self::new(chain) }
     }
 
+    /// The height of the state on which the records are executed.
+    pub fn start(&self) -> Height {
+        self.start.0
+    }
+
     /// R2: it is not given all the records up to this height.
     pub fn leave_unread(&mut self, top: Option<Height>) {
         self.unread_up_to = top;
@@ -264,6 +269,8 @@ impl Replay {
             self.budget,
         );
         validator.snapshots().resume(self.start.1 + self.bytes_since_start, self.bytes_since_start, self.unsaved);
+        validator.snapshots().skipped = (self.start.0 > self.base).then(|| self.base.next()..=self.start.0);
+        validator.check_skipped_log();
         // N3: a base above the genesis is a saved snapshot. A validator that refuses transfers is long in making another.
         if self.base > Height(0) {
             validator.handle(Input::SnapshotSaved(self.base), now);

@@ -24,6 +24,8 @@ pub struct Storage {
     saving: Option<Snapshot>,
     /// They are written with the next batch.
     changes: Vec<chain::Changes>,
+    /// The start took the changes up to this height.
+    relied_on: Height,
     /// The snapshots below this height are about to be removed.
     pruning: Option<Height>,
     /// The height of a peer's snapshot, until one that covers it is saved.
@@ -76,6 +78,7 @@ impl Storage {
             found.judge(&mut bookmark);
         }
         let Recovered { log, replay, .. } = found;
+        let relied_on = replay.start();
         let (writing, waiting, saving, changes, pruning, installed, chore, chore_done) = Default::default();
         Ok((
             replay.finish(setup, now),
@@ -86,6 +89,7 @@ impl Storage {
                 waiting,
                 saving,
                 changes,
+                relied_on,
                 pruning,
                 installed,
                 chore,
@@ -245,6 +249,13 @@ impl World {
                 self.stop(index, true);
             }
         }
+    }
+
+    /// As a node does when its disk runs low.
+    pub fn drop_spare_changes(&mut self, index: usize) {
+        let Machine { process: Some(process), disk, .. } = &mut self.machines[index] else { return };
+        process.storage.changes.clear();
+        store::prune_changes(disk, process.storage.relied_on.next()..).ok();
     }
 
     /// What a failure leaves goes with the next.

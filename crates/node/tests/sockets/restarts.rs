@@ -5,7 +5,7 @@ use chain::Chain;
 use protocol::{SEATS, ShardId};
 use ridgeline_node::{ChangeFiles, DATA_FOLDER, Options};
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 fn flip_first_bit(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
@@ -71,23 +71,68 @@ async fn a_damaged_snapshot_is_passed_over() {
     shard.assert_nothing_is_lost().await;
 }
 
-#[tokio::test]
-async fn changes_lead_to_the_same_state_as_the_log_and_any_that_is_damaged_or_lost_costs_only_time() {
-    let mut shard = seasoned_shard().await;
+/// Stops seat 3, and returns the files of changes that follow its snapshot.
+async fn stop_after_changes(shard: &mut Shard) -> Vec<PathBuf> {
     let after_snapshot = |shard: &Shard| {
         let height = |path: &Path| path.to_string_lossy().rsplit('-').next().unwrap().to_owned();
         let base = height(&shard.files(3, "snapshot-0").pop().unwrap());
         Vec::from_iter(shard.files(3, "changes-0").into_iter().filter(|it| height(it) > base))
     };
-    let files = loop {
+    loop {
         shard.pay(3).await;
         shard.stop(3);
-        match after_snapshot(&shard) {
+        match after_snapshot(shard) {
             files if files.len() >= 2 => break files,
             _ => shard.start(3),
         }
         shard.epoch_when_active(3).await;
+    }
+}
+
+/// f8-core-1.
+#[tokio::test]
+async fn a_hole_that_changes_hide_is_covered_by_a_snapshot() {
+    let mut shard = seasoned_shard().await;
+    stop_after_changes(&mut shard).await;
+    let (genesis, id, data) =
+        (std::sync::Arc::new(shard.genesis.clone()), ShardId(0), shard.folder(3).join(DATA_FOLDER));
+    // Of a copy, since a start writes to its log.
+    let start_and_tip = |takes_changes: bool| {
+        let copy = tempfile::tempdir().unwrap();
+        let files = data.read_dir().unwrap().map(|it| it.unwrap().file_name());
+        for name in files.filter(|it| takes_changes || !it.to_string_lossy().starts_with("changes")) {
+            fs::copy(data.join(&name), copy.path().join(name)).unwrap();
+        }
+        let (disk, opening) = (store::Folder::lock(copy.path()).unwrap(), || Ok(Chain::stateless(genesis.clone(), id)));
+        let found = ridgeline_node::recover(disk, Default::default(), &genesis, Some(id), opening, || ()).unwrap();
+        (found.replay.start(), found.replay.chain().tip().id().height)
     };
+    let (start, _) = start_and_tip(true);
+    let makes_a_hole = |segment: &PathBuf| {
+        let intact = fs::read(segment).unwrap();
+        (0..intact.len()).step_by(store::PAGE_BYTES).any(|page| {
+            fs::write(segment, [&intact[..page], &[!intact[page]], &intact[page + 1..]].concat()).unwrap();
+            start_and_tip(false).1 < start || fs::write(segment, &intact).is_err()
+        })
+    };
+    assert!(shard.files(3, "log-").iter().any(makes_a_hole));
+
+    let settings = shard.folder(3).join("node.toml");
+    let rare = fs::read_to_string(&settings).unwrap().replace("every_bytes = 50000", "every_bytes = 50000000000");
+    assert!(rare.contains("50000000000"));
+    fs::write(settings, rare).unwrap();
+    shard.start(3);
+    let covering = format!("snapshot-{:012}", start.0);
+    let has_snapshot = || shard.files(3, "snapshot-0").iter().any(|it| it.file_name() >= Some(covering.as_ref()));
+    shard.status_when(3, |status| has_snapshot() && status.takes_part() && !status.is_backfilling).await;
+    shard.stop(3);
+    assert!(start_and_tip(false).1 >= start);
+}
+
+#[tokio::test]
+async fn changes_lead_to_the_same_state_as_the_log_and_any_that_is_damaged_or_lost_costs_only_time() {
+    let mut shard = seasoned_shard().await;
+    let files = stop_after_changes(&mut shard).await;
     let (genesis, id) = (std::sync::Arc::new(shard.genesis.clone()), ShardId(0));
     let recover = || {
         let disk = store::Folder::lock(&shard.folder(3).join(DATA_FOLDER)).unwrap();

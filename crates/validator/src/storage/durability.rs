@@ -167,7 +167,7 @@ impl Durability {
     }
 
     pub fn on_snapshot_saved(&mut self, height: Height) {
-        self.snapshots.on_saved();
+        self.snapshots.on_saved(height);
         self.jumped_to.take_if(|jumped_to| *jumped_to <= height);
     }
 

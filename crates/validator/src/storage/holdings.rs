@@ -121,6 +121,12 @@ impl Holdings {
         self.next_missing(height) > height
     }
 
+    /// Whether a start could execute these blocks. It executes none that was backfilled.
+    pub fn can_replay(&self, blocks: &RangeInclusive<Height>) -> bool {
+        let next_piece = self.pieces.range(blocks.start()..).next();
+        self.next_missing(*blocks.start()) > *blocks.end() && next_piece.is_none_or(|(_, it)| it.first > *blocks.end())
+    }
+
     /// The first height from this one on that is not held.
     pub fn next_missing(&self, from: Height) -> Height {
         self.stretches.range(..=from).next_back().map_or(from, |(_, last)| last.next().max(from))

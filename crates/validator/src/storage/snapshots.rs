@@ -1,11 +1,13 @@
 //! N3: when the state is saved. A whole snapshot is rare, and lets the log go. Between two, the changes are saved often, so
-//! that a restart has little log to replay. They are only a shortcut: the log leads to each of them.
+//! that a restart has little log to replay. They are only a shortcut: the log leads to each of them, until it is damaged.
 
 use crate::Output;
 use crate::outbox::Outbox;
+use crate::storage::holdings::Holdings;
 use chain::{Chain, Changes, LogNote, Snapshot, Unsaved};
 use protocol::{Height, Moment};
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 const RETRY: Duration = Duration::from_secs(5);
@@ -27,6 +29,10 @@ pub struct Snapshots {
     pub unsaved: Unsaved,
     /// They wait until the log that leads to them is synced.
     taken: VecDeque<Changes>,
+    /// The blocks for which the start took changes, until a snapshot is saved after them.
+    pub skipped: Option<RangeInclusive<Height>>,
+    /// Whether the log lacks one of those, so that only the changes lead to the present.
+    has_hole: bool,
     under_way: bool,
     not_before: Moment,
 }
@@ -43,6 +49,8 @@ impl Snapshots {
             changes_due_at: 0,
             unsaved,
             taken,
+            skipped: None,
+            has_hole: false,
             under_way: false,
             not_before,
         };
@@ -71,7 +79,7 @@ impl Snapshots {
     }
 
     fn is_snapshot_due(&self, is_awaited: bool, now: Moment) -> bool {
-        (self.logged >= self.due_at || is_awaited) && !self.under_way && now >= self.not_before
+        (self.logged >= self.due_at || is_awaited || self.has_hole) && !self.under_way && now >= self.not_before
     }
 
     pub fn is_due(&self, is_awaited: bool, now: Moment) -> bool {
@@ -107,8 +115,20 @@ impl Snapshots {
         }
     }
 
-    pub fn on_saved(&mut self) {
+    pub fn check_skipped(&mut self, holdings: &Holdings) {
+        self.has_hole = self.skipped.as_ref().is_some_and(|it| !holdings.can_replay(it));
+    }
+
+    /// Whether the next snapshot is needed to make the log whole again.
+    pub fn covers_a_hole(&self) -> bool {
+        self.has_hole
+    }
+
+    pub fn on_saved(&mut self, height: Height) {
         self.under_way = false;
+        if self.skipped.take_if(|it| *it.end() <= height).is_some() {
+            self.has_hole = false;
+        }
     }
 
     pub fn on_failed(&mut self, now: Moment) {
@@ -135,7 +155,7 @@ mod tests {
                     last_taken = mebibytes;
                 }
                 assert!(mebibytes - last_taken < 12, "a restart would be slow");
-                snapshots.on_saved();
+                snapshots.on_saved(Height(0));
                 !out.take().is_empty()
             }))
         };

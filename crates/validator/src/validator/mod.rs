@@ -270,6 +270,10 @@ impl Validator {
         &mut self.durability.snapshots
     }
 
+    pub(crate) fn check_skipped_log(&mut self) {
+        self.durability.snapshots.check_skipped(&self.server.holdings);
+    }
+
     fn on_surveyed(&mut self, records: Option<Vec<Vec<u8>>>, now: Moment) {
         if let Some((survey, records)) = self.server.survey.as_mut().zip(records) {
             let scope = self.blocks.chain().committee().scope;
@@ -278,6 +282,7 @@ impl Validator {
             }
         } else if let Some(survey) = self.server.survey.take() {
             survey.finish(&mut self.server.holdings);
+            self.check_skipped_log();
             self.backfill = Backfill::default();
         }
     }
@@ -476,7 +481,7 @@ impl Validator {
             pool: self.clients.pool.len() as u64,
             backlog: chain.backlog(),
             waits_for: self.replica.waits_for(),
-            is_backfilling: self.is_backfilling() || self.presumes_past(),
+            is_backfilling: self.is_backfilling() || self.presumes_past() || self.durability.snapshots.covers_a_hole(),
             floor: self.replica.floor_check(&self.blocks),
             may_leave_out_peers: self.replica.may_leave_out_peers(),
             refuses_transfers: chain.governance().is_none()

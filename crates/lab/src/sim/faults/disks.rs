@@ -206,6 +206,7 @@ fn slow_for(world: &mut World, victim: usize, times: u32, length: std::time::Dur
 /// N3: it refuses new transfers, and goes on voting.
 pub fn fill_up(world: &mut World, victim: usize) {
     let length = world.a_while();
+    world.drop_spare_changes(victim);
     world.give(victim, Input::DiskLow(true));
     world.later_in_storm(length, move |world| world.give(victim, Input::DiskLow(false)));
 }
