@@ -84,7 +84,9 @@ class Office:
         is_issued = self._has_card(card.rider, new)
         if new == lost or (is_issued and self._card(new).lost is not None):
             raise ValueError("the new card needs a name of its own")
-        self._check(card)
+        # A new key closes the mandate too. That is the step before this one, so the loss is reported now.
+        if any(it.id == card.mandate for it in self._balance(card.account).authorizations):
+            self._check(card)
         self.books.lose_card(lost, time.time())
         try:
             self._close(Authority(card.account, None, key_of("riders", card.rider)), card.id)

@@ -65,4 +65,6 @@ def settle(office: Office, operators: dict[str, str]) -> Iterator[str]:
             # Two runs that have read the same sum use the same key, so only one of them pays.
             order = office.client.sign(office.clearing, address, due, reference, idempotency_key=f"{reference}/{had}")
             id_of(office.send(order))
+        # A read waits for every credit that the client has seen sent, by this run or in the archive.
+        office.client.balance(address)
         yield f"{operator} has earned {earned[operator]}, and has been paid {had + due}"

@@ -3,11 +3,13 @@
 import json
 import os
 import random
+import signal
 import subprocess
 import tempfile
 import unittest
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import chdir, suppress
+from contextlib import ExitStack, chdir, suppress
 from datetime import UTC, datetime, timedelta
 from itertools import count
 from pathlib import Path
@@ -16,7 +18,7 @@ from unittest.mock import patch
 from books import Books
 from gtfs import Tariff
 from office import Office, Refused, Tap, key_of
-from ridgeline import Authority, Client, Key
+from ridgeline import Authority, Client, Error, Key
 from settlement import settle
 
 TARIFF, CAP = Tariff(Path(__file__).resolve().with_name("feed"), "EUR", 2), 800
@@ -34,12 +36,12 @@ def start(line, event):
 
 
 def setUpModule():
-    global NETWORK, ACCESS
+    global NETWORK, ACCESS, PIDS
     NETWORK = Path(unittest.enterModuleContext(tempfile.TemporaryDirectory()), "network")
     unittest.enterModuleContext(chdir(NETWORK.parent))
     host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
     run(f"init --shards 2 --archive --host {host} --wallets 100 --merchants 10 --ignore-size")
-    start("up --ignore-size", "ready")
+    PIDS = start("up --ignore-size", "ready")["pids"]
     start("archive", None)
     url = start("gateway --listen 127.0.0.1:0 --anonymous history:all --archive network/archive.index", "listening")[
         "url"
@@ -179,6 +181,38 @@ class Scheme(unittest.TestCase):
         )
         self.assertEqual(self.office.upload(Tap("a", "ada-1", "10", "market"), datetime.now(UTC)).charge, 0)
         self.assertEqual(list(self.office.denied_cards()), ["ada-1"])
+
+    def test_rides_from_before_a_key_was_stolen_are_charged(self):
+        account, before = self.join(2000), datetime.now(UTC)
+        Path("riders/ada.key").unlink()
+        new_key = self.client.sign_set_key(Authority(account, None, self.issuer), key_of("riders", "ada").address)
+        self.assertTrue(self.office.send(new_key))
+        self.office.replace("ada-1", "ada-2")
+        self.assertEqual(self.office.upload(Tap("a", "ada-1", "10", "market"), before).charge, 150)
+        self.assertEqual(self.office.upload(Tap("b", "ada-1", "10", "market"), datetime.now(UTC)).charge, 0)
+        self.assertEqual(self.settled(), ([0, 150], []))
+
+    def test_an_operator_is_called_paid_only_once_its_shard_has_the_money(self):
+        def shard_of(account):
+            return run(f"balance {account} --dir {NETWORK} --timeout 120")["shard"]
+
+        away = str(1 - int(shard_of(self.office.clearing.address)))
+        keys = iter(Key.generate, None)
+        self.operators = {
+            name: next(it.address for it in keys if shard_of(it.address) == away) for name in self.operators
+        }
+        self.join(2000)
+        self.office.upload(Tap("a", "ada-1", "10", "market"), self.began)
+        hasty = self.open(Client(NETWORK, **ACCESS | {"timeout": 2}))
+        stopped = [pid for name, pid in PIDS.items() if name.startswith(f"shard-{away}-")]
+        with ExitStack() as outage:
+            # The archive would be found behind first.
+            outage.enter_context(patch("settlement.paid_out", return_value=Counter()))
+            for pid in stopped:
+                os.kill(pid, signal.SIGSTOP)
+                outage.callback(os.kill, pid, signal.SIGCONT)
+            self.assertRaises(Error, list, settle(hasty, self.operators))
+        self.assertEqual(self.settled(), ([0, 150], []))
 
     def test_a_name_is_not_taken_twice(self):
         self.join(2000)
