@@ -3,10 +3,11 @@
 use super::Sending;
 use crate::accounts::{Account, Signer};
 use crate::keys::public_key;
-use crate::signer_command;
 use crate::terminal::{Code, Terminal};
+use crate::{balance, signer_command};
 use anyhow::Result;
 use protocol::{Address, ChangeControl, ControlChange, Genesis, OperationId, PublicKey, Reference};
+use serde_json::json;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -129,6 +130,15 @@ fn open(args: Open, terminal: &Terminal) -> Result<Code> {
     let can_sign = |it: &Signer| it.as_address().is_none_or(|it| signer_command::external(it.0).is_some());
     let (payer, (account, _)) =
         (args.deposit_from.or(Some(args.controller).filter(can_sign)), owner.open(gate.genesis())?);
+    // The ledger denies the owner a second consent. Without a deposit to pay, the access key may be one that cannot read.
+    if payer.is_some() {
+        let Some(read) = balance::read_anew(&gate, account, terminal)? else { return Ok(Code::Unknown) };
+        if read.control().is_some_and(|it| it.controller == Some(controller)) {
+            let text = "repeated: the account has this controller already. There is no new receipt";
+            terminal.result(json!({ "outcome": "repeated", "id": null, "first": null }), text);
+            return Ok(Code::Done);
+        }
+    }
     sending
         .deposit(payer.as_ref(), (account, None), &gate, terminal)?
         .before(|| sending.send(&owner, change.into(), &gate, terminal))

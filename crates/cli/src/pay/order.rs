@@ -109,3 +109,42 @@ pub fn is_named(signed: &Transaction) -> bool {
         },
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pay::{alike, derived, unsettled};
+    use protocol::{AuthorizeOnce, Pay, SignedOperation};
+
+    /// The files of a `paid/` that format 8 has written, each with its name.
+    fn stored() -> Vec<(String, Transaction)> {
+        let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/paid-8")).unwrap();
+        let files = files.map(|it| it.unwrap().path());
+        files.map(|it| (it.file_stem().unwrap().to_str().unwrap().into(), unsettled::load(&it).unwrap())).collect()
+    }
+
+    /// As the same command sends it now.
+    fn with_derived_key(old: &Transaction) -> Transaction {
+        let Transaction::Operation(it) = old else { return old.clone() };
+        let mut new = SignedOperation::clone(it);
+        new.operation.action = match (new.operation.action, name_of(old).map(derived)) {
+            (AccountAction::Authorize(terms), Some(idempotency)) => AuthorizeOnce { idempotency, terms }.into(),
+            (AccountAction::Debit(debit), Some(idempotency)) if debit.close => {
+                Pay { idempotency, all: false, debit }.into()
+            }
+            (other, _) => other,
+        };
+        new.into()
+    }
+
+    #[test]
+    fn a_folder_of_format_8_knows_each_of_its_orders_and_takes_none_for_another() {
+        let stored = stored();
+        assert_eq!(stored.iter().filter(|(_, old)| with_derived_key(old) != *old).count(), 2);
+        for (name, old) in &stored {
+            let new = with_derived_key(old);
+            assert_eq!((&order_of(&new).to_string(), validity(&new)), (name, validity(old)));
+            assert!(stored.iter().all(|(other, it)| other == name || !alike::may_repeat(&new, it, false)));
+        }
+    }
+}

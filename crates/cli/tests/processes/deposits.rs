@@ -38,7 +38,7 @@ fn a_deposit_that_something_else_has_used_is_paid_again() {
     rig.shell.says(&format!("{open} --save-operation taken.json --timeout 100"), 3, "the deposit of 5 was paid");
     run(&rig, &format!("card issue --owner rider.key --key {} --limit 9", keygen(&rig, "card.key")), 0);
     run(&rig, open, 0);
-    run(&rig, &format!("{open} --state other"), 3);
+    assert_eq!(run(&rig, &format!("{open} --state other"), 0)["outcome"], "repeated");
     assert_eq!([&books(&rig, &issuer)[0], &books(&rig, &rider)[0]], [90, 10]);
 }
 

@@ -4,7 +4,7 @@ use crate::back_office::{books, with_archive};
 use crate::recipes::{id_of, keygen, run};
 use crate::rig::{Rig, now};
 use fleet::Derived::{Merchant, Wallet};
-use protocol::{AccountOperation, Idempotency, IdempotencyKey, Pay, codec, fixtures};
+use protocol::{AccountOperation, GRACE, Idempotency, IdempotencyKey, Pay, codec, fixtures};
 use serde_json::json;
 use std::fs;
 use std::time::Duration;
@@ -94,12 +94,14 @@ fn a_key_that_was_paid_is_not_called_expired_or_never_executed() {
     run(&rig, "pay --from w0 --to m0 --amount 1200 --idempotency-key invoice", 0);
     let (idempotency, key) = (Idempotency::new(IdempotencyKey::of_text("invoice")), Wallet(0).key());
     let pay = Pay { idempotency, all: false, debit: fixtures::debit(None, &[(Merchant(0).address(), 1200)]) };
-    for late in [2, 3600].map(Duration::from_secs) {
+    for late in [Duration::from_secs(2), 2 * GRACE] {
         let retry = AccountOperation { expiry: now() - late, ..rig.operation(Wallet(0), &key, pay.clone()).operation };
         fs::write(rig.shell.path("retry"), codec::encode(&retry.sign(&key))).unwrap();
+        run(&rig, "history w0", 0);
         let ended = rig.shell.command("pay --resend retry --json --timeout 100").output().unwrap();
         let said: serde_json::Value = serde_json::from_slice(&ended.stdout).unwrap();
         let told = json!([ended.status.code(), said["outcome"]]);
-        assert!([json!([0, "repeated"]), json!([6, "unknown"])].contains(&told), "{said}");
+        let is_left_to_key = told == json!([6, "unknown"]) && said["reason"].to_string().contains("under its key");
+        assert!(is_left_to_key || told == json!([0, "repeated"]), "{said}");
     }
 }
