@@ -546,6 +546,27 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'ridgeline_gateway_revocations_expiry_seconds{instance="front", issuer="metro"}', values: 7776000x4 864000x4 86400x4 }
+    alert_rule_test:
+      - { alertname: RevocationsExpire, eval_time: 3m }
+      - { alertname: RevocationsAboutToExpire, eval_time: 8m }
+      - alertname: RevocationsExpire
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { severity: ticket, issuer: metro }
+            exp_annotations:
+              summary: The revocation list of the issuer metro expires within two weeks
+              runbook: docs/runbooks.md#a-revocation-list-expires
+      - alertname: RevocationsAboutToExpire
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: page, issuer: metro }
+            exp_annotations:
+              summary: Gateways will refuse all devices of the issuer metro within two days
+              runbook: docs/runbooks.md#a-revocation-list-expires
+
+  - interval: 1m
+    input_series:
       - { series: 'up{job="ridgeline-gateway", instance="a"}', values: 1x9 stale }
     alert_rule_test:
       - { alertname: NoGatewayPod, eval_time: 9m }

@@ -140,6 +140,18 @@ groups:
         annotations:
           summary: "The gateway {{ $labels.instance }} cannot refresh an issuer's revocation list"
           runbook: docs/runbooks.md#revocations-are-stale
+      - alert: RevocationsExpire
+        expr: min by (issuer) (ridgeline_gateway_revocations_expiry_seconds) - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The revocation list of the issuer {{ $labels.issuer }} expires within two weeks"
+          runbook: docs/runbooks.md#a-revocation-list-expires
+      - alert: RevocationsAboutToExpire
+        expr: min by (issuer) (ridgeline_gateway_revocations_expiry_seconds) - time() < 2 * 86400
+        labels: { severity: page }
+        annotations:
+          summary: "Gateways will refuse all devices of the issuer {{ $labels.issuer }} within two days"
+          runbook: docs/runbooks.md#a-revocation-list-expires
 
   - name: ridgeline-validators
     rules:

@@ -3,6 +3,7 @@
 use crate::Gateway;
 use crate::credentials::{Credentials, MAX_CREDENTIAL_BYTES, alleged_issuer};
 use crate::grant::{Grant, Scope};
+use crate::json::Outcome;
 use crate::listing::BadListing;
 use crate::problem::{Kind, Problem};
 use crate::riders::{Rider, Riders};
@@ -14,7 +15,7 @@ use client::Unknown;
 use foldhash::HashMap;
 use protocol::{Address, Amount, Hash, NetworkId, PublicKey, Transaction};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU32, Ordering::Release};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Release};
 use std::sync::{Arc, Mutex, RwLock};
 
 pub struct Access {
@@ -24,6 +25,8 @@ pub struct Access {
     anonymous: Arc<Grant>,
     tokens: RwLock<HashMap<Hash, Caller>>,
     pub(crate) tokens_checksum: Arc<AtomicU32>,
+    /// Whether some gate needs no credential to pay, or to report a fare.
+    pub(crate) has_other_gates: Arc<AtomicBool>,
     pub(crate) credentials: Option<Arc<Credentials>>,
     pub(crate) riders: Option<Riders>,
     /// Why a file could not be read last time. A token or an issuer that it no longer lists may then still work.
@@ -38,6 +41,8 @@ pub(crate) enum Refusal {
     Unauthorized(String),
     /// P22: too many credentials wait to be verified.
     Busy,
+    /// P21: another gateway may have the list, so the device is not told that its credential is bad.
+    NoRevocations,
     /// P23: it could not be read whether a rider's card is open.
     Unread(Unknown),
 }
@@ -53,6 +58,10 @@ impl From<Refusal> for Problem {
         match refusal {
             Refusal::Unauthorized(why) => Self::new(Kind::Unauthorized, why),
             Refusal::Unread(why) => why.into(),
+            Refusal::NoRevocations => {
+                let why = "this gateway has no valid revocation list of the credential's issuer. Its log says why";
+                Self::new(Kind::Unknown, why).with_outcome(Outcome::Unknown)
+            }
             Refusal::Busy => Self::unknown_outcome(Unknown::Overloaded),
         }
     }
@@ -68,6 +77,7 @@ impl Access {
             anonymous,
             tokens: RwLock::default(),
             tokens_checksum: Arc::default(),
+            has_other_gates: Arc::default(),
             credentials: None,
             riders: None,
             flaw: Arc::default(),
@@ -122,6 +132,8 @@ impl Access {
         };
         let had_tokens = !self.tokens.read().expect("nothing panics under this lock").is_empty();
         let tokens = Tokens::reload(&self.file, had_tokens || self.required[0])?;
+        let mut scopes = tokens.0.values().flat_map(|it| &it.scopes).chain(&self.anonymous.scopes);
+        self.has_other_gates.store(scopes.any(|it| matches!(it, Scope::Pay | Scope::Refund(_))), Release);
         let (checksum, tokens) = (tokens.checksum(), tokens.0.into_iter().map(granted).collect());
         let old = std::mem::replace(&mut *self.tokens.write().expect("nothing panics under this lock"), tokens);
         self.tokens_checksum.store(checksum, Release);

@@ -83,7 +83,8 @@ struct Watch {
     tokens_checksum: Arc<AtomicU32>,
     credentials: Option<Arc<Credentials>>,
     /// An issuer that is added later, and whose list cannot be had, must not take every gateway out of service.
-    had_all_lists: AtomicBool,
+    has_served: AtomicBool,
+    has_other_gates: Arc<AtomicBool>,
     refunds: Option<Arc<Refunds>>,
 }
 
@@ -98,7 +99,10 @@ impl Gateway {
             last_answered: AtomicU16::new(0),
             tokens_flaw: self.access.flaw.clone(),
             tokens_checksum: self.access.tokens_checksum.clone(),
-            had_all_lists: credentials.as_ref().is_none_or(|it| it.issuer_without_list().is_none()).into(),
+            has_served: (self.access.riders.is_some()
+                || credentials.as_ref().is_none_or(|it| it.issuer_if_all_lack_lists().is_none()))
+            .into(),
+            has_other_gates: self.access.has_other_gates.clone(),
             credentials,
             refunds: self.refunds.clone(),
         }
@@ -120,11 +124,13 @@ impl Subject for Watch {
     fn readiness(&self) -> Result<(), String> {
         self.tokens_flaw.lock().expect("nothing panics under this lock").clone().map_or(Ok(()), Err)?;
         self.server.check()?;
-        if !self.had_all_lists.load(Relaxed) {
-            if let Some(issuer) = self.credentials.as_ref().and_then(|it| it.issuer_without_list()) {
-                return Err(format!("it has no revocation list of the issuer {issuer}, and refuses its credentials"));
+        if !self.has_served.load(Relaxed) {
+            let lacking = self.credentials.as_ref().and_then(|it| it.issuer_if_all_lack_lists());
+            // A roll must not put gateways that can serve no gate in place of those that can.
+            if let Some(issuer) = lacking.filter(|_| !self.has_other_gates.load(Relaxed)) {
+                return Err(format!("it has no revocation list of the issuer {issuer}, and can serve no gate"));
             }
-            self.had_all_lists.store(true, Relaxed);
+            self.has_served.store(true, Relaxed);
         }
         if let Some(shard) = run_on(&self.threads[0], shard_without_room(self.clients.clone()))? {
             return Err(format!("shard {shard} refuses its links for fares, since its access key has too many"));

@@ -22,6 +22,8 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+/// `RevocationsExpire` fires two weeks before its end.
+pub const LIST_LIFETIME_S: u64 = 90 * 86_400;
 const LOCK_PATIENCE: Duration = Duration::from_secs(30);
 /// So many fit in the longest credential that a gateway takes.
 const MAX_SCOPES_AND_PAYEES: usize = 20;
@@ -48,6 +50,7 @@ impl Folder {
         issuer: &Issuer,
         key: Option<&SecretKey>,
         genesis: &Genesis,
+        list_lifetime_s: u64,
     ) -> Result<Self> {
         let is_used = fs::read_dir(&path).is_ok_and(|mut files| files.next().is_some());
         ensure!(!is_used, "{} is not empty. Name a new folder with --issuer", path.display());
@@ -58,7 +61,7 @@ impl Folder {
         save_new(&path.join("genesis.json"), genesis)?;
         Issuers::edit(&path.join("issuer.json"), |own| own.add(name, issuer.clone()))?.map_err(Error::msg)?;
         let folder = Self::open(path)?;
-        folder.publish(&RevocationList::default()).map(|()| folder)
+        folder.publish(&RevocationList::default().lasting(Some(list_lifetime_s))).map(|()| folder)
     }
 
     pub fn open(path: PathBuf) -> Result<Self> {
@@ -163,14 +166,24 @@ impl Folder {
         let _lock = client::lock_folder(&self.path, LOCK_PATIENCE)?;
         let mut list = self.latest_list()?;
         self.set_expired_aside(&mut list)?;
-        let before = list.revoked.len();
+        let (before, lifetime_s) = (list.revoked.len(), list.lifetime_s());
         for file in lists {
             list.merge(self.open_list(file).with_context(|| format!("cannot use {}", file.display()))?);
         }
         let strangers = self.add_to(&mut list, names, unrecorded_s)?;
         list.number += 1;
+        let list = list.lasting(lifetime_s);
         self.publish(&list)?;
         Ok(((list.revoked.len() - before + strangers) as u64, list.number))
+    }
+
+    /// Signs the list anew, for as long as the last unless a lifetime is given.
+    pub fn renew(&self, lifetime_s: Option<u64>) -> Result<RevocationList> {
+        let _lock = client::lock_folder(&self.path, LOCK_PATIENCE)?;
+        let last = self.latest_list()?;
+        let lifetime_s = lifetime_s.or(last.lifetime_s()).unwrap_or(LIST_LIFETIME_S);
+        let list = RevocationList { number: last.number + 1, ..last }.lasting(Some(lifetime_s));
+        self.publish(&list).map(|()| list)
     }
 
     /// Hands `take` the device, id and expiry of each credential that was issued.

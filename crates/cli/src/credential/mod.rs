@@ -24,7 +24,8 @@ const EXAMPLES: &str = "\
 Examples:
   ridgeline credential new-issuer metro --issuer metro --revocations https://metro.example/revoked.jwt
   ridgeline credential issue gates.csv --issuer metro --out credentials.csv
-  ridgeline credential revoke gate-17 --issuer metro";
+  ridgeline credential revoke gate-17 --issuer metro
+  ridgeline credential renew --issuer metro";
 
 /// Issue and revoke device credentials, which gateways take like tokens
 ///
@@ -44,6 +45,7 @@ enum Verb {
     NewIssuer(NewIssuer),
     Issue(Issue),
     Revoke(Revoke),
+    Renew(Renew),
     /// Wait until these gateways have the issuer's latest revocation list. Exits with 6, and names them, if some do not
     Check(Gateways),
 }
@@ -65,6 +67,8 @@ struct NewIssuer {
     /// The most that its devices may submit at once, in minor units [default: any]
     #[arg(long, value_name = "AMOUNT", value_parser = clap::value_parser!(u64).range(1..))]
     max_amount: Option<u64>,
+    #[command(flatten)]
+    lifetime: ListLifetime,
     /// The address of a key that --signer-command has [default: a new key, in the issuer's folder]
     #[arg(long, value_name = "ADDRESS", value_parser = crate::keys::public_key)]
     key: Option<protocol::PublicKey>,
@@ -110,11 +114,36 @@ struct Revoke {
     check: Check,
 }
 
+/// Sign the revocation list anew, since gateways refuse all of the issuer's devices once it has expired
+#[derive(clap::Args)]
+struct Renew {
+    #[command(flatten)]
+    lifetime: ListLifetime,
+    #[command(flatten)]
+    check: Check,
+}
+
+#[derive(clap::Args)]
+struct ListLifetime {
+    /// How long gateways believe each revocation list, and so an old one that they are served [default: as before, or 90d]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    list_valid_for: Option<Duration>,
+}
+
+impl ListLifetime {
+    fn seconds(&self) -> Result<Option<u64>> {
+        let is_fit = |it| (Duration::from_secs(1)..=MAX_LIFETIME).contains(&it);
+        ensure!(self.list_valid_for.is_none_or(is_fit), "--list-valid-for is from 1s to 100y");
+        Ok(self.list_valid_for.map(|it| it.as_secs()))
+    }
+}
+
 pub fn run(Args { verb, issuer }: Args, terminal: &Terminal) -> Result<Code> {
     match verb {
         Verb::NewIssuer(args) => new_issuer(args, issuer, terminal)?,
         Verb::Issue(args) => issue(args, &Folder::open(issuer)?, terminal)?,
         Verb::Revoke(args) => return revoke(args, &Folder::open(issuer)?, terminal),
+        Verb::Renew(args) => return renew(args, &Folder::open(issuer)?, terminal),
         Verb::Check(gateways) => return Ok(gateways.confirm(&version(&Folder::open(issuer)?)?, json!({}), terminal)),
     }
     Ok(Code::Done)
@@ -138,6 +167,7 @@ fn version(folder: &Folder) -> Result<Version<'_>> {
 
 fn new_issuer(args: NewIssuer, folder: PathBuf, terminal: &Terminal) -> Result<()> {
     let (name, revocations) = (&args.name, &args.revocations);
+    let lifetime_s = args.lifetime.seconds()?.unwrap_or(folder::LIST_LIFETIME_S);
     let external =
         args.key.map(|it| crate::signer_command::external(it).context("--key needs --signer-command")).transpose()?;
     let (network, key) = (Network::open(&args.network.dir)?, external.unwrap_or_else(node::key_file::generate));
@@ -149,11 +179,15 @@ fn new_issuer(args: NewIssuer, folder: PathBuf, terminal: &Terminal) -> Result<(
 
     // Tried first, so that a refusal leaves no folder behind.
     Issuers::load(&file)?.add(name, issuer.clone()).map_err(Error::msg)?;
-    let list =
-        Folder::create(folder, name, &issuer, args.key.is_none().then_some(&key), network.genesis())?.list_file();
+    let secret = args.key.is_none().then_some(&key);
+    let list = Folder::create(folder, name, &issuer, secret, network.genesis(), lifetime_s)?.list_file();
     Issuers::edit(&file, |all| all.add(name, issuer))?.map_err(Error::msg)?;
     let (list, file) = (list.to_string_lossy(), file.to_string_lossy());
-    let text = format!("made the issuer {name}\nServe {list} at {revocations}, and then give {file} to every gateway.");
+    let text = format!(
+        "made the issuer {name}\nServe {list} at {revocations}, and then give {file} to every gateway.\n\
+         That list expires at {}. Before then, run `ridgeline credential renew` and serve the new one.",
+        show_time(now_s() + lifetime_s)
+    );
     terminal.result(json!({ "name": name, "key": key.public(), "list": list, "issuers": file }), text);
     Ok(())
 }
@@ -167,7 +201,7 @@ fn issue(args: Issue, folder: &Folder, terminal: &Terminal) -> Result<()> {
     let expiry_s = now_s() + args.valid_for.as_secs();
     let total = devices.len() as u64;
     folder.issue(&devices, expiry_s, &args.out, |done| terminal.progress("signing", done, total))?;
-    let expiry = archive::calendar::show(Time(0) + Duration::from_secs(expiry_s)).to_string();
+    let expiry = show_time(expiry_s);
     let text = format!("wrote {} credentials to {out}. They expire at {expiry}", grouped(total));
     terminal.result(json!({ "issued": total, "file": out, "expiry": expiry }), text);
     Ok(())
@@ -191,4 +225,17 @@ fn revoke(args: Revoke, folder: &Folder, terminal: &Terminal) -> Result<Code> {
     );
     let fields = json!({ "revoked": revoked, "number": number, "list": list.to_string_lossy() });
     Ok(args.check.report(&version(folder)?, fields, &text, terminal))
+}
+
+fn renew(args: Renew, folder: &Folder, terminal: &Terminal) -> Result<Code> {
+    let list = folder.renew(args.lifetime.seconds()?).context("the list was not renewed")?;
+    let (file, url, expiry) = (folder.list_file(), &folder.issuer.revocations, list.exp.map(show_time));
+    let (number, until) = (list.number, expiry.as_deref().unwrap_or_default());
+    let text = format!("list {number} is valid until {until}. Now publish {} at {url}.", file.display());
+    let fields = json!({ "number": number, "expiry": expiry, "list": file.to_string_lossy() });
+    Ok(args.check.report(&version(folder)?, fields, &text, terminal))
+}
+
+fn show_time(seconds: u64) -> String {
+    archive::calendar::show(Time(0) + Duration::from_secs(seconds))
 }

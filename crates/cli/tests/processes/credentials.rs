@@ -100,7 +100,8 @@ fn a_gateway_needs_a_list_and_never_goes_back_to_an_older_one() {
     fs::rename(rig.shell.path(LIST), rig.shell.path("newer")).unwrap();
 
     let (first, api) = gateway(&rig, "");
-    assert_eq!(statuses(&api), [401, 401]);
+    let unheard = issued.values().map(|it| api.bearing(&it.1).submit(&rig.fare(Wallet(0), Merchant(0), 1), 30_000));
+    unheard.for_each(|it| assert!(it.status == 504 && it.text.contains("no valid revocation list"), "{it:?}"));
     fs::rename(rig.shell.path("newer"), rig.shell.path(LIST)).unwrap();
     let is_kept = |file: fs::DirEntry| file.path().extension().is_some_and(|it| it == "jwt");
     eventually("the list is on its disk", || {

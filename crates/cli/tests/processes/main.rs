@@ -70,6 +70,7 @@ mod recovery;
 mod refund_service;
 mod repeated_grants;
 mod retirements;
+mod revocation_lists;
 mod riders;
 mod rig;
 mod roles;

@@ -64,6 +64,12 @@ pub struct RevocationList {
     /// Each `sub`, with the last `iat` that is revoked. That reaches credentials of which the issuer has lost its record.
     #[serde(default, deserialize_with = "times")]
     pub devices: BTreeMap<String, u64>,
+    /// No gateway believes it from then on. Nothing else could show a new gateway that it is served an old list.
+    #[serde(default, deserialize_with = "optional_time", skip_serializing_if = "Option::is_none")]
+    pub exp: Option<u64>,
+    /// With `exp`, it says for how long the issuer signs its lists.
+    #[serde(default, deserialize_with = "optional_time", skip_serializing_if = "Option::is_none")]
+    pub iat: Option<u64>,
 }
 
 impl RevocationList {
@@ -74,10 +80,30 @@ impl RevocationList {
 
     /// Its number does not tell it from others, since an issuer that was put back from a backup uses numbers again.
     pub fn checksum(&self) -> u32 {
-        crate::tokens::checksum(self)
+        // Without its dates, which gateways of the last release pass over.
+        crate::tokens::checksum(&Self { exp: None, iat: None, ..self.clone() })
+    }
+
+    /// It is believed for so long from now, or with none for ever.
+    pub fn lasting(self, lifetime_s: Option<u64>) -> Self {
+        let now_s = super::now_s();
+        Self { iat: lifetime_s.map(|_| now_s), exp: lifetime_s.map(|it| now_s.saturating_add(it)), ..self }
+    }
+
+    pub fn lifetime_s(&self) -> Option<u64> {
+        Some(self.exp?.saturating_sub(self.iat?))
+    }
+
+    pub fn has_expired(&self) -> bool {
+        self.exp.is_some_and(|it| super::now_s() >= it)
     }
 
     pub fn merge(&mut self, other: Self) {
+        // An issuer that was put back from a backup signs later lists with lower numbers.
+        let is_later = self.exp.zip(other.exp).map_or(other.number >= self.number, |(ours, theirs)| theirs > ours);
+        if is_later {
+            (self.exp, self.iat) = (other.exp, other.iat);
+        }
         self.number = self.number.max(other.number);
         self.revoked.extend(other.revoked);
         for (device, revoked_s) in other.devices {
@@ -98,9 +124,14 @@ pub(crate) fn whole_seconds<'de, D: Deserializer<'de>>(deserializer: D) -> Resul
     f64::deserialize(deserializer).map(|seconds| seconds as u64)
 }
 
+#[derive(Deserialize)]
+struct Seconds(#[serde(deserialize_with = "whole_seconds")] u64);
+
+fn optional_time<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
+    Ok(Option::<Seconds>::deserialize(deserializer)?.map(|time| time.0))
+}
+
 fn times<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeMap<String, u64>, D::Error> {
-    #[derive(Deserialize)]
-    struct Seconds(#[serde(deserialize_with = "whole_seconds")] u64);
     Ok(BTreeMap::<String, Seconds>::deserialize(deserializer)?.into_iter().map(|(name, time)| (name, time.0)).collect())
 }
 

@@ -39,6 +39,8 @@ const MAX_SHARED_GRANTS: usize = 1 << 16;
 const MAX_QUEUED: usize = 4096;
 /// While an issuer is refused for want of its list.
 const FIRST_FETCH_INTERVAL: Duration = Duration::from_secs(1);
+/// A server that is down fails sooner. One that is slow must not keep the gateway from the other issuers' devices.
+const START_PATIENCE: Duration = Duration::from_secs(20);
 
 pub(crate) struct Credentials {
     pub file: PathBuf,
@@ -74,12 +76,12 @@ struct Device {
 }
 
 impl Device {
-    fn admit(self) -> Result<Caller, String> {
+    fn admit(self) -> Result<Caller, Refusal> {
         match self.issuer.revocations.lists(&self.id, &self.name, self.issued_s) {
-            _ if now_s() >= self.expiry_s => Err("it has expired. Ask its issuer for a new one".into()),
+            _ if now_s() >= self.expiry_s => Err(refusal("it has expired. Ask its issuer for a new one".into())),
             Some(false) => Ok(self.caller),
-            Some(true) => Err("it has been revoked".into()),
-            None => Err("this gateway has never had its issuer's revocation list. Its log says why".into()),
+            Some(true) => Err(refusal("it has been revoked".into())),
+            None => Err(Refusal::NoRevocations),
         }
     }
 }
@@ -114,7 +116,7 @@ impl Credentials {
             refused: AtomicU64::new(0),
             busy: AtomicU64::new(0),
         });
-        let _ = this.reload(false)?.recv();
+        let _ = this.reload(false)?.recv_timeout(START_PATIENCE);
         Ok(this)
     }
 
@@ -122,8 +124,10 @@ impl Credentials {
         !self.issuers().is_empty()
     }
 
-    pub fn issuer_without_list(&self) -> Option<String> {
-        self.issuers().values().find(|it| !it.revocations.has_list()).map(|it| it.name.clone())
+    /// One of them, if it has no issuer's list.
+    pub fn issuer_if_all_lack_lists(&self) -> Option<String> {
+        let issuers = self.issuers();
+        issuers.keys().min().filter(|_| !issuers.values().any(|it| it.revocations.has_list())).cloned()
     }
 
     pub fn knows(&self, issuer: &str) -> bool {
@@ -165,24 +169,24 @@ impl Credentials {
     /// None if it must be verified first.
     pub fn cached(&self, hash: &Hash) -> Option<Result<Caller, Refusal>> {
         let device = self.cache.get(hash).filter(|it| !it.issuer.is_superseded.load(Relaxed))?;
-        Some(device.admit().map_err(refusal))
+        Some(device.admit())
     }
 
     pub async fn verify(self: &Arc<Self>, jwt: Box<[u8]>) -> Result<Caller, Refusal> {
         let (this, hash) = (self.clone(), digest(&jwt));
         // A copy may have been ahead of it in the queue.
-        let check = move || this.cached(&hash).unwrap_or_else(|| this.verify_now(&jwt, hash).map_err(refusal));
+        let check = move || this.cached(&hash).unwrap_or_else(|| this.verify_now(&jwt, hash).map_err(refusal)?.admit());
         let verdict = self.checker.run(check).await.unwrap_or(Err(Refusal::Busy));
         let counter = match verdict {
             Ok(_) => &self.accepted,
-            Err(Refusal::Unauthorized(_)) => &self.refused,
+            Err(Refusal::Unauthorized(_) | Refusal::NoRevocations) => &self.refused,
             Err(_) => &self.busy,
         };
         counter.fetch_add(1, Relaxed);
         verdict
     }
 
-    fn verify_now(&self, jwt: &[u8], hash: Hash) -> Result<Caller, String> {
+    fn verify_now(&self, jwt: &[u8], hash: Hash) -> Result<Device, String> {
         let issuer = self.issuers().get(&jwt::alleged_issuer(jwt)?).cloned().ok_or("its issuer is not known here")?;
         let claims: Claims = issuer.revocations.verifier.open(jwt)?;
         if [&claims.sub, &claims.jti].iter().any(|name| !(1..=MAX_NAME_BYTES).contains(&name.len())) {
@@ -196,7 +200,7 @@ impl Credentials {
         let (name, id) = (claims.sub.into(), claims.jti.into());
         let device = Device { caller, issuer, name, id, issued_s: claims.iat, expiry_s: claims.exp };
         self.cache.insert(hash, device.clone());
-        device.admit()
+        Ok(device)
     }
 
     pub fn metrics(&self, sheet: &mut Sheet) {
@@ -211,6 +215,9 @@ impl Credentials {
             "issuer",
             checksums,
         );
+        let expiry = |it: &Arc<Listed>| Some((it.name.clone(), it.revocations.expiry_s()? as f64));
+        let (expiries, help) = (Vec::from_iter(self.issuers().values().filter_map(expiry)), "When that list expires");
+        sheet.gauges("ridgeline_gateway_revocations_expiry_seconds", help, "issuer", expiries);
         let verdicts = [("accepted", &self.accepted), ("refused", &self.refused), ("busy", &self.busy)];
         let verdicts = verdicts.map(|(verdict, count)| (verdict, count.load(Relaxed)));
         let help = "Credentials that were not in the cache";
@@ -230,7 +237,7 @@ fn follow_revocations(listed: &Weak<Listed>, mut asking: Option<mpsc::Sender<()>
         let (interval, meanwhile) = if revocations.has_list() {
             (FETCH_INTERVAL, "All that the gateway has seen revoked stays so")
         } else {
-            (FIRST_FETCH_INTERVAL, "Its credentials are refused until the gateway has one")
+            (FIRST_FETCH_INTERVAL, "Its credentials are refused until the gateway has a valid one")
         };
         if let Some(why) = failure.as_ref().filter(|_| failure != last_failure) {
             tracing::warn!("cannot refresh the revocation list of the issuer {name}: {why}. {meanwhile}");

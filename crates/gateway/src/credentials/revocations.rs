@@ -15,13 +15,18 @@ use std::sync::{LazyLock, Mutex, RwLock};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-/// With [`FETCH_PATIENCE`], a revocation holds within 15 s.
+/// A revocation holds within 15 s, if its list takes no more than 5 s to arrive.
 pub(super) const FETCH_INTERVAL: Duration = Duration::from_secs(10);
+/// For the answer to begin, and then for each piece of it.
 const FETCH_PATIENCE: Duration = Duration::from_secs(4);
+/// The largest list takes this at under 1 Mbit/s. A server that drips must not hold up the next fetch for ever.
+const LONGEST_DOWNLOAD: Duration = Duration::from_secs(300);
 
 /// It follows no redirect, so a gateway asks only the hosts that its operator has named.
 static HTTP: LazyLock<ureq::Agent> = LazyLock::new(|| {
-    let config = ureq::Agent::config_builder().tls_config(crate::outgoing_tls()).timeout_global(Some(FETCH_PATIENCE));
+    let config = ureq::Agent::config_builder().tls_config(crate::outgoing_tls()).timeout_global(Some(LONGEST_DOWNLOAD));
+    let config = config.timeout_resolve(Some(FETCH_PATIENCE)).timeout_connect(Some(FETCH_PATIENCE));
+    let config = config.timeout_recv_response(Some(FETCH_PATIENCE)).timeout_per_read(Some(FETCH_PATIENCE));
     config.proxy(None).max_redirects(0).max_idle_connections(0).http_status_as_error(false).build().into()
 });
 
@@ -54,13 +59,21 @@ impl Revocations {
         this
     }
 
-    /// None if it has never had a list.
+    /// None if only a list that it lacks, or a later one than has expired, could tell.
     pub fn lists(&self, id: &str, device: &str, issued_s: u64) -> Option<bool> {
-        self.held(|all| all.revoked.contains_key(id) || issued_s < all.allows_from_s(device))
+        self.held(|all| {
+            let is_listed = all.revoked.contains_key(id) || issued_s < all.allows_from_s(device);
+            (is_listed || !all.has_expired()).then_some(is_listed)
+        })?
     }
 
+    /// One that has not expired.
     pub fn has_list(&self) -> bool {
-        self.held(|_| ()).is_some()
+        self.held(|all| !all.has_expired()) == Some(true)
+    }
+
+    pub fn expiry_s(&self) -> Option<u64> {
+        self.held(|all| all.exp)?
     }
 
     pub fn checksum(&self) -> u32 {
@@ -97,6 +110,9 @@ impl Revocations {
             }
         }
         *whole = hash;
+        if !self.has_list() {
+            return Err("it has expired. Run `ridgeline credential renew`, and publish the new list".into());
+        }
         *self.refreshed.lock().expect("nothing panics under this lock") = Instant::now();
         Ok(())
     }

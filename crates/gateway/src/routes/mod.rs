@@ -171,7 +171,7 @@ fn describe_problems(path: &str, operation: &mut openapi::path::Operation) {
     if operation.security.is_some() {
         common.push(("401", "`unauthorized`: no valid token"));
         common.push(("403", "`forbidden`: the token lacks the scope, or the payee or the amount is beyond it"));
-        common.push(("504", "`unknown`: too many new credentials wait to be verified. Ask again"));
+        common.push(("504", "`unknown`: the credential cannot be checked just now. Ask again, or ask another gateway"));
     }
     if operation.tags.iter().flatten().any(|tag| tag == "archive") {
         common.push(("501", "`no-archive`"));
