@@ -1,6 +1,6 @@
 # Archive ${number}. It needs the secret `${name}`, with genesis.json, access.key and archive.key, which is number ${number} of the
 # topology's `archive_keys`. Its record and its index are on its volume. The secret `${name}-settings` is its environment:
-#   RIDGELINE_ARCHIVE_LISTEN=0.0.0.0:8446, and RIDGELINE_ARCHIVE_READERS with the public keys of the gateways' access.key;
+#   RIDGELINE_ARCHIVE_LISTEN=0.0.0.0:8446, and RIDGELINE_ARCHIVE_READERS with the public keys of the gateways' reader.key;
 #   RIDGELINE_STORE and the AWS_ variables, to move the record to S3. No other archive may use that bucket.
 apiVersion: apps/v1
 kind: StatefulSet

@@ -1,5 +1,5 @@
-# It needs the secret `gateway`, with genesis.json, access.key, tokens.json, tls.crt and tls.key. For history, add `database`:
-# ridgeline://KEY@archive-0.archive-pods:8446,KEY2@archive2-0.archive-pods:8446?key=access.key, with each archive's public key.
+# It needs the secret `gateway`, with genesis.json, access.key, tokens.json, tls.crt and tls.key. For history, add reader.key and `database`:
+# ridgeline://KEY@archive-0.archive-pods:8446,KEY2@archive2-0.archive-pods:8446?key=reader.key, with each archive's public key.
 apiVersion: v1
 kind: Service
 metadata: { name: gateway, namespace: ${namespace} }
@@ -65,6 +65,7 @@ spec:
             - -ec
             - |
               install -m 600 /secret/genesis.json /secret/access.key .
+              if [ -f /secret/reader.key ]; then install -m 600 /secret/reader.key .; fi
               ln -sf /secret/contacts contacts
           volumeMounts:
             - { name: state, mountPath: /var/lib/ridgeline }

@@ -1,6 +1,6 @@
 # A merchant's, so `ridgeline deploy` does not write it. Put in your image, and see docs/gates.md.
 # It needs the secret `refund-service`, with genesis.json, access.key, till.key, tokens.json, tls.crt and tls.key; `merchant`; and
-# `card`, the id of the merchant's card for till.key. For old fares, add `database`: a ridgeline:// address, as a gateway's.
+# `card`, the id of the merchant's card for till.key. For old fares, add reader.key and `database`, as for a gateway.
 apiVersion: v1
 kind: Service
 metadata: { name: refund-service }
@@ -55,6 +55,7 @@ spec:
             - -ec
             - |
               install -m 600 /secret/genesis.json /secret/access.key /secret/till.key .
+              if [ -f /secret/reader.key ]; then install -m 600 /secret/reader.key .; fi
               ln -sf /secret/contacts contacts
           volumeMounts:
             - { name: state, mountPath: /var/lib/ridgeline }

@@ -38,7 +38,7 @@ pub use follow::{Settings, Share, catch_up, follow, index_once};
 pub use housekeeper::{Housekeeper, Keeping, Pause, Retention};
 pub use index::{Database, give_way};
 pub use inquiry::{Inquiry, Witnesses};
-pub use link::Listening;
+pub use link::{Listening, Readers};
 pub use location::Location;
 pub use migration::{Folders, Show};
 pub use progress::Progress;

@@ -224,7 +224,8 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let key = key.map(|path| node::key_file::read(&path)).transpose()?;
     let listening = args.listen.map(|address| {
         let key = key.clone().context("--listen needs the archive's --key, by which its readers know it")?;
-        anyhow::Ok(Listening { address, key, readers: args.readers })
+        let readers = archive::Readers::load(args.readers, &genesis, network.dir().join("archive-readers.json"))?;
+        anyhow::Ok(Listening { address, key, readers })
     });
     let settings = Settings {
         listening: listening.transpose()?,

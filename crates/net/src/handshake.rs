@@ -35,6 +35,7 @@ pub(crate) struct Caller {
     pub link: Link,
     pub key: PublicKey,
     pub role: Role,
+    pub insists: bool,
     /// The link's, which our answer names.
     pub version: u16,
 }
@@ -53,12 +54,22 @@ impl Identity {
         }
     }
 
+    /// M7: asks for the place of another link of our access key.
+    pub async fn insist(&self, member: &Member) -> Result<Link, LinkError> {
+        let (link, heard) = self.say(Word::Insist, member).await?;
+        match hello::decode(&heard, self.network)? {
+            Word::Welcome => Ok(link),
+            Word::NotListed => Err(LinkError::NotListed(self.key)),
+            _ => Err(LinkError::Full),
+        }
+    }
+
     /// The link, and whether we are let in.
     async fn greet(&self, member: &Member) -> Result<(Link, Word), LinkError> {
         let (link, heard) = self.say(Word::Iam(self.role), member).await?;
         match hello::decode(&heard, self.network)? {
             word @ (Word::Welcome | Word::NotListed | Word::Full) => Ok((link, word)),
-            Word::Iam(_) | Word::Mismatch | Word::Rules => Err(LinkError::NotRidgeline),
+            Word::Iam(_) | Word::Insist | Word::Mismatch | Word::Rules => Err(LinkError::NotRidgeline),
         }
     }
 
@@ -115,7 +126,8 @@ impl Identity {
             let version = hello::common_version(&heard);
             let say = |word| hello::encode(version, self.network, word);
             let (answer, error) = match hello::decode(&heard, self.network) {
-                Ok(Word::Iam(role)) => return Ok(Caller { link, key, role, version }),
+                Ok(Word::Iam(role)) => return Ok(Caller { link, key, role, insists: false, version }),
+                Ok(Word::Insist) => return Ok(Caller { link, key, role: Role::Client, insists: true, version }),
                 Ok(Word::Rules) => {
                     ([say(Word::Rules), Rules::NEWEST.0.to_le_bytes().into()].concat(), LinkError::Closed)
                 }

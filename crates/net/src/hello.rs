@@ -18,6 +18,9 @@ pub(crate) enum Role {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Word {
     Iam(Role),
+    /// In place of `Iam(Client)`, from one that was told `Full` and has work to do. A validator that does not know the
+    /// word answers `Mismatch`.
+    Insist,
     Welcome,
     NotListed,
     Full,
@@ -28,9 +31,10 @@ pub(crate) enum Word {
     Rules,
 }
 
-const WORDS: [(u8, Word); 7] = [
+const WORDS: [(u8, Word); 8] = [
     (b'v', Word::Iam(Role::Validator)),
     (b'c', Word::Iam(Role::Client)),
+    (b'i', Word::Insist),
     (b'w', Word::Welcome),
     (b'n', Word::NotListed),
     (b'f', Word::Full),
@@ -57,7 +61,8 @@ pub(crate) fn decode(hello: &[u8; HELLO_BYTES], ours: NetworkId) -> Result<Word,
     let version = u16::from_le_bytes([low, high]);
     let word = WORDS.into_iter().find(|&(known, _)| known == letter).map(|(_, word)| word);
     // U6: the next release speaks our version too, and our answer tells it to.
-    let will_speak_ours = version == LINK_VERSION + 1 && matches!(word, Some(Word::Iam(_) | Word::Rules));
+    let will_speak_ours =
+        version == LINK_VERSION + 1 && matches!(word, Some(Word::Iam(_) | Word::Insist | Word::Rules));
     if version != common_version(hello) && !will_speak_ours {
         return Err(LinkError::Version(version));
     }

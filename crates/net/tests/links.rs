@@ -558,3 +558,21 @@ async fn a_restarted_client_gets_past_its_dead_links_and_takes_no_live_one() {
 
     assert!(are_up(&live) && live[..59].iter().all(|it| it.downs.is_empty()));
 }
+
+#[tokio::test]
+async fn a_client_that_insists_takes_one_place_of_a_full_key_and_the_loser_takes_none() {
+    let mut validator = End::validator(1);
+    let mut clients = Vec::from_iter((0..65).map(|_| End::client(&validator)));
+    let is_refused = |end: &End| end.downs.iter().any(|(_, why)| matches!(why, LinkError::Full));
+    let patience = Duration::from_secs(100);
+    redial(&mut validator, &mut clients, patience, |all| all.iter().any(is_refused)).await;
+    let newcomer = clients.iter().position(is_refused).unwrap();
+
+    (0..9).for_each(|_| clients[newcomer].links.insist(validator.member.key));
+    let is_another_refused = |all: &[End]| all.iter().filter(|it| is_refused(it)).count() == 2;
+    redial(&mut validator, &mut clients, patience, |all| !all[newcomer].ups.is_empty() && is_another_refused(all))
+        .await;
+
+    assert!(clients[newcomer].links.is_up(validator.member.key));
+    assert_eq!((validator.ups.len(), validator.downs.len()), (65, 1));
+}

@@ -163,8 +163,10 @@ pub async fn follow(connector: Connector, settings: Settings, until: impl Future
     let (genesis, client) = (connector.genesis.clone(), connector.connect(Options::default()));
     let shared = Arc::new(Shared { settings, genesis, index: Default::default(), client, runtime: Handle::current() });
     let (stop, mut threads) = (StopOnDrop::default(), Threads::new());
+    let readers = shared.settings.listening.as_ref().map(|it| it.readers.clone()).unwrap_or_default();
     let mut ended = tokio::select! {
         () = until => Ok(()),
+        never = readers.follow_revocations(&shared.client), if shared.settings.listening.is_some() => match never {},
         error = keeper::keep(&shared, &stop.0, &mut threads) => Err(error),
     };
     drop(stop);

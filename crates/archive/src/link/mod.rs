@@ -5,10 +5,12 @@
 //! them are answered from one moment of the index, until it sends an empty frame.
 
 mod reader;
+mod readers;
 mod server;
 mod stream;
 
 pub(crate) use reader::Reader;
+pub use readers::Readers;
 pub use server::Listening;
 pub(crate) use server::Server;
 

@@ -1,7 +1,7 @@
 //! Answers readers, each on a thread of its own.
 
 use super::stream::Stream;
-use super::{FAILED, Failure, Hello, LAST, MORE};
+use super::{FAILED, Failure, Hello, LAST, MORE, Readers};
 use crate::index::{Index, Pairs};
 use crate::{Error, lock, within};
 use net::Tls;
@@ -28,7 +28,7 @@ pub struct Listening {
     pub address: SocketAddr,
     /// The archive's.
     pub key: SecretKey,
-    pub readers: Vec<PublicKey>,
+    pub readers: Readers,
 }
 
 #[derive(PartialEq, Eq)]
@@ -46,7 +46,7 @@ struct Sockets {
     is_closed: bool,
 }
 
-type Gate = Option<Arc<(Tls, Vec<PublicKey>)>>;
+type Gate = Option<Arc<(Tls, Readers)>>;
 
 #[derive(Clone)]
 pub(crate) struct Server {
@@ -129,7 +129,7 @@ impl Server {
     }
 
     fn converse(&self, number: u64, socket: Socket, gate: Gate) -> io::Result<()> {
-        let mut stream = within(HELLO_PATIENCE, || self.greet(socket, gate))?;
+        let (mut stream, key) = within(HELLO_PATIENCE, || self.greet(socket, &gate))?;
         lock(&self.sockets.0).open.entry(number).and_modify(|(_, peer)| *peer = Peer::Reader);
         loop {
             let mut request = Vec::new();
@@ -137,6 +137,9 @@ impl Server {
             // A reader that falls silent keeps this for only the usual patience, since it holds memory and files.
             let moment = self.index.moment();
             while !request.is_empty() {
+                if let Some(Err(why)) = gate.as_deref().zip(key).map(|((_, readers), key)| readers.require(key)) {
+                    return refuse(&mut stream, why);
+                }
                 let send_some = |pairs: &mut Pairs| match pairs.0.len() {
                     ..FRAME_BYTES => Ok(()),
                     _ => stream
@@ -151,21 +154,20 @@ impl Server {
         }
     }
 
-    fn greet(&self, socket: Socket, gate: Gate) -> io::Result<Stream> {
-        let mut stream = match gate.as_deref() {
-            None => Stream::plain(socket),
+    /// With the reader's key, unless it is on this machine.
+    fn greet(&self, socket: Socket, gate: &Gate) -> io::Result<(Stream, Option<PublicKey>)> {
+        let (mut stream, key) = match gate.as_deref() {
+            None => (Stream::plain(socket), None),
             Some((tls, readers)) => {
                 let (mut stream, key) = Stream::secure(socket, tls.answer().map_err(io::Error::other)?)?;
-                if !readers.contains(&key) {
-                    refuse(&mut stream, format!("its operator has not listed the key {key} with --reader"))?;
-                }
-                stream
+                readers.require(key).or_else(|why| refuse(&mut stream, why))?;
+                (stream, Some(key))
             }
         };
         // First, so that no frame of a stranger's is ever read.
         let hello = self.index.folder.require_rebuilt().map(|()| Pairs(codec::encode(&Hello::of(self.network))));
         let ended = if hello.is_ok() { Ok(()) } else { Err(io::ErrorKind::ResourceBusy.into()) };
-        reply(&mut stream, hello).and(ended).map(|()| stream)
+        reply(&mut stream, hello).and(ended).map(|()| (stream, key))
     }
 }
 

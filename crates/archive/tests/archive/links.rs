@@ -20,7 +20,7 @@ fn free_address() -> SocketAddr {
 }
 
 fn listen(books: &Books, name: &str) -> (SecretKey, SocketAddr) {
-    let listening = Listening { address: free_address(), key: key(name), readers: vec![key("reader").public()] };
+    let listening = Listening { address: free_address(), key: key(name), readers: vec![key("reader").public()].into() };
     books.database.listen(&listening).unwrap();
     (listening.key, listening.address)
 }

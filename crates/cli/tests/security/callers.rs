@@ -115,7 +115,7 @@ fn a_full_gateway_admits_gates_that_have_riders_in_place_of_the_idlest() {
 }
 
 #[test]
-fn a_gateway_too_many_for_its_access_key_says_so_and_gets_in_when_there_is_room() {
+fn a_gateway_too_many_for_its_access_key_says_so_and_takes_the_place_of_an_idle_client() {
     let _sockets = take_the_sockets();
     let rig = start(1, 0);
     let others = Vec::from_iter((0..68).map(|_| rig.another_client()).inspect(client::Client::connect_all));
@@ -125,7 +125,8 @@ fn a_gateway_too_many_for_its_access_key_says_so_and_gets_in_when_there_is_room(
     let (_service, _) = logging_gateway(&rig, 1024);
     eventually("it says why", || rig.shell.read("gateway.log").contains("its access key has too many"));
     assert!(!monitored(&rig, "/metrics").contains("ridgeline_gateway_refused_links 0\n"));
-    assert!(monitored(&rig, "/ready").starts_with("HTTP/1.1 503"));
+    eventually("it is ready beside them", || monitored(&rig, "/ready").starts_with("HTTP/1.1 200"));
+    rig.shell.json("pay --from w0 --to m0 --amount 1 --timeout 100", 0);
 
     drop(others);
     eventually("it is let in", || monitored(&rig, "/metrics").contains("ridgeline_gateway_refused_links 0\n"));
@@ -133,29 +134,17 @@ fn a_gateway_too_many_for_its_access_key_says_so_and_gets_in_when_there_is_room(
 }
 
 #[test]
-fn a_gateway_is_not_ready_while_one_shard_has_no_room_for_its_fares() {
+fn a_restarted_gateway_pays_in_a_shard_where_its_access_key_is_full() {
     let _sockets = take_the_sockets();
     let (rig, full) = (start(2, 0), protocol::ShardId(1));
-    // The gateway starts from this command's checkpoint, and so needs no room in governance.
-    rig.shell.json("balance w0 --timeout 100", 0);
-    let others = Vec::from_iter((0..68).map(|_| rig.another_client()));
-    // One after another, so that all seats turn the same clients away. In a race, each might refuse four different ones.
-    for (number, client) in others.iter().enumerate() {
-        let ask = |seat| {
-            let client = client.clone();
-            async move { client.ask(full, seat, client::Question::Status, DEADLINE).await.is_ok() }
-        };
-        let answered =
-            rig.block_on(async { tokio::task::JoinSet::from_iter(protocol::Seat::all().map(ask)).join_all().await });
-        assert!(number >= 60 || !answered.contains(&false));
+    let others = Vec::from_iter((0..68).map(|_| rig.another_client()).inspect(|it| it.connect(full)));
+    eventually("that shard and governance are full", || {
+        others.iter().map(|it| rig.block_on(it.refused_links())).sum::<usize>() >= 4 * 14
+    });
+    let (_service, api) = crate::service::gateway(&rig, "--anonymous pay");
+    for payer in (0..).map(fleet::Derived::Wallet).filter(|&it| rig.shard_of(it) == full).take(5) {
+        assert_eq!(api.pay(&rig.fare(payer, fleet::Derived::Merchant(0), 1)).status, 200);
     }
-    eventually("that shard is full", || others.iter().any(|it| rig.block_on(it.shard_without_room()) == Some(full)));
-    let (_service, _) = logging_gateway(&rig, 1024);
-    eventually("it says why", || monitored(&rig, "/ready").contains("shard 1 refuses its links for fares"));
-    assert!(monitored(&rig, "/ready").starts_with("HTTP/1.1 503"));
-
-    drop(others);
-    eventually("it is ready", || monitored(&rig, "/ready").starts_with("HTTP/1.1 200"));
 }
 
 #[test]

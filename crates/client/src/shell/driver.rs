@@ -59,8 +59,6 @@ struct Wanted {
     redial_pause: Duration,
     /// What it said of the access key. None while it cannot be reached.
     takes_key: Option<bool>,
-    /// Its last word was that the key has too many connections.
-    is_full: bool,
 }
 
 pub(super) struct Driver {
@@ -68,6 +66,8 @@ pub(super) struct Driver {
     pub last_link_error: Option<(String, LinkError)>,
     links: Links,
     wanted: HashMap<PublicKey, Wanted>,
+    /// Those of them whose last word was that the key has too many connections.
+    full: BTreeSet<PublicKey>,
     redials: BTreeSet<(Moment, PublicKey)>,
     callers: foldhash::HashMap<OpId, Caller>,
     starts_since_sweep: usize,
@@ -81,6 +81,7 @@ impl Driver {
             last_link_error: None,
             links,
             wanted: HashMap::new(),
+            full: BTreeSet::new(),
             redials: BTreeSet::new(),
             callers: HashMap::default(),
             starts_since_sweep: 0,
@@ -130,12 +131,12 @@ impl Driver {
     }
 
     pub fn refused_links(&self) -> usize {
-        self.wanted.values().filter(|wanted| wanted.is_full).count()
+        self.full.len()
     }
 
     /// One validator may lie, so it takes the word of three.
     pub fn shard_without_room(&self) -> Option<ShardId> {
-        let is_full = |member: &&Member| self.wanted.get(&member.key).is_some_and(|it| it.is_full);
+        let is_full = |member: &&Member| self.full.contains(&member.key) && self.links.is_kept_out(member.key);
         let mut committees = self.session.directory().sitting();
         committees.find(|it| it.members.iter().filter(is_full).count() >= WEAK_QUORUM).map(|it| it.shard())
     }
@@ -168,19 +169,22 @@ impl Driver {
             self.session.check_ahead(replies, now.moment);
             for (key, news) in all {
                 match news {
+                    News::Down(LinkError::Full) if self.wanted.contains_key(&key) => drop(self.full.insert(key)),
+                    News::Up | News::Down(_) => drop(self.full.remove(&key)),
+                    News::Reply(_) => {}
+                }
+                match news {
                     News::Reply(reply) => self.session.handle_reply(key, reply, now),
                     News::Up => {
                         self.session.handle_link_up(key, now);
                         if let Some(wanted) = self.wanted.get_mut(&key) {
-                            (wanted.redial_pause, wanted.takes_key, wanted.is_full) =
-                                (FIRST_REDIAL_PAUSE, Some(true), false);
+                            (wanted.redial_pause, wanted.takes_key) = (FIRST_REDIAL_PAUSE, Some(true));
                         }
                     }
                     News::Down(why) => {
                         self.session.handle_link_down(key, now);
                         if let Some(wanted) = self.wanted.get_mut(&key) {
                             wanted.takes_key = matches!(why, LinkError::NotListed(_)).then_some(false);
-                            wanted.is_full = matches!(why, LinkError::Full);
                             self.redials.insert((now.moment + wanted.redial_pause, key));
                             wanted.redial_pause = MAX_REDIAL_PAUSE.min(2 * wanted.redial_pause);
                             if why.is_refusal() || !self.last_link_error.as_ref().is_some_and(|(_, e)| e.is_refusal()) {
@@ -213,10 +217,8 @@ impl Driver {
             match output {
                 Output::Connect(member) => {
                     self.redials.insert((now.moment, member.key));
-                    self.wanted.insert(
-                        member.key,
-                        Wanted { member, redial_pause: FIRST_REDIAL_PAUSE, takes_key: None, is_full: false },
-                    );
+                    self.wanted
+                        .insert(member.key, Wanted { member, redial_pause: FIRST_REDIAL_PAUSE, takes_key: None });
                     roster_changed = true;
                 }
                 Output::Disconnect(key) => roster_changed |= self.wanted.remove(&key).is_some(),
@@ -237,6 +239,7 @@ impl Driver {
             }
         }
         if roster_changed {
+            self.full.retain(|key| self.wanted.contains_key(key));
             self.links.set_roster(self.wanted.values().map(|wanted| &wanted.member), &[]);
         }
         while let Some(&(at, key)) = self.redials.first()
@@ -244,6 +247,9 @@ impl Driver {
         {
             self.redials.pop_first();
             self.links.dial(key);
+        }
+        if !self.callers.is_empty() {
+            self.full.iter().for_each(|&key| self.links.insist(key));
         }
         self.links.flush();
     }

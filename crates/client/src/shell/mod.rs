@@ -323,7 +323,7 @@ impl Client {
         self.visit(|driver| driver.refused_links()).await.unwrap_or(0)
     }
 
-    /// A shard, or governance, that turns it away for that reason.
+    /// A shard, or governance, that turns it away for that reason even when it has work to do.
     pub async fn shard_without_room(&self) -> Option<ShardId> {
         self.visit(|driver| driver.shard_without_room()).await.ok()?
     }

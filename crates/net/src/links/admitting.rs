@@ -117,11 +117,11 @@ impl Links {
             door.accept(context, &self.identity);
         }
         while let Some((from, caller)) = self.door.as_mut().and_then(|door| door.next_caller(context)) {
-            let Caller { mut link, key, role, version } = caller;
-            let answer = self.judge(key, role);
+            let Caller { mut link, key, role, insists, version } = caller;
+            let answer = self.judge(key, role, insists);
             link.outbox().extend(hello::encode(version, self.identity.network, answer));
             if answer == Word::Welcome {
-                self.adopt(link, key, role);
+                self.adopt(link, key, role, Some(from.ip()));
             } else {
                 tracing::debug!("refused the key {key} at {from}: {answer:?}");
                 // A courtesy, for which a new socket always has room.
@@ -130,11 +130,11 @@ impl Links {
         }
     }
 
-    fn judge(&mut self, key: PublicKey, role: Role) -> Word {
+    fn judge(&mut self, key: PublicKey, role: Role, insists: bool) -> Word {
         match role {
             Role::Validator if self.peers.get(&key).is_some_and(|peer| peer.visit.is_none()) => Word::Welcome,
             Role::Validator if self.departed.contains(&key) => self.find_room_for_departed(key),
-            Role::Client if self.access_keys.contains(&key) => self.find_room_for_client(key),
+            Role::Client if self.access_keys.contains(&key) => self.find_room_for_client(key, insists),
             _ => Word::NotListed,
         }
     }
@@ -160,9 +160,10 @@ impl Links {
         Word::Welcome
     }
 
-    /// A key that has too many connections loses only dead ones: a live one would dial again, and turn out the next.
+    /// A key that has too many connections loses a live one only to a client that insists. An idle one does not, or each
+    /// would dial again, and turn out the next.
     /// When all places are taken, the access key that has the most gives one up to a key that then still has no more.
-    fn find_room_for_client(&mut self, key: PublicKey) -> Word {
+    fn find_room_for_client(&mut self, key: PublicKey, insists: bool) -> Word {
         let links_of = |links: &Self, key| Vec::from_iter(links.clients().filter(|it| it.1.key == key).map(|it| it.0));
         let own = links_of(self, key);
         let is_full = self.open.len() >= MAX_CLIENTS && self.clients().count() >= MAX_CLIENTS;
@@ -184,6 +185,18 @@ impl Links {
             door.warned_at = Some(Instant::now());
             tracing::warn!("refusing clients of the access key {key}, which has {} connections here", own.len());
         }
-        Word::Full
+        match self.most_dispensable(own).filter(|_| insists) {
+            Some(id) => {
+                self.close(id, LinkError::Full);
+                Word::Welcome
+            }
+            None => Word::Full,
+        }
+    }
+
+    /// The quietest of the host that has the most. So a thief of the key turns out mainly its own.
+    fn most_dispensable(&self, mut links: Vec<u64>) -> Option<u64> {
+        links.sort_by_key(|id| self.open[id].pulse.heard_at());
+        first_of_commonest(links.into_iter().map(|id| (id, self.open[&id].host))).map(|(id, _)| id)
     }
 }

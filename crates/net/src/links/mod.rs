@@ -17,6 +17,7 @@ use protocol::wire::CONNECTION_BITS;
 use protocol::{Member, NetworkId, PublicKey, SecretKey};
 use silence::Pulse;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::task::Waker;
 use std::{io, mem};
@@ -54,7 +55,7 @@ pub struct Links {
     access_keys: HashSet<PublicKey>,
     open: BTreeMap<u64, Open>,
     links_opened: u64,
-    dials: JoinSet<(PublicKey, Result<Link, LinkError>)>,
+    dials: JoinSet<dialling::Dialled>,
     door: Option<Door>,
     wakeups: Wakeups,
     door_waker: Waker,
@@ -75,6 +76,8 @@ struct Open {
     link: Link,
     remote: Remote,
     key: PublicKey,
+    /// Whence it was dialled, unless by us.
+    host: Option<IpAddr>,
     /// Whether it is read as a validator's: first, and in large frames.
     is_listed_validator: bool,
     waker: Waker,
@@ -169,7 +172,7 @@ impl Links {
     }
 
     /// Takes over a link whose handshake is done, and whose key is listed for that role.
-    fn adopt(&mut self, mut link: Link, key: PublicKey, role: Role) {
+    fn adopt(&mut self, mut link: Link, key: PublicKey, role: Role, host: Option<IpAddr>) {
         let start_of_key = u64::from_le_bytes(*key.0.first_chunk().expect("a key has 32 bytes")) << CONNECTION_BITS;
         let id = self.links_opened | if role == Role::Client { start_of_key } else { 0 };
         self.links_opened += 1;
@@ -187,8 +190,18 @@ impl Links {
         };
         let (waker, staged) = (self.wakeups.waker(Source::Link(id)), sending::Staged::default());
         let pulse = Pulse::Heard(Instant::now());
-        let open =
-            Open { link, remote, key, is_listed_validator, waker, in_line: false, unflushed: true, staged, pulse };
+        let open = Open {
+            link,
+            remote,
+            key,
+            host,
+            is_listed_validator,
+            waker,
+            in_line: false,
+            unflushed: true,
+            staged,
+            pulse,
+        };
         self.open.insert(id, open);
         self.line_up(id);
         self.unflushed.push(id);

@@ -23,6 +23,13 @@ pub(super) enum Pulse {
     Pinged(Instant),
 }
 
+impl Pulse {
+    /// None if it has not answered a ping yet.
+    pub fn heard_at(self) -> Option<Instant> {
+        if let Self::Heard(at) = self { Some(at) } else { None }
+    }
+}
+
 /// Since the last byte that came from a peer.
 #[derive(Default)]
 pub(super) struct Silence {
