@@ -30,3 +30,5 @@ no version is looked at. A refused client pauses for 1 s, doubling to 16. The sa
 
 A thief who holds 64 live links now keeps the key's other holders out, where before they took turns with him. Those that are connected stay so, which they did not. The remedy is the same: replace the key.
 A client that restarts past dead links waits up to about 7 s.
+
+That cost was later [taken back](../bugs/security/f8-u14-a-full-access-key-keeps-a-gateway-out.md): a client with work to do takes the place of a quiet one.

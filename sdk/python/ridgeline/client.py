@@ -65,8 +65,11 @@ class Client:
         return Archive(self._require_gateway(), self._link, self._patience.total_seconds())
 
     def read_token(self) -> str:
-        """All that this client has seen final. Give it to another's `observe`."""
-        return self._link.read_token()
+        """All that this client has seen final. Give it to another's `observe`.
+
+        What lists have added to it is first held against the shards, so that a gateway's lie is not handed on.
+        """
+        return self._link.checked_read_token()
 
     def observe(self, read_token: str) -> None:
         """Later answers include all that this token has seen."""

@@ -54,6 +54,11 @@ impl Shared {
         });
     }
 
+    async fn text_of(&self, mut token: ReadToken) -> String {
+        self.shortener.shorten(&mut token, &self.client).await;
+        token.to_string()
+    }
+
     async fn known<T>(&self, answer: Result<T, Unknown>) -> PyResult<T> {
         match answer {
             Ok(answer) => Ok(answer),
@@ -342,11 +347,24 @@ impl Link {
         self.shared.genesis.rules() < protocol::Rules::KEYS
     }
 
+    /// For the gateway, which may be sent its own word.
     fn read_token(&self, py: Python) -> PyResult<String> {
-        let mut token = self.shared.seen().token.clone();
+        let token = self.shared.seen().token.clone();
+        self.wait(py, |it| async move { Ok(it.text_of(token).await) })
+    }
+
+    /// For another client, which takes all of it for proven.
+    fn checked_read_token(&self, py: Python) -> PyResult<String> {
         self.wait(py, |it| async move {
-            it.shortener.shorten(&mut token, &it.client).await;
-            Ok(token.to_string())
+            let (mut token, unconfirmed) = it.seen().token_and_unconfirmed_word();
+            if let Some(word) = unconfirmed {
+                let is_refuted = hearsay::is_refuted(&word, &it.client).await;
+                it.seen().judge(word, is_refuted);
+                if is_refuted {
+                    token = it.seen().token.clone();
+                }
+            }
+            Ok(it.text_of(token).await)
         })
     }
 

@@ -152,6 +152,18 @@ class Network(unittest.TestCase):
         self.assertEqual(balance, 0)
         self.assertRaisesRegex(Error, "false read token", deceived._link.hear, boast)
 
+    def test_a_lists_false_read_token_is_not_handed_on(self):
+        boast = struct.pack("<IHQIIQ", 1, 0, 1 << 40, 0, 0, 0)
+        deceived, heir = (Client("network", timeout=PATIENCE) for _ in range(2))
+        payer, payee = keys("w60", "w61")
+        self.assertTrue(deceived.pay(deceived.sign(payer, payee.address, 5)))
+        proven = deceived.read_token()
+        deceived._link.hear("seen1." + urlsafe_b64encode(boast).decode().rstrip("="))
+        self.assertNotEqual(deceived._link.read_token(), proven)
+        self.assertEqual(deceived.read_token(), proven)
+        heir.observe(deceived.read_token())
+        self.assertEqual(heir.balance(payee.address).balance, 10_005)
+
     def test_a_receipt_that_an_editor_saved_again_still_verifies(self):
         payer, payee = keys("m8", "w8")
         receipt = client.pay(client.sign(payer, payee.address, 5, "Tøyen")).receipt
