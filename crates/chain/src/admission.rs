@@ -80,6 +80,17 @@ impl Chain {
         })
     }
 
+    /// Q9: whether the tip would refuse it whatever its account had.
+    pub fn would_deny(&self, id: TransferId, transaction: &Transaction) -> bool {
+        let (tip, account) = (self.tip(), Places::default().account(transaction.account()));
+        let (Some(ledger), Transaction::Operation(signed)) = (tip.state.machine.ledger(), transaction) else {
+            return false;
+        };
+        let (records, clocks) = (ledger.authorizations(&account), tip.state.horizon.clocks(tip.time));
+        let verdict = ledger::judge((id, &signed.operation), Amount::ZERO, records, clocks, tip.rules());
+        matches!(verdict, Err(ledger::NotAllowed::Denied(_)))
+    }
+
     /// Whether a leader with this clock could execute the transfer in a child of the tip, if it is signed and new.
     pub fn admit(&self, transfer: &Transfer, clock: Time) -> Result<(), Refusal> {
         self.tip().state.admit(transfer, self.next_block(clock)?, &Places::default()).map(drop)

@@ -14,7 +14,7 @@ Waiting only where the ledger would decline was considered. It gives a mandate's
 
 - A look-up answers 403 for another's transfer, and 404 for none. It takes the id, which covers a random nonce, and a 404 for a transfer that ran would be false.
 - A mandate's key is told `declined`, and anyone who repays a lien is too. That is the ledger's outcome, which the signer needs.
-- A leader holds a stranger's operation while a credit to that account is on its way (Q9). That shows in the time of the denial, and says nothing of any amount.
+- A leader holds a replaced key's transfer while a credit to that account is on its way (Q9). That says nothing of any amount. For strangers' operations it [is mended](f8-a-strangers-debit-waits-for-a-top-up.md).
 
 **Test.** `strangers::two_networks_that_differ_only_in_…`, in the suite `security`.
 

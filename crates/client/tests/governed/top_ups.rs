@@ -610,3 +610,38 @@ fn tap_beside_a_deaf_follower(misses_the_last_fare: bool) -> &'static str {
 fn a_follower_that_is_behind_has_no_fare_declined_whose_top_up_is_done() {
     assert_eq!([false, true].map(tap_beside_a_deaf_follower), ["paid"; 2]);
 }
+
+/// A stranger's debits of the rider, and then the rider's fare. Returns how long the denials took, and the fare's outcome.
+fn tap_after_a_strangers_debits(top_up: u64) -> (Duration, &'static str) {
+    let mut network = Network::start(Setting::paused(3, 0));
+    let home = |account: u64| network.genesis.directory.shard_of(&address(account));
+    let treasury = RIDERS.clone().find(|&it| home(it) == A).unwrap();
+    let rider = MERCHANTS.clone().find(|&it| home(it) == B).unwrap();
+    network.balance(rider);
+    network.meddle(|_, _, message| !matches!(message, PeerMessage::Relay(Relay::Slice(_))));
+    if top_up > 0 {
+        assert!(matches!(pay(&mut network, treasury, rider, top_up), Outcome::Paid(_)));
+    }
+    let now = network.now();
+    let debits = [1, 2, 3, 4].map(|amount| {
+        let signed = crate::cards::sign(&network, rider, 100, fixtures::debit(None, &[(address(treasury), amount)]));
+        network.gate.session.start(Operation::Submit(signed), secs(30), now)
+    });
+    let transfer = Transfer { expiry: now.time + secs(30), ..fixtures::transfer(rider, treasury, 250, 0).transfer };
+    let fare = network.gate.session.start(Operation::Pay(transfer.sign(&fixtures::wallet(rider))), secs(30), now);
+    for op in debits {
+        assert!(matches!(network.finish(op), Done::Submit(it) if it.word() == "denied"));
+    }
+    let took = network.now().moment.since(now.moment);
+    network.wait(millis(300));
+    network.meddle(|_, _, _| true);
+    let Done::Pay(payment) = network.finish(fare) else { panic!() };
+    (took, payment.word())
+}
+
+#[test]
+fn a_strangers_debit_waits_for_no_top_up_and_takes_no_place_of_the_fares_that_do() {
+    let [(plain, declined), (beside_a_credit, paid)] = [0, 1000].map(tap_after_a_strangers_debits);
+    assert!(plain.max(beside_a_credit) < millis(50), "{plain:?}, and beside a credit {beside_a_credit:?}");
+    assert_eq!([declined, paid], ["declined", "paid"]);
+}

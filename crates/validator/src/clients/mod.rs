@@ -152,7 +152,8 @@ impl ClientService {
         }
         let unfunded = (!is_funded && !self.pool.contains(&id)).then(|| signed.clone());
         let taken = !self.disk_low && self.pool.submit(client, id, signed, is_funded, now.moment);
-        if taken && let Some(signed) = unfunded {
+        // A stranger's wait would tell it of the account's credits, and take a place of the account's own fares.
+        if taken && let Some(signed) = unfunded.filter(|it| !admission.chain().would_deny(id, it)) {
             self.await_top_up(id, &signed, admission.chain(), now);
         }
         if taken { Ok(()) } else { Err(Refusal::Busy) }
