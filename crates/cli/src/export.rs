@@ -76,8 +76,8 @@ fn work_out(args: Args, network: &Network, terminal: &Terminal) -> Result<Export
     let Args { to, from, archives, records, backups, .. } = args;
     let progress = terminal.fleet_progress();
     if from.is_some() || !archives.is_empty() || !records.is_empty() || !backups.is_empty() {
-        let mut remains =
-            Remains { from, archives, backups, bearer: args.shortfalls_from, accepts_gaps: args.accept_gaps };
+        let (bearer, accepts_gaps) = (args.shortfalls_from, args.accept_gaps);
+        let mut remains = Remains { from, archives, backups, bearer, accepts_gaps, ..Remains::default() };
         let scratch = tempfile::tempdir_in(&to)?;
         remains.add_records(&records, network, scratch.path(), &progress)?;
         return export::from_remains(network, &remains, &to, &progress);

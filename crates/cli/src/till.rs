@@ -1,7 +1,7 @@
 //! What `refund-service` and `give-back` share: the merchant's key, and all that can prove what became of a fare.
 
 use crate::accounts::{Account, Signer};
-use crate::pay::earlier_network::Earlier;
+use crate::pay::earlier_network::{Earlier, Fate, SentCredit};
 use anyhow::{Context, Result, ensure};
 use archive::{Absence, Archive, Location};
 use client::gate::{Ledger, Setback, Till, Verdict, is_past_grace};
@@ -115,7 +115,7 @@ impl Ledger for WithArchive {
         if fare.network() != self.network.genesis().network {
             let old = fare.clone();
             let list = move |earlier: Earlier, archive| earlier.refunds_of(archive, merchant, &old);
-            refunds.extend(self.ask_old_archive(fare.network(), list).await?.unwrap_or_default());
+            refunds.extend(self.ask_old_archive(fare.network(), list).await?);
         }
         if let Some(archive) = self.archive.clone() {
             let (client, network, token) = (self.client.clone(), self.network.genesis().network, ReadToken::default());
@@ -135,8 +135,8 @@ impl Ledger for WithArchive {
         let here = tokio::task::spawn_blocking(list).await.expect("a question does not panic");
         let mut captures = here.map_err(setback)?.ok_or(Setback::Unknown)?;
         if hold.network() != self.network.genesis().network {
-            let list = move |_, archive| Ok(past::captures_of(&archive, account, id, &ReadToken::default())?);
-            captures.extend(self.ask_old_archive(hold.network(), list).await?.unwrap_or_default());
+            let list = move |earlier: Earlier, archive| earlier.captures_of(&archive, account, id);
+            captures.extend(self.ask_old_archive(hold.network(), list).await?);
         }
         Ok(Some(captures))
     }
@@ -144,20 +144,22 @@ impl Ledger for WithArchive {
     async fn was_carried_over(&self, merchant: Address, fare: &Fare) -> Result<bool, Setback> {
         let fare = fare.clone();
         self.ask_old_archive(fare.network(), move |earlier, archive| {
-            let found = archive.transfer(fare.id(), Absence::Expired(fare.expiry()), &ReadToken::default());
-            let row = match Absence::of_own_network(found) {
-                // That network stopped before it had closed this expiry.
-                Err(why) if why.is_too_soon() => None,
-                found => found?,
-            };
-            match row.filter(|row| past::fare_of(row).is_some() && earlier.has_carried_row(row)) {
-                Some(row) => Ok(past::prove(&archive, &row).map(|_| true)?),
-                None => {
-                    let may_be_kept = earlier.kept_credits().contains(&(merchant, fare.share_of(merchant)));
-                    ensure!(!may_be_kept, "the export lists a credit like it, whose debit is lost. Settle that debt");
-                    earlier.require_reaches_cut(archive).map(|()| false)
+            let (id, payer, amount) = (fare.id(), fare.payer(), fare.share_of(merchant));
+            let row = match earlier.fate_of(&archive, id, payer, fare.expiry())? {
+                Fate::Archived(row) => past::prove(&archive, &row).map(|_| row)?,
+                Fate::InTail(row) => row,
+                Fate::NeverExecuted => return Ok(false),
+                Fate::NotCounted => {
+                    let sent = SentCredit { id, payer, payee: merchant, amount, route: None };
+                    return require_not_kept(&earlier, &sent).map(|()| false);
                 }
+            };
+            if past::fare_of(&row).is_none() || earlier.has_carried_row(&row) {
+                return Ok(past::fare_of(&row).is_some());
             }
+            let first_leg = Some(SentCredit::from(&row)).filter(|it| (it.payee, it.amount) == (merchant, amount));
+            let sent = first_leg.unwrap_or(SentCredit { id, payer, payee: merchant, amount, route: None });
+            require_not_kept(&earlier, &sent).map(|()| false)
         })
         .await
     }
@@ -171,6 +173,11 @@ pub fn setback(why: office::Error) -> Setback {
         _ if matches!(why.code(), ErrorCode::Behind | ErrorCode::ArchiveDown) => Setback::Behind(why.to_string()),
         _ => Setback::Archive(why.to_string()),
     }
+}
+
+fn require_not_kept(earlier: &Earlier, sent: &SentCredit) -> Result<()> {
+    ensure!(!earlier.may_have_kept(sent), "the export lists a credit like it, whose debit is lost. Settle that debt");
+    Ok(())
 }
 
 async fn blocking<T: Send + 'static>(question: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T, Setback> {

@@ -4,6 +4,7 @@ use crate::archive::DatabaseArg;
 use crate::connection::{connected, explain};
 use crate::gate::Gate;
 use crate::history::patiently;
+use crate::pay::earlier_network::places::{self, Places};
 use crate::receipt::{Basis, Described};
 use crate::terminal::{Code, Terminal};
 use crate::{NetworkDir, receipt, seconds};
@@ -15,7 +16,7 @@ use fleet::{Claims, Cut, DEBTS_FILE, Debt, Network};
 use protocol::version::{self, RECEIPT_LAYOUT};
 use protocol::{
     Anchor, Committees, CreditRoute, Directory, Fare, Header, HistoryRoot, Invalid, OperationReceipt, Outcome, Receipt,
-    Settlement, ShardId, Time, Verified, Zip215, codec,
+    ShardId, Time, Verified, Zip215, codec,
 };
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -101,18 +102,19 @@ fn is_of_operation(bytes: &[u8]) -> bool {
 }
 
 /// What a receipt says was paid. Nothing is verified, so it serves only where its holder's word would.
-pub fn unverified_payment(bytes: &[u8]) -> Option<(Fare, Settlement)> {
+pub fn unverified_payment(bytes: &[u8]) -> Option<(Fare, Places)> {
     fn read<R: Described>(bytes: &[u8]) -> Option<R> {
         codec::decode(bytes).ok().or_else(|| crate::saving::parse::<SavedReceipt<R>>(bytes).ok()?.unverified().ok())
     }
-    let payment = if is_of_operation(bytes) {
+    let (payment, settlements) = if is_of_operation(bytes) {
         let OperationReceipt { operation, settlements, .. } = read(bytes)?;
-        (Fare::Operation(operation), settlements.first()?.0)
+        (Fare::Operation(operation), Vec::from_iter(settlements.into_iter().map(|it| it.0)))
     } else {
         let Receipt { transfer, settlement, .. } = read(bytes)?;
-        (Fare::Transfer(transfer), settlement)
+        (Fare::Transfer(transfer), vec![settlement])
     };
-    payment.1.outcome.is_success().then_some(payment)
+    let first = settlements.first().filter(|it| it.outcome.is_success())?;
+    Some((payment, (first.position, places::routes(settlements.iter().map(|it| it.outcome)))))
 }
 
 fn check<R: Described>(bytes: Vec<u8>, network: Network, args: Args, terminal: &Terminal) -> Result<Code> {

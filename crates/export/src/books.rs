@@ -6,7 +6,9 @@ use crate::records::Records;
 use crate::sums::{Sum, Sums};
 use anyhow::{Context, Result, ensure};
 use archive::{Effective, Signed};
-use fleet::{Carried, Completeness, Debt, DebtKind, Export, ExportKeys, KeptHistory, Network, OnProgress, ShardEnd};
+use fleet::{
+    Carried, Completeness, Debt, DebtKind, Export, ExportKeys, KeptHistory, Network, OnProgress, ShardEnd, Tail,
+};
 use ledger::Ledger;
 use protocol::{
     AccountOperation, Address, Amount, Authorization, Bucket, Credit, Day, Fingerprints, Hash, MAX_WITH_LIENS,
@@ -44,6 +46,7 @@ pub(crate) struct Base {
     pub listed_credits: Vec<(ShardId, Credit)>,
     /// The rows that no later source can settle.
     pub doubts: Vec<Debt>,
+    pub tail: Tail,
 }
 
 impl Books {
@@ -72,7 +75,7 @@ impl Books {
     pub fn of_export(folder: &Path, network: &Network, remains: &Remains, progress: OnProgress) -> Result<Base> {
         let export = Export::read(folder, progress)?;
         let (listed_credits, tabled) = (export.listed_credits(folder)?, export.shortfalls_of_layout_5(folder)?);
-        let Export { mut cut, balances, records, keys, claims } = export;
+        let Export { mut cut, balances, records, keys, claims, tail } = export;
         ensure!(cut.genesis == **network.genesis(), "it is an export of another network");
         let books = Self::default();
         if cut.completeness == Completeness::Final {
@@ -106,6 +109,7 @@ impl Books {
             went_on,
             listed_credits,
             doubts,
+            tail,
         })
     }
 
@@ -188,11 +192,10 @@ impl Closed {
     }
 
     /// C6: for a change of control that a source shows beyond the cut. Its account may have had nothing until then.
-    pub fn records_of(&mut self, account: Address) -> &mut Records {
+    pub fn list(&mut self, account: Address) {
         if let Err(at) = self.sums.binary_search_by_key(&account, |&(address, _)| address) {
             self.sums.insert(at, (account, 0));
         }
-        &mut self.buckets[account.bucket().index()]
     }
 
     pub fn has_room_for_a_lien(&self, account: Address) -> bool {

@@ -4,7 +4,7 @@ use crate::books::Closed;
 use crate::sums::amount;
 use anyhow::{Result, ensure};
 use fleet::{Claims, Completeness, DebtKind, Export, ExportRecords, ShardEnd};
-use protocol::{Address, Authorization, Day, Domain, Genesis, Hash, NetworkId, Rules, TransferId};
+use protocol::{Address, Amount, Authorization, Control, Day, Domain, Genesis, Hash, NetworkId, Rules, TransferId};
 use std::collections::BTreeMap;
 
 /// With a bearer in `claims`, what the sources lack is lost for good.
@@ -17,6 +17,7 @@ pub(crate) fn close(genesis: &Genesis, mut books: Closed, ends: Vec<ShardEnd>, m
         Some(bearer) => bear(&mut books, &claims, bearer).map(|()| Completeness::Final)?,
     };
     claims.bearer.into_iter().try_for_each(|bearer| add_liens(&mut books, &claims, bearer, genesis.network))?;
+    rekey_liens(&mut books);
     claims.carried.payee_lists = books.open_payee_lists();
     claims.carried.fingerprints = books.fingerprints(genesis.rules() >= Rules::KEYS);
     // I5: the shards' clocks alone drop no row.
@@ -65,4 +66,24 @@ fn add_liens(books: &mut Closed, claims: &Claims, bearer: Address, network: Netw
         }
     }
     Ok(())
+}
+
+/// C6, D9: the ledger lets a lien's own key close it, so each gets the key that its creditor has now. Those of a debtor to one
+/// creditor then have one id, and become one.
+fn rekey_liens(books: &mut Closed) {
+    let all = || books.buckets.iter().flat_map(|it| &it.authorized);
+    let liens =
+        all().flat_map(|(&debtor, records)| records.iter().filter(|it| it.is_lien()).map(move |it| (debtor, it)));
+    let key_of = |creditor: Address| {
+        let records = books.buckets[creditor.bucket().index()].authorized.get(&creditor);
+        Control::of(creditor, records.map_or(&[], Vec::as_slice)).key
+    };
+    let stale = liens.map(|(debtor, it)| (debtor, it.creditor(debtor), it.key)).filter(|it| key_of(it.1) != it.2);
+    let stale = BTreeMap::from_iter(stale.map(|(debtor, creditor, _)| ((debtor, creditor), key_of(creditor))));
+    for ((debtor, creditor), key) in stale {
+        let records = books.buckets[debtor.bucket().index()].authorized.entry(debtor).or_default();
+        let old = records.extract_if(.., |it| it.is_lien() && it.creditor(debtor) == creditor);
+        let owed = old.fold(0, |sum: u64, it| sum.saturating_add(it.limit.0 - it.total.0));
+        records.push(Authorization::lien_closed_by(key, debtor, creditor, Amount(owed)));
+    }
 }

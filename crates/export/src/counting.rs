@@ -2,10 +2,11 @@
 
 use crate::books::{Base, Closed};
 use crate::debts::{self, Beyond};
+use crate::records::Records;
 use crate::rolling::{self, Route, Source};
 use crate::sources::Sources;
 use crate::streams::Streams;
-use crate::{Remains, closing, histories};
+use crate::{Remains, closing, histories, tail};
 use anyhow::{Context, Result, ensure};
 use archive::{Effective, Signed};
 use fleet::{Carried, Claims, Debt, DebtKind, Export, KeptHistory, Meter, OnProgress, ShardEnd, Step};
@@ -20,7 +21,7 @@ pub(crate) fn count(
     remains: &Remains,
     progress: OnProgress,
 ) -> Result<Export> {
-    let Base { books, ends: starts, histories, mut carried, went_on, mut listed_credits, mut doubts } = base;
+    let Base { books, ends: starts, histories, mut carried, went_on, mut listed_credits, mut doubts, tail } = base;
     let (all, (mut ends, routes)) = (sources.all(), sources.plan(&starts)?);
     let mut gaps = sources.gaps(&ends);
     if !remains.accepts_gaps
@@ -84,10 +85,11 @@ pub(crate) fn count(
     };
     let went_on = went_on.into_iter().filter(is_as_in_base).chain(sources.went_on(&ends)).collect();
     cut_short.extend(gaps.into_keys());
-    if !cut_short.is_empty() && remains.bearer.is_some() {
+    let is_more_shown = !cut_short.is_empty() || sources.later_snapshots(&ends).next().is_some();
+    if is_more_shown && remains.bearer.is_some() {
         let closed: HashSet<_> = after_gaps.iter().filter_map(closed_by).collect();
         books.buckets.par_iter_mut().for_each(|it| it.revoke(|id, _| closed.contains(&id)));
-        sources.revoke_closed(&mut books, &starts, ends.len())?;
+        sources.adopt_later_states(&mut books, &starts, &ends)?;
         impose_changes_of_control(&mut books, &after_gaps);
     }
 
@@ -95,7 +97,9 @@ pub(crate) fn count(
     let mut debts = debts::list(&books, &ends, &beyond)?;
     debts.extend(doubts);
     let carried = Carried { owners: beyond.owners, ..carried };
-    closing::close(genesis, books, ends, Claims { bearer: remains.bearer, debts, histories, carried })
+    let (tail, claims) =
+        (tail::of(&ends, sources, &tail)?, Claims { bearer: remains.bearer, debts, histories, carried });
+    Ok(Export { tail, ..closing::close(genesis, books, ends, claims)? })
 }
 
 /// Q5: the shards that end below a height which another's end follows.
@@ -108,12 +112,15 @@ fn unreached(ends: &[ShardEnd]) -> BTreeSet<ShardId> {
 
 /// C6: money that is lost can be borne, but a stolen key must not come back to life.
 fn impose_changes_of_control(books: &mut Closed, after_gaps: &[Effective]) {
-    let mut changes = Vec::from_iter(after_gaps.iter().filter_map(|it| match &it.signed {
-        Signed::Operation(operation) => operation.action.control_change().map(|_| (operation, &it.settlements[0])),
-        Signed::Transfer(_) => None,
-    }));
-    changes.sort_by_key(|(_, it)| (it.generation, it.position));
-    changes.into_iter().for_each(|(operation, it)| books.records_of(operation.account).impose(operation, it));
+    for Effective { signed, settlements, .. } in after_gaps {
+        if let Signed::Operation(operation) = signed
+            && operation.action.control_change().is_some()
+        {
+            books.list(operation.account);
+            books.buckets[operation.account.bucket().index()].note_change(operation, &settlements[0]);
+        }
+    }
+    books.buckets.par_iter_mut().for_each(Records::replay_changes);
 }
 
 fn closed_by(effective: &Effective) -> Option<OperationId> {

@@ -22,9 +22,11 @@ pub(crate) fn of_state(chain: &Chain) -> KeptHistory {
     }
 }
 
-/// For a base of states. Of a retired shard those have only the notice, which no archive may reach.
-pub(crate) fn inherit(base: &mut Base, earlier: Vec<KeptHistory>, archives: &[Archived]) -> Result<()> {
-    for (kept, earlier) in base.histories.iter_mut().zip(earlier) {
+/// For a base of states, which takes the place of an `earlier` one. Of a retired shard those have only the notice, which no archive may reach.
+pub(crate) fn inherit(base: &mut Base, earlier: Base, archives: &[Archived]) -> Result<()> {
+    base.carried.payee_lists.extend(earlier.carried.payee_lists);
+    base.tail = earlier.tail;
+    for (kept, earlier) in base.histories.iter_mut().zip(earlier.histories) {
         kept.roots.extend(earlier.roots);
         kept.blocks.extend(earlier.blocks);
         if kept.introductions.is_empty() {

@@ -4,6 +4,7 @@
 
 mod archived;
 mod backed_up;
+mod bases;
 mod books;
 mod closing;
 mod counting;
@@ -17,10 +18,12 @@ mod snapshots;
 mod sources;
 mod streams;
 mod sums;
+mod tail;
 mod voted;
 
 use anyhow::{Context, Result, ensure};
 use archive::Location;
+use archive::record::Record;
 use archived::Archived;
 use books::{Base, Books, lock};
 use chain::Chain;
@@ -28,7 +31,6 @@ use client::Client;
 use fleet::{Claims, Export, Meter, Network, OnProgress, Step};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use protocol::{Address, Genesis, ShardId};
-use rolling::Source;
 use snapshots::Remainder;
 use sources::Sources;
 use std::path::{Path, PathBuf};
@@ -38,10 +40,13 @@ use std::sync::{Arc, Mutex};
 const SNAPSHOTS_AT_ONCE: usize = 16;
 
 /// What is left of a network.
+#[derive(Default)]
 pub struct Remains {
     /// An earlier export. Without one, the base is the backups if they fit, or else the genesis.
     pub from: Option<PathBuf>,
     pub archives: Vec<Location>,
+    /// Each has an index among the archives.
+    pub records: Vec<Record>,
     pub backups: Vec<PathBuf>,
     /// D5: what no source has is lost, and this account bears the shortfalls.
     pub bearer: Option<Address>,
@@ -104,30 +109,6 @@ pub fn from_remains(network: &Network, remains: &Remains, scratch: &Path, progre
     let open = |at| Archived::open(at, network.genesis()).with_context(|| format!("cannot use the archive {at}"));
     let archives = remains.archives.iter().map(open).collect::<Result<Vec<_>>>()?;
     let mut sources = Sources::open(&archives, network, remains, scratch, progress)?;
-    let earlier = |path: &PathBuf| {
-        Books::of_export(path, network, remains, progress)
-            .with_context(|| format!("cannot begin from {}", path.display()))
-    };
-    let base = match remains.from.as_ref().map(earlier).transpose()? {
-        Some(earlier) if sources.bridge(&earlier.ends)? => earlier,
-        earlier => match (sources.fitted(), earlier) {
-            (Ok(fitted), Some(earlier)) if fitted.ends.iter().zip(&earlier.ends).any(is_behind) => earlier,
-            (Ok(mut fitted), earlier) => {
-                histories::inherit(&mut fitted, earlier.map(|it| it.histories).unwrap_or_default(), &archives)?;
-                // D7: only for the hashes of the blocks that no archive has.
-                sources.read_from(&Vec::from_iter(archives.iter().flat_map(Archived::last_blocks)))?;
-                fitted
-            }
-            (Err(_), Some(earlier)) => earlier,
-            (Err(why), None) if archives.is_empty() && remains.bearer.is_none() => {
-                return Err(why.context("the backups alone make no export; give an archive too"));
-            }
-            (Err(_), None) => sources.bridge(&[]).and_then(|_| Books::at_genesis(network))?,
-        },
-    };
+    let base = bases::choose(&mut sources, network, remains, scratch, progress)?;
     counting::count(network.genesis(), base, &sources, remains, progress)
-}
-
-fn is_behind((end, other): (&fleet::ShardEnd, &fleet::ShardEnd)) -> bool {
-    end.height < other.height && !end.retired
 }

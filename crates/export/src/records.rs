@@ -6,8 +6,8 @@ use archive::{Effective, Signed};
 use fleet::{Debt, DebtKind};
 use ledger::Clocks;
 use protocol::{
-    AccountOperation, Address, Amount, Authorization, Authorize, Control, Debit, Generation, Hash, Height,
-    MAX_HOLDS_OF_A_CARD, OperationId, Rules, Settlement, Time,
+    AccountOperation, Address, Amount, Authorization, Authorize, Control, ControlChange, Debit, Generation, Hash,
+    Height, MAX_HOLDS_OF_A_CARD, OperationId, Position, Rules, Settlement, Time,
 };
 use std::collections::{BTreeMap, HashMap};
 
@@ -19,8 +19,10 @@ pub(crate) struct Records {
     later: Vec<Effective>,
     /// Where each open one was made, unless the base has it.
     made: HashMap<OperationId, (Generation, Height)>,
-    /// C6: as of where each account's control is known, unless that is the base.
-    controlled: HashMap<Address, (Generation, Height)>,
+    /// C6: the changes of control that are counted, or that follow a gap.
+    changes: Vec<(Generation, Position, Address, ControlChange)>,
+    /// Of the latest state whose control is adopted.
+    adopted: Option<(Generation, Height)>,
     /// Lists of several payees, by their hash.
     pub payee_lists: HashMap<Option<Hash>, Vec<Address>>,
     /// How many operations did not follow from those before them.
@@ -34,13 +36,14 @@ pub(crate) struct Records {
 
 impl Default for Records {
     fn default() -> Self {
-        let (authorized, later, made, controlled, payee_lists, misfits, undone, lost, keys) = Default::default();
+        let (authorized, later, made, changes, payee_lists, misfits, undone, lost, keys) = Default::default();
         Self {
             authorized,
             generation: Generation(1),
             later,
             made,
-            controlled,
+            changes,
+            adopted: None,
             payee_lists,
             misfits,
             undone,
@@ -80,22 +83,50 @@ impl Records {
         });
     }
 
-    /// C6: takes an account's control from a state of its shard, if that is later than what is known.
-    pub fn adopt(&mut self, account: Address, control: Control, at: (Generation, Height), is_after_base: bool) {
-        if self.controlled.get(&account).map_or(is_after_base, |&known| known < at) {
-            self.controlled.insert(account, at);
-            self.edit(account, |records| ledger::set_control(account, records, control));
+    /// C6: takes every account's control and its mandates' keys from a state of the bucket, unless a later one has given them.
+    /// `controlled` are the accounts that have a record of control there. The others have none.
+    pub fn adopt(
+        &mut self,
+        at: (Generation, Height),
+        controlled: Vec<Address>,
+        state: &HashMap<Address, Vec<Authorization>>,
+    ) {
+        if Some(at) <= self.adopted {
+            return;
+        }
+        self.adopted = Some(at);
+        for account in Vec::from_iter(self.authorized.keys().copied().chain(controlled)) {
+            let later = state.get(&account).map_or(&[][..], Vec::as_slice);
+            self.edit(account, |records| {
+                for record in records.iter_mut() {
+                    record.key = later.iter().find(|it| it.id == record.id).map_or(record.key, |it| it.key);
+                }
+                ledger::set_control(account, records, Control::of(account, later));
+            });
         }
     }
 
-    /// C6: makes a change of control that its shard has allowed, whatever is lost before it.
-    pub fn impose(&mut self, operation: &AccountOperation, settlement: &Settlement) {
-        let (account, at) = (operation.account, (settlement.generation, settlement.position.height));
-        if let Some(change) = operation.action.control_change()
-            && self.controlled.get(&account).is_none_or(|&known| known <= at)
-        {
-            self.controlled.insert(account, at);
-            self.edit(account, |records| drop(ledger::change_control(account, records, change)));
+    /// C6: notes a change of control that its shard has allowed, for [`Self::replay_changes`].
+    pub fn note_change(&mut self, operation: &AccountOperation, settlement: &Settlement) {
+        let (at, change) = (settlement.position, operation.action.control_change());
+        self.changes.extend(change.map(|it| (settlement.generation, at, operation.account, it)));
+    }
+
+    /// C6: makes every known change that the adopted state does not have, in their order, whatever is lost between them.
+    pub fn replay_changes(&mut self) {
+        let mut changes = std::mem::take(&mut self.changes);
+        changes.sort_by_key(|&(generation, at, ..)| (generation, at));
+        for (generation, Position { height, .. }, account, mut change) in changes {
+            if let ControlChange::SetKey { keeps: keeps @ false, .. } = &mut change {
+                let is_older = |id| self.made.get(&id).is_none_or(|&made| made < (generation, height));
+                let records = self.authorized.get(&account).into_iter().flatten();
+                let closed = Vec::from_iter(records.filter(|it| !it.reserve && is_older(it.id)).map(|it| it.id));
+                self.edit(account, |records| records.retain(|it| !closed.contains(&it.id)));
+                *keeps = true;
+            }
+            if Some((generation, height)) > self.adopted {
+                self.edit(account, |records| drop(ledger::change_control(account, records, change)));
+            }
         }
     }
 
@@ -115,9 +146,7 @@ impl Records {
             }
             self.mend(operation, &effective);
         }
-        if operation.action.control_change().is_some() {
-            self.controlled.insert(operation.account, (settlement.generation, settlement.position.height));
-        }
+        self.note_change(operation, &settlement);
         sums.count(&effective);
         Written::by(&effective).into_iter().for_each(|it| self.keys.count(it));
         if let Some(terms) = operation.action.terms() {
@@ -192,7 +221,10 @@ impl Records {
                 }
                 self.lost.extend(named.filter(|_| record.is_none()).map(missing));
             }
-            _ if operation.action.control_change().is_some() => self.impose(operation, &effective.settlements[0]),
+            _ if operation.action.control_change().is_some() => {
+                let change = operation.action.control_change().expect("it has one");
+                self.edit(account, |records| drop(ledger::change_control(account, records, change)));
+            }
             // The key that has closed it may be that of a lost change.
             _ if record.is_some() => self.edit(account, |records| records.retain(|it| Some(it.id) != named)),
             _ => self.lost.extend(named.map(missing)),

@@ -80,12 +80,17 @@ pub(crate) fn plan<'a>(shard: ShardId, end: &mut ShardEnd, sources: &[&'a dyn So
 pub(crate) fn after_gap(shard: ShardId, mut after: Height, sources: &[&dyn Source]) -> Result<Vec<Effective>> {
     let mut found = Vec::new();
     loop {
-        let starts = sources.iter().map(|it| it.next_start(shard, after).with_context(|| it.to_string()));
-        let Some(height) = starts.collect::<Result<Vec<_>>>()?.into_iter().flatten().min() else { return Ok(found) };
+        let Some(height) = next_start(shard, after, sources)? else { return Ok(found) };
         let mut end = ShardEnd { height, ..ShardEnd::default() };
         follow(&plan(shard, &mut end, sources)?, &mut end, |it| found.push(it), |_| ())?;
         after = end.height;
     }
+}
+
+/// The lowest height above `after` from which any source may go on.
+pub(crate) fn next_start(shard: ShardId, after: Height, sources: &[&dyn Source]) -> Result<Option<Height>> {
+    let starts = sources.iter().map(|it| it.next_start(shard, after).with_context(|| it.to_string()));
+    Ok(starts.collect::<Result<Vec<_>>>()?.into_iter().flatten().min())
 }
 
 /// `advance` is told of the blocks that are done.

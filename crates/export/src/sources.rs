@@ -7,13 +7,15 @@ use crate::rolling::{self, Route, Source};
 use crate::streams::count_with;
 use crate::{Remains, snapshots, voted};
 use anyhow::{Result, anyhow};
+use archive::record::Record;
+use chain::Chain;
 use fleet::{Meter, Network, OnProgress, ShardEnd, Step};
 use ledger::Ledger;
-use protocol::{Bucket, Height, ShardId};
+use protocol::{BlockId, Bucket, Genesis, Height, ShardId};
 use rayon::prelude::*;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 pub(crate) struct Sources<'a> {
     pub archives: &'a [Archived],
@@ -24,13 +26,16 @@ pub(crate) struct Sources<'a> {
     heard_by_governance: Vec<Vec<u64>>,
     /// The accounts in each shard's newest backup.
     newest: BTreeMap<ShardId, (Height, Ledger)>,
+    /// Those of the records. A copy of a record may have one whose blocks it lacks.
+    snapshots: Vec<(&'a Record, ShardId, BlockId)>,
+    genesis: &'a Arc<Genesis>,
 }
 
 impl<'a> Sources<'a> {
     pub fn open(
         archives: &'a [Archived],
         network: &'a Network,
-        Remains { backups: paths, bearer, .. }: &'a Remains,
+        Remains { backups: paths, records, bearer, .. }: &'a Remains,
         scratch: &'a Path,
         progress: OnProgress,
     ) -> Result<Self> {
@@ -52,7 +57,13 @@ impl<'a> Sources<'a> {
             backups.into_iter().partition(|it| it.state.shard == ShardId::GOVERNANCE);
         let heard_by_governance = of_governance.iter().map(|it| it.state.received()).collect();
         let (shards, in_doubt) = (Vec::from_iter(newest.keys().copied()), BTreeSet::new());
-        let mut this = Self { archives, backups, in_doubt, heard_by_governance, newest };
+        let (mut snapshots, genesis) = (Vec::new(), network.genesis());
+        for record in records {
+            for shard in record.shards_with_snapshots()?.into_iter().filter(|&it| it != ShardId::GOVERNANCE) {
+                snapshots.extend(record.snapshots(shard)?.into_iter().map(|tip| (record, shard, tip)));
+            }
+        }
+        let mut this = Self { archives, backups, in_doubt, heard_by_governance, newest, snapshots, genesis };
         shards.into_iter().try_for_each(|shard| this.follow_votes(shard, bearer.is_some())).map(|()| this)
     }
 
@@ -76,13 +87,21 @@ impl<'a> Sources<'a> {
         Ok(())
     }
 
-    /// D4, R9: the shards that may have made transactions final after these ends, by their votes or their marks.
+    /// D4, R9: the shards that may have made transactions final after these ends, by their votes, their marks or a snapshot.
     pub fn went_on(&self, ends: &[ShardEnd]) -> BTreeSet<ShardId> {
         let sent_more = |(shard, end): &(ShardId, &ShardEnd)| {
             let sent = count_with(&end.sent, ShardId::GOVERNANCE);
             !end.retired && self.heard_by_governance.iter().any(|cursors| count_with(cursors, *shard) > sent)
         };
-        (0..).map(ShardId).zip(ends).filter(sent_more).map(|it| it.0).chain(self.in_doubt.clone()).collect()
+        let marked = (0..).map(ShardId).zip(ends).filter(sent_more).map(|it| it.0);
+        marked.chain(self.in_doubt.clone()).chain(self.later_snapshots(ends).map(|it| it.1)).collect()
+    }
+
+    /// Those that lie beyond these ends.
+    pub fn later_snapshots(&self, ends: &[ShardEnd]) -> impl Iterator<Item = (&'a Record, ShardId, BlockId)> {
+        self.snapshots.iter().copied().filter(|(_, shard, tip)| {
+            ends.get(usize::from(shard.0)).map_or(tip.height > Height(0), |end| !end.retired && end.height < tip.height)
+        })
     }
 
     pub fn all(&self) -> Vec<&dyn Source> {
@@ -128,15 +147,15 @@ impl<'a> Sources<'a> {
         last_blocks.filter_map(gap).collect()
     }
 
-    /// Closes as many gaps after `base` as the backups' older blocks can. Says whether none is left.
-    pub fn bridge(&mut self, base: &[ShardEnd]) -> Result<bool> {
+    /// Closes as many gaps after `base` as the backups' older blocks can.
+    pub fn bridge(&mut self, base: &[ShardEnd]) -> Result<()> {
         let mut tried = HashSet::new();
         loop {
             let (ends, _) = self.plan(base)?;
             let gaps = self.gaps(&ends);
             let starts = gaps.keys().map(|&shard| (shard, ends[usize::from(shard.0)].height));
             if !self.read_from(&Vec::from_iter(starts.filter(|&it| tried.insert(it))))? {
-                return Ok(gaps.is_empty());
+                return Ok(());
             }
         }
     }
@@ -167,29 +186,34 @@ impl<'a> Sources<'a> {
         Ok(has_any)
     }
 
-    /// D5: closes each card and mandate that a later state of its account lacks.
-    pub fn revoke_closed(&self, books: &mut Closed, base: &[ShardEnd], shards: usize) -> Result<()> {
+    /// D5, C6: closes each card and mandate that a later state of its account lacks, and takes that state's control.
+    pub fn adopt_later_states(&self, books: &mut Closed, base: &[ShardEnd], ends: &[ShardEnd]) -> Result<()> {
         let mut compare = |shard: ShardId, height: Height, ledger: &Ledger| {
             let is_after_base = base.get(usize::from(shard.0)).is_none_or(|end| end.height <= height);
-            let open: HashSet<_> = ledger.authorized().flat_map(|(.., records)| records).map(|it| it.id).collect();
-            for (bucket, records) in Bucket::all().zip(&mut books.buckets) {
-                let Some(generation) = ledger.generation(bucket) else { continue };
-                records.revoke(|id, made| {
-                    !open.contains(&id) && made.map_or(is_after_base, |at| at <= (generation, height))
-                });
+            let later: HashMap<_, _> = ledger.authorized().map(|(account, _, it)| (account, it.to_vec())).collect();
+            let open: HashSet<_> = later.values().flatten().map(|it| it.id).collect();
+            let controlled = later.iter().filter(|(_, records)| records.iter().any(|it| it.control().is_some()));
+            let mut by_bucket = vec![Vec::new(); Bucket::COUNT];
+            for (&account, _) in controlled.filter(|_| is_after_base) {
+                books.list(account);
+                by_bucket[account.bucket().index()].push(account);
             }
-            for (account, _, records) in ledger.authorized() {
-                let control = records.iter().find_map(protocol::Authorization::control);
-                if let Some((control, generation)) = control.zip(ledger.generation(account.bucket())) {
-                    books.records_of(account).adopt(account, control, (generation, height), is_after_base);
+            for ((bucket, records), controlled) in Bucket::all().zip(&mut books.buckets).zip(by_bucket) {
+                let Some(at) = ledger.generation(bucket).map(|generation| (generation, height)) else { continue };
+                records.revoke(|id, made| !open.contains(&id) && made.map_or(is_after_base, |made| made <= at));
+                if is_after_base {
+                    records.adopt(at, controlled, &later);
                 }
             }
         };
         self.newest.iter().for_each(|(&shard, (height, ledger))| compare(shard, *height, ledger));
-        for (archive, shard) in self.archives.iter().flat_map(|it| (0..shards as u16).map(move |n| (it, ShardId(n)))) {
-            if let Some(chain) = archive.checkpoint(shard)? {
-                chain.ledger().iter().for_each(|ledger| compare(shard, chain.tip().id().height, ledger));
-            }
+        let mut compare =
+            |chain: Chain| chain.ledger().iter().for_each(|it| compare(chain.shard(), chain.tip().id().height, it));
+        for (archive, shard) in self.archives.iter().flat_map(|it| (0..ends.len()).map(move |n| (it, n))) {
+            archive.checkpoint(ShardId(shard as u16))?.into_iter().for_each(&mut compare);
+        }
+        for (record, shard, tip) in self.later_snapshots(ends) {
+            compare(record.snapshot(self.genesis, shard, tip)?);
         }
         Ok(())
     }

@@ -7,6 +7,7 @@
 //! debts.csv        D5: all that is not counted, and who owes it to whom, if there is any
 //! shortfalls.csv   those of them that the bearer pays
 //! claims.bin       the same debts, and the hashes by which old receipts are checked (D7)
+//! tail.bin         D7: the counted transactions that no archive has, if there are such blocks
 //! earlier/         the cut and the claims from which the old network opened, if it did, and so on
 //! cut.json         the old genesis, how far each shard is counted, and hashes of the balances, each `.bin` and itself; written last
 //! ```
@@ -14,7 +15,7 @@
 use crate::balances::read_table;
 use crate::create::write_synced;
 use crate::progress::Meter;
-use crate::{Claims, Debt, DebtKind, ExportKeys, Network, OnProgress, Step};
+use crate::{Claims, Debt, DebtKind, ExportKeys, Network, OnProgress, Step, TAIL_FILE, Tail};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Authorized;
@@ -188,6 +189,10 @@ impl KeptCut {
         read_claims(&self.cut, &self.folder)
     }
 
+    pub fn tail(&self) -> Result<Tail> {
+        Tail::read(&self.folder, &self.cut)
+    }
+
     /// D7: so that the receipts of every earlier network can be checked in the next.
     pub fn copy_into(&self, export: &Path) -> Result<()> {
         copy_cuts(&self.folder, &export.join(EARLIER_FOLDER))
@@ -208,13 +213,13 @@ fn read_claims(cut: &Cut, folder: &Path) -> Result<Option<Claims>> {
     Ok(Some(claims))
 }
 
-/// A cut with its claims, and all earlier ones.
+/// A cut with its claims and its tail, and all earlier ones.
 pub(crate) fn copy_cuts(from: &Path, to: &Path) -> Result<()> {
     fs::create_dir_all(to).with_context(|| format!("cannot make {}", to.display()))?;
     if from.join(EARLIER_FOLDER).join(CUT_FILE).exists() {
         copy_cuts(&from.join(EARLIER_FOLDER), &to.join(EARLIER_FOLDER))?;
     }
-    [CLAIMS_FILE, CUT_FILE].into_iter().filter(|name| from.join(name).exists()).try_for_each(|name| {
+    [CLAIMS_FILE, TAIL_FILE, CUT_FILE].into_iter().filter(|name| from.join(name).exists()).try_for_each(|name| {
         let bytes = fs::read(from.join(name)).with_context(|| format!("cannot read {}", from.join(name).display()))?;
         write_synced(&to.join(name), &bytes)
     })
@@ -261,6 +266,7 @@ pub struct Export {
     pub records: ExportRecords,
     pub keys: ExportKeys,
     pub claims: Claims,
+    pub tail: Tail,
 }
 
 impl Export {
@@ -278,7 +284,7 @@ impl Export {
         let (version, contents) = (EXPORT_LAYOUT, digest(&balances, &records));
         let cut =
             Cut { version, completeness, contents, shards, genesis, claims: of_claims, keys: of_keys, checksum: None };
-        Self { cut, balances, records, keys, claims }
+        Self { cut, balances, records, keys, claims, tail: Tail::default() }
     }
 
     /// The export that `path` names, by its folder or by its balances. Those alone would leave every card behind.
@@ -303,7 +309,8 @@ impl Export {
             Some(hash) => read_checked(&folder.join(KEYS_FILE), hash)?,
             None => ExportKeys::at(&cut.genesis),
         };
-        Ok(Self { claims: read_claims(&cut, folder)?.unwrap_or_default(), cut, balances, records, keys })
+        let (claims, tail) = (read_claims(&cut, folder)?.unwrap_or_default(), Tail::read(folder, &cut)?);
+        Ok(Self { cut, balances, records, keys, claims, tail })
     }
 
     /// The credits without debits whose place in their stream is not known, by sender. Layout 5 has them in its table.
@@ -340,6 +347,7 @@ impl Export {
         write_synced(&folder.join(RECORDS_FILE), &codec::encode(&self.records))?;
         write_synced(&folder.join(KEYS_FILE), &codec::encode(&self.keys))?;
         write_synced(&folder.join(CLAIMS_FILE), &codec::encode(&self.claims))?;
+        self.tail.write(folder)?;
         let (Claims { debts, bearer, .. }, shortfalls) = (&self.claims, Vec::from_iter(self.claims.shortfalls()));
         let rows = self.balances.len() + debts.len() + shortfalls.len();
         let meter = Meter::start(Step::WritingBalances, rows as u64, progress);

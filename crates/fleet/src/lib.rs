@@ -20,6 +20,7 @@ mod progress;
 mod signals;
 mod supervisor;
 mod survey;
+mod tail;
 
 pub use archives::{ArchiveExit, LocalArchive, RunningArchives};
 pub use claims::{Carried, Claims, Debt, DebtKind, KeptHistory, StreamPlace};
@@ -35,3 +36,4 @@ pub use progress::{Meter, OnProgress, Progress, Step};
 pub use signals::{on_stop_signal, stop_signal};
 pub use supervisor::{Exit, Supervisor, node_command};
 pub use survey::survey;
+pub use tail::{ShardTail, TAIL_FILE, Tail, TailBody, TailEntry};

@@ -41,7 +41,7 @@ impl Office {
         lien: Authorization,
         key: &SecretKey,
     ) -> Result<bool, Error> {
-        let (under, creditor) = (Authority { account, id: lien.id, key }, Address(lien.key));
+        let (under, creditor) = (Authority { account, id: lien.id, key }, lien.creditor(account));
         let repaid = self.debit_up_to(under, creditor, lien.limit, &Reference::default()).await?;
         Ok(repaid.debited.0 > 0 && repaid.outstanding.0 == 0)
     }

@@ -71,6 +71,10 @@ impl AuthorizationKind {
     }
 }
 
+fn mixed(bytes: [u8; 32], with: Address) -> [u8; 32] {
+    std::array::from_fn(|at| bytes[at] ^ with.0.0[at])
+}
+
 impl Authorization {
     pub fn kind(&self) -> AuthorizationKind {
         AuthorizationKind::of(self.reserve, self.payees.is_some())
@@ -93,6 +97,18 @@ impl Authorization {
             period: 0,
             used,
         }
+    }
+
+    /// D9: one that only `key` can close, for a creditor whose address is no longer its key. A record has only the hash of its
+    /// payee, so the id holds the creditor, mixed with the debtor to keep it apart from other liens' ids.
+    pub fn lien_closed_by(key: PublicKey, debtor: Address, creditor: Address, limit: Amount) -> Self {
+        Self { key, ..Self::lien(TransferId(mixed(creditor.0.0, debtor)), creditor, limit) }
+    }
+
+    /// D9: whom this lien of the debtor's pays.
+    pub fn creditor(&self, debtor: Address) -> Address {
+        let is_its_key = self.payees == Self::bind(&[Address(self.key)]);
+        Address(if is_its_key { self.key } else { PublicKey(mixed(self.id.0, debtor)) })
     }
 
     pub fn is_lien(&self) -> bool {

@@ -1,9 +1,9 @@
 // P9, P11, P14: the record by which another key may debit an account, within limits.
 
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { Address, addressOf } from "./account.js";
-import { atMost, bool, option, struct, u32, u64, type Value } from "./borsh.js";
-import { Hash } from "./hash.js";
+import { Address, addressOf, keyOf } from "./account.js";
+import { atMost, bool, list, option, struct, u32, u64, type Value } from "./borsh.js";
+import { Hash, hashOf } from "./hash.js";
 
 /** What each locks until it is closed. */
 export const DEPOSIT = 5n;
@@ -81,8 +81,18 @@ export function controlOf(account: Address, records: Authorization[]): Control {
   return { key: written(card) ?? account, controller: written(payees), isFrozen: Boolean(used) };
 }
 
-/** D9: a hold that a recovery has made, and that anyone may pay to its key. */
+/** D9: a hold that a recovery has made, and that anyone may pay to its creditor. */
 export const isLien = ({ id, card }: Pick<Authorization, "id" | "card">): boolean => card === id;
+
+/** D9: a lien's key, unless the creditor has changed that. Its id is then the creditor, mixed with the debtor. */
+export function creditorOf(
+  { id, key, payees }: Pick<Authorization, "id" | "key" | "payees">,
+  debtor: Address,
+): Address {
+  if (payees === hashOf("payees", list(Address), [key])) return key;
+  const mask = keyOf(debtor);
+  return addressOf(hexToBytes(id).map((byte, at) => byte ^ (mask[at] ?? 0)));
+}
 
 /** Deposits and other holds come first. The last repayment frees the lien's own deposit. */
 export function repayableOf(lien: Authorization, balance: bigint, records: Authorization[]): bigint {

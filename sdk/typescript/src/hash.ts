@@ -25,6 +25,7 @@ const DOMAINS = {
   pad: 20,
   pageWithRecords: 21,
   authorizations: 22,
+  payees: 23,
   leg: 24,
   transfer: 32,
   statement: 33,

@@ -120,7 +120,9 @@ test("of a network that began before rules 6, no gateway's word gets an older fa
   await assert.rejects(office.preparePayout(lines, funding), { reason: "gap" });
   assert.deepEqual(await office.runPayout(lines, await own.preparePayout(lines, funding), shop), []);
 
-  await network.run("reconcile --owner m0 --timeout 100");
+  // Its word only spares it the wait for what was signed under rules 5.
+  const { open } = await network.run<{ open: string[] }>("reconcile --owner m0 --timeout 100 --nothing-else");
+  assert.deepEqual(open, []);
   await assert.rejects(refund(own, "a", 51n), { reason: "exceeds-fare" });
   const beside = officeWith({
     gateways: `${url}/liar`,

@@ -128,6 +128,16 @@ impl Replay {
         Some(self.coverage.of(shard)).filter(|it| it.retired && !self.ends_in_gap(it)).map(|it| it.height)
     }
 
+    /// D7: whether it has come as far as this block, or to the end of a shard that has retired.
+    pub fn reaches(&self, shard: ShardId, height: Height) -> bool {
+        height <= self.coverage.of(shard).height || self.retired_by(shard).is_some()
+    }
+
+    /// D7: fails if it lacks a block before `until` that may have executed something with this expiry.
+    pub fn require_no_gap_with(&self, expiry: Time, shard: ShardId, until: Height) -> Result<(), Error> {
+        self.coverage.require_no_gap_with(expiry, |gap| gap.shard == shard && gap.after < until)
+    }
+
     /// The last block of the stretch that has a transfer.
     pub fn last_transfer(&self, Stretch { shard, after, until }: Stretch) -> Result<Option<Height>, Error> {
         let last_of = |top: u64| {

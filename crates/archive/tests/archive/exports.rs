@@ -41,7 +41,7 @@ impl Site {
 
     fn work_out(&self, from: Option<&Path>, archives: &[&Books], bearer: Option<Address>) -> Export {
         let (from, archives) = (from.map(Into::into), archives.iter().map(|it| it.location.clone()).collect());
-        let remains = Remains { from, archives, backups: Vec::new(), bearer, accepts_gaps: bearer.is_some() };
+        let remains = Remains { from, archives, bearer, accepts_gaps: bearer.is_some(), ..Remains::default() };
         export::from_remains(&self.network, &remains, self.folder.path(), &|_| ()).unwrap()
     }
 
@@ -54,8 +54,16 @@ impl Site {
 
     /// From nothing else.
     pub fn of_record(&self, record: &Path) -> Export {
-        let mut remains =
-            Remains { from: None, archives: Vec::new(), backups: Vec::new(), bearer: None, accepts_gaps: false };
+        self.with_record(Remains::default(), record)
+    }
+
+    /// After the disaster.
+    pub fn last_of_record(&self, from: &Path, record: &Path) -> Export {
+        let (from, bearer) = (Some(from.into()), Some(address(BEARER)));
+        self.with_record(Remains { from, bearer, accepts_gaps: true, ..Remains::default() }, record)
+    }
+
+    fn with_record(&self, mut remains: Remains, record: &Path) -> Export {
         remains.add_records(&[record.into()], &self.network, self.folder.path(), &|_| ()).unwrap();
         export::from_remains(&self.network, &remains, self.folder.path(), &|_| ()).unwrap()
     }

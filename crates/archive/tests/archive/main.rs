@@ -9,6 +9,7 @@ mod denials;
 mod edges;
 mod encryption;
 mod events;
+mod export_sources;
 mod exported_keys;
 mod exports;
 mod files;

@@ -1,6 +1,7 @@
 //! `ridgeline collect` and `holds release`, and what they share with the back office's other jobs. Each is safe to run again from any machine.
 
 mod findings;
+mod kept_credits;
 mod payout;
 pub mod reconcile;
 mod refund;

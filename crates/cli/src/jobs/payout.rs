@@ -160,7 +160,7 @@ fn run(args: Run, terminal: &Terminal) -> Result<Code> {
             .result(json!({ "outcome": outcome, "lines": count, "paid": paid.get(), "unpaid_lines": unpaid }), text);
         Ok(code)
     };
-    let loss = Earlier::all(&desk.gate.network)?.first().and_then(Earlier::loss);
+    let loss = Earlier::all(&desk.gate.network)?.first().and_then(|it| it.loss(plan.account));
     desk.run(
         async |office| match (office.run_payout(&payout, &plan, &key, progress).await, loss) {
             (Err(why), Some(loss)) => loss.resolve(why, &payout, &plan),

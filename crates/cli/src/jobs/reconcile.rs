@@ -1,15 +1,18 @@
 //! `ridgeline reconcile` (I7).
 
-use super::findings::{Advanced, Findings};
+use super::findings::Findings;
+use super::kept_credits::Advanced;
 use super::{Desk, DeskArgs};
 use crate::accounts::{Account, Signer};
-use crate::pay::earlier_network::Earlier;
+use crate::gate::Gate;
+use crate::pay::earlier_network::{Earlier, SentCredit, Whose, places};
 use crate::pay::{units, unsettled};
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Context, Error, Result, anyhow};
-use archive::Location;
-use client::{ErrorCode, ReadToken};
-use protocol::{Leg, Rules, gist};
+use archive::{Location, calendar};
+use client::{ErrorCode, ReadToken, fresh};
+use governance::Act;
+use protocol::{MAX_LIFETIME, Rules, gist};
 use serde_json::json;
 use std::fs;
 use std::path::PathBuf;
@@ -25,7 +28,7 @@ Exit codes: 0 the account is reconciled, 6 something cannot be ruled out, or no 
 ///
 /// It moves no money. It writes the keys of the orders, refunds and payouts that the archives show from before rules 8. After
 /// a recovery it also writes those of lost payments whose payees have kept the money, as far as the old archive, the --state
-/// folder and your files show them. It writes nothing while anything else may be missing.
+/// folder and your files prove them. It writes nothing while anything else may be missing.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -58,8 +61,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let (gate, (account, key)) = (&desk.gate, args.owner.open(args.account, desk.gate.genesis())?);
     let networks = Earlier::all(&gate.network)?;
     let mut found = Findings::new(account, &networks);
-    let mut knows_all_counted = networks.len() >= gate.genesis().continues.len();
-    if !knows_all_counted {
+    if networks.len() < gate.genesis().continues.len() {
         found.open.push("this folder lacks the cut of an earlier network. Copy it to beside the genesis".into());
     }
     for paid in args.paid.chunks(3) {
@@ -71,27 +73,35 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
         found.add_refund(fare, &refund[1], units(&refund[2]).map_err(Error::msg)?);
     }
     for path in &args.files {
-        found.read_file(path).with_context(|| format!("cannot use {}", path.display()))?;
+        found.read_file(path, |id| places::of(gate, id)).with_context(|| format!("cannot use {}", path.display()))?;
     }
     for paid in fs::read_dir(gate.paid_folder()).into_iter().flatten() {
         let signed = unsettled::load(&paid?.path())?;
         if signed.account() == account && signed.network() != gate.genesis().network {
-            found.consider(signed.unsigned(), None);
+            found.consider(signed.unsigned(), places::of(gate, signed.id()));
         }
     }
+    let mut archives = Vec::new();
     if gate.genesis().rules() < Rules::KEYS {
+        if gate.genesis().rules() < Rules::FINGERPRINTS && !args.nothing_else {
+            found.open.extend(outwait_old_payments(gate, terminal)?);
+        }
         let Some(_) = crate::balance::read(gate, account, terminal)? else { return Ok(Code::Unknown) };
         if let Err(why) = found.read_archive(&desk.archive, &gate.token()?, gate.patience) {
             found.open.push(format!("this network's archive cannot show all of the time before rules 8: {why}"));
         }
+        archives.extend(desk.archive.progress().is_ok().then(|| desk.archive.clone()));
     }
     for earlier in &networks {
         let network = earlier.genesis().network;
         let read = earlier.archive_among(&args.old_database).and_then(|archive| {
+            archives.push(archive.clone());
             found.read_archive(&archive, &ReadToken::default(), gate.patience)?;
-            earlier.require_reaches_cut(archive)
+            if earlier.require_reaches_tail(&archive, account).is_ok() {
+                found.knows_all_counted(earlier);
+            }
+            earlier.require_all_before_keys(&archive, account)
         });
-        knows_all_counted &= read.is_ok();
         // The export has the keys of all that it counts, from rules 8 on.
         if let Some(why) = read.err().filter(|_| earlier.genesis().rules() < Rules::KEYS) {
             found.open.push(format!("the network {network} began before rules 8, and {why:#}"));
@@ -100,7 +110,8 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             found.open.push(format!("the export of {network} does not list all that it leaves out"));
         }
     }
-    let advanced = found.match_kept_credits(knows_all_counted);
+    let advanced = found.match_kept_credits();
+    found.drop_false_refunds(&archives)?;
     if !found.open.is_empty() && !args.nothing_else {
         return show(&found, &advanced, false, terminal).map(|_| Code::Unknown);
     }
@@ -110,28 +121,71 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     )
 }
 
+/// I7: what was signed under rules 5 has no fingerprint and leaves no row, and it can run until it expires. So the past is
+/// complete only a lifetime after the switch. Waits for that if --timeout allows, and otherwise says what is open.
+fn outwait_old_payments(gate: &Gate, terminal: &Terminal) -> Result<Option<String>> {
+    gate.connected(async |client| {
+        let unheard = |why| Some(format!("governance cannot say when the rules last changed: {why}"));
+        let state = match client.governance(gate.patience).await {
+            Ok(it) => it.state,
+            Err(why) => return unheard(why),
+        };
+        if state.upgrade_under_way().is_some() {
+            return Some(
+                "a shard has yet to switch to the new rules. Run this again once `admin upgrade` has ended".into(),
+            );
+        }
+        let is_switch = |acts: &Vec<Act>| acts.iter().any(|it| matches!(it, Act::Upgrade(_)));
+        let switch = state.decisions().rfind(|it| it.outcome.as_ref().is_ok_and(is_switch))?;
+        let end = switch.time + MAX_LIFETIME + 2 * protocol::CLOCK_TOLERANCE;
+        let (left, end_shown) = (end.since(state.time()), calendar::show(end));
+        if left >= gate.patience {
+            return Some(format!(
+                "what was signed before the upgrade can still be paid. Run this again after {end_shown}"
+            ));
+        }
+        if !left.is_zero() {
+            terminal
+                .warn(format!("waiting until {end_shown}, when all that was signed before the upgrade has expired"));
+        }
+        fresh::governance_after(end, &client, 2 * gate.patience).await.err().and_then(unheard)
+    })
+}
+
 fn show(found: &Findings, advanced: &[Advanced], is_done: bool, terminal: &Terminal) -> Result<Code> {
-    let (count, mut unpaid) = (found.entries.len() as u64, Vec::new());
+    let (count, mut unpaid, mut unknown) = (found.entries.len() as u64, Vec::new(), Vec::new());
     let mut text = match is_done {
         true => format!("reconciled: the ledger has the {} keys that were found", grouped(count)),
         false => format!("unknown: {} keys were found, and none is written yet", grouped(count)),
     };
-    for Advanced { id, legs } in advanced {
-        text += &format!("\n  {id} counts as paid:");
-        for (Leg { payee, amount, .. }, is_kept) in legs {
-            if *is_kept {
-                text += &format!("\n    {payee} has kept a credit of {amount}");
-            } else {
-                text += &format!("\n    {payee} has NOT kept its {amount}. Pay that under a new key");
-                unpaid.push(json!({ "id": id, "payee": payee, "amount": amount }));
-            }
+    for it @ Advanced { id, legs, .. } in advanced {
+        text += &match it.is_proven() {
+            true => format!("\n  {id} counts as paid:"),
+            false => format!("\n  {id} may have been paid, so a retry of it will be denied as `key-reused`:"),
+        };
+        for (SentCredit { payee, amount, .. }, whose) in legs {
+            let leg = json!({ "id": id, "payee": payee, "amount": amount });
+            text += &match whose {
+                Whose::Its => format!("\n    {payee} has kept a credit of {amount}"),
+                Whose::Unknown => {
+                    unknown.push(leg);
+                    format!(
+                        "\n    {payee} has kept somebody's {amount}. If it says that yours is missing, pay under a new key"
+                    )
+                }
+                Whose::Others => {
+                    unpaid.push(leg);
+                    format!("\n    {payee} has NOT kept its {amount}. Pay that under a new key")
+                }
+            };
         }
     }
     let mut json = json!({
         "outcome": if is_done { "reconciled" } else { "unknown" },
         "keys": count,
-        "counted_as_paid": Vec::from_iter(advanced.iter().map(|it| it.id)),
+        "counted_as_paid": Vec::from_iter(advanced.iter().filter(|it| it.is_proven()).map(|it| it.id)),
         "unpaid_legs": unpaid,
+        "unknown_legs": unknown,
         "open": found.open,
     });
     if !is_done {

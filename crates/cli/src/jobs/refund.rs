@@ -6,9 +6,8 @@ use crate::pay::earlier_network::Earlier;
 use crate::pay::units;
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Context, Result, ensure};
-use archive::{Absence, ArchivedTransfer, Location};
+use archive::{ArchivedTransfer, Location};
 use clap::builder::NonEmptyStringValueParser;
-use client::ReadToken;
 use office::{Error, Refunded, Spender, past};
 use protocol::{Address, Amount, Fare, OperationId, TransferId};
 use std::path::PathBuf;
@@ -84,17 +83,12 @@ fn old_fare(
     merchant: Address,
     id: TransferId,
 ) -> Result<Option<(Fare, Vec<ArchivedTransfer>)>> {
-    let (networks, databases, none) = (Earlier::all(&desk.gate.network)?, [database], ReadToken::default());
+    let (networks, databases) = (Earlier::all(&desk.gate.network)?, [database]);
     let found = networks.iter().find_map(|it| Some((it, it.archive_among(&databases).ok()?)));
     let (earlier, archive) = found.context("--old-database is no archive of a network whose cut this folder has")?;
-    let row = match archive.transfer(id, Absence::AsOf(Default::default()), &none) {
-        Ok(Some(row)) => row,
-        Err(why) if why.code() == client::ErrorCode::ArchiveDown => return Err(why.into()),
-        _ => return Ok(None),
-    };
-    past::prove(&archive, &row)?;
+    let Some(row) = earlier.find(&archive, id)? else { return Ok(None) };
     let fare = past::fare_of(&row).ok_or(Error::NotItsPayee(merchant))?;
     ensure!(earlier.has_carried_row(&row), "that fare was not carried over, so its payer still has the money");
     let refunds = earlier.refunds_of(archive, merchant, &fare)?;
-    Ok(Some((fare, refunds.unwrap_or_default())))
+    Ok(Some((fare, refunds)))
 }

@@ -1,31 +1,40 @@
 //! D8: orders, and signed transfers, of a network that this one continues.
 
+mod counted;
+mod kept;
+pub mod places;
+
+pub use counted::Fate;
+pub use kept::{SentCredit, Whose};
+
 use super::sending::{Ended, Sending};
 use super::unsettled;
 use crate::gate::Gate;
 use crate::receipt::{self, Basis, Described};
 use crate::saving::write_whole;
 use crate::terminal::{Code, Terminal};
-use anyhow::{Context, Result, anyhow, ensure};
-use archive::{Absence, Archive, ArchivedTransfer, Location};
-use client::{ErrorCode, ReadToken, SavedReceipt};
-use fleet::{Claims, Completeness, Cut, Debt, DebtKind, Network};
-use office::past;
+use anyhow::{Context, Result, anyhow};
+use archive::{Archive, ArchivedTransfer, Location};
+use client::{ErrorCode, SavedReceipt};
+use fleet::{Claims, Completeness, Debt, DebtKind, KeptCut, Network, Tail};
 use office::payout::Loss;
 use protocol::{
-    Address, Amount, AuthorizationKind, Committees, Debit, Fare, Genesis, Height, NetworkId, Outcome, Rules,
-    Settlement, ShardId, Transaction, Verified,
+    Address, AuthorizationKind, Committees, Debit, Genesis, NetworkId, Outcome, Position, Transaction, TransferId,
+    Verified,
 };
 use serde_json::json;
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::sync::OnceLock;
 
 /// A network that this one continues, by the cut at which it ended.
 pub struct Earlier {
-    cut: Cut,
+    kept: KeptCut,
     /// None in layout 5.
     claims: Option<Claims>,
+    /// It can be large, so it is read only once it is needed.
+    tail: OnceLock<Tail>,
 }
 
 impl Earlier {
@@ -34,7 +43,7 @@ impl Earlier {
         let (mut all, mut next) = (Vec::new(), network.kept_cut()?);
         while let Some(kept) = next {
             next = kept.earlier()?;
-            all.push(Self { claims: kept.claims()?, cut: kept.cut });
+            all.push(Self { claims: kept.claims()?, kept, tail: OnceLock::new() });
         }
         Ok(all)
     }
@@ -44,36 +53,29 @@ impl Earlier {
     }
 
     pub fn genesis(&self) -> &Genesis {
-        &self.cut.genesis
+        &self.kept.cut.genesis
     }
 
-    /// D7.
-    pub fn has_carried(&self, Settlement { id, position: at, .. }: &Settlement) -> bool {
-        self.cut.history_with(at.shard, at.height).is_some()
-            && !self.claims.as_ref().is_some_and(|it| it.has_undone(*id))
+    fn tail(&self) -> Result<&Tail> {
+        match self.tail.get() {
+            Some(tail) => Ok(tail),
+            None => self.kept.tail().map(|tail| self.tail.get_or_init(|| tail)),
+        }
+    }
+
+    fn is_whole(&self) -> bool {
+        self.kept.cut.completeness == Completeness::Whole
+    }
+
+    /// D7: for what was executed at this position.
+    pub fn has_carried(&self, id: TransferId, at: Position) -> bool {
+        self.kept.cut.history_with(at.shard, at.height).is_some()
+            && !self.claims.as_ref().is_some_and(|it| it.has_undone(id))
     }
 
     /// The same, for all of the debit that this row may be a leg of.
     pub fn has_carried_row(&self, row: &ArchivedTransfer) -> bool {
-        self.has_carried(&row.part_of.as_ref().map_or(row.settlement, |it| Settlement { id: it.id, ..it.settlement }))
-    }
-
-    /// Those of a fare's refunds that count here, and have no row in the ledger. None if this network can have had none such.
-    pub fn refunds_of(
-        &self,
-        archive: Archive,
-        merchant: Address,
-        fare: &Fare,
-    ) -> Result<Option<Vec<ArchivedTransfer>>> {
-        if self.genesis().rules() >= Rules::KEYS {
-            return Ok(None);
-        }
-        let mut refunds = past::earlier_refunds(&archive, merchant, fare, &ReadToken::default())?;
-        self.require_reaches_cut(archive)?;
-        let kept = self.kept_credits();
-        refunds
-            .retain(|it| self.has_carried(&it.settlement) || kept.contains(&(it.transfer.payee, it.transfer.amount)));
-        Ok(Some(refunds))
+        self.has_carried(row.id(), row.settlement.position)
     }
 
     /// An export of layout 5 does not, even once it has been given liens.
@@ -81,15 +83,11 @@ impl Earlier {
         self.claims.as_ref().is_some_and(|it| !it.doubts_totals())
     }
 
-    /// D5: the credits that their payees have kept for good, though their debits were lost.
-    pub fn kept_credits(&self) -> Vec<(Address, Amount)> {
-        let kept = self.claims.iter().flat_map(|it| &it.debts).filter(|it| it.kind == DebtKind::CreditWithoutDebit);
-        kept.filter_map(|it| Some((it.payee?, it.amount))).collect()
-    }
-
-    pub fn loss(&self) -> Option<Loss> {
-        let heights = self.cut.shards.iter().map(|end| end.height).collect();
-        self.lists_all_debts().then(|| Loss { network: self.genesis().network, heights, kept: self.kept_credits() })
+    /// For the payouts of this account.
+    pub fn loss(&self, payer: Address) -> Option<Loss> {
+        let heights = self.kept.cut.shards.iter().map(|end| end.height).collect();
+        let kept = self.kept_credits(payer).filter_map(|it| Some((it.payee?, it.amount))).collect();
+        self.lists_all_debts().then(|| Loss { network: self.genesis().network, heights, kept })
     }
 
     /// The first of these that is an archive of this network.
@@ -104,15 +102,6 @@ impl Earlier {
         }
         Err(failure)
     }
-
-    pub fn require_reaches_cut(&self, archive: Archive) -> Result<()> {
-        let written = archive.replay()?;
-        for (shard, end) in (0..).map(ShardId).zip(&self.cut.shards) {
-            let reach = written.reach(shard, Height(0))?.map_or(Height(0), |it| it.height);
-            ensure!(reach >= end.height, "that archive lacks blocks of shard {shard} that the cut counts");
-        }
-        Ok(())
-    }
 }
 
 /// Nothing is sent. That network's archive says what became of it, and the cut whether that counts here.
@@ -121,30 +110,52 @@ pub(super) fn settle(sending: &Sending, kept: &Earlier) -> Ended {
     let archive = database.map(|it| Archive::new(it, kept.genesis().clone().into())).context("no archive was named");
     archive.and_then(|archive| ask(sending, kept, archive)).unwrap_or_else(|why| {
         let why = format!("it is of the earlier network {}, and {why:#}", kept.genesis().network);
-        let advice = "Name an archive of that network, which reaches the cut, with --database. If there is none, and the \
-                      payer's exported balance shows that it was not paid, run its order with --allow-duplicate.";
+        let advice = if may_be_kept(&sending.signed, kept) {
+            "Name an archive of that network with --database. Do not pay it again: its payee has kept a credit like it, whose \
+             debit is lost, so the payer's balance proves nothing. `ridgeline verify` tells from its receipt whose that is."
+        } else {
+            "Name an archive of that network with --database. If there is none, and the payer's exported balance shows that it \
+             was not paid, run its order with --allow-duplicate."
+        };
         Some(sending.unknown(ErrorCode::OtherNetwork, &why, advice))
     })
 }
 
+fn may_be_kept(signed: &Transaction, kept: &Earlier) -> bool {
+    let (id, payer) = (signed.id(), signed.account());
+    let debit = match signed {
+        Transaction::Transfer(it) => Some(it.transfer.as_debit()),
+        Transaction::Operation(it) => it.operation.action.debit().cloned(),
+    };
+    let mut legs = debit.iter().flat_map(Debit::paying_legs);
+    legs.any(|leg| kept.may_have_kept(&SentCredit { id, payer, payee: leg.payee, amount: leg.amount, route: None }))
+}
+
 fn ask(sending: &Sending, kept: &Earlier, archive: Archive) -> Result<Ended> {
-    let (id, absence) = (sending.signed.id(), Absence::Expired(sending.signed.expiry()));
-    match Absence::of_own_network(archive.transfer(id, absence, &ReadToken::default())) {
-        Ok(Some(found)) => match &found.part_of {
+    let (signed, id, terminal) = (&sending.signed, sending.signed.id(), sending.by.terminal);
+    match kept.fate_of(&archive, id, signed.account(), signed.expiry())? {
+        Fate::Archived(found) => match &found.part_of {
             Some(whole) => show(sending, kept, archive.operation_receipt(whole)?),
             None => show(sending, kept, archive.receipt(&found)?),
         },
-        Ok(None) => Ok(Some(sending.never_executed())),
-        // That network stopped before it had closed this expiry. Only its blocks within the cut matter here.
-        Err(why) if why.is_too_soon() => {
-            kept.require_reaches_cut(archive)?;
-            let text = "not carried over: it is of the old network, and no block that this one counts has executed it.\n\
-                        That is the archive's word: there is no receipt.";
-            sending.by.terminal.result(json!({ "outcome": "not-carried-over", "carried_over": false, "id": id }), text);
+        Fate::NeverExecuted => Ok(Some(sending.never_executed())),
+        Fate::InTail(found) if kept.has_carried_row(&found) => {
+            let outcome = if let Outcome::Paid(_) = found.settlement.outcome { "paid" } else { "done" };
+            let text = format!(
+                "{outcome}, and carried over: it is of the old network, and this one's opening balances include it.\n\
+                 That is the export's word. Only backups had its block, so there is no receipt."
+            );
+            terminal.result(json!({ "outcome": outcome, "carried_over": true, "id": id }), text);
+            drop(unsettled::note_paid(sending.by.gate, signed));
+            Ok(Some(Code::Done))
+        }
+        Fate::InTail(_) | Fate::NotCounted => {
+            let text = "not carried over: it is of the old network, and this one's opening balances leave it out.\n\
+                        That is the word of the archive and the export: there is no receipt.";
+            terminal.result(json!({ "outcome": "not-carried-over", "carried_over": false, "id": id }), text);
             release(sending, kept);
             Ok(Some(Code::NotCarriedOver))
         }
-        Err(why) => Err(why.into()),
     }
 }
 
@@ -159,12 +170,12 @@ fn show<R: Described>(
         sending.forget();
         return Ok(None);
     }
-    let basis = Basis::Cut { is_carried_over: kept.has_carried(settlement) };
+    let basis = Basis::Cut { is_carried_over: kept.has_carried(settlement.id, settlement.position) };
     let balance = settlement.balance.open(sending.signed.signature());
     if let Err(why) = sending.keep(Ok(SavedReceipt::whole(&receipt, &committees))) {
         sending.by.terminal.warn(format!("{why:#}"));
     }
-    let code = receipt::show(&receipt, balance, Some(basis), &kept.cut.genesis, sending.by.terminal);
+    let code = receipt::show(&receipt, balance, Some(basis), kept.genesis(), sending.by.terminal);
     match code {
         // If this fails it stays unsettled, which stops a second payment just as well.
         Code::Done => drop(unsettled::note_paid(sending.by.gate, &sending.signed)),
@@ -176,7 +187,7 @@ fn show<R: Described>(
 
 /// The payer still has the money, so the order may be run anew. But where there are debts, its payee may have it too (D5).
 fn release(sending: &Sending, kept: &Earlier) {
-    if kept.cut.completeness == Completeness::Whole {
+    if kept.is_whole() {
         return sending.forget();
     }
     sending.by.terminal.warn(
@@ -212,9 +223,10 @@ pub(super) fn forget_if_lost(signed: &Transaction, gate: &Gate, terminal: &Termi
 
 /// Whether a debit that does not show in its authorization is certainly due to its payees.
 fn leaves_no_doubt(kept: &Earlier, debit: &Debit, under: AuthorizationKind) -> bool {
-    let is_whole = kept.cut.completeness == Completeness::Whole;
     // D5.2 undoes no credit for a card's sake, and layout 5 has no claims to go by.
-    let Some(claims) = kept.claims.as_ref().filter(|_| under != AuthorizationKind::Card) else { return is_whole };
+    let Some(claims) = kept.claims.as_ref().filter(|_| under != AuthorizationKind::Card) else {
+        return kept.is_whole();
+    };
     if debit.expected.is_some() && claims.doubts_totals() {
         return false;
     }
@@ -238,7 +250,8 @@ pub fn inherit_orders(network: &Network, export: &Path) -> Result<bool> {
     let is_earlier = |old: &Network| network.genesis().continues.first() == Some(&old.genesis().network);
     let old = folders.iter().filter_map(|it| Network::open(it).ok()).filter(is_earlier);
     let states = Vec::from_iter(old.map(|it| it.client_folder()));
-    for (state, kind) in states.iter().flat_map(|it| [(it, "paid"), (it, "unsettled"), (it, unsettled::VOID_FOLDER)]) {
+    let kinds = ["paid", "unsettled", unsettled::VOID_FOLDER, places::FOLDER];
+    for (state, kind) in states.iter().flat_map(|it| kinds.map(|kind| (it, kind))) {
         let (from, to) = (state.join(kind), network.client_folder().join(kind));
         if !from.try_exists()? {
             continue;

@@ -315,6 +315,7 @@ impl Sending<'_> {
             Ok(()) if settlement.outcome.is_success() => {
                 // If this fails it stays unsettled, which stops a second payment just as well.
                 drop(unsettled::note_paid(self.by.gate, &self.signed));
+                earlier_network::places::note(self.by.gate, receipt);
             }
             Ok(()) => self.forget(),
             Err(why) => self.by.terminal.warn(format!("{why:#}\nTo get the receipt again: {}", self.resend_command())),

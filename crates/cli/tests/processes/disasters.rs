@@ -1,6 +1,7 @@
 //! D2 to D7, by seed: traffic of every kind, moves and retirements, and a different lost tail of each shard and source.
 //! After the runbook every job is run again, and each order is paid once, or is listed with who owes it.
 
+mod flat_price;
 mod keys;
 
 use crate::admin::{self, admin};

@@ -336,7 +336,8 @@ fn a_payout_with_no_fingerprint_is_not_prepared_again_though_a_younger_hold_has_
         await_archive(&rig, "apart.sqlite", &[SHARD]);
         rig.shell.says(&format!("{PREPARE} {APART} --timeout 100"), 1, "were prepared before");
         run(&rig, &format!("{PREPARE} {APART} --name again"), 0);
-        run(&rig, &format!("reconcile --owner m0 {APART}"), 0);
+        // Its word only spares it the wait for what was signed under rules 5.
+        assert_eq!(run(&rig, &format!("reconcile --owner m0 {APART} --nothing-else"), 0)["open"], json!([]));
         rig.shell.says(&format!("{PREPARE}2 --timeout 100"), 1, "were prepared before");
     }
 }

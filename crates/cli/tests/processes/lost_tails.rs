@@ -530,7 +530,7 @@ fn a_final_export_of_layout_5_gets_its_liens_without_its_sources() {
     let (capture, accounts @ [_, hotel, ..]) = lose_a_spent_capture(&rig, 0);
     export(&rig, &format!("last {ARCHIVE}"));
     // That layout let the payee keep the credit, with no lien.
-    let fleet::Export { cut, balances, mut records, keys, mut claims } =
+    let fleet::Export { cut, balances, mut records, keys, mut claims, .. } =
         fleet::Export::read(&rig.shell.path("last"), &|_| ()).unwrap();
     records.authorized.retain(|(account, _)| *account != hotel.address());
     claims.debts.retain(|it| it.kind == fleet::DebtKind::CreditSpent);

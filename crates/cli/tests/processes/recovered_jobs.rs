@@ -156,7 +156,7 @@ fn an_account_pays_nothing_under_a_key_until_it_is_reconciled_and_then_only_what
 
     let reconcile = "reconcile --owner m0 --dir new 1.json 3.json";
     let open = run(&rig, reconcile, 6);
-    assert_eq!([&open["open"], &open["counted_as_paid"]].map(|it| it.as_array().unwrap().len()), [4, 2]);
+    assert_eq!([&open["open"], &open["counted_as_paid"]].map(|it| it.as_array().unwrap().len()), [1, 2]);
     again([1; 4]);
     run(&rig, &format!("{reconcile} --paid books {far} 100 --nothing-else"), 0);
     let outcomes = Vec::from_iter(again([0, 1, 0, 0]).iter().map(|it| json!([it["outcome"], it["first"].is_string()])));
@@ -213,6 +213,8 @@ fn a_kept_credit_stands_for_one_lost_payment_and_for_none_that_is_counted() {
     await_credits(&rig, far);
     drop(archives);
     run(&rig, &top_up(far, "c"), 0);
+    // As an earlier release leaves its folder.
+    std::fs::remove_dir_all(rig.shell.path("network/client/places")).unwrap();
     export(&rig, &format!("new-export {ARCHIVE}"));
     let _new = open(&rig, "new");
 
@@ -222,9 +224,13 @@ fn a_kept_credit_stands_for_one_lost_payment_and_for_none_that_is_counted() {
     let reconcile = "reconcile --owner m0 --dir new --old-database network/archive.sqlite";
     for key in ["b", "c"] {
         let named = run(&rig, &format!("{reconcile} --paid {key} {far} 2000"), 6);
-        assert_eq!(named["counted_as_paid"], json!([]), "the one credit is that of the payment which is named");
+        let others = [&named["counted_as_paid"], &named["unknown_legs"]];
+        assert_eq!(others, [&json!([]); 2], "the one credit is that of the payment which is named");
     }
     run(&rig, &format!("{reconcile} --nothing-else"), 0);
-    ["a", "b", "c"].iter().for_each(|key| drop(run(&rig, &format!("{} --dir new", top_up(far, key)), 0)));
+    let again = |key| rig.shell.command(&format!("{} --dir new --timeout 100", top_up(far, key))).status().unwrap();
+    let mut codes = ["a", "b", "c"].map(|key| again(key).code().unwrap());
+    codes[1..].sort();
+    assert_eq!(codes, [0, 0, 3], "nothing proves that the credit is of either, so neither is called paid for it");
     assert_eq!(balances(&rig, "new/client", [far]), [16_000]);
 }

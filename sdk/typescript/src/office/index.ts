@@ -1,7 +1,7 @@
 // A back office's jobs: P13, and P16 to P18 of docs/payments.md.
 
 import { type Address, bucketOf, parseAddress } from "../account.js";
-import { atLeastZero, isLien } from "../authorization.js";
+import { atLeastZero, creditorOf, isLien } from "../authorization.js";
 import { forEachAtOnce } from "../batch.js";
 import type { Client } from "../client.js";
 import { routeOf } from "../directory.js";
@@ -113,12 +113,14 @@ export class Office {
     let [released, cursor]: [number, string | null] = [0, null];
     do {
       const page = await client.archive.overdueHolds({ ...patience, cursor, limit: 1000 });
-      await forEachAtOnce(page.items, { concurrency: 16 }, async ({ account, id, card, key, limit }) => {
+      await forEachAtOnce(page.items, { concurrency: 16 }, async ({ account, id, card, key, payees, limit }) => {
         const { shard } = routeOf(directory, bucketOf(account));
         if (failures.has(shard)) return;
         const hold = { account, authorization: id, signer };
         const closing = isLien({ id, card })
-          ? this.collect(hold, { to: key, owed: limit }).then((it) => it.debited > 0n && it.outstanding === 0n)
+          ? this.collect(hold, { to: creditorOf({ id, key, payees }, account), owed: limit }).then(
+              (it) => it.debited > 0n && it.outstanding === 0n,
+            )
           : this.#desk.close(hold);
         if (await closing.catch((error) => void failures.set(shard, error))) released += 1;
       });
