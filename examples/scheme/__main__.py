@@ -87,7 +87,9 @@ def run(args: Namespace) -> None:
 
     def office() -> Office:
         client = Client("network", gateway=settings.gateway, token=os.environ.get("OFFICE_TOKEN"), timeout=30)
-        return Office(client, Books(BOOKS, may_be_new=args.command == "join"), tariff, settings.daily_cap)
+        books = Books(BOOKS, may_be_new=args.command == "join")
+        books.enter(json.loads(text_of(Path("network/genesis.json")))["network"])
+        return Office(client, books, tariff, settings.daily_cap)
 
     match args.command:
         case "fare":

@@ -1,6 +1,7 @@
 """What the ledger does not know: whose card is whose, and what each ride costs."""
 
 import sqlite3
+from collections import Counter
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
@@ -14,6 +15,10 @@ CREATE TABLE IF NOT EXISTS rides (
     hold TEXT, destination TEXT, fare INTEGER, charge INTEGER, payment TEXT
 );
 CREATE INDEX IF NOT EXISTS rides_by_day ON rides (rider, day);
+CREATE TABLE IF NOT EXISTS settled (operator TEXT PRIMARY KEY, sum INTEGER);
+CREATE TABLE IF NOT EXISTS earlier_refunds (payment TEXT, sum INTEGER);
+CREATE TABLE IF NOT EXISTS refunds (payment TEXT PRIMARY KEY, sum INTEGER);
+CREATE TABLE IF NOT EXISTS network (id TEXT);
 CREATE TABLE IF NOT EXISTS seen (read_token TEXT);
 """
 CARDS = "SELECT cards.*, account, mandate FROM cards JOIN riders ON riders.name = rider"
@@ -55,6 +60,16 @@ class Books:
         self._sql = sqlite3.connect(path, timeout=60, isolation_level=None)
         self._sql.executescript(SCHEMA)
 
+    def enter(self, network: str) -> None:
+        """After a recovery the network is a new one. It has the old one's keys, but not its history or its blocks."""
+        with self._sql:
+            self._sql.execute("BEGIN IMMEDIATE")
+            if self._sql.execute("SELECT * FROM network WHERE id != ?", [network]).fetchone():
+                self._sql.execute("INSERT INTO earlier_refunds SELECT * FROM refunds")
+                self._sql.execute("DELETE FROM refunds")
+                self._sql.execute("DELETE FROM seen")
+            self._sql.execute("REPLACE INTO network (rowid, id) VALUES (1, ?)", [network])
+
     def share_read_token(self, client: Client) -> None:
         """Afterwards the client and the books have each seen all that the other has seen final."""
         with self._sql:
@@ -74,6 +89,9 @@ class Books:
 
     def lose_card(self, name: str, time: float) -> None:
         self._sql.execute("UPDATE cards SET lost = ? WHERE name = ? AND lost IS NULL", [time, name])
+
+    def forget_time_of_loss(self, name: str) -> None:
+        self._sql.execute("UPDATE cards SET lost = 0 WHERE name = ?", [name])
 
     def card(self, name: str) -> Card | None:
         row = self._sql.execute(f"{CARDS} WHERE cards.name = ?", [name]).fetchone()
@@ -108,4 +126,21 @@ class Books:
         return self.ride(ride.name) or ride
 
     def mark_paid(self, ride: Ride, payment: str) -> None:
-        self._sql.execute("UPDATE rides SET payment = ? WHERE name = ?", [payment, ride.name])
+        self._sql.execute("UPDATE rides SET payment = ?, charge = ? WHERE name = ?", [payment, ride.charge, ride.name])
+
+    def keep_refunds(self, sums: dict[str, int]) -> Counter[str]:
+        """Takes this network's sums by the fare's id, and returns those of all networks."""
+        with self._sql:
+            self._sql.execute("BEGIN IMMEDIATE")
+            self._sql.execute("DELETE FROM refunds")
+            self._sql.executemany("INSERT INTO refunds VALUES (?, ?)", sums.items())
+        earlier = self._sql.execute("SELECT payment, sum(sum) FROM earlier_refunds GROUP BY payment")
+        return Counter(sums) + Counter(dict(earlier))
+
+    def settled(self, operator: str) -> int:
+        query = "SELECT coalesce(max(sum), 0) FROM settled WHERE operator = ?"
+        return self._sql.execute(query, [operator]).fetchone()[0]
+
+    def keep_settled(self, operator: str, total: int) -> None:
+        change = "INSERT INTO settled VALUES (?, ?) ON CONFLICT DO UPDATE SET sum = max(sum, excluded.sum)"
+        self._sql.execute(change, [operator, total])

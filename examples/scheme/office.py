@@ -4,7 +4,7 @@ import os
 import re
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -84,10 +84,12 @@ class Office:
         is_issued = self._has_card(card.rider, new)
         if new == lost or (is_issued and self._card(new).lost is not None):
             raise ValueError("the new card needs a name of its own")
-        # A new key closes the mandate too. That is the step before this one, so the loss is reported now.
-        if any(it.id == card.mandate for it in self._balance(card.account).authorizations):
-            self._check(card)
         self.books.lose_card(lost, time.time())
+        if card.lost is None:
+            still_open = [it.id for it in self._balance(card.account).authorizations]
+            # It was closed behind the office's back. But a new key, which is the step before this one, closes both.
+            if card.id not in still_open and card.mandate in still_open:
+                self.books.forget_time_of_loss(lost)
         try:
             self._close(Authority(card.account, None, key_of("riders", card.rider)), card.id)
             if not is_issued:
@@ -143,13 +145,23 @@ class Office:
         if ride.fare is None:
             # The mandate outlives a card, so the ledger would not stop a lost card's offline taps.
             is_stolen = not ride.hold and card.lost is not None and ride.time >= card.lost
-            fare = 0 if is_stolen else self.tariff.fare(ride.route, ride.origin, stop)
+            fare = 0 if is_stolen else self._fare(ride, card, stop)
             ride = self.books.price(ride, stop, fare, self.daily_cap)
         if stop and ride.destination not in (stop, None):
             raise ValueError(f"the ride {name} has ended at {ride.destination}")
         if ride.payment is None:
             self._charge(ride, card)
         return self._ride(name)
+
+    def _fare(self, ride: Ride, card: Card, stop: str | None) -> int:
+        try:
+            return self.tariff.fare(ride.route, ride.origin, stop)
+        except ValueError:
+            # A new feed may lack where it began. Its hold has the highest fare of that time.
+            holds = [it.limit for it in self._balance(card.account).authorizations if it.id == ride.hold]
+            if stop or not holds:
+                raise
+            return holds[0]
 
     def _charge(self, ride: Ride, card: Card) -> None:
         if not ride.charge:
@@ -158,15 +170,26 @@ class Office:
             return self.books.mark_paid(ride, "")
         # A hold that is overdue may have been released. Both ways have one key, so at most one pays.
         for under in filter(None, [ride.hold, card.mandate]):
-            debit = self.client.sign_debit(
-                Authority(card.account, under, self.key),
-                [Leg(self.clearing.address, ride.charge, ride.name)],
-                close=under == ride.hold,
-                idempotency_key=f"scheme/ride/{ride.name}",
-                key_days=RIDE_KEY_DAYS,
-            )
-            if payment := self.send(debit):
+            payment = self._debit(ride, Authority(card.account, under, self.key))
+            if denial_of(payment) == "key-reused":
+                # It has been paid another amount, which books that were restored may lack. The archive can only hint at
+                # that amount. A key that is used pays nothing more, so a repeat proves it.
+                for found in self.client.archive.search(self.clearing.address, ride.name, accept_gaps=True).items:
+                    paid = replace(ride, charge=found.amount)
+                    if found.amount and (repeat := self._debit(paid, Authority(card.account, under, self.key))):
+                        return self.books.mark_paid(paid, id_of(repeat))
+            if payment:
                 return self.books.mark_paid(ride, id_of(payment))
+
+    def _debit(self, ride: Ride, by: Authority) -> Payment:
+        debit = self.client.sign_debit(
+            by,
+            [Leg(self.clearing.address, ride.charge or 0, ride.name)],
+            close=by.id == ride.hold,
+            idempotency_key=f"scheme/ride/{ride.name}",
+            key_days=RIDE_KEY_DAYS,
+        )
+        return self.send(debit)
 
     def _open(self, rider: str, controller: str) -> str:
         client, owner, key = self.client, key_of("riders", rider), f"deposit/{rider}"

@@ -7,9 +7,10 @@ import signal
 import subprocess
 import tempfile
 import unittest
-from collections import Counter
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, chdir, suppress
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from itertools import count
 from pathlib import Path
@@ -19,6 +20,7 @@ from books import Books
 from gtfs import Tariff
 from office import Office, Refused, Tap, key_of
 from ridgeline import Authority, Client, Error, Key
+from ridgeline.archive import Archive
 from settlement import settle
 
 TARIFF, CAP = Tariff(Path(__file__).resolve().with_name("feed"), "EUR", 2), 800
@@ -207,12 +209,75 @@ class Scheme(unittest.TestCase):
         stopped = [pid for name, pid in PIDS.items() if name.startswith(f"shard-{away}-")]
         with ExitStack() as outage:
             # The archive would be found behind first.
-            outage.enter_context(patch("settlement.paid_out", return_value=Counter()))
+            outage.enter_context(patch("settlement.paid_out", return_value=defaultdict(list)))
             for pid in stopped:
                 os.kill(pid, signal.SIGSTOP)
                 outage.callback(os.kill, pid, signal.SIGCONT)
             self.assertRaises(Error, list, settle(hasty, self.operators))
         self.assertEqual(self.settled(), ([0, 150], []))
+
+    def ride(self, name, stop):
+        self.office.tap_in(Tap(name, "ada-1", "red", "harbour"))
+        return self.office.finish(name, stop)
+
+    def test_no_list_of_a_gateway_gets_an_operator_paid_again(self):
+        self.join(2000)
+        for name, stop in [("a", "airport"), ("b", "market")]:
+            self.ride(name, stop)
+            paid = self.settled()
+        history = Archive.history
+
+        def without_the_first(*arguments, **options):
+            page = history(*arguments, **options)
+            return replace(page, items=[it for it in page.items if (it.kind, it.amount) != ("debit", 350)])
+
+        with patch.object(Archive, "history", without_the_first):
+            self.assertEqual(self.settled(), paid)
+            # As books that were restored, or are of an earlier version.
+            self.office.books._sql.execute("DELETE FROM settled")
+            self.assertRaises(Refused, self.settled)
+        self.assertEqual([self.settled(), paid], [([550, 0], [])] * 2)
+
+    def test_the_books_go_on_in_a_recovered_network_that_has_no_history(self):
+        self.office.books.enter("old")
+        self.join(2000)
+        fare = self.ride("a", "airport").payment
+        run(f"refund {fare} --dir {NETWORK} --signer clearing.key --amount 100 --idempotency-key case --timeout 120")
+        self.assertEqual(self.settled(), ([250, 0], []))
+        self.office.books.enter("new")
+        self.assertEqual(self.office.books._sql.execute("SELECT * FROM seen").fetchall(), [])
+        self.ride("b", "market")
+        history = Archive.history
+        with patch.object(Archive, "history", lambda *it, **more: replace(history(*it, **more), items=[])):
+            self.assertEqual(self.settled(), ([450, 0], []))
+
+    def test_a_ride_whose_exit_the_books_have_lost_is_found_paid(self):
+        account = self.join(2000)
+        payment = self.ride("a", "market").payment
+        self.office.books._sql.execute(
+            "UPDATE rides SET destination = NULL, fare = NULL, charge = NULL, payment = NULL"
+        )
+        with patch("settlement.LONGEST_RIDE", timedelta()):
+            self.assertEqual(self.settled(), ([200, 0], []))
+        self.assertEqual((self.office.books.ride("a").payment, self.balance(account).balance), (payment, 1815))
+
+    def test_a_loss_is_dated_at_its_report_though_the_ledger_is_away(self):
+        self.join(2000)
+        with patch.object(Client, "balance", side_effect=Crash):
+            self.assertRaises(Crash, self.office.replace, "ada-1", "ada-2")
+        found = datetime.now(UTC)
+        self.office.replace("ada-1", "ada-2")
+        self.assertEqual(self.office.upload(Tap("a", "ada-1", "10", "market"), self.began).charge, 150)
+        self.assertEqual(self.office.upload(Tap("b", "ada-1", "10", "market"), found).charge, 0)
+
+    def test_a_ride_that_a_new_feed_cannot_price_holds_up_no_settlement(self):
+        account = self.join(2000)
+        for ride in "ab":
+            self.office.tap_in(Tap(ride, "ada-1", "red", "harbour"))
+        hold = self.office.books.ride("b").hold
+        self.assertTrue(self.office.send(self.client.sign_close(Authority(account, hold, self.office.key), hold)))
+        with patch("settlement.LONGEST_RIDE", timedelta()), patch.object(Tariff, "fare", side_effect=ValueError("no")):
+            self.assertEqual(self.settled(), ([350, 0], ["b has no price: no"]))
 
     def test_a_name_is_not_taken_twice(self):
         self.join(2000)
