@@ -342,6 +342,24 @@ test("a hold that was closed half-way has its unpaid lines named rightly, or not
     await assert.rejects(claiming(total).runPayout(lines, plan, from), { unknown: lines.slice(8) });
 });
 
+test("a gateway changes neither the key nor the end of a closed card", async () => {
+  const [owner, until] = [rider(79), inAnHour()];
+  const { authorization, signer } = await grant(owner, (key) => ({ kind: "card", key, limit: 9n, until }));
+  await submit(owner, { kind: "close", authorization });
+  const card = { account: owner.address, authorization, key: signer.address };
+  const status = await office.cardStatus(card);
+  assert.ok(status.goodBeforeMs > 0);
+  // Its key, and its end.
+  for (const forge of [(it: Buffer) => it.fill(7, 32, 64), (it: Buffer) => it.fill(0, 77, 85)]) {
+    const forging = deceivedBy((name, value) => {
+      const record = Buffer.from(String(value), "base64");
+      const isRecord = name === "bytes" && record.toString("hex", 0, 32) === authorization;
+      return isRecord ? forge(record).toString("base64") : value;
+    });
+    assert.deepEqual(await forging.cardStatus(card), status);
+  }
+});
+
 test("a gateway gets no made-up hold into a plan", async () => {
   const [from, lines] = [rider(78), [{ to, amount: 1n }]];
   await office.preparePayout(lines, { from, until: inAnHour() });

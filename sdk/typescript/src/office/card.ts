@@ -28,10 +28,16 @@ export async function cardStatus(desk: Desk, { account, authorization, key }: Ca
   const open = authorizations.find((it) => it.id === id);
   const closed = open ? null : await desk.client.archive.authorization(account, id, desk.unproven);
   if (closed?.isOpen) throw new Unknown("stale", `the archive says that ${id} is open, and no balance shows it yet`);
-  const card = open ?? closed;
+  const card = open ?? (closed && !desk.client.hasTrustedGateway ? await termsOf(desk, account, id) : closed);
   if (card?.key !== key || kindOf(card) !== "card") return { isGood: false, goodBeforeMs: 0 };
   const end = least(card.until, open ? time : await closedAt(desk, account, id));
   return { isGood: open !== undefined && time <= card.until, goodBeforeMs: millisOf(end) };
+}
+
+/** By the receipt of the operation that made it. */
+async function termsOf(desk: Desk, account: Address, id: Hex) {
+  const receipt = await desk.prove(id, account);
+  return "operation" in receipt && receipt.operation.action.kind === "authorize" ? receipt.operation.action : null;
 }
 
 /** By the receipt of its close, so that no gateway can put it later. */
