@@ -34,7 +34,7 @@ mod watch;
 pub use archived::{ArchivedOperation, ArchivedTransfer};
 pub use deadline::{MIN_PATIENCE, time_left, within};
 pub use error::{Error, patiently, pause_after};
-pub use follow::{Settings, Share, catch_up, follow, index_once};
+pub use follow::{Settings, Share, catch_up, follow, index_once, reindex};
 pub use housekeeper::{Housekeeper, Keeping, Pause, Retention};
 pub use index::{Database, give_way};
 pub use inquiry::{Inquiry, Witnesses};

@@ -1,7 +1,7 @@
 //! An archive's metrics, health and readiness. Those of its index are read as any reader does, so they tell what is really written.
 
 use crate::progress::ShardState;
-use crate::{Archive, Freshness, Progress, Settings, Share, calendar, lock, within};
+use crate::{Archive, Error, Freshness, Progress, Settings, Share, calendar, lock, within};
 use monitor::{Sheet, Subject};
 use protocol::{Genesis, Height, ShardId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +31,13 @@ pub struct Findings {
 impl Findings {
     pub fn catching_up(&self) -> Option<(&'static str, u64, u64)> {
         *lock(&self.catching_up)
+    }
+
+    /// Of a file of the record. It is logged once.
+    pub(crate) fn note_damage(&self, path: PathBuf, why: String) {
+        if lock(&self.damaged_record).insert(path.clone()) {
+            tracing::error!("{}", Error::File { path, why });
+        }
     }
 
     pub(crate) fn damaged(&self) -> usize {

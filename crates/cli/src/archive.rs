@@ -119,8 +119,12 @@ impl FolderArgs {
 
     /// For a command that must not run beside the archive.
     pub fn take_record(&self, location: &Location, network: &Network) -> Result<Writer> {
+        self.take_record_kept_for(None, location, network)
+    }
+
+    fn take_record_kept_for(&self, limit: MaybeSpan, location: &Location, network: &Network) -> Result<Writer> {
         let record = self.record(location)?;
-        let writer = Writer::open(&record, self.store.as_deref(), network.genesis().network)?;
+        let writer = Writer::open_copy_too(&record, self.store.as_deref(), network.genesis(), limit)?;
         writer.with_context(|| format!("an archive runs on {}. Stop it first", record.display()))
     }
 
@@ -189,20 +193,24 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let record = args.folders.record(&database)?;
     ensure!(args.since < Some(archive::calendar::now()), "--since names a day that has not begun");
     if args.reindex || args.reopen_days {
-        ensure!(
-            record.exists() || args.folders.store.is_some() || database.exists(),
-            "{} does not exist",
-            record.display()
-        );
-        let (writer, show) =
-            (args.folders.take_record(&database, &network)?, &|step, done, all| terminal.progress(step, done, all));
-        let folders = args.folders.of(&database, &network, &writer);
+        let is_old = database.old_file().is_some();
+        let no_record =
+            || format!("there is no record in {}. Give the archive's usual --record and --store", record.display());
+        ensure!(record.exists() || args.folders.store.is_some() || is_old, no_record());
+        args.delete_after.map(|span| Retention::new(network.genesis(), span, None)).transpose()?;
+        let writer = args.folders.take_record_kept_for(args.delete_after, &database, &network)?;
+        let (folders, show) =
+            (args.folders.of(&database, &network, &writer), &|step, done, all| terminal.progress(step, done, all));
+        // The index may be all that is left of the history, so it goes only for a record that can make it again.
+        ensure!(!writer.synced().is_empty() || is_old || folders.is_migrated()?, no_record());
         if args.reindex {
             let index = match args.since {
                 Some(time) => folders.begin_index_since(time, show),
-                None => folders.give_up_index().and_then(|()| folders.open_index(show)),
+                None => (writer.record().require_complete())
+                    .and_then(|()| folders.give_up_index())
+                    .and_then(|()| folders.open_index(show)),
             };
-            archive::catch_up(folders, index?, show)?;
+            archive::reindex(folders, index?, args.partition_size, show)?;
             terminal.result(json!({ "event": "reindexed" }), format!("Made {} again.", database.index()?.display()));
             return Ok(Code::Done);
         }

@@ -3,13 +3,14 @@
 use super::checkpoints::Checkpoint;
 use super::keeper::Keeper;
 use super::{Complaints, Share, Shared, Stop, chores};
-use crate::record::{Entry, Frame, Position, Record, Tip};
-use crate::{Database, Error, Folders, Housekeeper, IfMissing, Indexer, Location, Show, calendar, lock};
+use crate::record::{Entry, Frame, Record, Tip};
+use crate::{Database, Error, Folders, Housekeeper, IfMissing, Indexer, Location, Show, calendar, housekeeper, lock};
 use chain::Chain;
-use protocol::{Directory, Genesis, Height, ShardId};
+use protocol::{BlockId, Directory, Genesis, Height, ShardId, Time};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -18,6 +19,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const LAST_FRAMES_PATIENCE: Duration = Duration::from_secs(1);
 /// Of one shard. So the shards keep in step when the index is made again, and its partitions are days.
 const MAX_WAITING_FRAMES: usize = 256;
+/// Of all shards.
+const MAX_WAITING_BYTES: usize = 256 << 20;
 
 /// What the keeper needs to know of the index.
 #[derive(Default)]
@@ -91,11 +94,10 @@ fn keep_indexing(shared: &Shared, record: &Record, stop: &Stop) -> Result<(), Er
         .map_err(|why| if let Error::File { .. } = why { Error::Setup(why.to_string()) } else { why })?;
     settings.listening.iter().try_for_each(|listening| database.listen(listening))?;
     *lock(&shared.index.database) = Arc::downgrade(database);
-    let (chores_end, has_failed) = (Stop::default(), AtomicBool::new(false));
+    let chores_end = Stop::default();
     std::thread::scope(|scope| {
         chores::start(scope, (&housekeeper, record, &**database), &settings.findings, &chores_end);
-        let ended =
-            Pass { genesis, process: Some(shared), database, record, stop, has_failed, show, owed: 0.into() }.run();
+        let ended = Pass { process: Some(shared), ..Pass::new(genesis, database, record, stop, show) }.run();
         chores_end.ask();
         ended
     })
@@ -103,12 +105,13 @@ fn keep_indexing(shared: &Shared, record: &Record, stop: &Stop) -> Result<(), Er
 
 /// Brings the index up to the record's end, while no archive runs.
 pub fn catch_up(folders: Folders, database: Database, show: Show) -> Result<(), Error> {
-    run_once(folders, &Arc::new(database), show)
+    Pass::new(folders.genesis, &Arc::new(database), folders.record, &Stop::default(), show).run()
 }
 
-fn run_once(Folders { genesis, record, .. }: Folders, database: &Arc<Database>, show: Show) -> Result<(), Error> {
-    let (stop, has_failed) = (&Stop::default(), AtomicBool::new(false));
-    Pass { genesis, process: None, database, record, stop, has_failed, show, owed: 0.into() }.run()
+/// The same for a new index. It closes partitions as an archive that runs does, since history is deleted only by those.
+pub fn reindex(folders: Folders, database: Database, partition_size: u64, show: Show) -> Result<(), Error> {
+    let (database, stop, partition_size) = (&Arc::new(database), &Stop::default(), Some(Mutex::new(partition_size)));
+    Pass { partition_size, ..Pass::new(folders.genesis, database, folders.record, stop, show) }.run()
 }
 
 /// D4: fills a new index from a record, up to its end. Each shard begins at its last snapshot that is not above its
@@ -123,7 +126,7 @@ pub fn index_once(record: &Record, genesis: &Arc<Genesis>, base: &[Height], into
             Indexer::skip_to(database.clone(), chain, clock)?;
         }
     }
-    run_once(folders, database, show)
+    Pass::new(genesis, database, record, &Stop::default(), show).run()
 }
 
 /// One reading of the record, from the index's checkpoints on.
@@ -138,14 +141,29 @@ struct Pass<'a> {
     has_failed: AtomicBool,
     /// Of the frames that an index which is made again must take before it answers, those that lanes still have.
     owed: AtomicUsize,
+    /// Of the frames that lanes have yet to take.
+    waiting_bytes: AtomicUsize,
+    /// If it is for the lanes to close partitions. The one that has the lock does.
+    partition_size: Option<Mutex<u64>>,
 }
 
-impl Pass<'_> {
+impl<'a> Pass<'a> {
+    fn new(
+        genesis: &'a Arc<Genesis>,
+        database: &'a Arc<Database>,
+        record: &'a Record,
+        stop: &'a Stop,
+        show: Show<'a>,
+    ) -> Self {
+        let (process, has_failed, owed, waiting_bytes, partition_size) = Default::default();
+        Self { genesis, process, database, record, show, stop, has_failed, owed, waiting_bytes, partition_size }
+    }
+
     fn is_over(&self) -> bool {
         self.stop.was_asked(LAST_FRAMES_PATIENCE) || self.has_failed.load(Ordering::Relaxed)
     }
 
-    /// Threads are sent only the frames' positions, so that one which is slow for a while holds up no other.
+    /// Threads are sent whole frames, so that a segment is fetched from the store once, and no new block waits for the store.
     fn run(&self) -> Result<(), Error> {
         let (mut start, share) =
             (None::<crate::record::Reader>, self.process.map_or(Share::ALL, |it| it.settings.share));
@@ -179,18 +197,23 @@ impl Pass<'_> {
                     (ended, looked_at) = (self.database.require_sound(), Instant::now());
                 }
                 ended = ended.and_then(|()| let_readers_in(is_owed));
+                if self.waiting_bytes.load(Ordering::Relaxed) > MAX_WAITING_BYTES {
+                    std::thread::sleep(POLL_INTERVAL);
+                    continue;
+                }
                 let next = reader.next_frame();
                 is_owed &= !matches!(next, Ok(None));
                 match next {
                     Ok(Some(frame)) if share.has(frame.shard) => {
                         let (sender, _) = lanes.entry(frame.shard).or_insert_with(|| {
-                            let ((sender, positions), shard) = (mpsc::sync_channel(MAX_WAITING_FRAMES), frame.shard);
+                            let ((sender, frames), shard) = (mpsc::sync_channel(MAX_WAITING_FRAMES), frame.shard);
                             let fail = |_: &Error| self.has_failed.store(true, Ordering::Relaxed);
-                            (sender, scope.spawn(move || Lane::run(self, shard, &positions).inspect_err(fail)))
+                            (sender, scope.spawn(move || Lane::run(self, shard, &frames).inspect_err(fail)))
                         });
                         self.owed.fetch_add(is_owed.into(), Ordering::Relaxed);
+                        self.waiting_bytes.fetch_add(frame.position.len as usize, Ordering::Relaxed);
                         // A thread that has failed has gone.
-                        let _ = sender.send((frame.position, is_owed));
+                        let _ = sender.send((frame, is_owed));
                     }
                     Ok(Some(_)) => {}
                     Ok(None) if self.process.is_none() || self.stop.was_asked(5 * POLL_INTERVAL) => break,
@@ -218,6 +241,8 @@ impl Pass<'_> {
     }
 }
 
+type NewestSnapshot = Result<Option<(BlockId, Time)>, Error>;
+
 struct Lane<'a> {
     pass: &'a Pass<'a>,
     shard: ShardId,
@@ -227,21 +252,24 @@ struct Lane<'a> {
     complaints: Complaints,
     /// When it last made sure that the record has the day's snapshot.
     snapshot_at: Option<Instant>,
+    /// Another thread asks for the newest, since the store may hang.
+    inquiry: Option<JoinHandle<NewestSnapshot>>,
     has_ended: bool,
 }
 
 impl<'a> Lane<'a> {
-    fn run(pass: &'a Pass<'a>, shard: ShardId, positions: &mpsc::Receiver<(Position, bool)>) -> Result<(), Error> {
+    fn run(pass: &'a Pass<'a>, shard: ShardId, frames: &mpsc::Receiver<(Frame, bool)>) -> Result<(), Error> {
         crate::give_way();
         let has_ended = Indexer::has_ended(pass.database, shard)?;
         let indexer =
             if has_ended { None } else { Indexer::resume(pass.database.clone(), pass.genesis.clone(), shard)? };
         let (checkpoint, complaints) = (Checkpoint::now(), Complaints::default());
-        let mut lane = Self { pass, shard, indexer, checkpoint, complaints, snapshot_at: None, has_ended };
+        let mut lane =
+            Self { pass, shard, indexer, checkpoint, complaints, snapshot_at: None, inquiry: None, has_ended };
         while !pass.is_over() {
-            let Ok((position, is_owed)) = positions.recv() else { break };
+            let Ok((frame, is_owed)) = frames.recv() else { break };
+            pass.waiting_bytes.fetch_sub(frame.position.len as usize, Ordering::Relaxed);
             if !lane.has_ended {
-                let frame = lane.patiently(|lane| lane.pass.record.frame_at(position))?;
                 lane.take(&frame)?;
             }
             pass.owed.fetch_sub(is_owed.into(), Ordering::Release);
@@ -292,9 +320,12 @@ impl<'a> Lane<'a> {
     }
 
     fn write(&mut self) -> Result<(), Error> {
-        let (shard, Pass { process, record, .. }) = (self.shard, self.pass);
+        let (shard, Pass { genesis, process, database, record, partition_size, .. }) = (self.shard, self.pass);
         let indexer = self.indexer.as_mut().expect("the shard has begun");
         indexer.write()?;
+        if let Some(size) = partition_size.as_ref().and_then(|it| it.try_lock().ok()) {
+            housekeeper::roll(database, genesis, *size)?;
+        }
         let Some(shared) = process else { return Ok(()) };
         if self.checkpoint.is_old(shard, indexer.checkpoint_bytes, shared.settings.checkpoint_every_bytes) {
             indexer.checkpoint()?;
@@ -303,9 +334,16 @@ impl<'a> Lane<'a> {
         // The shards' turns drift apart, so that the store gets one snapshot at a time.
         let (chain, interval) = (indexer.chain(), shared.settings.keeping.step());
         let wait = interval / 1440 * u32::from(60 + shard.0 % 64);
-        if self.snapshot_at.is_none_or(|at| at.elapsed() > wait) && !Indexer::is_mid_move(chain) {
+        if self.inquiry.is_none() && self.snapshot_at.is_none_or(|at| at.elapsed() > wait) {
+            let record = Record::clone(record);
             self.snapshot_at = Some(Instant::now());
-            let kept = record.keep_snapshot_every(interval, chain);
+            self.inquiry = Some(std::thread::spawn(move || record.newest_snapshot(shard)));
+        }
+        if let Some(inquiry) = self.inquiry.take_if(|it| it.is_finished() && !Indexer::is_mid_move(chain)) {
+            let kept = inquiry
+                .join()
+                .expect("no thread panics")
+                .and_then(|it| record.keep_snapshot_every(interval, chain, it));
             kept.unwrap_or_else(|why| self.complaints.make(format_args!("shard {shard} has no new snapshot: {why}")));
         }
         Ok(())

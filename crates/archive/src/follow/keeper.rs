@@ -1,9 +1,9 @@
 //! The part of the process that writes the record: the threads that sync, seal, store and check it, and the followers.
 
-use super::follower::Follower;
+use super::follower::{Follower, keep_mending};
 use super::reporting::Reporter;
 use super::{Complaints, DIRECTORY_INTERVAL, Shared, Stop, Threads, indexing, signing, witness};
-use crate::record::{Tips, Writer};
+use crate::record::{Custody, Need, Record, SEGMENT_BYTES, Tips, Writer};
 use crate::{Error, calendar, lock};
 use client::{ReadToken, Subject};
 use protocol::ShardId;
@@ -13,12 +13,13 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 const SYNC_INTERVAL: Duration = Duration::from_millis(50);
-const SEGMENT_BYTES: u64 = 64 << 20;
 /// A segment is open for as long as `sign_after`, within these limits.
 const MIN_SEGMENT_SPAN: Duration = Duration::from_secs(1);
 const MAX_SEGMENT_SPAN: Duration = Duration::from_secs(60);
 const STORE_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// A bucket that has lost its id gets a new one, which the other archive may have read.
+const IDENTIFY_INTERVAL: Duration = Duration::from_secs(60);
 const TURNS_PER_MARK: usize = 5;
 /// Faster than a nation's rush hour writes.
 const SCRUB_BYTES_PER_SECOND: f64 = 32e6;
@@ -30,8 +31,11 @@ const SCRUB_REST: u32 = 20;
 pub(super) struct Keeper {
     pub shared: Arc<Shared>,
     pub writer: Writer,
-    /// As far as the record is where it will stay.
-    pub stored: Mutex<Tips>,
+    /// As far as the archive may sign.
+    pub signable: Mutex<Tips>,
+    /// What keeps it from signing, and those of them that have just been accepted as gaps.
+    pub holes: Mutex<Vec<Need>>,
+    pub accepted: Mutex<Vec<Need>>,
     /// Somebody waits for a signature.
     pub is_urgent: AtomicBool,
     is_sealed_for_good: AtomicBool,
@@ -86,7 +90,8 @@ impl Keeper {
         let (ours, listed) = (shared.clone(), listed.to_vec());
         let open = move || {
             let settings = &ours.settings;
-            let writer = Writer::open(&settings.record, settings.store.as_deref(), ours.genesis.network)?;
+            let limit = settings.keeping.retention.map(|it| it.span());
+            let writer = Writer::open_copy_too(&settings.record, settings.store.as_deref(), &ours.genesis, limit)?;
             if let Some(key) = settings.key.as_ref().filter(|_| writer.is_none() && !listed.is_empty()) {
                 signing::require_unclaimed(&settings.record, key.public(), &listed)?;
             }
@@ -96,12 +101,13 @@ impl Keeper {
             return Ok(None);
         };
         *lock(&shared.settings.findings.may_sign) = shared.genesis.derived_keys;
-        let (stored, is_urgent, is_sealed_for_good) = Default::default();
-        let keeper = Arc::new(Self { shared: shared.clone(), writer, stored, is_urgent, is_sealed_for_good });
+        let (signable, holes, accepted, is_urgent, is_sealed_for_good) = Default::default();
+        let keeper =
+            Arc::new(Self { shared: shared.clone(), writer, signable, holes, accepted, is_urgent, is_sealed_for_good });
         let report: fn(&Self, &Stop) -> Result<(), Error> = |keeper, stop| {
             keeper.shared.settings.key.as_ref().map_or(Ok(()), |key| Reporter::new(keeper, key).run(stop))
         };
-        for work in [Self::keep_syncing, Self::keep_storing, report, indexing::run] {
+        for work in [Self::keep_syncing, Self::keep_storing, keep_mending, report, indexing::run] {
             let (keeper, stop) = (keeper.clone(), stop.clone());
             threads.spawn_blocking(move || work(&keeper, &stop));
         }
@@ -139,17 +145,31 @@ impl Keeper {
     fn keep_storing(&self, stop: &Stop) -> Result<(), Error> {
         // With no block to go by, the lag counts from the start, so a store that is never reached raises the alert too.
         let (mut complaints, began) = (Complaints::default(), calendar::now());
+        let settings = &self.shared.settings;
+        let (mut custody, mut identify_at) =
+            (Custody::new(&self.writer, &settings.findings, settings.sign_after), Instant::now());
         while !stop.is_asked() {
-            complaints.bear(self.writer.store().map(|tips| *lock(&self.stored) = tips), stop)?;
-            let stored = lock(&self.stored).clone().into_iter().filter(|(_, tip)| !tip.has_ended);
-            *lock(&self.shared.settings.findings.stored_until) = stored.map(|(_, tip)| tip.time).max().or(Some(began));
-            stop.sleep(STORE_INTERVAL);
+            if settings.key.is_some() && identify_at <= Instant::now() {
+                let identified = self.writer.record().identify_bucket();
+                identify_at = Instant::now() + if identified.is_ok() { IDENTIFY_INTERVAL } else { RETRY_PAUSE };
+                identified.unwrap_or_else(|why| complaints.make(why));
+            }
+            lock(&self.accepted).drain(..).for_each(|need| custody.accept(need));
+            let turn = custody.turn(Instant::now());
+            (*lock(&self.signable), *lock(&self.holes)) = (custody.signable(), custody.holes());
+            let stored = custody.stored().values().filter(|tip| !tip.has_ended);
+            *lock(&settings.findings.stored_until) = stored.map(|tip| tip.time).max().or(Some(began));
+            if turn != Ok(true) {
+                complaints.bear(turn.map(drop), stop)?;
+                stop.sleep(STORE_INTERVAL);
+            }
         }
         let stopped_at = Instant::now();
         while !self.is_sealed_for_good.load(Ordering::Acquire) && stopped_at.elapsed() < RETRY_PAUSE * 5 {
             std::thread::sleep(SYNC_INTERVAL);
         }
-        self.writer.store().map(drop)
+        while custody.put(Instant::now())? {}
+        Ok(())
     }
 }
 
@@ -163,21 +183,20 @@ impl Complaints {
     }
 }
 
-fn keep_scrubbing(record: &crate::record::Record, findings: &crate::Findings, stop: &Stop) {
+fn keep_scrubbing(record: &Record, findings: &crate::Findings, stop: &Stop) {
     let mut complaints = Complaints::default();
     while !stop.is_asked() {
         let began = Instant::now();
         let scrubbed = record.scrub(|path, verdict| {
             match verdict {
                 Ok(bytes) => {
-                    lock(&findings.damaged_record).remove(&path);
+                    // A hole is closed only once its file has been read back from where it will stay.
+                    if record.need_at(&path).is_none() {
+                        lock(&findings.damaged_record).remove(&path);
+                    }
                     stop.sleep(Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_SECOND));
                 }
-                Err(why) => {
-                    if lock(&findings.damaged_record).insert(path.clone()) {
-                        tracing::error!("{}", Error::File { path, why });
-                    }
-                }
+                Err(why) => findings.note_damage(path, why),
             }
             !stop.is_asked()
         });

@@ -15,7 +15,7 @@ mod storage;
 mod turns;
 mod witness;
 
-pub use indexing::{catch_up, index_once};
+pub use indexing::{catch_up, index_once, reindex};
 
 use crate::{Error, Findings, Keeping, Listening, Location, lock};
 use client::{Client, Connector, Options};

@@ -81,7 +81,8 @@ impl<'a> Reporter<'a> {
             let is_informed = runtime.block_on(client.has_heard_governance());
             return Ok(if is_informed { Verdict::Unlisted } else { Verdict::Unknown });
         }
-        let (storage, time) = (storage::locate(self.writer, settings, &directory)?, calendar::now());
+        let Some(storage) = storage::locate(self.writer, settings, &directory)? else { return Ok(Verdict::Unknown) };
+        let time = calendar::now();
         self.database.take_if(|known| known.database != storage.database);
         let mut since = time;
         if self.database.is_none() {

@@ -1,12 +1,10 @@
-//! N3: what the archive signs for, and when. Its word lets validators drop blocks and cannot be taken back. So it waits
-//! until those blocks have been sealed and stored for a while, and a restore that goes back by less loses nothing.
-//! And only one key signs for a record, or validators would count one copy as two.
+//! N3: when the archive tells validators how far its [`Custody`](crate::record::Custody) lets it sign.
+//! Only one key signs for a record, or validators would count one copy as two.
 
 use super::storage::{note, noted};
 use crate::Error;
 use crate::record::Writer;
 use protocol::{Height, PublicKey};
-use std::collections::VecDeque;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -17,28 +15,19 @@ const CLAIM: &str = "signer";
 
 #[derive(Default)]
 pub(super) struct Signing {
-    /// Heights that are stored, each with since when. Oldest first.
-    fresh: VecDeque<(Height, Instant)>,
-    settled: Height,
+    told: Height,
     due_at: Option<Instant>,
 }
 
 impl Signing {
-    pub fn note(&mut self, height: Height) {
-        if height > self.fresh.back().map_or(self.settled, |&(last, _)| last) {
-            self.fresh.push_back((height, Instant::now()));
-        }
-    }
-
-    /// The height to tell the validators now, if any.
-    pub fn due(&mut self, sign_after: Duration) -> Option<Height> {
-        while let Some((height, _)) = self.fresh.pop_front_if(|(_, since)| since.elapsed() >= sign_after) {
-            (self.settled, self.due_at) = (height, None);
-        }
-        self.due_at.is_none_or(|at| at < Instant::now()).then(|| {
+    /// Whether to tell the validators this height now.
+    pub fn is_due(&mut self, height: Height) -> bool {
+        let is_due =
+            std::mem::replace(&mut self.told, height) < height || self.due_at.is_none_or(|at| at < Instant::now());
+        if is_due {
             self.due_at = Some(Instant::now() + REMINDER_INTERVAL);
-            self.settled
-        })
+        }
+        is_due
     }
 
     /// The height that was due has not been told.

@@ -2,7 +2,7 @@
 
 use super::Settings;
 use crate::Error;
-use crate::record::Writer;
+use crate::record::{Writer, place};
 use protocol::wire::Storage;
 use protocol::{Directory, Hash, PublicKey};
 use sha2::{Digest, Sha256};
@@ -10,18 +10,9 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
 /// All containers of a host share it, and no two hosts do, even if one is the other's clone.
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-
-/// What is the same under every name of a folder, and differs in a copy of it.
-fn place(folder: &Path) -> Result<String, Error> {
-    let found = folder.metadata().map_err(|why| Error::Storage(format!("{}: {why}", folder.display())))?;
-    // Another machine may use the same inode. The device's number can change with a reboot.
-    let born = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-    Ok(format!("inode {}, made at {}", found.ino(), born.as_nanos()))
-}
 
 /// The key in a file of the record's folder. A copy of a record is another record, so the file counts only where it was written.
 pub(super) fn noted(folder: &Path, name: &str) -> Result<Option<PublicKey>, Error> {
@@ -38,7 +29,8 @@ pub(super) fn note(writer: &Writer, name: &str, key: Option<PublicKey>) -> Resul
 }
 
 /// A machine or a disk that holds every validator too is left out: it would take their blocks with it, had they kept them.
-pub(super) fn locate(writer: &Writer, settings: &Settings, directory: &Directory) -> Result<Storage, Error> {
+/// None until its bucket has said which it is.
+pub(super) fn locate(writer: &Writer, settings: &Settings, directory: &Directory) -> Result<Option<Storage>, Error> {
     let (boot, record) = (std::fs::read_to_string(BOOT_ID).ok(), writer.record());
     let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
     let is_local_network = is_on_one_host(directory);
@@ -47,13 +39,14 @@ pub(super) fn locate(writer: &Writer, settings: &Settings, directory: &Directory
         let number = device(path).filter(|&number| Some(number) != of_validators)?;
         Some(format!("device {number} of {}", boot.as_ref()?))
     };
-    let (machine, holder) = match record.remote_host() {
-        Some(host) => (None, Some(host.into())),
-        None => (boot.clone().filter(|_| !is_local_network), disk(record.store().map_or(writer.folder(), Path::new))),
+    let [machine, holder] = match record.bucket().map(|it| it.names()) {
+        Some(Some(names)) => names,
+        Some(None) => return Ok(None),
+        None => [boot.clone().filter(|_| !is_local_network), disk(record.store().map_or(writer.folder(), Path::new))],
     };
     let hash = |name: String| Hash(Sha256::digest(name).into());
     let failure_domains = [machine, holder, settings.keeping.files.as_deref().and_then(disk)].map(|it| it.map(hash));
-    Ok(Storage { database: hash(format!("{} on {boot:?}", place(writer.folder())?)), failure_domains })
+    Ok(Some(Storage { database: hash(format!("{} on {boot:?}", place(writer.folder())?)), failure_domains }))
 }
 
 fn is_on_one_host(directory: &Directory) -> bool {

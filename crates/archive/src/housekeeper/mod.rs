@@ -114,16 +114,7 @@ impl Housekeeper {
 
     /// Closes the newest partition if that is due, and says whether it did.
     pub fn roll(&self) -> Result<bool, Error> {
-        let view = self.database.view();
-        let (contents, shards) = (Contents::load(&view)?, ShardState::load_all(&view)?);
-        let transfers = shards.iter().map(|it| it.transfers).sum::<u64>() - contents.transfers;
-        let day = |time: Time| time.0 / DAY.as_micros() as u64;
-        // The shards' own time, so that an index which is made again has the same days.
-        let is_new_day = day(passed(&shards)) > day(contents.opened_at.max(self.genesis.time));
-        if transfers == 0 || (transfers < self.keeping.partition_size && !is_new_day) {
-            return Ok(false);
-        }
-        self.database.change_catalog(close_newest).map(|()| true)
+        roll(&self.database, &self.genesis, self.keeping.partition_size)
     }
 
     /// Takes the next step that is due, and says whether there was one: a partition is written to files, or leaves the index.
@@ -170,6 +161,20 @@ impl Housekeeper {
         })?;
         self.database.flush()
     }
+}
+
+/// [`Housekeeper::roll`], which needs no folder of files.
+pub(crate) fn roll(database: &Database, genesis: &Genesis, partition_size: u64) -> Result<bool, Error> {
+    let view = database.view();
+    let (contents, shards) = (Contents::load(&view)?, ShardState::load_all(&view)?);
+    let transfers = shards.iter().map(|it| it.transfers).sum::<u64>() - contents.transfers;
+    let day = |time: Time| time.0 / DAY.as_micros() as u64;
+    // The shards' own time, so that an index which is made again has the same days.
+    let is_new_day = day(passed(&shards)) > day(contents.opened_at.max(genesis.time));
+    if transfers == 0 || (transfers < partition_size && !is_new_day) {
+        return Ok(false);
+    }
+    database.change_catalog(close_newest).map(|()| true)
 }
 
 fn passed(shards: &[ShardState]) -> Time {

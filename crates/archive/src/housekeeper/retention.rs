@@ -48,6 +48,10 @@ impl Retention {
         Ok(Self { span, confirmed: confirmed.unwrap_or_default() })
     }
 
+    pub(crate) fn span(self) -> Duration {
+        self.span
+    }
+
     /// A volume goes only as a whole, so none may hold much of the history.
     pub(super) fn allows_volume_of(self, partitions: u64) -> bool {
         partitions * DAY.as_secs() <= self.span.as_secs() / 8

@@ -4,7 +4,7 @@ use super::dump::{self, Table};
 use super::volumes::File;
 use crate::index::keys::{Table::Migrated, key};
 use crate::index::under;
-use crate::record::Record;
+use crate::record::{Record, why_of};
 use crate::{Database, Error, Findings, Pause, lock};
 use std::time::Instant;
 
@@ -20,16 +20,12 @@ pub(crate) fn scrub(record: &Record, database: &Database, findings: &Findings, p
     // Says whether to go on.
     let check = |name: &str, read: &mut dyn FnMut() -> Result<(), Error>| {
         let (began, path) = (Instant::now(), record.path_of_file(name));
-        match read() {
+        match record.judge(name, read)? {
             Ok(()) => _ = lock(&findings.damaged_record).remove(&path),
-            Err(Error::File { .. }) if record.base()?.is_some() => return Ok(false),
-            Err(Error::File { why, .. }) if lock(&findings.damaged_record).insert(path.clone()) => {
-                tracing::error!("{}", Error::File { path, why });
-            }
-            Err(Error::File { .. }) => {}
-            Err(why) => return Err(why),
+            Err(_) if record.base()?.is_some() => return Ok(false),
+            Err(why) => findings.note_damage(path, why_of(why)),
         }
-        Ok(pause(began.elapsed() * RESTS))
+        Ok::<_, Error>(pause(began.elapsed() * RESTS))
     };
     let (mut pieces, mut files) = (Vec::new(), Vec::new());
     check(dump::LIST, &mut || {
@@ -37,7 +33,9 @@ pub(crate) fn scrub(record: &Record, database: &Database, findings: &Findings, p
         Ok(())
     })?;
     for piece in pieces {
+        let before = files.len();
         let mut read = || {
+            files.truncate(before);
             let mut rows = dump::read(record, scratch, piece)?.into_iter().filter(|(table, _)| *table == Table::Files);
             rows.try_for_each(|(_, mut row)| {
                 files.push(File::from_row(&mut row)?);

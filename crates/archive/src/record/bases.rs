@@ -2,7 +2,7 @@
 //! declared one, all that came before it may be deleted.
 
 use super::files::{OTHERS, SEGMENTS, SNAPSHOTS, failure, if_there, number_in, segment_name};
-use super::snapshots::block_in;
+use super::snapshots::height_in;
 use super::{Record, Tips};
 use crate::{Error, calendar};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -38,7 +38,7 @@ impl Base {
             [SEGMENTS, _, file] => number_in(file, ".segment").is_some_and(|it| it < self.segment),
             [SNAPSHOTS, shard, file] => {
                 let kept = shard.parse().ok().and_then(|shard: ShardId| self.starts.get(&shard)?.snapshot);
-                block_in(file).zip(kept).is_some_and(|((it, _), kept)| it.height < kept.height)
+                height_in(file).zip(kept).is_some_and(|(it, kept)| it < kept.height)
             }
             [OTHERS, file] => file.starts_with("migrated") || (file.ends_with(SUFFIX) && *name < *self.name()),
             _ => false,
@@ -88,17 +88,34 @@ impl Record {
 
     /// The last that was declared. None if the record has all history.
     pub fn base(&self) -> Result<Option<Base>, Error> {
-        let Some(name) = self.list(OTHERS)?.into_iter().rfind(|it| it.ends_with(SUFFIX)) else { return Ok(None) };
+        let Some(name) = self.name_of_base()? else { return Ok(None) };
         let bytes = self.bytes_of(&name)?.ok_or_else(|| self.missing(&name))?;
         let whole = bytes.split_last_chunk().filter(|(base, check)| crc32fast::hash(base).to_le_bytes() == **check);
         let damaged = || Error::File { path: self.path_of(&name), why: "it is damaged".into() };
         whole.and_then(|(base, _)| codec::decode(base).ok()).ok_or_else(damaged).map(Some)
     }
 
+    pub(super) fn name_of_base(&self) -> Result<Option<String>, Error> {
+        Ok(self.list(OTHERS)?.into_iter().rfind(|it| it.ends_with(SUFFIX)))
+    }
+
+    /// Whether the declared base is known to have made the file of this name needless.
+    pub(super) fn is_deleted(&self, name: &str) -> bool {
+        self.base().is_ok_and(|base| base.is_some_and(|it| it.covers(name)))
+    }
+
+    /// The oldest that it must have. If its base cannot be read, that is the oldest that it has.
+    pub(super) fn first_segment(&self) -> Result<u64, Error> {
+        let Some(name) = self.name_of_base()? else { return Ok(0) };
+        match self.judge(&name, || self.base())? {
+            Ok(Some(base)) => Ok(base.segment),
+            _ => Ok(self.sealed()?.map_or(0, |all| *all.start())),
+        }
+    }
+
     /// Deletes all that the declared `base` does not need. It says whether it could: a store must have taken the base first.
     pub fn delete_before(&self, base: &Base, go_on: &dyn Fn() -> Result<(), Error>) -> Result<bool, Error> {
-        let is_here = |name: String| self.local(&name).is_some_and(|path| path.exists());
-        if self.store.is_some() && (is_here(base.name()) || is_here(segment_name(base.segment))) {
+        if self.is_on_its_way(&base.name()) || self.is_on_its_way(&segment_name(base.segment)) {
             return Ok(false);
         }
         let mut folders =

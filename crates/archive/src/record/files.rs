@@ -8,8 +8,10 @@ use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
 use std::ops::{Range, RangeInclusive};
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+use tempfile::TempPath;
 
 pub(super) const SEGMENTS: &str = "segments";
 pub(super) const SNAPSHOTS: &str = "snapshots";
@@ -17,7 +19,7 @@ pub(super) const SNAPSHOTS: &str = "snapshots";
 pub(super) const OTHERS: &str = "files";
 /// Files are made here, and renamed once they are whole.
 pub(super) const UNFINISHED: &str = "unfinished";
-const SEGMENTS_IN_A_FOLDER: u64 = 10_000;
+pub(super) const SEGMENTS_IN_A_FOLDER: u64 = 10_000;
 
 pub(super) fn segment_name(number: u64) -> String {
     format!("{SEGMENTS}/{:06}/{number:010}.segment", number / SEGMENTS_IN_A_FOLDER)
@@ -38,6 +40,14 @@ pub(super) struct Frames {
     /// That of a segment, or a snapshot's height.
     number: u64,
     pub len: u64,
+}
+
+/// The last frame of a file that is whole.
+#[derive(Clone, Copy)]
+pub(super) struct Seal {
+    pub check: u32,
+    /// The segment was lost, and has been made again.
+    pub is_mended: bool,
 }
 
 enum Content {
@@ -85,21 +95,25 @@ impl Frames {
     }
 
     /// Shows `visit` each frame before the seal, and returns that. It fails unless the file is whole.
-    pub fn scan(&self, mut visit: impl FnMut(Frame) -> Result<(), Error>) -> Result<Position, Error> {
+    pub fn scan(&self, mut visit: impl FnMut(Frame) -> Result<(), Error>) -> Result<Seal, Error> {
         let mut offset = 0;
         loop {
             let frame = self.at(offset)?.ok_or_else(|| self.damage_at(offset))?;
             if frame.kind == Kind::Seal {
-                return Ok(frame.position);
+                return Ok(Seal { check: frame.position.check, is_mended: frame.has_payload() });
             }
             offset = frame.position.end();
             visit(frame)?;
         }
     }
 
-    pub fn require_to_follow(&self, head: &Head, seal: Position) -> Result<(), Error> {
+    pub fn seal(&self) -> Result<Seal, Error> {
+        self.scan(|_| Ok(()))
+    }
+
+    pub fn require_to_follow(&self, head: &Head, seal: u32) -> Result<(), Error> {
         let why = "it does not follow the segment before it, so one is of another record";
-        if head.previous == seal.check { Ok(()) } else { Err(self.error(why)) }
+        if head.previous == seal { Ok(()) } else { Err(self.error(why)) }
     }
 
     pub fn damage_at(&self, offset: u64) -> Error {
@@ -114,6 +128,15 @@ impl Frames {
 impl Record {
     pub(super) fn local(&self, name: &str) -> Option<PathBuf> {
         self.folder.as_ref().map(|folder| folder.join(name))
+    }
+
+    pub(super) fn is_local(&self, name: &str) -> bool {
+        self.local(name).is_some_and(|path| path.exists())
+    }
+
+    /// Whether it has yet to leave the folder for the store.
+    pub(super) fn is_on_its_way(&self, name: &str) -> bool {
+        self.store.is_some() && self.is_local(name)
     }
 
     /// For a message.
@@ -218,15 +241,9 @@ impl Record {
 
     /// Adds a file to the folder, whole or not at all. The keeper takes it to the store.
     pub(super) fn add(&self, name: &str, fill: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<(), Error> {
-        let (path, unfinished) = self.local(name).zip(self.local(UNFINISHED)).expect("only its folder is written");
-        let add = || {
-            make_folder(&unfinished)?;
-            let mut file = tempfile::NamedTempFile::new_in(&unfinished)?;
-            fill(&mut file)?;
-            file.as_file().sync_all()?;
-            move_into_place(file.into_temp_path().as_ref(), &path)
-        };
-        add().map_err(failure(&path))
+        let folder = self.folder.as_ref().expect("only its folder is written");
+        let path = folder.join(name);
+        write_unfinished(folder, fill).and_then(|file| move_into_place(&file, &path)).map_err(failure(&path))
     }
 
     /// Keeps a copy of a file, unless it has one of that name. The name has no `/`.
@@ -248,6 +265,33 @@ impl Record {
             (None, None) => Ok(false),
         };
         copied.map_err(failure(to))
+    }
+}
+
+/// A file that is synced, and goes unless it is moved into place.
+pub(super) fn write_unfinished(
+    folder: &Path,
+    fill: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> io::Result<TempPath> {
+    make_folder(&folder.join(UNFINISHED))?;
+    let mut file = tempfile::NamedTempFile::new_in(folder.join(UNFINISHED))?;
+    fill(&mut file)?;
+    file.as_file().sync_all().map(|()| file.into_temp_path())
+}
+
+/// What is the same under every name of a folder, and differs in a copy of it.
+pub(crate) fn place(folder: &Path) -> Result<String, Error> {
+    let found = folder.metadata().map_err(failure(folder))?;
+    // Another machine may use the same inode. The device's number can change with a reboot.
+    let born = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    Ok(format!("inode {}, made at {}", found.ino(), born.as_nanos()))
+}
+
+/// What is wrong with a file, without its name.
+pub(crate) fn why_of(error: Error) -> String {
+    match error {
+        Error::File { why, .. } | Error::Storage(why) => why,
+        other => other.to_string(),
     }
 }
 

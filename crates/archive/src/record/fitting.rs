@@ -7,9 +7,12 @@ use super::{Entry, Reader, Record, execute};
 use crate::Error;
 use chain::Chain;
 use protocol::wire::FinalRun;
-use protocol::{AlreadyChecked, Genesis, ShardId, Warrant};
+use protocol::{AlreadyChecked, BlockId, Genesis, ShardId, Time, Warrant};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+
+/// Oldest first, each with its block's time.
+type Snapshots = BTreeMap<ShardId, Vec<(BlockId, Time)>>;
 
 struct Walk {
     chain: Chain,
@@ -19,13 +22,57 @@ struct Walk {
 }
 
 impl Record {
-    /// From each shard's newest snapshot. A shard that has retired by then is left out.
+    /// From each shard's newest snapshot that is whole, and that the record's blocks reach. A copy has a snapshot before
+    /// it has the segment of that moment. A shard that has retired by then is left out.
     pub fn fitting_states(&self, genesis: &Arc<Genesis>) -> Result<Vec<Chain>, Error> {
-        let mut walks = BTreeMap::new();
+        let mut snapshots = Snapshots::new();
         for shard in self.shards_with_snapshots()? {
-            let Some(tip) = self.snapshots(shard)?.pop() else { continue };
-            let (chain, reader) = (self.snapshot(genesis, shard, tip)?, self.read_from(shard, tip.height)?);
-            walks.insert(shard, Walk { chain, steps: VecDeque::new(), reader });
+            let named = self.named_snapshots(shard)?.into_iter().map(|(id, time, _)| (id, time));
+            snapshots.insert(shard, named.collect());
+        }
+        loop {
+            let mut reached = None;
+            let why = match self.fit(genesis, &mut snapshots, &mut reached) {
+                Err(why) if reached.is_some() => why,
+                fitted => return fitted,
+            };
+            let count = |snapshots: &Snapshots| snapshots.values().map(Vec::len).sum::<usize>();
+            let before = count(&snapshots);
+            for all in snapshots.values_mut() {
+                while all.len() > 1 && all.last().map(|it| it.1) > reached {
+                    all.pop();
+                }
+            }
+            // Clocks differ, so the one that is ahead may not be dated so.
+            if count(&snapshots) == before {
+                let others = snapshots.values_mut().filter(|all| all.len() > 1);
+                others.max_by_key(|all| all.last().map(|it| it.1)).ok_or(why)?.pop();
+            }
+        }
+    }
+
+    /// From the last of each shard's `snapshots`. If a shard's blocks end too soon, `reached` gets the time of its last.
+    fn fit(
+        &self,
+        genesis: &Arc<Genesis>,
+        snapshots: &mut Snapshots,
+        reached: &mut Option<Time>,
+    ) -> Result<Vec<Chain>, Error> {
+        let mut walks = BTreeMap::new();
+        for (&shard, all) in snapshots {
+            while let Some(&(tip, _)) = all.last() {
+                match self.snapshot(genesis, shard, tip) {
+                    Err(why @ Error::File { .. }) if all.len() > 1 => {
+                        tracing::warn!("{why}. The snapshot before it is taken");
+                        all.pop();
+                    }
+                    chain => {
+                        let reader = self.read_from(shard, tip.height)?;
+                        walks.insert(shard, Walk { chain: chain?, steps: VecDeque::new(), reader });
+                        break;
+                    }
+                }
+            }
         }
         let mut retired = Vec::new();
         loop {
@@ -45,13 +92,23 @@ impl Record {
             if behind.is_empty() {
                 return Ok(walks.into_values().map(|it| it.chain).collect());
             }
-            behind.into_iter().try_for_each(|shard| walks.get_mut(&shard).expect("it is listed").step(shard))?;
+            for shard in behind {
+                let walk = walks.get_mut(&shard).expect("it is listed");
+                if !walk.step(shard)? {
+                    *reached = Some(walk.chain.tip().time());
+                    return Err(Error::Setup(format!(
+                        "its snapshots fit together only with the blocks of shard {shard} after {}, which it lacks",
+                        walk.chain.tip().id().height
+                    )));
+                }
+            }
         }
     }
 }
 
 impl Walk {
-    fn step(&mut self, shard: ShardId) -> Result<(), Error> {
+    /// Says whether the record has the next block.
+    fn step(&mut self, shard: ShardId) -> Result<bool, Error> {
         let height = self.chain.tip().id().height;
         while self.steps.is_empty() {
             let frame = self.reader.next_frame()?;
@@ -59,9 +116,7 @@ impl Walk {
                 continue;
             }
             let Some(Entry::Blocks { warrants, mut run }) = frame.map(|it| it.entry()).transpose()? else {
-                return Err(Error::Setup(format!(
-                    "its snapshots fit together only with the blocks of shard {shard} after {height}, which it lacks"
-                )));
+                return Ok(false);
             };
             run.blocks.retain(|block| block.header.height > height);
             if warrants.is_empty() {
@@ -71,7 +126,7 @@ impl Walk {
             }
         }
         let (warrants, run) = self.steps.pop_front().expect("it is not empty");
-        execute(&mut self.chain, warrants, run, &AlreadyChecked, |_, _, _, _| ())
+        execute(&mut self.chain, warrants, run, &AlreadyChecked, |_, _, _, _| ()).map(|()| true)
     }
 }
 

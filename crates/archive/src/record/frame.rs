@@ -84,6 +84,10 @@ impl Frame {
         }
     }
 
+    pub(super) fn has_payload(&self) -> bool {
+        self.bytes.len() > PREFIX_BYTES + LABEL_BYTES
+    }
+
     pub(super) fn content(&self) -> Result<Vec<u8>, Error> {
         let payload = &self.bytes[PREFIX_BYTES + LABEL_BYTES..];
         snap::raw::Decoder::new().decompress_vec(payload).map_err(|why| self.unreadable(why))
@@ -117,6 +121,17 @@ impl Draft {
     /// One that is of no shard.
     pub fn plain(kind: Kind, clock: Time, payload: Vec<u8>) -> Self {
         Self { kind, shard: ShardId::GOVERNANCE, height: Height(0), clock, payload }
+    }
+
+    /// The seal of a mended segment, which has this checksum at this place. Four bytes can give a CRC-32 any value.
+    pub fn seal_with(check: u32, clock: Time, segment: u64, offset: u64) -> Self {
+        const POLYNOMIAL: u32 = 0xedb8_8320;
+        let mut seal = Self::plain(Kind::Seal, clock, vec![0; 4]);
+        let difference = check ^ seal.append_to(&mut Vec::new(), segment, offset).check;
+        let step_back =
+            |register: u32, _| if register >> 31 == 1 { (register ^ POLYNOMIAL) << 1 | 1 } else { register << 1 };
+        seal.payload = (0..u32::BITS).fold(difference, step_back).to_le_bytes().into();
+        seal
     }
 
     /// `bytes` will be written at `offset` of the file with this number.

@@ -4,21 +4,29 @@
 //! and seals it. A sealed segment never changes. Beside the segments lie snapshots, from which execution can begin.
 
 mod bases;
+mod custody;
 mod entry;
 mod files;
 mod fitting;
 mod frame;
+mod mending;
+mod moving;
 mod reader;
+mod restoring;
 mod scrubbing;
 mod snapshots;
 mod store;
 mod writer;
 
 pub use bases::{Base, Start};
+pub use custody::Custody;
 pub use entry::{Entry, Tip, Tips, certify, execute};
-pub(crate) use files::read_note;
+pub(crate) use files::{place, read_note, why_of};
 pub use frame::{Frame, Position};
+pub use mending::{Lack, Patch};
 pub use reader::Reader;
+pub use scrubbing::Need;
+pub(crate) use writer::SEGMENT_BYTES;
 pub use writer::Writer;
 
 use crate::Error;
@@ -62,8 +70,13 @@ impl Record {
         self.store.as_deref().map(Store::address)
     }
 
+    /// Learns which bucket its store is in, if it is in one.
+    pub(crate) fn identify_bucket(&self) -> Result<(), Error> {
+        self.store.as_ref().map_or(Ok(()), |store| store.identify())
+    }
+
     /// What would take the store with it, if that is on other machines.
-    pub(crate) fn remote_host(&self) -> Option<&str> {
-        self.store.as_deref()?.remote_host()
+    pub(crate) fn bucket(&self) -> Option<&store::Bucket> {
+        self.store.as_deref()?.bucket()
     }
 }

@@ -55,7 +55,7 @@ impl Record {
         }
     }
 
-    fn read_segment(&self, segment: u64) -> Reader {
+    pub(super) fn read_segment(&self, segment: u64) -> Reader {
         Reader { record: self.clone(), segment, last: None, file: None, synced: 0 }
     }
 }
@@ -79,7 +79,7 @@ impl Reader {
             };
             if frame.kind == Kind::Head {
                 let head = self.record.head_in(&frame)?;
-                self.last.map_or(Ok(()), |seal| frames.require_to_follow(&head, seal))?;
+                self.last.map_or(Ok(()), |seal| frames.require_to_follow(&head, seal.check))?;
             }
             self.last = Some(frame.position);
             match frame.kind {

@@ -1,31 +1,73 @@
-//! Files are read long before anyone needs them, so that damage is found while a backup or another archive can mend it.
+//! Files are read long before anyone needs them, so that damage is found while validators, a backup or another archive
+//! can mend it.
 
-use super::Record;
-use super::files::{SNAPSHOTS, segment_name};
-use super::frame::{Kind, Position};
-use super::snapshots::{block_in, pattern_of};
+use super::files::{Frames, SEGMENTS, SNAPSHOTS, Seal, number_in, segment_name, why_of};
+use super::frame::Kind;
+use super::snapshots::{block_in, height_in, pattern_of};
+use super::{Entry, Record, Tips};
 use crate::{Error, calendar};
-use std::path::PathBuf;
+use protocol::{Height, ShardId};
+use std::path::{Path, PathBuf};
 
 const FILES_IN_A_ROW: usize = 1_000;
+/// No entry that names a snapshot is longer, so longer ones need not be decoded.
+const MAX_TIP_BYTES: u32 = 4 << 10;
+
+/// A file without which the blocks after it cannot be executed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    Segment(u64),
+    /// One that a base or a gap goes on from.
+    Snapshot(ShardId, Height),
+}
+
+impl Need {
+    pub fn name(self) -> String {
+        match self {
+            Self::Segment(number) => segment_name(number),
+            Self::Snapshot(shard, height) => pattern_of(shard, height),
+        }
+    }
+
+    pub(super) fn named(name: &str) -> Option<Self> {
+        match Vec::from_iter(name.split('/'))[..] {
+            [SEGMENTS, _, file] => number_in(file, ".segment").map(Self::Segment),
+            [SNAPSHOTS, shard, file] if file.ends_with('*') => {
+                Some(Self::Snapshot(shard.parse().ok()?, height_in(file)?))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Of a file that is whole.
+#[derive(Default)]
+pub(super) struct Reading {
+    pub is_mended: bool,
+    /// Those that its entries go on from.
+    pub snapshots: Vec<Need>,
+    /// Empty if the next segment does not tell.
+    pub tips_after: Tips,
+    seal: Option<Seal>,
+    bytes: u64,
+}
 
 impl Record {
     /// Reads every sealed file. `found` is told of each, with its size or what is wrong with it, and says whether to go on.
+    /// It fails only while the store is away.
     pub fn scrub(&self, mut found: impl FnMut(PathBuf, Result<u64, String>) -> bool) -> Result<(), Error> {
-        let base = match self.base() {
-            Err(Error::File { path, why }) => return Ok(_ = found(path, Err(why))),
-            base => base?,
-        };
-        base.iter().for_each(|it| _ = found(self.path_of(&it.name()), Ok(0)));
-        // No index can be made without these, and no listing shows that one is lost.
-        for (&shard, start) in base.iter().flat_map(|it| &it.starts) {
-            let Some(tip) = start.snapshot else { continue };
-            let is_there = self.snapshots(shard)?.contains(&tip) || self.base()? != base;
-            found(self.path_of(&pattern_of(shard, tip)), if is_there { Ok(0) } else { Err("it is missing".into()) });
+        let mut base = None;
+        if let Some(name) = self.name_of_base()? {
+            let verdict = self.judge(&name, || self.base())?;
+            found(self.path_of(&name), verdict.as_ref().map(|_| 0).map_err(|why| why_of(why.clone())));
+            base = verdict.ok().flatten();
         }
-        let oldest = base.map_or(0, |it| it.segment);
-        let numbers = self.sealed()?.into_iter().flat_map(|found| oldest..=*found.end());
-        let mut files = Vec::from_iter(numbers.map(|it| (segment_name(it), it)));
+        let starts = base.iter().flat_map(|it| &it.starts);
+        let mut needs =
+            Vec::from_iter(starts.filter_map(|(&it, start)| Some(Need::Snapshot(it, start.snapshot?.height))));
+        let (oldest, sealed) = (self.first_segment()?, self.sealed()?);
+        let end = self.unsealed()?.first().copied().max(sealed.map(|all| all.end() + 1)).unwrap_or_default();
+        let mut files = Vec::from_iter((oldest..end).map(|it| (segment_name(it), it)));
         for folder in self.list(SNAPSHOTS)? {
             files
                 .extend(self.list(&folder)?.into_iter().filter_map(|it| Some((it.clone(), block_in(&it)?.0.height.0))));
@@ -33,27 +75,108 @@ impl Record {
         // It begins anywhere, or an archive that is often restarted would never reach the last.
         let first = calendar::now().0 as usize % files.len().max(1) / FILES_IN_A_ROW * FILES_IN_A_ROW;
         files.rotate_left(first);
-        let mut last_seal = None;
+        let mut last: Option<(u64, Seal)> = None;
         for (name, number) in files {
-            let before = last_seal.take().filter(|it: &Position| it.segment + 1 == number);
-            let checked = self.frames(&name, number).and_then(|frames| {
-                let frames = frames.ok_or_else(|| self.missing(&name))?;
-                let seal = frames.scan(|frame| match before.filter(|_| frame.kind == Kind::Head) {
-                    Some(seal) => frames.require_to_follow(&frame.head()?, seal),
-                    None => Ok(()),
-                })?;
-                last_seal = Some(seal).filter(|_| name == segment_name(number));
-                Ok(frames.len)
-            });
-            let verdict = match checked {
-                Err(Error::File { .. }) if self.base()?.is_some_and(|it| it.covers(&name)) => continue,
-                Err(Error::File { why, .. }) => Err(why),
-                checked => Ok(checked?),
-            };
-            if !found(self.path_of(&name), verdict) {
+            let before = last.take().filter(|it| it.0 + 1 == number).map(|it| it.1);
+            let verdict = self.judge(&name, || self.read_whole(&name, number, before))?;
+            if let Ok(reading) = &verdict {
+                last = reading.seal.filter(|_| name == segment_name(number)).map(|seal| (number, seal));
+                needs.extend(&reading.snapshots);
+            }
+            if !found(self.path_of(&name), verdict.map(|it| it.bytes).map_err(why_of)) {
                 break;
+            }
+            // No listing shows that one of these is lost.
+            for need in needs.drain(..) {
+                found(self.path_of(&need.name()), self.examine(need)?.map(|it| it.bytes).map_err(why_of));
             }
         }
         Ok(())
+    }
+
+    /// Reads it whole. A segment must also lead to the next one. It fails only while the store is away.
+    pub(super) fn examine(&self, need: Need) -> Result<Result<Reading, Error>, Error> {
+        let name = need.name();
+        self.judge(&name, || match need {
+            Need::Snapshot(shard, height) => {
+                let found = self.named_snapshots(shard)?.into_iter().find(|it| it.0.height == height);
+                self.read_whole(&found.ok_or_else(|| self.missing(&name))?.2, height.0, None)
+            }
+            Need::Segment(number) => {
+                let mut reading = self.read_whole(&name, number, None)?;
+                // If its head cannot be read, the next one is a hole itself.
+                if let Ok(Some(next)) = self.head(number + 1) {
+                    if Some(next.previous) != reading.seal.map(|it| it.check) {
+                        let why = "the segment after it does not follow it, so one is of another record".into();
+                        return Err(Error::File { path: self.path_of(&name), why });
+                    }
+                    reading.tips_after = next.tips;
+                }
+                Ok(reading)
+            }
+        })
+    }
+
+    /// A file is to blame only if it fails twice, with the store answering in between. One that is deleted is fine.
+    pub(crate) fn judge<T: Default>(
+        &self,
+        name: &str,
+        mut read: impl FnMut() -> Result<T, Error>,
+    ) -> Result<Result<T, Error>, Error> {
+        let answers = || self.store.as_ref().map_or(Ok(()), |store| store.require_answering());
+        if let Ok(found) = read() {
+            return Ok(Ok(found));
+        }
+        if self.is_deleted(name) {
+            return Ok(Ok(T::default()));
+        }
+        answers()?;
+        match read() {
+            Err(why @ (Error::File { .. } | Error::Storage(_))) => answers().map(|()| Err(why)),
+            read => read.map(Ok),
+        }
+    }
+
+    fn read_whole(&self, name: &str, number: u64, before: Option<Seal>) -> Result<Reading, Error> {
+        let frames: Frames = self.frames(name, number)?.ok_or_else(|| self.missing(name))?;
+        let mut snapshots = Vec::new();
+        let seal = frames.scan(|frame| {
+            match (frame.kind, before) {
+                (Kind::Head, Some(seal)) => frames.require_to_follow(&frame.head()?, seal.check)?,
+                (Kind::Entry, _) if frame.position.len <= MAX_TIP_BYTES => {
+                    if let Entry::Base(tip) | Entry::Gap(tip) = frame.entry()? {
+                        snapshots.push(Need::Snapshot(frame.shard, tip.id.height));
+                    }
+                }
+                _ => {}
+            }
+            Ok(())
+        })?;
+        Ok(Reading {
+            is_mended: seal.is_mended,
+            snapshots,
+            tips_after: Tips::new(),
+            seal: Some(seal),
+            bytes: frames.len,
+        })
+    }
+
+    /// Whether it is missing or damaged now.
+    pub fn lacks(&self, need: Need) -> Result<bool, Error> {
+        self.examine(need).map(|verdict| verdict.is_err())
+    }
+
+    /// The need that a path of [`Record::scrub`] stands for.
+    pub(crate) fn need_at(&self, path: &Path) -> Option<Need> {
+        Need::named(path.strip_prefix(self.path_of("")).ok()?.to_str()?)
+    }
+
+    /// Whether it is in the folder, and is not to stay there.
+    pub(super) fn awaits_store(&self, need: Need) -> Result<bool, Error> {
+        let Need::Snapshot(shard, height) = need else { return Ok(self.is_on_its_way(&need.name())) };
+        let names = self.list_local(&format!("{SNAPSHOTS}/{shard}"))?;
+        let is_it = |name: &&String| height_in(name) == Some(height) && self.is_on_its_way(name);
+        // A damaged one will never leave.
+        Ok(names.iter().filter(is_it).any(|name| self.read_whole(name, height.0, None).is_ok()))
     }
 }

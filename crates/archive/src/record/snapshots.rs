@@ -14,8 +14,14 @@ fn snapshot_name(shard: ShardId, BlockId { height, hash }: BlockId, time: Time) 
 }
 
 /// For a message, since its time is not known.
-pub(super) fn pattern_of(shard: ShardId, tip: BlockId) -> String {
-    format!("{SNAPSHOTS}/{shard}/{:012}-*", tip.height.0)
+pub(super) fn pattern_of(shard: ShardId, height: Height) -> String {
+    format!("{SNAPSHOTS}/{shard}/{:012}-*", height.0)
+}
+
+/// Of a snapshot's name, or of such a pattern.
+pub(super) fn height_in(name: &str) -> Option<Height> {
+    let pattern = || name.rsplit('/').next()?.strip_suffix("-*")?.parse().ok().map(Height);
+    block_in(name).map(|(id, _)| id.height).or_else(pattern)
 }
 
 pub(super) fn block_in(name: &str) -> Option<(BlockId, Time)> {
@@ -39,14 +45,23 @@ impl Record {
         })
     }
 
-    /// The same, unless it has one of a block in the same `interval` since 1970, or of a later block.
-    pub fn keep_snapshot_every(&self, interval: Duration, chain: &Chain) -> Result<(), Error> {
+    /// The same, unless the `newest` is of a block in the same `interval` since 1970, or of a later block. It asks no store.
+    pub(crate) fn keep_snapshot_every(
+        &self,
+        interval: Duration,
+        chain: &Chain,
+        newest: Option<(BlockId, Time)>,
+    ) -> Result<(), Error> {
         let period = |time: Time| u128::from(time.0) / interval.as_micros();
-        let newest = self.named_snapshots(chain.shard())?.pop();
-        let is_due = |(id, time, _): (BlockId, _, _)| {
+        let is_due = |(id, time): (BlockId, _)| {
             id.height < chain.tip().id().height && period(time) != period(chain.tip().time())
         };
         if newest.is_none_or(is_due) { self.keep_snapshot(chain) } else { Ok(()) }
+    }
+
+    /// With its block's time.
+    pub(crate) fn newest_snapshot(&self, shard: ShardId) -> Result<Option<(BlockId, Time)>, Error> {
+        Ok(self.named_snapshots(shard)?.pop().map(|(id, time, _)| (id, time)))
     }
 
     /// Oldest first, each with its block's time.
@@ -70,7 +85,11 @@ impl Record {
             (format!("{SNAPSHOTS}/{shard}"), |name: &String| block_in(name).is_some_and(|it| it.0 == tip));
         let name = match self.list_local(&folder)?.into_iter().find(is_it) {
             Some(name) => name,
-            None => self.list(&folder)?.into_iter().find(is_it).ok_or_else(|| self.missing(&pattern_of(shard, tip)))?,
+            None => self
+                .list(&folder)?
+                .into_iter()
+                .find(is_it)
+                .ok_or_else(|| self.missing(&pattern_of(shard, tip.height)))?,
         };
         let frames = self.frames(&name, tip.height.0)?.ok_or_else(|| self.missing(&name))?;
         let mut restore: Option<Restore> = None;

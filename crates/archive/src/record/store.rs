@@ -1,7 +1,7 @@
 //! Where sealed files go if they are not to stay in the folder: a bucket of S3, or a folder on another disk.
 
-use super::files::{failure, make_folder};
-use crate::Error;
+use super::files::{OTHERS, SEGMENTS, SNAPSHOTS, failure, make_folder};
+use crate::{Error, lock};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
@@ -10,11 +10,12 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
-use std::fs::File;
+use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
 use std::ops::Range;
-use std::path::PathBuf;
-use std::sync::{Arc, LazyLock, mpsc};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path as LocalPath, PathBuf};
+use std::sync::{Arc, LazyLock, Mutex, mpsc};
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::{Builder, Runtime};
 
@@ -23,6 +24,10 @@ const SCHEME: &str = "s3://";
 const TIMEOUT: &str = "5m";
 const PIECE_BYTES: u64 = 8 << 20;
 const RETRIES: usize = 2;
+/// No store has a file of this name.
+const ABSENT: &str = "absent";
+/// At a bucket's root. It has a random number, by which archives know the bucket under any address.
+const BUCKET_ID: &str = "ridgeline-bucket-id";
 
 /// Its own, so that any thread may wait for the store.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -31,8 +36,25 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 
 pub(super) struct Store {
     address: String,
-    remote_host: Option<String>,
+    bucket: Option<Bucket>,
     objects: Arc<dyn ObjectStore>,
+}
+
+pub(crate) struct Bucket {
+    name: String,
+    endpoint: String,
+    /// Without the store's prefix.
+    objects: Arc<dyn ObjectStore>,
+    /// None until it has been asked. The inner one is none if the archive's keys do not reach the bucket's root.
+    id: Mutex<Option<Option<String>>>,
+}
+
+impl Bucket {
+    /// Two archives that share either of these share the bucket. None until the bucket has answered.
+    pub fn names(&self) -> Option<[Option<String>; 2]> {
+        let (Self { name, endpoint, .. }, id) = (self, lock(&self.id).clone()?);
+        Some([id.map(|id| format!("bucket {name} with {id}")), Some(format!("bucket {name} at {endpoint}"))])
+    }
 }
 
 pub(super) fn is_remote(address: &str) -> bool {
@@ -44,7 +66,7 @@ pub(super) fn normalize(address: &str) -> Result<String, Error> {
     if is_remote(address) {
         return Ok(address.trim_end_matches('/').into());
     }
-    let path = std::path::Path::new(address);
+    let path = LocalPath::new(address);
     Ok(make_folder(path).and_then(|()| path.canonicalize()).map_err(failure(path))?.display().to_string())
 }
 
@@ -54,7 +76,7 @@ impl Store {
         let unfit = |why: &dyn std::fmt::Display| Error::Setup(format!("cannot use the store {address}: {why}"));
         if !is_remote(address) {
             let folder = LocalFileSystem::new_with_prefix(address).map_err(|why| unfit(&why))?.with_fsync(true);
-            return Ok(Self { address: address.into(), remote_host: None, objects: Arc::new(folder) });
+            return Ok(Self { address: address.into(), bucket: None, objects: Arc::new(folder) });
         }
         // Nothing of it is shown, since it may hold a password.
         let Some(rest) = address.strip_prefix(SCHEME).filter(|rest| !rest.contains(['@', '?'])) else {
@@ -65,18 +87,89 @@ impl Store {
             .with_bucket_name(bucket)
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), TIMEOUT)
             .with_retry(RetryConfig { max_retries: RETRIES, ..RetryConfig::default() });
-        let endpoint = builder.get_config_value(&AmazonS3ConfigKey::Endpoint).unwrap_or_default();
+        let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+        let endpoint = keys.iter().find_map(|key| builder.get_config_value(key)).unwrap_or_default();
         let prefix = Path::parse(prefix).map_err(|why| unfit(&why))?;
-        let objects = Arc::new(PrefixStore::new(builder.build().map_err(|why| unfit(&why))?, prefix));
-        Ok(Self { address: address.into(), remote_host: Some(format!("bucket {bucket} at {endpoint}")), objects })
+        let whole = builder.build().map_err(|why| unfit(&why))?;
+        let objects = Arc::new(PrefixStore::new(whole.clone(), prefix));
+        let (name, endpoint) = (bucket.into(), endpoint.trim_end_matches('/').into());
+        let bucket = Bucket { name, endpoint, objects: Arc::new(whole), id: Mutex::default() };
+        Ok(Self { address: address.into(), bucket: Some(bucket), objects })
     }
 
     pub fn address(&self) -> &str {
         &self.address
     }
 
-    pub fn remote_host(&self) -> Option<&str> {
-        self.remote_host.as_deref()
+    pub fn bucket(&self) -> Option<&Bucket> {
+        self.bucket.as_ref()
+    }
+
+    /// Reads the bucket's id. The first archive in a bucket makes it.
+    pub fn identify(&self) -> Result<(), Error> {
+        use object_store::Error::{AlreadyExists, NotFound, PermissionDenied};
+        let Some(bucket) = &self.bucket else { return Ok(()) };
+        let (objects, new) = (bucket.objects.clone(), node::key_file::generate().public().to_string());
+        let read = self.ask(BUCKET_ID, |_, path| async move {
+            // Keys that may not list the bucket's root are denied a file that is not there.
+            if let Err(NotFound { .. } | PermissionDenied { .. }) = objects.head(&path).await {
+                match objects.put_opts(&path, new.into(), PutMode::Create.into()).await {
+                    Ok(_) | Err(AlreadyExists { .. }) => {}
+                    Err(PermissionDenied { .. }) => return Ok(None),
+                    Err(why) => return Err(why),
+                }
+            }
+            match objects.get(&path).await {
+                Err(PermissionDenied { .. }) => Ok(None),
+                found => found?.bytes().await.map(Some),
+            }
+        })?;
+        self.require_answering()?;
+        let id = read.map(|bytes| String::from_utf8_lossy(&bytes).parse::<protocol::PublicKey>()).transpose();
+        let id = id.map_err(|_| Error::Storage(format!("{}: its bucket's {BUCKET_ID} is damaged", self.address)))?;
+        let mut known = lock(&bucket.id);
+        *known = Some(id.map(|it| it.to_string()).or(known.take().flatten()));
+        Ok(())
+    }
+
+    /// Fails unless the store itself answers. A proxy may give its own page for any file.
+    pub fn require_answering(&self) -> Result<(), Error> {
+        let why = || Error::Storage(format!("{}: something else answers in its place", self.address));
+        self.get(ABSENT, None)?.map_or(Ok(()), |_| Err(why()))
+    }
+
+    /// Fails if this folder of the store is that one of the record, under any name.
+    pub fn require_apart(&self, ours: &LocalPath, folder: &LocalPath) -> Result<(), Error> {
+        let identity = |path: &LocalPath| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+        let is_same = self.local(ours).and_then(|it| identity(&it)).is_some_and(|it| Some(it) == identity(folder));
+        if is_same { Err(self.is_the_folder(folder)) } else { Ok(()) }
+    }
+
+    pub fn is_the_folder(&self, folder: &LocalPath) -> Error {
+        Error::Setup(format!(
+            "the store {} and the record's {} are one folder. Give --record a folder of its own: an empty one goes on \
+             from the store",
+            self.address,
+            folder.display()
+        ))
+    }
+
+    /// The store's own folder may be a mount point, which is left as it is.
+    pub fn make_private(&self) -> Result<(), Error> {
+        for folder in [SEGMENTS, SNAPSHOTS, OTHERS].into_iter().filter_map(|it| self.local(it.as_ref())) {
+            make_folder(&folder).and_then(|()| restrict(&folder, 0o700)).map_err(failure(&folder))?;
+        }
+        Ok(())
+    }
+
+    fn local(&self, name: &LocalPath) -> Option<PathBuf> {
+        self.bucket.is_none().then(|| LocalPath::new(&self.address).join(name))
+    }
+
+    /// Passes on whether a file was written, and keeps it to its owner then.
+    fn written(&self, name: &str, is_written: bool) -> Result<bool, Error> {
+        let Some(path) = self.local(name.as_ref()).filter(|_| is_written) else { return Ok(is_written) };
+        restrict(&path, 0o600).map(|()| true).map_err(failure(&path))
     }
 
     /// None if there is no such file.
@@ -90,31 +183,58 @@ impl Store {
         })
     }
 
-    /// Never replaces a file. Says whether the store has these bytes now: a file that it had may be from an earlier try.
+    /// Never replaces a file. Says whether it had none of that name.
     pub fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Error> {
-        self.ask(name, |objects, path| async move {
-            match objects.put_opts(&path, bytes.clone().into(), PutMode::Create.into()).await {
-                Err(object_store::Error::AlreadyExists { .. }) => Ok(objects.get(&path).await?.bytes().await? == bytes),
+        let is_new = self.ask(name, |objects, path| async move {
+            match objects.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
                 put => put.map(|_| true),
             }
-        })
+        })?;
+        self.written(name, is_new)
     }
 
-    /// For a file of any size, whose name stands for its content. One that the store has is left as it is.
-    pub fn upload(&self, name: &str, mut file: File) -> Result<(), Error> {
-        self.ask(name, |objects, path| async move {
+    /// For a file of any size. Says whether it was written: one that the store has is left, unless it is to be replaced.
+    pub fn upload(&self, name: &str, mut file: File, replaces: bool) -> Result<bool, Error> {
+        let is_written = self.ask(name, |objects, path| async move {
             match objects.head(&path).await {
                 Err(object_store::Error::NotFound { .. }) => {}
-                found => return found.map(drop),
+                Ok(_) if replaces => {}
+                found => return found.map(|_| false),
             }
             let mut upload = BufWriter::new(objects, path);
-            loop {
+            let failure = loop {
                 let mut piece = Vec::new();
-                if Read::by_ref(&mut file).take(PIECE_BYTES).read_to_end(&mut piece).map_err(local)? == 0 {
-                    return upload.shutdown().await.map_err(local);
+                let put = match Read::by_ref(&mut file).take(PIECE_BYTES).read_to_end(&mut piece) {
+                    Ok(0) => return upload.shutdown().await.map(|()| true).map_err(local),
+                    Ok(_) => upload.put(piece.into()).await,
+                    Err(why) => Err(local(why)),
+                };
+                if let Err(why) = put {
+                    break why;
                 }
-                upload.put(piece.into()).await?;
+            };
+            // The store would keep the parts, and charge for them.
+            upload.abort().await.and(Err(failure))
+        })?;
+        self.written(name, is_written)
+    }
+
+    /// Whether it gives back just the bytes of this file.
+    pub fn holds(&self, name: &str, mut file: File) -> Result<bool, Error> {
+        self.ask(name, |objects, path| async move {
+            let mut pieces = match objects.get(&path).await {
+                Err(object_store::Error::NotFound { .. }) => return Ok(false),
+                found => found?.into_stream(),
+            };
+            while let Some(piece) = pieces.try_next().await? {
+                let mut ours = Vec::with_capacity(piece.len());
+                Read::by_ref(&mut file).take(piece.len() as u64).read_to_end(&mut ours).map_err(local)?;
+                if ours != piece {
+                    return Ok(false);
+                }
             }
+            Ok(file.read(&mut [0]).map_err(local)? == 0)
         })
     }
 
@@ -158,7 +278,23 @@ impl Store {
         let (asking, (reply, answer)) = (question(self.objects.clone(), name.into()), mpsc::channel());
         RUNTIME.spawn(async move { reply.send(asking.await).ok() });
         let answer = answer.recv().expect("a question to the store does not panic");
-        answer.map_err(|why| Error::Storage(format!("{}: {why}", self.address)))
+        answer.map_err(|why| Error::Storage(format!("{}: {}", self.address, without_body(&why.to_string()))))
+    }
+}
+
+/// The body of a refusal may echo the request's credentials, as S3's does for a token that has expired. Only its code is kept.
+fn without_body(text: &str) -> String {
+    let Some(status) = text.find("status code: ").or(text.find('<')) else { return text.into() };
+    let rest = text[status..].strip_prefix("status code: ").unwrap_or_default();
+    let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next()).unwrap_or_default();
+    format!("{}{} {code}", &text[..status], rest.split(':').next().unwrap_or_default()).trim_end().into()
+}
+
+/// Some file systems have no modes, and a restore may have left another user's folders. The archive can do nothing then.
+fn restrict(path: &LocalPath, mode: u32) -> io::Result<()> {
+    match fs::set_permissions(path, Permissions::from_mode(mode)) {
+        Err(why) if matches!(why.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::Unsupported) => Ok(()),
+        restricted => restricted,
     }
 }
 

@@ -4,17 +4,20 @@
 
 use super::files::*;
 use super::frame::{Draft, Frame, Head, Kind, compress};
-use super::store::Store;
+use super::moving::Moving;
 use super::{Entry, Record, STORE_FILE, Tip, Tips};
 use crate::{Error, calendar, lock};
-use bytes::Bytes;
 use chain::Chain;
-use protocol::{Height, NetworkId, ShardId, codec};
+use protocol::{Genesis, Height, NetworkId, ShardId, codec};
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+/// A segment is sealed once it has so many.
+pub(crate) const SEGMENT_BYTES: u64 = 64 << 20;
 
 pub struct Writer {
     record: Record,
@@ -22,8 +25,7 @@ pub struct Writer {
     appended: Mutex<Appended>,
     open: Mutex<Open>,
     synced: Mutex<Tips>,
-    /// The next segment to go to the store, once it is known that the store has the one before.
-    storing: Mutex<Option<u64>>,
+    pub(super) moving: Mutex<Moving>,
     _lock: File,
 }
 
@@ -49,6 +51,25 @@ struct Open {
 impl Writer {
     /// None while another has the folder. The folder remembers a `store`. If the folder is lost, it goes on from the store.
     pub fn open(folder: &Path, store: Option<&str>, network: NetworkId) -> Result<Option<Self>, Error> {
+        Self::open_after(folder, store, network, |_| Ok(()))
+    }
+
+    /// The same for a record that may be a copy from while old history was deleted. `limit` is that of `--delete-after`.
+    pub fn open_copy_too(
+        folder: &Path,
+        store: Option<&str>,
+        genesis: &Genesis,
+        limit: Option<Duration>,
+    ) -> Result<Option<Self>, Error> {
+        Self::open_after(folder, store, genesis.network, |record| record.begin_copy(genesis, limit))
+    }
+
+    fn open_after(
+        folder: &Path,
+        store: Option<&str>,
+        network: NetworkId,
+        prepare: impl FnOnce(&Record) -> Result<(), Error>,
+    ) -> Result<Option<Self>, Error> {
         let guard = make_folder(folder).and_then(|()| create(&folder.join("lock"))).map_err(failure(folder))?;
         match guard.try_lock() {
             Err(TryLockError::WouldBlock) => return Ok(None),
@@ -56,19 +77,36 @@ impl Writer {
         }
         if_there(fs::remove_dir_all(folder.join(UNFINISHED))).map_err(failure(folder))?;
         let record = Record::with_store(folder, store, network)?;
+        record.store.iter().try_for_each(|store| store.require_apart(Path::new(""), folder))?;
+        require_files_in_new_store(&record, folder)?;
+        prepare(&record)?;
         let open = Open::recover(&record, folder)?;
-        if let Some(address) = record.store().filter(|_| store.is_some()) {
-            record.add(STORE_FILE, |file| writeln!(file, "{address}"))?;
-        }
-        Ok(Some(Self {
+        let writer = Self {
             appended: Appended { drafts: Vec::new(), bytes: 0, tips: open.tips.clone() }.into(),
             synced: open.tips.clone().into(),
             open: open.into(),
-            storing: Mutex::default(),
+            moving: Mutex::default(),
             folder: folder.into(),
             record,
             _lock: guard,
-        }))
+        };
+        // On a full disk this is tried again as files leave.
+        writer.remember_store().ok();
+        Ok(Some(writer))
+    }
+
+    pub(super) fn remember_store(&self) -> Result<(), Error> {
+        match self.record.store() {
+            Some(address) if read_note(&self.folder, STORE_FILE)?.trim() != address => {
+                self.write_note(STORE_FILE, &format!("{address}\n"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// All segments before it are sealed.
+    pub(super) fn open_number(&self) -> u64 {
+        lock(&self.open).number
     }
 
     pub fn record(&self) -> &Record {
@@ -168,57 +206,32 @@ impl Writer {
         Ok(())
     }
 
-    /// Moves what is sealed to the store, if there is one. Returns the tips up to which the record is where it will stay.
+    /// Moves all that is sealed to the store at once, if there is one. Returns the tips up to which the record is there.
     pub fn store(&self) -> Result<Tips, Error> {
-        let (record, mut storing, open) = (&self.record, lock(&self.storing), lock(&self.open).number);
-        if let Some(store) = &record.store {
-            // The segments before `open` need none but these.
-            let snapshots = record.list_local(SNAPSHOTS)?.into_iter().map(|it| record.list_local(&it));
-            for names in snapshots.chain([record.list_local(OTHERS)]) {
-                for name in names? {
-                    let path = self.folder.join(&name);
-                    store.upload(&name, File::open(&path).map_err(failure(&path))?)?;
-                    fs::remove_file(&path).map_err(failure(&path))?;
-                }
+        loop {
+            let moved = self.move_files(Duration::ZERO, Instant::now())?;
+            moved.damaged.into_iter().map(|(_, why)| why).chain(moved.refusal).next().map_or(Ok(()), Err)?;
+            if !moved.has_more {
+                let head = self.record.head(moved.unstored)?;
+                return Ok(head.ok_or_else(|| self.record.missing(&open_name(moved.unstored)))?.tips);
             }
-            let first = storing.map_or_else(|| self.first_unstored(store, open), Ok)?;
-            for number in first..open {
-                let name = segment_name(number);
-                let path = self.folder.join(&name);
-                let bytes = Bytes::from(read_if_there(&path)?.ok_or_else(|| record.missing(&name))?);
-                Frames::fetched(bytes.clone(), path.clone(), number).scan(|_| Ok(()))?;
-                store.create(&name, bytes)?.then_some(()).ok_or_else(|| self.not_ours(number))?;
-                fs::remove_file(&path).map_err(failure(&path))?;
-                *storing = Some(number + 1);
-            }
-            *storing = Some(open);
         }
-        Ok(record.head(open)?.ok_or_else(|| record.missing(&open_name(open)))?.tips)
     }
+}
 
-    /// The store must have the segment before it, or it is not the one that this folder has filled.
-    fn first_unstored(&self, store: &Store, open: u64) -> Result<u64, Error> {
-        let is_here = |&number: &u64| self.folder.join(segment_name(number)).exists();
-        let first = (0..open).rev().take_while(is_here).last().unwrap_or(open);
-        let Some(before) = first.checked_sub(1) else { return Ok(first) };
-        let name = segment_name(before);
-        let Some(bytes) = store.get(&name, None)? else {
-            let is_deleted = self.record.base()?.is_some_and(|it| it.covers(&name));
-            return is_deleted.then_some(first).ok_or_else(|| self.record.missing(&name));
-        };
-        let seal = Frames::fetched(bytes, self.record.path_of(&name), before).scan(|_| Ok(()))?;
-        let follows = self.record.head(first)?.is_some_and(|head| head.previous == seal.check);
-        follows.then_some(first).ok_or_else(|| self.not_ours(before))
+/// A store takes the place of the one that the folder remembers only if it has the files that have left the folder.
+fn require_files_in_new_store(record: &Record, folder: &Path) -> Result<(), Error> {
+    let (old, open) = (read_note(folder, STORE_FILE)?, record.unsealed()?.first().copied());
+    let Some((new, open)) = record.store().filter(|&it| !old.is_empty() && it != old.trim()).zip(open) else {
+        return Ok(());
+    };
+    if record.goes_on_from_store(folder, record.first_local(open))? {
+        return Ok(());
     }
-
-    fn not_ours(&self, number: u64) -> Error {
-        Error::Setup(format!(
-            "{} was not written from {}. Two archives need two stores. If the store is this archive's, and that folder \
-             is an old copy, delete the folder and start again",
-            self.record.path_of(&segment_name(number)).display(),
-            self.folder.display()
-        ))
-    }
+    let old = old.trim();
+    Err(Error::Setup(format!(
+        "the record's files are in {old}, and {new} lacks them. To change the store, copy them first"
+    )))
 }
 
 impl Open {
@@ -263,6 +276,11 @@ impl Open {
             seal = (frame.kind == Kind::Seal).then_some(frame.position.check);
         }
         let path = folder.join(open_name(number));
+        // A start with a wrong store leaves such a record, which must not hide the right store's.
+        if number == 0 && !has_entries {
+            fs::remove_file(&path).map_err(failure(&path))?;
+            return Self::after_last_sealed(record, folder);
+        }
         let cut = |file: File| file.set_len(len).and_then(|()| file.sync_all()).map(|()| file);
         let file = create(&path).and_then(cut).map_err(failure(&path))?;
         Ok(Self { file, number, len, batch: Vec::new(), tips, has_entries, seal })
@@ -270,10 +288,20 @@ impl Open {
 
     fn after_last_sealed(record: &Record, folder: &Path) -> Result<Self, Error> {
         let mut head = Head { network: record.network, previous: 0, tips: Tips::new() };
-        let Some(last) = record.sealed()?.map(|all| *all.end()) else { return Self::begin(folder, 0, head) };
-        let frames = record.frames(&segment_name(last), last)?.ok_or_else(|| record.missing(&segment_name(last)))?;
-        head.previous = frames.scan(|frame| note(record, &mut head.tips, &frame))?.check;
-        Self::begin(folder, last + 1, head)
+        // A store's listing may lack its newest files.
+        let mut next = record.sealed()?.map_or(0, |all| all.end() + 1);
+        while record.frames(&segment_name(next), next)?.is_some() {
+            record.store.iter().try_for_each(|store| store.require_answering())?;
+            next += 1;
+        }
+        if let Some(last) = next.checked_sub(1) {
+            let (name, tips) = (segment_name(last), &mut head.tips);
+            head.previous = record.judge(&name, || {
+                let frames = record.frames(&name, last)?.ok_or_else(|| record.missing(&name))?;
+                Ok(frames.scan(|frame| note(record, tips, &frame))?.check)
+            })??;
+        }
+        Self::begin(folder, next, head)
     }
 
     /// Returns its checksum.
@@ -282,7 +310,7 @@ impl Open {
     }
 }
 
-fn note(record: &Record, tips: &mut Tips, frame: &Frame) -> Result<(), Error> {
+pub(super) fn note(record: &Record, tips: &mut Tips, frame: &Frame) -> Result<(), Error> {
     match frame.kind {
         Kind::Head => *tips = record.head_in(frame)?.tips,
         Kind::Entry => drop(tips.insert(frame.shard, frame.entry()?.leads_to(tips.get(&frame.shard)))),

@@ -4,6 +4,7 @@ mod answers;
 mod capacity;
 mod checked_lists;
 mod clocks;
+mod custody;
 mod damage;
 mod denials;
 mod edges;

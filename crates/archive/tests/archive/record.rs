@@ -10,12 +10,12 @@ use tempfile::TempDir;
 
 const A: ShardId = SHARDS[0];
 
-fn open(world: &World, folder: &Path, store: Option<&Path>) -> Result<Writer, Error> {
+pub fn open(world: &World, folder: &Path, store: Option<&Path>) -> Result<Writer, Error> {
     Ok(Writer::open(folder, store.and_then(Path::to_str), world.genesis.network)?.expect("nobody else has it"))
 }
 
 /// Appends all that the record lacks, in runs of three blocks.
-fn keep(world: &World, writer: &Writer) {
+pub fn keep(world: &World, writer: &Writer) {
     for shard in SHARDS {
         if writer.tip(shard).is_none() {
             writer.begin(&world.opening(shard)).unwrap();
@@ -28,13 +28,13 @@ fn keep(world: &World, writer: &Writer) {
     writer.sync().unwrap();
 }
 
-fn travel(world: &mut World) {
+pub fn travel(world: &mut World) {
     (0..4).for_each(|rider| drop(world.pay(rider, WALLETS - 1 - rider, 1, "bus")));
     world.deliver();
 }
 
 /// So many sealed segments, and an open one with entries.
-fn fill(world: &mut World, folder: &Path, sealed: usize) -> Writer {
+pub fn fill(world: &mut World, folder: &Path, sealed: usize) -> Writer {
     let writer = open(world, folder, None).unwrap();
     for number in 0..=sealed {
         travel(world);
@@ -49,7 +49,7 @@ fn read(world: &World, folder: &Path, after: Option<Position>) -> Result<Vec<Pos
     std::iter::from_fn(|| reader.next_frame().transpose()).map(|it| Ok(it?.position)).collect()
 }
 
-fn damaged(world: &World, folder: &Path) -> Vec<PathBuf> {
+pub fn damaged(world: &World, folder: &Path) -> Vec<PathBuf> {
     let mut found = Vec::new();
     let note = |path, verdict: Result<_, _>| {
         found.extend(verdict.is_err().then_some(path));
@@ -59,7 +59,7 @@ fn damaged(world: &World, folder: &Path) -> Vec<PathBuf> {
     found
 }
 
-fn segment(folder: &Path, number: u64) -> PathBuf {
+pub fn segment(folder: &Path, number: u64) -> PathBuf {
     folder.join(format!("segments/000000/{number:010}.segment"))
 }
 
@@ -67,12 +67,12 @@ fn open_segment(folder: &Path, number: u64) -> PathBuf {
     folder.join(format!("{number:010}.open"))
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     assert!(std::process::Command::new("cp").arg("-rT").args([from, to]).status().unwrap().success());
 }
 
 #[track_caller]
-fn assert_leads_to(world: &World, folder: &Path) {
+pub fn assert_leads_to(world: &World, folder: &Path) {
     let record = Record::open(folder, world.genesis.network).unwrap();
     for shard in SHARDS {
         let (mut reader, mut chain) = (record.read_from(shard, Height(0)).unwrap(), None);
@@ -248,9 +248,11 @@ fn a_store_takes_the_sealed_files_and_outlasts_the_folder() {
     stale.seal().unwrap();
     assert!(matches!(stale.store(), Err(Error::Setup(why)) if why.contains("old copy")));
     drop(writer);
-    assert!(matches!(open(&world, folder, Some(empty.path())).unwrap().store(), Err(Error::File { .. })));
+    assert!(matches!(open(&world, folder, Some(empty.path())), Err(Error::Setup(why)) if why.contains("lacks them")));
+    assert_eq!(open(&world, folder, None).unwrap().record().store(), store.to_str());
 
     fs::remove_dir_all(folder).unwrap();
+    drop(open(&world, folder, Some(empty.path())).unwrap());
     let writer = open(&world, folder, Some(store)).unwrap();
     travel(&mut world);
     keep(&world, &writer);

@@ -371,6 +371,32 @@ fn no_file_that_is_deleted_during_a_scrub_is_called_lost_and_a_store_can_be_adde
 }
 
 #[test]
+fn a_copy_that_is_made_while_a_day_is_deleted_begins_at_the_next() {
+    // The first deletion leaves the copy without any base.
+    for (days, limit, old) in [(9, Some(KEPT), "segments"), (11, None, "segments"), (11, None, "")] {
+        let mut years = Years::new(5, false);
+        let [folder, backup] = ["record", "backup"].map(|it| years.folder.path().join(it));
+        let take = |name: &str| {
+            fs::create_dir_all(backup.join(name)).unwrap();
+            folder.join(name).exists().then(|| crate::record::copy(&folder.join(name), &backup.join(name)));
+        };
+        for number in 0..days {
+            years.tidy(KEPT, None, true).unwrap();
+            years.live_a_day(number);
+        }
+        ["files", old].into_iter().filter(|it| !it.is_empty()).for_each(take);
+        years.tidy(KEPT, None, true).unwrap();
+        ["segments", "snapshots"].into_iter().for_each(take);
+
+        years.writer = Writer::open_copy_too(&backup, None, &years.world.genesis, limit).unwrap().unwrap();
+        let (rebuilt, since) = (years.rebuilt(None), day(FIRST_DAY).start + DAY * days - KEPT);
+        let (kept, all) = (events(&rebuilt.archive), events(&years.whole.archive));
+        assert!(kept.iter().all(|it| all.contains(it)) && all.iter().all(|it| it.time < since || kept.contains(it)));
+        assert_eq!(crate::record::damaged(&years.world, &backup), [] as [&Path; 0]);
+    }
+}
+
+#[test]
 fn an_export_counts_no_deleted_block_as_an_empty_one() {
     let mut years = Years::new(7, false);
     (0..11).for_each(|number| years.live_a_day(number));

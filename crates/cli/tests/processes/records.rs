@@ -24,9 +24,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 use std::{fs, thread};
 
-const ARCHIVE: &str = "archive --sign-after 0";
+pub const ARCHIVE: &str = "archive --sign-after 0";
 
-fn start(shards: usize) -> Rig {
+pub fn start(shards: usize) -> Rig {
     let rig = admin::start_planned(shards, 0, |plan| {
         plan.government.archives = vec![key(0).public()];
         short_log(&mut plan.config);
@@ -35,7 +35,7 @@ fn start(shards: usize) -> Rig {
     rig
 }
 
-fn pay_until_the_newest_block_is_gone(rig: &Rig, payments: &mut Vec<Payment>) {
+pub fn pay_until_the_newest_block_is_gone(rig: &Rig, payments: &mut Vec<Payment>) {
     let newest = seats_of(SHARD).map(|id| rig.status(id).final_height).max().unwrap();
     eventually("the newest block is gone", || {
         payments.extend(rig.pay(&rig.further_fares(200)));
@@ -288,7 +288,7 @@ fn a_shard_retires_though_the_block_that_its_notice_names_is_deleted() {
 }
 
 #[test]
-fn a_damaged_segment_is_shown_and_holds_up_a_new_index_until_it_is_put_back() {
+fn a_damaged_segment_is_shown_and_holds_up_signing_and_a_new_index_until_it_is_put_back() {
     let (rig, front, mut payments) = (start(1), Monitored::anywhere(), Vec::new());
     let archive = Service::start(&rig, ARCHIVE);
     pay_until_first_block_is_gone(&rig, &mut payments);
@@ -301,11 +301,12 @@ fn a_damaged_segment_is_shown_and_holds_up_a_new_index_until_it_is_put_back() {
 
     let _archive = Service::start(&rig, &format!("{ARCHIVE} --monitor {}", front.0));
     front.says("/metrics", 200, "ridgeline_archive_damaged_files 1\n");
-    pay_until_the_newest_block_is_gone(&rig, &mut payments);
+    assert_nothing_more_is_signed(&rig, &mut payments);
     rig.shell.says(&format!("lookup {} --timeout 1", "0".repeat(64)), 1, "its index is being made again");
     fs::write(&path, whole).unwrap();
     assert_archived(&rig, DATABASE, &payments);
     front.says("/metrics", 200, "ridgeline_archive_damaged_files 0\n");
+    pay_until_the_newest_block_is_gone(&rig, &mut payments);
 }
 
 /// A way to the server. Of every three puts it refuses one, and loses the answer to one that has succeeded.

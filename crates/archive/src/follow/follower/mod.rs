@@ -2,8 +2,11 @@
 
 mod checking;
 mod gaps;
+mod refetching;
 mod retiring;
 mod vouching;
+
+pub(super) use refetching::keep_mending;
 
 use super::indexing::Inheritance;
 use super::keeper::Keeper;
@@ -171,19 +174,14 @@ impl<'a> Follower<'a> {
 
     /// Records the shard as it was before its first block, unless a new shard's warrant cannot be had yet.
     fn begin(&mut self) -> Result<(), Error> {
-        let (Shared { genesis, settings, .. }, shard) = (self.shared, self.shard);
-        if genesis.directory.committee(shard).is_none() {
-            let Some(founding) = self.warrants(|it| it.committee.shard() == shard && it.start.is_none()).pop() else {
+        let (settings, path) = (&self.shared.settings, (self.shared.settings.opening)(self.shard));
+        match self.opening() {
+            Ok(Some(chain)) => self.writer.begin(&chain),
+            Ok(None) => {
                 self.miss(&"no validator of governance has shown its warrant");
                 self.stop.sleep(RETRY_PAUSE);
-                return Ok(());
-            };
-            return self.writer.begin(&Chain::founded(genesis.clone(), founding));
-        }
-        let path = (settings.opening)(shard);
-        let open = |file: Vec<u8>| Chain::from_genesis(genesis.clone(), shard, &file).map_err(|why| why.to_string());
-        match std::fs::read(&path).map_err(|why| why.to_string()).and_then(open) {
-            Ok(chain) => self.writer.begin(&chain),
+                Ok(())
+            }
             // N3: it would sign for blocks that it has left out, and they would go.
             Err(why) if settings.key.is_some() && self.salvage.is_first_block_kept() => Err(Error::Setup(format!(
                 "cannot use the opening balances in {}: {why}. The validators still keep all their blocks, so copy that \
@@ -200,6 +198,17 @@ impl<'a> Follower<'a> {
                 path.display()
             ))),
         }
+    }
+
+    /// The shard before its first block, unless a new one's warrant cannot be had yet. It fails for want of its balances.
+    fn opening(&self) -> Result<Option<Chain>, String> {
+        let (Shared { genesis, settings, .. }, shard) = (self.shared, self.shard);
+        if genesis.directory.committee(shard).is_none() {
+            let founding = self.warrants(|it| it.committee.shard() == shard && it.start.is_none()).pop();
+            return Ok(founding.map(|it| Chain::founded(genesis.clone(), it)));
+        }
+        let file = std::fs::read((settings.opening)(shard)).map_err(|why| why.to_string())?;
+        Chain::from_genesis(genesis.clone(), shard, &file).map(Some).map_err(|why| why.to_string())
     }
 
     /// M5: keys that have left governance can sign other warrants of a true charter, or other successions in one. A checkpoint
@@ -277,14 +286,14 @@ impl<'a> Follower<'a> {
     fn remind(&mut self) -> Result<(), Error> {
         let Shared { settings, genesis, .. } = self.shared;
         let Some(key) = &settings.key else { return Ok(()) };
-        let stored = lock(&self.keeper.stored).get(&self.shard).map(|tip| (tip.id.height, tip.has_ended));
+        let stored = lock(&self.keeper.signable).get(&self.shard).map(|tip| (tip.id.height, tip.has_ended));
         let (height, has_ended) = stored.unwrap_or_default();
         // G2: what is stored may be a thief's blocks, and validators must keep the true ones at those heights.
         if !has_ended && self.end().is_some() {
             return Ok(());
         }
-        self.signing.note(if has_ended { Height(u64::MAX) } else { height });
-        if let Some(height) = self.signing.due(settings.sign_after) {
+        let height = if has_ended { Height(u64::MAX) } else { height };
+        if self.signing.is_due(height) {
             signing::claim(self.writer, key.public(), &self.source.directory().archives)
                 .inspect_err(|_| self.signing.put_off())?;
             if *lock(&settings.findings.may_sign) {

@@ -1,0 +1,40 @@
+# Reading the record back, and filling its holes
+
+**The problem.** Validators drop blocks on an archive's signature. Independent tests got false ones in several ways: a replica that lacked a segment, a bucket that went back, a proxy's page,
+and a store that was the record's own folder. The archive believed every answer of its store, and signed for its newest segment.
+
+**The rule.** A file leaves the folder only after the store has given back its bytes. A signature covers only segments that were read back when their wait ended. A hole stops all signatures.
+
+## Filling a hole
+
+| Option | Why, or why not |
+|---|---|
+| Set the later segments aside, and follow again from the hole | The first plan. It must know beforehand that validators have every later block. If it is wrong, the archive is stuck, and a backup's files no longer fit |
+| Keep local copies until they are signed for | Kept, for up to five minutes, since a gap's snapshot cannot be fetched again. It does nothing for a restore, and `--sign-after 86400` would fill the disk |
+| **Make only the lost segments again, in place** | Chosen. Nothing is removed, so a hole that was only a slow replica or a false 404 costs nothing |
+
+Each segment names the checksum of the seal before it. That is a CRC-32, so four bytes of payload give a new seal the checksum of the lost one. The format is unchanged, the last release reads such a record,
+and the original fits again if it turns up. The payload also marks the segment as mended: a mended file never replaces an original that is whole.
+Validators' runs end elsewhere the second time, so a mended segment may reach beyond the hole. Readers already skipped blocks that they had.
+
+A hole that held a gap, or the start of a migrated record, cannot be filled, since no validator has the blocks before it.
+
+## What is read after a start
+
+| Option | Why, or why not |
+|---|---|
+| Everything since the base | Days for a large record, while validators' disks fill |
+| Back to the oldest block that validators keep | A quiet shard's gigabyte reaches back for weeks, and one validator that is down cannot say |
+| **From a note in the folder; without one, the newest 1,000 segments** | Chosen. Older segments are looked for by listing, and their content is left to the scrub, whose finds also stop signatures |
+
+**A wrong guess.** A segment that had left the folder was taken to have done its wait. The seeded test showed that after a lost machine it has not: in 4 or more of 40 seeds an archive signed for a file that the store then spoilt.
+Nothing is read back now until the process has run for `--sign-after`.
+
+## A hole that nobody can fill
+
+To sign on past it would lose no further block. But validators would count a record that can rebuild no index as one of their two copies. So signatures stop, and the cost is availability: one lost file of any age
+fills validators' disks unless an operator acts. `--accept-gaps` ends that at once, is remembered, and leaves the file's place open.
+
+## Costs
+
+Two more reads of each segment from the store, at about 235 GB for a billion fares. Up to five minutes of segments on the local disk. A signature comes no later than before.
