@@ -53,7 +53,13 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         tagged(6, [&crate::proofs::true_checkpoint()]),
         tagged(
             7,
-            [&Parcel::Title { fingerprints_since: None, closed, steady_time: fixtures::START, buckets: Vec::new() }],
+            [&Parcel::Title {
+                rules: None,
+                fingerprints_since: None,
+                closed,
+                steady_time: fixtures::START,
+                buckets: Vec::new(),
+            }],
         ),
     ]
     .concat()

@@ -158,18 +158,22 @@ fn authorized() -> (Address, Vec<Authorization>) {
 }
 
 /// The outcomes that only operations have, and records on their way to another shard.
-fn parcels() -> [Parcel; 9] {
+fn parcels() -> [Parcel; 10] {
     let settled = Settlement { balance: PayerBalance::Withheld, ..SAMPLES.receipts[0].settlement };
     let outcomes =
         [settled.outcome, Outcome::Declined, Outcome::Expired, Outcome::Done, Outcome::Denied(Denial::Lapsed)];
     let memory = Parcel::Memory(outcomes.map(|outcome| Settlement { outcome, ..settled }).to_vec());
-    let title = |fingerprints_since| Parcel::Title {
+    let title = |fingerprints_since, rules| Parcel::Title {
+        rules,
         fingerprints_since,
         closed: Default::default(),
         steady_time: fixtures::START,
         buckets: Vec::new(),
     };
-    let rows = operations().iter().flat_map(|it| Row::written_by((&it.operation).into(), fixtures::START)).collect();
+    let rows = operations()
+        .iter()
+        .flat_map(|it| Row::written_by((&it.operation).into(), fixtures::START, Rules::V8))
+        .collect();
     let fingerprints = Parcel::Fingerprints(vec![fingerprints()]);
     let (address, records) = authorized();
     [
@@ -180,8 +184,9 @@ fn parcels() -> [Parcel; 9] {
         Parcel::Rows { rows, swept: Day(1) },
         Parcel::Copies(vec![AccountCopy { address, balance: Amount(1), records }]),
         Parcel::Claim(address.bucket(), Amount(1)),
-        title(None),
-        title(Some(Second::of(fixtures::START))),
+        title(None, None),
+        title(None, Some(Rules::V9)),
+        title(Some(Second::of(fixtures::START)), None),
     ]
 }
 

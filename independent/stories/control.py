@@ -3,6 +3,7 @@
 from wire import KEYS
 
 CONTROL = "fe" * 32
+OUTLIVED, REKEYED = 2, "fd" * 32  # a hold's period after a new key, and the card of a mandate that has had another
 Records = dict[str, dict]  # the open authorizations by id, oldest first
 
 
@@ -27,12 +28,14 @@ def change(records: Records, signed: dict) -> tuple[str, Records]:
         return "not-controller", records
     if what == "key":
         key, others = to, {id: it for id, it in others.items() if it["reserve"] or signed["keeps"]}
+        others = others if signed["keeps"] else {id: it | {"period": OUTLIVED} for id, it in others.items()}
     elif what == "controller":
         controller = to
     elif what == "frozen":
         is_frozen = to
     elif (mandate := others.get(signed["mandate"])) and mandate["payees"] and not mandate["reserve"]:
-        others[mandate["id"]] = mandate | {"key": to}
+        card = REKEYED if mandate["total"] and mandate["key"] != to else mandate["card"]
+        others[mandate["id"]] = mandate | {"key": to, "card": card}
     else:
         return "not-authorized", records
     if key == KEYS[account].key.hex() and not controller:

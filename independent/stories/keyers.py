@@ -79,6 +79,7 @@ class Keyer(Holder):
             nonce, it = order_nonce() if is_order else None, action[1]
             if "legs" in it and not is_order and rng.random() < 0.4:
                 legs = [(payee, amount + (rng.random() < 0.2)) for payee, amount in it["legs"]]
+                rng.shuffle(legs)
                 signer, action = KEYS[account], keyed(debit(None, legs), it["key"], 7, it["all"])
         elif action[1]["action"] != "close":
             legs = action[1].get("legs", ())

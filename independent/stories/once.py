@@ -1,6 +1,9 @@
-"""Idempotency keys and refunds (I1, I4), and the old nonces that stand for them (M10), by docs/system.md."""
+"""Idempotency keys and refunds (I1, I4, I9), and the old nonces that stand for them (M10), by docs/system.md."""
 
 import collections
+import itertools
+
+from wire import KEYS
 
 PROBE = 65_535  # the number that is always denied
 Subject = tuple[tuple, tuple]  # what a row is filed under within its account, and what a repeat must have too
@@ -18,16 +21,39 @@ def is_dated_by_an_archive(signed: dict) -> bool:
     return nonce.startswith(b"once:since") and int.from_bytes(nonce[10:14], "little") not in (1, 2**32 - 1)
 
 
+def is_promise(signed: dict) -> bool:
+    """Whether it makes a hold for another key."""
+    terms = signed.get("terms")
+    return bool(terms and terms["reserve"]) and terms["key"] not in (signed["signer"], KEYS[signed["payer"]].key.hex())
+
+
+def is_same(signed: dict, first: dict, time: int) -> bool:
+    if (subject_of(signed) or (0, 0))[1] != (subject_of(first) or (0, 1))[1]:
+        return False
+    return not is_promise(signed) or life_of(first, first["time"]) + 60 >= life_of(signed, time)
+
+
+def life_of(hold: dict, time: int) -> int:
+    return min(max(hold["terms"]["until"] - time, 0) // 10**6, 2**32 - 1)
+
+
+def may_share(one: dict, other: dict) -> bool:
+    """Whether both may be paid under one key."""
+    is_owed = any(it.get("under") and not it.get("all") for it in (one, other))
+    return is_owed and "fare" not in one and one["signer"] != other["signer"] and subject_of(one) != subject_of(other)
+
+
 def subject_of(signed: dict) -> Subject | None:
     """The reference of one of our legs follows from its payee, and is that of no transfer."""
     is_order = signed.get("nonce", "").startswith(b"once:".hex())
     if "action" not in signed:
         return (("transfer", signed["payee"], signed["amount"], signed["reference"]), ()) if is_order else None
-    legs = tuple((payee, amount) for payee, amount in signed.get("legs", ()) if amount)
+    legs = tuple(sorted((payee, amount) for payee, amount in signed.get("legs", ()) if amount))
     if "fare" in signed:
         return ("refund", signed["fare"], (signed.get("key") or signed["nonce"])[-12:]), legs
     if "key" in signed and (it := signed.get("terms")):
-        terms = None if it["reserve"] else it["key"], it["payees"], it["limit"], it["period_s"], it["reserve"]
+        key = it["key"] if is_promise(signed) or not it["reserve"] else None
+        terms = key, it["payees"], it["limit"], it["period_s"], it["reserve"]
         return ("key", signed["key"]), terms
     if "key" in signed:
         return ("key", signed["key"]), ("all", signed["legs"][0][0]) if signed["all"] else legs
@@ -42,15 +68,18 @@ class Rows:
 
     def __init__(self) -> None:
         self.firsts: dict[tuple, dict] = {}
+        self.beside: dict[tuple, list[dict]] = collections.defaultdict(list)
         self.refunds: dict[str, list[dict]] = collections.defaultdict(list)
 
-    def note(self, paid: dict) -> None:
-        if subject := subject_of(paid):
-            self.firsts[subject[0]] = paid
+    def note(self, paid: dict, time: int) -> None:
+        if (subject := subject_of(paid)) and subject[0] in self.firsts:
+            self.beside[subject[0]].append(paid)
+        elif subject:
+            self.firsts[subject[0]] = paid | {"time": time}
         if "fare" in paid:
             self.refunds[paid["fare"]].append(paid)
 
-    def denial(self, signed: dict, is_stranger: bool) -> tuple[str, str | int | None] | None:
+    def denial(self, signed: dict, is_stranger: bool, is_owed: bool, time: int) -> tuple[str, str | int | None] | None:
         """What comes before every other reason, with the first id or the sum that its receipt must show."""
         subject, number = subject_of(signed), number_of(signed)
         if number == PROBE:
@@ -63,9 +92,15 @@ class Rows:
             return (why, None) if why and not is_stranger else None
         returns = (it for it in refunds if signed["key"] == UNUSED and number_of(it) == 0)
         first = self.firsts.get(subject[0]) or next(returns, None)
+        if first and is_owed and "fare" not in signed and not is_same(signed, first, time):
+            is_own = first["signer"] == signed["signer"] or first["under"] == signed["under"]
+            first = first if is_own else None
+        own = (it for it in self.beside[subject[0]] if it["signer"] == signed["signer"])
+        same = (it for it in self.beside[subject[0]] if subject_of(it) == subject and not is_stranger)
+        first = next(itertools.chain(own, same), first)
         if first and (not is_stranger or first["signer"] == signed["signer"]):
-            is_same = subject[1] == (subject_of(first) or subject)[1]
-            return ("repeated", "key" in signed and first["id"] or None) if is_same else ("key-reused", None)
+            first_id = "key" in signed and first["id"] or None
+            return ("repeated", first_id) if is_same(signed, first, time) else ("key-reused", None)
         if is_dated_by_an_archive(signed) and not is_stranger:
             return "forgotten", None
         refunded = sum(it["legs"][0][1] for it in refunds)
@@ -86,7 +121,11 @@ def check_once(rows: list[dict]) -> dict[str, list]:
             paid[scopes[id]][id] = place[:2]
             if "fare" in signed[id]:
                 refunded[signed[id]["payer"], signed[id]["fare"], signed[id]["share"]] += amount
-    found["I1 a key or an order is paid twice"] = [it for it in paid.items() if len(it[1]) > 1]
+    found["I1 a key or an order is paid twice"] = [
+        (scope, ids)
+        for scope, ids in paid.items()
+        if not all(may_share(signed[one], signed[other]) for one, other in itertools.combinations(ids, 2))
+    ]
     found["I4 a fare's refunds pass it"] = [it for it in refunded.items() if it[1] > it[0][2]]
     for row in rows:
         if "settled" in row and (order := scopes.get(row["id"])) and order[1][0] == "transfer" and order[0] in feeds:

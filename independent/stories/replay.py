@@ -3,7 +3,7 @@
 import bisect
 import collections
 
-from control import CONTROL, Records, change, is_stopped, key_of, rights
+from control import CONTROL, OUTLIVED, Records, change, is_stopped, key_of, rights
 from once import STRANGER, Rows, subject_of
 from wire import KEYS, OPENING
 
@@ -28,7 +28,8 @@ def charged(records: Records, record: dict, amount: int, time: int) -> Records:
     """The record after it is used, and its holds if it starts a new count, which leaves them out."""
     shift, period = record["period"] >> 48, record["period"]
     if record["period_s"]:
-        period = (shift << 48) + (time // 10**6 - 60 * shift) // record["period_s"]
+        period, soon = ((shift << 48) + (time // 10**6 + it - 60 * shift) // record["period_s"] for it in (0, 10))
+        period = record["period"] if period < record["period"] <= soon else period
     if period == record["period"]:
         return {record["id"]: record | {"used": record["used"] + amount}}
     holds = {id: it | {"period": 0} for id, it in records.items() if it["card"] == record["id"]}
@@ -48,14 +49,20 @@ def authorize(records: Records, signed: dict, time: int, available: int) -> tupl
     changed = charged(records, card, terms["limit"], time) if card else {}
     if any(it["used"] > it["limit"] for it in changed.values()):
         return "over-limit", records
-    if len(records.keys() - {CONTROL}) >= 16 or card and sum(it["card"] == card["id"] for it in records.values()) >= 8:
+    others = [it for id, it in records.items() if id != CONTROL]
+    is_full = len(others) >= 24 or sum(not it["reserve"] or it["period"] != OUTLIVED for it in others) >= 16
+    if is_full or card and sum(it["card"] == card["id"] for it in others) >= 8:
         return "too-many", records
-    if DEPOSIT + terms["reserve"] * terms["limit"] > available:
-        return "declined", records
     period = 1 if card else signed.get("shift", 0) << 48
     made = terms | {"id": signed["id"], "card": signed["under"], "total": 0, "period": period, "used": 0}
     if terms["key"] == signed["signer"] == rights(records, signed["payer"])[0]:
         made["key"] = KEYS[signed["payer"]].key.hex()
+    own = KEYS[signed["payer"]].key.hex()
+    long = [it for it in (*others, made) if it["reserve"] and it["key"] != own and it["until"] > time + LONGEST_HOLD_US]
+    if made in long and len(long) > 16:
+        return "too-many", records
+    if DEPOSIT + terms["reserve"] * terms["limit"] > available:
+        return "declined", records
     return "done", records | changed | {signed["id"]: made}
 
 
@@ -141,13 +148,22 @@ class Books:
             return [self.balances[self.first_debit[id]]]
         return self.balances[bisect.bisect_left(self.blocks, block) : bisect.bisect_right(self.blocks, block) + 1]
 
-    def denial(self, signed: dict, otherwise: dict[str, Records]) -> tuple | None:
-        is_heard = "action" in signed and "expired" not in otherwise
-        return self.rows.denial(signed, bool(STRANGER & set(otherwise))) if is_heard else None
+    def denial(self, signed: dict, time: int, balance: int) -> tuple | None:
+        """What comes late still hears that its key was used."""
+        if "action" not in signed:
+            return None
+        records = self.states[-1]
+        is_stranger = bool(STRANGER & set(allowed(records, signed | {"expiry": time}, time, balance)))
+        named = records.get(signed["under"])
+        is_promised = bool(named and not is_card(named) and named["key"] != KEYS[self.name].key.hex())
+        is_owed = is_promised and not is_stranger and "legs" in signed and not signed.get("all")
+        denial = self.rows.denial(signed, is_stranger, is_owed, time)
+        has_used_key = denial and "key" in signed and denial[0] in ("repeated", "key-reused")
+        return denial if time <= signed["expiry"] or has_used_key else None
 
     def allowed(self, signed: dict, time: int, balance: int) -> dict[str, Records]:
         otherwise = allowed(self.states[-1], signed, time, balance)
-        return {denial[0]: self.states[-1]} if (denial := self.denial(signed, otherwise)) else otherwise
+        return {denial[0]: self.states[-1]} if (denial := self.denial(signed, time, balance)) else otherwise
 
     def execute(self, signed: dict, row: dict) -> None:
         outcome, _, height, _, shown = row["settled"]
@@ -160,7 +176,7 @@ class Books:
             self.found["P100 to P103 an outcome is against the rules"].append([outcome, due, signed, row, records])
             return
         if "action" in signed:
-            denial = self.denial(signed, allowed(records, signed, row.get("time", 0), fitting[0]))
+            denial = self.denial(signed, row.get("time", 0), fitting[0])
             if row["detail"] != (denial and denial[1]):
                 self.found["I1, I4 a denial names another payment or sum"].append([denial, signed, row])
             is_owner = signed["signer"] == rights(records, self.name)[0]
@@ -171,7 +187,7 @@ class Books:
                 self.found["P105 a receipt shows the wrong balance"].append([fitting, signed, row])
             self.totals[signed["under"]] += sum(amount for _, amount in legs_of(signed)) * (outcome == "paid")
             if outcome in ("paid", "done"):
-                self.rows.note(signed)
+                self.rows.note(signed, row.get("time", 0))
             self.changed_in.append(block)
             self.states.append(cases[fitting[0]][outcome])
         elif shown is not None and rights(records, self.name)[0] != KEYS[self.name].key.hex():

@@ -50,7 +50,8 @@ impl Execution<'_> {
         }
         self.send_memory(to, memory);
         let fingerprints_since = self.state.extension.fingerprints_since;
-        self.send_parcel(to, Parcel::Title { closed, steady_time, buckets, fingerprints_since });
+        let rules = Some(self.state.extension.rules()).filter(|&it| it >= Rules::OWED_KEYS);
+        self.send_parcel(to, Parcel::Title { closed, steady_time, buckets, fingerprints_since, rules });
     }
 
     pub(crate) fn send_copies(&mut self, to: ShardId, copies: &[AccountCopy]) {
@@ -134,7 +135,7 @@ impl Execution<'_> {
                 self.transfers.extend(settlements.iter().map(|settlement| settlement.id));
                 self.records.extend(settlements.iter().copied().map(Record::Settlement));
             }
-            Parcel::Title { closed, steady_time, buckets, fingerprints_since } => {
+            Parcel::Title { closed, steady_time, buckets, fingerprints_since, .. } => {
                 let horizon = &mut self.state.horizon;
                 horizon.clock.catch_up(*steady_time, self.time);
                 let now = horizon.elapsed_until(self.time);

@@ -2,6 +2,7 @@
 
 use crate::Chain;
 use crate::execution::Execution;
+use crate::repeats::KeyUse;
 use ledger::{Account, Allowed, NotAllowed};
 use protocol::{
     AccountAction, AccountOperation, Address, Amount, Authorization, AuthorizationKind, Backing, Day, Debit, Denial,
@@ -58,6 +59,11 @@ pub(crate) struct Case<'a> {
 }
 
 impl Case<'_> {
+    /// The record that it uses.
+    pub fn named(&self) -> Option<&Authorization> {
+        self.records.iter().find(|it| Some(it.id) == self.operation.authorization())
+    }
+
     /// Anyone may repay a lien, but that gives no right to the account's keys.
     fn is_under_lien(&self) -> bool {
         self.records.iter().any(|it| it.is_lien() && Some(it.id) == self.operation.authorization())
@@ -66,9 +72,8 @@ impl Case<'_> {
     /// I8: a hold or a mandate lets such a debit through only once, and an export undoes the credit of one that it loses (D5).
     /// Its signer could not wait for each rider to reconcile. But a key that a caller chose may be that of any lost payment.
     fn is_of_job(&self) -> bool {
-        let named = self.records.iter().find(|it| Some(it.id) == self.operation.authorization());
         self.operation.action.debit().is_some_and(|it| it.close || it.expected.is_some())
-            && named.is_some_and(|it| it.kind() != AuthorizationKind::Card)
+            && self.named().is_some_and(|it| it.kind() != AuthorizationKind::Card)
             && self.past().0 != Past::None
     }
 
@@ -105,7 +110,7 @@ impl Chain {
 
 impl Execution<'_> {
     /// Clocks that are behind must not shorten a key's life.
-    fn latest_time(&self) -> Time {
+    pub(crate) fn latest_time(&self) -> Time {
         self.time.max(self.state.horizon.clock.time())
     }
 
@@ -125,7 +130,8 @@ impl Execution<'_> {
     fn judge_rows(&self, mut case: Case) -> Result<(Allowed, Vec<Row>), Refused> {
         let (Case { account, operation, records, .. }, rows) = (&case, &self.state.rows);
         let (account, operation, records) = (*account, *operation, *records);
-        let mut new = Row::written_by(case.body, self.latest_time());
+        let rules = self.state.extension.rules();
+        let mut new = Row::written_by(case.body, self.latest_time(), rules);
         if !new.is_empty() && case.is_under_lien() {
             case.verdict = Err(NotAllowed::Denied(Denial::NotPermitted));
         }
@@ -136,12 +142,21 @@ impl Execution<'_> {
             }
             (AccountAction::Import(_), _) => new = self.not_yet_written(account, new),
             (_, Some(row)) if matches!(row.subject, RowSubject::Refund { .. }) => self.judge_refund(&case, row)?,
-            (_, Some(row)) => self.judge_payment(&case, row)?,
+            (_, Some(row)) => {
+                let key_use = self.judge_key(&case, row)?;
+                self.judge_past(&case, key_use == KeyUse::Claimed)?;
+                if key_use != KeyUse::First {
+                    new = row.beside();
+                }
+            }
         }
         if !case.is_of_stranger() {
-            rows.sponsor((account, records), operation, &mut new)?;
+            // I9: a rider could otherwise dodge a capture, by using up the rows of the hold's card.
+            let is_capture = case.is_owed() && operation.action.debit().is_some_and(|it| it.close);
+            let room = rows.sponsor((account, records), operation, &mut new);
+            room.or_else(|why| if is_capture && rules >= Rules::OWED_KEYS { Ok(()) } else { Err(why) })?;
         }
-        Ok((rows.back((account, operation), &mut new, case.verdict?, self.time)?, new))
+        Ok((rows.back((account, operation), &mut new, case.verdict?, (self.time, rules))?, new))
     }
 
     fn not_yet_written(&self, account: &Account, imported: Vec<Row>) -> Vec<Row> {
@@ -154,18 +169,10 @@ impl Execution<'_> {
         new
     }
 
-    /// I1: a stranger learns only of what it has signed itself.
-    fn judge_repeat(&self, case: &Case, first: Option<&Row>, is_same: impl Fn(&Row) -> bool) -> Result<(), Refused> {
-        match first.filter(|row| !case.is_of_stranger() || row.is_signed_by(case.operation.signer)) {
-            Some(row) if is_same(row) => Err(Refused::RepeatOf(row.first)),
-            Some(_) => Err(Denial::KeyReused.into()),
-            None => Ok(()),
-        }
-    }
-
-    fn judge_payment(&self, case: &Case, new: &Row) -> Result<(), Refused> {
+    /// I6, I8: whether it may have been paid where no row shows it. I9: if the payer has `claimed` that it was, it goes ahead
+    /// only where the ledger itself rules that out.
+    fn judge_past(&self, case: &Case, claimed: bool) -> Result<(), Refused> {
         let Case { account, operation, .. } = *case;
-        self.judge_repeat(case, self.state.rows.like(account, new.subject).next(), |it| it.subject == new.subject)?;
         let (past, days) = case.past();
         // I6: its own form comes first.
         let forms = if past == Past::None { Vec::new() } else { operation.earlier_forms(case.records) };
@@ -175,6 +182,7 @@ impl Execution<'_> {
         if case.is_of_stranger() {
             return Ok(());
         }
+        deny_if(claimed && self.state.rows.has_gap(account.bucket()), Denial::Gap)?;
         if !case.is_of_job() {
             self.judge_gap(account)?;
         }
@@ -185,7 +193,7 @@ impl Execution<'_> {
         let may_be_any = operation.action.debit().is_some()
             && self.fingerprints_of(account.bucket()).is_some_and(|it| it.has_any(own.list, since));
         let is_unknown = may_be_any || self.may_lack(account, Once { since, ..own });
-        deny_if(is_unknown && !self.is_reconciled(account), Denial::Forgotten)
+        deny_if(is_unknown && (claimed || !self.is_reconciled(account)), Denial::Forgotten)
     }
 
     /// I4.
@@ -199,7 +207,7 @@ impl Execution<'_> {
         let Some(refund) = operation.action.refund() else { return self.judge_numbered_refund(case, &earlier) };
         let is_return = |row: &&Row| refund.key == IdempotencyKey::UNUSED && terms(row).2;
         let first = earlier.iter().copied().find(|row| terms(row).0 == key).or(earlier.iter().copied().find(is_return));
-        self.judge_repeat(case, first, |row| terms(row).1 == amount)?;
+        case.judge_repeat(first, |row| terms(row).1 == amount)?;
         if case.is_of_stranger() {
             return Ok(());
         }

@@ -34,6 +34,7 @@ mod orders;
 mod places;
 mod precedence;
 mod proofs;
+mod repeats;
 mod sealing;
 mod skimming;
 mod snapshot;

@@ -49,8 +49,12 @@ impl Execution<'_> {
             None if has_keys => self.judge_keys(case),
             None => case.verdict.map(|allowed| (allowed, Vec::new())).map_err(Refused::from),
         };
+        // I1: `expired` would say that nothing was paid under its key.
+        let has_used_key = rules >= Rules::OWED_KEYS
+            && matches!(ruling, Err(Refused::RepeatOf(_) | Refused::NotAllowed(NotAllowed::Denied(Denial::KeyReused))));
+        let is_late = Timing::of(operation.expiry, self.time) == Timing::InGrace;
         match ruling {
-            _ if Timing::of(operation.expiry, self.time) == Timing::InGrace => steps[0].outcome = Outcome::Expired,
+            _ if is_late && !has_used_key => steps[0].outcome = Outcome::Expired,
             Err(Refused::RepeatOf(first)) => {
                 let why;
                 (why, no_balance) = Denial::repeat_of(first);

@@ -61,7 +61,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             "lapsed": has_lapsed,
             "total": it.total,
             "until": (it.until != Time::NEVER).then_some(it.until),
-            "card": it.card,
+            "card": it.maker(),
         }));
     }
     let json = json!({

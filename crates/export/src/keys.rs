@@ -1,7 +1,8 @@
 //! I8: the rows and fingerprints of one bucket, after exactly the transactions that are counted.
 
 use archive::{Effective, Signed};
-use protocol::{AccountAction, Day, Fingerprints, Once, Row, RowSubject, Second, Time, Unsigned};
+use protocol::{AccountAction, Day, Evidence, Fingerprints, Once, Row, RowSubject, Rules, Second, Time, Unsigned};
+use std::cmp::Reverse;
 
 #[derive(Default)]
 pub(crate) struct Keys {
@@ -26,7 +27,7 @@ impl Written {
         };
         let is_import = matches!(signed, Signed::Operation(it) if matches!(it.action, AccountAction::Import(_)));
         let dated = |row| (is_import.then_some(*time), row);
-        let rows = Vec::from_iter(Row::written_by(body, *time).into_iter().map(dated));
+        let rows = Vec::from_iter(Row::written_by(body, *time, Rules::NEWEST).into_iter().map(dated));
         (once.is_some() || !rows.is_empty()).then(|| Self { rows, fingerprint: once.map(|it| (Second::of(*time), it)) })
     }
 }
@@ -55,8 +56,18 @@ impl Keys {
                 if imported.is_some_and(|it| Day::of(it) <= kept.last_day) { kept } else { row }
             })
         };
-        let rows = all.chunk_by(|a, b| a.1.identity() == b.1.identity()).map(of_identity);
-        let (kept, gone): (Vec<_>, Vec<_>) = rows.partition(|it| today <= it.last_day);
+        let (mut rows, mut beside) = (Vec::new(), Vec::new());
+        for same in all.chunk_by(|a, b| a.1.identity() == b.1.identity()) {
+            let kept = of_identity(same);
+            // I9: payments that share a key each need a row.
+            let is_displaced = |row: &&Row| row.first != kept.first && row.evidence() != Evidence::Claim;
+            beside.extend(same.iter().map(|(_, row)| row).filter(is_displaced).flat_map(Row::beside));
+            rows.push(kept);
+        }
+        rows.extend(beside);
+        rows.sort_by_cached_key(|row| (row.identity(), Reverse(row.last_day)));
+        rows.dedup_by_key(|row| row.identity());
+        let (kept, gone): (Vec<_>, Vec<_>) = rows.into_iter().partition(|it| today <= it.last_day);
         let refunds = gone.iter().filter(|it| matches!(it.subject, RowSubject::Refund { .. }));
         (kept, refunds.map(|it| it.last_day).max().unwrap_or_default())
     }

@@ -99,7 +99,7 @@ impl Records {
             let later = state.get(&account).map_or(&[][..], Vec::as_slice);
             self.edit(account, |records| {
                 for record in records.iter_mut() {
-                    record.key = later.iter().find(|it| it.id == record.id).map_or(record.key, |it| it.key);
+                    record.hand_on(later.iter().find(|it| it.id == record.id).map_or(record.key, |it| it.key));
                 }
                 ledger::set_control(account, records, Control::of(account, later));
             });
@@ -164,8 +164,8 @@ impl Records {
         Effective { settlements, time, changed, .. }: &Effective,
     ) -> bool {
         // P11: only a card's new hold depends on the rules, and it shows which they were.
-        let rules =
-            if changed.iter().any(|it| it.reserve && it.period > 0) { Rules::FAIR_LIMITS } else { Rules::OPERATIONS };
+        let is_uncounted = |it: &Authorization| it.id == settlements[0].id && it.period == 0;
+        let rules = if changed.iter().any(is_uncounted) { Rules::OPERATIONS } else { Rules::NEWEST };
         let clocks = Clocks { block: *time, elapsed: Time(u64::MAX) };
         let before = self.authorized.get(&operation.account).cloned().unwrap_or_default();
         let Ok(allowed) = ledger::judge((settlements[0].id, operation), Amount(u64::MAX), before, clocks, rules) else {

@@ -7,7 +7,7 @@ use crate::plan::require;
 use crate::{Act, Cause, Governance, Plan, Refused, Warning};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protocol::{
-    BlockId, Change, Charter, Committee, Directory, Epoch, Halt, Hash, Height, Member, PublicKey, QUORUM, SEATS,
+    BlockId, Change, Charter, Committee, Directory, Epoch, Halt, Hash, Height, Member, PublicKey, QUORUM, Rules, SEATS,
     ShardId, Testimony, View, WEAK_QUORUM,
 };
 
@@ -106,6 +106,7 @@ impl Governance {
         // A rescue cannot be called off. So one that waits must be open to another, even if the shard runs again.
         let is_waiting = self.rescues.iter().any(|rescue| rescue.shard == shard && !rescue.chartered);
         require(self.directory.is_stalled(shard) || is_waiting, Refused::NotStalled(shard))?;
+        require(!self.has_just_revived(shard), Refused::SeatsBusy(shard))?;
         let committee = &self.directory.committees[shard.slot()];
         let followers = self.directory.standbys.iter().filter(|it| self.directory.assignment(&it.key) == Some(shard));
         let (named, unnamed): (Vec<_>, Vec<_>) = followers.partition(|it| survivors.contains(&it.key));
@@ -122,6 +123,17 @@ impl Governance {
         let unheard = self.must_hear_of_halt(shard, self.directory.version + 1).filter(|&it| !self.is_beating(it));
         warnings.extend(unheard.map(Warning::MustHearOfHalt));
         Ok(Plan { acts: vec![Act::Halt { shard, survivors, members }], warnings })
+    }
+
+    /// The mark of a stall outlasts the rescue that ends it. Once the new committee has a block and a quorum, another
+    /// rescue would only replace healthy validators.
+    fn has_just_revived(&self, shard: ShardId) -> bool {
+        let reports = |key: &PublicKey| self.report(key).is_some();
+        let seated = self.directory.committees[shard.slot()].keys();
+        self.rules() >= Rules::ONE_RESCUE
+            && self.rescues.iter().all(|it| it.shard != shard)
+            && self.directory.notices.halts.iter().any(|it| it.shard == shard)
+            && seated.iter().filter(|key| reports(key)).count() >= QUORUM
     }
 
     pub(crate) fn halt(&mut self, shard: ShardId, survivors: Vec<PublicKey>, members: [Member; SEATS], decision: u64) {

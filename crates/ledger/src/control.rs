@@ -2,7 +2,7 @@
 
 use crate::operations::require;
 use protocol::AuthorizationKind::Mandate;
-use protocol::{Address, Authorization, Control, ControlChange, Denial, MAX_WITH_LIENS, PublicKey};
+use protocol::{Address, Authorization, Control, ControlChange, Denial, MAX_WITH_LIENS, PublicKey, Rules};
 
 /// C2.
 pub(crate) fn judge_change(
@@ -23,18 +23,30 @@ pub(crate) fn judge_change(
     }
 }
 
-/// Makes a change that is allowed. Returns the records that it closes.
+/// Makes a change that is allowed, as the newest rules do. Returns the records that it closes.
 pub fn change_control(account: Address, records: &mut Vec<Authorization>, change: ControlChange) -> Vec<Authorization> {
+    change_under(Rules::NEWEST, account, records, change)
+}
+
+pub(crate) fn change_under(
+    rules: Rules,
+    account: Address,
+    records: &mut Vec<Authorization>,
+    change: ControlChange,
+) -> Vec<Authorization> {
+    let marks = rules >= Rules::MARKED_RECORDS;
     let (mut control, mut closed) = (Control::of(account, records), Vec::new());
     match change {
         ControlChange::SetKey { key, keeps } => {
             closed.extend(records.extract_if(.., |it| !it.reserve && !keeps));
+            records.iter_mut().filter(|_| marks && !keeps).for_each(Authorization::outlive_key);
             control.key = key;
         }
         ControlChange::SetController(controller) => control.controller = controller,
         ControlChange::SetFrozen(is_frozen) => control.is_frozen = is_frozen,
         ControlChange::SetMandateKey { mandate, key } => {
-            records.iter_mut().filter(|it| it.id == mandate).for_each(|it| it.key = key);
+            let named = records.iter_mut().filter(|it| it.id == mandate);
+            named.for_each(|it| if marks { it.hand_on(key) } else { it.key = key });
         }
     }
     set_control(account, records, control);

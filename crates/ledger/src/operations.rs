@@ -1,10 +1,10 @@
 //! P9 to P14: who may do what to an account. These rules see one account and the clocks, and move no money themselves.
 
-use crate::control::{change_control, judge_change};
+use crate::control::{change_under, judge_change};
 use protocol::AuthorizationKind::{Card, Hold};
 use protocol::{
-    AccountAction, AccountOperation, Amount, Authorization, Authorize, Control, Debit, Denial, MAX_AUTHORIZATIONS,
-    MAX_CARD_HOLD, MAX_HOLDS_OF_A_CARD, MAX_WITH_LIENS, OperationId, Rules, Time,
+    AccountAction, AccountOperation, Amount, Authorization, Authorize, CLOCK_TOLERANCE, Control, Debit, Denial,
+    MAX_AUTHORIZATIONS, MAX_CARD_HOLD, MAX_HOLDS_OF_A_CARD, MAX_WITH_LIENS, OperationId, Rules, Time,
 };
 
 /// P13.
@@ -31,7 +31,7 @@ impl Allowed {
         &self,
         rows: u32,
         operation: &AccountOperation,
-        now: Time,
+        now: (Time, Rules),
     ) -> Result<Self, NotAllowed> {
         let mut records = self.records.clone();
         if let Some(at) = records.iter().position(|it| Some(it.id) == operation.authorization() && !it.reserve) {
@@ -82,7 +82,7 @@ pub fn judge(
         (.., AccountAction::Close(id)) => (case.close(*id), Amount::ZERO),
         (.., AccountAction::Control(it)) => {
             let allowed = judge_change(it.change, operation.signer, control, &case.records);
-            (allowed.map(|()| change_control(operation.account, &mut case.records, it.change)), Amount::ZERO)
+            (allowed.map(|()| change_under(rules, operation.account, &mut case.records, it.change)), Amount::ZERO)
         }
         _ => (case.signed_under(None).map(|_| Vec::new()), Amount::ZERO),
     };
@@ -143,13 +143,12 @@ impl Case<'_> {
             let card = &self.records[at];
             require(card.kind() == Card && reserve && until <= now + MAX_CARD_HOLD, Denial::NotPermitted)?;
             require(now <= card.until.min(until), Denial::Lapsed)?;
-            use_limit(&mut self.records, at, limit, now)?;
+            use_limit(&mut self.records, at, limit, (now, self.rules))?;
             period = (self.rules >= Rules::FAIR_LIMITS).into();
         }
         require(now <= until, Denial::Lapsed)?;
         let of_card = self.records.iter().filter(|it| card.is_some() && it.card == card).count();
-        let open = self.records.iter().filter(|it| !it.is_internal()).count();
-        require(open < MAX_AUTHORIZATIONS && of_card < MAX_HOLDS_OF_A_CARD, Denial::TooMany)?;
+        require(Authorization::room(&self.records) > 0 && of_card < MAX_HOLDS_OF_A_CARD, Denial::TooMany)?;
         let (payees, total, used) = (Authorization::bind(&terms.payees), Amount::ZERO, Amount::ZERO);
         // C3: only a key that has signed for it follows the account's. A rider could otherwise take an operator's key for a
         // moment, and its holds with it.
@@ -167,7 +166,17 @@ impl Case<'_> {
             period,
             used,
         });
-        Ok(())
+        self.limit_long_holds()
+    }
+
+    /// C3: only its own key closes a hold, so those that last must never fill the room that each new key gets.
+    fn limit_long_holds(&self) -> Result<(), Denial> {
+        let is_long = |it: &&Authorization| {
+            let is_promised = it.reserve && !it.is_internal() && it.key != self.operation.account.0;
+            is_promised && it.until > self.clocks.block + MAX_CARD_HOLD
+        };
+        let adds_one = self.records.last().as_ref().is_some_and(is_long);
+        require(!adds_one || self.records.iter().filter(is_long).count() <= MAX_AUTHORIZATIONS, Denial::TooMany)
     }
 
     /// P10, P11. Returns the hold that it closes.
@@ -186,7 +195,7 @@ impl Case<'_> {
         let named = || Authorization::bind(&Vec::from_iter(debit.legs.iter().map(|leg| leg.payee)));
         require(record.payees.is_none() || record.payees == named(), Denial::WrongPayees)?;
         require(debit.expected.is_none_or(|expected| expected == record.total), Denial::UnexpectedTotal)?;
-        use_limit(&mut self.records, at, sum, now)?;
+        use_limit(&mut self.records, at, sum, (now, self.rules))?;
         let record = &mut self.records[at];
         record.total = record.total.checked_add(sum).ok_or(Denial::OverLimit)?;
         let is_repaid = lien.is_some() && record.total == record.limit;
@@ -237,8 +246,16 @@ impl Case<'_> {
 }
 
 /// P11, P13. A count that starts again has none of the card's holds in it, even if the clocks have returned to their period.
-fn use_limit(records: &mut [Authorization], at: usize, amount: Amount, now: Time) -> Result<(), Denial> {
+fn use_limit(
+    records: &mut [Authorization],
+    at: usize,
+    amount: Amount,
+    (now, rules): (Time, Rules),
+) -> Result<(), Denial> {
     let record = records[at];
+    // An account's next shard may be behind its last by twice what a block's date may be off.
+    let (start, skew) = (record.start_of_period(), 2 * CLOCK_TOLERANCE);
+    let now = if rules >= Rules::STEADY_PERIODS && start <= now + skew { now.max(start) } else { now };
     let (left, period) = (record.remaining(now).checked_sub(amount).ok_or(Denial::OverLimit)?, record.period_at(now));
     if period != record.period {
         records.iter_mut().filter(|it| it.card == Some(record.id)).for_each(|hold| hold.period = 0);

@@ -34,6 +34,9 @@ pub enum Error {
     NotCarriedOver(OperationId),
     #[error("the authorization {0} is another key's")]
     WrongKey(OperationId),
+    /// C5.
+    #[error("the key {0} has debited under this mandate, and may have paid for something else")]
+    OtherKey(Address),
 
     #[error("the archive has no fare {0}")]
     NoSuchFare(TransferId),
@@ -94,6 +97,7 @@ impl Error {
             Self::Unknown(why) => (*why).into(),
             Self::Archive(why) => why.code(),
             Self::Gap(_)
+            | Self::OtherKey(_)
             | Self::Unreconciled
             | Self::MayBeAdvanced
             | Self::DebitedEarlier(_)

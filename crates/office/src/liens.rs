@@ -42,7 +42,7 @@ impl Office {
         key: &SecretKey,
     ) -> Result<bool, Error> {
         let (under, creditor) = (Authority { account, id: lien.id, key }, lien.creditor(account));
-        let repaid = self.debit_up_to(under, creditor, lien.limit, &Reference::default()).await?;
+        let repaid = self.debit_up_to(under, creditor, lien.limit, &Reference::default(), &[]).await?;
         Ok(repaid.debited.0 > 0 && repaid.outstanding.0 == 0)
     }
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 /// An account that has so many open can make no more.
 pub const MAX_AUTHORIZATIONS: usize = 16;
+/// C3: the most with the holds that have outlived a key, which do not count towards those.
+pub const MAX_WITH_OUTLIVED: usize = 24;
 /// D9: the most that it has. Each recovery may add one lien, however many are open.
 pub const MAX_WITH_LIENS: usize = 32;
 /// The most open holds that one card has made. Holds outlive a stolen card, and must leave room for its successor's.
@@ -19,6 +21,10 @@ const LIEN_UNTIL: Time = Time(1_000_000);
 /// P13: no number of a period reaches this bit.
 const SHIFT_BIT: u32 = 48;
 const KEY_DEPOSIT_ID: OperationId = TransferId([0xff; 32]);
+/// C3: the `period` of a hold that was made before its account's key was replaced.
+const OUTLIVED: u64 = 2;
+/// C5: the `card` of a mandate whose key has changed after a debit.
+const REKEYED: OperationId = TransferId([0xfd; 32]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Authorization {
@@ -32,12 +38,12 @@ pub struct Authorization {
     pub period_s: u32,
     pub until: Time,
     pub reserve: bool,
-    /// The card that made this hold. None if the owner made it.
+    /// The card that made this hold. None if the owner made it. In a mandate it says [`Self::has_had_another_key`].
     pub card: Option<OperationId>,
     /// All that was ever debited under it.
     pub total: Amount,
     /// The number of the period in which it was last used, below its [shift](Authorization::first_period). In a hold, it is 1
-    /// while its card's `used` counts it, and 0 if it gives no limit back (P11).
+    /// while its card's `used` counts it, and 0 if it gives no limit back (P11). It is 2 once it has [outlived](Self::outlive_key) a key.
     pub period: u64,
     /// What counts against `limit` in that period: debits, and the holds that a card has made.
     pub used: Amount,
@@ -135,6 +141,38 @@ impl Authorization {
         self.id == KEY_DEPOSIT_ID
     }
 
+    /// The card that made it, if it is a hold.
+    pub fn maker(&self) -> Option<OperationId> {
+        self.card.filter(|_| self.reserve)
+    }
+
+    /// C5: gives a mandate a new key, so that it shows if its `total` has another's debits.
+    pub fn hand_on(&mut self, key: PublicKey) {
+        if key != self.key && self.total > Amount::ZERO {
+            self.card = Some(REKEYED);
+        }
+        self.key = key;
+    }
+
+    /// C5: the payer's side chooses a mandate's keys, so that one may have been the payer's own.
+    pub fn has_had_another_key(&self) -> bool {
+        self.card == Some(REKEYED)
+    }
+
+    /// C3: for a hold whose account's key is replaced, and whose card is closed with that.
+    pub fn outlive_key(&mut self) {
+        if !self.is_internal() && !self.is_lien() {
+            self.period = OUTLIVED;
+        }
+    }
+
+    /// P9, C3: how many more an account with these records can make.
+    pub fn room(records: &[Self]) -> usize {
+        let open = records.iter().filter(|it| !it.is_internal());
+        let present = open.clone().filter(|it| !it.reserve || it.period != OUTLIVED);
+        MAX_AUTHORIZATIONS.saturating_sub(present.count()).min(MAX_WITH_OUTLIVED.saturating_sub(open.count()))
+    }
+
     /// P10: what is stored of a list of payees. None if it is empty.
     pub fn bind(payees: &[Address]) -> Option<Hash> {
         (!payees.is_empty()).then(|| Hash::of(Domain::Payees, payees))
@@ -154,6 +192,12 @@ impl Authorization {
         let shift = self.shift_minutes();
         let seconds = time.since(Time(0)).as_secs().saturating_sub(60 * u64::from(shift));
         seconds.checked_div(self.period_s.into()).map_or(self.period, |number| Self::first_period(shift) | number)
+    }
+
+    /// P13: when the period began in which it was last used.
+    pub fn start_of_period(&self) -> Time {
+        let number = self.period & ((1 << SHIFT_BIT) - 1);
+        Time(0) + Duration::from_secs(number * u64::from(self.period_s) + 60 * u64::from(self.shift_minutes()))
     }
 
     /// What is left of `limit` in a block of that time.

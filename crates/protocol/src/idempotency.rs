@@ -43,10 +43,11 @@ impl IdempotencyKey {
 }
 
 impl Terms {
-    fn of(terms: &impl BorshSerialize) -> Self {
+    pub(crate) fn of(terms: &impl BorshSerialize) -> Self {
         Self(start_of(&Hash::of(Domain::Terms, terms).0))
     }
 
+    /// As its legs are listed. The ledger knows them so too, whatever it writes itself.
     pub fn of_debit(debit: &Debit) -> Self {
         Self::of(&(0u8, Vec::from_iter(debit.paying_legs().map(|leg| (leg.payee, leg.amount)))))
     }

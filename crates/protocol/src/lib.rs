@@ -50,6 +50,7 @@ mod refund;
 mod retirement;
 mod roles;
 mod row;
+mod sameness;
 mod sealing;
 mod stream;
 mod tally;
@@ -67,7 +68,7 @@ pub use attestation::{Attestation, AttestedHeader};
 pub use attested_balance::{AttestedBalance, BalanceClaim, BalanceProof};
 pub use authorization::{
     Authorization, AuthorizationKind, DEPOSIT, Denial, MAX_AUTHORIZATIONS, MAX_CARD_HOLD, MAX_HOLDS_OF_A_CARD,
-    MAX_WITH_LIENS,
+    MAX_WITH_LIENS, MAX_WITH_OUTLIVED,
 };
 pub use block::{Block, BlockId, Body, Entry, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Rejoin, StateRoots};
 pub use block_time::{CLOCK_TOLERANCE, MIN_SETBACK};
@@ -103,7 +104,7 @@ pub use receipt::{Anchor, CreditRoute, Outcome, Position, Receipt, Record, Settl
 pub use refund::{EarlierRefunds, Fare, Refund};
 pub use retirement::{HistoryRoot, Retirement};
 pub use roles::{AccessRole, RoleTable, Roles};
-pub use row::{Backing, Day, Row, RowId, RowSubject, Unsigned};
+pub use row::{Backing, Day, Evidence, Row, RowId, RowSubject, Unsigned};
 pub use sealing::{Pad, PayerBalance};
 pub use stream::{
     Credit, Link, MAX_SLICE_BYTES, MAX_SLICE_ENTRIES, MAX_SUCCESSIONS, PREVIEW_QUORUM, Previewed, Slice, StreamCounts,

@@ -117,6 +117,8 @@ pub enum Parcel {
         /// M10: what ran in them before this may have left no fingerprint. Only a shard that has switched to rules 7 says
         /// so, and that switches the receiver too.
         fingerprints_since: Option<Second>,
+        /// U5: the sender's, from rules 9 on. Earlier rules would overlook some of its rows, so they switch the receiver.
+        rules: Option<Rules>,
     },
     /// P15: all the records of each of these accounts. They come after the accounts, and before the title.
     Authorizations(Vec<(Address, Vec<Authorization>)>),
@@ -149,13 +151,13 @@ impl AccountCopy {
     }
 }
 
-/// U2: a title that has `fingerprints_since` is stored as a variant of its own.
+/// U2: a title that has `fingerprints_since`, or `rules`, is stored as a variant of its own.
 impl BorshSerialize for Parcel {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
         match self {
             Self::Accounts(accounts) => (0u8, accounts).serialize(writer),
             Self::Memory(settlements) => (1u8, settlements).serialize(writer),
-            Self::Title { closed, steady_time, buckets, fingerprints_since: None } => {
+            Self::Title { closed, steady_time, buckets, fingerprints_since: None, rules: None } => {
                 (2u8, closed, steady_time, buckets).serialize(writer)
             }
             Self::Authorizations(of) => (3u8, of).serialize(writer),
@@ -163,8 +165,11 @@ impl BorshSerialize for Parcel {
             Self::Copies(copies) => (7u8, copies).serialize(writer),
             Self::Claim(bucket, value) => (8u8, bucket, value).serialize(writer),
             Self::Rows { rows, swept } => (6u8, rows, swept).serialize(writer),
-            Self::Title { closed, steady_time, buckets, fingerprints_since: Some(since) } => {
+            Self::Title { closed, steady_time, buckets, fingerprints_since: Some(since), rules: None } => {
                 (5u8, closed, steady_time, buckets, since).serialize(writer)
+            }
+            Self::Title { closed, steady_time, buckets, fingerprints_since, rules: Some(rules) } => {
+                (9u8, closed, steady_time, buckets, fingerprints_since, rules).serialize(writer)
             }
         }
     }
@@ -183,7 +188,12 @@ impl BorshDeserialize for Parcel {
             tag @ (2 | 5) => {
                 let (closed, steady_time, buckets) = BorshDeserialize::deserialize_reader(reader)?;
                 let fingerprints_since = (tag == 5).then(|| Second::deserialize_reader(reader)).transpose()?;
-                Ok(Self::Title { closed, steady_time, buckets, fingerprints_since })
+                Ok(Self::Title { closed, steady_time, buckets, fingerprints_since, rules: None })
+            }
+            9 => {
+                let (closed, steady_time, buckets, fingerprints_since, rules) =
+                    BorshDeserialize::deserialize_reader(reader)?;
+                Ok(Self::Title { closed, steady_time, buckets, fingerprints_since, rules: Some(rules) })
             }
             tag => crate::codec::refuse(&format!("Unexpected variant tag: {tag}")),
         }
@@ -208,6 +218,7 @@ impl Parcel {
     /// U4: the first that have all that it holds.
     pub fn rules(&self) -> Rules {
         match self {
+            Self::Title { rules: Some(rules), .. } => Rules::OWED_KEYS.max(*rules),
             Self::Title { fingerprints_since: Some(_), .. } => Rules::FINGERPRINT_LISTS,
             Self::Accounts(_) | Self::Title { .. } => Rules::OLDEST,
             Self::Rows { .. } => Rules::KEYS,

@@ -3,7 +3,7 @@
 use crate::idempotency::start_of;
 use crate::{
     AccountAction, AccountOperation, Address, Amount, Bucket, Debit, Domain, Hash, Idempotency, IdempotencyKey, Leg,
-    PublicKey, Refund, Serial, Terms, Time, Transaction, Transfer, TransferId,
+    PublicKey, Refund, Rules, Serial, Terms, Time, Transaction, Transfer, TransferId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -27,9 +27,10 @@ pub struct Row {
     pub subject: RowSubject,
     /// The transfer or the operation that succeeded.
     pub first: TransferId,
-    /// The start of its signer's key.
+    /// The start of its signer's key. From rules 9 on, zeros if it was imported.
     pub signer: [u8; 8],
-    /// I3: the start of the id of the card, mandate or hold among whose rows it counts. Zeros for the owner.
+    /// I3: the start of the id of the card, mandate or hold among whose rows it counts. For the owner it is [`Row::OWNER`],
+    /// or zeros if the row is imported, or from before rules 9.
     pub sponsor: [u8; 8],
     pub last_day: Day,
     pub backing: Backing,
@@ -54,6 +55,23 @@ pub enum RowSubject {
     Reconciled,
     /// I8: a recovery may have lost rows of this bucket. It is of no account.
     Gap(Bucket),
+    /// I9: of a payment whose key had another party's row. Its `name` is a hash of that key, and of its signer or its terms.
+    /// No caller can choose it, as it could a key.
+    Beside {
+        name: [u8; 16],
+        terms: Terms,
+    },
+}
+
+/// I9: how much a payment's row says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Evidence {
+    /// The ledger has paid it.
+    Proof,
+    /// It was imported.
+    Claim,
+    /// Rules 8 wrote the same for an import as for the owner's own payment.
+    Doubt,
 }
 
 /// I3: what pays for a row's room.
@@ -63,6 +81,8 @@ pub enum Backing {
     Deposit,
     /// The network opened with it.
     Carried,
+    /// One of those that a bucket keeps for accounts that have no unit left, one for each.
+    Last,
 }
 
 /// No two rows have the same. Those of one [path](Row::path) lie together, as all refunds of a fare do.
@@ -100,6 +120,7 @@ impl RowSubject {
             Self::Refund { fare, key, .. } => ((1, fare), key),
             Self::Reconciled => ((2, [0; 16]), [0; 6]),
             Self::Gap(_) => ((3, [0; 16]), [0; 6]),
+            Self::Beside { name, .. } => ((4, name), [0; 6]),
         }
     }
 
@@ -131,6 +152,10 @@ impl Row {
     /// I3: so many of an account's lock no deposit, while its bucket has fewer than [`Self::FREE_OF_BUCKET`] such.
     pub const FREE_OF_ACCOUNT: u32 = 1024;
     pub const FREE_OF_BUCKET: u32 = 2048;
+    /// I3: of those that are [`Backing::Last`].
+    pub const LAST_OF_BUCKET: u32 = 2048;
+    /// The `sponsor` of what the owner has paid.
+    pub const OWNER: [u8; 8] = [0xff; 8];
     /// About what one takes in a parcel.
     pub const BYTES: usize = 128;
 
@@ -148,7 +173,22 @@ impl Row {
     }
 
     /// What a transfer or an operation writes, if it succeeds at `time` and its account has none of them yet.
-    pub fn written_by(body: Unsigned, time: Time) -> Vec<Self> {
+    pub fn written_by(body: Unsigned, time: Time, rules: Rules) -> Vec<Self> {
+        let mut rows = Self::under_rules_8(body, time);
+        let is_import = matches!(body, Unsigned::Operation(it) if matches!(it.action, AccountAction::Import(_)));
+        for row in rows.iter_mut().filter(|_| rules >= Rules::OWED_KEYS) {
+            match &mut row.subject {
+                RowSubject::Payment { .. } if is_import => row.signer = [0; 8],
+                RowSubject::Payment { key, terms } => {
+                    (*key, *terms, row.sponsor) = (body.keys(*key)[0], body.terms_at(time, *terms), Self::OWNER);
+                }
+                _ => {}
+            }
+        }
+        rows
+    }
+
+    fn under_rules_8(body: Unsigned, time: Time) -> Vec<Self> {
         let today = Day::of(time);
         // A refund that comes without its fare is of one that expires by tomorrow.
         let last_day =
@@ -169,6 +209,24 @@ impl Row {
         let entries = import.entries.iter();
         let entries = entries.map(|it| Self::new(account, it.subject, it.first, signer, last_day(it.subject, it.days)));
         entries.chain(import.is_complete.then(|| own((RowSubject::Reconciled, Idempotency::MAX_DAYS)))).collect()
+    }
+
+    /// I9: what stands for a payment's row if another has its key. By one, its signer cannot use the key again. By the
+    /// other, nobody pays the same under it. There are none for any other row.
+    pub fn beside(&self) -> Vec<Self> {
+        let RowSubject::Payment { key, terms } = self.subject else { return Vec::new() };
+        let names = [Terms::of(&(5u8, key, self.signer)), Terms::of(&(6u8, key, terms))];
+        names.map(|name| Self { subject: RowSubject::Beside { name: name.0, terms }, ..*self }).into()
+    }
+
+    pub fn evidence(&self) -> Evidence {
+        if self.sponsor != [0; 8] {
+            Evidence::Proof
+        } else if self.signer == [0; 8] || self.first.0 == [0; 32] {
+            Evidence::Claim
+        } else {
+            Evidence::Doubt
+        }
     }
 
     pub fn is_signed_by(&self, signer: PublicKey) -> bool {

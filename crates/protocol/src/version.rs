@@ -90,6 +90,17 @@ impl Rules {
     pub const CONTROL: Self = Self::V8;
     /// P11, P13: a hold gives its card back what it did not pay, and a period may begin at any minute.
     pub const FAIR_LIMITS: Self = Self::V8;
+
+    /// I1, I9: a row shows whether it was paid, its terms are whole, and no other party's stops what is owed.
+    pub const OWED_KEYS: Self = Self::V9;
+    /// I3: a bucket keeps free rows for accounts that pay out all they have.
+    pub const LAST_ROWS: Self = Self::V9;
+    /// C3, C5: a new key has room beside the old one's holds, and a mandate shows that it has had another key.
+    pub const MARKED_RECORDS: Self = Self::V9;
+    /// P13: a period does not end for a clock that is some seconds behind the one that began it.
+    pub const STEADY_PERIODS: Self = Self::V9;
+    /// G5: a rescue is not given again while it succeeds.
+    pub const ONE_RESCUE: Self = Self::V9;
 }
 
 impl fmt::Display for Rules {

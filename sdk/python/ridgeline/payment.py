@@ -9,7 +9,8 @@ from .proofs import Final, Receipt
 
 # These denials say that the ledger cannot tell whether the same was paid before.
 DOUBTS = {
-    "gap": "an upgrade or a recovery may have left out its key; the owner must run `ridgeline reconcile`",
+    "gap": "an upgrade or a recovery may have left out its key; the owner must run `ridgeline reconcile`. "
+    "Under a hold or a mandate, go by your own books, and send what is unpaid with no key",
     "forgotten": "this fare may have been paid back by a plain payment, which only `ridgeline refund` counts",
 }
 DECLINED_WITH_KEY = "too little is available; a new idempotency key may need up to 5 units more, as its deposit"

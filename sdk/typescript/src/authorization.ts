@@ -7,7 +7,9 @@ import { Hash, hashOf } from "./hash.js";
 
 /** What each locks until it is closed. */
 export const DEPOSIT = 5n;
-export const MOST_AUTHORIZATIONS = 16;
+const MOST_AUTHORIZATIONS = 16;
+/** C3: with the holds that have outlived a key, whose `period` is 2. */
+const MOST_WITH_OUTLIVED = 24;
 /** D9: each recovery may add one lien, however many are open. */
 const MOST_WITH_LIENS = 32;
 export const MOST_HOLDS_OF_A_CARD = 8;
@@ -23,7 +25,7 @@ export const Authorization = struct({
   periodS: u32,
   until: u64,
   reserve: bool,
-  /** The card that made this hold. */
+  /** The card that made this hold. In a mandate, it says that it has had another key. */
   card: option(Hash),
   /** All that was ever debited under it. */
   total: u64,
@@ -66,6 +68,16 @@ export const isKeyDeposit = ({ id }: Pick<Authorization, "id">): boolean => id =
 
 /** C1: the record of an account's changed key or its controller, which `controlOf` reads. */
 export const isControl = ({ id }: Pick<Authorization, "id">): boolean => id === "fe".repeat(32);
+
+/** P9, C3: how many more an account with these records can make. */
+export function roomOf(records: Authorization[]): number {
+  const open = records.filter((it) => !isKeyDeposit(it) && !isControl(it));
+  const present = open.filter((it) => !it.reserve || it.period !== 2n);
+  return Math.min(MOST_AUTHORIZATIONS - present.length, MOST_WITH_OUTLIVED - open.length);
+}
+
+/** C5: whether a mandate's key has changed after a debit. */
+export const hasHadAnotherKey = ({ card }: Pick<Authorization, "card">): boolean => card === "fd".repeat(32);
 
 export interface Control {
   /** The owner's present one. */

@@ -50,7 +50,9 @@ export function endingOf(receipt: AnyReceipt): Payment | Submission {
   if (isKeyed && "denial" in why && why.denial === "repeated")
     return { outcome: "repeated", first: why.first ?? null, receipt };
   if ("denial" in why && why.denial === "gap") {
-    const detail = "an upgrade or a recovery may have left out its key. The owner must run `ridgeline reconcile`";
+    const detail =
+      "an upgrade or a recovery may have left out its key. The owner must run `ridgeline reconcile`. " +
+      "Under a hold or a mandate, go by your own books, and send what is unpaid with no key";
     return { outcome: "unknown", code: "gap", reason: "gap", detail };
   }
   return { outcome: kind, code: kind, ...why, receipt } as Submission;

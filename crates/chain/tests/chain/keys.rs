@@ -60,12 +60,16 @@ pub fn fill(chain: &mut Chain, account: Address, days: u16, numbers: Range<u32>)
 }
 
 /// A stranger in the rider's bucket takes all its free rows.
-fn crowd_the_bucket(chain: &mut Chain) {
+pub fn crowd_the_bucket(chain: &mut Chain) {
+    crowd_the_bucket_from(chain, chain.kept() as u32);
+}
+
+pub fn crowd_the_bucket_from(chain: &mut Chain, taken: u32) {
     let in_bucket = |it: &Address| it.bucket() == address(RIDER).bucket() && *it != address(RIDER) && it.0.is_usable();
     let mut keys = (0u64..).map(|number| Address(PublicKey(Hash::of(Domain::Derived, &number).0)));
     let stranger = keys.find(in_bucket).unwrap();
     chain.commit_unsigned([Transfer { payee: stranger, ..transfer(BUS, BUS, 1, 0) }]);
-    fill(chain, stranger, 400, chain.kept() as u32..Row::FREE_OF_BUCKET);
+    fill(chain, stranger, 400, taken..Row::FREE_OF_BUCKET);
 }
 
 #[test]
@@ -188,6 +192,7 @@ fn an_account_with_no_unit_to_spare_has_free_rows_until_its_bucket_has_none() {
     let mut a = open(A);
     a.commit([pay(RIDER, BUS, OPENING - 1, 0)]);
     fill(&mut a, address(RIDER), 400, 0..Row::FREE_OF_BUCKET);
+    assert_eq!(a.says(RIDER, keyed("last", debit(None, &[(RIDER, 1)]))), "paid");
     assert_eq!((a.says(RIDER, invoice("more", 1)), a.funds()), ("declined", (1, 1)));
 }
 
@@ -281,5 +286,6 @@ fn a_card_and_its_holds_have_a_bounded_number_of_rows_that_takes_none_from_the_o
     commit_all(&mut a, (0..Row::MAX_OF_AUTHORIZATION).map(|it| fixtures::operation(account, signer, pay(it), 0)));
     assert_eq!([u32::MAX, 7].map(|number| a.says(CARD, pay(number))), ["too-many-keys", "repeated"]);
     assert_eq!(a.says(OFFICE, keyed("ride", debit(hold, &[(BUS, 1)]))), "too-many-keys");
+    assert_eq!(a.says(OFFICE, keyed("ride", Debit { close: true, ..debit(hold, &[(BUS, 1)]) })), "paid");
     assert_eq!([a.says(CARD, debit(card, &[(BUS, 1)])), a.says(RIDER, invoice("own", 1))], ["paid"; 2]);
 }

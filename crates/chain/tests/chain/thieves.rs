@@ -76,3 +76,18 @@ fn a_leader_that_dates_its_blocks_to_and_fro_across_the_end_of_a_period_frees_no
     assert_eq!(outcomes, ["paid", "paid", "over-limit", "over-limit"]);
     assert!(!seconds(55).may_follow(seconds(65)));
 }
+
+/// f8-wardens-1.
+#[test]
+fn a_move_to_a_shard_whose_clock_is_still_in_the_last_period_frees_no_third_limit() {
+    let mut all = crate::upgrades::opening_with(Rules::NEWEST);
+    let id = all.a.authorize(RIDER, Authorize { period_s: 60, ..card(100) });
+    let spend_at = |chain: &mut ridgeline_chain::Chain, at| {
+        chain.commit_at(seconds(at), []);
+        chain.run(CARD, debit(id, &[(THIEF, 100)]))
+    };
+    assert_eq!([55, 61].map(|at| spend_at(&mut all.a, at)), ["paid"; 2]);
+    crate::authorized_moves::move_rider(&mut all, 1);
+    assert_eq!([57, 61, 120].map(|at| spend_at(&mut all.b, at)), ["over-limit", "over-limit", "paid"]);
+    assert!(all.b.rider().records.own[0].total == Amount(300));
+}

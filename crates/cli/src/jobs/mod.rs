@@ -101,6 +101,11 @@ impl<'a> Desk<'a> {
                 ("denied", Code::Declined, "\nRun this again with that key, which pays only what is left.")
             }
             Error::Invalid(_) => ("invalid", Code::Invalid, ""),
+            Error::OtherKey(_) => (
+                "unknown",
+                Code::Unknown,
+                "\nName each key that your office has had with --own-key. What any other has debited is then not counted.",
+            ),
             Error::NoSuchFare(_) => ("not-found", Code::NotFound, ""),
             Error::SeenBefore => bail!(
                 "{reason}. To go on with that payout, run its plan, or get that back with --recover. To pay the same \
@@ -162,6 +167,9 @@ pub struct CollectArgs {
     /// A note of up to 64 bytes for the payee's books
     #[arg(long, value_name = "TEXT")]
     reference: Option<Reference>,
+    /// A key that your office has or had. It is asked for if another key has debited under the mandate. Repeat it for each
+    #[arg(long, value_name = "ADDRESS")]
+    own_key: Vec<Address>,
     #[command(flatten)]
     desk: DeskArgs,
 }
@@ -180,7 +188,8 @@ pub fn collect(args: CollectArgs, terminal: &Terminal) -> Result<Code> {
         terminal.result(it, format!("collected {debited}, and {total} in all. {outstanding} stays owed.{closed}"));
         Ok(if it.outstanding == Amount::ZERO { Code::Done } else { Code::Declined })
     };
-    desk.run(async |office| office.collect(under, payee, args.owed, &reference).await, show)
+    let own_keys = Vec::from_iter(args.own_key.iter().map(|it| it.0));
+    desk.run(async |office| office.collect_knowing(under, payee, args.owed, &reference, &own_keys).await, show)
 }
 
 /// Release the holds that are overdue

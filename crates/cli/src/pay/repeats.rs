@@ -75,7 +75,8 @@ impl Sender<'_> {
             if self.gate.genesis().continues.is_empty() { "name a whole archive with --database, or " } else { "" };
         let text = format!(
             "this may have been paid before, and the ledger cannot tell.{more} This run has paid nothing.\nTo go on, \
-             {archive}have the account's owner run `ridgeline reconcile`"
+             {archive}have the account's owner run `ridgeline reconcile`.\nUnder a hold or a mandate, the owner's word \
+             proves no payment. If your own books show this unpaid, capture it with no key, or use `ridgeline collect`"
         );
         self.terminal.error(ErrorCode::Gap, &text);
         Code::Failed

@@ -9,7 +9,7 @@ use crate::terminal::{Code, Terminal, grouped};
 use anyhow::Result;
 use clap::builder::NonEmptyStringValueParser;
 use client::new_operation;
-use protocol::{Amount, Idempotency, IdempotencyKey, Leg, Pay, Reference};
+use protocol::{Amount, DEPOSIT, Idempotency, IdempotencyKey, Leg, Pay, Reference};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -91,24 +91,43 @@ pub fn cash_out(CashOutArgs { keyed: args, amount: asked }: CashOutArgs, termina
     let gate = Gate::open(args.gate)?;
     let ((account, key), network) = (args.from.open(args.account, gate.genesis())?, gate.genesis().network);
     let (payee, sender) = (args.to.payee(gate.genesis())?, Sender::new(&gate, args.receipt, &args.database, terminal)?);
-    let amount = match asked {
-        Some(amount) => amount,
-        None => {
-            let Some(read) = crate::balance::read_anew(&gate, account, terminal)? else { return Ok(Code::Unknown) };
-            let locked = read.balance().0 - read.available().0;
-            if locked > 0 {
-                terminal.warn(format!(
-                    "deposits and holds keep {}. `ridgeline authorizations` lists them, and `ridgeline close` frees them",
-                    grouped(locked)
-                ));
-            }
-            read.available()
-        }
-    };
-    let leg = Leg { payee, amount, reference: args.reference.unwrap_or_default() };
-    let debit = Order::of_owner(network, (account, &key), leg).debit;
+    let reference = args.reference.unwrap_or_default();
     let idempotency = Idempotency::new(IdempotencyKey::of_text(&args.idempotency_key));
+    let send = |amount| {
+        let debit =
+            Order::of_owner(network, (account, &key), Leg { payee, amount, reference: reference.clone() }).debit;
+        let action = Pay { idempotency, all: asked.is_none(), debit }.into();
+        sender.send_new(new_operation(network, account, key.public(), action).sign(&key).into(), None, true)
+    };
+    if let Some(amount) = asked {
+        return send(amount);
+    }
+    let Some(read) = crate::balance::read_anew(&gate, account, terminal)? else { return Ok(Code::Unknown) };
+    let locked = read.balance().0 - read.available().0;
+    if locked > 0 {
+        terminal.warn(format!(
+            "deposits and holds keep {}. `ridgeline authorizations` lists them, and `ridgeline close` frees them",
+            grouped(locked)
+        ));
+    }
     // With nothing available it is still sent, since only the ledger can say whether its key has been paid.
-    let action = Pay { idempotency, all: asked.is_none(), debit }.into();
-    sender.send_new(new_operation(network, account, key.public(), action).sign(&key).into(), None, true)
+    sender.expects_decline.set(true);
+    let code = send(read.available())?;
+    if sender.expects_decline.take() {
+        return Ok(code);
+    }
+    let Some(again) = crate::balance::read_anew(&gate, account, terminal)? else { return Ok(Code::Unknown) };
+    // I3: if nothing was spent meanwhile, its key has found no free row.
+    let deposit = if again.authorizations().iter().any(|it| it.is_key_deposit()) { Amount(1) } else { DEPOSIT };
+    match again
+        .available()
+        .checked_sub(deposit)
+        .filter(|&rest| rest > Amount::ZERO && again.available() >= read.available())
+    {
+        Some(rest) => {
+            terminal.warn(format!("{deposit} stays in the account, as the deposit for this idempotency key"));
+            send(rest)
+        }
+        None => send(again.available()),
+    }
 }

@@ -32,6 +32,8 @@ pub struct Sender<'a> {
     pub(super) awaits_landing: bool,
     /// Whether it has seen a success of its own, which a repeat is not.
     pub(super) has_succeeded: Cell<bool>,
+    /// While it is set, the next decline clears it, and is not shown.
+    pub(super) expects_decline: Cell<bool>,
     /// The timeout counts from here.
     began: Instant,
 }
@@ -71,6 +73,7 @@ impl<'a> Sender<'a> {
             shown: Shown::Receipt,
             awaits_landing: false,
             has_succeeded: Cell::new(false),
+            expects_decline: Cell::new(false),
             began: Instant::now(),
         })
     }
@@ -299,6 +302,10 @@ impl Sending<'_> {
         }
         if let Some(ended) = self.refused_by_key(receipt) {
             return ended;
+        }
+        if settlement.outcome == Outcome::Declined && self.by.expects_decline.take() {
+            self.forget();
+            return Some(Code::Declined);
         }
         let kept = self.keep(saved);
         let balance = settlement.balance.open(self.signed.signature());

@@ -54,6 +54,7 @@ mod monitoring;
 mod near_misses;
 mod old_keys_at_the_gate;
 mod one_name;
+mod owed;
 mod paid_back;
 mod paying_once;
 mod payout_proofs;

@@ -599,3 +599,20 @@ fn newcomers_take_a_survivors_snapshot_though_the_shard_was_marked_again_after_i
     network.open_gates();
     network.audit();
 }
+
+/// U59.
+#[test]
+fn a_rescue_is_not_given_again_while_the_mark_of_the_stall_outlasts_it() {
+    let mut network = Network::start(Setting::paused(1, 8));
+    network.wait(secs(3));
+    let survivors = network.committee(A).keys()[..3].to_vec();
+    let decision = rescue(&mut network, &survivors);
+    network.until("it has ended", |it| it.state().totals().decisions >= decision && it.state().rescues().is_empty());
+    assert!(network.state().directory().is_stalled(A));
+    network.until("the mark is off", |it| {
+        let again = it.state().plan(&Action::Rescue { shard: A, survivors: survivors.clone() });
+        assert!(again.is_err(), "another rescue would take four more standbys");
+        !it.state().directory().is_stalled(A)
+    });
+    assert_eq!(network.state().spares().len(), 4);
+}

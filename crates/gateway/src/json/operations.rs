@@ -116,7 +116,7 @@ impl Authorization {
             remaining: record.remaining(now).0.into(),
             total: record.total.0.into(),
             until: record.until.into(),
-            card: record.card.map(TransferId),
+            card: record.maker().map(TransferId),
         }
     }
 }

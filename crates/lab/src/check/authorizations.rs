@@ -2,7 +2,7 @@
 //!
 //! It uses an [`Authorization`] only as a row of fields. Its methods and the limits beside it are the ledger's.
 
-use super::control::{CONTROL_ID, Rights};
+use super::control::{CONTROL_ID, OUTLIVED, Rights};
 use super::keys::{self, DEPOSITS_ID};
 use protocol::Denial::*;
 use protocol::{
@@ -13,6 +13,7 @@ use std::time::Duration;
 
 const DEPOSIT: i128 = 5;
 const MOST_RECORDS: usize = 16;
+const MOST_WITH_OUTLIVED: usize = 24;
 const MOST_HOLDS_OF_A_CARD: usize = 8;
 /// P13: what a minute of shift adds to a record's `period`.
 const SHIFTED: u64 = 1 << 48;
@@ -100,10 +101,17 @@ impl Case<'_> {
         if self.block_time > self.operation.expiry {
             return Err(Outcome::Expired);
         }
+        self.decide_in_time()
+    }
+
+    /// The same, had it not come late.
+    pub fn decide_in_time(&self) -> Result<Vec<Authorization>, Outcome> {
         let action = &self.operation.action;
         if let AccountAction::Control(it) = action {
-            let records =
-                self.rights().change(self.operation.signer, it.change, self.records).map_err(Outcome::Denied)?;
+            let records = self
+                .rights()
+                .change(self.operation.signer, it.change, self.records, self.rules)
+                .map_err(Outcome::Denied)?;
             return if available(self.balance, &records) < 0 { Err(Outcome::Declined) } else { Ok(records) };
         }
         let (named, made) = match (action.terms(), action.debit(), action) {
@@ -142,6 +150,12 @@ impl Case<'_> {
         self.rights().is_frozen && !is_promised && !is_free
     }
 
+    /// I9: whether it debits a stated amount under a hold or a mandate that is not the account's own.
+    pub fn is_of_promise(&self) -> bool {
+        keys::stated(self.operation).is_some()
+            && self.named().is_some_and(|it| !is_card(&it) && Address(it.key) != self.operation.account)
+    }
+
     /// M3's `now`.
     pub fn steady_time(&self) -> Time {
         self.block_time.min(self.steady_clock)
@@ -157,13 +171,15 @@ impl Case<'_> {
         let (card, time) = (self.signing()?, self.block_time);
         let is_short_hold = terms.reserve && terms.until <= time + LONGEST_HOLD_OF_A_CARD;
         let holds = |card: Authorization| self.records.iter().filter(|it| it.card == Some(card.id)).count();
-        let open = self.records.iter().filter(|it| it.id != DEPOSITS_ID && it.id != CONTROL_ID).count();
+        let open = Vec::from_iter(self.records.iter().filter(|it| it.id != DEPOSITS_ID && it.id != CONTROL_ID));
+        let outlived = open.iter().filter(|it| it.reserve && it.period == OUTLIVED).count();
+        let is_full = open.len() - outlived >= MOST_RECORDS || open.len() >= MOST_WITH_OUTLIVED;
         let charged = card.and_then(|card| self.charge(card, wide(terms.limit)));
         first_of([
             (card.is_some_and(|it| !is_card(&it) || !is_short_hold), NotPermitted),
             (card.is_some_and(|it| time > it.until) || time > terms.until, Lapsed),
             (card.is_some() && charged.is_none(), OverLimit),
-            (open >= MOST_RECORDS || card.is_some_and(|it| holds(it) >= MOST_HOLDS_OF_A_CARD), TooMany),
+            (is_full || card.is_some_and(|it| holds(it) >= MOST_HOLDS_OF_A_CARD), TooMany),
         ])?;
         let made = Authorization {
             id: self.operation.id(),
@@ -186,6 +202,10 @@ impl Case<'_> {
             },
             used: Amount::ZERO,
         };
+        let is_long = |it: &Authorization| {
+            it.reserve && Address(it.key) != self.operation.account && it.until > time + LONGEST_HOLD_OF_A_CARD
+        };
+        first_of([(is_long(&made) && open.iter().filter(|it| is_long(it)).count() >= MOST_RECORDS, TooMany)])?;
         Ok((charged, made))
     }
 
@@ -218,10 +238,14 @@ impl Case<'_> {
     /// P11, P13. None if that is over its limit.
     pub(super) fn charge(&self, record: Authorization, amount: i128) -> Option<Authorization> {
         let minutes = record.period / SHIFTED;
-        let period = match u64::from(record.period_s) {
+        let period_in = |ahead_s: u64| match u64::from(record.period_s) {
             0 => record.period,
-            length => minutes * SHIFTED + (self.block_time.0 / 1_000_000).saturating_sub(60 * minutes) / length,
+            length => {
+                minutes * SHIFTED + (self.block_time.0 / 1_000_000 + ahead_s).saturating_sub(60 * minutes) / length
+            }
         };
+        let has_begun_elsewhere = self.rules >= Rules::V9 && (period_in(0)..=period_in(10)).contains(&record.period);
+        let period = if has_begun_elsewhere { record.period } else { period_in(0) };
         let used = amount + if period == record.period { wide(record.used) } else { 0 };
         (used <= wide(record.limit)).then_some(Authorization { period, used: Amount(used as u64), ..record })
     }

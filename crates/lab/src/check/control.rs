@@ -1,10 +1,15 @@
 //! C1 to C5, done again by hand from `docs/keys-and-control.md`, for the checker and the simulator.
 
 use super::authorizations::first_of;
+use super::keys::DEPOSITS_ID;
 use protocol::Denial::{self, NotAuthorized, NotController};
-use protocol::{Address, Amount, Authorization, ControlChange, Hash, PayerBalance, PublicKey, Time, TransferId};
+use protocol::{Address, Amount, Authorization, ControlChange, Hash, PayerBalance, PublicKey, Rules, Time, TransferId};
 
 pub const CONTROL_ID: TransferId = TransferId([0xfe; 32]);
+/// C3: the `period` of a hold from before a new key.
+pub const OUTLIVED: u64 = 2;
+/// C5: the `card` of a mandate that another key has debited.
+const REKEYED: TransferId = TransferId([0xfd; 32]);
 
 /// C3: what a transfer shows whose key has been replaced.
 pub const HIDDEN: PayerBalance = PayerBalance::Sealed { check: [0; 16], masked: [0; 8] };
@@ -53,6 +58,7 @@ impl Rights {
         signer: PublicKey,
         change: ControlChange,
         records: &[Authorization],
+        rules: Rules,
     ) -> Result<Vec<Authorization>, Denial> {
         let (mut next, mut others) = (self, Vec::from_iter(records.iter().copied().filter(|it| it.id != CONTROL_ID)));
         let is_controller = self.controller == Some(signer);
@@ -64,6 +70,8 @@ impl Rights {
             ControlChange::SetKey { key, keeps } => {
                 next.key = key;
                 others.retain(|it| keeps || it.reserve);
+                let holds = others.iter_mut().filter(|it| !keeps && rules >= Rules::V9 && it.id != DEPOSITS_ID);
+                holds.for_each(|it| it.period = OUTLIVED);
             }
             ControlChange::SetController(None) if self.is_frozen => return Err(NotController),
             ControlChange::SetController(controller) => next.controller = controller,
@@ -71,7 +79,10 @@ impl Rights {
             ControlChange::SetFrozen(is_frozen) => next.is_frozen = is_frozen,
             ControlChange::SetMandateKey { mandate, key } => {
                 let named = others.iter_mut().find(|it| it.id == mandate && !it.reserve && it.payees.is_some());
-                named.ok_or(NotAuthorized)?.key = key;
+                let named = named.ok_or(NotAuthorized)?;
+                named.card =
+                    named.card.or((rules >= Rules::V9 && named.key != key && named.total.0 > 0).then_some(REKEYED));
+                named.key = key;
             }
         }
         let record = Authorization {

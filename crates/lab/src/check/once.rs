@@ -3,7 +3,7 @@
 use super::keys::Promises;
 use super::replay::Replay;
 use super::{About, Findings, Promise, Tally};
-use protocol::{AccountOperation, Generation, Outcome, Position, Settlement, Time, TransferId};
+use protocol::{AccountOperation, Generation, Outcome, Position, Rules, Settlement, Time, TransferId};
 
 /// An operation of rules 8 that succeeded, or was denied as a repeat.
 pub struct Keyed {
@@ -12,27 +12,28 @@ pub struct Keyed {
     generation: Generation,
     position: Position,
     time: Time,
+    rules: Rules,
 }
 
 impl Keyed {
-    pub fn of(operation: &AccountOperation, answer: &Settlement, time: Time) -> Option<Self> {
+    pub fn of(operation: &AccountOperation, answer: &Settlement, time: Time, rules: Rules) -> Option<Self> {
         let (&Settlement { generation, position, .. }, repeats) = (answer, answer.first());
         let counts = matches!(answer.outcome, Outcome::Paid(_) | Outcome::Done) || repeats.is_some();
-        counts.then(|| Self { operation: operation.clone(), repeats, generation, position, time })
+        counts.then(|| Self { operation: operation.clone(), repeats, generation, position, time, rules })
     }
 }
 
 pub fn check(replays: &[Replay], findings: &Findings, tally: &mut Tally) {
     let (mut all, mut promises) = (Vec::from_iter(replays.iter().flat_map(|it| &it.keyed)), Promises::default());
     all.sort_by_key(|it| (it.generation, it.position.height, it.position.index));
-    for &Keyed { ref operation, repeats, position: Position { shard, height, .. }, time, .. } in all {
+    for &Keyed { ref operation, repeats, position: Position { shard, height, .. }, time, rules, .. } in all {
         promises.pass(time);
         let (verdict, count) = match repeats {
             Some(first) => (promises.repeat(operation, first), &mut tally.repeats),
             None if operation.action.refund().is_some() => {
-                (promises.succeed(operation.id(), operation, time), &mut tally.refunds)
+                (promises.succeed(operation.id(), operation, (time, rules)), &mut tally.refunds)
             }
-            None => (promises.succeed(operation.id(), operation, time), &mut tally.keys),
+            None => (promises.succeed(operation.id(), operation, (time, rules)), &mut tally.keys),
         };
         *count += 1;
         verdict.unwrap_or_else(|seen| findings.violation(Promise::OneOutcome, About::Block { shard, height }, seen));

@@ -178,6 +178,8 @@ pub enum Mark {
     NewKeyPaid,
     /// An owner was denied what only its controller may do
     OwnerOverruled,
+    /// What was owed was paid under a key that had another party's row
+    PaidBeside,
 }
 
 #[derive(Default)]
@@ -248,6 +250,10 @@ impl Marks {
         }
         for table in books.tables() {
             self.mark(Mark::RowSwept, table.tally.0 > 0);
+            self.mark(
+                Mark::PaidBeside,
+                table.rows().any(|it| matches!(it.subject, protocol::RowSubject::Beside { .. })),
+            );
             self.mark(Mark::DepositReleased, table.tally.1 > 0);
         }
         self.mark(Mark::LapsedKeyPaidAgain, books.promises.lapsed > 0);

@@ -231,6 +231,11 @@ impl Mix {
         }
     }
 
+    /// I9: whether riders try to settle or stop what they owe, and list their payees in any order.
+    pub fn has_cheats(&self) -> bool {
+        self.seed >= FIRST_WITH_RULES_9
+    }
+
     /// G3, X5: whether `acquaintances.json` outlives a process. Lower seeds play as they did when bugs were found by them.
     pub fn keeps_acquaintances(&self) -> bool {
         self.seed >= FIRST_TO_KEEP_ACQUAINTANCES

@@ -33,6 +33,7 @@ impl World {
             2..8 => self.refund(),
             8 => self.import(rider),
             9 | 10 => self.hold_once(rider),
+            11 | 12 if self.mix.has_cheats() => self.cheat(rider),
             _ => self.pay_once(rider),
         }
     }
@@ -114,6 +115,12 @@ impl World {
         } else if self.rng.u8(..8) == 0 {
             legs.legs[0].amount.0 += pick(&mut self.rng, &[1, 9_000]);
         }
+        if self.mix.has_cheats() && !all && self.rng.u8(..4) == 0 {
+            legs.legs.reverse();
+            if self.rng.bool() {
+                (idempotency.key, idempotency.past) = (order_key(&legs), Past::Checked);
+            }
+        }
         // Several machines at once.
         for _ in 0..pick(&mut self.rng, &[1, 1, 2, 3]) {
             let (key, record) = self.signer(rider);
@@ -122,6 +129,30 @@ impl World {
             let debit = Debit { authorization: record.map(|it| it.id), expected, close, ..legs.clone() };
             self.present_and_retry(rider, key, Pay { idempotency, all, debit }.into());
         }
+    }
+
+    /// I9: the owner uses a key just before the holder of one of its holds or mandates does.
+    fn cheat(&mut self, rider: usize) {
+        let records = self.checks.truth.books.records(&self.cast.address(rider), usize::MAX);
+        let promises = records.iter().filter(|it| it.reserve || it.payees.is_some());
+        let held =
+            Vec::from_iter(promises.filter_map(|it| Some((*it, KEYS.iter().find(|key| key.public() == it.key)?))));
+        let Some(&(record, key)) = self.rng.choice(&held) else { return };
+        let number = 10_000 + self.rng.u32(..40);
+        let (owner, idempotency) = (self.owners_key(rider), self.idempotency(number));
+        let owed = self.invoice(rider, number);
+        let trick: AccountAction = match self.rng.u8(..4) {
+            0 => Pay { idempotency, all: false, debit: debit(None, &[(owed.legs[0].payee, 1)]) }.into(),
+            1 => Pay { idempotency, all: false, debit: owed.clone() }.into(),
+            _ => Import { entries: vec![self.imported(rider, number, 1)], is_complete: self.rng.bool() }.into(),
+        };
+        self.present(rider, &owner, trick);
+        let debit = Debit { authorization: Some(record.id), close: record.reserve, ..owed };
+        self.agenda.after(span(&mut self.rng, ms(5), ms(300)), move |world| {
+            if world.now() <= world.riders.last_tap {
+                world.present_and_retry(rider, key.clone(), Pay { idempotency, all: false, debit }.into());
+            }
+        });
     }
 
     fn hold_once(&mut self, rider: usize) {

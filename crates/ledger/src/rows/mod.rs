@@ -26,7 +26,16 @@ pub struct Rows {
 enum Tally {
     Free,
     Deposits,
+    /// The bucket's are counted under [`Row::NOBODY`].
+    Last,
     Sponsor([u8; 8]),
+}
+
+impl Tally {
+    /// The owner's payments and imports count together.
+    fn sponsor(sponsor: [u8; 8]) -> Self {
+        Self::Sponsor(if sponsor == Row::OWNER { [0; 8] } else { sponsor })
+    }
 }
 
 const PATH_SHIFT: u32 = u64::BITS - Bucket::BITS as u32;
@@ -122,9 +131,12 @@ impl Rows {
         let backing = match row.backing {
             Backing::Allowance => Tally::Free,
             Backing::Deposit => Tally::Deposits,
+            Backing::Last => Tally::Last,
             Backing::Carried => return,
         };
-        for key in [backing, Tally::Sponsor(row.sponsor)].map(|tally| (bucket, row.account, tally)) {
+        let of_bucket = (backing == Tally::Last).then_some((bucket, Row::NOBODY, backing));
+        let of_account = [backing, Tally::sponsor(row.sponsor)].map(|tally| (bucket, row.account, tally));
+        for key in of_account.into_iter().chain(of_bucket) {
             match self.tallies.get(&key).copied().unwrap_or(0).saturating_add_signed(change) {
                 0 => _ = self.tallies.remove_mut(&key),
                 count => self.tallies.insert_mut(key, count),

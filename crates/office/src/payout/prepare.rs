@@ -6,8 +6,8 @@ use crate::desk::Desk;
 use crate::{Authority, Error, Office, Spender, past};
 use client::ReadToken;
 use protocol::{
-    Address, Amount, Authorize, AuthorizeOnce, DEPOSIT, Denial, Hash, Idempotency, IdempotencyKey, MAX_AUTHORIZATIONS,
-    MAX_HOLDS_OF_A_CARD, OperationId, Outcome, Past, Position, Rules, SecretKey, Time,
+    Address, Amount, Authorize, AuthorizeOnce, DEPOSIT, Denial, Hash, Idempotency, IdempotencyKey, MAX_HOLDS_OF_A_CARD,
+    OperationId, Outcome, Past, Position, Rules, SecretKey, Time,
 };
 use std::time::Duration;
 
@@ -187,7 +187,7 @@ impl Desk<'_> {
         let of_card = open.iter().filter(|it| card.is_some() && it.card == from.under).count();
         if card.is_some_and(|card| sum > card.remaining(proven.time())) {
             Err(Error::Denied(Denial::OverLimit))
-        } else if open.len() + count > MAX_AUTHORIZATIONS || of_card + count > MAX_HOLDS_OF_A_CARD {
+        } else if count > protocol::Authorization::room(proven.open()) || of_card + count > MAX_HOLDS_OF_A_CARD {
             Err(Error::Denied(Denial::TooMany))
         } else if sum.checked_add(Amount(DEPOSIT.0 * count as u64)).is_none_or(|it| it > proven.available()) {
             Err(Error::Declined)

@@ -43,6 +43,7 @@ fn the_largest_slices_fit_a_block() {
         Parcel::Accounts(vec![(fixtures::address(0), Amount(1)); Parcel::MAX_ACCOUNTS]),
         Parcel::Memory(vec![samples::settlement(); Parcel::MAX_SETTLEMENTS]),
         Parcel::Title {
+            rules: None,
             fingerprints_since: None,
             closed,
             steady_time: Time(0),

@@ -239,6 +239,7 @@ fn stream_entries() -> Vec<(&'static str, StreamEntry)> {
         (
             "title",
             parcel(Parcel::Title {
+                rules: None,
                 fingerprints_since: None,
                 closed,
                 steady_time: fixtures::START + GRACE,

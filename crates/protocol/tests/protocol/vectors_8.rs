@@ -88,7 +88,7 @@ pub fn vectors() -> Value {
         let hash = hashed(Domain::OrderKey, &covered, Hash::of(Domain::OrderKey, &covered));
         json!({ "hash": hash, "key": IdempotencyKey::of_order(&debit) })
     };
-    let written = [pay(), refund()].into_iter().flat_map(|it| Row::written_by((&it).into(), START));
+    let written = [pay(), refund()].into_iter().flat_map(|it| Row::written_by((&it).into(), START, Rules::V8));
     let rows = Vec::from_iter(written.chain([Row::gap(Bucket::new(9), START)]));
     let control = Control { key: wallet(3).public(), controller: Some(wallet(4).public()), is_frozen: true };
     let paths = Vec::from_iter(rows.iter().map(|row| format!("{:016x}", row.path())));

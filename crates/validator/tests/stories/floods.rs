@@ -301,6 +301,7 @@ fn a_forged_handover_closes_no_expiry() {
     let mut closed = ClosedExpiries::default();
     closed.close(Time(0)..=Time::NEVER, fixtures::START);
     forged.entries.push(StreamEntry::Parcel(Box::new(Parcel::Title {
+        rules: None,
         fingerprints_since: None,
         closed,
         steady_time: fixtures::START,

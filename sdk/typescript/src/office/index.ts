@@ -12,6 +12,7 @@ import { millisOf } from "../transfer.js";
 import { type OperationSigner, Wallet } from "../wallet.js";
 import { type Card, type CardStatus, cardStatus } from "./card.js";
 import { Desk, least, OVERTAKEN, requireKey, type Why } from "./desk.js";
+import { foreignPart } from "./foreign.js";
 import { runPayout } from "./payout.js";
 import { Payout, type Plan } from "./plan.js";
 import { type Funding, preparePayout, recoverPlan } from "./prepare.js";
@@ -20,7 +21,7 @@ import { type Refunded, type RefundOrder, refund } from "./refund.js";
 export interface Collected {
   /** By this call. */
   debited: bigint;
-  /** All that was ever debited under the authorization. It is more than was owed if you have lost taps. */
+  /** All that was ever debited under the authorization, but for another party's debits. It is more than was owed if you have lost taps. */
   total: bigint;
   /** What the balance or the limit did not allow, or came after the authorization's end. */
   outstanding: bigint;
@@ -39,10 +40,13 @@ export class Office {
     this.#desk = new Desk(client, patience);
   }
 
-  /** P16: brings a mandate's or a hold's total as near to `owed` as it can. That is the price of all taps ever stored under it. */
+  /**
+   * P16: brings a mandate's or a hold's total as near to `owed` as it can. That is the price of all taps ever stored under it.
+   * `ownKeys` are all that your office has had. They are needed only if another key has debited with another reference.
+   */
   async collect(
     under: Authority,
-    { to, owed, reference }: { to: Address; owed: bigint; reference?: string },
+    { to, owed, reference, ownKeys }: { to: Address; owed: bigint; reference?: string; ownKeys?: Address[] },
   ): Promise<Collected> {
     const desk = this.#desk;
     // Each of these says that the reading was out of date, and the next one includes the receipt that says so.
@@ -51,13 +55,14 @@ export class Office {
       const standing = isFresh || owed <= 0n ? await desk.standing(under) : await desk.open(under);
       if (standing) requireKey(standing, under);
       const { total: expected = 0n, spendable = 0n, isOpen = true } = standing ?? {};
-      const due = atLeastZero(owed - expected);
+      const counted = expected - (await foreignPart(desk, under, standing, { reference, ownKeys }));
+      const due = atLeastZero(owed - counted);
       // A first reading may be seconds old, so where it shows that nothing can be paid, the ledger is still asked.
       const amount = isFresh || spendable > 0n ? least(due, spendable) : due;
       const debit = { kind: "debit", to, amount, reference, expected } as const;
       if (amount > 0n && (await desk.submit(under, debit, outdated)).failure) continue;
       debited += amount;
-      if (due === amount || isFresh) return { debited, total: expected + amount, outstanding: due - amount, isOpen };
+      if (due === amount || isFresh) return { debited, total: counted + amount, outstanding: due - amount, isOpen };
     }
   }
 

@@ -1,14 +1,7 @@
 // P17: reserving a payout's money. Each part's hold has an idempotency key, so a part has one hold, whichever call has made it.
 
 import type { Address } from "../account.js";
-import {
-  DEPOSIT,
-  isControl,
-  isKeyDeposit,
-  MOST_AUTHORIZATIONS,
-  MOST_HOLDS_OF_A_CARD,
-  remainingOf,
-} from "../authorization.js";
+import { DEPOSIT, isControl, isKeyDeposit, MOST_HOLDS_OF_A_CARD, remainingOf, roomOf } from "../authorization.js";
 import type { Hex } from "../borsh.js";
 import { Unknown } from "../errors.js";
 import { parseId } from "../hash.js";
@@ -112,7 +105,7 @@ function lackOfRoom(
   const needed = sumOf(parts) + BigInt(parts.length > 1 && authorizations.some(isKeyDeposit) ? parts.length : 0);
   if (card && needed > remainingOf(card, time))
     return new Stopped("over-limit", `the payout needs ${needed}, and the card has ${remainingOf(card, time)} left`);
-  if (parts.length > Math.min(MOST_AUTHORIZATIONS - open.length, MOST_HOLDS_OF_A_CARD - ofCard))
+  if (parts.length > Math.min(roomOf(authorizations), MOST_HOLDS_OF_A_CARD - ofCard))
     return new Stopped("too-many", `the account or the card has no room for ${parts.length} more holds`);
   const withDeposits = needed + DEPOSIT * BigInt(parts.length);
   if (withDeposits > available)

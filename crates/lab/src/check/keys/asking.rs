@@ -41,7 +41,7 @@ pub fn terms_of(debit: &Debit) -> Terms {
     hashed(&(0u8, Vec::from_iter(paying(debit).map(|leg| (leg.payee, leg.amount)))))
 }
 
-fn hashed(terms: &impl borsh::BorshSerialize) -> Terms {
+pub fn hashed(terms: &impl borsh::BorshSerialize) -> Terms {
     Terms(start(&Hash::of(Domain::Terms, terms).0))
 }
 
@@ -111,7 +111,8 @@ pub fn malformed(operation: &AccountOperation) -> bool {
             share_of(&it.fare, operation.account) == 0 || !matches!(&it.debit.legs[..], [leg] if pays_back(leg))
         }
         AccountAction::Import(it) => {
-            let is_mark = |subject| matches!(subject, RowSubject::Reconciled | RowSubject::Gap(_));
+            let is_mark =
+                |subject| matches!(subject, RowSubject::Reconciled | RowSubject::Gap(_) | RowSubject::Beside { .. });
             it.entries.is_empty() && !it.is_complete
                 || it.entries.iter().any(|it| is_bad(it.days) || is_mark(it.subject))
         }

@@ -6,10 +6,12 @@
 mod asking;
 mod promises;
 mod rules;
+mod sharing;
 
 pub use asking::{as_operation, malformed, number_of, old_refund_of, order_key, rules_for, terms_of};
 pub use promises::Promises;
 pub use rules::{Fingerprints, NoFingerprints};
+pub use sharing::stated;
 
 use protocol::{
     Address, Amount, Authorization, Backing, Bucket, Day, Domain, Hash, PublicKey, Row, RowSubject, Rules, Run, Second,
@@ -37,6 +39,7 @@ impl Place {
             RowSubject::Refund { fare, key, .. } => (account.bucket(), account, (1, fare), key),
             RowSubject::Reconciled => (account.bucket(), account, (2, [0; 16]), [0; 6]),
             RowSubject::Gap(bucket) => (bucket, NOBODY, (3, [0; 16]), [0; 6]),
+            RowSubject::Beside { name, .. } => (account.bucket(), account, (4, name), [0; 6]),
         };
         Self(bucket, u64::from_be_bytes(start(&Hash::of(Domain::RowPath, &(account, scope)).0)), account, scope, key)
     }
@@ -59,7 +62,15 @@ enum Count {
     FreeOfBucket(Bucket),
     Free(Address),
     Deposits(Address),
+    LastOfBucket(Bucket),
+    Last(Address),
     Sponsored(Address, [u8; 8]),
+}
+
+impl Count {
+    fn of_sponsor(row: &Row) -> Self {
+        Self::Sponsored(row.account, if row.sponsor == sharing::OWNER { [0; 8] } else { row.sponsor })
+    }
 }
 
 /// Of one shard, with those of buckets that are still arriving.
@@ -85,6 +96,7 @@ pub struct Table {
 pub fn checksum(row: &Row) -> u64 {
     let (key, more) = match row.subject {
         RowSubject::Payment { key, terms } => (key.0, u64::from_le_bytes(start(&terms.0))),
+        RowSubject::Beside { name, terms } => (name, !u64::from_le_bytes(start(&terms.0))),
         RowSubject::Refund { fare, amount, is_numbered, .. } => (fare, amount.0 ^ u64::from(is_numbered) << 63),
         RowSubject::Reconciled | RowSubject::Gap(_) => ([0; 16], 0),
     };
@@ -118,9 +130,10 @@ impl Table {
         let of_backing = match row.backing {
             Backing::Allowance => vec![Count::FreeOfBucket(row.account.bucket()), Count::Free(row.account)],
             Backing::Deposit => vec![Count::Deposits(row.account)],
+            Backing::Last => vec![Count::LastOfBucket(row.account.bucket()), Count::Last(row.account)],
             Backing::Carried => return,
         };
-        for count in of_backing.into_iter().chain([Count::Sponsored(row.account, row.sponsor)]) {
+        for count in of_backing.into_iter().chain([Count::of_sponsor(row)]) {
             self.counts.insert(count, self.counted(count).strict_add_signed(change));
         }
     }

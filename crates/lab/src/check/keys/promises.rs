@@ -1,9 +1,13 @@
 //! What callers are promised, over all shards and all rules: a key has one success while it is kept, a repeat names that
-//! success, and a fare's refunds stay within it.
+//! success, and a fare's refunds stay within it. I9: a hold's or a mandate's key may have a success beside another party's.
 
 use super::asking::{old_refund_of, share_of, subject_of};
+use super::sharing::{keys_of, stated, written_terms};
 use super::{Place, day_of, start};
-use protocol::{AccountAction, AccountOperation, Address, Day, EarlierRefunds, Row, RowSubject, Time, TransferId};
+use protocol::{
+    AccountAction, AccountOperation, Address, Day, EarlierRefunds, PublicKey, Row, RowSubject, Rules, Terms, Time,
+    TransferId,
+};
 use std::collections::{BTreeMap, HashMap};
 
 #[derive(Default)]
@@ -13,6 +17,8 @@ pub struct Promises {
     /// How often a key has had another success, after its last day.
     pub lapsed: usize,
     keys: BTreeMap<Place, Key>,
+    /// I9: the successes of payments' keys under rules 9.
+    payments: BTreeMap<Place, Vec<Payment>>,
     /// By merchant, and the start of the fare's id.
     fares: HashMap<(Address, [u8; 16]), Refunds>,
 }
@@ -20,6 +26,13 @@ pub struct Promises {
 struct Key {
     /// Its success, and whatever the owner has imported for it since.
     firsts: Vec<TransferId>,
+    last_day: Day,
+}
+
+struct Payment {
+    id: TransferId,
+    signer: PublicKey,
+    terms: Terms,
     last_day: Day,
 }
 
@@ -53,7 +66,12 @@ impl Promises {
     }
 
     /// It was paid or done, as `id`, under rules that heed what it asks for.
-    pub fn succeed(&mut self, id: TransferId, operation: &AccountOperation, time: Time) -> Result<(), String> {
+    pub fn succeed(
+        &mut self,
+        id: TransferId,
+        operation: &AccountOperation,
+        (time, rules): (Time, Rules),
+    ) -> Result<(), String> {
         let (account, in_days) = (operation.account, |days| Day(day_of(time).0 + u32::from(days)));
         if let AccountAction::Import(import) = &operation.action {
             for it in &import.entries {
@@ -71,6 +89,9 @@ impl Promises {
         }
         let Some((subject, days)) = subject_of(operation) else { return Ok(()) };
         let last_day = if let AccountAction::Refund(_) = operation.action { Day(u32::MAX) } else { in_days(days) };
+        if let Some(terms) = written_terms(operation, time).filter(|_| rules >= Rules::V9) {
+            return self.pay(Payment { id, signer: operation.signer, terms, last_day }, operation);
+        }
         if let Some(first) = self.keys.insert(Place::of(account, subject), Key { firsts: vec![id], last_day }) {
             if first.last_day >= self.today {
                 return Err(format!("{id:?} succeeds under the key of {:?}, which is still kept", first.firsts[0]));
@@ -83,17 +104,42 @@ impl Promises {
         refunds.add(id, refund.debit.legs[0].amount.0)
     }
 
+    fn pay(&mut self, new: Payment, operation: &AccountOperation) -> Result<(), String> {
+        let (places, today) = (places_of(operation), self.today);
+        let may_share = operation.authorization().is_some() && stated(operation).is_some();
+        let mut paid = places.iter().filter_map(|it| self.payments.get(it)).flatten();
+        let same = paid.find(|it| it.last_day >= today && (it.signer == new.signer || it.terms == new.terms));
+        let held = places.iter().find_map(|it| self.keys.get(it).filter(|it| it.last_day >= today && !may_share));
+        if let Some(first) = same.map(|it| it.id).or(held.map(|it| it.firsts[0])) {
+            return Err(format!("{:?} succeeds under the key of {first:?}, which is still kept", new.id));
+        }
+        self.lapsed += usize::from(self.keys.get(&places[0]).is_some_and(|it| it.last_day < today));
+        // A row is swept some time after its last day, so one that may share cannot be taken for the key's holder.
+        if !may_share || !self.keys.contains_key(&places[0]) {
+            self.keys.insert(places[0], Key { firsts: vec![new.id], last_day: new.last_day });
+        }
+        self.payments.entry(places[0]).or_default().push(new);
+        Ok(())
+    }
+
     /// It was denied as a repeat of `first`.
     pub fn repeat(&self, operation: &AccountOperation, first: TransferId) -> Result<(), String> {
         let (account, subject) = (operation.account, subject_of(operation).map(|(subject, _)| subject));
-        let is_of_key =
-            subject.and_then(|it| self.keys.get(&Place::of(account, it))).is_some_and(|it| it.firsts.contains(&first));
+        let is_of_key = places_of(operation).into_iter().chain(subject.map(|it| Place::of(account, it))).any(|place| {
+            self.keys.get(&place).is_some_and(|it| it.firsts.contains(&first))
+                || self.payments.get(&place).is_some_and(|all| all.iter().any(|it| it.id == first))
+        });
         let is_of_return = matches!(subject, Some(RowSubject::Refund { fare, key: [0, 0, 0, 0, 0, 0], .. })
             if self.fares.get(&(account, fare)).is_some_and(|it| it.first_numbered == Some(first)));
         let wrong =
             || format!("{:?} is called a repeat of {first:?}, which has not succeeded under its key", operation.id());
         if is_of_key || is_of_return { Ok(()) } else { Err(wrong()) }
     }
+}
+
+fn places_of(operation: &AccountOperation) -> Vec<Place> {
+    let place = |key| Place::of(operation.account, RowSubject::Payment { key, terms: Terms([0; 16]) });
+    keys_of(operation).into_iter().map(place).collect()
 }
 
 impl Refunds {
@@ -136,7 +182,7 @@ mod tests {
 
     fn succeeds(promises: &mut Promises, operation: &AccountOperation, time: Time) -> bool {
         promises.pass(time);
-        promises.succeed(operation.id(), operation, time).is_ok()
+        promises.succeed(operation.id(), operation, (time, Rules::NEWEST)).is_ok()
     }
 
     #[test]
@@ -145,6 +191,19 @@ mod tests {
             let promises = &mut Promises::default();
             assert!(succeeds(promises, &keyed(0), fixtures::START));
             assert_eq!(succeeds(promises, &keyed(1), fixtures::START + DAY * days), is_right);
+        }
+    }
+
+    #[test]
+    fn only_another_signers_debit_of_something_else_under_an_authorization_may_share_a_key() {
+        let under = Some(TransferId([1; 32]));
+        for (signer, under, amount, is_right) in
+            [(2, under, 7, true), (2, under, 100, false), (0, under, 7, false), (2, None, 7, false)]
+        {
+            let (promises, idempotency) = (&mut Promises::default(), keyed(0).action.idempotency().unwrap());
+            let pay = Pay { idempotency, all: false, debit: debit(under, &[(address(1), amount)]) };
+            let second = AccountOperation { signer: address(signer).0, ..by(0, [1; 16], pay) };
+            assert_eq!([keyed(0), second].map(|it| succeeds(promises, &it, fixtures::START)), [true, is_right]);
         }
     }
 

@@ -1,6 +1,7 @@
-//! The answer to an operation under rules 8, in the order of the denials that `docs/system.md` gives.
+//! The answer to an operation from rules 8 on, in the order of the denials that `docs/system.md` gives.
 
 use super::asking::{DAYS_TO_REFUND, MOST_DAYS, number_of, rules_for, share_of, since_of, subject_of};
+use super::sharing::{self, OWNER};
 use super::{Count, Place, Table, day_of, start, with_deposits};
 use crate::check::authorizations::{Case, Refusal, available, first_of, paying_legs, sum};
 use protocol::Denial::*;
@@ -13,6 +14,7 @@ use std::time::Duration;
 const DAY: Duration = Duration::from_secs(86_400);
 const FREE_OF_ACCOUNT: u32 = 1024;
 const FREE_OF_BUCKET: u32 = 2048;
+const LAST_OF_BUCKET: u32 = 2048;
 const MOST_OF_OWNER: u32 = 1 << 20;
 const MOST_OF_AUTHORIZATION: u32 = 1 << 18;
 const MOST_OF_FARE: usize = 256;
@@ -58,6 +60,7 @@ impl Table {
     pub fn decide(&mut self, case: &Case, past: &dyn Fingerprints) -> Result<Vec<Authorization>, Refusal> {
         let is_by_nonce = rules_for(case.operation) < Rules::V8;
         let ruling = self.hear(case, case.operation.id(), past).map_err(|refusal| match refusal.outcome {
+            Outcome::Denied(RepeatOf(_) | KeyReused) if !is_by_nonce && case.rules >= Rules::V9 => refusal,
             _ if case.block_time > case.operation.expiry => Outcome::Expired.into(),
             Outcome::Denied(RepeatOf(_)) if is_by_nonce => Repeated.into(),
             Outcome::Denied(KeyReused | TooManyKeys | Gap) if is_by_nonce => Forgotten.into(),
@@ -89,9 +92,9 @@ impl Table {
         past: &dyn Fingerprints,
     ) -> Result<(Vec<Authorization>, Vec<Row>), Refusal> {
         let (operation, verdict) = (case.operation, case.decide());
-        let is_stranger = matches!(verdict, Err(Outcome::Denied(NotAuthorized | NotPermitted | WrongPayees)))
-            // C3: a late order is heard too, and its key may have been replaced.
-            || verdict == Err(Outcome::Expired) && !case.is_by_owner();
+        // What comes late is heard too.
+        let is_stranger =
+            matches!(case.decide_in_time(), Err(Outcome::Denied(NotAuthorized | NotPermitted | WrongPayees)));
         let hearing = Hearing { table: self, case, past, is_stranger };
         let mut rows = hearing.new_rows(id);
         match (&operation.action, rows.first()) {
@@ -99,9 +102,10 @@ impl Table {
             (_, None) => hearing.judge_series()?,
             (AccountAction::Refund(refund), Some(row)) => hearing.judge_refund(refund, row)?,
             (_, Some(row)) if number_of(operation).is_some() => hearing.judge_return(row)?,
-            (_, Some(row)) => hearing.judge_payment(row)?,
+            (_, Some(&row)) => rows = hearing.judge_payment(row)?,
         }
-        first_of([(!is_stranger && !hearing.have_room(&rows), TooManyKeys)])?;
+        let is_capture = hearing.is_owed() && operation.action.debit().is_some_and(|it| it.close);
+        first_of([(!is_stranger && !is_capture && !hearing.have_room(&rows), TooManyKeys)])?;
         let records = verdict?;
         let pays_nothing = operation.action.debit().is_some() && paying_legs(operation).is_empty();
         first_of([(pays_nothing || case.balance == Amount::ZERO, Outcome::Declined)])?;
@@ -135,14 +139,15 @@ impl Hearing<'_> {
     /// What a success would write, still without their backing.
     fn new_rows(&self, id: TransferId) -> Vec<Row> {
         let &AccountOperation { account, signer, ref action, .. } = self.case.operation;
-        let sponsor = self.case.named().map_or([0; 8], |it| start(&it.card.unwrap_or(it.id).0));
+        let sponsor = self.case.named().map_or([0; 8], |it| start(&it.card.filter(|_| it.reserve).unwrap_or(it.id).0));
         let row = |subject, first, days: u16| {
             let last_day = Day(match (action, subject) {
                 (AccountAction::Refund(it), _) => day_of(it.fare.expiry()).0 + DAYS_TO_REFUND,
                 (_, RowSubject::Refund { .. }) => day_of(self.latest_time()).0 + DAYS_TO_REFUND + 1,
                 _ => day_of(self.latest_time()).0 + u32::from(days),
             });
-            Row { account, subject, first, signer: start(&signer.0), sponsor, last_day, backing: Backing::Allowance }
+            let signer = start(&signer.0);
+            self.amended(Row { account, subject, first, signer, sponsor, last_day, backing: Backing::Allowance })
         };
         let AccountAction::Import(import) = action else {
             return Vec::from_iter(subject_of(self.case.operation).map(|(subject, days)| row(subject, id, days)));
@@ -158,6 +163,50 @@ impl Hearing<'_> {
         new
     }
 
+    /// What rules 9 make of a payment's row.
+    fn amended(&self, row: Row) -> Row {
+        let operation = self.case.operation;
+        if self.case.rules < Rules::V9 || !matches!(row.subject, RowSubject::Payment { .. }) {
+            return row;
+        }
+        let Some(terms) = sharing::written_terms(operation, self.latest_time()) else {
+            return Row { signer: [0; 8], ..row };
+        };
+        let sponsor = if self.case.named().is_some() { row.sponsor } else { OWNER };
+        Row { subject: RowSubject::Payment { key: sharing::keys_of(operation)[0], terms }, sponsor, ..row }
+    }
+
+    /// I9.
+    fn is_owed(&self) -> bool {
+        self.case.rules >= Rules::V9 && !self.is_stranger && self.case.is_of_promise()
+    }
+
+    /// I9: the rows that it writes, and whether its payer has claimed its key.
+    fn judge_key(&self, new: Row) -> Result<(Vec<Row>, bool), Refusal> {
+        let (operation, find) = (self.case.operation, |subject| self.table.like(new.account, subject).next());
+        if self.case.rules < Rules::V9 {
+            return self.judge_repeat(find(new.subject), |it| it == new.subject).map(|()| (vec![new], false));
+        }
+        let is_same = |row: &Row| sharing::is_same(operation, row, self.latest_time());
+        for row in sharing::beside(&new).iter().filter_map(|it| find(it.subject)) {
+            self.judge_repeat(Some(row), |_| is_same(row))?;
+        }
+        let (mut rows, mut is_claimed) = (vec![new], false);
+        let subjects = sharing::keys_of(operation)
+            .into_iter()
+            .map(|key| RowSubject::Payment { key, terms: protocol::Terms([0; 16]) });
+        for row in subjects.filter_map(find) {
+            let is_own = row.signer == new.signer || self.case.named().is_some_and(|it| row.sponsor == start(&it.id.0));
+            if !self.is_owed() || is_own || is_same(row) && row.sponsor != [0; 8] {
+                self.judge_repeat(Some(row), |_| is_same(row))?;
+                continue;
+            }
+            first_of([(is_same(row) && !sharing::is_claim(row), Gap)])?;
+            (rows, is_claimed) = (sharing::beside(&new).into(), is_claimed || sharing::is_claim(row));
+        }
+        Ok((rows, is_claimed))
+    }
+
     fn judge_repeat(&self, first: Option<&Row>, is_same: impl Fn(RowSubject) -> bool) -> Result<(), Refusal> {
         match first.filter(|row| !self.is_stranger || self.case.operation.signer.0.starts_with(&row.signer)) {
             Some(row) if is_same(row.subject) => {
@@ -169,11 +218,11 @@ impl Hearing<'_> {
         }
     }
 
-    fn judge_payment(&self, new: &Row) -> Result<(), Refusal> {
+    fn judge_payment(&self, new: Row) -> Result<Vec<Row>, Refusal> {
         let Case { operation, block_time, .. } = *self.case;
-        self.judge_repeat(self.table.like(new.account, new.subject).next(), |it| it == new.subject)?;
+        let (rows, is_claimed) = self.judge_key(new)?;
         let (idempotency, debit) = match &operation.action {
-            _ if self.is_stranger => return Ok(()),
+            _ if self.is_stranger => return Ok(rows),
             AccountAction::Pay(it) => (Some(it.idempotency), Some(&it.debit)),
             AccountAction::AuthorizeOnce(it) => (Some(it.idempotency), None),
             AccountAction::Debit(debit) => (None, Some(debit)),
@@ -194,12 +243,14 @@ impl Hearing<'_> {
         let is_of_job = has_a_past
             && debit.is_some_and(|it| it.close || it.expected.is_some())
             && self.case.named().is_some_and(|it| it.reserve || it.payees.is_some());
-        Ok(first_of([
+        first_of([
             (was_paid, Repeated),
+            (is_claimed && self.has(RowSubject::Gap(new.account.bucket())), Gap),
             (self.has_gap() && !is_of_job, Gap),
             (date.is_some_and(|it| it != 1 && it != u64::from(u32::MAX)), Forgotten),
-            (is_unknown && !self.has(RowSubject::Reconciled), Forgotten),
-        ])?)
+            (is_unknown && (is_claimed || !self.has(RowSubject::Reconciled)), Forgotten),
+        ])?;
+        Ok(rows)
     }
 
     fn judge_refund(&self, refund: &Refund, new: &Row) -> Result<(), Refusal> {
@@ -271,8 +322,7 @@ impl Hearing<'_> {
         new.iter().all(|row| {
             let is_alike = |other: &&Row| Place::of_row(other).3 == Place::of_row(row).3;
             let alike = self.table.like(row.account, row.subject).count() + new.iter().filter(is_alike).count();
-            self.table.counted(Count::Sponsored(row.account, row.sponsor)) + new.len() as u32 <= most
-                && alike <= MOST_OF_FARE
+            self.table.counted(Count::of_sponsor(row)) + new.len() as u32 <= most && alike <= MOST_OF_FARE
         })
     }
 
@@ -282,10 +332,16 @@ impl Hearing<'_> {
         let [mut of_bucket, mut free, mut deposits] =
             [Count::FreeOfBucket(account.bucket()), Count::Free(account), Count::Deposits(account)]
                 .map(|it| self.table.counted(it));
+        let mut has_last = self.case.rules >= Rules::V9
+            && self.table.counted(Count::Last(account)) == 0
+            && self.table.counted(Count::LastOfBucket(account.bucket())) < LAST_OF_BUCKET;
         for row in new {
             let has_room = of_bucket < FREE_OF_BUCKET;
             match (!has_room || free >= FREE_OF_ACCOUNT).then(|| self.deposit(&records, deposits + 1)) {
                 Some(Ok(after)) => (row.backing, records, deposits) = (Backing::Deposit, after, deposits + 1),
+                Some(Err(Outcome::Declined)) if !has_room && has_last => {
+                    (row.backing, has_last) = (Backing::Last, false)
+                }
                 Some(Err(why)) if !has_room => return Err(why),
                 _ => (of_bucket, free) = (of_bucket + 1, free + 1),
             }

@@ -3,7 +3,7 @@
 use super::planted::{is_refused_after_a_move_in, with_parcel};
 use super::play_seeds;
 use super::story::{governed, play};
-use crate::sim::mix::{FIRST_WITH_KEYS, Mix, ms};
+use crate::sim::mix::{FIRST_WITH_KEYS, FIRST_WITH_RULES_9, Mix, ms};
 use crate::sim::{Disks, Mark};
 use clap::ValueEnum;
 use protocol::{Parcel, ShardId};
@@ -18,6 +18,13 @@ fn seeds_with_keys_pass_and_reach_their_marks() {
         .iter()
         .filter(|&mark| (Mark::KeyRepeated..Mark::FrozenDenied).contains(mark) && !RARE.contains(mark));
     assert!(due.all(|mark| campaign.marks.contains_key(mark)), "{campaign}");
+}
+
+#[test]
+fn seeds_whose_riders_cheat_pass_and_reach_their_marks() {
+    let campaign = play_seeds(FIRST_WITH_RULES_9..FIRST_WITH_RULES_9 + 100, Disks::Usual);
+    let due = [Mark::PaidBeside, Mark::KeyRepeated, Mark::KeyReused, Mark::GapDenied];
+    assert!(due.iter().all(|mark| campaign.marks.contains_key(mark)), "{campaign}");
 }
 
 /// An account with over a thousand rows moves in steps of 700 bytes, over slow links and under a lying leader.

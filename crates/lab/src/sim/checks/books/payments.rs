@@ -34,7 +34,7 @@ impl Books {
             Some(true) => self.pay(id, blank, Credit { payee, amount: transfer.amount }, header),
         };
         if is_order && fate.outcome == "paid" {
-            self.promises.succeed(id, &as_operation(transfer), header.time)?;
+            self.promises.succeed(id, &as_operation(transfer), (header.time, self.rules(shard)))?;
         }
         let (debited, balance) = self.payers_holding(&fate);
         let is_sealed = self.rules(shard) >= Rules::V5;
@@ -111,9 +111,14 @@ impl Books {
                 let denial = if let Outcome::Denied(why) = outcome { Some(why) } else { None };
                 fates.push(Fate { outcome: word(outcome), denial, balance, ..blank });
                 fates[0].first().map_or(Ok(()), |first| self.promises.repeat(operation, first))?;
+                // I9. An earlier network's payments, and an import that this signer made under rules 8, have no fate.
+                let is_unproven = fates[0].first().is_some_and(|it| !self.fates.contains_key(&it));
+                let is_owed = case.is_of_promise() && case.decide().is_ok() && operation.action.refund().is_none();
+                let is_wrong = is_owed && is_unproven && self.genesis.rules() >= Rules::V9;
+                ensure(!is_wrong, || format!("{id:?} is owed, and is called a repeat on its payer's word"))?;
             }
             Ok(records) => {
-                self.promises.succeed(id, operation, header.time)?;
+                self.promises.succeed(id, operation, (header.time, case.rules))?;
                 self.set_records(&account, header, records);
                 for (leg, (payee, amount)) in (0..).zip(authorizations::paying_legs(operation)) {
                     fates.push(self.pay(id.of_leg(leg), blank, Credit { payee, amount }, header));

@@ -1,0 +1,79 @@
+//! I1, I9: what the rows of an idempotency key mean for a payment under it.
+
+use crate::execution::Execution;
+use crate::keys::{Case, Refused};
+use protocol::{AccountAction, AuthorizationKind, Denial, Evidence, Pay, Row, RowSubject, Rules};
+
+/// Of a payment that repeats nothing.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum KeyUse {
+    First,
+    /// Another party has paid something else under the key.
+    Taken,
+    /// The payer says that the key was paid.
+    Claimed,
+}
+
+impl Case<'_> {
+    /// I9: whether it is a debit of what the account has promised to another key, by a hold or a mandate.
+    pub fn is_owed(&self) -> bool {
+        let action = &self.operation.action;
+        action.debit().is_some()
+            && !matches!(action, AccountAction::Pay(Pay { all: true, .. }))
+            && !self.is_of_stranger()
+            && self.named().is_some_and(|it| it.kind() != AuthorizationKind::Card && it.key != self.operation.account.0)
+    }
+
+    /// A mandate's rows stay its own when its key changes.
+    fn has_written(&self, row: &Row) -> bool {
+        row.is_signed_by(self.operation.signer) || self.named().is_some_and(|it| it.id.0.starts_with(&row.sponsor))
+    }
+
+    /// I1: a stranger learns only of what it has signed itself.
+    pub fn judge_repeat(&self, first: Option<&Row>, is_same: impl Fn(&Row) -> bool) -> Result<(), Refused> {
+        match first.filter(|row| !self.is_of_stranger() || row.is_signed_by(self.operation.signer)) {
+            Some(row) if is_same(row) => Err(Refused::RepeatOf(row.first)),
+            Some(_) => Err(Denial::KeyReused.into()),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Execution<'_> {
+    /// `new` is the row that the payment would write.
+    pub(crate) fn judge_key(&self, case: &Case, new: &Row) -> Result<KeyUse, Refused> {
+        let find = |subject| self.state.rows.like(case.account, subject).next();
+        if self.state.extension.rules() < Rules::OWED_KEYS {
+            return case.judge_repeat(find(new.subject), |it| it.subject == new.subject).map(|()| KeyUse::First);
+        }
+        // These may outlast the row that they lie beside.
+        new.beside().iter().try_for_each(|it| case.judge_repeat(find(it.subject), |it| self.is_same(case, it)))?;
+        let Some((RowSubject::Payment { key, terms }, _)) = case.body.subject() else {
+            unreachable!("it is a payment")
+        };
+        let mut keys = Vec::from(case.body.keys(key));
+        keys.dedup();
+        let mut rows = keys.into_iter().filter_map(|key| find(RowSubject::payment(key, terms)));
+        rows.try_fold(KeyUse::First, |so_far, row| Ok(so_far.max(self.judge_row(case, row)?)))
+    }
+
+    fn judge_row(&self, case: &Case, row: &Row) -> Result<KeyUse, Refused> {
+        if !case.is_owed() || case.has_written(row) {
+            return case.judge_repeat(Some(row), |it| self.is_same(case, it)).map(|()| KeyUse::First);
+        }
+        match (row.evidence(), self.is_same(case, row)) {
+            (Evidence::Claim, _) => Ok(KeyUse::Claimed),
+            (_, false) => Ok(KeyUse::Taken),
+            (Evidence::Proof, true) => Err(Refused::RepeatOf(row.first)),
+            (Evidence::Doubt, true) => Err(Denial::Gap.into()),
+        }
+    }
+
+    fn is_same(&self, case: &Case, row: &Row) -> bool {
+        let (RowSubject::Payment { terms, .. } | RowSubject::Beside { terms, .. }) = row.subject else {
+            unreachable!("only payments are like a payment")
+        };
+        let is_false_promise = row.evidence() == Evidence::Claim && case.operation.promised_hold().is_some();
+        !is_false_promise && case.body.repeats(terms, self.latest_time())
+    }
+}
