@@ -70,4 +70,12 @@ impl Horizon {
         let is_used = self.shards.values().any(|it| it.used.contains(expiry));
         self.require(if is_used { Time(0) } else { expiry - MAX_LIFETIME - GRACE })
     }
+
+    /// The same for one shard's blocks. Unless it has ended, its state at the edge says exactly.
+    pub fn require_expiry_in(&self, shard: ShardId, expiry: Time) -> Result<(), Error> {
+        match self.shards.get(&shard).filter(|it| it.height != Edge::ENDED) {
+            Some(edge) if !edge.used.contains(expiry) => Ok(()),
+            _ => self.require_expiry(expiry),
+        }
+    }
 }

@@ -350,12 +350,12 @@ impl Coverage {
     pub fn require_closed(&self, expiry: Time) -> Result<(), Error> {
         let open = || self.shards.iter().filter(|it| self.may_hold_buckets(it) && !it.closed.contains(expiry));
         open().try_for_each(|shard| shard.require(shard.time > expiry + GRACE))?;
+        self.horizon().require_expiry(expiry)?;
         self.require_no_gap_with(expiry, |_| true)?;
         open().next().map_or(Ok(()), |it| Err(Error::StillOpen(it.shard)))
     }
 
     pub fn require_no_gap_with(&self, expiry: Time, matters: impl Fn(&Gap) -> bool) -> Result<(), Error> {
-        self.horizon().require_expiry(expiry)?;
         // A gap's dates cannot rule a transfer out, since the blocks within it may have had any time (L6).
         self.require_no_gap(|gap| {
             matters(gap) && gap.used_after.contains(expiry) && !gap.closed_before.contains(expiry)

@@ -2,22 +2,24 @@
 
 use crate::rolling::{Shown, Source, Stretch};
 use anyhow::{Context, Result};
+use archive::record::{self, Entry, Record};
 use archive::{Archive, Effective, Forward, Landed, Location, Replay};
 use chain::Chain;
 use fleet::{ShardEnd, StreamPlace};
-use protocol::{Bucket, Genesis, Hash, Height, Route, ShardId};
+use protocol::{Bucket, Genesis, Hash, Height, Route, ShardId, Zip215};
 use std::fmt;
 use std::sync::Arc;
 
 pub(crate) struct Archived {
     location: Location,
     replay: Replay,
+    genesis: Arc<Genesis>,
 }
 
 impl Archived {
     pub fn open(location: &Location, genesis: &Arc<Genesis>) -> Result<Self> {
         let replay = Archive::new(location.clone(), genesis.clone()).replay()?;
-        Ok(Self { replay, location: location.clone() })
+        Ok(Self { replay, location: location.clone(), genesis: genesis.clone() })
     }
 
     /// The root at the last transfer after `after` of a retired shard. Archives end it at different heights above that.
@@ -31,6 +33,41 @@ impl Archived {
 
     pub fn checkpoint(&self, shard: ShardId) -> Result<Option<Chain>> {
         self.replay.checkpoint(shard).with_context(|| self.to_string())
+    }
+
+    /// The one from which the index was made, if it lies beside it.
+    pub fn own_record(&self) -> Result<Option<Record>> {
+        let folder = self.location.record().ok().filter(|it| it.is_dir());
+        Ok(folder.map(|it| Record::open(&it, self.genesis.network)).transpose()?)
+    }
+
+    /// Whether it has deleted its first days, or was indexed without them.
+    pub fn lacks_beginning(&self) -> bool {
+        self.last_blocks().into_iter().any(|(shard, _)| matches!(self.reach(shard, Height(0)), Ok(None)))
+    }
+
+    /// C6: an index has no rows of the accounts that a move brings, and its checkpoint may be older than that. So this goes
+    /// on from there through its own record.
+    pub fn last_state(&self, shard: ShardId) -> Result<Option<Chain>> {
+        let checkpoint = self.checkpoint(shard)?;
+        let go_on = || {
+            let Some(record) = self.own_record()? else { return Ok(checkpoint) };
+            let snapshot =
+                || record.snapshots(shard)?.pop().map(|it| record.snapshot(&self.genesis, shard, it)).transpose();
+            let Some(mut chain) = checkpoint.map_or_else(snapshot, |it| Ok(Some(it)))? else { return Ok(None) };
+            let mut reader = record.read_from(shard, chain.tip().id().height)?;
+            while let Some(frame) = reader.next_frame()? {
+                let height = chain.tip().id().height;
+                if frame.shard != shard || frame.height <= height {
+                    continue;
+                }
+                let Entry::Blocks { warrants, mut run } = frame.entry()? else { break };
+                run.blocks.retain(|block| block.header.height > height);
+                record::execute(&mut chain, warrants, run, &Zip215, |_, _, _, _| ())?;
+            }
+            anyhow::Ok(Some(chain))
+        };
+        go_on().with_context(|| format!("cannot use the record beside {self}. To go on without it, move it away"))
     }
 }
 

@@ -45,7 +45,9 @@ pub(crate) fn choose(
     let mut best = remains.from.as_deref().map(|path| Choice::of(earlier(path)?, sources)).transpose()?;
     let proven = best.as_ref().map(|it| it.base.ends.clone()).unwrap_or_default();
     let mut misfit = None;
-    for record in [None].into_iter().chain(remains.records.iter().map(Some)) {
+    let own = sources.archives.iter().filter(|it| it.lacks_beginning()).filter_map(|it| it.own_record().ok()?);
+    let own = Vec::from_iter(own);
+    for record in [None].into_iter().chain(remains.records.iter().chain(&own).map(Some)) {
         if best.as_ref().is_some_and(|it| it.counts_all(sources)) {
             break;
         }

@@ -23,6 +23,7 @@ pub(crate) fn count(
 ) -> Result<Export> {
     let Base { books, ends: starts, histories, mut carried, went_on, mut listed_credits, mut doubts, tail } = base;
     let (all, (mut ends, routes)) = (sources.all(), sources.plan(&starts)?);
+    sources.require_one_history(&ends)?;
     let mut gaps = sources.gaps(&ends);
     if !remains.accepts_gaps
         && let Some((_, why)) = gaps.pop_first()

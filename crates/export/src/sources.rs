@@ -6,7 +6,7 @@ use crate::books::{Base, Books, Closed};
 use crate::rolling::{self, Route, Source};
 use crate::streams::count_with;
 use crate::{Remains, snapshots, voted};
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use archive::record::Record;
 use chain::Chain;
 use fleet::{Meter, Network, OnProgress, ShardEnd, Step};
@@ -132,6 +132,24 @@ impl<'a> Sources<'a> {
         Ok((ends, routes))
     }
 
+    /// D4: a route compares only the sources that go on from the base, so this compares each archive's end with the backups.
+    /// An archive may have a thief's blocks of a retired shard, and knows to doubt those.
+    pub fn require_one_history(&self, ends: &[ShardEnd]) -> Result<()> {
+        for archive in self.archives {
+            for (shard, height) in archive.last_blocks().into_iter().filter(|it| !ends[usize::from(it.0.0)].retired) {
+                let Some(root) = archive.history(shard, height)? else { continue };
+                for backup in &self.backups {
+                    ensure!(
+                        backup.history(shard, height)?.is_none_or(|it| it == root),
+                        "{backup} has other blocks of shard {shard} up to height {height} than {archive}. Leave out the one \
+                         that is false"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// D4: the shards of which a source has blocks beyond these ends, each with what to say of it.
     pub fn gaps(&self, ends: &[ShardEnd]) -> BTreeMap<ShardId, anyhow::Error> {
         let last_blocks = self.all().into_iter().flat_map(|it| it.last_blocks().into_iter().map(move |at| (it, at)));
@@ -139,7 +157,7 @@ impl<'a> Sources<'a> {
             let ShardEnd { height, retired, .. } = ends[usize::from(shard.0)];
             let why = anyhow!(
                 "{source} shows that shard {shard} reached height {last}, but no source goes on from height {height}. Give \
-                 one that does, or take a new base from the network if it still runs. Otherwise --accept-gaps gives up \
+                 one that does, or its --record, or take a new base from the network if it still runs. Otherwise --accept-gaps gives up \
                  all that the shard did later"
             );
             (height < last && !retired).then_some((shard, why))
@@ -210,7 +228,7 @@ impl<'a> Sources<'a> {
         let mut compare =
             |chain: Chain| chain.ledger().iter().for_each(|it| compare(chain.shard(), chain.tip().id().height, it));
         for (archive, shard) in self.archives.iter().flat_map(|it| (0..ends.len()).map(move |n| (it, n))) {
-            archive.checkpoint(ShardId(shard as u16))?.into_iter().for_each(&mut compare);
+            archive.last_state(ShardId(shard as u16))?.into_iter().for_each(&mut compare);
         }
         for (record, shard, tip) in self.later_snapshots(ends) {
             compare(record.snapshot(self.genesis, shard, tip)?);

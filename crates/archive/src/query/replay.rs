@@ -135,6 +135,7 @@ impl Replay {
 
     /// D7: fails if it lacks a block before `until` that may have executed something with this expiry.
     pub fn require_no_gap_with(&self, expiry: Time, shard: ShardId, until: Height) -> Result<(), Error> {
+        self.coverage.horizon().require_expiry_in(shard, expiry)?;
         self.coverage.require_no_gap_with(expiry, |gap| gap.shard == shard && gap.after < until)
     }
 

@@ -67,6 +67,7 @@ mod reboots;
 mod recipes;
 mod reconciled_refunds;
 mod records;
+mod recovered_archives;
 mod recovered_jobs;
 mod recovered_keys;
 mod recovered_tails;

@@ -24,7 +24,7 @@ impl Earlier {
         match Absence::of_own_network(archive.transfer(id, Absence::Expired(expiry), &ReadToken::default())) {
             Ok(found) => return Ok(found.map_or(Fate::NeverExecuted, Fate::Archived)),
             // Only the counted blocks of the account's own shards matter here.
-            Err(why) if why.is_too_soon() || matches!(why, Error::Gap { .. }) => {}
+            Err(why) if why.is_too_soon() || matches!(why, Error::Gap { .. } | Error::Deleted { .. }) => {}
             Err(why) => return Err(why.into()),
         }
         if let Some(row) = self.in_tail(archive, id)? {
