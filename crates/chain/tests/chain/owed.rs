@@ -185,3 +185,15 @@ fn a_shard_that_takes_a_bucket_before_the_order_to_switch_pays_none_of_its_keys_
     crate::authorized_moves::move_rider(&mut all, 1);
     assert_eq!(orders.map(|it| all.b.says(RIDER, it)), ["repeated"; 2]);
 }
+
+#[test]
+fn a_hold_does_not_repeat_one_that_the_rider_made_early_and_let_run_out() {
+    let mut a = open(A);
+    let card = a.authorize(RIDER, card(900));
+    let ride = |from| once("ride", Authorize { until: seconds(from + 600), ..hold(Some(card), 40) });
+    let early = a.send(CARD, ride(0));
+    a.live_until(seconds(1800));
+    assert_eq!(a.run(RIDER, Close(early.id)), "done");
+    let said = a.says(CARD, ride(a.tip().time().since(fixtures::START).as_secs()));
+    fixtures::expected_failure("f8-rules-x1", "it is repeated", || assert!(said != "repeated", "it is {said}"));
+}
