@@ -37,10 +37,11 @@ def life_of(hold: dict, time: int) -> int:
     return min(max(hold["terms"]["until"] - time, 0) // 10**6, 2**32 - 1)
 
 
-def may_share(one: dict, other: dict) -> bool:
-    """Whether both may be paid under one key."""
-    is_owed = any(it.get("under") and not it.get("all") for it in (one, other))
-    return is_owed and "fare" not in one and one["signer"] != other["signer"] and subject_of(one) != subject_of(other)
+def may_follow(first: dict, later: dict, signed: dict[str, dict]) -> bool:
+    """Whether it may be paid under the first's key: it is another signer's, of something else, and owed."""
+    terms = signed.get(later.get("under", ""), {}).get("terms")
+    is_owed = bool(terms and (terms["reserve"] or terms["payees"])) and not later.get("all") and "fare" not in later
+    return is_owed and first["signer"] != later["signer"] and subject_of(first) != subject_of(later)
 
 
 def subject_of(signed: dict) -> Subject | None:
@@ -124,7 +125,7 @@ def check_once(rows: list[dict]) -> dict[str, list]:
     found["I1 a key or an order is paid twice"] = [
         (scope, ids)
         for scope, ids in paid.items()
-        if not all(may_share(signed[one], signed[other]) for one, other in itertools.combinations(ids, 2))
+        if not all(may_follow(signed[one], signed[later], signed) for one, later in itertools.combinations(ids, 2))
     ]
     found["I4 a fare's refunds pass it"] = [it for it in refunded.items() if it[1] > it[0][2]]
     for row in rows:

@@ -89,7 +89,10 @@ def plants(rows: list[dict]) -> Plants:
     yield "a repeat names another payment", "I1, I4 a denial names", naming
     keyed = first(lambda it: ended(it, "paid") and "key" in it and "fare" not in it and it["payer"][0] == "m")
     plain = first(lambda it: ended(it, "paid") and it["payer"] == keyed["payer"] and not subject_of(it))
-    yield "a key is paid twice", "I1 a key", changed(plain, key=keyed["key"], all=False)
+    yield "a key is paid twice", "I1 a key", changed(plain, key=keyed["key"], all=False, signer=keyed["signer"])
+    by_owners = {"under": None, "key": keyed["key"], "all": False}
+    both = [it | by_owners if it["what"] == "signed" and it["id"] in (keyed["id"], plain["id"]) else it for it in rows]
+    yield "a key is paid twice by its owner", "I1 a key", both
     back = first(lambda it: ended(it, "paid") and "fare" in it and "key" in it)
     yield "a refund passes its fare", "I4", changed(back, share=back["legs"][0][1] - 1)
     excess = first(lambda it: ended(it, "exceeds-fare"))
