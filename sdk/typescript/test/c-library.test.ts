@@ -1,6 +1,7 @@
 // The library of sdk/c, and its examples, before real networks. `make c-examples` builds them.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
@@ -45,6 +46,39 @@ describe("the C library", { concurrency: true }, () => {
     const [heir, owner, address] = [12, 13, (it: number) => station.wallet(it).address];
     await network.run(`account set-key w${owner} ${address(heir)} --signer w${owner} --timeout 100`);
     assert.equal(await play("a changed key", heir, owner, { ACCOUNT: address(owner) }), 0);
+  });
+
+  test("has the Java gate keep the fares of its rides after its barrier's driver has restarted", async (context) => {
+    execFileSync("mkfifo", [join(network.folder, "barrier")]);
+    const args = [example("gate-java"), station.url, "network/genesis.json", "driven", station.merchant];
+    const gate = network.spawn("sh", ["-c", 'exec "$@" >barrier', "sh", ...args], settings);
+    context.after(() => gate.stop());
+    const kept = (wallet: number) =>
+      faresIn(join(network.folder, "driven"), "unsettled", "unused").some((it) =>
+        it.startsWith(station.wallet(wallet).address),
+      );
+    let driver = network.spawn("cat", ["barrier"]);
+    const ride = (wallet: number) =>
+      eventually("it opens", async () => {
+        gate.type(`${wallet} 250`);
+        return (await driver.line()) === "open";
+      });
+    await ride(20);
+    await driver.stop();
+    await eventually("it takes a fare that opens nothing", async () => {
+      gate.type("21 250");
+      return (await station.debited(21)) > 0 && kept(21);
+    });
+    // It takes its taps in turn, so those have ended by the time of this one.
+    await eventually("it takes another", async () => {
+      gate.type("23 250");
+      return kept(23);
+    });
+    driver = network.spawn("cat", ["barrier"]);
+    await eventually("it forgets the fare of a ride", async () => {
+      await ride(22);
+      return faresIn(join(network.folder, "driven"), "receipts").length > 1 && !kept(22);
+    });
   });
 
   test("has gates in C, Go and Java ride on through a replaced validator and a lost gateway", async (context) => {

@@ -1,7 +1,7 @@
 // The table of cases (docs/testing.md), played at the example gates: real processes, with proxies before their servers.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { mkdirSync, mkdtempSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, type TestContext, test } from "node:test";
@@ -268,6 +268,46 @@ async function rideOnWhatStays(context: TestContext, program: string[]): Promise
   await assert.rejects(gate.line(), /has ended/);
 }
 
+/** A folder in the place of the spare file stands for a disk on which nothing can be removed. */
+async function tapAgainOnWhatStays(context: TestContext, program: string[]): Promise<void> {
+  const [card, state] = [wallets++, mkdtempSync(join(network.folder, "gate-"))];
+  let isLosing = true;
+  const gateway = await proxy(context, async (request, sent) => {
+    const passed = await passOn(station.url, request, sent);
+    return sent && isLosing ? LOST : passed;
+  });
+  const gate = startAlone(network, program, gateway, state, service);
+  context.after(() => gate.stop());
+  await eventually("it keeps a fare", async () => {
+    gate.type(`${card} 250`);
+    await gate.line();
+    return faresIn(state, "unsettled").length > 0;
+  });
+  await eventually("the spare file is a folder", () => {
+    rmSync(join(state, "unsettled/.spare"), { force: true });
+    return spawnSync("mkdir", [join(state, "unsettled/.spare")]).status === 0;
+  });
+  isLosing = false;
+  gate.type(`${card} 250`);
+  assert.notEqual(await gate.line().catch(() => "it has ended"), "open");
+}
+
+async function startWithAWrongClock(context: TestContext, [program = "", ...args]: string[]): Promise<void> {
+  const state = mkdtempSync(join(network.folder, "gate-"));
+  const clock = { LD_PRELOAD: join(network.folder, "clock.so"), STORED_SKEW_S: "3600" };
+  const environment = { ...station.tokens, ...clock, RIDGELINE_REFUNDS: service };
+  const gate = network.spawn(
+    program,
+    [...args, station.url, "network/genesis.json", state, station.merchant],
+    environment,
+  );
+  context.after(() => gate.stop());
+  await eventually("it is out of service", async () => {
+    gate.type("0 250");
+    return (await gate.line()).includes("out of service");
+  });
+}
+
 describe("the example gates", { concurrency: 18 }, () => {
   for (const [language, program] of Object.entries({ ...GATES, C: GATES_OVER_C.C })) {
     const each = (name: string, run: (context: TestContext) => Promise<void>) => test(`${language}: ${name}`, run);
@@ -279,6 +319,10 @@ describe("the example gates", { concurrency: 18 }, () => {
     }
     each("a fare that gets no answer keeps no other waiting", (context) => reportMany(context, program));
     each("a fare that cannot be forgotten stops the gate", (context) => rideOnWhatStays(context, program));
+    each("a kept fare opens nothing while it could not be forgotten", (context) =>
+      tapAgainOnWhatStays(context, program),
+    );
+    each("a new gate with a wrong clock is out of service", (context) => startWithAWrongClock(context, program));
     for (const answer of CASES.answers) each(answer.name, (context) => play(context, program, oneRider(answer)));
   }
 });
@@ -304,6 +348,24 @@ describe("the SDK's gate", { concurrency: true }, () => {
     const hold = { key: station.merchant, otherPayees, lastsMs: 3_600_000 };
     assert.throws(() => open(context, { hold, till: station.till }), /up to 8 payees/);
     open(context, { hold: { ...hold, otherPayees: otherPayees.slice(1) }, till: station.till });
+  });
+
+  test("opens for no rider who tapped over 5 s ago, however patient it is", async (context) => {
+    const stall = new Promise((resolve) => setTimeout(resolve, 6_000));
+    const slow: typeof fetch = async (url, request) =>
+      (request?.body ? stall : Promise.resolve()).then(() => fetch(url, request));
+    const gate = open(context, { till: station.till, fetch: slow, warn: () => {} });
+    const taps = [0, 1].map(() => gate.tap(station.wallet(wallets++), 250n, () => assert.fail("it opened")));
+    assert.deepEqual(await Promise.all(taps), ["unknown", "unknown"]);
+  });
+
+  test("yields nothing of a report that fails, whatever its logger returns", async (context) => {
+    let warnings = 0;
+    const folder = mkdtempSync(join(network.folder, "gate-"));
+    const gate = open(context, { till: station.till, warn: () => ++warnings, ...{ folder } });
+    writeFileSync(join(folder, "unused/damaged"), "damaged");
+    for await (const ended of gate.askAfterUnsettled()) assert.fail(`it yields ${ended}`);
+    assert.equal(warnings, 1);
   });
 
   for (const by of ["refunds", "till"]) {

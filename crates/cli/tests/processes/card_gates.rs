@@ -95,5 +95,5 @@ fn a_changed_key_pays_and_holds_for_its_account_and_the_old_key_does_not() {
             assert_eq!(ride(tap), charge);
         }
     }
-    assert_eq!(run(&rig, "balance w0", 0)["balance"], 9100);
+    assert_eq!(crate::example_gate::debited(&rig, 0), 900);
 }

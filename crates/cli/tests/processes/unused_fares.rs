@@ -139,6 +139,29 @@ fn a_receipt_that_comes_after_its_rider_has_left_opens_nothing_and_is_refunded()
     assert_eq!(debited(&rig, 0), 0);
 }
 
+/// f8-clients-2.
+#[test]
+fn a_tap_that_has_waited_for_its_turn_until_its_rider_has_left_charges_nothing() {
+    let rig = Rig::start(1);
+    let is_first = Cell::new(true);
+    let slow = Answering(async |it: &Transaction| {
+        tokio::time::sleep(Duration::from_secs(if is_first.take() { 6 } else { 0 })).await;
+        Ledger::ask(&rig.client, it).await
+    });
+    rig.pay(&[rig.fare(Wallet(2), Merchant(1), 1)]);
+    let gate = gate_over(&rig, slow);
+    let tap = |card| {
+        gate.tap(
+            Wallet(card).address(),
+            Amount(250),
+            move |it| Ok(it.sign(&Wallet(card).key())),
+            || panic!("it opened"),
+        )
+    };
+    let (_, second) = rig.block_on(async { tokio::join!(tap(0), tap(1)) });
+    assert_eq!((second.unwrap(), debited(&rig, 1)), (Charge::Unknown, 0));
+}
+
 #[test]
 fn a_fare_whose_renaming_a_power_cut_has_undone_is_refunded() {
     let rig = Rig::start(1);

@@ -25,7 +25,9 @@ const SPARE: &str = "unsettled/.spare";
 
 pub(super) struct Folder {
     root: PathBuf,
-    _lock: File,
+    lock: File,
+    /// The id of the process that took the lock.
+    locker: u32,
 }
 
 /// How many fares a gate's folder has left.
@@ -37,6 +39,16 @@ pub struct Backlog {
     pub unused: usize,
 }
 
+/// Closing the file would not be enough, since a process that the host has forked holds a copy of it.
+impl Drop for Folder {
+    fn drop(&mut self) {
+        // A child that drops its copy of the gate must not free its parent's folder.
+        if std::process::id() == self.locker {
+            let _ = self.lock.unlock();
+        }
+    }
+}
+
 impl Folder {
     pub fn open(path: &Path) -> io::Result<Self> {
         let root = std::path::absolute(path)?;
@@ -44,7 +56,7 @@ impl Folder {
         ["unsettled", "unused", "receipts", "attested"].iter().try_for_each(|it| fs::create_dir_all(root.join(it)))?;
         // A new folder outlasts a power cut only once the one that names it is synced.
         root.ancestors().take(missing + 1).try_for_each(sync)?;
-        let folder = Self { _lock: lock_folder(&root, Duration::ZERO)?, root };
+        let folder = Self { lock: lock_folder(&root, Duration::ZERO)?, locker: std::process::id(), root };
         // A power cut has undone its renaming, so it may have been sent.
         if folder.path(SPARE).metadata().is_ok_and(|it| it.len() > 0) {
             folder.move_to_unused(&folder.path(SPARE), &format!("{:x}", u128::from_le_bytes(random_nonce())))?;
@@ -61,6 +73,11 @@ impl Folder {
         kept.and_then(|()| fs::rename(&spare, &file)).inspect_err(|_| drop(fs::remove_file(&spare))).map(|()| file)
     }
 
+    /// A fare that could not be forgotten would open the barrier after every restart. This needs no room.
+    pub fn require_writable(&self) -> io::Result<()> {
+        remove_if_there(&self.path(SPARE)).and_then(|()| self.sync_with_spare())
+    }
+
     /// For a file of `unsettled/`.
     pub fn forget(&self, file: &Path) -> io::Result<()> {
         fs::remove_file(file).and_then(|()| self.sync_with_spare())
@@ -68,7 +85,7 @@ impl Folder {
 
     /// For a file of `unused/`. If a power cut brings it back, its next report changes nothing.
     pub fn forget_unused(&self, file: &Path) -> io::Result<()> {
-        fs::remove_file(file).or_else(|why| if why.kind() == NotFound { Ok(()) } else { Err(why) })
+        remove_if_there(file)
     }
 
     /// Those that are sound, each with its file.
@@ -176,6 +193,10 @@ pub fn save_whole(path: &Path, bytes: &[u8]) -> io::Result<()> {
     sync(&path.with_file_name("."))
 }
 
+fn remove_if_there(file: &Path) -> io::Result<()> {
+    fs::remove_file(file).or_else(|why| if why.kind() == NotFound { Ok(()) } else { Err(why) })
+}
+
 fn sync(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
@@ -186,4 +207,20 @@ fn name_of(file: &Path) -> &str {
 
 fn load(file: &Path) -> Option<Transaction> {
     decode(&fs::read(file).ok()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// f8-outside-5.
+    #[test]
+    fn a_copy_of_the_lock_does_not_keep_a_closed_gates_folder() {
+        let place = tempfile::tempdir().unwrap();
+        let folder = Folder::open(place.path()).unwrap();
+        let _of_a_fork = folder.lock.try_clone().unwrap();
+        assert!(Folder::open(place.path()).is_err());
+        drop(folder);
+        Folder::open(place.path()).unwrap();
+    }
 }

@@ -135,9 +135,14 @@ impl<L: Ledger> Gate<L> {
         sign: impl FnOnce(Time) -> io::Result<Transaction>,
         open: impl FnOnce(OperationId) -> io::Result<()>,
     ) -> io::Result<Charge> {
+        let tapped_at = Instant::now();
         let _turn = self.turn.lock().await;
         if !self.ledger.can_verify().await {
             return Ok(if self.ledger.is_refused().await { Charge::Refused } else { Charge::Unknown });
+        }
+        if tapped_at.elapsed() > Fare::RIDER_WAITS {
+            tracing::warn!("a tap has waited {:?} for its turn, too long for its rider", tapped_at.elapsed());
+            return Ok(Charge::Unknown);
         }
         let mut kept = self.folder.unsettled_of(ride.signer())?;
         let earlier = kept.find(|(_, fare)| is_live(fare) && is_same_ride(fare, ride));
@@ -145,9 +150,9 @@ impl<L: Ledger> Gate<L> {
         if !is_well_signed(&signed) {
             return Ok(Charge::Invalid);
         }
-        let (is_new, signed_at) = (earlier.is_none(), Instant::now());
+        let is_new = earlier.is_none();
         let (file, fare) = match earlier {
-            Some(earlier) => earlier,
+            Some(earlier) => self.folder.require_writable().map(|()| earlier)?,
             None => (self.folder.keep(&signed)?, signed),
         };
         let Some(verdict) = self.ledger.ask(&fare).await else { return Ok(Charge::Unknown) };
@@ -155,8 +160,8 @@ impl<L: Ledger> Gate<L> {
         if matches!(charge, Charge::Unknown | Charge::Refused) {
             return Ok(charge);
         }
-        if signed_at.elapsed() > Fare::RIDER_WAITS {
-            tracing::warn!("the receipt of {} came after {:?}, too late for its rider", fare.id(), signed_at.elapsed());
+        if tapped_at.elapsed() > Fare::RIDER_WAITS {
+            tracing::warn!("the receipt of {} came after {:?}, too late for its rider", fare.id(), tapped_at.elapsed());
             return Ok(Charge::Unknown);
         }
         // Rule 2: in this order, a kill may give a ride away, and never keeps a fare that had none.

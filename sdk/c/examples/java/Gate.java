@@ -1,6 +1,8 @@
 import com.sun.jna.Memory;
 import com.sun.jna.Native;
 import com.sun.jna.ptr.LongByReference;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -24,6 +26,7 @@ import java.util.Scanner;
  */
 public final class Gate {
   private static final RidgelineGate LIBRARY = RidgelineGate.LIBRARY;
+  private static final FileOutputStream BARRIER = new FileOutputStream(FileDescriptor.out);
   private static final RidgelineGate.Settled SETTLED =
       (context, fareId, outcome) -> System.out.println("late: " + outcome);
 
@@ -73,8 +76,9 @@ public final class Gate {
         };
     tap.open =
         (context, fareId) -> {
-          System.out.println("open");
-          return System.out.checkError() ? 0 : 1;
+          // A failed write throws, and leaves nothing in a buffer to open the barrier later.
+          BARRIER.write("open\n".getBytes(StandardCharsets.UTF_8));
+          return 1;
         };
     var message = new byte[512];
     int status = LIBRARY.rl_gate_tap(gate, tap, message, message.length);

@@ -52,7 +52,7 @@ export function isLive(fare: Transaction, now: number): boolean {
 /** `gate:`, with which the nonce of a gate's fare begins. */
 const OF_A_GATE = "676174653a";
 /** Rule 2: so long after a tap, its rider may have left. */
-const RIDER_WAITS_MS = 5_000;
+export const RIDER_WAITS_MS = 5_000;
 
 export const nonceOfAGate = (): Hex => OF_A_GATE + bytesToHex(randomBytes(11));
 

@@ -4,7 +4,7 @@ import { spawnSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
 import { dirname, join, resolve } from "node:path";
-import { type GateStore, PARTS } from "./state.js";
+import { type GateStore, PARTS, SPARE } from "./state.js";
 
 const UNSETTLED = "unsettled";
 
@@ -91,7 +91,7 @@ export class Folder implements GateStore {
 
   /** Rule 1: a fare is written into a file that is there already, so that it takes one sync. Its new name needs none. */
   get #spare(): string {
-    return join(this.root, UNSETTLED, ".spare");
+    return join(this.root, SPARE);
   }
 
   #sync(part: string): void {

@@ -72,7 +72,7 @@ export class Reporter {
     const attempts = due
       .sort((a, b) => dueAt(a) - dueAt(b))
       .slice(0, IN_A_ROUND)
-      .map((path) => this.#attempt(path).catch((error) => warn(`${path} had no ride, and ${error.message}`)));
+      .map((path) => this.#attempt(path).catch((error) => void warn(`${path} had no ride, and ${error.message}`)));
     for (const ended of await Promise.all(attempts)) if (ended) yield ended;
   }
 

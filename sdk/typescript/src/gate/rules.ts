@@ -12,7 +12,7 @@ import type { Payment, Submission } from "../outcome.js";
 import type { AnyReceipt } from "../receipt.js";
 import { idOf, type Transaction } from "../transaction.js";
 import { ADVICE, type Charge } from "./charge.js";
-import { isWellSigned, priceOf } from "./fare.js";
+import { isWellSigned, priceOf, RIDER_WAITS_MS } from "./fare.js";
 import { chargeOf, Reporter, send } from "./reports.js";
 import { refundService } from "./service.js";
 import { GateState, type GateStore } from "./state.js";
@@ -30,8 +30,6 @@ import { Till, withoutArchive } from "./till.js";
 
 /** Rule 3: the expiry of a fare that only shows who has the card's key. It is in 1970, so no shard can execute it. */
 const LONG_EXPIRED_MS = 86_400_000;
-/** Rule 2: so long after the card has signed and the gate's patience is over, its rider may have left. */
-const RIDER_WAITS_MS = 4_000;
 
 /** A fare gate on any store. A restart needs no code of its own. */
 export class BaseGate {
@@ -72,6 +70,7 @@ export class BaseGate {
     price: bigint,
     open: (id: Hex, receipt: AnyReceipt) => void | Promise<void>,
   ): Promise<Charge | "honoured"> {
+    const lateAt = performance.now() + RIDER_WAITS_MS;
     // All in one turn, so that no fare is taken for unused while it can still open the barrier.
     return this.store.inTurn(async () => {
       const [{ client }, terms] = [this, this.#terms];
@@ -82,6 +81,10 @@ export class BaseGate {
       const key = addressOf(keyOf((isForAccount(card) ? card.signer : card).address));
       const [payer, obstacle] = [pinned(card, key), await this.#prepare()];
       if (obstacle) return obstacle;
+      if (performance.now() > lateAt) {
+        terms.warn("a tap has waited for its turn too long for its rider");
+        return "unknown";
+      }
       const kept = await this.#state.liveFaresOf(key, terms.now());
       const earlier = kept.find(({ fare }) => isSameRide(fare, client.genesis.network, terms, payer, price));
       const lifetimeMs = earlier && LONG_EXPIRED_MS - terms.now();
@@ -91,12 +94,12 @@ export class BaseGate {
         parseAddress(key);
         return "invalid";
       }
-      const signedAt = performance.now();
+      if (earlier) await this.#state.requireWritable();
       const { path, fare } = earlier ?? (await this.#state.keep(signed));
       const answer = await this.ask(fare);
       const charge = chargeOf(answer);
       if (charge === "unknown" || charge === "refused") return charge;
-      if (performance.now() - signedAt > terms.patienceMs + RIDER_WAITS_MS) {
+      if (performance.now() > lateAt) {
         terms.warn(`the receipt of ${idOf(fare)} came too late for its rider`);
         return "unknown";
       }

@@ -16,6 +16,8 @@ import { cardOf, isLive, isWellSigned, priceOf } from "./fare.js";
 import type { Report } from "./reports.js";
 
 export const PARTS = ["unsettled", "unused", "receipts", "attested"];
+/** An empty file, which a store makes again whenever it is gone. */
+export const SPARE = "unsettled/.spare";
 
 /** Files, or what stands for them. Every change is whole, and safe from a power cut when it returns. */
 export interface GateStore {
@@ -47,6 +49,11 @@ export class GateState {
     const path = `unsettled/${cardOf(fare)}-${idOf(fare)}`;
     await this.store.write(path, encodeTransaction(fare));
     return { path, fare };
+  }
+
+  /** A fare that could not be forgotten would open the barrier after every restart. This needs no room. */
+  requireWritable(): Promise<void> {
+    return this.store.remove(SPARE);
   }
 
   /** Those that are sound, and may still open the barrier. */

@@ -12,14 +12,15 @@ use failover::{Failure, Gateways, Next, Schedule};
 use gateway::{Answer, Gateway, PATIENCE, decode, expiry_of};
 use protocol::{AttestedAbsence, AttestedPayment, Genesis, Transaction, Verified, Zip215, codec};
 use serde_json::Value;
+use sha2::{Digest, Sha256};
 use std::io::{self, ErrorKind::InvalidInput};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 use std::{fs, thread};
 use tokio::task::spawn_blocking;
-use trust::Trust;
+use trust::{Heard, OwnFault, Trust};
 
 /// How long a gate that knows the directory waits for a newer one when it starts.
 const START_PATIENCE: Duration = Duration::from_millis(200);
@@ -35,6 +36,8 @@ struct Shared {
     directory_file: PathBuf,
     /// Of the directory in that file.
     saved_version: Mutex<Option<u64>>,
+    /// Whether the last attempt to hear governance failed by the gate's own clock or token.
+    is_refused: AtomicBool,
 }
 
 impl Gate<Remote> {
@@ -54,9 +57,15 @@ impl Gate<Remote> {
         }
         let gateways = gateways.iter().map(|url| Gateway::new(url.as_ref(), bearer).map(Arc::new));
         let (gateways, directory_file) = (Gateways::new(gateways.collect::<Result<_, _>>()?), folder.join("directory"));
-        let trust = Trust::new(genesis, fs::read(&directory_file).ok().and_then(|bytes| codec::decode(&bytes).ok()));
+        let trust = Trust::new(genesis, fs::read(&directory_file).ok().and_then(|bytes| unseal(&bytes)));
         let version = trust.heard().map(|(_, directory)| directory.version);
-        let shared = Arc::new(Shared { gateways, trust, directory_file, saved_version: version.into() });
+        let shared = Arc::new(Shared {
+            gateways,
+            trust,
+            directory_file,
+            saved_version: version.into(),
+            is_refused: false.into(),
+        });
         let gate = Self::open(folder, Remote(shared.clone()), options)?;
         let (tries, patience) = if version.is_some() { (1, START_PATIENCE) } else { (START_TRIES, PATIENCE) };
         let _ = (0..tries).any(|_| shared.hear_governance(patience));
@@ -67,6 +76,18 @@ impl Gate<Remote> {
         }
         Ok(gate)
     }
+}
+
+/// With a checksum, since a damaged directory could outrank governance's word for good.
+fn seal(heard: &Heard) -> Vec<u8> {
+    let bytes = codec::encode(heard);
+    [&bytes[..], &Sha256::digest(&bytes)].concat()
+}
+
+/// Up to format 8, the file had no checksum.
+fn unseal(file: &[u8]) -> Option<Heard> {
+    let checked = file.split_last_chunk::<32>().filter(|(bytes, sum)| Sha256::digest(bytes)[..] == sum[..]);
+    codec::decode(checked.map_or(file, |(bytes, _)| bytes)).ok()
 }
 
 fn stay_connected(shared: &Weak<Shared>, gateway: &Gateway) {
@@ -115,6 +136,10 @@ impl Ledger for Remote {
         self.0.trust.heard().is_some() || self.blocking(|shared| shared.hear_governance(PATIENCE)).await
     }
 
+    async fn is_refused(&self) -> bool {
+        self.0.is_refused.load(Relaxed)
+    }
+
     async fn prove_paid(&self, fare: &Transaction) -> Option<Verified<AttestedPayment>> {
         let fare = fare.clone();
         let prove = move |shared: &Shared, gateway: &Gateway| {
@@ -131,6 +156,8 @@ impl Shared {
         let heard = self.gateways.race(patience, move |gateway, wait| {
             shared.trust.hear_governance(gateway, wait).map_err(|why| Failure { why, next: Next::Others })
         });
+        let is_own_fault = heard.as_ref().is_err_and(|failures| failures.iter().any(|it| it.why.is::<OwnFault>()));
+        self.is_refused.store(is_own_fault, Relaxed);
         heard.inspect_err(|failures| failures.iter().for_each(|it| tracing::warn!("{:#}", it.why))).is_ok()
     }
 
@@ -139,7 +166,7 @@ impl Shared {
         let mut saved = self.saved_version.lock().expect("nothing panics under this lock");
         if let Some(heard) = self.trust.heard().filter(|(_, directory)| *saved != Some(directory.version)) {
             *saved = Some(heard.1.version);
-            let kept = save_whole(&self.directory_file, &codec::encode(&heard));
+            let kept = save_whole(&self.directory_file, &seal(&heard));
             kept.unwrap_or_else(|why| tracing::warn!("the directory cannot be kept: {why}"));
         }
     }
@@ -195,5 +222,25 @@ impl Shared {
         let proven = self.trust.verify(decode(receipt)?, gateway)?;
         ensure!(R::settled(&proven.0).id == fare.id(), "the receipt is another fare's");
         Ok(proven.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{Amount, Hash, Opening, Time, fixtures};
+
+    /// f8-clients-15.
+    #[test]
+    fn a_directory_with_any_damaged_byte_is_dropped_and_one_of_format_8_is_read() {
+        let genesis = fixtures::genesis(vec![Opening { accounts: 0, total: Amount::ZERO, root: Hash::ZERO }]);
+        let heard = (Time(7), Arc::new(genesis.directory));
+        let file = seal(&heard);
+        assert!(unseal(&file) == Some(heard.clone()) && unseal(&codec::encode(&heard)) == Some(heard));
+        for at in (0..file.len()).step_by(7) {
+            let mut damaged = file.clone();
+            damaged[at] ^= 1;
+            assert!(unseal(&damaged).is_none(), "byte {at}");
+        }
     }
 }

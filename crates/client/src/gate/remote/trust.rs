@@ -16,6 +16,11 @@ const RECENT: Duration = Duration::from_secs(10);
 /// With the time at which governance proved it.
 pub(super) type Heard = (Time, Arc<Directory>);
 
+/// Governance goes unheard for a reason that the gate's operator must mend.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(super) struct OwnFault(&'static str);
+
 pub(super) struct Trust(Mutex<Known>);
 
 struct Known {
@@ -78,6 +83,7 @@ impl Trust {
         let header = held.as_ref().map(|(hash, _)| ("Known-Directory", hash.to_string()));
         let answer = gateway.ask("/v1/directory", header, wait)?;
         let (status, answer) = (answer.status, answer.json);
+        ensure!(!matches!(status, 401 | 403), OwnFault("no directory: the gateway does not take this gate's token"));
         ensure!(status == 200, "no directory: the gateway says {status}, and {}", answer["detail"]);
         let reading = self.reading(&answer["reading"], gateway)?;
         let Header { shard, time, .. } = reading.at.header;
@@ -92,7 +98,7 @@ impl Trust {
         ensure!(!is_older && !directory.committees.is_empty(), "the directory is out of date");
         // A gate whose clock has gone wrong must still follow moves. Such a word does not count as recent.
         let time = Some(time).filter(|&it| is_recent(it)).or(heard.as_ref().map(|it| it.0));
-        *heard = Some((time.context("no recent word of governance; check this machine's clock")?, directory));
+        *heard = Some((time.ok_or(OwnFault("no recent word of governance; check this machine's clock"))?, directory));
         Ok(())
     }
 
