@@ -35,4 +35,4 @@ A capture with a reference is sent under the plain debit's key, and a hold with 
 `32b0f75c` paid twelve orders of every kind, two of them payouts. This build ran each again, from the same folder and from new ones with no archive: before the roll, after it, and after `admin upgrade`. No balance changed.
 Nor did either program pay again what the other had paid in one shared folder. CI has that folder's files, in `tests/stored/paid-8`.
 
-`rerun_jobs.rs` plays every job from several folders, commands and signers, with kills, lost answers, new keys and a payer that debits its payout's hold.
+`rerun_jobs.rs` plays every job from several folders, commands and signers, with kills, lost answers, new keys, and a payer that debits its payout's hold, uses its mandate's idempotency key, or imports it as paid.

@@ -10,4 +10,4 @@
 
 **Test.** `one_name.rs`: `a_debit_is_known_…` and `the_archive_knows_an_order_…`; and `rerun_jobs.rs`.
 
-**Cost.** The ledger knows what was paid under rules 8 only as it was listed, or sorted. Another listing of that needs the folder or the archive.
+**Cost.** The ledger knows what was paid by reference under rules 8 only as it was listed, or sorted. Another listing of that needs the folder or the archive.

@@ -47,7 +47,7 @@ struct Keyed {
 Example:
   ridgeline top-up --from reserve.key --to toll1… --amount 2000 --idempotency-key psp-123
 
-Exit codes: 0 it can be spent, 3 declined or denied, 4 expired, 5 invalid, 6 unknown: run it again.")]
+Exit codes: 0 it can be spent, 3 declined or denied, 5 invalid, 6 unknown: run it again.")]
 pub struct TopUpArgs {
     /// Whole minor units
     #[arg(long, value_name = "UNITS", value_parser = units, allow_negative_numbers = true)]
@@ -78,7 +78,7 @@ pub fn top_up(TopUpArgs { amount, keyed: args, key_days: days }: TopUpArgs, term
 Example:
   ridgeline cash-out --from rider.key --to toll1… --idempotency-key bank-9 --json
 
-Exit codes: 0 paid, now or before, 3 declined or denied, 4 expired, 5 invalid, 6 unknown: run it again.")]
+Exit codes: 0 paid, now or before, 3 declined or denied, 5 invalid, 6 unknown: run it again.")]
 pub struct CashOutArgs {
     #[command(flatten)]
     keyed: Keyed,

@@ -248,7 +248,7 @@ impl Sending<'_> {
         Code::Unknown
     }
 
-    /// I1: the ledger has not looked at its key, so this attempt's end is not the payment's.
+    /// I1: this attempt's end is not the payment's. Even a receipt may be of rules 8, or for a signer that is not shown the key.
     fn key_unheard(&self, end: &str) -> Code {
         self.forget();
         self.run_again(ErrorCode::Other, &format!("this attempt {end}, but another may have been paid under its key"))
@@ -342,7 +342,9 @@ impl Sending<'_> {
             }
             (Outcome::Denied(Denial::Gap), _) => Some(self.by.in_doubt("")),
             (Outcome::Denied(Denial::Forgotten), _) => None,
-            (Outcome::Expired, _) if self.has_chosen_key() => Some(self.key_unheard("came after its expiry")),
+            (Outcome::Expired, _) if self.has_chosen_key() => {
+                Some(self.key_unheard("came after its expiry, as all do if this machine's clock is slow"))
+            }
             _ if receipt.is_refused_transfer() => None,
             _ => return None,
         };

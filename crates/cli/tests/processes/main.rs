@@ -74,6 +74,7 @@ mod recovered_tails;
 mod recovery;
 mod refund_service;
 mod repeated_grants;
+mod rerun_jobs;
 mod retirements;
 mod revocation_lists;
 mod riders;
