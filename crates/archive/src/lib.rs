@@ -5,6 +5,7 @@
 //! `docs/archive.md` is the manual.
 
 mod archived;
+mod balances;
 mod busy;
 pub mod calendar;
 mod catalog;
@@ -46,8 +47,8 @@ pub use query::{
     Absence, Archive, ArchivedAuthorization, Cursor, Direction, Freshness, Grouping, Layout, Movement, Newest, Origin,
     PROOF_PATIENCE, Page, ProvenBalance, Statement, Totals,
 };
+pub use query::{Cutoff, EventCursor, Events};
 pub use query::{Effective, Forward, Landed, Reach, Replay, Signed, Stretch, Unplaced, follows};
-pub use query::{EventCursor, Events};
 pub use scribe::{IfMissing, Indexer};
 pub use watch::{Findings, Watch};
 

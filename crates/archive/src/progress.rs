@@ -54,7 +54,7 @@ impl Progress {
     }
 
     /// Whether no later movement of the shard can be dated before `time`.
-    pub fn has_closed(&self, time: Time) -> bool {
+    pub(crate) fn has_closed(&self, time: Time) -> bool {
         self.retired || self.passed >= time + 2 * protocol::CLOCK_TOLERANCE
     }
 
@@ -395,8 +395,9 @@ impl Coverage {
         Ok(())
     }
 
-    /// The end of the last gap among the shards that `matter`, or the horizon.
+    /// The instant after the last lost block of the shards that `matter`, or the horizon.
     pub fn whole_since(&self, matter: impl Fn(ShardId) -> bool) -> Option<Time> {
-        self.gaps.iter().filter(|gap| matter(gap.shard)).map(|gap| gap.until).max().max(self.horizon().since())
+        let last = self.gaps.iter().filter(|gap| matter(gap.shard)).map(|gap| gap.until).max();
+        last.map(|it| Time(it.0.saturating_add(1))).max(self.horizon().since())
     }
 }

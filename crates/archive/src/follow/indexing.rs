@@ -97,6 +97,7 @@ fn keep_indexing(shared: &Shared, record: &Record, stop: &Stop) -> Result<(), Er
     let chores_end = Stop::default();
     std::thread::scope(|scope| {
         chores::start(scope, (&housekeeper, record, &**database), &settings.findings, &chores_end);
+        scope.spawn(|| super::openings::add_missing(shared, database, &chores_end));
         let ended = Pass { process: Some(shared), ..Pass::new(genesis, database, record, stop, show) }.run();
         chores_end.ask();
         ended

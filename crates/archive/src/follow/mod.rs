@@ -7,6 +7,7 @@ mod follower;
 mod indexing;
 mod keeper;
 mod notice;
+mod openings;
 mod reporting;
 mod salvage;
 mod signing;
@@ -46,7 +47,7 @@ pub struct Settings {
     pub key: Option<SecretKey>,
     /// It signs only for what the record has held for this long.
     pub sign_after: Duration,
-    /// Where a shard's opening balances are. They are needed until the record has them.
+    /// Where a shard's opening balances are. They are needed until the record and the index have them.
     pub opening: Box<dyn Fn(ShardId) -> PathBuf + Send + Sync>,
     /// Of a shard's blocks. After a crash, this much at most is executed again. By default it follows the size of the state.
     pub checkpoint_every_bytes: Option<u64>,

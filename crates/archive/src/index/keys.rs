@@ -75,6 +75,12 @@ pub(crate) enum Table {
     CheckpointHeights,
     /// Shard, height, entry: a transfer in an earlier release's files, which have them only by account.
     OldTransfers,
+    /// A horizon's time, bucket, the last account in it: some [balances](crate::balances) there.
+    Balances,
+    /// Bucket, generation: the date of the block in which that owner handed it over.
+    HandoverDates,
+    /// Shard: the height in the notice of its retirement. Its later blocks are idle, and not every archive has them.
+    Ends,
     /// Shard, number: a part of the shard's state at that height. They come last, since they are a [`Family`].
     Checkpoints = 0xfe,
 }

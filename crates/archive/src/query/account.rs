@@ -3,7 +3,7 @@
 
 use super::owners::Owners;
 use super::scanning::Scan;
-use super::{Archive, ArchivedTransfer, Cursor, Freshness, Newest, Page};
+use super::{Archive, ArchivedTransfer, CLOSES_AFTER, Cursor, Freshness, Newest, Page};
 use crate::index::keys::{Parts, Table, key};
 use crate::index::{View, under};
 use crate::progress::{Coverage, Progress};
@@ -164,6 +164,13 @@ impl Account<'_> {
         self.coverage.of(self.owners.latest.shard)
     }
 
+    /// The time by which one day is under way. Ours may be behind that of the blocks, by any amount if the archive's clock
+    /// has borne those out.
+    pub fn present(&self) -> Time {
+        let (now, owners) = (calendar::now(), self.coverage.shards.iter().filter(|it| self.was_in(it.shard)));
+        owners.map(|it| it.passed.max(it.time.min(now + CLOSES_AFTER))).fold(now, Time::max)
+    }
+
     pub fn generation(&self) -> Generation {
         self.owners.latest.generation
     }
@@ -316,7 +323,11 @@ impl Account<'_> {
     /// two pages. With them comes the account's newest, if they reach that far.
     pub fn page(&mut self, walk: Walk, limit: u32) -> Result<(Vec<Movement>, Option<Newest>), Error> {
         let (Walk::After(given) | Walk::Before(given)) = walk;
-        let cursor = if given.has_position() { given.place() } else { self.last_before(given.time())? };
+        let cursor = match walk {
+            _ if given.has_position() => given.place(),
+            Walk::After(_) => self.start_of(given.time())?,
+            Walk::Before(_) => self.last_before(given.time())?,
+        };
         let split = if matches!(walk, Walk::Before(_)) && given.has_position() { cursor } else { cursor.next() };
         let (most_older, most_newer) = if let Walk::After(_) = walk { (1, limit) } else { (limit, 1) };
         let newer = self.rows(Scan::from(split, most_newer))?;

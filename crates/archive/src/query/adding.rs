@@ -19,7 +19,7 @@ pub(super) struct Tally {
     /// What is still to be added.
     pub rest: Span,
     pub sum: Sum,
-    /// None if the archive has never seen the account's balance change, and so does not know it.
+    /// None if the archive does not know it, as after a gap.
     pub balance: Option<Amount>,
 }
 

@@ -6,7 +6,7 @@
 use super::account::{Account, Walk, does_not_add_up};
 use super::statement_pieces::Span;
 use super::{Archive, Cursor, Direction, Movement};
-use crate::{Error, busy, calendar};
+use crate::{Error, balances, busy, calendar};
 use client::{Client, ReadToken};
 use ledger::opening;
 use protocol::{Address, Amount, Height, Outcome, ShardId};
@@ -85,7 +85,8 @@ impl Archive {
                 }
                 return Err(Error::Behind { shard: owner.shard, time: owner.time });
             }
-            let rests_on_false_file = || newest.cursor == Cursor::START && !account.is_opening_file_true();
+            let rests_on_file = newest.cursor == Cursor::START && account.first_balance()?.is_none();
+            let rests_on_false_file = || rests_on_file && !account.is_opening_file_true();
             if account.may_lack_blocks(newest.cursor, None) || rests_on_false_file() {
                 return Ok(());
             }
@@ -110,8 +111,18 @@ impl Account<'_> {
         Newest { account: self.address, cursor, balance, written: (owner.shard, owner.height), lacks_opening }
     }
 
-    /// Returns the opening balance, if the file of those is at hand.
+    /// Where the archive's history begins, if the index has that.
+    pub fn first_balance(&self) -> Result<Option<Amount>, Error> {
+        balances::read(self.view, self.coverage.horizon().time, self.address)
+    }
+
+    /// Returns the balance before it, if the index has that, or else the file of opening balances is at hand.
     pub fn check_oldest(&self, oldest: Option<&Movement>) -> Result<Option<Amount>, Error> {
+        if let Some(first) = self.first_balance()? {
+            let has_gap = self.coverage.lacks_blocks_after(0..u64::MAX, |shard| self.was_in(shard));
+            let stray = oldest.filter(|it| it.balance_before() != first && !has_gap);
+            return stray.map_or(Ok(Some(first)), |it| Err(does_not_add_up(self.address, it.time())));
+        }
         let opening = self.opening_file().and_then(|(_, path)| {
             let file = File::open(path).ok()?;
             opening::search(self.address, file.metadata().ok()?.len(), |entry, at| file.read_exact_at(entry, at)).ok()

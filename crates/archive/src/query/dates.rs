@@ -1,10 +1,12 @@
 //! Where a time divides an account's movements.
 
-use super::Cursor;
 use super::account::Account;
 use super::scanning::{Change, Scan};
+use super::{CLOSES_AFTER, Cursor};
+use crate::index::keys::{Parts, Table, key};
+use crate::index::under;
 use crate::{Error, timeline};
-use protocol::Time;
+use protocol::{Generation, Time, codec};
 
 const MAX_STRIDE: u32 = 4096;
 
@@ -12,7 +14,24 @@ impl Account<'_> {
     /// The last movement that is dated before `time`, or else the start. So one that clocks ahead have dated goes with
     /// the next that is dated rightly.
     pub fn last_before(&mut self, time: Time) -> Result<Cursor, Error> {
-        let mut end = Cursor::at(time, [u64::from(self.owners.last_generation_before(time).0) + 1, 0, 0]);
+        self.last_up_to(self.owners.last_generation_before(time), time)
+    }
+
+    /// Where a list goes on that is to have all from `time` on. What a new owner does comes after the handover, though its
+    /// clocks may date it a few seconds earlier (L6).
+    pub fn start_of(&mut self, time: Time) -> Result<Cursor, Error> {
+        let mut last = self.owners.last_generation_before(time);
+        for (key, date) in self.view.all(under(key![Table::HandoverDates, self.address.bucket()]))?.iter() {
+            let ([_, generation], date) = (Parts::of_table(key)?.numbers()?, codec::decode::<Time>(date)?);
+            if date >= time && date.since(time) <= CLOSES_AFTER {
+                last = last.min(Generation(generation as u32));
+            }
+        }
+        self.last_up_to(last, time)
+    }
+
+    fn last_up_to(&mut self, generation: Generation, time: Time) -> Result<Cursor, Error> {
+        let mut end = Cursor::at(time, [u64::from(generation.0) + 1, 0, 0]);
         let (time, mut stride) = (Cursor::before(time).time(), 1);
         loop {
             let changes = self.changes(Scan::before(end, stride))?;

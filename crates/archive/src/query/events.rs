@@ -1,6 +1,7 @@
 //! Every transfer and operation of every account, shard by shard in the order of their blocks.
 
 use super::{Archive, ArchivedTransfer, Freshness, Searcher};
+use crate::index::keys::{Table, key};
 use crate::{Error, subtrees};
 use client::ReadToken;
 use protocol::{Height, NetworkId, ShardId, Time};
@@ -116,7 +117,8 @@ impl Archive {
             for (written, at) in coverage.shards.iter().zip(&mut heights) {
                 let (shard, horizon) = (written.shard, coverage.horizon());
                 let hidden = written.height.min(Height(horizon.first_kept(shard).saturating_sub(1)));
-                if *at < hidden && !accepts_gaps {
+                // G2: archives end a retired shard at different idle blocks.
+                if *at < hidden && !accepts_gaps && view.get(key![Table::Ends, shard])?.is_none_or(|end| *at < end) {
                     return Err(Error::OldCursor { before: horizon.time });
                 }
                 *at = hidden.max(*at);

@@ -4,6 +4,7 @@ mod account;
 mod adding;
 mod checks;
 mod cursor;
+mod cutoff;
 mod dates;
 mod events;
 mod landings;
@@ -25,6 +26,7 @@ pub(crate) use account::does_not_add_up;
 pub use account::{Direction, Movement, Origin};
 pub use checks::{Newest, PROOF_PATIENCE, ProvenBalance};
 pub use cursor::Cursor;
+pub use cutoff::Cutoff;
 pub use events::{EventCursor, Events};
 pub use landings::Unplaced;
 pub use operations::ArchivedAuthorization;
@@ -80,7 +82,7 @@ pub struct Page<T> {
 pub struct Freshness {
     /// Nothing from before this block time is missing...
     pub as_of: Time,
-    /// ...unless it is from before this one, where the archive's last gap ends.
+    /// ...unless it is from before this one, the first instant after the archive's last gap.
     pub whole_since: Option<Time>,
 }
 
@@ -106,7 +108,7 @@ impl Archive {
         &self.genesis
     }
 
-    /// With these files, it also notices the loss of an account's first movements.
+    /// These files bear out an account's first movement if the index lacks the opening balances.
     pub fn with_openings(self, file: impl Fn(ShardId) -> PathBuf) -> Self {
         let shards = (1..=self.genesis.openings.len()).map(ShardId::from_slot);
         Self { openings: shards.map(file).collect(), ..self }

@@ -4,7 +4,7 @@ use super::account::{Account, Walk};
 use super::owners::Owners;
 use super::{Archive, ArchivedTransfer, Cursor, Movement};
 use crate::Error;
-use crate::progress::Coverage;
+use crate::progress::{Coverage, Progress};
 use client::ReadToken;
 use protocol::{Address, Outcome, Position};
 use std::collections::{BTreeMap, BTreeSet};
@@ -81,7 +81,11 @@ impl Account<'_> {
 
 /// All that they have done, as far as it is written.
 fn observe_owners(token: &mut ReadToken, coverage: &Coverage, owners: &Owners) {
-    for progress in coverage.shards.iter().filter(|progress| owners.all.contains(&progress.shard)) {
+    observe_shards(token, coverage.shards.iter().filter(|progress| owners.all.contains(&progress.shard)));
+}
+
+pub(super) fn observe_shards<'a>(token: &mut ReadToken, shards: impl Iterator<Item = &'a Progress>) {
+    for progress in shards {
         // Q5: the directory that retired a shard stands for all that it did.
         if progress.retired {
             token.observe_dependencies(&[], progress.directory_version);

@@ -48,27 +48,31 @@ impl Archive {
             if !self.accepts_lag {
                 account.require(token)?;
             }
-            let (owner, now) = (account.owner(), calendar::now());
-            let is_over = owner.time.min(now) >= day.end + CLOSES_AFTER;
-            owner.require(is_over || self.accepts_lag || (now < day.end && now.since(owner.time) <= BEHIND_AFTER))?;
+            let (owner, now) = (account.owner(), account.present());
+            let reached = owner.time.max(owner.passed);
+            let is_over = reached.min(now) >= day.end + CLOSES_AFTER;
+            let is_current = calendar::now().since(owner.time) <= BEHIND_AFTER;
+            owner.require(is_over || self.accepts_lag || (now < day.end && is_current))?;
             // The opening balance is not known before then.
-            owner.require(now < day.start || owner.time >= day.start)?;
+            owner.require(now < day.start || reached >= day.start)?;
             // Until the steady clock is there too, clocks that go back could still date a movement in this day (M3).
-            let is_closed = is_over && owner.passed >= day.end + CLOSES_AFTER;
-            let end = if is_over { day.end } else { Time(owner.time.0 + 1).min(day.end) };
+            let is_closed = owner.passed >= day.end + CLOSES_AFTER;
+            let end = if is_over { day.end } else { Time(reached.0 + 1).min(day.end) };
             let start = self.continued_after(day.start).unwrap_or(day.start).min(end);
-            // By our clock only one day is under way, and that has all that is dated later.
+            // Only one day is under way, and that has all that is dated later.
             let last = account.last_before(if now < day.end { Time::NEVER } else { day.end })?;
             let rest = Span { after: if now < day.start { last } else { account.last_before(day.start)? }, last };
             let newest = account.newest_of(rest)?;
             let opening = opening_balance(account, rest.after, start..end)?;
+            let newest =
+                if opening.is_some() { newest } else { Some(account.newest(Cursor::START, Amount::ZERO, true)) };
             Ok(Statement {
                 archive: self.clone(),
                 account: address,
                 start,
                 end,
-                has_next_day: owner.time.min(now) >= day.end,
-                last_line: if is_closed { "closing" } else { "so far" },
+                has_next_day: reached.min(now) >= day.end,
+                last_line: if is_closed && opening.is_some() { "closing" } else { "so far" },
                 opening,
                 tally: Tally { rest, sum: Sum::default(), balance: opening },
                 newest,
@@ -97,17 +101,21 @@ impl Archive {
     }
 }
 
-/// From the nearest movement on either side that no gap lies before.
+/// From the nearest movement on either side that no gap lies before, or else from where the history begins.
 fn opening_balance(account: &mut Account, previous: Cursor, span: Range<Time>) -> Result<Option<Amount>, Error> {
     let before = account.movements(Walk::Before(previous.next()), 1)?;
     let after = account.movements(Walk::After(previous), 1)?;
     let whole = |span| account.coverage.require_whole(span, |shard| account.was_in(shard));
     whole(span.clone())?;
+    let is_unmoved = before.is_empty() && whole(account.coverage.horizon().time..span.end).is_ok();
     let before = before.first().filter(|last| whole(last.time()..span.start).is_ok());
     // A new owner's clocks may have dated it earlier than it was. Then any later gap may lie before it.
     let latest = |first: &Movement| if first.time() < span.start { Time::NEVER } else { first.time() };
     let after = after.first().filter(|first| whole(span.start..latest(first)).is_ok());
-    Ok(before.map(|last| last.balance).or(after.map(Movement::balance_before)))
+    match before.map(|last| last.balance).or(after.map(Movement::balance_before)) {
+        None if is_unmoved => account.first_balance(),
+        balance => Ok(balance),
+    }
 }
 
 impl Statement {

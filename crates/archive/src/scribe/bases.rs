@@ -8,7 +8,7 @@ use crate::index::keys::{Table, key};
 use crate::index::{Pairs, Transaction};
 use crate::progress::{Marks, ShardState};
 use crate::record::{Base, Record, Start};
-use crate::{Database, Error, holds, subtrees};
+use crate::{Database, Error, balances, holds, subtrees};
 use chain::Chain;
 use protocol::{Bucket, Genesis, Height, Placement, Route, Run, ShardId, Time};
 use std::sync::Arc;
@@ -60,7 +60,8 @@ impl Indexer {
             contents.horizon = horizon;
             Ok(())
         })?;
-        database.flush()
+        database.flush()?;
+        balances::delete_before(database, base.time)
     }
 }
 
@@ -91,9 +92,13 @@ fn learn_owners(placement: &mut Placement, chain: &Chain) {
     }
 }
 
-/// An authorization may be open for longer than the operation that last changed it is kept.
+/// A balance, an authorization and a retirement may each outlast the block that last changed it.
 fn carry(database: &Database, chain: &Chain, placement: &Placement, horizon: Time) -> Result<(), Error> {
     let (Some(ledger), mut batch) = (chain.ledger(), Pairs::default()) else { return Ok(()) };
+    balances::write(database, chain, placement, horizon)?;
+    for ended in &chain.directory().notices.retired {
+        batch.put(&key![Table::Ends, ended.shard], &ended.history.height);
+    }
     for (account, _, records) in ledger.authorized() {
         let held = ledger.generation(account.bucket()).map(|generation| Route { shard: chain.shard(), generation });
         if held == Some(placement.route(account.bucket())) {

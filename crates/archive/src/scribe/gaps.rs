@@ -124,6 +124,7 @@ impl Indexer {
             // A thief's state can list any shards, and readers would wait for them.
             let unknown = ShardId::from_slot(directory.committees.len());
             delete_forwards(transaction, key![Table::Forwards, shard, unknown]..after(key![Table::Forwards, shard]))?;
+            transaction.batch.put(&key![Table::Ends, shard], &history.height);
             let progress = &mut transaction.state.progress;
             (progress.retired, progress.is_in_doubt) = (true, false);
             (progress.directory_version, progress.flushed) = (directory.version, directory.notices.flushed.clone());
@@ -160,6 +161,7 @@ pub(super) fn write_handovers(transaction: &mut Transaction, chain: &Chain, rows
     let is_after_gap = gaps_after(&transaction.state.gaps, &confirmed).next().is_some();
     let (directory_version, steady_time) = (chain.directory().version, rows.handed_over_at);
     for &(bucket, Route { shard, generation }) in &rows.handovers {
+        transaction.batch.put(&key![Table::HandoverDates, bucket, u64::from(generation.0) - 1], &rows.date);
         if is_after_gap {
             let owner = OwnerAfterGap { shard, directory_version, steady_time };
             transaction.put_new(key![Table::OwnersAfterGaps, bucket, chain.shard(), generation], &owner)?;

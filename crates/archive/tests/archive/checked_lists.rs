@@ -178,6 +178,7 @@ fn movements_that_are_lost_in_a_gap_are_no_damage() {
 #[test]
 fn a_damaged_file_of_opening_balances_is_not_held_against_the_database() {
     let shop = Shop::new();
+    shop.books.harm().lose(Kept::Balances);
     let mut bytes = shop.world.openings[SHARDS[1].slot()].clone();
     bytes.rchunks_exact_mut(40).for_each(|account| account[32] ^= 1);
     std::fs::write(shop.openings.path().join(SHARDS[1].to_string()), bytes).unwrap();
@@ -209,10 +210,26 @@ fn a_busy_account_is_checked_without_waiting_for_the_next_write_and_no_loss_pass
 }
 
 #[test]
+fn lost_first_movements_show_by_the_indexs_opening_balances_alone_or_by_the_readers() {
+    for (harm, has_files) in [(5, false), (8, false), (5, true), (8, true)] {
+        let mut shop = Shop::new();
+        HARMS[harm](shop.books.harm());
+        if has_files {
+            shop.books.harm().lose(Kept::Balances);
+        } else {
+            shop.books.archive = Archive::new(shop.books.location.clone(), shop.world.genesis.clone());
+        }
+        let lengths = shop.lengths();
+        assert!(lengths[..4].iter().all(|it| matches!(it, Err(Error::Damaged(_)))), "{lengths:?} after harm {harm}");
+    }
+}
+
+#[test]
 fn a_reader_without_the_openings_does_not_vouch_for_the_first_movements() {
     for harm in [5, 8] {
         let shop = Shop::new();
         HARMS[harm](shop.books.harm());
+        shop.books.harm().lose(Kept::Balances);
         let archive = Archive::new(shop.books.location.clone(), shop.world.genesis.clone());
         let (account, none) = (fixtures::address(shop.wallet), ReadToken::default());
         let proven =
@@ -264,6 +281,7 @@ fn a_lost_handover_or_block_gives_no_list_that_passes_for_whole() {
 fn nor_do_totals_of_several_days_vouch_for_a_first_movement_without_the_openings() {
     let shop = Shop::new();
     shop.books.harm().movements(|it| it.amount != 11);
+    shop.books.harm().lose(Kept::Balances);
     let archive = Archive::new(shop.books.location.clone(), shop.world.genesis.clone());
     let days = [FIRST_DAY, SECOND_DAY].map(|it| ridgeline_archive::calendar::Day { date: it.into(), span: day(it) });
     let mut totals = archive.totals(fixtures::address(shop.wallet), days, None, &ReadToken::default());

@@ -60,7 +60,8 @@ fn a_fare_by_a_clock_that_is_past_midnight_already_counts_in_one_day() {
         books.catch_up(&world, SHARDS);
         [0, 1].map(|first| totals(&books.archive, 0, &[midnight - DAY, midnight, midnight + DAY][first..]))
     });
-    assert_eq!([both.unwrap(), second.unwrap()], [["so far,5,1000,995"], ["so far,0,995,995"]]);
+    assert!(matches!(both, Err(Error::Behind { .. })), "the first day is over, and not closed yet: {both:?}");
+    assert_eq!(second.unwrap(), ["so far,5,1000,995"]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Databases that the release `054f3004` wrote, with what it answered from them. `stored/make_7.rs` tells their story.
 //! The tests of `crates/cli` migrate those of the two releases before it.
 
-use crate::questions::ask_everything;
+use crate::questions::{AsBefore, ask_everything};
 use crate::world::{DAY, take};
 use client::ReadToken;
 use protocol::wire::FinalRun;
@@ -63,7 +63,13 @@ impl Old {
     }
 
     fn answers(&self) -> Vec<String> {
-        ask_everything(&Archive::new(self.sqlite(), self.genesis.clone()), &self.ids)
+        // A statement's last line and a line of totals, each without a balance.
+        let lines = |text: String| {
+            let text = text.replace(",so far,0,0,,,,,\r", ",closing,0,0,,,,,\r");
+            text.replace(",so far,,0,0,0,0,,\r", ",closing,,0,0,0,0,,\r")
+        };
+        let as_before = AsBefore { whole_since: |micros| micros - 1, lines };
+        ask_everything(&Archive::new(self.sqlite(), self.genesis.clone()), &self.ids, as_before)
     }
 
     /// The questions whose answers are not what they were, with the new ones.

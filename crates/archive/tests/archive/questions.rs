@@ -1,5 +1,5 @@
-//! Every kind of question, with its answer as text. `stored/make_7.rs` has put the same ones to an earlier release, so this
-//! never changes.
+//! Every kind of question, with its answer as text. `stored/make_7.rs` has put the same ones to an earlier release, so they
+//! never change.
 
 use client::ReadToken;
 use protocol::fixtures::address;
@@ -18,7 +18,15 @@ fn transfer(it: &ArchivedTransfer) -> String {
     hash(codec::encode(&(&it.transfer, it.settlement, it.time, it.id(), it.leg())))
 }
 
+/// That release gave the date of a gap's last block as `whole_since`, and called a day `closing` without its balances.
+#[derive(Clone, Copy)]
+pub struct AsBefore {
+    pub whole_since: fn(u64) -> u64,
+    pub lines: fn(String) -> String,
+}
+
 fn pages<T>(
+    as_before: AsBefore,
     first: Cursor,
     page: impl Fn(Cursor) -> Result<Page<T>, Error>,
     show: impl Fn(&T) -> String,
@@ -30,7 +38,7 @@ fn pages<T>(
             "{:?} {:?} {:?}",
             Vec::from_iter(page.items.iter().map(&show)),
             page.freshness.as_of.0,
-            page.freshness.whole_since.map(|it| it.0)
+            page.freshness.whole_since.map(|it| (as_before.whole_since)(it.0))
         );
         text.extend(page.next.map(|it| it.to_string()));
         (count, next) = (count + page.items.len(), page.next.filter(|_| !page.items.is_empty()));
@@ -38,7 +46,7 @@ fn pages<T>(
     Ok(format!("{count} items, {}", hash(text)))
 }
 
-pub fn ask_everything(archive: &Archive, ids: &[TransferId]) -> Vec<String> {
+pub fn ask_everything(archive: &Archive, ids: &[TransferId], as_before: AsBefore) -> Vec<String> {
     let (none, reference, mut all) = (&ReadToken::default(), &"a".parse().unwrap(), Vec::new());
     let mut note = |question: String, answer: Result<String, Error>| {
         all.push(format!("{question}: {}", answer.unwrap_or_else(|why| format!("{:?}", why.code()))));
@@ -55,24 +63,31 @@ pub fn ask_everything(archive: &Archive, ids: &[TransferId]) -> Vec<String> {
                 it.transfer().map(transfer)
             )
         };
-        note(format!("history {wallet}"), pages(Cursor::END, |it| archive.history(account, it, 90, none), movement));
-        note(format!("feed {wallet}"), pages(Cursor::START, |it| archive.feed(account, it, 90), movement));
+        note(
+            format!("history {wallet}"),
+            pages(as_before, Cursor::END, |it| archive.history(account, it, 90, none), movement),
+        );
+        note(format!("feed {wallet}"), pages(as_before, Cursor::START, |it| archive.feed(account, it, 90), movement));
         for side in [Direction::Debit, Direction::Credit] {
             let search = |it| archive.search((account, side), reference, it, 2, none);
-            note(format!("{} of {wallet}", side.word()), pages(Cursor::END, search, transfer));
+            note(format!("{} of {wallet}", side.word()), pages(as_before, Cursor::END, search, transfer));
         }
         let made = |it| archive.operations_by_reference(account, reference, it, 2, none);
-        note(format!("operations of {wallet}"), pages(Cursor::END, made, |it| it.id.to_string()));
+        note(format!("operations of {wallet}"), pages(as_before, Cursor::END, made, |it| it.id.to_string()));
         for day in &days {
             let statement = archive.statement(account, day.span.clone(), none).and_then(|mut it| {
                 let text = std::iter::from_fn(|| it.next_piece().transpose()).collect::<Result<String, _>>()?;
+                let text = (as_before.lines)(text);
                 Ok(format!("{} {}", text.lines().last().unwrap(), hash(&text)))
             });
             note(format!("statement {wallet} {}", day.date), statement);
             for grouping in [None, Grouping::of(Some("a".into()), None)] {
                 let mut totals = archive.totals(account, vec![day.clone()], grouping, none);
                 let done = std::iter::repeat_with(|| totals.advance()).find(|it| *it != Ok(false)).unwrap();
-                note(format!("totals {wallet} {}", day.date), done.map(|_| hash(totals.into_text(Layout::Csv))));
+                note(
+                    format!("totals {wallet} {}", day.date),
+                    done.map(|_| hash((as_before.lines)(totals.into_text(Layout::Csv)))),
+                );
             }
         }
     }
@@ -90,14 +105,21 @@ pub fn ask_everything(archive: &Archive, ids: &[TransferId]) -> Vec<String> {
             let account = whole.operation.account;
             let state =
                 archive.authorization(account, id, none)?.map(|it| hash(codec::encode(&(it.record, it.is_open))));
-            let uses =
-                pages(Cursor::END, |it| archive.operations_under(account, id, it, 1, none), |it| it.id.to_string())?;
+            let uses = pages(
+                as_before,
+                Cursor::END,
+                |it| archive.operations_under(account, id, it, 1, none),
+                |it| it.id.to_string(),
+            )?;
             Ok(format!("{} {state:?} {uses}", hash(codec::encode(&*archive.operation_receipt(whole)?.0))))
         });
         note(format!("receipt {id}"), proof);
     }
     let overdue = |it| archive.overdue_holds(it, 99, none);
-    note("overdue".into(), pages(Cursor::START, overdue, |it| hash(codec::encode(&(it.account, it.record)))));
+    note(
+        "overdue".into(),
+        pages(as_before, Cursor::START, overdue, |it| hash(codec::encode(&(it.account, it.record)))),
+    );
     let replay = archive.clone().replay().unwrap();
     for (shard, last) in replay.last_blocks() {
         let effects = replay.reach(shard, Height(0)).and_then(|reach| {

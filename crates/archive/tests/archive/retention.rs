@@ -175,9 +175,11 @@ impl Years {
                 let date = &calendar::show(start)[..10];
                 match books.statement(wallet, date) {
                     refusal if start < before => assert_eq!(refusal, Err(deleted.clone())),
-                    // It has never seen this balance, and shows none.
-                    lines if kept.is_empty() => {
-                        assert_eq!(books.money(wallet, date).unwrap(), ["opening,,,", "closing,0,0,"], "{lines:?}")
+                    // No snapshot has its bucket, so the archive has never seen this balance.
+                    Ok(lines)
+                        if kept.is_empty() && self.restless.contains(&wallet) && lines[0].ends_with("g,,,,,,,") =>
+                    {
+                        assert_eq!(books.money(wallet, date).unwrap(), ["opening,,,", "so far,0,0,"])
                     }
                     lines => assert_eq!(lines, self.whole.statement(wallet, date)),
                 }
@@ -403,4 +405,25 @@ fn an_export_counts_no_deleted_block_as_an_empty_one() {
     years.tidy(KEPT, None, true).unwrap();
     let replay = years.live.archive.clone().replay().unwrap();
     assert!(SHARDS.into_iter().all(|shard| replay.reach(shard, Height(0)).unwrap().is_none()));
+}
+
+#[test]
+fn a_cursor_that_has_all_of_a_retired_shards_events_is_never_too_old() {
+    let mut years = Years::new(3, false);
+    (0..12).for_each(|number| years.live_a_day(number));
+    years.tidy(KEPT, None, true).unwrap();
+    let last = years.world.directory().retirement(RETIRING).unwrap().history.height;
+    for books in [&years.live, &years.rebuilt(None)] {
+        let EventCursor::After { network, mut heights } =
+            books.archive.events(&EventCursor::Now, 9, false).unwrap().next
+        else {
+            panic!("a page ends at some heights")
+        };
+        assert!(last < heights[2], "this archive has idle blocks that another may lack");
+        for (height, is_too_old) in [(last, false), (Height(last.0 - 1), true)] {
+            heights[2] = height;
+            let page = books.archive.events(&EventCursor::After { network, heights: heights.clone() }, 9, false);
+            assert_eq!(matches!(page, Err(Error::OldCursor { .. })), is_too_old, "{:?}", page.err());
+        }
+    }
 }

@@ -67,7 +67,8 @@ fn make() {
         let mut world = World::new();
         let mut books = Books::at(location.clone(), &world);
         let ids = tell(&mut world, &mut books, &out.join(format!("{name}-files")));
-        let answers = crate::questions::ask_everything(&Archive::new(location, world.genesis.clone()), &ids);
+        let as_before = crate::questions::AsBefore { whole_since: |it| it, lines: |it| it };
+        let answers = crate::questions::ask_everything(&Archive::new(location, world.genesis.clone()), &ids, as_before);
         fs::write(out.join(format!("{name}.answers")), answers.join("\n")).unwrap();
         fs::write(out.join("genesis"), codec::encode(&*world.genesis)).unwrap();
         fs::write(out.join("ids"), codec::encode(&ids)).unwrap();

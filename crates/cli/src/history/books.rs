@@ -14,19 +14,34 @@ use std::thread;
 #[derive(clap::Args)]
 struct Period {
     /// YYYY-MM-DD. Of today, it covers the day so far
+    #[arg(value_parser = date)]
     day: String,
     /// Go on up to and with this day
-    #[arg(long, value_name = "DAY")]
+    #[arg(long, value_name = "DAY", value_parser = date)]
     last_day: Option<String>,
     /// Where the days are reckoned
-    #[arg(long, default_value = "UTC")]
+    #[arg(long, default_value = "UTC", value_parser = zone)]
     zone: String,
     /// When the business day starts there. It is named by the date on which it starts
-    #[arg(long, value_name = "HH:MM", default_value = "00:00")]
+    #[arg(long, value_name = "HH:MM", default_value = "00:00", value_parser = time_of_day)]
     day_starts: String,
     /// If the archive is behind, end with `so far` at its last block. Use it for the last day of a network that has stopped
     #[arg(long)]
     so_far: bool,
+}
+
+const ANY_DATE: &str = "2000-01-01";
+
+pub(super) fn date(text: &str) -> Result<String, String> {
+    calendar::day(text, "UTC").map(|_| text.into())
+}
+
+pub(super) fn zone(text: &str) -> Result<String, String> {
+    calendar::day(ANY_DATE, text).map(|_| text.into())
+}
+
+pub(super) fn time_of_day(text: &str) -> Result<String, String> {
+    calendar::days(ANY_DATE, None, "UTC", text).map(|_| text.into())
 }
 
 impl Period {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use std::fmt::{self, Display};
 
 const UNCHECKED: &str = "the newest movement was not checked against a proven balance, since the validators did \
-                             not answer, or the archive lags; or the oldest was not, since the reader lacks openings/";
+                             not answer, or the archive lags; or the oldest was not, since the archive lacks the balance before it";
 
 /// Of an answer that is printed whole. Only one whose ends were checked is a success.
 pub fn verdict(is_checked: bool, terminal: &Terminal) -> Code {

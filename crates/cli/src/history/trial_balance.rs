@@ -1,16 +1,18 @@
 //! `ridgeline trial-balance`: what the reserves have issued, and so what the bank must hold.
 
+use super::books::{date, time_of_day, zone};
 use super::{Reader, ReaderArgs};
 use crate::accounts::Account;
 use crate::terminal::{Code, Terminal, grouped};
 use anyhow::{Context, Result, bail, ensure};
-use archive::{Archive, Layout, Progress, calendar};
+use archive::{Cutoff, Layout, calendar};
+use client::ReadToken;
 use protocol::{Address, Time};
 use serde::Deserialize;
 use serde_json::json;
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// A credit can be dated before its payment, if its shard's clocks are behind the payer's.
 const SKEW: Duration = Duration::from_secs(3600);
@@ -21,17 +23,19 @@ const SKEW: Duration = Duration::from_secs(3600);
 /// missed. It reads the reserves' history from that day until now. It exits with 6 if the archive cannot tell yet.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  ridgeline trial-balance 2027-01-31 --reserve toll1… --zone America/Los_Angeles")]
+#[command(override_usage = "ridgeline trial-balance <DAY> --reserve <ADDRESS>... [OPTIONS]")]
 pub struct Args {
     /// YYYY-MM-DD. Of today, it covers the day so far
+    #[arg(value_parser = date)]
     day: String,
     /// An account that holds money which is not issued. Name them all
     #[arg(long, value_name = "ADDRESS", required = true, num_args = 1.., value_delimiter = ',')]
     reserve: Vec<Account>,
     /// Where the day is reckoned
-    #[arg(long, default_value = "UTC")]
+    #[arg(long, default_value = "UTC", value_parser = zone)]
     zone: String,
     /// When the business day starts there
-    #[arg(long, value_name = "HH:MM", default_value = "00:00")]
+    #[arg(long, value_name = "HH:MM", default_value = "00:00", value_parser = time_of_day)]
     day_starts: String,
     #[command(flatten)]
     reader: ReaderArgs,
@@ -47,11 +51,16 @@ struct Cut {
 
 struct Books {
     day: Range<Time>,
+    present: Time,
+    /// It has seen all that were paid before the day's end.
+    payments: ReadToken,
     reserves: BTreeSet<Address>,
     /// At the day's start, and at its end.
     cuts: [Cut; 2],
     issued: i128,
     redeemed: i128,
+    /// Of the lines that were read, those that show money.
+    lines_with_money: u64,
 }
 
 /// Of a statement.
@@ -72,6 +81,7 @@ impl Books {
         let lacks = || format!("the archive lacks the payment of a credit at {}. Name a whole one", line.time);
         let (other, paid_at) = line.counterparty.zip(line.paid_at.as_deref()).with_context(lacks)?;
         let (moved_at, paid_at) = (time(&line.time)?, time(paid_at)?);
+        self.lines_with_money += 1;
         let (debit, credit) = (line.debit.unwrap_or(0), line.credit.unwrap_or(0));
         for (cut, at) in self.cuts.iter_mut().zip([self.day.start, self.day.end]).filter(|&(_, at)| paid_at < at) {
             *if moved_at < at { &mut cut.held } else { &mut cut.in_transit } += credit - debit;
@@ -82,9 +92,10 @@ impl Books {
         Ok(())
     }
 
-    /// False if the archive has no movement of it, and so does not know its balance.
+    /// False if the archive does not know its balance, as after a gap.
     fn add_statement(&mut self, reserve: Address, reader: &Reader) -> Result<bool> {
-        let (span, token) = (self.day.start - SKEW..calendar::now() + SKEW, reader.gate.token()?);
+        let (span, mut token) = (self.day.start - SKEW..self.present + SKEW, reader.gate.token()?);
+        token.merge(&self.payments);
         let mut statement = reader.patiently(|| reader.archive.statement(reserve, span.clone(), &token))?;
         while let Some(piece) = reader.patiently(|| statement.next_as(Layout::JsonLines))? {
             for line in piece.lines() {
@@ -103,60 +114,54 @@ impl Books {
     }
 
     fn add_opening(&mut self, balance: u64) {
+        self.lines_with_money += u64::from(balance > 0);
         self.cuts.iter_mut().for_each(|cut| cut.held += i128::from(balance));
     }
 }
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let days = calendar::days(&args.day, None, &args.zone, &args.day_starts).map_err(anyhow::Error::msg)?;
-    let (span, now) = (calendar::span_of(&days), calendar::now());
-    ensure!(span.start < now, "that day has not begun. It is {} now", calendar::show(now));
+    let span = calendar::span_of(&days);
     Reader::run(args.reader, terminal, |reader| {
         let genesis = reader.gate.genesis();
         if span.end <= genesis.time {
             bail!("the network began later, at {}", calendar::show(genesis.time));
         }
         let reserves = args.reserve.iter().map(|it| it.address(genesis)).collect::<Result<BTreeSet<_>>>()?;
-        let day = span.start.max(genesis.time)..span.end.min(now);
-        let Some(progress) = await_credits(reader, day.end)? else {
-            let why = "the archive does not show yet that all payments of that day have landed. A shard may be down";
-            terminal
-                .result(json!({ "outcome": "unknown", "code": "behind", "reason": why }), format!("unknown: {why}."));
-            return Ok(Code::Unknown);
+        let token = reader.gate.token()?;
+        let present = reader.patiently(|| reader.archive.present(&token))?;
+        ensure!(span.start < present, "that day has not begun. It is {} now", calendar::show(present));
+        let Cutoff { until, is_closed, token: payments } =
+            reader.patiently(|| reader.archive.cutoff(span.end, present))?;
+        let (day, cuts) = (span.start.max(genesis.time)..until, Default::default());
+        let mut books = Books {
+            day,
+            present,
+            payments,
+            reserves: reserves.clone(),
+            cuts,
+            issued: 0,
+            redeemed: 0,
+            lines_with_money: 0,
         };
-        let mut books = Books { day, reserves: reserves.clone(), cuts: Default::default(), issued: 0, redeemed: 0 };
         for reserve in reserves {
-            if books.add_statement(reserve, reader)? {
-                continue;
-            }
-            // The next statement includes all that this reading has seen. If that is empty too, the balance never changed.
-            let Some(read) = crate::balance::read(&reader.gate, reserve, terminal)? else { return Ok(Code::Unknown) };
+            let before = books.lines_with_money;
             if !books.add_statement(reserve, reader)? {
-                books.add_opening(read.balance().0);
+                // The next statement includes all that this reading has seen. If that is empty too, the balance never changed.
+                let Some(read) = crate::balance::read(&reader.gate, reserve, terminal)? else {
+                    return Ok(Code::Unknown);
+                };
+                if !books.add_statement(reserve, reader)? {
+                    books.add_opening(read.balance().0);
+                }
+            }
+            if books.lines_with_money == before {
+                terminal
+                    .warn(format!("the reserve {reserve} has had no money since that day began. Check its address"));
             }
         }
-        let is_closed = progress.iter().all(|it| it.has_closed(span.end));
         show(&books, genesis.supply().0.into(), is_closed, terminal)
     })
-}
-
-/// Until the archive has every payment from before `time`, and its credit. None if that takes too long.
-fn await_credits(reader: &Reader, time: Time) -> Result<Option<Vec<Progress>>> {
-    let (archive, deadline): (&Archive, _) = (&reader.archive, Instant::now() + reader.gate.patience);
-    reader.patiently(|| archive.require_blocks_until(time))?;
-    let mut progress = archive.progress()?;
-    // G2: a credit whose account has moved takes a second stream.
-    for _ in 0..2 {
-        let senders = progress.clone();
-        while !progress.iter().all(|it| senders.iter().all(|sender| it.has_received_all_of(sender))) {
-            if Instant::now() >= deadline {
-                return Ok(None);
-            }
-            std::thread::sleep(super::POLL_INTERVAL);
-            progress = archive.progress()?;
-        }
-    }
-    Ok(Some(progress))
 }
 
 fn show(books: &Books, supply: i128, is_closed: bool, terminal: &Terminal) -> Result<Code> {

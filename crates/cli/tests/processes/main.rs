@@ -97,6 +97,7 @@ mod stores;
 mod tills;
 mod tokens;
 mod top_ups;
+mod trial_balances;
 mod two_archives;
 mod unused_fares;
 mod up;

@@ -21,7 +21,7 @@ fn a_statement_is_of_the_day_that_was_meant_and_in_the_form_that_was_asked_for()
         ("1999-01-08", "the network began later"),
         ("2999-01-08", "it has not come yet"),
     ] {
-        rig.shell.says(&format!("statement m0 {day}"), 1, why);
+        rig.shell.says(&format!("statement m0 {day}"), if why == "YYYY-MM-DD" { 2 } else { 1 }, why);
         let refused = api.get(&format!("/v1/accounts/{}/statements/{day}", Merchant(0).address()));
         assert!(refused.kind() == (400, "malformed") && refused.text.contains(why), "{refused:?}");
     }

@@ -72,6 +72,13 @@ fn it_finishes_its_move_and_has_all_its_money_and_history() {
     assert_eq!(fare["balance"], 10_000 - 1200 - 300 - 7 - 900 - 7);
     assert_eq!(stored.run("audit")["outcome"], "balanced");
     stored.read_the_history(DATABASE, &fare);
+
+    // That release kept no opening balances, so the archive has added them.
+    let idle = fleet::Derived::Wallet(u32::MAX.into()).address();
+    let line = format!("statement {idle} {} --database {DATABASE}", stored.text("day"));
+    eventually("an idle account has its balance", || {
+        String::from_utf8_lossy(&stored.shell.command(&line).output().unwrap().stdout).contains(",opening,,,0,")
+    });
 }
 
 /// I6. The network is restarted and its accounts are moved first, so logs of both rules are replayed, and fingerprints travel.

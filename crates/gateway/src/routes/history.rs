@@ -108,7 +108,7 @@ pub struct List<T> {
     /// Whether `as_of` is more than ten seconds ago.
     behind: bool,
     /// Whether this page reaches the account's newest movement, and that could not be held against a balance which the
-    /// validators prove; or its oldest, and the gateway lacks the opening balances. A damaged archive could then lack some unnoticed.
+    /// validators prove; or its oldest, and the archive lacks the balance before that. A damaged archive could then lack some unnoticed.
     unchecked: bool,
     /// The request's token, and this page.
     read_token: String,
