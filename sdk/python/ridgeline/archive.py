@@ -101,19 +101,36 @@ def moment(microseconds: int) -> datetime:
     return datetime.fromtimestamp(0, UTC) + timedelta(microseconds=microseconds)
 
 
+def time_in(cursor: str) -> int:
+    """In microseconds since 1970."""
+    return int(cursor.split("-")[0])
+
+
+def expect(kind: type[T], value: object) -> T:
+    if not isinstance(value, kind):
+        raise TypeError(f"{type(value).__name__} in place of {kind.__name__}")
+    return value
+
+
 def record(kind: type[T], sent: dict[str, Any]) -> T:
+    """It raises for a value of the wrong type, so call it while the answer is open."""
+
     def typed(name: str, value: Any) -> Any:
-        if value is None:
-            return None
+        if value is None or name == "items":
+            return value
         if name in ("shard", "height", "leg", "amount", "balance", "debit", "credit"):
             return int(value)
         if name in ("time", "as_of", "whole_since", "paid_at"):
-            return datetime.fromisoformat(value)
+            if (at := datetime.fromisoformat(value)).tzinfo is None:
+                raise ValueError(f"{value} has no zone")
+            return at
         if name == "legs":
-            return [record(ArchivedLeg, leg) for leg in value]
+            return [record(ArchivedLeg, leg) for leg in expect(list, value)]
         if name == "operation":
             return record(ArchivedOperation, value)
-        return record(ArchivedTransfer, value) if isinstance(value, dict) else value
+        if name == "transfer" and kind is not StatementLine:
+            return record(ArchivedTransfer, value)
+        return expect(bool, value) if name in ("behind", "unchecked") else expect(str, value)
 
     return kind(**{name: typed(name, sent.get(name)) for name in kind.__annotations__})
 
@@ -156,7 +173,7 @@ class Archive:
         while True:
             page = self._page(Movement, account, "feed", start, cursor=cursor, limit=1000)
             # The cursor of a feed that has given nothing yet has the time 0, which stands for the opening.
-            micros = int(cursor.split("-")[0]) if cursor else 0
+            micros = time_in(cursor) if cursor else 0
             since = start if start and not cursor else moment(micros or self._link.opened_at())
             if page.whole_since and since.astimezone(UTC) < page.whole_since and not accept_gaps:
                 raise Error("gap", f"this archive may lack movements before {page.whole_since}; ask another")
@@ -175,13 +192,14 @@ class Archive:
         while True:
             with self._gateway.get("events", cursor=cursor, accept_gaps=json.dumps(accept_gaps)) as answer:
                 page = json.load(answer)
-            self._link.hear(page["read_token"])
-            cursor = page["next"]
-            if page["items"]:
-                yield [record(Event, item) for item in page["items"]], page["next"]
-            elif not page["more"]:
-                if page["behind"]:
+                self._link.hear(page["read_token"])
+                events = [record(Event, item) for item in expect(list, page["items"])]
+                cursor, is_idle = expect(str, page["next"]), not events and not page["more"]
+                if is_idle and page["behind"]:
                     raise Error("behind", f"this archive has nothing after {page['as_of']}; go on later")
+            if events:
+                yield events, cursor
+            elif is_idle:
                 time.sleep(IDLE_PAUSE_S)
 
     def search(
@@ -231,7 +249,7 @@ class Archive:
             raise Error("behind", UNCHECKED)
 
     def _without_gap(self, page: Page[T]) -> Page[T]:
-        reach = int(page.next.split("-")[0]) if page.next else self._link.opened_at()
+        reach = time_in(page.next) if page.next else self._link.opened_at()
         if page.whole_since and moment(reach) < page.whole_since:
             advice = "ask another, or pass accept_gaps=True"
             raise Error("gap", f"this archive may lack movements before {page.whole_since}; {advice}")
@@ -242,4 +260,6 @@ class Archive:
         with self._gateway.get("accounts", account, path, **query) as answer:
             page = json.load(answer)
             self._link.hear(page["read_token"])
-            return record(Page, page | {"items": [record(kind, item) for item in page["items"]]})
+            if page.get("next"):
+                moment(time_in(page["next"]))
+            return record(Page, page | {"items": [record(kind, item) for item in expect(list, page["items"])]})

@@ -68,6 +68,7 @@ class Client:
         """All that this client has seen final. Give it to another's `observe`.
 
         What lists have added to it is first held against the shards, so that a gateway's lie is not handed on.
+        What cannot be checked now is marked as a gateway's word.
         """
         return self._link.checked_read_token()
 

@@ -1,6 +1,6 @@
 //! A client on a thread of its own, which any of Python's threads may call.
 
-use crate::hearsay::{self, Seen};
+use crate::hearsay::{self, Loan, Seen};
 use crate::proofs::{holdings, invalid};
 use crate::signing::{Intent, Key, Signed};
 use crate::{decode, error, malformed};
@@ -49,14 +49,19 @@ impl Shared {
     fn doubt(self: &Arc<Self>) {
         let (Some(word), it) = (self.seen().begin_doubt(), self.clone()) else { return };
         tokio::spawn(async move {
-            let is_refuted = hearsay::is_refuted(&word, &it.client).await;
-            it.seen().end_doubt(is_refuted);
+            it.check(word).await;
+            it.seen().end_doubt();
         });
     }
 
-    async fn text_of(&self, mut token: ReadToken) -> String {
+    async fn check(&self, word: Loan) {
+        let verdict = hearsay::check(&word, &self.client).await;
+        self.seen().judge(&word, verdict);
+    }
+
+    async fn shortened(&self, mut token: ReadToken) -> ReadToken {
         self.shortener.shorten(&mut token, &self.client).await;
-        token.to_string()
+        token
     }
 
     async fn known<T>(&self, answer: Result<T, Unknown>) -> PyResult<T> {
@@ -84,12 +89,14 @@ impl Shared {
         }
         let patience = patience.saturating_sub(began.elapsed());
         let (expiry, mut token) = (signed.expiry(), ReadToken::default());
-        let had_lied = self.seen().has_lied();
-        let has_unnamed = self.seen().token.has_unnamed_credits(SystemTime::now().into());
-        let is_copy = has_unnamed || self.seen().token.awaited_by(signed.account()).is_some();
-        if is_copy {
-            token = self.seen().token.for_account(signed.account());
-        }
+        let loan = {
+            let seen = self.seen();
+            let has_unnamed = seen.token.has_unnamed_credits(SystemTime::now().into());
+            if has_unnamed || seen.token.awaited_by(signed.account()).is_some() {
+                token = seen.token.for_account(signed.account());
+            }
+            seen.lend(token.clone())
+        };
         let ended = match signed {
             Transaction::Transfer(it) => match self.client.pay_after(it, &mut token, patience).await {
                 Payment::Invalid(why) => invalid(why),
@@ -108,10 +115,7 @@ impl Shared {
                 }
             }
         };
-        match is_copy {
-            true => self.seen().merge_copy(&token, had_lied),
-            false => self.seen().learn(|seen| seen.merge(&token)),
-        }
+        self.seen().take_in(&loan, &token);
         match ended {
             Ok(ended) => ended,
             Err(why) => {
@@ -288,21 +292,18 @@ impl Link {
 
     fn balance(&self, py: Python, account: &str, patience: Duration) -> PyResult<String> {
         let account = account.parse().map_err(malformed)?;
-        let had_lied = self.shared.seen().has_lied();
-        let mut token = self.shared.seen().token.for_account(account);
+        let (loan, mut token) = {
+            let seen = self.shared.seen();
+            let token = seen.token.for_account(account);
+            (seen.lend(token.clone()), token)
+        };
         self.wait(py, |it| async move {
             let read =
                 it.known(it.client.balance(account, &mut token, patience).await.inspect_err(|_| it.doubt())).await?;
             let directory = it.known(it.client.governances_directory().await).await?;
-            it.seen().merge_copy(&token, had_lied);
-            // Q3: only the copy has what the account's earlier owners have shown.
-            let is_moving = read.reading.account.iter().any(|it| it.owners.earlier().next().is_some());
+            it.seen().take_in(&loan, &token);
             it.seen().learn(|seen| {
-                if is_moving {
-                    seen.merge(&token)
-                } else {
-                    seen.observe_reading(&read.reading)
-                }
+                seen.observe_reading(&read.reading);
                 seen.forget_retired(&directory);
             });
             Ok(holdings(account, read.balance(), read.available(), read.authorizations()))
@@ -350,31 +351,37 @@ impl Link {
     /// For the gateway, which may be sent its own word.
     fn read_token(&self, py: Python) -> PyResult<String> {
         let token = self.shared.seen().token.clone();
-        self.wait(py, |it| async move { Ok(it.text_of(token).await) })
+        self.wait(py, |it| async move { Ok(it.shortened(token).await.to_string()) })
     }
 
-    /// For another client, which takes all of it for proven.
+    /// For another client. A word that cannot be checked now is marked, so that it stays refutable there.
     fn checked_read_token(&self, py: Python) -> PyResult<String> {
         self.wait(py, |it| async move {
-            let (mut token, unconfirmed) = it.seen().token_and_unconfirmed_word();
-            if let Some(word) = unconfirmed {
-                let is_refuted = hearsay::is_refuted(&word, &it.client).await;
-                it.seen().judge(word, is_refuted);
-                if is_refuted {
-                    token = it.seen().token.clone();
-                }
+            let word = it.seen().word();
+            if let Some(word) = word {
+                it.check(word).await;
             }
-            Ok(it.text_of(token).await)
+            let (all, proven) = {
+                let seen = it.seen();
+                (seen.token.clone(), seen.word().map(|_| seen.proven.clone()))
+            };
+            let all = it.shortened(all).await;
+            Ok(match proven {
+                Some(proven) => all.text_with_proven(&it.shortened(proven).await),
+                None => all.to_string(),
+            })
         })
     }
 
     fn observe(&self, token: &str) -> PyResult<()> {
-        token.parse().map(|seen| self.shared.seen().learn(|token| token.merge(&seen))).map_err(malformed)
+        let (proven, all) = ReadToken::parse_with_proven(token).map_err(malformed)?;
+        self.shared.seen().inherit(&proven, &all);
+        Ok(())
     }
 
     /// As `observe`, for the gateway's word.
     fn hear(&self, token: &str) -> PyResult<()> {
-        let is_believed = self.shared.seen().hear(token.parse().map_err(malformed)?);
+        let is_believed = self.shared.seen().hear(&token.parse().map_err(|why| error(ErrorCode::BadAnswer, why))?);
         let why = "the gateway has given a false read token, so its lists are not taken";
         if is_believed { Ok(()) } else { Err(error(ErrorCode::BadAnswer, why)) }
     }

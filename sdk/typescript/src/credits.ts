@@ -11,7 +11,7 @@ const MAX_OVERFLOW_PAYEES = 1 << 17;
 /** A gate's fares come to one merchant from every shard, and must not push out a rider's top-up. */
 const MAX_CREDITS_OF_A_PAYEE = 4;
 /** In a text, a credit to this weak key stands for all whose payees it has no room for. Only its time counts. */
-const ANYBODY = addressOf(new Uint8Array(32));
+export const ANYBODY = addressOf(new Uint8Array(32));
 
 /** It stands for the earlier credits to its payee in the same stream. */
 export const Credit = struct({ payee: Address, from: Shard, to: Shard, position: u64, time: u64, hasLanded: bool });

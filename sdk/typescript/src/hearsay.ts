@@ -10,6 +10,8 @@ import { millisOf } from "./transfer.js";
 import type { Clock, Trust } from "./trust.js";
 
 const PATIENCE = { patienceMs: 2_000 };
+/** In place of a URL, for a word that came in another client's token. */
+const INHERITED = "";
 
 export class Hearsay {
   /** By the gateway's URL. */
@@ -35,9 +37,12 @@ export class Hearsay {
 
   /** A call has failed. Nobody waits for this. */
   doubt(): void {
-    if (this.#words.size === 0) return;
     const [earlier, now] = [this.#doubted, this.clock.now()];
     if (earlier && Math.abs(now - earlier.at) < 1.5 * this.clock.maxHeaderAgeMs) return;
+    const inherited = this.token.hearsay();
+    for (const [url, word] of this.#words) if (url !== INHERITED) inherited.beyond(word);
+    if (`${inherited}` !== `${new ReadToken()}`) this.#words.set(INHERITED, inherited);
+    if (this.#words.size === 0) return;
     this.#doubted = { at: now, words: [...this.#words].map(([url, word]) => [url, ReadToken.parse(`${word}`)]) };
     for (const [url, word] of earlier?.words ?? []) {
       for (const shard of this.trust.directory.committees.map((it) => it.scope.shard)) {

@@ -4,7 +4,7 @@ import { base64urlnopad } from "@scure/base";
 import type { Address } from "./account.js";
 import { converted, decode, encode, list, pair, struct, u64, type Value } from "./borsh.js";
 import { GOVERNANCE, type Header, Shard, shardAt, slotOf } from "./certificate.js";
-import { Credit, Credits } from "./credits.js";
+import { ANYBODY, Credit, Credits } from "./credits.js";
 import type { Directory } from "./directory.js";
 import { ensure, parsing } from "./errors.js";
 import type { Reading } from "./reading.js";
@@ -62,6 +62,25 @@ class Least extends Map<number, bigint> {
   sorted(): [number, bigint][] {
     return [...this].sort(([a], [b]) => a - b);
   }
+
+  /** A bound that is only a gateway's word comes twice: first as far as it is proven, and then in full. */
+  listed(): [number, bigint][] {
+    return this.sorted().flatMap(([key, value]): [number, bigint][] => {
+      const proven = this.#firm?.at(key) ?? value;
+      return [...(proven < value ? [proven] : []), value].map((it) => [key, it]);
+    });
+  }
+
+  /** Adds what `listed` gave. The least of a key's values is proven. */
+  add(listed: [number, bigint][]): void {
+    const [lowest, highest] = [new Map<number, bigint>(), new Least()];
+    for (const [key, value] of listed) {
+      if (value <= (lowest.get(key) ?? value)) lowest.set(key, value);
+      highest.raise(key, value);
+    }
+    for (const [key, value] of lowest) this.raise(key, value);
+    if (lowest.size < listed.length) this.hear(highest);
+  }
 }
 
 /** It needs no signature: a false token can only hold up its own holder. It names the payees of its latest credits. */
@@ -79,20 +98,27 @@ export class ReadToken {
       return text.startsWith(PREFIX) ? [decode(Encoded, bytes), []] : decode(WithCredits, bytes);
     });
     const token = new ReadToken();
-    token.#raiseAll(bounds, bounds.directoryVersion);
+    for (const table of TABLES) token.#least[table].add(bounds[table]);
+    const proven = credits.find((it) => it.payee === ANYBODY && it.time === 0n)?.position ?? bounds.directoryVersion;
+    token.#observeDirectory(proven);
+    token.#hearDirectory(bounds.directoryVersion);
     token.#addCredits(credits);
     return token;
   }
 
+  /** What is only a gateway's word is marked, so that the client which is given the text can still take it back. */
   toString(): string {
     const { heights, sent, received } = this.#least;
     const bounds = {
-      heights: heights.sorted(),
-      sent: sent.sorted(),
-      received: received.sorted(),
+      heights: heights.listed(),
+      sent: sent.listed(),
+      received: received.listed(),
       directoryVersion: this.#directoryVersion,
     };
     const credits = this.#credits.forText();
+    if (this.#firmVersion < this.#directoryVersion) {
+      credits.push({ payee: ANYBODY, from: 0, to: 0, position: this.#firmVersion, time: 0n, hasLanded: false });
+    }
     return credits.length === 0
       ? PREFIX + base64urlnopad.encode(encode(Encoded, bounds))
       : PREFIX_WITH_CREDITS + base64urlnopad.encode(encode(WithCredits, [bounds, credits]));
@@ -104,16 +130,18 @@ export class ReadToken {
 
   /** Adds all that `other` has seen. */
   merge(other: ReadToken): this {
-    this.#raiseAll(other.#least, other.#directoryVersion);
+    for (const table of TABLES) this.#least[table].add(other.#least[table].listed());
+    this.#observeDirectory(other.#firmVersion);
+    this.#hearDirectory(other.#directoryVersion);
     this.#addCredits([...other.#credits.all(), ...other.#credits.rest()]);
     return this;
   }
 
-  /** As `merge`, for a gateway's word. */
+  /** As `merge`, for a gateway's word. No header could refute that a credit has landed, so that is not believed. */
   hear(other: ReadToken): void {
     for (const table of TABLES) this.#least[table].hear(other.#least[table]);
-    if (other.#directoryVersion > this.#directoryVersion) this.#directoryVersion = other.#directoryVersion;
-    this.#addCreditsWithinBounds(other.#credits);
+    this.#hearDirectory(other.#directoryVersion);
+    this.#addCreditsWithinBounds(other.#credits.all().map((it) => ({ ...it, hasLanded: false })));
     this.#addCredits(other.#credits.rest());
   }
 
@@ -123,8 +151,16 @@ export class ReadToken {
       for (const [key, least] of this.#least[table])
         if (least <= other.#least[table].at(key)) this.#least[table].delete(key);
     }
-    if (this.#directoryVersion <= other.#directoryVersion) this.#directoryVersion = 0n;
+    if (this.#directoryVersion <= other.#directoryVersion) this.#directoryVersion = this.#firmVersion = 0n;
     return this;
+  }
+
+  /** All of it that is only a gateway's word. */
+  hearsay(): ReadToken {
+    const [all, proven] = [new ReadToken().merge(this), new ReadToken().merge(this)];
+    proven.forgetHearsay();
+    all.#credits = new Credits();
+    return all.beyond(proven);
   }
 
   /** Takes back all that only `hear` has added. */
@@ -132,7 +168,7 @@ export class ReadToken {
     for (const table of TABLES) this.#least[table].forgetHearsay();
     const credits = this.#credits;
     [this.#credits, this.#directoryVersion] = [new Credits(), this.#firmVersion];
-    this.#addCreditsWithinBounds(credits);
+    this.#addCreditsWithinBounds(credits.all());
     this.#addCredits(credits.rest());
   }
 
@@ -272,8 +308,12 @@ export class ReadToken {
     return this.#directoryVersion;
   }
 
-  #observeDirectory(version: bigint): void {
+  #hearDirectory(version: bigint): void {
     if (version > this.#directoryVersion) this.#directoryVersion = version;
+  }
+
+  #observeDirectory(version: bigint): void {
+    this.#hearDirectory(version);
     if (version > this.#firmVersion) this.#firmVersion = version;
   }
 
@@ -282,8 +322,8 @@ export class ReadToken {
   }
 
   /** A credit that lay beyond the counts of its token could hold up a fare, and never be refuted. */
-  #addCreditsWithinBounds(credits: Credits): void {
-    for (const credit of credits.all()) {
+  #addCreditsWithinBounds(credits: Credit[]): void {
+    for (const credit of credits) {
       const last = this.#least.received.at(link(credit.to, credit.from)) - 1n;
       if (last >= 0n) this.#credits.add(credit.position > last ? { ...credit, position: last } : credit);
     }

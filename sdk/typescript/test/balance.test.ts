@@ -303,6 +303,42 @@ test("a token is refuted by what was never sent, and not by a credit that is sti
   );
 });
 
+/** A client's token after a page that claims `lie`. */
+async function afterHearing(lie: string, readToken: ReadToken): Promise<ReadToken> {
+  const page = { items: [], next: null, as_of: new Date(NOW).toISOString(), behind: false, whole_since: null };
+  const { client } = stage(() => ({ ...page, unchecked: false, read_token: lie }), { readToken });
+  await client.archive.history(FARE.transfer.payee, { patienceMs: 0 });
+  return client.readToken;
+}
+
+test("a list's false read token is taken back by a client that was given it as a text", async () => {
+  const address = Wallet.demo(GENESIS, "wallet", 0).address;
+  const shard = routeOf(GENESIS.directory, bucketOf(address)).shard;
+  const [boast, seen, world] = [new ReadToken(), new ReadToken(), { laterMs: 0 }];
+  const { at, ...rest } = reading({ shard, height: 1n << 40n });
+  boast.observeReading({ ...rest, at: { ...at, header: { ...at.header, directoryVersion: 1n << 40n } } });
+  seen.observeReading(reading({ shard }));
+  const [proven, stored] = [`${seen}`, `${await afterHearing(`${boast}`, seen)}`];
+  const { client } = stage(
+    () => shown({ shard, ageMs: -world.laterMs, account: { address, balance: 7n, owners: [shard] } }),
+    { now: () => NOW + world.laterMs },
+  );
+  client.readToken.merge(ReadToken.parse(stored));
+  for (const laterMs of [0, 16_000]) {
+    world.laterMs = laterMs;
+    await assert.rejects(client.balance(address, { patienceMs: 0 }), /lacks what the read token has seen/);
+  }
+  await eventually("the token is taken back", () => `${client.readToken}` === proven);
+  assert.equal((await client.balance(address, { patienceMs: 0 })).balance, 7n);
+});
+
+test("a list cannot say that a top-up has landed", async () => {
+  const [seen, lie, paid] = [new ReadToken(), new ReadToken(), receipt("7 votes")];
+  for (const token of [seen, lie]) token.observeReceipt(paid);
+  lie.markLanded(paid.transfer.payee, lie);
+  assert.ok((await afterHearing(`${lie}`, seen)).awaitedBy(paid.transfer.payee, NOW));
+});
+
 test("a gateway that only repeats another's false read token is still believed", async () => {
   const [address, boast] = [Wallet.demo(GENESIS, "wallet", 0).address, new ReadToken()];
   boast.observeReading(reading({ shard: 0, height: 1n << 40n }));

@@ -23,7 +23,7 @@ const TOKEN_VARIABLE: &str = "RIDGELINE_TOKEN";
 /// The longest `wait_ms`.
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// Beyond the time that the gateway is told to wait.
-const SLACK: Duration = Duration::from_secs(10);
+const SLACK: Duration = Duration::from_secs(2);
 /// Totals by prefix begin only once all of their lines are read.
 const DOWNLOAD_PATIENCE: Duration = Duration::from_secs(3600);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -82,7 +82,7 @@ impl Link {
         let is_one_word = |text: &String| !text.is_empty() && text.bytes().all(|it| it.is_ascii_graphic());
         ensure!(bearer.as_ref().is_none_or(is_one_word), "--token-file or {TOKEN_VARIABLE} must hold the token alone");
         let config = ureq::Agent::config_builder().tls_config(gateway::outgoing_tls());
-        let config = config.max_redirects(0).http_status_as_error(false).timeout_connect(Some(SLACK));
+        let config = config.max_redirects(0).http_status_as_error(false).timeout_connect(Some(patience + SLACK));
         let agent = if is_local { config.proxy(None) } else { config }.build().into();
         Ok(Self { url: url.to_string().trim_end_matches('/').into(), agent, bearer, patience })
     }
@@ -92,7 +92,7 @@ impl Link {
         let (deadline, mut backoff) = (Instant::now() + self.patience, FIRST_PAUSE);
         loop {
             let left = || deadline.saturating_duration_since(Instant::now());
-            let answered = self.send(path, &query, seen, is_download, left().min(MAX_WAIT));
+            let answered = self.send(path, &query, seen, is_download, left().min(MAX_WAIT), left());
             match least_pause(&answered).map(|least| least.max(backoff)) {
                 Some(pause) if pause < left() => std::thread::sleep(pause),
                 _ => return self.judge(answered),
@@ -102,7 +102,15 @@ impl Link {
     }
 
     /// A download may take an hour to begin, and another to end.
-    fn send(&self, path: &str, query: &Query, seen: &ReadToken, is_download: bool, wait: Duration) -> Answered {
+    fn send(
+        &self,
+        path: &str,
+        query: &Query,
+        seen: &ReadToken,
+        is_download: bool,
+        wait: Duration,
+        left: Duration,
+    ) -> Answered {
         let given = query.iter().filter_map(|(name, value)| Some((name, value.as_ref()?)));
         let request = self.agent.get(format!("{}/v1/{path}", self.url)).query_pairs(given);
         let mut request = request.query("wait_ms", wait.as_millis().to_string());
@@ -110,7 +118,7 @@ impl Link {
             request = request.header("Authorization", format!("Bearer {bearer}"));
         }
         let limits = request.header("Read-Token", seen.to_string()).config();
-        let limits = limits.timeout_global((!is_download).then_some(wait + SLACK));
+        let limits = limits.timeout_global((!is_download).then_some(left + SLACK));
         limits.timeout_recv_response(Some(DOWNLOAD_PATIENCE)).timeout_recv_body(Some(DOWNLOAD_PATIENCE)).build().call()
     }
 
@@ -203,7 +211,14 @@ impl Remote {
             if waits {
                 break link.get("events", query, &seen, false);
             }
-            match link.judge(link.send("events", &query, &seen, false, Duration::ZERO)) {
+            match link.judge(link.send(
+                "events",
+                &query,
+                &seen,
+                false,
+                Duration::ZERO,
+                deadline.saturating_duration_since(Instant::now()),
+            )) {
                 Err(why) if is_behind(&why) && Instant::now() < deadline => std::thread::sleep(super::POLL_INTERVAL),
                 asked => break asked,
             }

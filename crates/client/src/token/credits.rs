@@ -13,7 +13,7 @@ const MAX_OVERFLOW: usize = 1 << 17;
 /// A gate's fares come to one merchant from every shard, and must not push out a rider's top-up.
 const MAX_CREDITS_OF_A_PAYEE: usize = 4;
 /// In a text, a credit to this weak key stands for all whose payees it has no room for. Only its time counts.
-const ANYBODY: Address = Address(PublicKey([0; 32]));
+pub(super) const ANYBODY: Address = Address(PublicKey([0; 32]));
 
 /// It stands for the earlier credits to its payee in the same stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,10 +58,6 @@ impl PartialEq for Credits {
 }
 
 impl Credits {
-    pub fn is_empty(&self) -> bool {
-        self.latest.is_empty() && self.unnamed == Time(0)
-    }
-
     pub fn add(&mut self, credit: Credit) {
         if credit.payee == ANYBODY {
             return self.unnamed = self.unnamed.max(credit.time);

@@ -1,6 +1,7 @@
 //! Q2, Q5: all that a client has seen final, in brief, so that no later read can leave any of it out.
 
 mod credits;
+mod word;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -92,11 +93,27 @@ impl ReadToken {
 
     /// Its text, with the payees of up to so many `more` credits. It is too long for an HTTP header, and good for a file.
     pub fn long_text(&self, more: usize) -> String {
-        if self.credits.is_empty() {
+        self.text_with(&self.credits.with_overflow(more))
+    }
+
+    fn text_with(&self, credits: &[Credit]) -> String {
+        if credits.is_empty() {
             format!("{PREFIX}{}", BASE64.encode(codec::encode(self)))
         } else {
-            format!("{PREFIX_WITH_CREDITS}{}", BASE64.encode(codec::encode(&(self, self.credits.with_overflow(more)))))
+            format!("{PREFIX_WITH_CREDITS}{}", BASE64.encode(codec::encode(&(self, credits))))
         }
+    }
+
+    /// Its entries are not in order yet.
+    fn as_listed(text: &str) -> Result<Self, BadToken> {
+        let (prefix, encoded) = text.split_at_checked(PREFIX.len()).ok_or(BadToken)?;
+        let bytes = BASE64.decode(encoded).map_err(|_| BadToken)?;
+        let decoded = match prefix {
+            PREFIX => codec::decode(&bytes),
+            PREFIX_WITH_CREDITS => codec::decode(&bytes).map(|(bounds, credits)| Self { credits, ..bounds }),
+            _ => return Err(BadToken),
+        };
+        decoded.map_err(|_| BadToken)
     }
 
     /// Q6: a balance of the account has included all the credits to it that the token has seen.
@@ -302,16 +319,9 @@ impl std::str::FromStr for ReadToken {
     type Err = BadToken;
 
     fn from_str(text: &str) -> Result<Self, BadToken> {
-        let (prefix, encoded) = text.split_at_checked(PREFIX.len()).ok_or(BadToken)?;
-        let bytes = BASE64.decode(encoded).map_err(|_| BadToken)?;
-        let decoded = match prefix {
-            PREFIX => codec::decode(&bytes),
-            PREFIX_WITH_CREDITS => codec::decode(&bytes).map(|(bounds, credits)| Self { credits, ..bounds }),
-            _ => return Err(BadToken),
-        };
         // Merging puts the entries in order, whatever order they came in.
         let mut token = Self::default();
-        token.merge(&decoded.map_err(|_| BadToken)?);
+        token.merge(&Self::as_listed(text)?);
         Ok(token)
     }
 }
