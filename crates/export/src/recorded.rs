@@ -30,7 +30,10 @@ impl Remains {
 
     fn add_record(&mut self, place: &Path, network: &Network, index: &Path, progress: OnProgress) -> Result<()> {
         let (genesis, record) = (network.genesis(), Record::open(place, network.genesis().network)?);
-        ensure!(!record.shards_with_snapshots()?.is_empty(), "there is none, or it lacks its folder `snapshots`");
+        ensure!(
+            !record.shards_with_snapshots()?.is_empty(),
+            "there is none, or it lacks its folder `snapshots`. If it has just been migrated, give its index with --archive instead"
+        );
         if self.from.is_none() {
             let base = index.with_extension("base");
             std::fs::create_dir(&base)?;

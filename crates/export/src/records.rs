@@ -6,8 +6,8 @@ use archive::{Effective, Signed};
 use fleet::{Debt, DebtKind};
 use ledger::Clocks;
 use protocol::{
-    AccountOperation, Address, Amount, Authorization, Authorize, Control, ControlChange, Debit, Generation, Hash,
-    Height, MAX_HOLDS_OF_A_CARD, OperationId, Position, Rules, Settlement, Time,
+    AccountOperation, Address, Amount, Authorization, AuthorizationKind, Authorize, Control, ControlChange, Debit,
+    Generation, Hash, Height, MAX_HOLDS_OF_A_CARD, OperationId, Position, PublicKey, Rules, Settlement, Time,
 };
 use std::collections::{BTreeMap, HashMap};
 
@@ -23,6 +23,8 @@ pub(crate) struct Records {
     changes: Vec<(Generation, Position, Address, ControlChange)>,
     /// Of the latest state whose control is adopted.
     adopted: Option<(Generation, Height)>,
+    /// C5: by account and id, those that the adopted state gives. They are handed on once, after all later changes.
+    mandate_keys: HashMap<(Address, OperationId), PublicKey>,
     /// Lists of several payees, by their hash.
     pub payee_lists: HashMap<Option<Hash>, Vec<Address>>,
     /// How many operations did not follow from those before them.
@@ -44,6 +46,7 @@ impl Default for Records {
             made,
             changes,
             adopted: None,
+            mandate_keys: HashMap::new(),
             payee_lists,
             misfits,
             undone,
@@ -97,12 +100,9 @@ impl Records {
         self.adopted = Some(at);
         for account in Vec::from_iter(self.authorized.keys().copied().chain(controlled)) {
             let later = state.get(&account).map_or(&[][..], Vec::as_slice);
-            self.edit(account, |records| {
-                for record in records.iter_mut() {
-                    record.hand_on(later.iter().find(|it| it.id == record.id).map_or(record.key, |it| it.key));
-                }
-                ledger::set_control(account, records, Control::of(account, later));
-            });
+            let mandates = later.iter().filter(|it| it.kind() == AuthorizationKind::Mandate);
+            self.mandate_keys.extend(mandates.map(|it| ((account, it.id), it.key)));
+            self.edit(account, |records| ledger::set_control(account, records, Control::of(account, later)));
         }
     }
 
@@ -120,13 +120,22 @@ impl Records {
             if let ControlChange::SetKey { keeps: keeps @ false, .. } = &mut change {
                 let is_older = |id| self.made.get(&id).is_none_or(|&made| made < (generation, height));
                 let records = self.authorized.get(&account).into_iter().flatten();
-                let closed = Vec::from_iter(records.filter(|it| !it.reserve && is_older(it.id)).map(|it| it.id));
-                self.edit(account, |records| records.retain(|it| !closed.contains(&it.id)));
+                let older = Vec::from_iter(records.map(|it| it.id).filter(|&id| is_older(id)));
+                self.edit(account, |records| {
+                    records.retain(|it| it.reserve || !older.contains(&it.id));
+                    records.iter_mut().filter(|it| older.contains(&it.id)).for_each(Authorization::outlive_key);
+                });
                 *keeps = true;
             }
-            if Some((generation, height)) > self.adopted {
-                self.edit(account, |records| drop(ledger::change_control(account, records, change)));
+            match change {
+                _ if Some((generation, height)) <= self.adopted => {}
+                ControlChange::SetMandateKey { mandate, key } => _ = self.mandate_keys.insert((account, mandate), key),
+                _ => self.edit(account, |records| drop(ledger::change_control(account, records, change))),
             }
+        }
+        for ((account, mandate), key) in std::mem::take(&mut self.mandate_keys) {
+            let records = self.authorized.get_mut(&account).into_iter().flatten();
+            records.filter(|it| it.id == mandate).for_each(|it| it.hand_on(key));
         }
     }
 

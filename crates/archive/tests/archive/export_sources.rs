@@ -176,3 +176,21 @@ fn no_key_that_a_source_shows_replaced_comes_back() {
         }
     }
 }
+
+/// C5: otherwise `collect` would doubt a total that its own key has made.
+#[test]
+fn a_mandate_whose_keys_changed_before_its_first_debit_is_not_marked_by_a_gap() {
+    let mut world = World::new();
+    let (site, mut books, owner) = (Site::of(&world), Books::new(&world), world.wallet_in(A));
+    let terms = Authorize { payees: vec![address(BEARER)], ..fixtures::card(address(60).0, 100) };
+    let mandate = operate(&mut world, owner, owner, terms.into());
+    for office in [61, 62] {
+        change(&mut world, owner, owner, ControlChange::SetMandateKey { mandate, key: address(office).0 });
+    }
+    operate(&mut world, owner, 62, fixtures::debit(Some(mandate), &[(address(BEARER), 5)]).into());
+    books.catch_up(&world, SHARDS);
+    world.block(SHARDS[1], []);
+    books.skip(&world, SHARDS[1]).unwrap();
+    let [record] = records_of(&site.last(None, &[&books]), owner)[..] else { panic!("it has one") };
+    assert_eq!((record.key, record.total, record.has_had_another_key()), (address(62).0, Amount(5), false));
+}
