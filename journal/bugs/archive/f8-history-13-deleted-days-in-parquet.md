@@ -8,6 +8,6 @@
 
 **Fix.** It closes partitions as it goes.
 
-**Test.** `stores::an_index_is_given_up_only_for_a_record_that_can_make_it_again_and_is_made_with_its_partitions`.
+**Test.** `stores::an_index_that_is_made_again_has_its_partitions`.
 
 **Cost.** None. `--reindex` still writes no Parquet file, so its index needs room for all history until the archive has run.

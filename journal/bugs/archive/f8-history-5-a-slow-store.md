@@ -8,6 +8,6 @@
 
 **Fix.** The reader passes on the frames.
 
-**Test.** `stores::a_proxys_page_is_not_taken_for_the_store_…` asserts that a rebuild fetches no frame by itself.
+**Test.** `stores::a_rebuild_fetches_no_frame_by_itself`.
 
 **Cost.** Up to 256 MiB of frames wait in memory.

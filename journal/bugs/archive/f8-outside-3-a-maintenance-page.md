@@ -8,6 +8,6 @@
 
 **Fix.** A file leaves the folder only once the store has given back its bytes (`record/moving.rs`). Only a whole segment can be another archive's. A store that has a file under a name that none has is away. Of a refusal, only its status and code are logged.
 
-**Test.** `stores::a_proxys_page_is_not_taken_for_the_store_and_no_token_reaches_the_log`.
+**Test.** `stores::a_proxys_page_is_not_taken_for_the_store` and `stores::no_token_reaches_the_log`.
 
 **Cost.** The folder holds `--sign-after` more of segments, at most five minutes.

@@ -35,26 +35,13 @@ fn a_hole_in_a_replica_is_fetched_again() {
 }
 
 #[test]
-fn a_proxys_page_is_not_taken_for_the_store_and_no_token_reaches_the_log() {
-    struct Running(Child);
-    impl Drop for Running {
-        fn drop(&mut self) {
-            let _ = self.0.kill().and_then(|()| self.0.wait());
-        }
-    }
+fn a_proxys_page_is_not_taken_for_the_store() {
     let (rig, bucket, mut payments) = (start(1), Bucket::start(), Vec::new());
     let archive = bucket.archive(&rig, "--sign-after 0");
     pay_until_first_block_is_gone(&rig, &mut payments);
     bucket.objects().mood = Mood::Page;
     let waiting = || fs::read_dir(record_of(&rig, DATABASE).join("segments/000000")).unwrap().count();
     eventually("segments wait in the folder", || waiting() > 3);
-    drop(archive);
-
-    bucket.objects().mood = Mood::Expired;
-    let log = File::create(rig.shell.path("archive.log")).unwrap();
-    let archive = Running(bucket.command(&rig, ARCHIVE).stderr(log).spawn().unwrap());
-    eventually("it names the refusal", || rig.shell.read("archive.log").contains("ExpiredToken"));
-    assert!(!rig.shell.read("archive.log").contains(TOKEN));
     bucket.objects().mood = Mood::Well;
     pay_until_the_newest_block_is_gone(&rig, &mut payments);
     drop(archive);
@@ -63,7 +50,34 @@ fn a_proxys_page_is_not_taken_for_the_store_and_no_token_reaches_the_log() {
     replace_index(&rig, DATABASE, None);
     let _archive = bucket.archive(&rig, "");
     assert_archived(&rig, DATABASE, &payments);
-    assert_eq!(bucket.objects().ranges, 0, "no frame is fetched by itself");
+}
+
+#[test]
+fn no_token_reaches_the_log() {
+    struct Running(Child);
+    impl Drop for Running {
+        fn drop(&mut self) {
+            let _ = self.0.kill().and_then(|()| self.0.wait());
+        }
+    }
+    let (rig, bucket) = (start(1), Bucket::start());
+    bucket.objects().mood = Mood::Expired;
+    let log = File::create(rig.shell.path("archive.log")).unwrap();
+    let _archive = Running(bucket.command(&rig, "archive --store s3://history/a").stderr(log).spawn().unwrap());
+    eventually("it names the refusal", || rig.shell.read("archive.log").contains("ExpiredToken"));
+    assert!(!rig.shell.read("archive.log").contains(TOKEN));
+}
+
+#[test]
+fn a_rebuild_fetches_no_frame_by_itself() {
+    let (rig, bucket, mut payments) = (start(1), Bucket::start(), Vec::new());
+    let archive = bucket.archive(&rig, "--sign-after 0");
+    pay_until_first_block_is_gone(&rig, &mut payments);
+    drop(archive);
+    replace_index(&rig, DATABASE, None);
+    let _archive = bucket.archive(&rig, "");
+    assert_archived(&rig, DATABASE, &payments);
+    assert_eq!(bucket.objects().ranges, 0);
 }
 
 #[test]
@@ -130,14 +144,11 @@ fn an_archive_signs_on_after_a_hole_that_nobody_can_fill_only_once_it_is_accepte
 }
 
 #[test]
-fn an_index_is_given_up_only_for_a_record_that_can_make_it_again_and_is_made_with_its_partitions() {
+fn an_index_is_given_up_only_for_a_record_that_can_make_it_again() {
     let rig = start(1);
     let archive = Service::start(&rig, &format!("{ARCHIVE} --record elsewhere"));
-    let payments = Vec::from_iter((0..6).flat_map(|_| {
-        let paid = rig.pay(&rig.further_fares(50));
-        wait_for_archive(&rig, DATABASE);
-        paid
-    }));
+    let payments = rig.pay(&rig.fares(50));
+    wait_for_archive(&rig, DATABASE);
     archive.stop();
     let is_found = || rig.shell.run(&format!("lookup {}", payments[0].receipt().unwrap().settlement.id), 0);
     rig.shell.says("archive --reindex", 1, "there is no record");
@@ -148,9 +159,21 @@ fn an_index_is_given_up_only_for_a_record_that_can_make_it_again_and_is_made_wit
     is_found();
 
     fs::rename(aside, first).unwrap();
-    rig.shell.run("archive --reindex --record elsewhere --partition-size 50", 0);
+    rig.shell.run("archive --reindex --record elsewhere", 0);
     is_found();
-    let _archive = Service::start(&rig, &format!("{ARCHIVE} --record elsewhere --files days"));
+}
+
+#[test]
+fn an_index_that_is_made_again_has_its_partitions() {
+    let rig = start(1);
+    let archive = Service::start(&rig, ARCHIVE);
+    for _ in 0..6 {
+        rig.pay(&rig.further_fares(50));
+        wait_for_archive(&rig, DATABASE);
+    }
+    archive.stop();
+    rig.shell.run("archive --reindex --partition-size 50", 0);
+    let _archive = Service::start(&rig, &format!("{ARCHIVE} --files days"));
     let files = || Vec::from_iter(fs::read_dir(rig.shell.path("days/debits")).into_iter().flatten().flatten());
     eventually("the fourth partition is in a file", || {
         files().iter().any(|it| it.file_name().to_str().unwrap()[7..13] >= *"000003")
