@@ -165,23 +165,20 @@ impl<'a> Custody<'a> {
         self.findings.note_damage(self.writer.record().path_of(&need.name()), why_of(why));
     }
 
-    /// In one folder of them. Of several in a row that are missing, the first stands for all.
+    /// In one folder of them.
     fn look_for_segments(&mut self) -> Result<(), Error> {
         let (record, open) = (self.writer.record(), self.writer.open_number());
         let Some(from) = self.unlisted else { return Ok(()) };
         let from = from.max(record.first_segment()?);
-        let (folder, mut is_in_hole) = (from / SEGMENTS_IN_A_FOLDER, false);
+        let folder = from / SEGMENTS_IN_A_FOLDER;
         let (names, end) = (record.list(&format!("{SEGMENTS}/{folder:06}"))?, (folder + 1) * SEGMENTS_IN_A_FOLDER);
-        for number in from..end.min(open) {
-            let is_missing = !names.contains(&segment_name(number));
-            if is_missing && !is_in_hole {
-                let Err(why) = record.examine(Need::Segment(number))? else {
-                    let path = record.path_of(&segment_name(number));
-                    return Err(Error::Storage(format!("{} is not listed", path.display())));
-                };
-                self.note_hole(Need::Segment(number), why);
+        for need in (from..end.min(open)).map(Need::Segment).filter(|it| !names.contains(&it.name())) {
+            match record.examine(need)? {
+                Err(why) => self.note_hole(need, why),
+                Ok(_) => {
+                    return Err(Error::Storage(format!("{} is not listed", record.path_of(&need.name()).display())));
+                }
             }
-            is_in_hole = is_missing;
         }
         self.unlisted = Some(end).filter(|&it| it < open);
         Ok(())
@@ -199,9 +196,6 @@ impl<'a> Custody<'a> {
                     self.holes.remove(&need);
                     lock(&self.findings.damaged_record).remove(&record.path_of(&need.name()));
                     self.held_until = self.held_until.max(reading.is_mended.then_some(now + self.wait));
-                    if let Need::Segment(number) = need {
-                        self.unlisted = self.unlisted.into_iter().chain([number]).min();
-                    }
                 }
                 Ok(_) => {}
             }

@@ -96,6 +96,7 @@ struct Unreliable {
     taken_at: BTreeMap<PathBuf, Instant>,
     /// Files that it shows only later.
     delayed: Vec<(PathBuf, Vec<u8>)>,
+    has_shown_late: bool,
 }
 
 impl Unreliable {
@@ -116,7 +117,10 @@ impl Unreliable {
                 self.delayed.push((file.clone(), bytes));
             }
             6 | 7 => {
-                self.delayed.pop().into_iter().filter(|it| !it.0.exists()).for_each(|it| fs::write(it.0, it.1).unwrap())
+                if let Some((path, bytes)) = self.delayed.pop().filter(|it| !it.0.exists()) {
+                    fs::write(path, bytes).unwrap();
+                    self.has_shown_late = true;
+                }
             }
             _ => {}
         }
@@ -128,10 +132,11 @@ fn every_block_that_is_signed_for_can_be_read_from_a_store_that_delays_misreport
     let run = |seed| {
         let (mut world, root, mut random) = (World::new(), TempDir::new().unwrap(), Rng::with_seed(seed));
         let (folder, path) = (root.path().join("record"), root.path().join("store"));
-        let mut store = Unreliable { path: path.clone(), taken_at: BTreeMap::new(), delayed: Vec::new() };
+        let mut store =
+            Unreliable { path: path.clone(), taken_at: BTreeMap::new(), delayed: Vec::new(), has_shown_late: false };
         let (mut now, mut signed, mut mended) = (Instant::now(), Heights::new(), 0);
-        for life in 0..8 {
-            let (is_last, findings) = (life == 7, Findings::default());
+        'lives: for life in 0.. {
+            let (is_last, findings) = (life >= 7, Findings::default());
             let writer = reopen(&world, &folder, &path);
             let mut custody = Custody::new(&writer, &findings, SIGN_AFTER);
             for step in 0..if is_last { 40 } else { random.u32(1..20) } {
@@ -142,6 +147,14 @@ fn every_block_that_is_signed_for_can_be_read_from_a_store_that_delays_misreport
                     (is_last || random.bool()).then(|| writer.seal().unwrap());
                 }
                 let turn = custody.turn(now);
+                // A segment that the store hid from a new folder has turned up. The archive cannot tell that from a second
+                // archive on its store, so it stops, and the operator does as it says.
+                if store.has_shown_late && matches!(&turn, Err(Error::Setup(why)) if why.contains("delete the folder"))
+                {
+                    assert!(life < 9, "seed {seed}: that has not helped");
+                    fs::remove_dir_all(&folder).unwrap();
+                    continue 'lives;
+                }
                 assert!(matches!(turn, Ok(_) | Err(Error::Storage(_))), "seed {seed}: {turn:?}");
                 let before = signed.clone();
                 signable(&custody).into_iter().for_each(|(shard, it)| {
@@ -159,8 +172,11 @@ fn every_block_that_is_signed_for_can_be_read_from_a_store_that_delays_misreport
                 custody.holes(),
                 custody.turn(now + STEP)
             );
+            if is_last {
+                break;
+            }
             // The kill may take the machine with it.
-            if !is_last && random.u32(..3) == 0 {
+            if random.u32(..3) == 0 {
                 fs::remove_dir_all(&folder).unwrap();
             }
         }
@@ -200,6 +216,37 @@ fn a_copy_with_a_hole_is_not_signed_for_until_that_is_filled_and_the_lost_file_s
         lost.for_each(|it| _ = fs::copy(segment(whole.path(), it), segment(folder.path(), it)).unwrap());
         assert_leads_to(&world, folder.path());
     }
+}
+
+#[test]
+fn a_whole_segment_that_does_not_fit_stops_signatures_and_is_replaced_only_once_it_is_set_aside() {
+    let (mut world, [folder, other], now) =
+        (World::new(), [(); 2].map(|()| TempDir::new().unwrap()), &mut Instant::now());
+    drop(fill(&mut world.clone(), other.path(), 3));
+    let (writer, findings) = (fill(&mut world, folder.path(), 3), Findings::default());
+    writer.seal().unwrap();
+    fs::copy(segment(other.path(), 1), segment(folder.path(), 1)).unwrap();
+    let mut custody = Custody::new(&writer, &findings, SIGN_AFTER);
+    wait(&mut custody, now);
+    assert_eq!((signable(&custody), custody.holes()), (Heights::new(), [0, 1].map(Need::Segment).into()));
+    assert!(custody.holes().into_iter().all(|it| mend(&world, &writer, it, &Heights::new()).is_none()));
+
+    (0..2).for_each(|it| fs::remove_file(segment(folder.path(), it)).unwrap());
+    mend(&world, &writer, Need::Segment(0), &Heights::new()).unwrap();
+    wait(&mut custody, now);
+    assert_eq!(signable(&custody), all_of(&world));
+    require_readable(&world, folder.path(), &all_of(&world)).unwrap();
+}
+
+#[test]
+fn all_of_an_old_hole_is_known_at_once_so_that_all_can_be_accepted() {
+    let (mut world, folder, now) = (World::new(), TempDir::new().unwrap(), &mut Instant::now());
+    let (writer, findings) = (fill(&mut world, folder.path(), 6), Findings::default());
+    wait(&mut Custody::new(&writer, &findings, SIGN_AFTER), now);
+    (1..=3).for_each(|it| fs::remove_file(segment(folder.path(), it)).unwrap());
+    let mut custody = Custody::new(&writer, &findings, SIGN_AFTER);
+    wait(&mut custody, now);
+    assert_eq!((signable(&custody), custody.holes()), (Heights::new(), [1, 2, 3].map(Need::Segment).into()));
 }
 
 #[test]

@@ -129,7 +129,7 @@ fn archives_are_apart_by_their_buckets_and_not_by_their_addresses() {
 }
 
 #[test]
-fn an_archive_signs_on_after_a_hole_that_nobody_can_fill_only_once_it_is_accepted() {
+fn an_archive_signs_on_past_an_accepted_hole_also_after_a_restart() {
     let (rig, front, mut payments) = (start(1), Monitored::anywhere(), Vec::new());
     let archive = Service::start(&rig, ARCHIVE);
     pay_until_first_block_is_gone(&rig, &mut payments);

@@ -30,12 +30,16 @@ pub(in crate::follow) fn keep_mending(keeper: &Keeper, stop: &Stop) -> Result<()
     let (mut complaints, mut pause) = (Complaints::default(), RETRY_PAUSE);
     while !stop.is_asked() {
         let (holes, mut has_failed) = (lock(&keeper.holes).clone(), false);
-        for need in holes.into_iter().take_while(|_| !stop.is_asked()) {
-            let why = match mend(keeper, stop, need) {
+        // Segments in a row are one hole, which is filled as a whole or not at all.
+        let follows =
+            |one: &Need, other: &Need| matches!((one, other), (Need::Segment(a), Need::Segment(b)) if a + 1 == *b);
+        for row in holes.chunk_by(follows).take_while(|_| !stop.is_asked()) {
+            let need = row[0];
+            let why = match row.iter().try_for_each(|&it| mend(keeper, stop, it)) {
                 Ok(()) => continue,
                 Err(Failure::Gone) if keeper.shared.settings.accept_gaps => {
-                    tracing::warn!("the record has a gap: the archive signs on without {}", need.name());
-                    lock(&keeper.accepted).push(need);
+                    tracing::warn!("the record has a gap from {} on, and the archive signs on without it", need.name());
+                    lock(&keeper.accepted).extend(row);
                     continue;
                 }
                 Err(Failure::Gone) => {
