@@ -30,7 +30,7 @@ A hole that held a gap, or the start of a migrated record, cannot be filled, sin
 **A wrong guess.** A segment that had left the folder was taken to have done its wait. The seeded test showed that after a lost machine it has not: in 4 or more of 40 seeds an archive signed for a file that the store then spoilt.
 Nothing is read back now until the process has run for `--sign-after`.
 
-**What is left.** Of 1,000 seeds, none had a false signature, and four met this: a store hides its last segment from a new folder, and shows it once the archive has begun that number anew.
+**What is left.** Of nearly 1,000 seeds, none had a false signature, and four met this: a store hides its last segment from a new folder, and shows it once the archive has begun that number anew.
 The archive cannot tell that from a second archive on its store, so it stops, and says to delete the folder. The test does that, and in one seed (914) the late file then lay between newer ones.
 Signatures stop there until an operator moves it aside, since no file that is whole is ever replaced. CI runs the first 40 seeds.
 
