@@ -105,7 +105,10 @@ def run(args: Namespace) -> None:
             print(*office().denied_cards(), sep="\n")
         case "board":
             tariff.fare(args.route, args.stop)
-            if args.card in text_of(Path("denied.txt")).split():
+            # Even a list of no cards ends so. The shell leaves an empty file if `deny-list` fails.
+            if not (denied := text_of(Path("denied.txt"))).endswith("\n"):
+                raise ValueError("denied.txt is empty or cut short. Run `scheme deny-list` again")
+            if args.card in denied.split():
                 raise Refused(f"denied: {args.card} is on the deny list")
             tap = Tap(checked(args.ride), args.card, args.route, args.stop)
             print(json.dumps({"tap": asdict(tap), "time": datetime.now(UTC).isoformat()}))

@@ -16,8 +16,9 @@ CREATE TABLE IF NOT EXISTS rides (
 );
 CREATE INDEX IF NOT EXISTS rides_by_day ON rides (rider, day);
 CREATE TABLE IF NOT EXISTS settled (operator TEXT PRIMARY KEY, sum INTEGER);
-CREATE TABLE IF NOT EXISTS earlier_refunds (payment TEXT, sum INTEGER);
-CREATE TABLE IF NOT EXISTS refunds (payment TEXT PRIMARY KEY, sum INTEGER);
+CREATE TABLE IF NOT EXISTS refunds (id TEXT, fare TEXT, amount INTEGER, PRIMARY KEY (id, fare));
+CREATE TABLE IF NOT EXISTS strays (name TEXT PRIMARY KEY, rider TEXT, time REAL, day TEXT, charge INTEGER);
+CREATE TABLE IF NOT EXISTS history_read (until REAL);
 CREATE TABLE IF NOT EXISTS network (id TEXT);
 CREATE TABLE IF NOT EXISTS seen (read_token TEXT);
 """
@@ -53,6 +54,17 @@ class Ride:
     payment: str | None = None
 
 
+@dataclass(frozen=True)
+class Stray:
+    """A fare that the ledger has, for a ride that books from a backup lack."""
+
+    name: str
+    rider: str
+    time: float
+    day: str
+    charge: int
+
+
 class Books:
     def __init__(self, path: Path, may_be_new: bool = False) -> None:
         if not (may_be_new or path.exists()):
@@ -64,9 +76,7 @@ class Books:
         """After a recovery the network is a new one. It has the old one's keys, but not its history or its blocks."""
         with self._sql:
             self._sql.execute("BEGIN IMMEDIATE")
-            if self._sql.execute("SELECT * FROM network WHERE id != ?", [network]).fetchone():
-                self._sql.execute("INSERT INTO earlier_refunds SELECT * FROM refunds")
-                self._sql.execute("DELETE FROM refunds")
+            if not self._sql.execute("SELECT * FROM network WHERE id = ?", [network]).fetchone():
                 self._sql.execute("DELETE FROM seen")
             self._sql.execute("REPLACE INTO network (rowid, id) VALUES (1, ?)", [network])
 
@@ -119,6 +129,9 @@ class Books:
         change = """
             UPDATE rides SET destination = :destination, fare = :fare, charge = max(0, min(:fare, :cap - (
                 SELECT coalesce(sum(charge), 0) FROM rides WHERE rider = :rider AND day = :day
+            ) - (
+                SELECT coalesce(sum(charge), 0) FROM strays WHERE rider = :rider AND day = :day AND name != :name
+                AND name NOT IN (SELECT name FROM rides WHERE rider = :rider AND fare IS NOT NULL)
             )))
             WHERE name = :name AND fare IS NULL
         """
@@ -128,14 +141,30 @@ class Books:
     def mark_paid(self, ride: Ride, payment: str) -> None:
         self._sql.execute("UPDATE rides SET payment = ?, charge = ? WHERE name = ?", [payment, ride.charge, ride.name])
 
-    def keep_refunds(self, sums: dict[str, int]) -> Counter[str]:
-        """Takes this network's sums by the fare's id, and returns those of all networks."""
-        with self._sql:
-            self._sql.execute("BEGIN IMMEDIATE")
-            self._sql.execute("DELETE FROM refunds")
-            self._sql.executemany("INSERT INTO refunds VALUES (?, ?)", sums.items())
-        earlier = self._sql.execute("SELECT payment, sum(sum) FROM earlier_refunds GROUP BY payment")
-        return Counter(sums) + Counter(dict(earlier))
+    def add_stray(self, stray: Stray) -> None:
+        columns = asdict(stray)
+        self._sql.execute(f"INSERT OR IGNORE INTO strays VALUES (:{', :'.join(columns)})", columns)
+
+    def strays(self) -> dict[str, Stray]:
+        """Those whose rides have not been entered again, by name."""
+        query = "SELECT * FROM strays WHERE name NOT IN (SELECT name FROM rides) ORDER BY time"
+        return {row[0]: Stray(*row) for row in self._sql.execute(query)}
+
+    def has_refund(self, id: str, fare: str) -> bool:
+        return bool(self._sql.execute("SELECT * FROM refunds WHERE id = ? AND fare = ?", [id, fare]).fetchone())
+
+    def add_refund(self, id: str, fare: str, amount: int) -> None:
+        self._sql.execute("INSERT OR IGNORE INTO refunds VALUES (?, ?, ?)", [id, fare, amount])
+
+    def refunds(self) -> Counter[str]:
+        """By the fare's id."""
+        return Counter(dict(self._sql.execute("SELECT fare, sum(amount) FROM refunds GROUP BY fare")))
+
+    def history_read_until(self) -> float:
+        return self._sql.execute("SELECT coalesce(max(until), 0) FROM history_read").fetchone()[0]
+
+    def keep_history_read(self, until: float) -> None:
+        self._sql.execute("REPLACE INTO history_read (rowid, until) VALUES (1, ?)", [until])
 
     def settled(self, operator: str) -> int:
         query = "SELECT coalesce(max(sum), 0) FROM settled WHERE operator = ?"

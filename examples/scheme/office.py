@@ -43,8 +43,12 @@ def denial_of(payment: Payment) -> str | None:
     return payment.receipt.denial if payment.receipt else None
 
 
+def is_name(text: str) -> bool:
+    return bool(re.fullmatch(r"\w[\w.-]{0,39}", text, re.ASCII))
+
+
 def checked(name: str) -> str:
-    if not re.fullmatch(r"\w[\w.-]{0,39}", name, re.ASCII):
+    if not is_name(name):
         raise ValueError(f"{name!r} is no name: use up to 40 letters, digits, dots and dashes")
     return name
 
@@ -85,11 +89,7 @@ class Office:
         if new == lost or (is_issued and self._card(new).lost is not None):
             raise ValueError("the new card needs a name of its own")
         self.books.lose_card(lost, time.time())
-        if card.lost is None:
-            still_open = [it.id for it in self._balance(card.account).authorizations]
-            # It was closed behind the office's back. But a new key, which is the step before this one, closes both.
-            if card.id not in still_open and card.mandate in still_open:
-                self.books.forget_time_of_loss(lost)
+        self._check(card)
         try:
             self._close(Authority(card.account, None, key_of("riders", card.rider)), card.id)
             if not is_issued:
@@ -112,6 +112,8 @@ class Office:
         if self._is_known(tap):
             if self._ride(tap.ride).fare is not None:
                 raise ValueError(f"the ride {tap.ride} has ended")
+            if self._card(tap.card).lost is not None:
+                raise Refused(f"denied: {tap.card} is lost")
             return
         card, now = self._card(tap.card), datetime.now(UTC)
         hold = self.client.sign_authorization(
@@ -125,7 +127,10 @@ class Office:
             idempotency_key=f"scheme/hold/{tap.ride}",
             key_days=RIDE_KEY_DAYS,
         )
-        self._add(tap, now, id_of(self.send(hold)))
+        held = self.send(hold)
+        # A ride that is entered again keeps its day.
+        stray = self.books.strays().get(tap.ride) if held.outcome == "repeated" else None
+        self._add(tap, datetime.fromtimestamp(stray.time, UTC) if stray else now, id_of(held))
 
     def upload(self, tap: Tap, when: datetime) -> Ride:
         """A bus's tap, which has no exit."""
@@ -209,9 +214,17 @@ class Office:
         self.books.add_card(card, rider, self._authorize(owner, key_of("cards", card), f"card/{card}"))
 
     def _check(self, card: Card) -> None:
-        """If it was closed behind the office's back, nobody here knows when. So no more of its taps are charged."""
-        if all(it.id != card.id for it in self._balance(card.account).authorizations):
-            self.books.lose_card(card.name, 0)
+        """If it was closed behind the office's back, nobody here knows when. So no more of its taps are charged.
+
+        A new key closes the mandate too. That is how a theft is reported, so the card is lost from now on.
+        """
+        if card.lost is not None:
+            return
+        still_open = [it.id for it in self._balance(card.account).authorizations]
+        if card.id not in still_open and card.mandate in still_open:
+            self.books.forget_time_of_loss(card.name)
+        elif card.id not in still_open:
+            self.books.lose_card(card.name, time.time())
 
     def _balance(self, account: str) -> Balance:
         self.books.share_read_token(self.client)
@@ -231,7 +244,8 @@ class Office:
 
     def _add(self, tap: Tap, when: datetime, hold: str | None) -> None:
         rider, operator = self._card(tap.card).rider, self.tariff.operator(tap.route)
-        ride = Ride(tap.ride, tap.card, rider, operator, tap.route, tap.stop, when.timestamp(), self._day(when), hold)
+        day = self.day_of(when)
+        ride = Ride(tap.ride, tap.card, rider, operator, tap.route, tap.stop, when.timestamp(), day, hold)
         self.books.add_ride(ride)
 
     def _is_known(self, tap: Tap) -> bool:
@@ -256,5 +270,5 @@ class Office:
             return ride
         raise ValueError(f"no ride has the name {name}")
 
-    def _day(self, when: datetime) -> str:
+    def day_of(self, when: datetime) -> str:
         return when.astimezone(self.tariff.timezone).date().isoformat()

@@ -3,11 +3,12 @@
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
-from books import Ride
-from office import LONGEST_RIDE, Office, Refused, denial_of, id_of
-from ridgeline import Client, Error, Payment
+from books import Ride, Stray
+from office import LONGEST_RIDE, RIDE_KEY_DAYS, Office, Refused, denial_of, id_of, is_name
+from ridgeline import Error, Payment
+from ridgeline.archive import ArchivedTransfer, Movement, Page
 
 MORE_THAN_ANY_BALANCE = 2**64 - 1
 
@@ -28,21 +29,61 @@ def shares(rides: list[Ride]) -> Counter[str]:
     return earned
 
 
-def paid_out(client: Client, account: str) -> dict[str, list[int]]:
-    """All of the account's debits until now, by reference. That of a refund is its fare's id, whoever has made it."""
-    began = datetime.now(UTC)
-    while (page := client.archive.history(account, limit=1000)).as_of < began:
+def history(office: Office, until: datetime) -> list[Movement]:
+    """Of the clearing account, on the archive's word. That may have deleted what an earlier run has read."""
+    archive, account = office.client.archive, office.clearing.address
+
+    def page_at(cursor: str | None) -> Page[Movement]:
+        try:
+            return archive.history(account, cursor=cursor, limit=1000)
+        except Error as error:
+            if error.code != "gap":
+                raise
+            page = archive.history(account, cursor=cursor, limit=1000, accept_gaps=True)
+            if page.whole_since and page.whole_since.timestamp() > office.books.history_read_until():
+                raise
+            return page
+
+    while (page := page_at(None)).as_of < until:
         if page.behind:
             raise Error("behind", f"the archive has nothing after {page.as_of}")
         time.sleep(0.1)
-    amounts: dict[str, list[int]] = defaultdict(list)
-    while True:
-        for line in page.items:
-            if line.kind == "debit" and line.transfer:
-                amounts[line.transfer.reference].append(line.amount)
-        if page.next is None:
-            return amounts
-        page = client.archive.history(account, cursor=page.next, limit=1000)
+    lines = list(page.items)
+    while page.next is not None:
+        lines += (page := page_at(page.next)).items
+    return lines
+
+
+def proven(office: Office, listed: ArchivedTransfer) -> tuple[int, datetime]:
+    """What it has paid, and when, by its receipt."""
+    receipt = office.client.look_up(listed.id)
+    if not (receipt and receipt.outcome == "paid" and receipt.account == listed.payer):
+        raise Error("bad-answer", f"the archive lists the payment {listed.id}, and does not prove it")
+    amounts = [it.amount for it in receipt.legs if (it.payee, it.reference) == (listed.payee, listed.reference)]
+    if not amounts:
+        raise Error("bad-answer", f"the payment {listed.id} is not what the archive lists")
+    return sum(amounts), receipt.time
+
+
+def catch_up(office: Office) -> dict[str, list[int]]:
+    """Enters the refunds and fares that the books lack. Returns the amounts of all listed debits, by reference."""
+    books, clearing, began = office.books, office.clearing.address, datetime.now(UTC)
+    lines = history(office, began)
+    # A ride is entered before it is paid, so the books are read second.
+    rides, riders = books.rides(), {it.account: it.rider for it in books.cards()}
+    fares, known = {it.payment for it in rides if it.payment}, {it.name for it in rides} | books.strays().keys()
+    debits: dict[str, list[int]] = defaultdict(list)
+    for line, it in ((line, line.transfer) for line in lines if line.transfer):
+        if line.kind == "debit" and it.payer == clearing:
+            debits[it.reference].append(line.amount)
+            # A refund's reference is its fare's id, whoever has made it.
+            if it.reference in fares and not books.has_refund(it.id, it.reference):
+                books.add_refund(it.id, it.reference, proven(office, it)[0])
+        elif it.payee == clearing and it.payer in riders and is_name(it.reference) and it.reference not in known:
+            charge, when = proven(office, it)
+            books.add_stray(Stray(it.reference, riders[it.payer], when.timestamp(), office.day_of(when), charge))
+    books.keep_history_read(began.timestamp())
+    return debits
 
 
 def pay_up_to(office: Office, operator: str, address: str, earned: int, listed: list[int]) -> int:
@@ -72,7 +113,7 @@ def pay_up_to(office: Office, operator: str, address: str, earned: int, listed: 
 
 
 def settle(office: Office, operators: dict[str, str]) -> Iterator[str]:
-    """Yields a line for each ride that stays owed, and for each operator."""
+    """Yields a line for each ride that stays owed or that the books lack, and for each operator."""
     if unnamed := [it for it in office.tariff.agencies if it not in operators]:
         raise ValueError(f"scheme.toml has no address for the operator {unnamed[0]!r}")
     for ride in office.books.rides():
@@ -83,8 +124,11 @@ def settle(office: Office, operators: dict[str, str]) -> Iterator[str]:
         except ValueError as error:
             yield f"{ride.name} has no price: {error}"
 
-    debits, rides = paid_out(office.client, office.clearing.address), office.books.rides()
-    refunds = office.books.keep_refunds({id: sum(debits[id]) for it in rides if (id := it.payment) and id in debits})
+    debits, rides, refunds = catch_up(office), office.books.rides(), office.books.refunds()
+    for stray in office.books.strays().values():
+        # Once its key has lapsed, entering it again would charge it again.
+        if time.time() < stray.time + timedelta(RIDE_KEY_DAYS - 1).total_seconds():
+            yield f"{stray.rider} has paid {stray.charge} for {stray.name}, which scheme.db lacks"
     earned = shares(rides)
     for ride in rides:
         if ride.payment:

@@ -5,9 +5,9 @@ import os
 import random
 import signal
 import subprocess
+import sys
 import tempfile
 import unittest
-from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, chdir, suppress
 from dataclasses import replace
@@ -61,7 +61,7 @@ class Scheme(unittest.TestCase):
     def setUp(self):
         self.enterContext(chdir(self.enterContext(tempfile.TemporaryDirectory())))
         # No midnight falls within a test.
-        self.enterContext(patch.object(Office, "_day", lambda _, when: str(round((when - self.began) / timedelta(1)))))
+        self.enterContext(patch.object(Office, "day_of", lambda _, at: str(round((at - self.began) / timedelta(1)))))
         for name in ("clearing", "office"):
             Key.generate().save(f"{name}.key")
         self.began, self.client, self.issuer = datetime.now(UTC), Client(NETWORK, **ACCESS), Key.generate()
@@ -209,7 +209,7 @@ class Scheme(unittest.TestCase):
         stopped = [pid for name, pid in PIDS.items() if name.startswith(f"shard-{away}-")]
         with ExitStack() as outage:
             # The archive would be found behind first.
-            outage.enter_context(patch("settlement.paid_out", return_value=defaultdict(list)))
+            outage.enter_context(patch("settlement.history", return_value=[]))
             for pid in stopped:
                 os.kill(pid, signal.SIGSTOP)
                 outage.callback(os.kill, pid, signal.SIGCONT)
@@ -278,6 +278,85 @@ class Scheme(unittest.TestCase):
         self.assertTrue(self.office.send(self.client.sign_close(Authority(account, hold, self.office.key), hold)))
         with patch("settlement.LONGEST_RIDE", timedelta()), patch.object(Tariff, "fare", side_effect=ValueError("no")):
             self.assertEqual(self.settled(), ([350, 0], ["b has no price: no"]))
+
+    def refund(self, fare, amount):
+        self.assertTrue(self.office.client.refund(self.office.clearing, fare, amount, idempotency_key="case"))
+
+    def listing(self, change):
+        history = Archive.history
+        return patch.object(Archive, "history", lambda *it, **more: change(history(*it, **more), **more))
+
+    def test_no_list_takes_back_a_refund_or_adds_to_one(self):
+        self.join(2000)
+        self.refund(self.ride("a", "airport").payment, 100)
+
+        def doubled(page, **_):
+            return replace(page, items=[replace(it, amount=2 * it.amount) for it in page.items])
+
+        with self.listing(doubled):
+            self.assertEqual(self.settled(), ([250, 0], []))
+        with self.listing(lambda page, **_: replace(page, items=[])):
+            self.assertEqual(self.settled(), ([250, 0], []))
+
+    def test_it_settles_when_the_archive_has_deleted_what_an_earlier_run_read(self):
+        def deleted_until(time):
+            def change(page, accept_gaps=False, **_):
+                if not accept_gaps:
+                    raise Error("gap", "deleted")
+                return replace(page, items=[it for it in page.items if it.time > time], whole_since=time)
+
+            return self.listing(change)
+
+        self.join(2000)
+        self.refund(self.ride("a", "airport").payment, 100)
+        before = datetime.now(UTC)
+        self.assertEqual(self.settled(), ([250, 0], []))
+        self.ride("b", "market")
+        with deleted_until(datetime.now(UTC)):
+            self.assertRaisesRegex(Error, "^gap", self.settled)
+        with deleted_until(before):
+            self.assertEqual(self.settled(), ([450, 0], []))
+
+    def test_fares_that_restored_books_lack_count_toward_the_cap_and_can_be_entered_again(self):
+        account = self.join(2000)
+        for name in "ab":
+            self.ride(name, "airport")
+        self.office.books._sql.execute("DELETE FROM rides")
+        lacking = [f"ada has paid 350 for {name}, which scheme.db lacks" for name in "ab"]
+        self.assertEqual(self.settled(), ([0, 0], lacking))
+        self.assertEqual(self.ride("c", "airport").charge, 100)
+        self.assertEqual([self.ride(name, "airport").charge for name in "ab"], [350, 350])
+        self.assertEqual((self.settled(), self.balance(account).balance), (([800, 0], []), 1215))
+
+    def test_books_that_name_no_network_drop_their_read_token(self):
+        self.office.books.enter("new")
+        self.assertEqual(self.office.books._sql.execute("SELECT * FROM seen").fetchall(), [])
+
+    def test_a_log_that_comes_between_a_new_key_and_the_new_card_is_charged(self):
+        account, before = self.join(2000), datetime.now(UTC)
+        Path("riders/ada.key").unlink()
+        new_key = self.client.sign_set_key(Authority(account, None, self.issuer), key_of("riders", "ada").address)
+        self.assertTrue(self.office.send(new_key))
+        self.office.upload(Tap("a", "ada-1", "10", "market"), before)
+        self.office.replace("ada-1", "ada-2")
+        self.assertEqual(self.settled(), ([0, 150], []))
+
+    def test_a_lost_card_opens_nothing_for_a_ride_under_way(self):
+        self.join(2000)
+        self.office.tap_in(tap := Tap("a", "ada-1", "red", "harbour"))
+        self.office.replace("ada-1", "ada-2")
+        self.assertRaises(Refused, self.office.tap_in, tap)
+        self.assertEqual(self.office.finish("a", "market").charge, 200)
+
+    def test_a_bus_takes_no_list_that_a_failed_command_has_left(self):
+        folder = Path(__file__).resolve().parent
+        settings = {"feed": str(folder / "feed"), "currency": "EUR", "decimals": 2, "daily_cap": CAP}
+        lines = [f"{name} = {json.dumps(it)}" for name, it in (settings | {"controller": "", "gateway": ""}).items()]
+        Path("scheme.toml").write_text("\n".join([*lines, "[operators]"]))
+        for denied, code in ("", 1), ("ben-1\nad", 1), ("\n", 0), ("ada-1\n", 3):
+            Path("denied.txt").write_text(denied)
+            board = [sys.executable, "-B", folder, "board", "a", "ada-1", "10", "market"]
+            self.assertEqual(subprocess.run(board, capture_output=True).returncode, code, denied)
 
     def test_a_name_is_not_taken_twice(self):
         self.join(2000)

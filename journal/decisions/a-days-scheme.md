@@ -30,4 +30,4 @@ Each rider paid exactly the lesser of the cap and the fares. A frozen account an
 - `tap-in` of a ride that had ended said "open".
 - The hold's amount, above.
 
-A `scheme.db` from an old backup still lets a rider pass the cap, and the page says so. Failing when an operator has had more than it earned would also fail after an ordinary late refund.
+A `scheme.db` from an old backup lets a rider pass the cap [until `settle` has run](../bugs/office/U9-restored-books-lack-rides.md). Failing when an operator has had more than it earned would also fail after an ordinary late refund.

@@ -6,8 +6,8 @@
 
 **Cause.** `set-key` closes the card, so `replace` found it closed at an unknown time, and dated its loss at 0.
 
-**Fix.** If the mandate is closed too, a new key has closed both, and `replace` dates the loss at its own time, as for any lost card.
+**Fix.** If the mandate is closed too, a new key has closed both, and `replace` or `upload`, whichever is first, dates the loss at its own time, as for any lost card.
 
-**Test.** The scheme's `test_rides_from_before_a_key_was_stolen_are_charged`.
+**Tests.** The scheme's `test_rides_from_before_a_key_was_stolen_are_charged` and `test_a_log_that_comes_between_a_new_key_and_the_new_card_is_charged`.
 
-**Cost.** A log that is uploaded between `set-key` and `replace` still dates the loss at 0. The Python SDK has no call that gives the time of a close.
+**Cost.** The rider pays for a thief's bus rides until then. The Python SDK has no call that gives the time of a close.
