@@ -1,13 +1,18 @@
 """What a gateway's read token can and cannot do to a client's own, on two real shards."""
 
+import json
 import os
 import signal
 import struct
 import tempfile
+import threading
 import unittest
 from base64 import urlsafe_b64decode, urlsafe_b64encode
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, chdir
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+from urllib.request import urlopen
 
 from ridgeline import Client
 from test_network import PATIENCE, private_host, run, start
@@ -49,6 +54,27 @@ class Hearsay(unittest.TestCase):
         for lie in (position, time, True), (1 << 40, time, True), (1 << 40, time, False):
             self.client._link.hear(text_of("seen2", bounds + stream + struct.pack("<QQ?", *lie)))
             self.assertEqual(bytes_of(self.client._link.read_token()), seen)
+
+    def test_nor_does_it_in_the_commands_token_file(self):
+        run(f"pay --from {WALLETS['0']} --to {WALLETS['1']} --amount 5 --state state --timeout {PATIENCE}")
+        [file] = Path("state").glob("read-token-*")
+        seen = bytes_of(file.read_text().split()[0])
+        lie = text_of("seen2", seen[:-1] + b"\1")
+        gateway = start("gateway --listen 127.0.0.1:0", "listening", self.addCleanup)["url"]
+        with urlopen(f"{gateway}/v1/genesis") as answer:
+            page = {"items": [], "as_of": "", "behind": False, "unchecked": False, "read_token": lie}
+            body = json.dumps(json.load(answer) | page).encode()
+
+        class Liar(BaseHTTPRequestHandler):
+            def do_GET(self):
+                self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + body)
+
+        liar = self.enterContext(HTTPServer(("127.0.0.1", 0), Liar))
+        threading.Thread(target=liar.serve_forever).start()
+        self.addCleanup(liar.shutdown)
+        rider = self.client.demo_key(WALLETS["1"]).address
+        shown = run(f"history {rider} --gateway http://127.0.0.1:{liar.server_port} --state state")
+        self.assertEqual((shown["items"], seen[-1], bytes_of(file.read_text().split()[0])), ([], 0, seen))
 
     def test_a_lie_about_a_shard_that_is_away_is_taken_back_by_whoever_gets_the_token(self):
         self.client.balance(self.client.demo_key(WALLETS["1"]).address)

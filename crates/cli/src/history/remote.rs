@@ -230,8 +230,9 @@ impl Remote {
     /// Q2: before anything is shown.
     fn remember(&self, seen: Option<&str>) -> Result<()> {
         let Some(tokens) = &self.tokens else { return Ok(()) };
-        let seen = seen.and_then(|it| it.parse().ok()).ok_or_else(|| anyhow!("the gateway gives no read token"))?;
-        tokens.merge(&seen, &self.genesis.directory).context(OWN_FOLDER)
+        let seen: ReadToken =
+            seen.and_then(|it| it.parse().ok()).ok_or_else(|| anyhow!("the gateway gives no read token"))?;
+        tokens.merge(&seen.refutable(), &self.genesis.directory).context(OWN_FOLDER)
     }
 
     pub fn page<T: DeserializeOwned>(&self, account: Address, path: &str, query: Query) -> Result<ShownPage<T>> {
