@@ -328,6 +328,14 @@ class Scheme(unittest.TestCase):
         self.assertEqual([self.ride(name, "airport").charge for name in "ab"], [350, 350])
         self.assertEqual((self.settled(), self.balance(account).balance), (([800, 0], []), 1215))
 
+    @unittest.expectedFailure
+    def test_restored_books_keep_the_cap_before_the_next_settlement(self):
+        self.join(2000)
+        for name in "ab":
+            self.ride(name, "airport")
+        self.office.books._sql.execute("DELETE FROM rides")
+        self.assertEqual(self.ride("c", "airport").charge, 100)
+
     def test_books_that_name_no_network_drop_their_read_token(self):
         self.office.books.enter("new")
         self.assertEqual(self.office.books._sql.execute("SELECT * FROM seen").fetchall(), [])

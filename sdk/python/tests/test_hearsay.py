@@ -55,11 +55,13 @@ class Hearsay(unittest.TestCase):
             self.client._link.hear(text_of("seen2", bounds + stream + struct.pack("<QQ?", *lie)))
             self.assertEqual(bytes_of(self.client._link.read_token()), seen)
 
-    def test_nor_does_it_in_the_commands_token_file(self):
-        run(f"pay --from {WALLETS['0']} --to {WALLETS['1']} --amount 5 --state state --timeout {PATIENCE}")
-        [file] = Path("state").glob("read-token-*")
+    def commands_token_around(self, lie_about):
+        """The bytes in its file after a payment, and the text after a list whose token is false."""
+        state = self.enterContext(tempfile.TemporaryDirectory())
+        run(f"pay --from {WALLETS['0']} --to {WALLETS['1']} --amount 5 --state {state} --timeout {PATIENCE}")
+        [file] = Path(state).glob("read-token-*")
         seen = bytes_of(file.read_text().split()[0])
-        lie = text_of("seen2", seen[:-1] + b"\1")
+        lie = lie_about(seen)
         gateway = start("gateway --listen 127.0.0.1:0", "listening", self.addCleanup)["url"]
         with urlopen(f"{gateway}/v1/genesis") as answer:
             page = {"items": [], "as_of": "", "behind": False, "unchecked": False, "read_token": lie}
@@ -73,8 +75,18 @@ class Hearsay(unittest.TestCase):
         threading.Thread(target=liar.serve_forever).start()
         self.addCleanup(liar.shutdown)
         rider = self.client.demo_key(WALLETS["1"]).address
-        shown = run(f"history {rider} --gateway http://127.0.0.1:{liar.server_port} --state state")
-        self.assertEqual((shown["items"], seen[-1], bytes_of(file.read_text().split()[0])), ([], 0, seen))
+        shown = run(f"history {rider} --gateway http://127.0.0.1:{liar.server_port} --state {state}")
+        self.assertEqual(shown["items"], [])
+        return seen, file.read_text().split()[0]
+
+    def test_nor_does_it_in_the_commands_token_file(self):
+        before, after = self.commands_token_around(lambda seen: text_of("seen2", seen[:-1] + b"\1"))
+        self.assertEqual((before[-1], bytes_of(after)), (0, before))
+
+    @unittest.expectedFailure
+    def test_a_false_height_in_the_commands_token_file_can_be_taken_back(self):
+        self.client.observe(self.commands_token_around(lambda _: boast(0))[1])
+        self.assertFalse(has_boast(self.client.read_token()))
 
     def test_a_lie_about_a_shard_that_is_away_is_taken_back_by_whoever_gets_the_token(self):
         self.client.balance(self.client.demo_key(WALLETS["1"]).address)
