@@ -268,8 +268,9 @@ fn operations_after_lost_ones_keep_their_records_and_a_card_that_a_backup_shows_
     back_up(&rig, 0, "early");
     let plan: serde_json::Value = serde_json::from_str(&shell.read("plan")).unwrap();
     let first_lines = format!(
-        "debit --under {} --account {payer} --signer {payer} --to {worker}=80",
-        plan["holds"][0].as_str().unwrap()
+        "debit --under {} --account {payer} --signer {payer} --expected 0 {}",
+        plan["holds"][0].as_str().unwrap(),
+        format!("--to {worker}=10 ").repeat(8)
     );
     for lost in [format!("{collect} 500"), first_lines, format!("close {stolen} --signer {payer}")] {
         run(&rig, &lost, 0);
