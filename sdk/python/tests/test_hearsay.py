@@ -17,6 +17,9 @@ from urllib.request import urlopen
 from ridgeline import Client
 from test_network import PATIENCE, private_host, run, start
 
+# No true token has these bytes, at any offset.
+FALSE_HEIGHT = 0x1234_5678_9ABC
+
 
 def text_of(prefix, data):
     return f"{prefix}.{urlsafe_b64encode(data).decode().rstrip('=')}"
@@ -27,11 +30,11 @@ def bytes_of(text):
 
 
 def boast(shard):
-    return text_of("seen1", struct.pack("<IHQIIQ", 1, shard, 1 << 40, 0, 0, 0))
+    return text_of("seen1", struct.pack("<IHQIIQ", 1, shard, FALSE_HEIGHT, 0, 0, 0))
 
 
 def has_boast(text):
-    return struct.pack("<Q", 1 << 40) in bytes_of(text)
+    return struct.pack("<Q", FALSE_HEIGHT) in bytes_of(text)
 
 
 def setUpModule():
