@@ -4,11 +4,13 @@ import itertools
 from collections.abc import Callable, Iterator
 from functools import partial
 
+from control import CONTROL
 from judge import violations
 from once import UNUSED, subject_of
 from replay import legs_of
 from scheme import RESERVE, SHOP
 from telling import Unfit
+from wire import KEYS
 
 RULES = "P100 to P103 an outcome"
 Plants = Iterator[tuple[str, str, list[dict]]]  # each one's name, the start of the finding that is due, and the record
@@ -22,6 +24,20 @@ def first_of(rows: list[dict], fits: Callable[[dict], object]) -> dict:
 
 def with_change(rows: list[dict], row: dict, **fields: object) -> list[dict]:
     return [it | fields if it is row else it for it in rows]
+
+
+def change_that_was_read(rows: list[dict], change: str, shows: Callable[[dict, str], bool]) -> dict:
+    """The last such change before a reading whose record of control `shows` it. A later one could hide any other."""
+    signed = {row["id"]: row for row in rows if row["what"] == "signed" and row.get("change") == change}
+    done = [row for row in rows if row.get("settled", [None])[0] == "done" and row["id"] in signed]
+    read = first_of(
+        rows,
+        lambda it: any(record["id"] == CONTROL and shows(record, it["account"]) for record in it.get("records", ())),
+    )
+    block = read["generation"], read["block"][1]
+    before = [it for it in done if (it["generation"], it["settled"][2]) <= block]
+    before.sort(key=lambda it: (it["generation"], *it["settled"][2:4]), reverse=True)
+    return signed[first_of(before, lambda it: signed[it["id"]]["payer"] == read["account"])["id"]]
 
 
 def plants(rows: list[dict]) -> Plants:
@@ -73,12 +89,8 @@ def plants(rows: list[dict]) -> Plants:
     archived = first(lambda it: it["what"] == "archived-authorization")
     yield "an archived total is wrong", "P106", changed(archived, total=archived["total"] + 1)
 
-    frozen = first(lambda it: ended(it, "done") and it.get("change") == "frozen" and it["to"])
-
-    def is_its_freeze(row: dict) -> bool:
-        return row.get("change") == "frozen" and row["payer"] == frozen["payer"]
-
-    yield "a freeze is not kept", "P10", [it | {"to": False} if is_its_freeze(it) else it for it in rows]
+    frozen = change_that_was_read(rows, "frozen", lambda record, _: record["used"] == 1)
+    yield "a freeze is not kept", "P10", changed(frozen, to=False)
     yield "a stranger freezes", RULES, changed(frozen, signer="00" * 32)
 
     named = {row["id"] for row in rows if isinstance(row.get("detail"), str) and "settled" in row}
@@ -180,7 +192,8 @@ def plants_of_a_scheme(rows: list[dict]) -> Plants:
     poor = first(lambda it: it["what"] == "pay" and it["status"] == 402 and it["settled"][4] is not None)
     blamed = [it | {"names_a_freeze": True} if "settled" in it and it["id"] == poor["id"] else it for it in rows]
     yield "a decline names a freeze that is none", "P137", blamed
-    yield "a new key is not kept", "P10", [it | {"to": "00" * 32} if it.get("change") == "key" else it for it in rows]
+    rekeyed = change_that_was_read(rows, "key", lambda record, account: record["card"] != KEYS[account].key.hex())
+    yield "a new key is not kept", "P10", changed(rekeyed, to="00" * 32)
 
 
 def require_that_plants_are_noticed(rows: list[dict]) -> int:
