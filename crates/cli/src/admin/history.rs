@@ -29,6 +29,12 @@ pub fn judge(action: &Action, genesis: &Genesis, state: &Governance) -> Result<O
         Action::AddArchive { key } if *key == *WAIVER && listed.contains(key) => {
             return Err("the operators have said so already");
         }
+        Action::AddArchive { key } if *key == *WAIVER && listed.len() > 1 => {
+            return Ok(Some(
+                "validators still keep blocks for the archives that are listed. Remove each that will not run, with \
+                 `ridgeline admin remove-archive`",
+            ));
+        }
         Action::RemoveArchive { key } if listed.contains(key) => key,
         _ => return Ok(None),
     };

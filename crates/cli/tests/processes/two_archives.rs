@@ -309,7 +309,8 @@ fn the_last_two_archives_are_not_removed_without_a_word() {
     rig.shell.says(&format!("admin {}", remove(1)), 8, "ridgeline admin lose-history");
     assert_eq!(rig.shell.json("admin settings", 0)["archives"], json!([key(0).public(), key(1).public()]));
 
-    rig.shell.says("admin lose-history", 0, "may be lost for good");
+    let said = rig.shell.run("admin lose-history", 0).concat();
+    assert!(said.contains("may be lost for good") && said.contains("`ridgeline admin remove-archive`"), "{said}");
     rig.shell.says("admin lose-history", 8, "said so already");
     rig.shell.says(&format!("admin {}", remove(1)), 0, "the only copy");
     rig.shell.says(&format!("admin {}", remove(0)), 0, "this is the last archive");
