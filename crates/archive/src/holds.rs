@@ -5,7 +5,10 @@ use crate::index::keys::{Key, Parts, Table, key};
 use crate::index::{Pairs, Transaction};
 use crate::progress::ShardState;
 use chain::Chain;
-use protocol::{Address, Amount, Authorization, CLOCK_TOLERANCE, Header, Height, OperationId, ShardId, Time, codec};
+use protocol::{
+    Address, Amount, Authorization, Block, Bucket, CLOCK_TOLERANCE, Entry, Header, Height, OperationId, Parcel,
+    ShardId, StreamEntry, Time, codec,
+};
 
 /// For cursors.
 pub(crate) fn tag(id: OperationId) -> u64 {
@@ -49,15 +52,47 @@ pub(crate) fn forget_closed(transaction: &mut Transaction, confirmed: Height) ->
     Ok(())
 }
 
-/// At the end of a gap: lists all the holds that are open in this state, each as it was when it was made.
+/// At the end of a gap: lists all the holds that are open in this state.
 pub(crate) fn list_all(transaction: &mut Transaction, chain: &Chain) -> Result<(), Error> {
     let Some(ledger) = chain.ledger() else { return Ok(()) };
-    for (account, _, records) in ledger.authorized() {
-        for &hold in records.iter().filter(|it| it.reserve && !it.is_internal()) {
-            list(&mut transaction.batch, chain.shard(), account, &hold);
-            let as_made = Authorization { total: Amount::ZERO, used: Amount::ZERO, ..hold };
-            transaction.put_new(key![Table::OpeningAuthorizations, account, hold.id], &as_made)?;
+    let mut holds = among(ledger.authorized().map(|(account, _, records)| (account, records)));
+    holds.try_for_each(|(account, hold)| list_as_made(transaction, account, hold))
+}
+
+/// The buckets whose titles this block takes in.
+pub(crate) fn arriving(block: &Block) -> impl Iterator<Item = Bucket> {
+    let slices = block.body.entries.iter().filter_map(|it| if let Entry::Slice(it) = it { Some(it) } else { None });
+    let titles = slices.flat_map(|slice| &slice.entries).filter_map(|entry| match entry {
+        StreamEntry::Parcel(parcel) if let Parcel::Title { buckets, .. } = &**parcel => Some(buckets),
+        _ => None,
+    });
+    titles.flatten().map(|&(bucket, _)| bucket)
+}
+
+/// Those that are open at the chain's tip.
+pub(crate) fn of_buckets(chain: &Chain, buckets: &[Bucket]) -> Vec<(Address, Authorization)> {
+    let Some(ledger) = buckets.first().and_then(|_| chain.ledger()) else { return Vec::new() };
+    among(buckets.iter().flat_map(|&bucket| ledger.authorized_in(bucket))).collect()
+}
+
+/// Of holds that have come with their buckets, lists those that no shard has: they may have been made in its gap.
+pub(crate) fn list_arrived(transaction: &mut Transaction, holds: &[(Address, Authorization)]) -> Result<(), Error> {
+    for &(account, hold) in holds {
+        if transaction.view.first(crate::index::under(key_of(hold.until, hold.id)))?.first().is_none() {
+            list_as_made(transaction, account, hold)?;
         }
     }
     Ok(())
+}
+
+fn among(all: impl Iterator<Item = (Address, Vec<Authorization>)>) -> impl Iterator<Item = (Address, Authorization)> {
+    let each = all.flat_map(|(account, records)| records.into_iter().map(move |it| (account, it)));
+    each.filter(|(_, it)| it.reserve && !it.is_internal())
+}
+
+/// For one whose own operation the index may lack.
+fn list_as_made(transaction: &mut Transaction, account: Address, hold: Authorization) -> Result<(), Error> {
+    list(&mut transaction.batch, transaction.state.progress.shard, account, &hold);
+    let as_made = Authorization { total: Amount::ZERO, used: Amount::ZERO, ..hold };
+    transaction.put_new(key![Table::OpeningAuthorizations, account, hold.id], &as_made)
 }

@@ -162,6 +162,12 @@ impl Ledger {
         all.map(|(address, balance, records)| (address, balance, records.to_vec()))
     }
 
+    /// Every authorization of a bucket's accounts, if it is held here.
+    pub fn authorized_in(&self, bucket: Bucket) -> impl Iterator<Item = (Address, Vec<Authorization>)> {
+        let all = self.served(bucket).into_iter().flat_map(|holding| holding.accounts.authorized());
+        all.map(|(address, _, records)| (address, records.to_vec()))
+    }
+
     /// Every account that has money, bucket by bucket.
     pub fn balances(&self) -> impl Iterator<Item = (Address, Amount)> {
         self.owned().flat_map(Accounts::iter)

@@ -151,6 +151,23 @@ fn only_open_holds_whose_time_has_passed_are_overdue_and_closed_ones_leave_the_l
     assert_eq!(overdue(&world, &mut books), [unused]);
 }
 
+#[test]
+fn a_hold_that_was_made_in_a_gap_and_moved_to_another_shard_falls_due_unless_it_was_closed() {
+    let mut world = World::new();
+    let mut books = Books::new(&world);
+    let rider = world.wallet_in(SHARDS[0]);
+    let [open, closed_before, closed_after] = [MINUTE; 3].map(|life| hold(&mut world, rider, life, ""));
+    operate(&mut world, rider, OFFICE, AccountAction::Close(closed_before));
+    world.move_to(rider, SHARDS[1]);
+    books.skip(&world, SHARDS[0]).unwrap();
+    books.catch_up(&world, SHARDS);
+    operate(&mut world, rider, OFFICE, AccountAction::Close(closed_after));
+    world.live(3 * MINUTE);
+    books.catch_up(&world, SHARDS);
+    let overdue = books.archive.overdue_holds(Cursor::START, 9, &ReadToken::default()).unwrap();
+    assert_eq!(Vec::from_iter(overdue.items.iter().map(|it| (it.account, it.record.id))), [(address(rider), open)]);
+}
+
 /// D6.
 #[test]
 fn a_hold_with_which_the_network_has_opened_is_found_falls_due_and_goes_on_from_its_total() {
