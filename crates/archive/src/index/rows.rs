@@ -5,9 +5,7 @@ use super::keys::{Key, Parts, Rows, key};
 use crate::query::{Change, Listing, StreamPlace};
 use crate::{ArchivedTransfer, Cursor, Direction, Error};
 use borsh::{BorshDeserialize, BorshSerialize};
-use protocol::{
-    Address, Amount, Height, NetworkId, Position, Reference, Settlement, ShardId, Time, Transfer, TransferId, codec,
-};
+use protocol::{Address, Amount, Height, NetworkId, Position, Reference, Settlement, ShardId, Time, Transfer, codec};
 use sha2::{Digest, Sha256};
 
 /// Of a block's entries, in one value.
@@ -16,7 +14,10 @@ const ENTRIES_PER_VALUE: u32 = 16;
 pub(crate) const ID_BYTES: usize = 8;
 pub(crate) const NAME_BYTES: usize = 12;
 
-/// An [`ArchivedTransfer`] without its id, which is its hash.
+/// So much of a transfer's id is kept with it. Earlier releases kept zeros there.
+const CHECK_BYTES: usize = 4;
+
+/// An [`ArchivedTransfer`] without most of its id, which is its hash.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Stored {
     settlement: Settlement,
@@ -37,19 +38,27 @@ impl Stored {
             None => Signed::Transfer { payer, payee, amount, nonce, reference: reference.clone() },
             Some(_) => Signed::Operation(archived.encoded_operation()),
         };
-        Self { settlement: Settlement { id: TransferId([0; 32]), ..archived.settlement }, time: archived.time, signed }
+        let mut settlement = archived.settlement;
+        settlement.id.0[CHECK_BYTES..].fill(0);
+        Self { settlement, time: archived.time, signed }
     }
 
     pub fn restore(self, network: NetworkId) -> Result<ArchivedTransfer, Error> {
         let Self { settlement, time, signed } = self;
-        match signed {
+        let restored = match signed {
             Signed::Transfer { payer, payee, amount, nonce, reference } => {
                 let transfer = Transfer { network, payer, payee, amount, nonce, reference, expiry: settlement.expiry };
                 let settlement = Settlement { id: transfer.id(), ..settlement };
-                Ok(ArchivedTransfer { transfer, settlement, time, part_of: None })
+                ArchivedTransfer { transfer, settlement, time, part_of: None }
             }
-            Signed::Operation(bytes) => ArchivedTransfer::decode_operation(&bytes, settlement, time),
+            Signed::Operation(bytes) => ArchivedTransfer::decode_operation(&bytes, settlement, time)?,
+        };
+        let kept = &settlement.id.0[..CHECK_BYTES];
+        if kept == [0; CHECK_BYTES] || restored.settlement.id.0.starts_with(kept) {
+            return Ok(restored);
         }
+        let Position { shard, height, .. } = settlement.position;
+        Err(Error::Damaged(format!("a transfer in block {height} of shard {shard} differs from its id")))
     }
 }
 

@@ -292,9 +292,13 @@ fn nor_do_totals_of_several_days_vouch_for_a_first_movement_without_the_openings
 }
 
 #[test]
-fn no_list_shows_a_transfer_with_another_amount_or_other_parties() {
-    let harms: [fn(&mut protocol::Transfer); 2] =
-        [|it| it.amount.0 += 1, |it| (it.payer, it.payee) = (it.payee, it.payer)];
+fn no_list_shows_a_transfer_with_another_amount_other_parties_or_another_reference() {
+    let harms: [fn(&mut protocol::Transfer); 4] = [
+        |it| it.amount.0 += 1,
+        |it| (it.payer, it.payee) = (it.payee, it.payer),
+        |it| it.reference = "other".parse().unwrap(),
+        |it| it.nonce[0] ^= 1,
+    ];
     for (number, change) in harms.into_iter().enumerate() {
         let shop = Shop::new();
         shop.books.harm().transfers(|it| {
@@ -303,4 +307,30 @@ fn no_list_shows_a_transfer_with_another_amount_or_other_parties() {
         });
         shop.assert_damaged(number);
     }
+}
+
+#[test]
+fn no_search_lacks_a_transfer_whose_entry_is_lost() {
+    fixtures::expected_failure("U6", "the search lacks", || {
+        let shop = Shop::new();
+        shop.books.harm().lose(Kept::Listed);
+        let (payee, fare) = (fixtures::address(shop.wallet), "fare".parse().unwrap());
+        let found = shop.books.archive.by_reference(payee, &fare, Cursor::END, 9, &ReadToken::default());
+        assert!(!found.is_ok_and(|it| it.items.len() < 4), "the search lacks fares");
+    });
+}
+
+#[test]
+fn no_list_lacks_two_lost_movements_that_cancel_out() {
+    fixtures::expected_failure("U6", "the list lacks", || {
+        let mut world = World::new();
+        let mut books = Books::new(&world);
+        for (payer, payee, amount) in [(0, 1, 3), (0, 1, 5), (1, 0, 5), (0, 1, 7)] {
+            world.pay(payer, payee, amount, "");
+            world.deliver();
+        }
+        books.catch_up(&world, SHARDS);
+        books.harm().movements(|it| it.amount != 5);
+        assert!(!books.history(0, &ReadToken::default()).is_ok_and(|it| it.len() < 4), "the list lacks movements");
+    });
 }
