@@ -10,6 +10,7 @@ Of the deleted files, `partitions` and parts of `checksums` were read. `migratio
 | A reader whose files are merged away (books-4) | no test | `a_reader_finds_every_fare_while…`, which is a race of eight readers |
 | History, the feed and statements with a changed transfer | only look-ups and searches | `no_list_shows_a_transfer_with_another_amount…` |
 | Readers while gaps and marks are written | no test | `progress_is_told_while…` |
+| A gap, or an older copy, during a question | four tests, which went with `01241a6b` | The fourth is the row above. Two withheld an answer that a gap had overtaken; a question now sees one moment, so `index::moments` requires the whole earlier answer instead. It has the third too |
 | Another network's copy is refused | only for an index | `a_copy_of_another_networks_record…` |
 
 No test of the ops bugs was removed, nor those of books-3, 6 and 7. Books-5 has the zeroed sectors of `damage`.

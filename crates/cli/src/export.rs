@@ -79,7 +79,8 @@ fn work_out(args: Args, network: &Network, terminal: &Terminal) -> Result<Export
         let (bearer, accepts_gaps) = (args.shortfalls_from, args.accept_gaps);
         let mut remains = Remains { from, archives, backups, bearer, accepts_gaps, ..Remains::default() };
         let scratch = tempfile::tempdir_in(&to)?;
-        remains.add_records(&records, network, scratch.path(), &progress)?;
+        let warnings = remains.add_needed_records(&records, network, scratch.path(), &progress)?;
+        warnings.into_iter().for_each(|it| terminal.warn(it));
         return export::from_remains(network, &remains, &to, &progress);
     }
     let (exported, is_suspended) = connected(network, client::Options::default(), async |client| {

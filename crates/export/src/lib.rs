@@ -16,6 +16,7 @@ mod records;
 mod rolling;
 mod snapshots;
 mod sources;
+mod stopped;
 mod streams;
 mod sums;
 mod tail;

@@ -30,19 +30,23 @@ fn files(folder: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
 }
 
 /// Gives the batches from the number `next` on, up to the first that is damaged or missing, and returns that one's number.
-pub(super) fn replay(folder: &Path, mut next: u64, mut apply: impl FnMut(u64, Pairs)) -> io::Result<u64> {
+/// It also says whether anything was written from there on.
+pub(super) fn replay(folder: &Path, mut next: u64, mut apply: impl FnMut(u64, Pairs)) -> io::Result<(u64, bool)> {
+    let mut is_cut_short = false;
     for (first, path) in files(folder)? {
+        is_cut_short |= first > next;
         let bytes = if first == next { fs::read(path)? } else { continue };
+        is_cut_short = !bytes.is_empty();
         let mut rest = &bytes[..];
         while let Some(found) = rest.split_off(..16)
             && let Some(batch) = rest.split_off(..u64::from_le_bytes(found.as_chunks().0[0]) as usize)
             && found == head(next, crc32fast::hash(batch), batch)
         {
             apply(next, Pairs(batch.into()));
-            next += 1;
+            (next, is_cut_short) = (next + 1, !rest.is_empty());
         }
     }
-    Ok(next)
+    Ok((next, is_cut_short))
 }
 
 impl Journal {

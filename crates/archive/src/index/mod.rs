@@ -1,9 +1,12 @@
 //! The index: all that questions need, in one embedded tree. It is derived from the record, so it may be thrown away.
 
 mod answering;
+mod ending;
 mod folder;
 mod journal;
 pub(crate) mod keys;
+#[cfg(test)]
+mod moments;
 mod pairs;
 pub(crate) mod rows;
 mod run;

@@ -80,6 +80,8 @@ pub(super) struct Tree {
     folder: PathBuf,
     files: Files,
     pub turns: Turns,
+    /// Whether its journal went on after the last batch that could be read, when it was opened.
+    pub is_cut_short: bool,
     shown: Mutex<Snapshot>,
     /// With the next batch's number. After a batch has failed, it is why.
     journal: Mutex<Result<(Journal, u64), Error>>,
@@ -101,10 +103,11 @@ impl Tree {
         let (Manifest { flushed, runs }, files) = (Manifest::read(folder)?, Files::new(folder.join(TABLES)));
         let numbers = Vec::from_iter(runs.iter().map(|it| it.number));
         let on_disk = Arc::new(runs.into_iter().map(|head| files.open(head)).collect::<Result<_, _>>()?);
-        let this = Self {
+        let mut this = Self {
             folder: folder.into(),
             files,
             turns: Turns::default(),
+            is_cut_short: false,
             shown: Mutex::new(Snapshot { on_disk, in_memory: Arc::default(), sealed: flushed }),
             journal: Mutex::new(Err(Error::Database("it is open only for reading".into()))),
             flushing: Mutex::default(),
@@ -117,11 +120,12 @@ impl Tree {
             this.show(number, Block::of(batch));
             this.merge_in_memory();
         };
-        let next = journal::replay(&journal, flushed + 1, show).map_err(damaged(&journal))?;
+        let (next, is_cut_short) = journal::replay(&journal, flushed + 1, show).map_err(damaged(&journal))?;
         if writes {
             journal::delete(tables, |number| !numbers.contains(&number)).map_err(damaged(tables))?;
             *lock(&this.journal) = Ok((Journal::open(journal.clone(), next).map_err(damaged(&journal))?, next));
         }
+        this.is_cut_short = is_cut_short;
         Ok(this)
     }
 

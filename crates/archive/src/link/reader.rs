@@ -107,6 +107,11 @@ impl Reader {
         }
     }
 
+    /// The index, if the last question found no archive running on it.
+    pub fn stopped(&self) -> Option<Arc<Index>> {
+        lock(&self.stopped).as_ref().map(|(_, index)| index.clone())
+    }
+
     fn connect(&self) -> Result<Way, Error> {
         let Location::Remote(url) = &self.location else { return self.connect_locally() };
         let Remote { archives, key_file } = Remote::parse(url)?;

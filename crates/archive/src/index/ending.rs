@@ -1,0 +1,37 @@
+//! Where the index of a stopped archive ends. It is not synced as it is written, so a power cut or damage to its journal takes it
+//! back to an earlier moment. A question is then answered `behind`, but an export would take that moment for the last.
+
+use crate::record::{Entry, Record};
+use crate::{Archive, Error};
+use protocol::{Block, Height, ShardId};
+
+impl Archive {
+    /// Whether the index's journal has writes that cannot be read. None if its archive runs, and so catches up by itself.
+    pub fn is_cut_short(&self) -> Result<Option<bool>, Error> {
+        self.progress().map(|_| self.reader.stopped().map(|index| index.tree.is_cut_short))
+    }
+
+    /// Whether the record has a later block with a transfer or an operation.
+    pub fn lacks_payments_of(&self, record: &Record) -> Result<bool, Error> {
+        let written = self.progress()?;
+        let height_of = |shard: ShardId| written.iter().find(|it| it.shard == shard).map_or(Height(0), |it| it.height);
+        let running = written.iter().filter(|it| !it.retired);
+        let readers = running.map(|it| record.read_from(it.shard, it.height)).collect::<Result<Vec<_>, _>>()?;
+        let mut reader =
+            readers.into_iter().min_by_key(|it| it.segment()).map_or_else(|| record.read_after(None), Ok)?;
+        while let Some(frame) = reader.next_frame()? {
+            let after = height_of(frame.shard);
+            if frame.height > after
+                && let Entry::Blocks { run, .. } = frame.entry()?
+                && run.blocks.iter().any(|block| block.header.height > after && has_payments(block))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn has_payments(block: &Block) -> bool {
+    block.body.entries.iter().any(|it| matches!(it, protocol::Entry::Transfer(_) | protocol::Entry::Operation(_)))
+}
