@@ -9,6 +9,8 @@ spec:
   serviceName: archive-pods
   replicas: 1
   podManagementPolicy: Parallel
+  # Or a new image would restart it before the validators. Delete the pod when an upgrade comes to the archives.
+  updateStrategy: { type: OnDelete }
   selector:
     matchLabels: { app.kubernetes.io/component: archive, app.kubernetes.io/instance: ${name} }
   template:
@@ -27,7 +29,8 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       initContainers:
         # The openings are too large for a secret. Copy them to another name and then rename, so that they come whole.
-        # `database` is the postgres:// URL of an archive of an earlier release.
+        # `database` is the postgres:// URL of an archive of an earlier release. A pod can be replaced at any time, so that is
+        # migrated only once the secret has the key `migrate` too.
         - name: keys
           image: "${image}"
           command:
@@ -38,6 +41,8 @@ spec:
               ln -sf /secret/contacts contacts
               until [ -d openings ]; do sleep 2; done
               if [ -f /secret/database ] && [ ! -f migrated ]; then
+                [ -f /secret/migrate ] || echo 'Waiting for the key `migrate` in its secret: see "Migrating" in docs/archive.md'
+                until [ -f /secret/migrate ]; do sleep 2; done
                 RIDGELINE_ARCHIVE="`cat /secret/database`" ridgeline migrate-archive
                 touch migrated
               fi

@@ -13,7 +13,7 @@ from harness import RIDGELINE, Network, Process
 from judge import close, verdict
 from of_gates import Barrier
 from of_operating import GATE, restart_in_turn
-from of_upgrades import load, start_old
+from of_upgrades import load, migrate, start_old
 from riders import Client
 from telling import Unfit, story, until, wait_for
 from wire import ACCOUNTS, KEYS
@@ -128,6 +128,7 @@ def roll(network: Network, meanwhile: Callable[[], object] | None) -> list:
         service.signal(signal.SIGTERM)
         wait_for(lambda service=service: not service.runs(), 30)
         service.kill()
+        migrate(network)
         service.start()
     if not meanwhile:
         unsafe = restart_in_turn(network)

@@ -1,6 +1,7 @@
 """Stories of a network that the last release made, by the steps of docs/upgrades.md. They need --old-program."""
 
 import hashlib
+import os
 import pathlib
 import signal
 import time
@@ -36,8 +37,15 @@ def stop_everything(network: Network) -> None:
     kill_at_once(network.processes())
 
 
+def migrate(network: Network) -> None:
+    """Once, when this build first takes the archive over."""
+    if network.program == RIDGELINE and not os.path.exists(os.path.join(network.folder, "network/archive.record")):
+        network.must("migrate-archive network/archive.sqlite")
+
+
 def start_everything(network: Network, program: str) -> None:
     network.program = program
+    migrate(network)
     for process in network.processes():
         process.command[0] = program
         process.start()
@@ -201,6 +209,8 @@ def recovered_before(network: Network) -> tuple[bool, str]:
             up.signal(signal.SIGTERM)
             until("the network has stopped", lambda: not up.runs())
             network.program = up.command[0] = RIDGELINE
+            for name in "archive", "archive-2":
+                network.must(f"migrate-archive new/{name}.sqlite --dir new")
     network.must("migrate-archive network/archive.sqlite")
     network.must("admin upgrade --dir new --timeout 60")
     cases["orders after the upgrade"] = [run(kept), run(lost)], [1, 1]

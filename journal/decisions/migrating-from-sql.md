@@ -12,7 +12,7 @@ The old Parquet files are copied into the record too, and read as they are. The 
 
 **Checked on the way:** the pages' checksums and seals of the old formats, each block's transfers against its header, each transfer against its id, and the count of debits.
 
-**A SQLite file is migrated as its archive starts,** since `ridgeline up` runs archives with nobody to ask. Readers never migrate: they may not be allowed to write, and it can take an hour.
+**Only `migrate-archive` migrates.** At first a SQLite file was migrated as its archive started, since `ridgeline up` has nobody to ask. [A crash then closed the way back](../bugs/archive/f8-operator-11-a-restart-migrated.md). Readers never migrate: they may not be allowed to write, and it can take an hour.
 The file is not touched, so an old gateway goes on reading it, and says `behind`.
 
 **The test.** The last release wrote an archive on each database, with gaps, moves, holds and files, and answered every kind of question. `archive/migration.rs` requires the same answers after a migration, and again from the record alone.

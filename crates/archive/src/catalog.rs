@@ -16,6 +16,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex};
 
+/// In a folder of files that was an earlier release's, this one's are kept here. That program tidies away all that it does not
+/// list, and writes other rows under the same names.
+pub(crate) const MIGRATED: &str = "migrated";
+
 /// By shard: the last block in some partition, or before it.
 pub(crate) type Heights = Vec<u64>;
 
@@ -87,6 +91,9 @@ impl Contents {
 
     pub fn name_folder(&mut self, path: &Path) -> Result<(), Error> {
         let path = make_folder(path).and_then(|()| path.canonicalize().map_err(failed(path)))?;
+        // An index stays in the folder that has its files.
+        let is_ours = self.folder.as_deref() == Some(path.as_os_str().as_bytes());
+        let path = Some(path.join(MIGRATED)).filter(|it| !is_ours && it.is_dir()).unwrap_or(path);
         self.folder = Some(path.as_os_str().as_bytes().into());
         Ok(())
     }

@@ -4,7 +4,7 @@ use crate::NetworkDir;
 use crate::service::{MonitorArg, serve};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result, ensure};
-use archive::record::{Entry, Writer};
+use archive::record::{Entry, Record, Writer};
 use archive::{Findings, Folders, Indexer, Keeping, Listening, Location, Retention, Settings, Share, Watch};
 use fleet::Network;
 use protocol::{PublicKey, Seat, ShardId, Time};
@@ -191,6 +191,11 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open_as_archive(&args.network.dir)?;
     let database = args.database.location(&network);
     let record = args.folders.record(&database)?;
+    if database.old_file().is_some() {
+        let (genesis, location) = (network.genesis(), &database);
+        let record = &Record::with_store(&record, args.folders.store.as_deref(), genesis.network)?;
+        Folders { genesis, record, location, files: None }.require_migrated()?;
+    }
     ensure!(args.since < Some(archive::calendar::now()), "--since names a day that has not begun");
     if args.reindex || args.reopen_days {
         let is_old = database.old_file().is_some();

@@ -3,7 +3,7 @@
 use crate::NetworkDir;
 use crate::archive::{DatabaseArg, FolderArgs};
 use crate::terminal::{Code, Terminal};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use archive::Location;
 use fleet::Network;
 use serde_json::json;
@@ -16,7 +16,7 @@ Examples:
 /// Bring the SQLite or PostgreSQL database of an earlier release into a record and an index
 ///
 /// Stop the archive first. Histories, cursors, statements and receipts stay the same, and the database is left as it was.
-/// `ridgeline archive` does this by itself for its SQLite file.
+/// If this fails or is killed, run it again.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -39,7 +39,6 @@ pub fn run(Args { source, network, database, folders }: Args, terminal: &Termina
     let (writer, show) =
         (folders.take_record(&location, &network)?, &|step, done, all| terminal.progress(step, done, all));
     let (folders, record) = (folders.of(&location, &network, &writer), writer.folder().display().to_string());
-    ensure!(!folders.is_migrated()?, "{record} has a migrated database already. Give --database another name");
     let migrated = folders.migrate(&source, show).and_then(|index| archive::catch_up(folders, index, show));
     migrated.with_context(|| format!("cannot migrate {source}"))?;
     let index = location.index()?.display().to_string();

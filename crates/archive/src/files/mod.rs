@@ -25,6 +25,10 @@ use schema::Kind;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
+/// Beside the folders of files: which archive has them, and the SQL by which analysts read them.
+pub const OWNER: &str = "owner";
+pub const VIEWS: &str = "views.sql";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Volume {
     pub first: u64,

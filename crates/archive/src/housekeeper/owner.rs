@@ -2,7 +2,7 @@
 //! merge and delete files that the other lists.
 
 use crate::Error;
-use crate::files::failed;
+use crate::files::{OWNER, failed};
 use protocol::{NetworkId, PublicKey};
 use std::fs::{self, File};
 use std::io::Write;
@@ -10,7 +10,7 @@ use std::path::Path;
 
 /// Returns the lock on the folder. An archive without a key goes by its index's path.
 pub(super) fn take(folder: &Path, network: NetworkId, key: Option<PublicKey>, index: &Path) -> Result<File, Error> {
-    let (path, index) = (folder.join("owner"), index.canonicalize().map_err(failed(index))?);
+    let (path, index) = (folder.join(OWNER), index.canonicalize().map_err(failed(index))?);
     let keyless = format!("network {network}, archive without a key\n");
     let ours = key
         .map_or(format!("{keyless}index {}\n", index.display()), |key| format!("network {network}, archive {key}\n"));

@@ -96,6 +96,16 @@ impl Housekeeper {
             let due = running.map(|it| it.passed).fold(calendar::now(), Time::min) - span;
             let time = Time(due.0 - due.0 % step.as_micros() as u64);
             let Some(base) = (time > kept_since).then(|| record.base_before(&self.genesis, time)).transpose()?.flatten() else {
+                if time > kept_since + step * MAX_STEPS
+                    && kept_since == self.genesis.time
+                    && view.first(under(key![Table::Migrated]))?.first().is_some()
+                {
+                    return Err(Error::Setup(format!(
+                        "the history before {} is due, but what was migrated can go only as a whole, once --delete-after \
+                         reaches the day of the migration",
+                        calendar::show(time)
+                    )));
+                }
                 return Ok(None);
             };
             if time > kept_since.max(confirmed + DAY * u32::from(confirmed > Time(0))) + step * MAX_STEPS {

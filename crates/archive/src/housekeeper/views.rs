@@ -8,7 +8,7 @@ use crate::catalog::{Heights, Home, Store};
 use crate::files::lines::Line;
 use crate::files::places::entries;
 use crate::files::schema::Kind;
-use crate::files::{TableWriter, failed, make_folder, sync};
+use crate::files::{TableWriter, VIEWS, failed, make_folder, sync};
 use crate::index::keys::{Table, key};
 use crate::index::{Pairs, View};
 use crate::progress::{Coverage, Progress};
@@ -23,7 +23,6 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-const VIEWS: &str = "views.sql";
 const LISTED: &str = "listed";
 const BLOCKS_AT_ONCE: u64 = 256;
 /// Of one recent file, so that catching up holds no moment of the index for long.

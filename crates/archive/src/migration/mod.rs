@@ -35,14 +35,23 @@ pub struct Folders<'a> {
 }
 
 impl Folders<'_> {
-    /// Opens the index, or begins it again. A SQLite file that lies at its location is migrated first, unless that was done.
-    pub fn open_index(self, show: Show) -> Result<Database, Error> {
-        if let Some(old) = self.location.old_file()
-            && !self.is_migrated()?
-        {
-            tracing::info!("migrating {}, which is left as it is", old.display());
-            return self.migrate(&Location::Local(old), show);
+    /// No archive may begin where a SQLite file waits to be migrated, and only the operator can tell when: once the new archive
+    /// has signed, validators drop the blocks with which the earlier release would go on.
+    pub fn require_migrated(self) -> Result<(), Error> {
+        let Some(old) = self.location.old_file() else { return Ok(()) };
+        // The index is asked first, since the store may be away.
+        if Folder::open(&self.location.index()?).is_ok_and(|it| it.is_whole()) || self.is_migrated()? {
+            return Ok(());
         }
+        Err(Error::Setup(format!(
+            "{0} is of an earlier release. While you may still go back, run that release's archive on it. Then run \
+             `ridgeline migrate-archive {0}`, with this archive's --record, --store and --files",
+            old.display()
+        )))
+    }
+
+    /// Opens the index, or begins it again.
+    pub fn open_index(self, show: Show) -> Result<Database, Error> {
         let database = self.open_from(|| self.record.base(), show)?;
         // An old copy may have been put back. If the store is away, it can make no use of that record yet.
         match self.record.base() {
@@ -79,10 +88,20 @@ impl Folders<'_> {
         Ok(self.record.base()?.is_some() || dump::listed(self.record, &std::env::temp_dir())?.is_some())
     }
 
-    /// Leaves the `source` as it was. Its history files are in our `files`, or else where it says. After a failure the record
-    /// has no part of it, and this can be run again.
+    /// Leaves the `source` as it was. Its history files are in our `files`, or else where it says. After a failure or a
+    /// kill, at any point, this can be run again.
     pub fn migrate(self, source: &Location, show: Show) -> Result<Database, Error> {
         let mut source = source::Source::open(source, self.genesis.network)?;
+        if self.is_migrated()? {
+            if self.record.base()?.is_none() && self.has_copy_of(&mut source)? {
+                return self.open_index(show);
+            }
+            return Err(Error::Setup(
+                "the record has a migrated database already, which is another or has grown since. If the archive runs on \
+                 from that, there is nothing to do. Give --database another name to migrate this one"
+                    .into(),
+            ));
+        }
         let folder = Folder::take_for_writing(&self.location.index()?)?;
         let mut writer = dump::Writer::new(self.record, folder.path.clone(), show);
         source.copy(&mut writer)?;
@@ -94,5 +113,16 @@ impl Folders<'_> {
             loading::load(database, self, &pieces, show)?;
             dump::list(self.record, &database.index.folder.path, pieces)
         })
+    }
+
+    /// Whether every shard ends in the record's copy where it does in the `source`. Those rows come first.
+    fn has_copy_of(self, source: &mut source::Source) -> Result<bool, Error> {
+        let scratch = &Folder::take_for_writing(&self.location.index()?)?.path;
+        let Some(&first) = dump::listed(self.record, scratch)?.unwrap_or_default().first() else { return Ok(false) };
+        let rows = dump::read(self.record, scratch, first)?.into_iter();
+        let copied = Vec::from_iter(rows.filter(|(table, _)| *table == dump::Table::Shards).map(|(_, row)| row));
+        let shards = source.shards()?;
+        let is_copied = |row: &row::Row| copied.iter().any(|it| it.0.as_slice() == row.0.as_slice());
+        Ok(shards.len() == copied.len() && shards.iter().all(is_copied))
     }
 }

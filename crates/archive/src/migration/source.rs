@@ -94,6 +94,11 @@ impl Source {
         rows.map(|[row]| row).map_err(|_| unfinished())
     }
 
+    /// The rows of [`Table::Shards`].
+    pub fn shards(&mut self) -> Result<Vec<Row>, Error> {
+        self.rows(&format!("SELECT {PROGRESS} FROM shards"))
+    }
+
     pub fn require_unchanged(&mut self) -> Result<(), Error> {
         self.sql.require_unchanged()
     }
@@ -109,7 +114,23 @@ impl Source {
         }
         let filled = self.only("SELECT filled FROM archive")?.number()?;
         let is_lost = |&(bit, table): &(u32, Table)| filled >> bit & 1 == 1 && !has_rows.contains(&(table as u8));
-        if FILLED.iter().any(is_lost) { Err(unfinished()) } else { Ok(()) }
+        if FILLED.iter().any(is_lost) { Err(unfinished()) } else { self.require_transfers_of_ids() }
+    }
+
+    /// A lost transfer that moved no money leaves no other trace, if its block's row went too or attests others' as well.
+    /// Rows of `ids` that are not of a shard are of lists, and short ones mark progress. Those of files may be half dropped.
+    fn require_transfers_of_ids(&mut self) -> Result<(), Error> {
+        let is_unfiled = "AND NOT EXISTS (SELECT 1 FROM partition_shards p, catalog
+                                          WHERE p.number < exported AND p.shard = i.shard AND p.height >= i.height)";
+        let query = format!(
+            "SELECT i.shard, i.height FROM ids i JOIN shards s ON s.shard = i.shard WHERE length(i.id) = 32 {}
+             AND NOT EXISTS (SELECT 1 FROM transfers t WHERE t.shard = i.shard AND t.height = i.height AND t.entry = i.entry)
+             LIMIT 1",
+            if self.format >= FILES { is_unfiled } else { "" }
+        );
+        let Some(mut lost) = self.rows(&query)?.pop() else { return Ok(()) };
+        let [shard, height] = lost.numbers()?;
+        Err(damaged(format!("it has lost a transfer of block {height} of shard {shard}")))
     }
 
     fn queries(&self) -> Vec<(Table, String)> {

@@ -154,14 +154,72 @@ fn it_goes_on_from_its_checkpoints_and_its_rows_move_to_files_beside_the_older_o
         (old.answers(), Keeping { partition_size: 1, files: None, keep: Duration::ZERO, retention: None });
     let housekeeper = Housekeeper::new(database, old.genesis.clone(), keeping, None).unwrap();
     let steps = [housekeeper.roll(), housekeeper.export(&|_| true), housekeeper.export(&|_| true)];
-    assert_eq!((steps, old.path("sqlite-files/debits").read_dir().unwrap().count()), ([const { Ok(true) }; 3], 3));
+    let count = |folder| old.path(folder).read_dir().unwrap().count();
+    assert_eq!(steps, [const { Ok(true) }; 3]);
+    assert_eq!([count("sqlite-files/debits"), count("sqlite-files/migrated/debits")], [2, 3]);
     assert_eq!(old.answers(), before);
+
+    // The earlier release moves away every file of its folders that it does not list, and writes others under those names.
+    for kind in ["debits", "credits", "others", "blocks", "keys"] {
+        fs::remove_dir_all(old.path("sqlite-files").join(kind)).unwrap();
+    }
+    assert_eq!(old.answers(), before);
+    assert_eq!(housekeeper.write_views(Duration::ZERO, &|_| true), Ok(true));
+    assert!(fs::read_to_string(old.path("sqlite-files/views.sql")).unwrap().contains("sqlite-files/migrated/listed/"));
+}
+
+/// One is migrated without `--files`. The other is an index that an earlier build has migrated, and whose files lie in that folder.
+#[test]
+fn an_archive_finds_its_files_whenever_the_earlier_releases_folder_is_named() {
+    let keep_in = |old: &Old, database, folder| {
+        let keeping = Keeping { files: Some(old.path(folder)), ..Keeping::default() };
+        Housekeeper::new(Arc::new(database), old.genesis.clone(), keeping, None).map(drop)
+    };
+    let old = Old::unpack();
+    let folder = old.path("sqlite-files");
+    fs::remove_file(folder.join("owner")).and_then(|()| fs::write(folder.join("owner"), "")).unwrap();
+    old.change_sqlite(&format!("UPDATE catalog SET folder = CAST('{}' AS BLOB)", folder.display()));
+    let database = old.with_folders(None, |folders| folders.migrate(&old.sqlite(), &|_, _, _| ())).unwrap();
+    assert_eq!(keep_in(&old, database, "sqlite-files"), Ok(()));
+    assert!(folder.join("migrated/owner").exists());
+    assert_eq!(old.differences("sqlite"), NONE);
+
+    let old = Old::unpack();
+    fs::remove_file(old.path("sqlite-files/owner")).unwrap();
+    let database = old.migrate(&old.sqlite()).unwrap();
+    fs::create_dir(old.path("sqlite-files/migrated")).unwrap();
+    assert_eq!(keep_in(&old, database, "sqlite-files"), Ok(()));
+    assert_eq!(old.differences("sqlite"), NONE);
+}
+
+/// The database has no state of an earlier day from which an index could begin.
+#[test]
+fn migrated_history_that_outlasts_the_limit_is_not_kept_in_silence() {
+    let old = Old::unpack();
+    let database = Arc::new(old.migrate(&old.sqlite()).unwrap());
+    let delete_after = |span| {
+        let retention = Some(ridgeline_archive::Retention::new(&old.genesis, span, None).unwrap());
+        let keeping = Keeping { retention, ..Keeping::default() };
+        let housekeeper = Housekeeper::new(database.clone(), old.genesis.clone(), keeping, None).unwrap();
+        old.with_folders(None, |folders| housekeeper.delete_old(folders.record, &|_| true))
+    };
+    assert_eq!(delete_after(500 * DAY), Ok(()));
+    let why = delete_after(DAY / 24).unwrap_err().to_string();
+    assert!(why.contains("can go only as a whole"), "{why}");
+    protocol::fixtures::expected_failure("f8-migration-x1", "it is kept", || {
+        assert!(delete_after(DAY / 24).is_ok(), "it is kept")
+    });
 }
 
 #[test]
 fn a_database_that_has_lost_or_changed_a_row_is_refused_or_gives_no_wrong_answer() {
     let refused = [
         "DELETE FROM transfers WHERE outcome = 'declined'",
+        // Only its entry among the ids is left, as in a release that kept no count.
+        "DELETE FROM blocks WHERE (shard, height) IN (SELECT shard, height FROM transfers WHERE outcome = 'declined');
+         UPDATE partition_shards SET transfers = transfers - 1 WHERE number = (SELECT exported FROM catalog)
+            AND shard IN (SELECT shard FROM transfers WHERE outcome = 'declined');
+         DELETE FROM transfers WHERE outcome = 'declined'",
         "DELETE FROM transfers WHERE amount = 3 AND operation IS NOT NULL",
         "UPDATE transfers SET amount = 8 WHERE amount = 7",
         "DELETE FROM blocks WHERE height = (SELECT max(height) FROM blocks)",

@@ -72,10 +72,10 @@ impl Stored {
         assert_eq!(self.shell.json(&format!("migrate-archive {options}"), 0)["event"], "migrated");
     }
 
-    /// The first migrates its SQLite file by itself.
     fn start_archives(&self) -> [Service; 2] {
         let postgres = Postgres::start();
         postgres.execute(&self.shell.read("postgres.sql"));
+        self.migrate("network/archive.sqlite");
         self.migrate(&format!("{} --database second", postgres.url()));
         ["", "--key postgres.key --database second"].map(|it| self.start(&format!("archive --sign-after 1 {it}")))
     }

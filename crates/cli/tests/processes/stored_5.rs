@@ -16,6 +16,7 @@ fn its_cards_holds_and_jobs_go_on_where_they_were_and_it_has_all_its_money_and_h
     let stored = Stored::unpack(5);
     let run = |line: &str, code| stored.shell.json(&format!("{line} --timeout {WAIT_S}"), code);
     let _validators = stored.start_validators();
+    stored.migrate(&format!("{DATABASE} --files history"));
     let _archive = stored.start("archive --sign-after 1 --files history");
     stored.shell.says(&format!("status --wait {WAIT_S} --timeout {WAIT_S}"), 0, "SUSPENDED");
     stored.shell.events(&format!("admin reopen --timeout {WAIT_S}"), 0);
@@ -124,6 +125,7 @@ fn damage_to_migrated_history_is_shown_before_an_index_needs_it() {
 fn migrated_history_is_deleted_too_and_is_not_migrated_again() {
     let stored = Stored::unpack(5);
     let (shell, _validators) = (&stored.shell, stored.start_validators());
+    stored.migrate(&format!("{DATABASE} --files history"));
     let archive = stored.start("archive --sign-after 1 --files history --delete-after 8s --confirm-delete 2026-01-01");
     let has = |folder: &str, kind: &str| {
         shell

@@ -27,6 +27,7 @@ impl Stored {
     /// Its validators and its archive, once the move is done.
     pub fn resume(&self) -> Vec<Service> {
         let mut services = self.start_validators();
+        self.migrate("network/archive.sqlite --files history");
         services.push(self.start("archive --sign-after 1 --files history"));
         self.shell.json(&format!("status --wait {WAIT_S} --timeout {WAIT_S}"), 0);
         eventually("the move is done", || {
