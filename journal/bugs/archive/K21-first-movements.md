@@ -14,4 +14,4 @@
 But every format has each transfer a second time, in `ids`. A migration now refuses a database in which such a row has no transfer, while the other archive's can still be had. It costs one more pass over both tables.
 If that row is lost too, nothing is left to show it. The test is `migration::a_database_that_has_lost_or_changed_a_row_…`.
 
-`unchecked` itself stays. It says truthfully that the reader had no opening balance, or no proven one, to hold an end of the list against.
+`unchecked` itself stays. It says truthfully that the reader had no earlier balance, or no proven one, to hold an end of the list against.

@@ -7,7 +7,7 @@ What is left is memory that changes a row before its checksum is taken, and bugs
 
 **A changed reference or nonce.** A movement's copy of its transfer had zeros for its id, which was worked out again from what was read. Four bytes of the id are now kept, in the same place, and are checked whenever a transfer is read.
 No format changes: zeros mean an older row, which is not checked, and older builds ignore those bytes. It costs four bytes that do not compress for each copy, and no more hashing. That was not timed.
-The test is `checked_lists::no_list_shows_a_transfer_with_…_another_reference`.
+The test is `checked_lists::no_list_shows_a_transfer_with_another_reference_or_nonce`.
 
 **A lost entry of a listing, or two lost movements that cancel out.** No fix was built this time. These were weighed:
 

@@ -11,17 +11,20 @@ impl Archive {
         self.progress().map(|_| self.reader.stopped().map(|index| index.tree.is_cut_short))
     }
 
-    /// Whether the record has a later block with a transfer or an operation.
+    /// Whether the record has a later block with a transfer or an operation. An index that has only some shards is taken to
+    /// have had a share of them.
     pub fn lacks_payments_of(&self, record: &Record) -> Result<bool, Error> {
-        let written = self.progress()?;
-        let height_of = |shard: ShardId| written.iter().find(|it| it.shard == shard).map_or(Height(0), |it| it.height);
+        let mut written = self.progress()?;
+        if written.iter().any(|it| it.height > Height(0)) {
+            written.retain(|it| it.height > Height(0));
+        }
+        let height_of = |shard: ShardId| written.iter().find(|it| it.shard == shard).map(|it| it.height);
         let running = written.iter().filter(|it| !it.retired);
         let readers = running.map(|it| record.read_from(it.shard, it.height)).collect::<Result<Vec<_>, _>>()?;
         let mut reader =
             readers.into_iter().min_by_key(|it| it.segment()).map_or_else(|| record.read_after(None), Ok)?;
         while let Some(frame) = reader.next_frame()? {
-            let after = height_of(frame.shard);
-            if frame.height > after
+            if let Some(after) = height_of(frame.shard).filter(|&it| it < frame.height)
                 && let Entry::Blocks { run, .. } = frame.entry()?
                 && run.blocks.iter().any(|block| block.header.height > after && has_payments(block))
             {

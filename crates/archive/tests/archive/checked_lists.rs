@@ -292,16 +292,25 @@ fn nor_do_totals_of_several_days_vouch_for_a_first_movement_without_the_openings
 }
 
 #[test]
-fn no_list_shows_a_transfer_with_another_amount_other_parties_or_another_reference() {
-    let harms: [fn(&mut protocol::Transfer); 4] = [
-        |it| it.amount.0 += 1,
-        |it| (it.payer, it.payee) = (it.payee, it.payer),
-        |it| it.reference = "other".parse().unwrap(),
-        |it| it.nonce[0] ^= 1,
-    ];
+fn no_list_shows_a_transfer_with_another_amount_or_other_parties() {
+    let harms: [fn(&mut protocol::Transfer); 2] =
+        [|it| it.amount.0 += 1, |it| (it.payer, it.payee) = (it.payee, it.payer)];
     for (number, change) in harms.into_iter().enumerate() {
         let shop = Shop::new();
         shop.books.harm().transfers(|it| {
+            change(&mut it.transfer);
+            true
+        });
+        shop.assert_damaged(number);
+    }
+}
+
+#[test]
+fn no_list_shows_a_transfer_with_another_reference_or_nonce() {
+    let harms: [fn(&mut protocol::Transfer); 2] = [|it| it.reference = "other".parse().unwrap(), |it| it.nonce[0] ^= 1];
+    for (number, change) in harms.into_iter().enumerate() {
+        let shop = Shop::new();
+        shop.books.harm().transfers_beside_their_ids(|it| {
             change(&mut it.transfer);
             true
         });
