@@ -212,6 +212,8 @@ fn a_kept_credit_stands_for_one_lost_payment_and_for_none_that_is_counted() {
     run(&rig, &top_up(far, "b"), 0);
     await_credits(&rig, far);
     drop(archives);
+    // It has the blocks that are to be lost, and an export reads it beside a stopped archive's index.
+    std::fs::remove_dir_all(rig.shell.path("network/archive.record")).unwrap();
     run(&rig, &top_up(far, "c"), 0);
     // As an earlier release leaves its folder.
     std::fs::remove_dir_all(rig.shell.path("network/client/places")).unwrap();
