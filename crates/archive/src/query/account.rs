@@ -120,7 +120,7 @@ impl Archive {
         self.account(account, |account| account.feed(after, limit, &ReadToken::default()))
     }
 
-    /// With the read token of whoever is shown the page. One that is not full reaches all that `token` has seen, or fails as behind.
+    /// With the read token of whoever is shown the page. One that is not full reaches all that `token` has seen, or is behind.
     pub fn feed_and_token(
         &self,
         account: Address,
@@ -198,15 +198,18 @@ impl Account<'_> {
         let is_full = items.len() == limit as usize;
         let held_back = items.split_off(items.iter().position(must_wait).unwrap_or(items.len()));
         if items.len() < limit as usize {
-            self.require(token)?;
+            self.require_movements(token)?;
         }
         if let Some(first) = held_back.first() {
-            // Behind a full page there may be any others.
-            if (is_full && *token != ReadToken::default()) || held_back.iter().any(|it| self.may_be_seen(it, token)) {
+            (freshness.as_of, newest) = (freshness.as_of.min(first.time()), None);
+            // Behind a full page there may be any others. And the token may have seen a transfer that is awaited.
+            let may_lack = (is_full && *token != ReadToken::default())
+                || held_back.iter().any(|it| self.may_be_seen(it, token))
+                || self.coverage.require_transfers(token).is_err();
+            if may_lack && !freshness.excuses(&items) {
                 let shard = if let Origin::Awaited(shard) = first.origin { shard } else { self.owners.latest.shard };
                 return Err(Error::Behind { shard, time: self.coverage.of(shard).time.min(first.time()) });
             }
-            (freshness.as_of, newest) = (freshness.as_of.min(first.time()), None);
         }
         Ok(Page { next: Some(items.last().map_or(after, |last| last.cursor)), items, freshness, newest })
     }
@@ -241,10 +244,14 @@ impl Account<'_> {
     /// Q2, Q3: the archive has the bucket's latest owner that the token can know of, and every credit that the token
     /// has seen has been through every owner that it was sent to.
     pub fn require(&mut self, token: &ReadToken) -> Result<(), Error> {
+        self.coverage.require_transfers(token).and_then(|()| self.require_movements(token))
+    }
+
+    /// The same, though the transfer behind a credit may still be awaited. So it waits for no shard but the owners (P39).
+    fn require_movements(&mut self, token: &ReadToken) -> Result<(), Error> {
         if *token == ReadToken::default() {
             return Ok(());
         }
-        self.coverage.require_transfers(token)?;
         self.require_owners(token)?;
         // The last credit of each stream that was sent on to it.
         let mut streams = under(key![Table::ForwardsByPayee, self.address]);

@@ -85,7 +85,7 @@ impl Archive {
     }
 
     /// With the read token of whoever is shown them. A page after which there are no more reaches all that `token` has seen,
-    /// or fails as behind.
+    /// or is behind.
     pub fn events_and_token(
         &self,
         after: &EventCursor,
@@ -163,7 +163,7 @@ impl Archive {
                 window = LAST_WINDOW.min(2 * window);
             }
             let (has_more, freshness) = (has_more(&heights), coverage.freshness());
-            if !has_more {
+            if !has_more && !freshness.excuses(&items) {
                 coverage.require_transfers(token)?;
             }
             Ok(Events { items, later_legs, next: EventCursor::After { network, heights }, has_more, freshness })

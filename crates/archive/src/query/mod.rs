@@ -90,6 +90,11 @@ impl Freshness {
     pub fn is_behind(&self) -> bool {
         calendar::now().since(self.as_of) > BEHIND_AFTER
     }
+
+    /// P39: whether a feed's page may stop short of its token. It says that it is behind, and a dead shard must not hold up its items.
+    fn excuses<T>(&self, items: &[T]) -> bool {
+        self.is_behind() && !items.is_empty()
+    }
 }
 
 impl Archive {

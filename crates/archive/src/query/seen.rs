@@ -25,7 +25,12 @@ impl Archive {
             let repeats =
                 shown.iter().filter(|it| matches!(it.settlement.outcome, Outcome::Denied(why) if why.is_repeat()));
             for bucket in BTreeSet::from_iter(repeats.map(|it| it.settlement.bucket)) {
-                observe_owners(&mut token, coverage, &Owners::load(view, &self.genesis, coverage, bucket)?);
+                let owners = Owners::load(view, &self.genesis, coverage, bucket)?;
+                coverage
+                    .shards
+                    .iter()
+                    .filter(|it| owners.all.contains(&it.shard))
+                    .for_each(|it| observe_debits(&mut token, it));
             }
             // Q8: a page of many shards' events would otherwise wait for their validators to shorten it.
             if token.is_long() {
@@ -86,14 +91,22 @@ fn observe_owners(token: &mut ReadToken, coverage: &Coverage, owners: &Owners) {
 
 pub(super) fn observe_shards<'a>(token: &mut ReadToken, shards: impl Iterator<Item = &'a Progress>) {
     for progress in shards {
-        // Q5: the directory that retired a shard stands for all that it did.
-        if progress.retired {
-            token.observe_dependencies(&[], progress.directory_version);
-        } else {
+        observe_debits(token, progress);
+        if !progress.retired {
             token.observe_credits(progress.shard, progress.height, &progress.counts);
-            token.observe_debits(progress.shard, &progress.counts);
-            token.observe_dependencies(&progress.dependencies, progress.directory_version);
         }
+    }
+}
+
+/// As if the reader had the receipt of each. The credits that the shard has applied may be of blocks that the archive lacks.
+fn observe_debits(token: &mut ReadToken, progress: &Progress) {
+    // Q5: the directory that retired a shard stands for all that it did.
+    if progress.retired {
+        token.observe_dependencies(&[], progress.directory_version);
+    } else {
+        token.observe_credits(progress.shard, progress.height, &[]);
+        token.observe_debits(progress.shard, &progress.counts);
+        token.observe_dependencies(&progress.dependencies, progress.directory_version);
     }
 }
 

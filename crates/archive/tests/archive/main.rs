@@ -7,6 +7,7 @@ mod clocks;
 mod custody;
 mod cutoffs;
 mod damage;
+mod dead_shards;
 mod denials;
 mod edges;
 mod encryption;

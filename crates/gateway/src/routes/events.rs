@@ -80,7 +80,7 @@ impl EventPage {
 ///
 /// It waits up to `wait_ms` for the first. Whoever goes on from `next` sees each exactly once, and those of one shard in the
 /// order of their execution, through any gateway and any archive of the network. A page without `more` reaches all that the
-/// read token has seen, or fails as `behind`. Scope: `history:all`.
+/// read token has seen, unless it says `behind` or fails as that. Scope: `history:all`.
 #[utoipa::path(get, path = "/v1/events", tag = "archive", security(("token" = [])),
     params(EventPaging, Wait, SeenHeader),
     responses(

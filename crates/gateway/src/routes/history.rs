@@ -159,7 +159,7 @@ pub async fn history(
 ///
 /// It waits up to `wait_ms` for the first. Whoever goes on from `next` sees each exactly once, in the order in which
 /// the balance changed, through any gateway and any archive of the network. A page that is not full reaches all that the read
-/// token has seen, or fails as `behind`.
+/// token has seen, unless it says `behind` or fails as that.
 #[utoipa::path(get, path = "/v1/accounts/{address}/feed", tag = "archive", security(("token" = [])),
     params(("address" = Address, Path), Paging, Wait, SeenHeader),
     responses((status = 200, description = "What follows the cursor, which may be nothing", body = List<Movement>)))]
