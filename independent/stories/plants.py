@@ -73,7 +73,7 @@ def plants(rows: list[dict]) -> Plants:
     yield "a capture shows the balance", "P105", answered(capture, "paid", 1)
     yield "a hold beyond the balance", RULES, changed(signed[capture["under"]], terms=terms(capture) | {"limit": 2**40})
     split = first(lambda it: ended(it, "paid") and len(legs_of(it)) > 1)
-    feed = first(lambda it: it["what"] == "whole-feed" and it["account"] == legs_of(split)[-1][0])
+    feed = first_of(rows[::-1], lambda it: it["what"] == "whole-feed" and it["account"] == legs_of(split)[-1][0])
     yield "a leg is lost", "P2, P5", changed(feed, items=[it for it in feed["items"] if it[4] != split["id"]])
     read = first(lambda it: it.get("records"))
     oldest, *others = read["records"]
