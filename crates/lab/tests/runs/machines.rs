@@ -247,6 +247,14 @@ fn is_bookmarked(siege: &Siege, id: ValidatorId, batch: &Batch) -> bool {
     bookmark(siege, id).contains(&batch.state)
 }
 
+/// A batch, its copy and its note are written at once, so a kill may leave the next batch everywhere but in the log.
+fn has_begun_another(siege: &Siege, id: ValidatorId, last: &Batch) -> bool {
+    let number = |page: &[u8]| u64::from_le_bytes(*page[16..].first_chunk().unwrap());
+    let newest = number(&fs::read(&last.segment).unwrap()[last.at..]);
+    let marks = ["end-mark", "last-begun"].map(|name| fs::read(siege.network.data(id).join(name)).unwrap()).concat();
+    marks.chunks_exact(PAGE_BYTES).any(|page| matches!(&page[4..6], b"RC" | b"RB") && number(page) > newest)
+}
+
 /// Starts it, and gives what it has logged from then until it takes part.
 fn restart(siege: &Siege, id: ValidatorId) -> String {
     let before = siege.log(id).len();
@@ -276,8 +284,8 @@ fn one_flipped_bit_in_the_newest_vote_costs_a_rejoin_only_if_its_copy_is_harmed_
             eventually(&format!("{id} has a snapshot"), || siege.log(id).contains("saved the snapshot"));
             eventually(&format!("{id} is killed between two writes"), || {
                 siege.validators.kill(id).unwrap();
-                let is_needed =
-                    matches!(&batches(&siege, id)[..], [.., before, _] if !is_bookmarked(&siege, id, before));
+                let is_needed = matches!(&batches(&siege, id)[..], [.., before, last]
+                    if !is_bookmarked(&siege, id, before) && !has_begun_another(&siege, id, last));
                 assert!(is_needed || !restart(&siege, id).contains(TAKES_ITS_DISK_FOR_LOST), "{id}");
                 is_needed
             });
