@@ -112,13 +112,14 @@ impl Service {
         if charge.costs_nothing() {
             return Ok(charge.into());
         }
-        // A hold's release costs the card nothing, unless it was captured.
-        let claim = if report.is_of_a_hold() { Amount::ZERO } else { report.claim(self.merchant) };
-        let share = self.card().await?.map(|(left, period)| self.shares.reserve(reporter, claim, left, period));
-        let share = share.transpose()?;
-        let settled = self.till.reverse(&self.ledger, network, self.merchant, &report, charge == Charge::Paid).await?;
-        share.into_iter().for_each(|it| it.spend(settled.amount));
-        Ok(settled)
+        let (till, is_paid) = (&self.till, charge == Charge::Paid);
+        match self.card().await? {
+            Some((left, period)) => {
+                let mut share = self.shares.of(reporter, left, period);
+                till.reverse(&self.ledger, network, self.merchant, &report, is_paid, &mut share).await
+            }
+            None => till.reverse(&self.ledger, network, self.merchant, &report, is_paid, &mut ()).await,
+        }
     }
 
     /// What the service's card has left, and its period. None if there is no such card, and so no limit to share.

@@ -115,6 +115,13 @@ impl<R: Read> Records<R> {
         cells.iter().flat_map(|cell| cell.split(is_break)).position(|piece| test(piece.trim_matches(is_padding)))
     }
 
+    /// The piece in that place, unless it is empty.
+    pub fn piece(&self, place: usize) -> Option<String> {
+        let cells = Vec::from_iter(self.cells());
+        let piece = cells.iter().flat_map(|cell| cell.split(is_break)).nth(place)?.trim_matches(is_padding);
+        (!piece.is_empty()).then(|| piece.into())
+    }
+
     /// The rest of the first cell, if that begins with `#`.
     pub fn after_hash(&self) -> Option<String> {
         self.record.get(0).filter(|cell| cell.contains(&b'#'))?;

@@ -128,7 +128,7 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
                 Err("a quote opens here and runs over lines that may be rows. Close it, or put the cell on one line"
                     .into())
             } else if self.is_a_heading_in_a_comment() {
-                Err("this comment may be a heading, with its columns in other places. Take away the `#`, or the line"
+                Err("this comment may be a heading, with other columns or another order. Take away the `#`, or the line"
                     .into())
             } else if self.records.is_empty() || self.is_heading() || self.is_comment() || self.is_title() {
                 continue;
@@ -153,14 +153,22 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
         self.as_heading().is_some_and(|it| it.places == self.places)
     }
 
-    /// As NumPy writes one. Passing it over would read the rows below it in the wrong order.
+    /// As NumPy writes one. Passing it over would read the rows below it in the wrong order, or by the wrong names.
     fn is_a_heading_in_a_comment(&self) -> bool {
         let is_elsewhere =
             |(column, place)| self.records.place_of_piece(|piece| names(piece, column)).is_some_and(|it| it != place);
+        let is_another = |place| {
+            self.records.piece(place).is_some_and(|it| !self.layout.columns.iter().any(|column| names(&it, column)))
+        };
+        let names_another = || {
+            self.heading.is_none()
+                && self.records.piece(0).is_some_and(|it| names(&it, self.layout.columns[0]))
+                && (1..N).any(is_another)
+        };
         self.records.after_hash().is_some()
             && self.heading.as_ref().is_none_or(|heading| self.records.line > heading.line)
             && !self.has_data()
-            && self.layout.columns.into_iter().zip(self.places).any(is_elsewhere)
+            && (self.layout.columns.into_iter().zip(self.places).any(is_elsewhere) || names_another())
     }
 
     fn has_data(&self) -> bool {

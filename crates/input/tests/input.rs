@@ -68,6 +68,7 @@ fn no_row_is_dropped_in_silence() {
         ("address,balance\n#,700\n", "2: #=700"),
         ("address,balance,limit\naddress,limit,balance\n", "2: this heading has its columns in other places"),
         ("# balance,address\n", "1: this comment may be a heading"),
+        ("# address,route\n", "1: this comment may be a heading"),
         ("#address;branch;balance\n", "1: this comment may be a heading"),
         ("address,balance,limit\n# address,limit,balance\n", "2: this comment may be a heading"),
         ("address;balance;name\n#VALEUR !;;Depot\n", "2: #VALEUR !="),

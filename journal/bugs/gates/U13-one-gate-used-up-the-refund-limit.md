@@ -9,7 +9,9 @@
 **Fix.** A credential's payees and amount bound what it reports, and an issuer's bounds hold for such credentials. A token must leave the others as much of the card's limit as it has taken in this period.
 That needs no setting and no count of gates. Each service counts in memory, so a second service or a restart gives a thief half of the rest, and never all.
 
-**Tests.** `paid_back::one_gate_cannot_use_up_…`, `paid_back::a_credentials_bounds_hold_…`, and the unit test in `refund_shares.rs`.
+The first fix took a hold's report for free, though [the refund of its captures](U4-a-captured-hold-was-called-released.md) is not. An independent test took 4,900 of 5,000 that way (f8-porters-8). The till now reserves the sum that it is about to pay.
+
+**Tests.** `paid_back::nor_can_it_by_a_hold_…`, `paid_back::one_gate_cannot_use_up_…`, `paid_back::a_credentials_bounds_hold_…`, and the unit test in `refund_shares.rs`.
 
 **Cost.** One read of the merchant's account for each report. Gates that share one token get half of the limit.
 

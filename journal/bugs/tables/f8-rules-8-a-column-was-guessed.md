@@ -8,7 +8,9 @@
 
 **Fix.** Under a heading, a column is read only by its name. With `--amount`, a list of fares may lack the column `amount`, unless another column has that word in its name: `Amount (EUR)` would otherwise be ignored in silence.
 
-**Tests.** `no_other_column_stands_in_for_an_optional_one`, and three rows of `no_row_is_dropped_in_silence`, in the crate `input`. Two files of `tables_are_read_as_they_are_saved` relied on the guess, and now have the right names.
+A later independent test got the routes refunded by the heading `# fare,route`, which passed for a comment (f8-porters-6). A comment that names the first column, and then another than is expected, is now refused.
+
+**Tests.** `no_other_column_stands_in_for_an_optional_one`, and four rows of `no_row_is_dropped_in_silence`, in the crate `input`. Two files of `tables_are_read_as_they_are_saved` relied on the guess, and now have the right names.
 
 **Cost.** A heading such as `Wallet;Balance` must be renamed, and the error says so.
 

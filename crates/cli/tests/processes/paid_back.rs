@@ -137,6 +137,18 @@ fn one_gate_cannot_use_up_the_limit_of_the_services_card() {
     assert_eq!(debited(&rig, 0), 0);
 }
 
+/// f8-porters-8.
+#[test]
+fn nor_can_it_by_a_hold_that_was_captured() {
+    let (_archive, rig) = with_archive(1);
+    let card = id_of(&rig, &format!("card issue --owner m0 --key {} --limit 1000 --per 1day", Merchant(0).address()));
+    let (_service, [stolen]) = service(&rig, &format!("--account m0 --under {card} --till m0 {ARCHIVE}"), ["a"]);
+    let hold = old_hold(&rig, 0, &[0]);
+    run(&rig, &format!("capture {} --account w0 --signer m0 --to m0=900", hold.id()), 0);
+    assert!(decided(&stolen, &hold, None).json["detail"].to_string().contains("have taken half"));
+    assert_eq!(debited(&rig, 0), 900);
+}
+
 /// f8-gateway-7.
 #[test]
 fn a_credentials_bounds_hold_for_the_fares_that_it_reports() {

@@ -96,9 +96,7 @@ pub enum Setback {
         "its hold was captured by {0}, which paid other payees too. Have them `refund` their shares, and delete the file"
     )]
     SharedCapture(OperationId),
-    #[error(
-        "this gate's refunds have taken half of what the service's card had for them. Raise its limit, or revoke the gate"
-    )]
+    #[error("with it, this gate's refunds would have taken half of what the service's card has left. Raise its limit")]
     OverShare,
     #[error("the archive has not caught up: {0}")]
     Behind(String),

@@ -20,7 +20,7 @@ pub use options::GateOptions;
 pub use refund_service::RefundService;
 pub use remote::Remote;
 pub use reports::Report;
-pub use till::Till;
+pub use till::{Allowance, Till};
 
 use crate::now;
 use fare::{is_live, is_same_ride, is_well_signed};

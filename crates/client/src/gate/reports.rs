@@ -34,11 +34,7 @@ impl Report {
     /// The most that it asks `merchant` to pay back.
     pub fn claim(&self, merchant: Address) -> Amount {
         let paid = paid_to(merchant, &self.fare);
-        self.amount.filter(|_| !self.is_of_a_hold()).map_or(paid, |part| part.min(paid))
-    }
-
-    pub fn is_of_a_hold(&self) -> bool {
-        hold_of(&self.fare).is_some()
+        self.amount.filter(|_| hold_of(&self.fare).is_none()).map_or(paid, |part| part.min(paid))
     }
 
     /// Asks the network whether the fare was paid, and adds the proof. It sends no fare that could still be paid.
@@ -163,7 +159,7 @@ impl<L: Ledger> Gate<L> {
             (Some(service), _) => service.report(&report).await,
             (None, till) => {
                 let till = till.as_ref().expect("a gate has one or the other");
-                till.reverse(&self.ledger, network, merchant, &report, report.claims_payment()).await
+                till.reverse(&self.ledger, network, merchant, &report, report.claims_payment(), &mut ()).await
             }
         };
         Ok((report.fare, settled?))

@@ -19,6 +19,18 @@ pub struct Till {
     pub under: Option<OperationId>,
 }
 
+/// What one report may take from the merchant. `()` sets no bound.
+pub trait Allowance {
+    /// Before any of it is paid.
+    fn reserve(&mut self, _most: Amount) -> Result<(), Setback> {
+        Ok(())
+    }
+
+    fn spend(&mut self, _paid: Amount) {}
+}
+
+impl Allowance for () {}
+
 impl Till {
     /// The ledger refunds a fare that was never paid just the same, so `is_paid` must rest on a proof. A hold needs none.
     pub async fn reverse(
@@ -26,15 +38,16 @@ impl Till {
         ledger: &impl Ledger,
         network: NetworkId,
         merchant: Address,
-        Report { fare, amount, .. }: &Report,
+        report @ Report { fare, amount, .. }: &Report,
         is_paid: bool,
+        allowance: &mut impl Allowance,
     ) -> Result<Settled, Setback> {
         if paid_to(merchant, fare) == Amount::ZERO {
             return Err(Setback::OtherMerchant(merchant));
         }
         let counter = Counter { till: self, ledger, network, merchant };
         if let Some(hold) = hold_of(fare) {
-            return counter.release(fare, hold).await;
+            return counter.release(fare, hold, allowance).await;
         }
         if fare.network() == network && !is_paid {
             return Err(if now().since(fare.expiry()) > PROOF_PATIENCE {
@@ -43,7 +56,9 @@ impl Till {
                 Setback::Unproven
             });
         }
-        counter.refund(&Fare::of(fare).ok_or(Setback::OtherMerchant(merchant))?, *amount).await
+        let fare = Fare::of(fare).ok_or(Setback::OtherMerchant(merchant))?;
+        allowance.reserve(report.claim(merchant))?;
+        counter.refund(&fare, *amount).await.inspect(|it| allowance.spend(it.amount))
     }
 }
 
@@ -97,7 +112,12 @@ impl<L: Ledger> Counter<'_, L> {
     }
 
     /// P12: its own key closes it, or any once it is overdue. What an office has captured of it is refunded.
-    async fn release(&self, fare: &Transaction, hold: &Authorize) -> Result<Settled, Setback> {
+    async fn release(
+        &self,
+        fare: &Transaction,
+        hold: &Authorize,
+        allowance: &mut impl Allowance,
+    ) -> Result<Settled, Setback> {
         let is_early = |time| hold.key != self.till.key.public() && time <= hold.until;
         if is_early(now()) {
             return Err(Setback::OtherHoldKey(Address(hold.key)));
@@ -116,9 +136,12 @@ impl<L: Ledger> Counter<'_, L> {
             None if outcome != Outcome::Done => return Err(Setback::MayBeCaptured),
             captures => captures.unwrap_or_default(),
         };
+        allowance
+            .reserve(Amount(captures.iter().fold(0, |sum, it| it.share_of(self.merchant).0.saturating_add(sum))))?;
         let mut settled = Settled::from(Charge::Released);
         for capture in captures.iter().filter(|it| it.share_of(self.merchant) > Amount::ZERO) {
             if let Settled { outcome: outcome @ Charge::Refunded, amount } = self.refund(capture, None).await? {
+                allowance.spend(amount);
                 settled = Settled { outcome, amount: Amount(settled.amount.0 + amount.0) };
             }
         }
