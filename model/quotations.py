@@ -1,17 +1,19 @@
 #!/usr/bin/env python3
-"""Checks that each piece of code that weaken.py and rediscover.py replace is still in its file, exactly once."""
+"""Checks that each piece of code that the scripts here replace is still in its file, exactly once."""
 
 import sys
 
 from rediscover import BUGS
 from weaken import ROOT, WEAKENINGS
+from weaken_keys import WEAKENINGS as OF_KEYS
 
 
 def main() -> int:
     quotations = {(file, old) for edits in (WEAKENINGS | BUGS).values() for file, old, _ in edits}
+    quotations |= {(file, old) for file, old, _ in OF_KEYS.values()}
     stale = [(file, old) for file, old in sorted(quotations) if occurrences(file, old) != 1]
     for file, old in stale:
-        print(f"{file} does not have {old!r} exactly once: bring model/weaken.py or model/rediscover.py up to date")
+        print(f"{file} does not have {old!r} exactly once: bring the script in model/ that quotes it up to date")
     return 1 if stale else 0
 
 

@@ -13,21 +13,22 @@ import sys
 from rediscover import build, failures
 
 KEYS, HANDOVER = "crates/chain/src/keys.rs", "crates/chain/src/handover.rs"
+REPEATS, OPERATIONS = "crates/chain/src/repeats.rs", "crates/chain/src/operations.rs"
 SEEDS = range(300_000_000, 300_002_000)
 # The file, an expression in it, and what takes its place.
 WEAKENINGS = {
     "a key belongs to its signer": (
-        KEYS,
-        "!case.is_of_stranger() || row.is_signed_by(case.operation.signer)",
-        "row.is_signed_by(case.operation.signer)",
+        REPEATS,
+        "!self.is_of_stranger() || row.is_signed_by(self.operation.signer)",
+        "row.is_signed_by(self.operation.signer)",
     ),
     "a stranger learns of keys": (
-        KEYS,
-        "row.is_signed_by(case.operation.signer)",
-        "row.is_signed_by(case.operation.signer) || true",
+        REPEATS,
+        "!self.is_of_stranger() || row.is_signed_by(self.operation.signer)",
+        "!self.is_of_stranger() || row.is_signed_by(self.operation.signer) || true",
     ),
-    "other terms are a repeat": (KEYS, "is_same(row)", "is_same(row) || true"),
-    "a repeat names itself": (KEYS, "Refused::RepeatOf(row.first)", "Refused::RepeatOf(case.operation.id())"),
+    "other terms are a repeat": (REPEATS, "is_same(row)", "is_same(row) || true"),
+    "a repeat names itself": (OPERATIONS, "Denial::repeat_of(first)", "Denial::repeat_of(id)"),
     "refunds may pass the fare by a unit": (
         KEYS,
         "sum <= fare.share_of(*account.address())",
@@ -45,7 +46,7 @@ WEAKENINGS = {
     ),
     "a departing bucket is swept": (KEYS, "!departures.contain(bucket)", "!departures.contain(bucket) || true"),
     "orders of rules 7 are forgotten": (KEYS, "forms.iter().take(may_learn)", "forms.iter().take(may_learn.min(1))"),
-    "a gap is ignored": (KEYS, "self.state.rows.has_gap(account.bucket())", "false"),
+    "a gap is ignored": (KEYS, "self.state.rows.has_gap(account.bucket()) && !self.is_reconciled(account)", "false"),
     "a move loses a row": (HANDOVER, "rows.iter()", "rows[rows.len().min(1)..].iter()"),
     "a move does not say what is swept": (
         HANDOVER,

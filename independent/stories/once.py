@@ -41,7 +41,8 @@ def may_follow(first: dict, later: dict, signed: dict[str, dict]) -> bool:
     """Whether it may be paid under the first's key: it is another signer's, of something else, and owed."""
     terms = signed.get(later.get("under", ""), {}).get("terms")
     is_owed = bool(terms and (terms["reserve"] or terms["payees"])) and not later.get("all") and "fare" not in later
-    return is_owed and first["signer"] != later["signer"] and subject_of(first) != subject_of(later)
+    is_own = bool(terms and terms["reserve"]) and terms["key"] == KEYS[later["payer"]].key.hex()
+    return is_owed and not is_own and first["signer"] != later["signer"] and subject_of(first) != subject_of(later)
 
 
 def subject_of(signed: dict) -> Subject | None:

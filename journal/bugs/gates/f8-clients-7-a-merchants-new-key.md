@@ -8,4 +8,4 @@
 
 **Fix.** A gate cannot read the merchant's present key, so it only warns at its start, and the ledger judges each refund. A wrong key's refunds are denied, and their fares are kept.
 
-**Test.** `paid_back::give_back_takes_the_merchants_new_key`. `client_gates::a_gate_opens_only_with_one_way_…` lost the case that demanded the refusal.
+**Test.** `paid_back::give_back_takes_the_merchants_new_key_…`. `client_gates::a_gate_opens_only_with_one_way_…` lost the case that demanded the refusal.

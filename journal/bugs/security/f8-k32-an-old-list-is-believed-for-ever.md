@@ -20,4 +20,4 @@ A list without `exp` is read as before, and its issuer's later lists have none u
 **Cost.** An issuer that does not renew closes its gates.
 
 **Still open.** Within its lifetime an old list is believed, and so, for ever, is one that an issuer signed before it began to date them. A new issuer ends that.
-An old `tokens.json` is believed too. It is the gateway's own unsigned configuration, so nothing can show that it is old. `token check` names such a gateway. The expected failure is `a_new_gateway_refuses_a_removed_token_…`.
+An old `tokens.json` is believed too. It is the gateway's own unsigned configuration, so nothing can show that it is old. `token check` names such a gateway. The expected failures are `a_new_gateway_refuses_a_revoked_credential_…` and `a_new_gateway_refuses_a_removed_token_…`.

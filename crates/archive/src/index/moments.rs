@@ -46,7 +46,7 @@ fn a_gap_that_is_recorded_meanwhile_takes_no_row_from_an_answer_and_shows_in_the
         database.flush().and_then(|()| look(view, coverage))
     });
     assert_eq!(overtaken, Ok((true, None)));
-    assert!(matches!(archive.ask(look), Ok((false, Some(since))) if since >= Time(2)));
+    assert_eq!(archive.ask(look), Ok((false, Some(Time(3)))));
 }
 
 #[test]

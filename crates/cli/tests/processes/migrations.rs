@@ -24,6 +24,7 @@ fn old_files(shell: &Shell) -> BTreeMap<PathBuf, Vec<u8>> {
 fn an_archive_that_is_restarted_with_the_new_program_does_not_migrate_by_itself() {
     let stored = Stored::unpack(5);
     let (shell, advice) = (&stored.shell, "`ridgeline migrate-archive network/archive.sqlite`");
+    let before = (old_files(shell), fs::read(shell.path("network/archive.sqlite")).unwrap());
     let mut archive = stored.start("archive --files history");
     let has_begun = || shell.path("network/archive.record").exists();
     eventually("it ends, or begins a record", || archive.child.try_wait().unwrap().is_some() || has_begun());
@@ -31,6 +32,7 @@ fn an_archive_that_is_restarted_with_the_new_program_does_not_migrate_by_itself(
     for options in ["", "--reindex", "--reindex --since 2020-01-01", "--reopen-days"] {
         shell.refuses(&format!("archive --files history {options}"), 1, advice);
     }
+    assert!(!has_begun() && before == (old_files(shell), fs::read(shell.path("network/archive.sqlite")).unwrap()));
 }
 
 #[test]

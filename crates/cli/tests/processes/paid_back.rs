@@ -1,6 +1,6 @@
 //! A fare's refunds never pass what it is owed, whichever way its money went back.
 
-use crate::back_office::{books, till, with_archive};
+use crate::back_office::{till, with_archive};
 use crate::client_gates::{options, ride};
 use crate::credentials::serve_list;
 use crate::example_gate::debited;
@@ -192,10 +192,13 @@ fn a_fare_that_an_office_has_refunded_opens_no_gate() {
 
 /// f8-clients-7.
 #[test]
-fn give_back_takes_the_merchants_new_key() {
+fn give_back_takes_the_merchants_new_key_and_keeps_a_fare_that_another_key_cannot_refund() {
     let rig = Rig::start(1);
     crate::unused_fares::paid_unseen(&rig, 0);
     run(&rig, &format!("account set-key m0 {} --signer m0", keygen(&rig, "new.key")), 0);
-    run(&rig, "give-back gate --account m0 --till new.key", 0);
-    assert_eq!(books(&rig, "w0")[0], 10_000);
+    for wrong in ["w2", "m0"] {
+        assert_eq!(run(&rig, &format!("give-back gate --account m0 --till {wrong}"), 3)["left"]["unused"], 1);
+    }
+    assert_eq!(run(&rig, "give-back gate --account m0 --till new.key", 0)["given"][0]["amount"], 250);
+    assert_eq!(debited(&rig, 0), 0);
 }

@@ -116,6 +116,20 @@ fn a_new_issuers_lists_expire_and_those_of_an_issuer_without_an_expiry_only_once
 }
 
 #[test]
+fn a_new_gateway_refuses_a_revoked_credential_though_it_is_given_an_old_list_that_has_not_expired() {
+    let rig = Rig::stopped(1, |_| ());
+    new_issuer(&rig);
+    let (issued, old) = (issue(&rig, GATES), rig.shell.read(LIST));
+    rig.shell.run("credential revoke gate-17", 6);
+    rig.shell.write(LIST, &old);
+    let (_gateway, api) = gateway(&rig, "");
+    eventually("it has the list", || answer_to(&api, &issued["gate-18"].1).status == 403);
+    protocol::fixtures::expected_failure("K32", "the revoked credential works", || {
+        assert_ne!(answer_to(&api, &issued["gate-17"].1).status, 403, "the revoked credential works");
+    });
+}
+
+#[test]
 fn a_new_gateway_refuses_a_removed_token_though_it_is_given_an_old_file() {
     let rig = Rig::stopped(1, |_| ());
     let token = add_token(&rig, "gate", "pay");

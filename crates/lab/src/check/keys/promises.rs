@@ -2,11 +2,10 @@
 //! success, and a fare's refunds stay within it. I9: a hold's or a mandate's key may have a success beside another party's.
 
 use super::asking::{old_refund_of, share_of, subject_of};
-use super::sharing::{keys_of, stated, written_terms};
+use super::sharing::{is_claim, keys_of, written_terms};
 use super::{Place, day_of, start};
 use protocol::{
-    AccountAction, AccountOperation, Address, Day, EarlierRefunds, PublicKey, Row, RowSubject, Rules, Terms, Time,
-    TransferId,
+    AccountAction, AccountOperation, Address, Day, EarlierRefunds, Row, RowSubject, Rules, Terms, Time, TransferId,
 };
 use std::collections::{BTreeMap, HashMap};
 
@@ -17,7 +16,7 @@ pub struct Promises {
     /// How often a key has had another success, after its last day.
     pub lapsed: usize,
     keys: BTreeMap<Place, Key>,
-    /// I9: the successes of payments' keys under rules 9.
+    /// I9: the successes of payments' keys, under any rules and in earlier networks.
     payments: BTreeMap<Place, Vec<Payment>>,
     /// By merchant, and the start of the fare's id.
     fares: HashMap<(Address, [u8; 16]), Refunds>,
@@ -31,7 +30,8 @@ struct Key {
 
 struct Payment {
     id: TransferId,
-    signer: PublicKey,
+    /// The start of its key, which is all that a carried row has.
+    signer: [u8; 8],
     terms: Terms,
     last_day: Day,
 }
@@ -55,6 +55,12 @@ impl Promises {
     /// I8: the network opens with it.
     pub fn carry(&mut self, row: &Row) {
         self.keys.insert(Place::of_row(row), Key { firsts: vec![row.first], last_day: row.last_day });
+        if let RowSubject::Payment { terms, .. } = row.subject
+            && !is_claim(row)
+        {
+            let payment = Payment { id: row.first, signer: row.signer, terms, last_day: row.last_day };
+            self.payments.entry(Place::of_row(row)).or_default().push(payment);
+        }
         if let RowSubject::Refund { fare, amount, .. } = row.subject {
             self.fares.entry((row.account, fare)).or_default().sum += u128::from(amount.0);
         }
@@ -65,12 +71,13 @@ impl Promises {
         self.fares.get(&(merchant, start(&fare.0)))?.numbered
     }
 
-    /// It was paid or done, as `id`, under rules that heed what it asks for.
+    /// It was paid or done, as `id`, under rules that heed what it asks for. `is_owed` if under another key's hold or mandate.
     pub fn succeed(
         &mut self,
         id: TransferId,
         operation: &AccountOperation,
         (time, rules): (Time, Rules),
+        is_owed: bool,
     ) -> Result<(), String> {
         let (account, in_days) = (operation.account, |days| Day(day_of(time).0 + u32::from(days)));
         if let AccountAction::Import(import) = &operation.action {
@@ -89,8 +96,12 @@ impl Promises {
         }
         let Some((subject, days)) = subject_of(operation) else { return Ok(()) };
         let last_day = if let AccountAction::Refund(_) = operation.action { Day(u32::MAX) } else { in_days(days) };
-        if let Some(terms) = written_terms(operation, time).filter(|_| rules >= Rules::V9) {
-            return self.pay(Payment { id, signer: operation.signer, terms, last_day }, operation);
+        if let Some(terms) = written_terms(operation, time) {
+            let payment = Payment { id, signer: start(&operation.signer.0), terms, last_day };
+            if rules >= Rules::V9 {
+                return self.pay(payment, operation, is_owed);
+            }
+            self.payments.entry(Place::of(account, subject)).or_default().push(payment);
         }
         if let Some(first) = self.keys.insert(Place::of(account, subject), Key { firsts: vec![id], last_day }) {
             if first.last_day >= self.today {
@@ -104,9 +115,8 @@ impl Promises {
         refunds.add(id, refund.debit.legs[0].amount.0)
     }
 
-    fn pay(&mut self, new: Payment, operation: &AccountOperation) -> Result<(), String> {
+    fn pay(&mut self, new: Payment, operation: &AccountOperation, may_share: bool) -> Result<(), String> {
         let (places, today) = (places_of(operation), self.today);
-        let may_share = operation.authorization().is_some() && stated(operation).is_some();
         let mut paid = places.iter().filter_map(|it| self.payments.get(it)).flatten();
         let same = paid.find(|it| it.last_day >= today && (it.signer == new.signer || it.terms == new.terms));
         let held = places.iter().find_map(|it| self.keys.get(it).filter(|it| it.last_day >= today && !may_share));
@@ -182,7 +192,7 @@ mod tests {
 
     fn succeeds(promises: &mut Promises, operation: &AccountOperation, time: Time) -> bool {
         promises.pass(time);
-        promises.succeed(operation.id(), operation, (time, Rules::NEWEST)).is_ok()
+        promises.succeed(operation.id(), operation, (time, Rules::NEWEST), false).is_ok()
     }
 
     #[test]
@@ -195,15 +205,30 @@ mod tests {
     }
 
     #[test]
-    fn only_another_signers_debit_of_something_else_under_an_authorization_may_share_a_key() {
-        let under = Some(TransferId([1; 32]));
-        for (signer, under, amount, is_right) in
-            [(2, under, 7, true), (2, under, 100, false), (0, under, 7, false), (2, None, 7, false)]
-        {
-            let (promises, idempotency) = (&mut Promises::default(), keyed(0).action.idempotency().unwrap());
-            let pay = Pay { idempotency, all: false, debit: debit(under, &[(address(1), amount)]) };
+    fn only_another_signers_owed_debit_of_something_else_may_share_a_key_however_old_its_first_payment() {
+        let (first, time) = (keyed(0), fixtures::START);
+        let idempotency = first.action.idempotency().unwrap();
+        let past = [Rules::V9, Rules::V8].map(Some).into_iter().chain([None]);
+        let seconds = [(2, true, 7, true), (2, true, 100, false), (0, true, 7, false), (2, false, 7, false)];
+        for (rules, (signer, is_owed, amount, is_right)) in past.flat_map(|rules| seconds.map(|it| (rules, it))) {
+            let promises = &mut Promises::default();
+            match rules {
+                Some(rules) => promises.succeed(first.id(), &first, (time, rules), false).unwrap(),
+                None => promises.carry(&Row {
+                    account: first.account,
+                    subject: subject_of(&first).unwrap().0,
+                    first: first.id(),
+                    signer: start(&first.signer.0),
+                    sponsor: [0; 8],
+                    last_day: day_of(time),
+                    backing: protocol::Backing::Carried,
+                }),
+            }
+            let debit = debit(Some(TransferId([1; 32])), &[(address(1), amount)]);
+            let pay = Pay { idempotency, all: false, debit };
             let second = AccountOperation { signer: address(signer).0, ..by(0, [1; 16], pay) };
-            assert_eq!([keyed(0), second].map(|it| succeeds(promises, &it, fixtures::START)), [true, is_right]);
+            let verdict = promises.succeed(second.id(), &second, (time, Rules::V9), is_owed);
+            assert_eq!(verdict.is_ok(), is_right, "{rules:?} {signer} {is_owed} {amount}");
         }
     }
 

@@ -60,7 +60,7 @@ impl Books<'_> {
         }
         if has_keys && keys::rules_for(operation) == Rules::V8 {
             let answer = Settlement { outcome: results[0].1, balance: no_balance, ..blank };
-            self.replay.keyed.extend(Keyed::of(operation, &answer, self.time, self.rules));
+            self.replay.keyed.extend(Keyed::of(&case, &answer));
         }
         let sealed = PayerBalance::sealed(self.balance(&account), &Pad::of(signature));
         for (leg, (payee, outcome)) in (0..).zip(results) {

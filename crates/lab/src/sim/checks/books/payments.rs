@@ -34,7 +34,7 @@ impl Books {
             Some(true) => self.pay(id, blank, Credit { payee, amount: transfer.amount }, header),
         };
         if is_order && fate.outcome == "paid" {
-            self.promises.succeed(id, &as_operation(transfer), (header.time, self.rules(shard)))?;
+            self.promises.succeed(id, &as_operation(transfer), (header.time, self.rules(shard)), false)?;
         }
         let (debited, balance) = self.payers_holding(&fate);
         let is_sealed = self.rules(shard) >= Rules::V5;
@@ -118,7 +118,7 @@ impl Books {
                 ensure(!is_wrong, || format!("{id:?} is owed, and is called a repeat on its payer's word"))?;
             }
             Ok(records) => {
-                self.promises.succeed(id, operation, (header.time, case.rules))?;
+                self.promises.succeed(id, operation, (header.time, case.rules), case.is_of_promise())?;
                 self.set_records(&account, header, records);
                 for (leg, (payee, amount)) in (0..).zip(authorizations::paying_legs(operation)) {
                     fates.push(self.pay(id.of_leg(leg), blank, Credit { payee, amount }, header));
