@@ -31,12 +31,13 @@ For 1 to 3, the exact models would still have shown a ledger that went wrong alo
 | Tests | Verdict |
 |---|---|
 | The killed payouts of `disasters`, `lost_tails` and `recovered_jobs` | One leg of 8 lines' sum was the bug f8-rules-2. Eight legs pay the same, and seeds, draws and assertions are unchanged. The last now has the payout's key, and the other two still have none |
+| [`one_flipped_bit_in_the_newest_vote_…`](f8-tests-x1-a-flipped-batch-that-was-not-the-newest.md) | It harms no disk after a kill that left the next batch only in its copy, since the log would then lack two. Such a kill must still cost no rejoin, and the assertions are unchanged |
 | `records::a_damaged_segment_…`, `back_office::refunds_never_exceed_…` | Each demanded what is now a bug: a signature past a hole, and a refund without its archive. Each demands the wait, and then the old success |
 | `recovered_jobs::a_kept_credit_…` and `an_account_pays_nothing_…` | The same balances. What cannot be proven is no longer called paid. Its lost record and `places/` only restore the old scene |
 | `--nothing-else` in `forgotten` and `office-upgraded` | `open` is still listed with that option, and must be empty |
 | `upgraded_archives`, `retention`, `answers`, `record`, `office.test.ts` | Stricter. The calls with a `trustedGateway` have twins without one in `payout-proofs.test.ts` |
 | `migration`'s `AsBefore`, `checked_lists` | As strict. The first undoes just two changes, and the second now tries both sources of opening balances |
-| The independent replay, and its plants | It still demands one exact outcome. The plants of a freeze and a new key change one row in place of many, which is harder to see |
+| The independent replay, and its plants | It still demands one exact outcome. The plants of a freeze and a new key change one row in place of many, which is harder to see. The lost leg is now planted in the last feed, which is the one that is held against the receipts |
 | The other tests of `callers`, `credentials`, `card_gates`, `stored*`, `versions`, the input's, the chain's and the scheme's | Other codes, versions, names or options, and the same outcomes |
 
 No seed range, limit or timeout was loosened. The simulator's full disk now also drops files of changes, in every seed, as a node does.
