@@ -87,7 +87,7 @@ test("the command line and the SDK write the same receipt file, and read each ot
   const file = (name: string) => join(network.folder, name);
   // It is declined, and its amount does not fit a double.
   await network
-    .run('pay --from w999 --to m0 --amount 18446744073709551615 --reference "é":1 --receipt cli.json')
+    .run('pay --from w999 --to m0 --amount 18446744073709551615 --reference "é":1 --receipt cli.json --timeout 100')
     .catch(String);
   const text = readFileSync(file("cli.json"), "utf8");
   const receipt = await client.verify(readFileSync(file("cli.json")), PATIENT);
