@@ -128,6 +128,29 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A restart of PostgreSQL made an archive forget that it lies apart (cellars-4)](archive/cellars-4-a-restart-of-postgresql.md)
 - [An archive that ran before it was listed signed without lying apart (cellars-5)](archive/cellars-5-an-unlisted-archive.md)
 - [The index's lag jumped by half a minute (lag-1)](archive/lag-1-the-gauge-showed-the-steady-clock.md)
+- [The old archive program spoiled the new one's Parquet files (U34)](archive/U34-the-old-program-spoiled-the-files.md)
+- [An export from an index that had lost its last writes was short (U5)](archive/U5-an-export-from-a-damaged-index.md)
+- [Rows that change or vanish under a good checksum (U6)](archive/U6-rows-that-change-under-a-good-checksum.md)
+- [An archive signed over a hole in its record (f8-history-1)](archive/f8-history-1-a-signature-over-a-hole.md)
+- [One bucket counted as two, and two as one (f8-history-12, f8-outside-7)](archive/f8-history-12-one-bucket-as-two.md)
+- [After `--reindex`, deleted days stayed in the Parquet files (f8-history-13)](archive/f8-history-13-deleted-days-in-parquet.md)
+- [One flipped bit in a segment that waited for the store ended the archive (f8-history-15)](archive/f8-history-15-a-damaged-waiting-segment.md)
+- [A store that was the record's own folder deleted the record (f8-history-2)](archive/f8-history-2-a-store-that-is-the-record.md)
+- [A store that hung stopped history (f8-history-4)](archive/f8-history-4-a-hung-store.md)
+- [With a slow store, the index never caught up after a kill (f8-history-5)](archive/f8-history-5-a-slow-store.md)
+- [Restarted on a full disk, an archive never moved its files to the store (f8-history-6)](archive/f8-history-6-a-full-disk-and-a-restart.md)
+- [The loss of a shard's first snapshot went unnoticed (f8-history-8)](archive/f8-history-8-a-lost-first-snapshot.md)
+- [A copy that was made while old history was deleted could not be restored (f8-history-9)](archive/f8-history-9-a-copy-during-a-deletion.md)
+- [A hold that was made in a gap and then moved was never released (f8-keepers-5)](archive/f8-keepers-5-a-hold-that-moved-in-a-gap.md)
+- [`lose-history` alone did not let a network do with one archive (f8-keepers-7)](archive/f8-keepers-7-lose-history-with-one-archive.md)
+- [Migrated history outlasts `--delete-after` (f8-migration-x1)](archive/f8-migration-x1-migrated-history-outlasts-the-limit.md)
+- [An archive's restart closed the way back (f8-operator-11)](archive/f8-operator-11-a-restart-migrated.md)
+- [A record's backup made no export (f8-operator-3)](archive/f8-operator-3-a-backup-that-made-no-export.md)
+- [A migration that was killed near its end could not be run again (f8-operator-9)](archive/f8-operator-9-a-killed-migration.md)
+- [One unreadable file ended the checks of the record (f8-outside-2)](archive/f8-outside-2-one-unreadable-file.md)
+- [A proxy's maintenance page was taken for the store (f8-outside-3)](archive/f8-outside-3-a-maintenance-page.md)
+- [A store on another disk was open to every user (f8-outside-4)](archive/f8-outside-4-a-store-open-to-all.md)
+- [`--reindex` without `--record` deleted the index, and a mistyped `--store` was remembered (f8-archive-x1)](archive/f8-x1-a-slip-that-cost-the-index.md)
 
 ## Clients
 
@@ -197,6 +220,16 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [Two fares at once did not wait for their top-up (receipts-3)](clients/receipts-3-two-fares-at-once.md)
 - [At a low `shard_rate`, fares are given up as `busy` in and after a stall (vaults-1)](clients/vaults-1-fares-given-up-in-a-stall.md)
 - [The command of 054f3004 pays again what only the new archive knows (keys-2)](clients/keys-2-an-older-command-with-a-stale-archive.md)
+- [True receipts of a freeze or a new key were called forged (f8-clients-8)](clients/f8-clients-8-true-receipts-of-control-are-called-forged.md)
+- [A change of control made the client forget a top-up (f8-clients-9)](clients/f8-clients-9-a-change-of-control-forgets-a-top-up.md)
+- [After `repeated`, a read lacked the payment (f8-record-1, f8-clients-10)](clients/f8-record-1-a-read-after-repeated-lacks-the-payment.md)
+- [A retry of a paid key was called `expired` (f8-rules-12)](clients/f8-rules-12-a-paid-key-was-called-expired.md)
+- [A split fare in another order was paid twice (f8-rules-13)](clients/f8-rules-13-legs-in-another-order.md)
+- [One folder paid again under a new key or card (f8-rules-14)](clients/f8-rules-14-a-new-signer-paid-again.md)
+- [`cash-out` paid an old balance (f8-rules-17, f8-record-2, f8-newcomer-2)](clients/f8-rules-17-cash-out-paid-an-old-balance.md)
+- [A new account got no controller (f8-rules-19)](clients/f8-rules-19-a-new-account-got-no-controller.md)
+- [One folder paid an order with a key and again without (f8-rules-5)](clients/f8-rules-5-with-a-key-and-without.md)
+- [A ride with one reference cost three fares (f8-rules-7)](clients/f8-rules-7-a-ride-was-held-twice.md)
 
 ## Clocks
 
@@ -267,6 +300,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A segment that a start could not read was overwritten (ledgers-3)](disks/ledgers-3-an-unreadable-segment-was-recycled.md)
 - [A disk with no room for a second snapshot keeps its log (core-x1)](disks/core-x1-no-room-for-a-snapshot.md)
 - [The newest segment's unreadable pages were overwritten (review-3)](disks/review-3-the-current-segments-unreadable-pages.md)
+- [Saved changes hid a hole in the log, and a low disk deleted them (f8-core-1)](disks/f8-core-1-changes-hid-a-hole.md)
 
 ## Export
 
@@ -304,6 +338,21 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [An export said `whole`, though governance's backup showed later fares (depots-11)](export/depots-11-marks-were-ignored.md)
 - [A credit that two lost shards sent on is paid twice (export-x1)](export/export-x1-sent-on-by-two-lost-shards.md)
 - [The seeded test of recoveries fails on `4eb78bfe`](export/the-seeded-test-on-4eb78bfe.md)
+- [A credit of one recovery counted in the next (keepers-1)](export/f8-keepers-1-a-credit-of-an-earlier-recovery.md)
+- [After a deleted day, no lost payment could be told (keepers-2)](export/f8-keepers-2-after-a-deleted-day.md)
+- [A freeze or a new key that only a move showed was undone (keepers-3)](export/f8-keepers-3-a-change-that-a-move-shows.md)
+- [An export ignored a record's last snapshot (keepers-4)](export/f8-keepers-4-a-later-snapshot.md)
+- [After a deleted day, the first nightly export could not begin (keepers-6)](export/f8-keepers-6-no-first-export-after-deletion.md)
+- [An export took an archive and backups whose histories differ (keepers-8)](export/f8-keepers-8-two-histories.md)
+- [`reconcile` took another payer's credit (operator-1, rules-9)](export/f8-operator-1-another-payers-credit.md)
+- [The treasury's replaced key forgave its liens (operator-10)](export/f8-operator-10-a-replaced-key-forgave-liens.md)
+- [One kept credit made five payments count as paid (operator-2)](export/f8-operator-2-one-credit-five-payments.md)
+- [No old fare of an upgraded network could be refunded (operator-4)](export/f8-operator-4-no-old-fare-refunded.md)
+- [Replaced keys came back, though a state showed the change (operator-5)](export/f8-operator-5-replaced-keys.md)
+- [An export gave up what its own record proved (operator-6)](export/f8-operator-6-the-first-base.md)
+- [Fares that only backups had could not be refunded (operator-7)](export/f8-operator-7-the-last-fares.md)
+- [`pay --resend` advised paying twice (operator-8)](export/f8-operator-8-resend-advised-paying-twice.md)
+- [A whole record made no export after a retirement (record-5)](export/f8-record-5-no-export-after-a-retirement.md)
 
 ## Gates
 
@@ -358,6 +407,18 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A key that took 91 s to sign rode free (turnstiles-7)](gates/turnstiles-7-a-slow-card-rode-free.md)
 - [With a slow clock, the Rust example gate kept moved riders out (turnstiles-13)](gates/turnstiles-13-a-slow-clock-and-a-move.md)
 - [A return that is doubted twice leaves the rider the fare and the ride (porters-5)](gates/porters-5-a-return-that-is-doubted-twice.md)
+- [One gate used up the refund limit, and its credential's bounds were ignored (U13, f8-gateway-7)](gates/U13-one-gate-used-up-the-refund-limit.md)
+- [A hold that was captured, or still open, was called released (U4, f8-clients-6)](gates/U4-a-captured-hold-was-called-released.md)
+- [A rider got the fare back, and the ride too (booths-7)](gates/f8-booths-7-the-fare-back-and-the-ride-too.md)
+- [One damaged bit in a Rust gate's directory was never mended (f8-clients-15)](gates/f8-clients-15-a-damaged-directory.md)
+- [A gate opened 9 s after the tap (f8-clients-2)](gates/f8-clients-2-a-gate-opened-long-after-the-tap.md)
+- [A new Rust gate with a wrong clock said "tap again" for ever (f8-clients-3)](gates/f8-clients-3-a-new-gate-with-a-wrong-clock.md)
+- [A logger's return value crashed the README's gate (f8-clients-5)](gates/f8-clients-5-a-loggers-value.md)
+- [`give-back` refused a merchant's changed key (f8-clients-7)](gates/f8-clients-7-a-merchants-new-key.md)
+- [Part of a fare was refunded twice, or called refunded (f8-gateway-11)](gates/f8-gateway-11-a-part-was-refunded-twice.md)
+- [A forked process kept a closed gate's folder (f8-outside-5)](gates/f8-outside-5-a-fork-kept-the-folder.md)
+- [A gate on a read-only disk opened again and again (f8-stiles-6)](gates/f8-stiles-6-a-read-only-gate-opened-again.md)
+- [The Java example gave every ride away (f8-stiles-7)](gates/f8-stiles-7-the-java-gate-gave-rides-away.md)
 
 ## History
 
@@ -372,6 +433,25 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A start reads all the log that an archive lacks (K54)](history/K54-a-start-reads-all-unarchived-log.md)
 - [After a restart, retained log is not counted (K55)](history/K55-retained-log-after-a-restart.md)
 - [A dead seat was not replaced after `keep-history` (leads-a2)](history/leads-a2-a-dead-seat-after-keep-history.md)
+- [`feed` and `events` ignored the read token (f8-gateway-4)](history/f8-gateway-4-feeds-ignore-the-read-token.md)
+- [The fares dated `whole_since` were missing (f8-history-10)](history/f8-history-10-fares-at-whole-since.md)
+- [A closed statement had no balances, and a gateway could not check a first one (f8-history-11, f8-newcomer-5)](history/f8-history-11-a-closed-statement-without-balances.md)
+- [A current cursor of `events` was too old at another archive (f8-history-14)](history/f8-history-14-a-current-cursor-was-too-old.md)
+- [After a page of events, a read lacked a split fare's later legs (f8-record-4)](history/f8-record-4-events-lack-later-legs.md)
+- [A trial balance ended by the command's clock (f8-rules-3, f8-wardens-2)](history/f8-rules-3-a-trial-balance-ended-by-the-commands-clock.md)
+- [A day that the ledger had begun was empty (f8-skew-1)](history/f8-skew-1-a-day-that-the-ledger-had-begun.md)
+- [A feed from a time skipped movements after a move (f8-skew-2)](history/f8-skew-2-a-feed-from-a-time-after-a-move.md)
+- [A dead shard stopped the feeds of healthy ones (f8-ushers-1, f8-ushers-3)](history/f8-ushers-1-a-dead-shard-stopped-feeds.md)
+
+## Keys
+
+- [Strangers use up a bucket's free keys (U16, U36)](keys/U16-strangers-use-up-a-buckets-free-keys.md)
+- [A rider makes a capture look paid (f8-rules-1, U17)](keys/f8-rules-1-a-rider-makes-a-capture-look-paid.md)
+- [A rider pays an invoice out of what `collect` counts (f8-rules-10)](keys/f8-rules-10-an-invoice-out-of-what-collect-counts.md)
+- [The ledger's side of legs in another order, and of a late retry (f8-rules-13, f8-rules-12)](keys/f8-rules-13-legs-in-another-order-in-the-ledger.md)
+- [A thief's holds bar an account for good (f8-rules-16)](keys/f8-rules-16-a-thiefs-holds-bar-an-account.md)
+- [A keyed hold repeats one that the rider made early (f8-rules-x1, open)](keys/f8-rules-x1-a-hold-that-was-made-early.md)
+- [A move at midnight renews a card's limit (f8-wardens-1)](keys/f8-wardens-1-a-move-renews-a-cards-limit.md)
 
 ## Leaders
 
@@ -500,6 +580,20 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - ["Per 1month" is no calendar month (small-2)](office/small-2-a-month-of-30-days.md)
 - [A lapsed card has "left 100" (small-3)](office/small-3-a-lapsed-card.md)
 - [Holds that were made in a gap stay locked (tools-4)](office/tools-4-holds-of-a-gap.md)
+- [A gateway could have paid lines called unpaid (U1)](office/U1-a-closed-holds-unpaid-lines.md)
+- [A till's return crossed a refund at the upgrade (U58)](office/U58-a-return-crosses-the-upgrade.md)
+- [Books from a backup let a rider pass the cap, and operators earned nothing (U9)](office/U9-restored-books-lack-rides.md)
+- [A payout locked money half-way, and a lost plan could be last year's](office/f8-leads-of-payout-prepare.md)
+- [Five more faults of the example scheme](office/f8-leads-of-the-scheme.md)
+- [The scheme's steps for a stolen key made earlier bus rides free (f8-newcomer-3)](office/f8-newcomer-3-a-stolen-key-made-rides-free.md)
+- [A fare that was paid back by hand was refunded again (refunds-x1, counters-4)](office/f8-refunds-x1-paid-back-by-hand.md)
+- [`payout run` paid lines and exited with 1 (f8-rules-11, f8-record-3)](office/f8-rules-11-a-run-that-paid-exited-with-1.md)
+- [A payout whose hold something else had taken was called paid (f8-rules-2)](office/f8-rules-2-a-taken-hold-was-called-paid.md)
+- [`reconcile` took a payment to anybody for a refund (rules-4)](office/f8-rules-4-any-payment-for-a-refund.md)
+- [`payout prepare --idempotency-key` paid a payroll twice (f8-rules-6)](office/f8-rules-6-a-payouts-key-was-a-name.md)
+- [The scheme paid an operator again, or never again (f8-stiles-1, f8-stiles-5)](office/f8-stiles-1-the-scheme-paid-an-operator-again.md)
+- [Three ways in which the scheme mispriced a ride (f8-stiles-3, 4 and 8)](office/f8-stiles-3-4-8-the-schemes-rides.md)
+- [A gateway decided until when a closed card was good (f8-stiles-9)](office/f8-stiles-9-a-gateway-dated-a-closed-card.md)
 
 ## Operators
 
@@ -556,6 +650,9 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [Python's late look-up sent no signature](python/a-late-look-up-without-a-signature.md)
 - [`pay_all` dropped its outcomes when the callback raised (N1)](python/n1-pay-all-dropped-outcomes.md)
 - [A mandate with no payees was a card, and a cut statement a bad answer (sdk-x1)](python/sdk-x1-an-empty-mandate.md)
+- [One false list hid a rider's later top-ups (f8-stiles-10)](python/f8-stiles-10-a-list-hid-later-top-ups.md)
+- [A gateway's answer had no deadline (f8-stiles-11, U48), and two more faults of Python's requests](python/f8-stiles-11-answers-without-a-deadline.md)
+- [A gateway's false read token was handed on as proven (f8-stiles-2)](python/f8-stiles-2-a-false-token-is-handed-on.md)
 
 ## Rescue
 
@@ -569,6 +666,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [An archive took too few pages of an added shard's snapshot (rescue-x7)](rescue/rescue-x7-too-few-pages.md)
 - [Old keys could pad the rejoin before a rescue (rescue-x8)](rescue/rescue-x8-a-padded-rejoin.md)
 - [A rescue and a retirement waited for each other (rescue-x9)](rescue/rescue-x9-a-rescue-and-a-retirement.md)
+- [A second rescue uses four more standbys (U59)](rescue/U59-a-second-rescue.md)
 
 ## Runbooks
 
@@ -606,6 +704,17 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A removed token went on working if the new file had the old time (security-x4)](security/security-x4-tokens-with-the-old-time.md)
 - [Three small fixes had gaps (security-x5)](security/security-x5-three-small-leaks.md)
 - [A stolen access key shut out the busy payers of other keys (security-x6)](security/security-x6-busy-payers-behind-a-thief.md)
+- [A stranger's debit waited for its victim's top-up](security/f8-a-strangers-debit-waits-for-a-top-up.md)
+- [Anyone could learn any account's balance (f8-gateway-1)](security/f8-gateway-1-anyone-learns-any-balance.md)
+- [A large revocation list never arrived (f8-gateway-12)](security/f8-gateway-12-a-large-list-never-arrives.md)
+- [A read token named debits that its page hid (f8-gateway-14)](security/f8-gateway-14-a-token-names-hidden-debits.md)
+- [Strangers filled a gateway's memory with days (f8-gateway-3)](security/f8-gateway-3-strangers-fill-memory-with-days.md)
+- [A new gateway believed an old revocation list for ever (K32)](security/f8-k32-an-old-list-is-believed-for-ever.md)
+- [After the runbook for a leaked access key, it still read all travel (f8-newcomer-1)](security/f8-newcomer-1-a-revoked-access-key-reads-all-travel.md)
+- [`card replace --deposit-from` left the lost card open (f8-rules-15)](security/f8-rules-15-a-lost-card-stayed-open.md)
+- [A full access key kept a restarted gateway out (U14)](security/f8-u14-a-full-access-key-keeps-a-gateway-out.md)
+- [Two floods that stay open (U15, rescue-x6)](security/f8-u15-and-rescue-x6-floods.md)
+- [One issuer's server kept new gateways unready (U28)](security/f8-u28-one-issuers-server-keeps-gateways-unready.md)
 
 ## Stops
 
@@ -663,6 +772,8 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A payout paid `1,200 kr` as 1, and dropped a row of `#VALEUR !` (turnstiles-11, kiosks-4, wages-10)](tables/turnstiles-11-other-units-and-errors.md)
 - [A reference such as `101/2027 rent` is refused (signals-2)](tables/signals-2-a-reference-like-a-rate.md)
 - [`1,200EUR40H` is paid as 1 (porters-4)](tables/porters-4-a-unit-like-a-serial.md)
+- [A device was taken for a title (U11)](tables/U11-a-device-was-taken-for-a-title.md)
+- [A column was guessed (f8-rules-8, U2)](tables/f8-rules-8-a-column-was-guessed.md)
 
 ## Tests
 
@@ -686,3 +797,5 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A review of the tests and promises that changed since 4eb78bfe](tests/review-of-changed-tests.md)
 - [A second reading of the tests that were replaced for rules 8](tests/replaced-for-rules-8.md)
 - [Three runs with moves failed together on a starved machine (tests-x-moves)](tests/tests-x-three-moves-on-a-starved-machine.md)
+- [A test flipped a bit in a batch that was not the newest (f8-tests-x1)](tests/f8-tests-x1-a-flipped-batch-that-was-not-the-newest.md)
+- [A second reading of the tests that were replaced for rules 9](tests/replaced-for-rules-9.md)

@@ -6,8 +6,14 @@ Each list has the worst first. A bug's page says what was tried, or why no fix i
 
 [The known issues](../../docs/known-issues.md) say what to do about these.
 
-- [K13](office/K13-a-gateway-hides-a-refund.md): a fare that was paid back by hand is refunded again. No fix is known.
-- [keys-2](clients/keys-2-an-older-command-with-a-stale-archive.md): the command of `054f3004` pays again what only a migrated archive knows. No fix is known.
+- [K13](office/K13-a-gateway-hides-a-refund.md): a fare that was paid back by hand is refunded again, by a lying archive or with none. A fix for the second is proposed.
+- [keys-2](clients/keys-2-an-older-command-with-a-stale-archive.md): the command of `054f3004` pays again what only a migrated archive knows. Six attempts failed, and a seventh is proposed.
+- [f8-rules-x1](keys/f8-rules-x1-a-hold-that-was-made-early.md): a keyed hold repeats one that the rider made early.
+- [K32](security/f8-k32-an-old-list-is-believed-for-ever.md): a new gateway believes an old file of tokens, or a list that has not expired. The fix is partial.
+- [U6](archive/U6-rows-that-change-under-a-good-checksum.md): an index can lose a row under a good checksum. No fix has been built.
+- [U9](office/U9-restored-books-lack-rides.md): the scheme's restored books let a rider pass the cap. The fix is partial.
+- [f8-stiles-2](python/f8-stiles-2-a-false-token-is-handed-on.md): the command's token file keeps a gateway's false height. The SDKs are mended.
+- [f8-migration-x1](archive/f8-migration-x1-migrated-history-outlasts-the-limit.md): migrated history outlasts `--delete-after`.
 - [stops-x41](stops/stops-x41-a-starved-leader-that-is-kept.md): with a long timeout, a starved leader that is kept turns fares away for a moment. A fix is known.
 - [N4](stops/N4-a-long-overload-changes-leaders.md): a long overload changes honest leaders. A fix failed, or is partial.
 - [stops-x40](stops/stops-x40-growth-after-an-outage.md): honest leaders are changed after an outage. No fix is known.
@@ -58,7 +64,7 @@ Each list has the worst first. A bug's page says what was tried, or why no fix i
 
 ## Without an id or a test
 
-The other known issues have none. These entries have their runs:
+The other known issues have none. [A second reading](tests/replaced-for-rules-9.md) has a fix to try for K1, K13, K32, keys-2, rescue-x6, U2, U12, U15, U19 and U36. These entries have their runs:
 
 - [many gateways, whose direct ballots fill the links](../measurements/where-the-time-goes.md#many-gateways-fill-the-links);
 - [a flood beside liars on a full machine](../decisions/pacing-by-the-run-queue.md#a-flood-beside-liars);

@@ -95,6 +95,8 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [archive-reads.md](archive-reads.md) | fast dates and statements for a large merchant; poolers and migrations |
 | [history-for-years.md](history-for-years.md) | partitions in PostgreSQL, and Parquet files |
 | [two-archives.md](two-archives.md) | why no block goes until two separate archives hold it, and where the choice to do without is kept |
+| [reading-back.md](reading-back.md) | why an archive signs only for what it has read back, and how it fills a hole |
+| [a-gateways-word-in-a-token.md](a-gateways-word-in-a-token.md) | how a list's word in a read token can be taken back |
 | [typescript-verifier.md](typescript-verifier.md) | a second verifier, and how to know that it agrees |
 | [console.md](console.md) | where the web console's files and figures come from |
 
@@ -102,6 +104,10 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 |---|---|
 | [idempotency-keys.md](idempotency-keys.md) | keys and refunds in the ledger, and who pays for their rows |
 | [paying-by-keys.md](paying-by-keys.md), [keys-in-the-sdks.md](keys-in-the-sdks.md) | how the command, the back office and the SDKs use them |
+| [owed-keys.md](owed-keys.md) | why a payer's word settles nothing that a hold or a mandate is owed |
+| [one-name-for-an-order.md](one-name-for-an-order.md) | how an order is known, whoever signs it |
+| [one-truth-after-a-recovery.md](one-truth-after-a-recovery.md) | how commands learn what an export counted |
+| [rules-that-stay.md](rules-that-stay.md) | five limits, and the argument for leaving each |
 | [keys-after-a-recovery.md](keys-after-a-recovery.md) | what an export carries of keys and refunds |
 | [what-the-fingerprints-cannot-tell.md](what-the-fingerprints-cannot-tell.md) | orders and refunds from before the keys |
 | [keys-and-control.md](keys-and-control.md) | changing a key, freezing an account, and the trial balance |

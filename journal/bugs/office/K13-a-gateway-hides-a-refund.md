@@ -55,3 +55,5 @@ What was sent so before rules 8 is still counted from the archive's list, on its
 
 **Where a fingerprint may be lost,** or the fare is older than the fingerprints, the ledger now [takes no list](../../decisions/what-the-fingerprints-cannot-tell.md#a-refund-whose-fingerprint-may-be-lost-k13), and says `gap` until the owner has reconciled.
 The test is `upgraded_archives::an_archive_that_hides_a_forgotten_refund_…`. What was paid back by a plain payment stays, with two expected failures: the SDK's for a liar, and `upgraded_archives::a_refund_counts_the_return_of_a_till_…` for an archive that lacks the payer's shard.
+
+**Since [refunds-x1](f8-refunds-x1-paid-back-by-hand.md),** every network counts the plain payments that an honest archive lists, and waits for one that lags. What stays is an archive that lies, and a till, a service or an SDK that has none.

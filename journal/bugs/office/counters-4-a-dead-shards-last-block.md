@@ -24,3 +24,5 @@ The expected failure is `a_refund_is_paid_though_no_archive_has_the_block_of_its
 **Ending.** [The ledger sums a fare's refunds](../../decisions/paying-by-keys.md), a gate's among them, so `refund` waits for no block of the rider's. That test now passes.
 In a network that began before rules 8, it still counts the `unused/` returns of format 5's tills, but only as far as the archive has them. Such a return is a plain transfer from any account, which [cannot be known](K13-a-gateway-hides-a-refund.md) otherwise.
 Waiting for it would keep this bug for ever in every upgraded network, for the sake of gates that are two releases old.
+
+**The wait is back,** in upgraded networks only, since without it [a till's return was paid again](f8-refunds-x1-paid-back-by-hand.md). So there a refund waits while its rider has a credit since the fare from a block that no archive has. It ends as `behind`, and can be run again.
