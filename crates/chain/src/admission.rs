@@ -1,9 +1,11 @@
 //! M7: transfers that arrive together are looked at together, so that their hashes share lanes and their cache misses overlap.
 
 use crate::Chain;
+use crate::execution::Execution;
 use crate::ids::Ids;
 use crate::places::Places;
 use crate::state::Occasion;
+use ledger::{Account, NotAllowed, Version};
 use protocol::wire::Refusal;
 use protocol::{
     Address, Amount, BlockId, Credit, MAX_SLICE_ENTRIES, ShardId, StreamEntry, Time, Transaction, Transfer, TransferId,
@@ -19,9 +21,11 @@ pub struct Admission<'a> {
 #[derive(Clone, Copy)]
 pub struct Candidate {
     pub id: TransferId,
-    /// Whether its payer has the amount and its signer the right, at the tip or in a block above it. That decides only its
-    /// place in the queue. Keys are free, so a signer without the right gets no turn of its own.
+    /// Whether its payer has the amount and its signer the right, at the tip or in a block above it.
     pub is_funded: bool,
+    /// Whether it is queued as its payer's. Keys are free, so a signer without the right or the amount gets no turn of its
+    /// own. V1: one who has the right but may not see the balance always does, or its wait would tell the balance.
+    pub has_turn: bool,
 }
 
 impl Chain {
@@ -40,21 +44,20 @@ impl Chain {
         let accounts = Vec::from_iter(all.clone().map(|it| places.account(it.account())));
         let (tip, ledger) = (self.tip(), self.tip().state.machine.ledger());
         let available = ledger.map_or_else(|| vec![Amount::ZERO; ids.len()], |it| it.rough_available(&accounts));
-        let is_funded = |at: usize, transaction: &Transaction| match transaction {
-            Transaction::Transfer(signed) => signed.transfer.amount <= available[at],
-            Transaction::Operation(signed) => ledger.is_some_and(|ledger| {
-                let (balance, records) = ledger.rough_account(&accounts[at]);
-                ledger::judge(
-                    (ids[at], &signed.operation),
-                    balance,
-                    records,
-                    tip.state.horizon.clocks(tip.time),
-                    tip.rules(),
-                )
-                .is_ok()
-            }),
-        };
-        let candidates = all.enumerate().map(|(at, it)| Candidate { id: ids[at], is_funded: is_funded(at, it) });
+        let candidates = all.enumerate().map(|(at, transaction)| {
+            let (is_funded, is_excused) = match (transaction, ledger) {
+                (Transaction::Transfer(signed), _) => (signed.transfer.amount <= available[at], false),
+                (Transaction::Operation(_), None) => (false, false),
+                (Transaction::Operation(signed), Some(ledger)) => {
+                    let (balance, records) = ledger.rough_account(&accounts[at]);
+                    let is_blind = !ledger::may_see_balance(&signed.operation, &records);
+                    let clocks = tip.state.horizon.clocks(tip.time);
+                    let verdict = ledger::judge((ids[at], &signed.operation), balance, records, clocks, tip.rules());
+                    (verdict.is_ok(), is_blind && matches!(verdict, Err(NotAllowed::Declined)))
+                }
+            };
+            Candidate { id: ids[at], is_funded, has_turn: is_funded || is_excused }
+        });
         (Admission { chain: self, places }, candidates.collect())
     }
 
@@ -83,12 +86,20 @@ impl Chain {
     /// Q9: whether the tip would refuse it whatever its account had.
     pub fn would_deny(&self, id: TransferId, transaction: &Transaction) -> bool {
         let (tip, account) = (self.tip(), Places::default().account(transaction.account()));
-        let (Some(ledger), Transaction::Operation(signed)) = (tip.state.machine.ledger(), transaction) else {
-            return false;
+        let Some(ledger) = tip.state.machine.ledger() else { return false };
+        let Transaction::Operation(signed) = transaction else { return bars_transfers(ledger, &account) };
+        let (operation, records) = (&signed.operation, ledger.authorizations(&account));
+        let clocks = tip.state.horizon.clocks(tip.time);
+        let verdict = ledger::judge((id, operation), Amount::ZERO, records.clone(), clocks, tip.rules());
+        // Only where a wait would tell the signer something, since a flood of empty accounts must stay cheap.
+        let is_overruled = || {
+            !ledger::may_see_balance(operation, &records)
+                && Execution::begin(self, tip, tip.time)
+                    .is_ok_and(|it| it.overrules_decline(&account, operation, &records))
         };
-        let (records, clocks) = (ledger.authorizations(&account), tip.state.horizon.clocks(tip.time));
-        let verdict = ledger::judge((id, &signed.operation), Amount::ZERO, records, clocks, tip.rules());
-        matches!(verdict, Err(ledger::NotAllowed::Denied(_)))
+        matches!(verdict, Err(NotAllowed::Denied(_)))
+            || ledger::is_stopped_by_freeze(operation, &records)
+            || is_overruled()
     }
 
     /// Whether a leader with this clock could execute the transfer in a child of the tip, if it is signed and new.
@@ -117,6 +128,11 @@ impl Chain {
         let tip = Some(self.tip()).filter(|_| self.has_state()).ok_or(Refusal::NotReady)?;
         Ok(Occasion { time: clock.for_child_of(tip.time), rules: tip.rules() })
     }
+}
+
+/// C1: whether the account is frozen, or its first key replaced, so that it pays no plain transfer.
+pub(crate) fn bars_transfers(ledger: &Version, account: &Account) -> bool {
+    ledger.control_if_barred(account).is_some_and(|it| it.is_frozen || it.key != account.address().0)
 }
 
 impl Admission<'_> {

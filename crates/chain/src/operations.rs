@@ -5,8 +5,8 @@ use crate::keys::{Case, Refused};
 use crate::memory::Horizon;
 use ledger::{Account, Allowed, Clocks, NotAllowed};
 use protocol::{
-    AccountOperation, Amount, Credit, Denial, MAX_LEGS, OperationId, Outcome, PayerBalance, Position, Record, Rules,
-    Settlement, SignedOperation, Time, Timing,
+    AccountOperation, Amount, Authorization, Credit, Denial, MAX_LEGS, OperationId, Outcome, PayerBalance, Position,
+    Record, Row, Rules, Settlement, SignedOperation, Time, Timing,
 };
 
 /// What one settlement will say, and the balances right after it.
@@ -25,6 +25,31 @@ impl Horizon {
 }
 
 impl Execution<'_> {
+    /// The ledger's verdict, unless the account's keys or fingerprints overrule it. Returns the rows to write with it.
+    fn ruling(&self, case: Case) -> Result<(Allowed, Vec<Row>), Refused> {
+        let (operation, has_keys) = (case.operation, self.state.extension.rules() >= Rules::KEYS);
+        let by_fingerprint = self.heeded(operation.once()).map(|it| (case.account.bucket(), it)).and_then(|it| {
+            let of_earlier_rules = || self.denial_by_fingerprint(operation, it, case.is_of_stranger());
+            self.answer_to_probe(operation, it).or_else(|| if has_keys { None } else { of_earlier_rules() })
+        });
+        match by_fingerprint {
+            Some(why) => Err(why.into()),
+            None if has_keys => self.judge_keys(case),
+            None => case.verdict.map(|allowed| (allowed, Vec::new())).map_err(Refused::from),
+        }
+    }
+
+    /// Q9: whether one that the ledger declines would be refused for its key or its past instead, whatever the balance.
+    pub(crate) fn overrules_decline(
+        &self,
+        account: &Account,
+        operation: &AccountOperation,
+        records: &[Authorization],
+    ) -> bool {
+        let case = Case { account, operation, body: operation.into(), records, verdict: Err(NotAllowed::Declined) };
+        !matches!(self.ruling(case), Err(Refused::NotAllowed(NotAllowed::Declined)))
+    }
+
     /// It must have been admitted.
     pub(crate) fn operate(&mut self, id: OperationId, signed: &SignedOperation, position: Position) {
         let SignedOperation { operation, signature } = signed;
@@ -39,16 +64,7 @@ impl Execution<'_> {
         let verdict = ledger::judge((id, operation), balance, records.clone(), clocks, rules);
         let case = Case { account: &account, operation, body: operation.into(), records: &records, verdict };
         let (once, mut no_balance) = (self.heeded(operation.once()), PayerBalance::Withheld);
-        let has_keys = rules >= Rules::KEYS;
-        let by_fingerprint = once.map(|it| (account.bucket(), it)).and_then(|it| {
-            let of_earlier_rules = || self.denial_by_fingerprint(operation, it, case.is_of_stranger());
-            self.answer_to_probe(operation, it).or_else(|| if has_keys { None } else { of_earlier_rules() })
-        });
-        let ruling = match by_fingerprint {
-            Some(why) => Err(why.into()),
-            None if has_keys => self.judge_keys(case),
-            None => case.verdict.map(|allowed| (allowed, Vec::new())).map_err(Refused::from),
-        };
+        let (has_keys, ruling) = (rules >= Rules::KEYS, self.ruling(case));
         // I1: `expired` would say that nothing was paid under its key.
         let has_used_key = rules >= Rules::OWED_KEYS
             && matches!(ruling, Err(Refused::RepeatOf(_) | Refused::NotAllowed(NotAllowed::Denied(Denial::KeyReused))));

@@ -10,6 +10,7 @@ mod forged_successions;
 mod gate;
 mod hearsay;
 mod history;
+mod hopeless;
 mod keys;
 mod long_life;
 mod maintenance;

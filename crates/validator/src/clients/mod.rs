@@ -142,7 +142,7 @@ impl ClientService {
         verifier: &dyn Verifier,
         now: Now,
     ) -> Result<(), Refusal> {
-        let Candidate { id, is_funded } = candidate;
+        let Candidate { id, is_funded, has_turn } = candidate;
         if self.pool.sheds(client, &id, now.moment) {
             return Err(Refusal::Busy);
         }
@@ -151,7 +151,7 @@ impl ClientService {
             return Err(self.charge_forgery(client, now.moment));
         }
         let unfunded = (!is_funded && !self.pool.contains(&id)).then(|| signed.clone());
-        let taken = !self.disk_low && self.pool.submit(client, id, signed, is_funded, now.moment);
+        let taken = !self.disk_low && self.pool.submit(client, id, signed, has_turn, now.moment);
         // A stranger's wait would tell it of the account's credits, and take a place of the account's own fares.
         if taken && let Some(signed) = unfunded.filter(|it| !admission.chain().would_deny(id, it)) {
             self.await_top_up(id, &signed, admission.chain(), now);

@@ -86,8 +86,13 @@ pub struct Branch<'a> {
 impl Branch<'_> {
     /// The newest block may have spent what the head has, or brought a credit and been dropped. So both must agree.
     pub fn funds(&self, signed: &Transaction) -> bool {
-        let Candidate { id, is_funded } = self.chain.admission([signed].into_iter()).1[0];
+        let Candidate { id, is_funded, .. } = self.chain.admission([signed].into_iter()).1[0];
         is_funded && self.chain.is_funded_after(self.head, id, signed)
+    }
+
+    /// Whether it cannot be paid, and a top-up could change that.
+    pub fn needs_top_up(&self, id: TransferId, signed: &Transaction) -> bool {
+        !self.funds(signed) && !self.chain.would_deny(id, signed)
     }
 }
 

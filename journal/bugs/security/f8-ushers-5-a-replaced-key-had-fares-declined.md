@@ -1,0 +1,15 @@
+# The thief of a replaced key had the rider's fares declined (f8-ushers-5)
+
+**Found by** an independent test of [an earlier fix](f8-a-strangers-debit-waits-for-a-top-up.md).
+
+**How it showed.** After `set-key`, the old key's transfers filled the account's four places to wait for a top-up. 12 of 20 fares just after a top-up were declined.
+
+**Cause.** Only operations were asked whether money could help them. A replaced key's transfer looks like one that lacks money.
+
+**Fix.** Nothing waits that a replaced key has signed, or that a freeze stops: not on arrival, in a leader's draft, nor at a follower that has just led.
+
+**Test.** `hopeless::a_replaced_keys_transfers_…`, in `client/tests/governed`.
+
+**Cost.** A transfer that cannot be paid takes one more look-up.
+
+**Not covered.** By reading, a key that still has the right, such as an open mandate's, can fill those places with debits above the balance until it is closed.
