@@ -141,3 +141,31 @@ fn a_new_gateway_refuses_a_removed_token_though_it_is_given_an_old_file() {
         assert_eq!(answer_to(&api, &token).status, 401, "the removed token works");
     });
 }
+
+#[test]
+fn a_running_gateway_goes_by_the_expiry_of_the_latest_list_though_that_is_earlier() {
+    let rig = Rig::stopped(1, |_| ());
+    new_issuer(&rig);
+    let (credential, front) = (issue(&rig, GATES)["gate-17"].1.clone(), Monitored::anywhere());
+    let (_gateway, api) = gateway(&rig, &format!("--monitor {}", front.0));
+    eventually("it has the list", || answer_to(&api, &credential).status == 403);
+    rig.shell.run("credential renew --list-valid-for 1s", 6);
+    eventually("the shorter list has expired", || answer_to(&api, &credential).status == 504);
+    let expiry_s = front.figure("ridgeline_gateway_revocations_expiry_seconds{issuer=\"metro\"}");
+    assert!(expiry_s <= gateway::credentials::now_s() as f64, "the alerts go by {expiry_s}");
+}
+
+#[test]
+fn of_two_lists_the_one_that_was_signed_later_gives_the_expiry() {
+    use gateway::credentials::RevocationList;
+    let list = |(number, iat, exp)| RevocationList { number, iat: Some(iat), exp: Some(exp), ..Default::default() };
+    let expiry_after = |other| {
+        let mut held = list((5, 100, 900));
+        held.merge(list(other));
+        held.exp.unwrap()
+    };
+    assert_eq!(expiry_after((6, 100, 200)), 200, "it is shortened within a second");
+    assert_eq!(expiry_after((6, 50, 200)), 200, "the issuer's clock was put right");
+    assert_eq!(expiry_after((2, 150, 200)), 200, "the issuer was put back from a backup");
+    assert_eq!(expiry_after((4, 50, 2000)), 900, "an old list is served again");
+}

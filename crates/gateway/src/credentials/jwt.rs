@@ -99,8 +99,11 @@ impl RevocationList {
     }
 
     pub fn merge(&mut self, other: Self) {
-        // An issuer that was put back from a backup signs later lists with lower numbers.
-        let is_later = self.exp.zip(other.exp).map_or(other.number >= self.number, |(ours, theirs)| theirs > ours);
+        // The dates are the later list's, even if it ends sooner. An issuer that was put back from a backup signs later
+        // lists with lower numbers.
+        let dates = self.iat.zip(other.iat).or(self.exp.zip(other.exp));
+        let is_later =
+            other.number > self.number || dates.map_or(other.number == self.number, |(ours, theirs)| theirs > ours);
         if is_later {
             (self.exp, self.iat) = (other.exp, other.iat);
         }

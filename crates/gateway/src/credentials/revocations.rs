@@ -151,7 +151,9 @@ impl Revocations {
         let Some((kept_jwt, kept)) = self.kept_in(&self.file) else {
             return write(&self.file, jwt).map(|()| list.number);
         };
-        self.take(&kept);
+        // A list that this one replaces must not bring its expiry back, whatever its date.
+        let undated = (kept.number < list.number).then(|| kept.clone().lasting(None));
+        self.take(undated.as_ref().unwrap_or(&kept));
         let mut both = [(&*kept_jwt, &kept), (jwt, list)];
         both.sort_by_key(|(_, list)| list.number);
         let [(lower_jwt, lower), (higher_jwt, higher)] = both;
