@@ -6,6 +6,7 @@
 use crate::{Error, lock};
 use client::Client;
 use protocol::{Directory, Genesis, PublicKey, ShardId};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, Write};
@@ -40,12 +41,9 @@ impl From<Vec<PublicKey>> for Readers {
 
 impl Readers {
     pub fn load(listed: Vec<PublicKey>, genesis: &Genesis, file: PathBuf) -> Result<Self, Error> {
-        let kept = match std::fs::read(&file) {
-            Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            read => read.and_then(|json| Ok(serde_json::from_slice::<Vec<(PublicKey, Standing)>>(&json)?)),
-        };
         let advice = "Take every revoked access key out of --reader, and then delete it";
-        let kept = kept.map_err(|why| Error::Setup(format!("cannot use {}: {why}. {advice}", file.display())))?;
+        let kept =
+            read(&file).map_err(|why| Error::Setup(format!("cannot use {}: {why}. {advice}", file.display())))?;
         let first = genesis
             .directory
             .access_keys
@@ -99,9 +97,21 @@ impl Readers {
     }
 }
 
+fn read(file: &Path) -> io::Result<Vec<(PublicKey, Standing)>> {
+    match std::fs::read(file) {
+        Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        json => Ok(serde_json::from_slice(&json?)?),
+    }
+}
+
+/// Archives may share the file, so each key keeps the latest that any of them has learnt.
 fn save(file: &Path, rows: &[(PublicKey, Standing)]) -> io::Result<()> {
+    let folder = client::lock_folder(&file.with_file_name("."), INTERVAL)?;
+    let mut all = [&read(file)?, rows].concat();
+    all.sort_by_key(|&(key, it)| (key, Reverse(it.as_of)));
+    all.dedup_by_key(|(key, _)| *key);
     let next = file.with_added_extension("new");
     let mut written = std::fs::File::create(&next)?;
-    written.write_all(&serde_json::to_vec(rows)?).and_then(|()| written.sync_all())?;
-    std::fs::rename(next, file)
+    written.write_all(&serde_json::to_vec(&all)?).and_then(|()| written.sync_all())?;
+    std::fs::rename(next, file).and_then(|()| folder.sync_all())
 }
