@@ -167,8 +167,8 @@ fn check<R: Described>(bytes: Vec<u8>, network: Network, args: Args, terminal: &
             |why| Doubt::Unknown(ErrorCode::Other, format!("{why:#}. Mend that, or name another folder with --state"));
         let is_online = matches!(basis, Basis::Network);
         gate.remember_receipt(&receipt).map_err(doubt)?;
-        // Q2: a repeat shows an earlier payment too, and only its shard can say where that went.
-        if is_online && R::settled(&receipt).denial().is_some_and(protocol::Denial::is_repeat) {
+        // Q2: only its shard can say where an earlier payment went.
+        if is_online && R::settled(&receipt).denial().is_some_and(protocol::Denial::shows_a_payment) {
             let mut seen = client::ReadToken::default();
             let observed = gate.connected(async |it| it.observe(&receipt, &mut seen, gate.patience).await);
             let unread =

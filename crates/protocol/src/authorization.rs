@@ -304,6 +304,11 @@ impl Denial {
         matches!(self, Self::Repeated | Self::RepeatOf(_))
     }
 
+    /// Q2: whether it tells of an earlier payment, which the read token must then cover.
+    pub fn shows_a_payment(self) -> bool {
+        self.is_repeat() || self == Self::KeyReused || matches!(self, Self::ExceedsFare(sum) if sum > Amount::ZERO)
+    }
+
     /// U4: the first that have it.
     pub fn rules(self) -> Rules {
         match self {

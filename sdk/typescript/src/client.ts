@@ -15,7 +15,7 @@ import { parseId } from "./hash.js";
 import { Hearsay } from "./hearsay.js";
 import type { Keyed } from "./idempotency.js";
 import { proveLanding } from "./landing.js";
-import { isRepeat, shownBy, shownByAttestation } from "./observing.js";
+import { shownBy, shownByAttestation, showsAPayment } from "./observing.js";
 import type { SignedOperation } from "./operation.js";
 import { type EndingOf, endingOf, type Payment, type Submission } from "./outcome.js";
 import { type AnyReceipt, networkOf, openReceipt, type Receipt, settlementOf } from "./receipt.js";
@@ -285,7 +285,7 @@ export class Client {
 
   /** Q2: no receipt is returned until the read token covers all that it shows. */
   async #observe(receipt: AnyReceipt, gateway: Gateway): Promise<void> {
-    if (isRepeat(receipt)) this.readToken.merge(await shownBy(receipt, this.#trust, gateway));
+    if (showsAPayment(receipt)) this.readToken.merge(await shownBy(receipt, this.#trust, gateway));
     else this.readToken.observeReceipt(receipt);
   }
 

@@ -11,11 +11,18 @@ import { ReadToken } from "./token.js";
 import { millisOf } from "./transfer.js";
 import type { Trust } from "./trust.js";
 
-/** All that a verified receipt shows. Only a repeat's takes a read, since it shows an earlier payment too. */
+/** All that a verified receipt shows. That takes a read only if it tells of an earlier payment. */
 export async function shownBy(receipt: AnyReceipt, trust: Trust, gateway: Gateway): Promise<ReadToken> {
   const [seen, { position, generation }] = [new ReadToken(), settlementOf(receipt)];
   seen.observeReceipt(receipt);
-  return isRepeat(receipt) ? withAllSent(seen, { shard: position.shard, generation }, trust, gateway) : seen;
+  return showsAPayment(receipt) ? withAllSent(seen, { shard: position.shard, generation }, trust, gateway) : seen;
+}
+
+export function showsAPayment(receipt: AnyReceipt): boolean {
+  const { outcome } = settlementOf(receipt);
+  return (
+    isRepeat(receipt) || (outcome.kind === "denied" && (outcome.denial === "key-reused" || Boolean(outcome.refunded)))
+  );
 }
 
 export function isRepeat(receipt: AnyReceipt): boolean {

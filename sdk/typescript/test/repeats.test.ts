@@ -29,6 +29,7 @@ test("every answer that shows an earlier payment has the token demand its credit
 
   const answers: Record<string, (at: sdk.Client) => Promise<unknown>> = {
     pay: async (at) => at.pay(await at.sign(payer, order), PATIENT),
+    keyReused: async (at) => at.pay(await at.sign(payer, { ...order, amount: 1n }), PATIENT),
     payAll: async (at) => at.payAll([await at.sign(payer, order)], () => {}, PATIENT),
     topUp: (at) => at.topUp(payer, order, PATIENT),
     lookUp: (at) => at.lookUp(sdk.idOf(repeat.receipt), PATIENT),

@@ -21,10 +21,11 @@ impl Archive {
         let shown = Vec::from_iter(shown);
         self.ask(|view, coverage| {
             let mut token = token_of(coverage, shown.iter().copied())?;
-            // A repeat shows an earlier payment, and not where its credit went.
-            let repeats =
-                shown.iter().filter(|it| matches!(it.settlement.outcome, Outcome::Denied(why) if why.is_repeat()));
-            for bucket in BTreeSet::from_iter(repeats.map(|it| it.settlement.bucket)) {
+            // Such a denial shows an earlier payment, and not where its credit went.
+            let denials = shown
+                .iter()
+                .filter(|it| matches!(it.settlement.outcome, Outcome::Denied(why) if why.shows_a_payment()));
+            for bucket in BTreeSet::from_iter(denials.map(|it| it.settlement.bucket)) {
                 let owners = Owners::load(view, &self.genesis, coverage, bucket)?;
                 coverage
                     .shards

@@ -7,8 +7,8 @@ use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use client::{ReadToken, Unknown};
 use fleet::Derived::{self, Merchant, Wallet};
 use protocol::{
-    AccountAction, ChangeControl, ControlChange, Idempotency, IdempotencyKey, Pay, ShardId, SignedOperation, codec,
-    fixtures,
+    AccountAction, Amount, ChangeControl, ControlChange, Fare, Idempotency, IdempotencyKey, Pay, Refund, ShardId,
+    SignedOperation, codec, fixtures,
 };
 use serde_json::json;
 use std::thread;
@@ -166,6 +166,45 @@ fn no_read_lacks_a_payment_that_any_answer_has_shown() {
     for (answer, folder) in &folders {
         let [read, _] = rig.shell.run(&format!("balance {far} --state {folder} --timeout 100 --json"), 0);
         assert!(read.contains("10250"), "{answer}: {read}");
+    }
+}
+
+#[test]
+fn no_read_lacks_the_refund_for_which_another_was_denied() {
+    let rig = Rig::start(2);
+    let of = |shard, kind: fn(u64) -> Derived| (0..).map(kind).find(|&it| rig.shard_of(it) == shard).unwrap();
+    let (shop, rider) = (of(SHARD, Merchant), of(FAR, Wallet));
+    let _archive = Service::start(&rig, "archive");
+    let (_gateway, api) = gateway(&rig, &format!("{EVERYTHING} --archive {DATABASE}"));
+    let (fare, balance) = (rig.fare(rider, shop, 250), format!("/v1/accounts/{}/balance", rider.address()));
+    let funded = api.having_seen(&api.pay(&fare)).get_patiently(&format!("/v1/accounts/{}/history", shop.address()));
+    assert_eq!(funded.status, 200);
+    let refund = |key, amount| {
+        let refund =
+            Refund::new(Fare::Transfer(fare.transfer.clone()), Amount(amount), IdempotencyKey::of_text(key), None);
+        rig.operation(shop, &shop.key(), refund)
+    };
+
+    rig.kill(seats_of(FAR));
+    assert_eq!(api.operate(&refund("first", 250)).json["outcome"], "paid");
+    let denied = [("exceeds-fare", refund("second", 250)), ("key-reused", refund("first", 1))].map(|(word, signed)| {
+        let answer = api.operate(&signed);
+        assert_eq!(answer.json["receipt"]["denial"], word);
+        let (path, mut found) = (format!("/v1/operations/{}", signed.operation.id()), None);
+        let reader = api.with("Signed-Bytes", BASE64.encode(codec::encode(&signed)));
+        eventually(&path, || found.insert(reader.get_patiently(&path)).status == 200);
+        [answer, found.unwrap()]
+    });
+    rig.kill(seats_of(SHARD));
+    rig.restart(seats_of(FAR));
+    rig.wait_ready();
+    assert_eq!(api.get_patiently(&balance).json["balance"], "9750");
+    for answer in denied.as_flattened() {
+        assert!(api.having_seen(answer).get(&format!("{balance}?wait_ms=300")).status >= 500, "{answer:?}");
+    }
+    rig.restart(seats_of(SHARD));
+    for answer in denied.as_flattened() {
+        assert_eq!(api.having_seen(answer).get_patiently(&balance).json["balance"], "10000");
     }
 }
 

@@ -6,7 +6,7 @@ use protocol::{Address, Generation, Outcome, Route, Settlement, ShardId, Transac
 use std::time::{Duration, Instant, SystemTime};
 
 impl Client {
-    /// Adds to the token all that a receipt shows. Only a repeat's takes a read, since it shows an earlier payment too.
+    /// Adds to the token all that a receipt shows. That takes a read only if it tells of an earlier payment.
     /// Nobody may be shown the receipt if this fails.
     pub async fn observe<R: AnyReceipt>(
         &self,
@@ -17,7 +17,7 @@ impl Client {
         R::add_to(receipt, token);
         let &Settlement { outcome, position, generation, .. } = R::settled(receipt);
         match outcome {
-            Outcome::Denied(why) if why.is_repeat() => {
+            Outcome::Denied(why) if why.shows_a_payment() => {
                 // Boxed, since every fare would carry its state.
                 Box::pin(self.observe_sent(Route { shard: position.shard, generation }, token, patience)).await
             }
