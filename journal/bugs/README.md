@@ -419,6 +419,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A forked process kept a closed gate's folder (f8-outside-5)](gates/f8-outside-5-a-fork-kept-the-folder.md)
 - [A gate on a read-only disk opened again and again (f8-stiles-6)](gates/f8-stiles-6-a-read-only-gate-opened-again.md)
 - [The Java example gave every ride away (f8-stiles-7)](gates/f8-stiles-7-the-java-gate-gave-rides-away.md)
+- [A balance just after `give-back` lacked the refund (f8-reads-x1)](gates/f8-reads-x1-a-balance-after-give-back.md)
 
 ## History
 

@@ -11,6 +11,7 @@ use protocol::Transaction;
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -46,10 +47,11 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let options = GateOptions { till: Some(till), ..GateOptions::new(office.genesis().network, merchant) };
     let archive = args.database.existing(&office.network).map(|it| Archive::new(it, office.network.genesis().clone()));
     let (mut given, mut setbacks) = (Vec::new(), BTreeMap::new());
+    let seen = Arc::<Mutex<_>>::default();
     let left = office.connected(async |client| {
         let deadline = Instant::now() + office.patience;
         let mut ledger = WithArchive::new(office.network.clone(), client, archive, args.till.old_database);
-        ledger.awaits_refunds = true;
+        ledger.seen = Some(seen.clone());
         let gate = client::gate::Gate::open(&args.folder, ledger, options)
             .with_context(|| format!("cannot use {shown}. If its gate runs, stop that first"))?;
         loop {
@@ -70,6 +72,7 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             sleep(PAUSE).await;
         }
     })??;
+    office.remember(&seen.lock().expect("nothing panics under this lock"), &office.genesis().directory)?;
 
     given.retain(|(_, amount)| amount.0 > 0);
     let (code, outcome, advice) = match setbacks.values().find(|it| it.is_lasting()) {

@@ -12,7 +12,7 @@ use protocol::wire::Refusal;
 use protocol::{
     Address, AttestedPayment, EarlierRefunds, Fare, Genesis, NetworkId, OperationId, Rules, Transaction, Verified,
 };
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(3);
@@ -48,8 +48,9 @@ impl TillArgs {
 pub struct WithArchive {
     pub network: Network,
     pub client: Client,
-    /// It asks for a refund's receipt until that expires. The next attempt would be a repeat, which does not say what was paid.
-    pub awaits_refunds: bool,
+    /// For a command, which tells what it has paid back. It then asks for a refund's receipt until that expires, since the next
+    /// attempt would be a repeat, and adds each receipt to this token (Q2).
+    pub seen: Option<Arc<Mutex<ReadToken>>>,
     archive: Option<Archive>,
     old_databases: Vec<Location>,
     rests_until: Mutex<Instant>,
@@ -57,7 +58,7 @@ pub struct WithArchive {
 
 impl WithArchive {
     pub fn new(network: Network, client: Client, archive: Option<Archive>, old_databases: Vec<Location>) -> Self {
-        Self { network, client, awaits_refunds: false, archive, old_databases, rests_until: Instant::now().into() }
+        Self { network, client, seen: None, archive, old_databases, rests_until: Instant::now().into() }
     }
 
     /// `question` is given the network `old`, which this one continues, and its archive.
@@ -83,9 +84,14 @@ impl Ledger for WithArchive {
     async fn ask(&self, fare: &Transaction) -> Option<Verdict> {
         let is_refund = matches!(fare, Transaction::Operation(it) if it.operation.action.refund().is_some());
         let mut verdict = Ledger::ask(&self.client, fare).await;
-        while verdict.is_none() && self.awaits_refunds && is_refund && archive::calendar::now() < fare.expiry() {
+        while verdict.is_none() && self.seen.is_some() && is_refund && archive::calendar::now() < fare.expiry() {
             tokio::time::sleep(REFUND_PAUSE).await;
             verdict = Ledger::ask(&self.client, fare).await;
+        }
+        if let (Some(seen), Some(Verdict::OperationReceipt(proven))) = (&self.seen, &verdict) {
+            let mut token = ReadToken::default();
+            self.client.observe(&proven.0, &mut token, ARCHIVE_PATIENCE).await.ok()?;
+            seen.lock().expect("nothing panics under this lock").merge(&token);
         }
         let rests_until = || self.rests_until.lock().expect("nothing panics under this lock");
         if verdict.is_some() || !is_past_grace(fare) || Instant::now() < *rests_until() {

@@ -199,6 +199,8 @@ fn give_back_takes_the_merchants_new_key_and_keeps_a_fare_that_another_key_canno
     for wrong in ["w2", "m0"] {
         assert_eq!(run(&rig, &format!("give-back gate --account m0 --till {wrong}"), 3)["left"]["unused"], 1);
     }
-    assert_eq!(run(&rig, "give-back gate --account m0 --till new.key", 0)["given"][0]["amount"], 250);
-    assert_eq!(debited(&rig, 0), 0);
+    assert_eq!(run(&rig, "give-back gate --account m0 --till new.key --state desk", 0)["given"][0]["amount"], 250);
+    let mut files = rig.shell.path("desk").read_dir().unwrap().map(|it| it.unwrap().file_name());
+    assert!(files.any(|it| it.to_string_lossy().starts_with("read-token")));
+    assert_eq!(run(&rig, "balance w0 --state desk", 0)["balance"], 10_000);
 }
