@@ -39,6 +39,11 @@ Signatures stop there until an operator moves it aside, since no file that is wh
 To sign on past it would lose no further block. But validators would count a record that can rebuild no index as one of their two copies. So signatures stop, and the cost is availability: one lost file of any age
 fills validators' disks unless an operator acts. `--accept-gaps` ends that at once, is remembered, and leaves the file's place open.
 
+**An accepted hole is a gap like any other.** At first it only let signatures go on, and an independent test showed an archive that signed for blocks which nothing could execute. Now each shard gives what it still has,
+the record gets a snapshot after the hole, and the index passes over the hole to that. An `Entry::Gap` at the record's end would have been less code, but it would cut a gap into an index that is whole, and no file that turned up could close it.
+
+**What is left.** Those snapshots are checked only by the scrub, as the daily ones are. A backup that is copied over a filled hole can replace blocks, since the first mended segment has them all. The scrub finds that at its next pass.
+
 ## Costs
 
 Two more reads of each segment from the store, at about 235 GB for a billion fares. Up to five minutes of segments on the local disk. A signature comes no later than before.

@@ -3,7 +3,7 @@
 use super::checkpoints::Checkpoint;
 use super::keeper::Keeper;
 use super::{Complaints, Share, Shared, Stop, chores};
-use crate::record::{Entry, Frame, Record, Tip};
+use crate::record::{Entry, Frame, Need, Record, Tip};
 use crate::{Database, Error, Folders, Housekeeper, IfMissing, Indexer, Location, Show, calendar, housekeeper, lock};
 use chain::Chain;
 use protocol::{BlockId, Directory, Genesis, Height, ShardId, Time};
@@ -28,6 +28,8 @@ pub(super) struct Index {
     database: Mutex<Weak<Database>>,
     /// How far each shard was written when indexing began.
     written: Mutex<BTreeMap<ShardId, Height>>,
+    /// The holes in the record that the operator has accepted. The index goes on from the snapshots after them.
+    pub gaps: Mutex<Vec<Need>>,
 }
 
 /// What a database of an earlier release had of a shard.
@@ -219,6 +221,7 @@ impl<'a> Pass<'a> {
                     Ok(Some(_)) => {}
                     Ok(None) if self.process.is_none() || self.stop.was_asked(5 * POLL_INTERVAL) => break,
                     Ok(None) => std::thread::sleep(POLL_INTERVAL),
+                    Err(Error::File { .. }) if reader.pass_over(&self.gaps()) => {}
                     Err(why @ (Error::Storage(_) | Error::File { .. }))
                         if self.process.is_some() && !lanes.is_empty() =>
                     {
@@ -234,6 +237,10 @@ impl<'a> Pass<'a> {
             results.chain([ended]).filter_map(Result::err).min_by_key(may_pass).map_or(Ok(()), Err)
         })?;
         let_readers_in(is_owed)
+    }
+
+    fn gaps(&self) -> Vec<Need> {
+        self.process.map(|it| lock(&it.index.gaps).clone()).unwrap_or_default()
     }
 
     fn directory(&self) -> Arc<Directory> {
@@ -299,10 +306,17 @@ impl<'a> Lane<'a> {
         let reached = self.indexer.as_ref().map(Indexer::height);
         match frame.entry()? {
             Entry::Base(_) | Entry::Gap(_) | Entry::Blocks { .. } if reached >= Some(height) => Ok(()),
+            Entry::Base(_) | Entry::Gap(_) if self.pass.gaps().contains(&Need::Snapshot(shard, height)) => Ok(()),
             Entry::Base(tip) => self.patiently(|lane| lane.go_on_from(&tip, frame, false)),
             Entry::Gap(tip) => self.patiently(|lane| lane.go_on_from(&tip, frame, true)),
             Entry::Blocks { warrants, mut run } => {
-                let Some(indexer) = &mut self.indexer else { return Ok(()) };
+                let first = run.blocks[0].header.height;
+                if reached.is_none_or(|it| it.next() < first) {
+                    self.patiently(|lane| lane.cross_hole(first, clock))?;
+                }
+                let reached = self.indexer.as_ref().map(Indexer::height);
+                let is_next = |it: Height| first <= it.next() && it < height;
+                let Some(indexer) = self.indexer.as_mut().filter(|it| is_next(it.height())) else { return Ok(()) };
                 run.blocks.retain(|block| Some(block.header.height) > reached);
                 if run.blocks[0].header.parent_id() != indexer.chain().tip().id() {
                     return Err(Error::Damaged(format!(
@@ -367,6 +381,27 @@ impl<'a> Lane<'a> {
             )));
         };
         (self.checkpoint, self.indexer) = (Checkpoint::now(), Some(indexer));
+        Ok(())
+    }
+
+    /// The blocks before `next` are missing. It goes on from the first snapshot after them. A retired shard may have none.
+    fn cross_hole(&mut self, next: Height, clock: Time) -> Result<(), Error> {
+        let (shard, Pass { genesis, database, record, .. }) = (self.shard, self.pass);
+        if self.pass.gaps().is_empty() {
+            let why = format!("its record lacks blocks of shard {shard} before height {next}");
+            return if self.indexer.is_some() { Err(Error::Storage(why)) } else { Ok(()) };
+        }
+        for tip in record.snapshots(shard)?.into_iter().filter(|it| next <= it.height.next() && it.height > Height(0)) {
+            let chain = match record.snapshot(genesis, shard, tip) {
+                Err(Error::File { .. }) => continue,
+                chain => chain?,
+            };
+            let clock = clock.max(chain.tip().time()).max(chain.tip().steady_time());
+            self.indexer = Some(Indexer::skip_to(Arc::clone(database), chain, clock)?);
+            self.checkpoint = Checkpoint::now();
+            tracing::warn!("shard {shard} has a gap: the index goes on from height {}", tip.height);
+            break;
+        }
         Ok(())
     }
 

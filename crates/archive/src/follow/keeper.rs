@@ -157,6 +157,7 @@ impl Keeper {
             lock(&self.accepted).drain(..).for_each(|need| custody.accept(need));
             let turn = custody.turn(Instant::now());
             (*lock(&self.signable), *lock(&self.holes)) = (custody.signable(), custody.holes());
+            *lock(&self.shared.index.gaps) = custody.accepted();
             let stored = custody.stored().values().filter(|tip| !tip.has_ended);
             *lock(&settings.findings.stored_until) = stored.map(|tip| tip.time).max().or(Some(began));
             if turn != Ok(true) {

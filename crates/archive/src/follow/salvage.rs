@@ -80,6 +80,11 @@ impl<'a> Salvage<'a> {
         answers.filter(|(_, answer)| *answer != Err(Unknown::Refused(Refusal::Gone))).map(|(seat, _)| seat).collect()
     }
 
+    /// Whether any validator gives the block at this height, or says that it is too busy to.
+    pub fn is_offered(&self, height: Height) -> bool {
+        self.ask_all(Question::Blocks(height)).iter().any(|(_, it)| it.is_ok() || is_busy(it.as_ref().err()))
+    }
+
     /// The oldest saved state above this height, or none if no validator has one to give. After an error, call it again.
     pub fn oldest_state(
         &mut self,

@@ -4,7 +4,7 @@
 
 use super::files::{SEGMENTS, SEGMENTS_IN_A_FOLDER, place, read_note, segment_name, why_of};
 use super::scrubbing::Need;
-use super::{Tips, Writer};
+use super::{Record, Tips, Writer};
 use crate::{Error, Findings, lock};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -91,6 +91,11 @@ impl<'a> Custody<'a> {
         self.holes.iter().filter(|(_, is_accepted)| !**is_accepted).map(|(&need, _)| need).collect()
     }
 
+    /// Those that do not.
+    pub fn accepted(&self) -> Vec<Need> {
+        self.holes.iter().filter(|(_, is_accepted)| **is_accepted).map(|(&need, _)| need).collect()
+    }
+
     /// The archive signs for what comes after this hole, from now on. It still counts as damage.
     pub fn accept(&mut self, need: Need) {
         self.holes.entry(need).and_modify(|is_accepted| *is_accepted = true);
@@ -112,7 +117,7 @@ impl<'a> Custody<'a> {
 
     /// Gives the store what it lacks, and reads nothing back that is not due.
     pub fn put(&mut self, now: Instant) -> Result<bool, Error> {
-        let moved = self.writer.move_files(self.linger, now)?;
+        let moved = self.writer.move_files(self.linger, now, &self.accepted())?;
         for (name, why) in moved.damaged {
             self.findings.note_damage(self.writer.record().path_of(&name), why_of(why));
         }
@@ -126,7 +131,8 @@ impl<'a> Custody<'a> {
         let (record, open) = (self.writer.record(), self.writer.open_number());
         let unseen = self.next + self.arrived.len() as u64..open;
         let due_at = (now + self.wait).max(*self.begins_at.get_or_insert(now + self.linger + self.wait));
-        self.arrived.extend(unseen.take_while(|&it| !record.is_on_its_way(&segment_name(it))).map(|_| due_at));
+        let stays = |&it: &u64| self.holes.contains_key(&Need::Segment(it)) || !record.is_on_its_way(&segment_name(it));
+        self.arrived.extend(unseen.take_while(stays).map(|_| due_at));
         for _ in 0..SEGMENTS_IN_A_TURN {
             let need = Need::Segment(self.next);
             if self.arrived.front().is_none_or(|&due_at| now < due_at) || record.awaits_store(need)? {
@@ -216,6 +222,14 @@ impl<'a> Custody<'a> {
             self.noted = text;
         }
         Ok(())
+    }
+}
+
+impl Record {
+    /// Those that the folder's note lists, accepted or not. They may have been filled since.
+    pub(super) fn noted_holes(&self) -> Result<Vec<Need>, Error> {
+        let noted = self.folder.as_deref().map(|it| read_note(it, NOTE)).transpose()?.unwrap_or_default();
+        Ok(noted.lines().filter_map(|line| Need::named(line.split_once(' ')?.1)).collect())
     }
 }
 

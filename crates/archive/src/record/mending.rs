@@ -5,9 +5,10 @@
 use super::files::*;
 use super::frame::{Draft, Head, Kind, compress};
 use super::writer::{SEGMENT_BYTES, note};
-use super::{Entry, Record, Tip, Tips, Writer};
+use super::{Entry, Need, Record, Tip, Tips, Writer};
 use crate::{Error, calendar};
 use protocol::{ShardId, Time, codec};
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::RangeInclusive;
 use tempfile::TempPath;
@@ -21,6 +22,8 @@ pub struct Patch<'a> {
     /// Of the first entry after them, so that the record's clock does not go back there.
     clock: Time,
     tips: Tips,
+    given_up: BTreeSet<ShardId>,
+    has_blocks: bool,
     finished: Vec<TempPath>,
     /// Of the one after those.
     bytes: Vec<u8>,
@@ -41,7 +44,8 @@ impl Writer {
         let Some(next) = record.head(after)? else { return Ok(None) };
         let clock = record.read_segment(after).next_frame().ok().flatten().map_or_else(calendar::now, |it| it.clock);
         let (tips, finished, bytes) = (head.tips, Vec::new(), Vec::new());
-        let mut patch = Patch { writer: self, numbers, next, clock, tips, finished, bytes };
+        let (given_up, has_blocks) = Default::default();
+        let mut patch = Patch { writer: self, numbers, next, clock, tips, given_up, has_blocks, finished, bytes };
         patch.begin(head.previous);
         Ok(Some(patch))
     }
@@ -55,9 +59,9 @@ impl Writer {
         let (mut first, mut last) = (number, number);
         if !is_lost(number)? {
             // One of several that were made again no longer fits once another's original has come back.
-            let Some((seal, next)) = record.seal_of(number).ok().zip(record.head(number + 1)?) else { return Ok(None) };
+            let is_misfit = record.lacks(Need::Segment(number))?;
             let mended = [number, number + 1].into_iter().find(|&it| record.is_mended(it));
-            return Ok(mended.filter(|_| next.previous != seal.check).map(|it| it..=it));
+            return Ok(mended.filter(|_| is_misfit).map(|it| it..=it));
         }
         while first > 0 && is_lost(first - 1)? {
             first -= 1;
@@ -73,6 +77,18 @@ impl Record {
     fn seal_of(&self, number: u64) -> Result<Seal, Error> {
         let name = segment_name(number);
         self.frames(&name, number)?.ok_or_else(|| self.missing(&name))?.seal()
+    }
+
+    /// A segment's seal, and the tips that its own entries lead to.
+    pub(super) fn end_of(&self, number: u64) -> Result<(Seal, Tips), Error> {
+        let (name, mut tips) = (segment_name(number), Tips::new());
+        let frames = self.frames(&name, number)?.ok_or_else(|| self.missing(&name))?;
+        Ok((frames.scan(|frame| note(self, &mut tips, &frame))?, tips))
+    }
+
+    /// As they were after this segment, if the next one tells.
+    pub(crate) fn tips_after(&self, number: u64) -> Option<Tips> {
+        Some(self.head(number + 1).ok()??.tips)
     }
 
     pub(super) fn is_mended(&self, number: u64) -> bool {
@@ -94,14 +110,21 @@ impl Patch<'_> {
     pub fn lack(&self) -> Option<(ShardId, Lack)> {
         let lacks = self.next.tips.iter().filter_map(|(&shard, goal)| {
             let (time, lack) = match self.tips.get(&shard) {
+                Some(tip) if tip.has_ended => return None,
+                _ if self.given_up.contains(&shard) => return None,
                 None if goal.id.hash != protocol::Hash::ZERO => (Time(0), Lack::Opening),
                 Some(tip) if tip.id.height < goal.id.height => (tip.time, Lack::Blocks(tip.clone())),
-                tip if goal.has_ended && !tip.is_some_and(|it| it.has_ended) => (goal.time, Lack::End),
+                _ if goal.has_ended => (goal.time, Lack::End),
                 _ => return None,
             };
             Some((time, shard, lack))
         });
         lacks.min_by_key(|it| it.0).map(|(_, shard, lack)| (shard, lack))
+    }
+
+    /// It lacks no more of this shard. The other shards' blocks are still worth keeping, but the hole stays one.
+    pub fn give_up(&mut self, shard: ShardId) {
+        self.given_up.insert(shard);
     }
 
     pub fn append(&mut self, shard: ShardId, entry: &Entry) -> Result<(), Error> {
@@ -117,12 +140,18 @@ impl Patch<'_> {
         let (tip, payload) = (entry.leads_to(self.tips.get(&shard)), compress(&codec::encode(entry)));
         self.push(&Draft { kind: Kind::Entry, shard, height: tip.id.height, clock: self.clock, payload });
         self.tips.insert(shard, tip);
+        self.has_blocks |= matches!(entry, Entry::Blocks { .. });
         Ok(())
     }
 
     /// Puts the segments into the folder. It must lack nothing.
     pub fn finish(mut self) -> Result<(), Error> {
         assert!(self.lack().is_none(), "a patch is finished only once it is whole");
+        // One that has given blocks up takes the place of no file that can be read.
+        let is_readable = |number| self.writer.record().seal_of(number).is_ok();
+        if !self.given_up.is_empty() && (!self.has_blocks || self.numbers.clone().any(is_readable)) {
+            return Ok(());
+        }
         while self.number() <= *self.numbers.end() {
             self.seal()?;
         }

@@ -1,10 +1,10 @@
 //! Takes finished files from the folder to the store. No answer of the store is believed: a file leaves the folder only
 //! once it has been read back from there, a while after it was put.
 
-use super::Writer;
 use super::files::*;
 use super::snapshots::block_in;
 use super::store::Store;
+use super::{Need, Writer};
 use crate::{Error, lock};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -29,6 +29,8 @@ struct Move {
     kept: Option<Kept>,
     /// The store's word that it has taken the file is worth nothing after this.
     has_failed: bool,
+    /// It is a hole, and nothing that the store is late with.
+    is_damaged: bool,
 }
 
 #[derive(Default)]
@@ -44,12 +46,13 @@ pub(super) struct Moved {
 
 impl Writer {
     /// One turn. A file stays in the folder for `linger` after it was put, and is put again if the store has lost it by then.
-    pub(super) fn move_files(&self, linger: Duration, now: Instant) -> Result<Moved, Error> {
+    /// The store need not have the `accepted` holes.
+    pub(super) fn move_files(&self, linger: Duration, now: Instant, accepted: &[Need]) -> Result<Moved, Error> {
         let (record, mut moving, open) = (self.record(), lock(&self.moving), self.open_number());
         let mut moved = Moved { unstored: open, ..Moved::default() };
         let Some(store) = &record.store else { return Ok(moved) };
         if !moving.is_store_ours {
-            self.require_store_to_be_ours(store, open)?;
+            self.require_store_to_be_ours(store, open, accepted)?;
             moving.is_store_ours = true;
         }
         // A full disk has room for it only once a file has left.
@@ -67,7 +70,7 @@ impl Writer {
         for names in [&others, &segments] {
             let mut puts = 0;
             for name in names {
-                let new = Move { due_at: now, kept: None, has_failed: false };
+                let new = Move { due_at: now, kept: None, has_failed: false, is_damaged: false };
                 let state = moving.files.entry(name.clone()).or_insert(new);
                 puts += usize::from(state.kept.is_none() && state.due_at <= now);
                 if puts > PUTS_IN_A_TURN {
@@ -75,7 +78,8 @@ impl Writer {
                     break;
                 }
                 let Err(why) = self.advance(store, name, state, linger, now) else { continue };
-                *state = Move { due_at: now + RETRY_PAUSE, kept: None, has_failed: true };
+                let is_damaged = matches!(why, Error::File { .. });
+                *state = Move { due_at: now + RETRY_PAUSE, kept: None, has_failed: true, is_damaged };
                 match why {
                     // Old history has been deleted meanwhile.
                     _ if !record.is_local(name) => {}
@@ -85,7 +89,9 @@ impl Writer {
                 }
             }
         }
-        let is_taken = |name: &str| moving.files.get(name).is_some_and(|it| it.kept.is_some() && !it.has_failed);
+        let is_taken = |name: &str| {
+            moving.files.get(name).is_some_and(|it| if it.kept.is_some() { !it.has_failed } else { it.is_damaged })
+        };
         let waiting = segments.iter().find(|name| !is_taken(name) && record.is_local(name));
         moved.unstored = waiting.and_then(|name| number_in(name, ".segment")).unwrap_or(open);
         Ok(moved)
@@ -156,7 +162,7 @@ impl Writer {
     }
 
     /// It must be another place than the folder, and go on where the folder's segments begin.
-    fn require_store_to_be_ours(&self, store: &Store, open: u64) -> Result<(), Error> {
+    fn require_store_to_be_ours(&self, store: &Store, open: u64, accepted: &[Need]) -> Result<(), Error> {
         let record = self.record();
         store.require_answering()?;
         store.make_private()?;
@@ -166,7 +172,8 @@ impl Writer {
             return Err(store.require_answering().err().unwrap_or_else(|| store.is_the_folder(self.folder())));
         }
         let first = record.first_local(open);
-        if !record.goes_on_from_store(self.folder(), first)? && store.list(SEGMENTS)?.is_empty() {
+        let follows_gap = first.checked_sub(1).is_some_and(|it| accepted.contains(&Need::Segment(it)));
+        if !record.goes_on_from_store(self.folder(), first)? && !follows_gap && store.list(SEGMENTS)?.is_empty() {
             return Err(Error::Storage(format!("{} has none of the record's segments", store.address())));
         }
         let name = segment_name(first);

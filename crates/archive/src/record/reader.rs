@@ -1,8 +1,8 @@
 //! Reads the entries in order, and follows the open segment.
 
-use super::Record;
 use super::files::{Frames, open_name, segment_name};
 use super::frame::{Frame, Kind, Position};
+use super::{Need, Record};
 use crate::Error;
 use protocol::{Height, ShardId};
 
@@ -27,7 +27,11 @@ impl Record {
     /// It gives all of the shard's frames that have this height or a greater one, and some earlier ones.
     pub fn read_from(&self, shard: ShardId, height: Height) -> Result<Reader, Error> {
         let is_early = |number| {
-            let head = self.head(number)?;
+            let head = match self.head(number) {
+                // As with a missing one, it fails only a reader that needs it.
+                Err(Error::File { .. }) => None,
+                head => head?,
+            };
             Ok::<_, Error>(head.is_none_or(|it| it.tips.get(&shard).is_none_or(|tip| tip.id.height < height)))
         };
         let newest = self.newest()?;
@@ -95,6 +99,14 @@ impl Reader {
     /// The first segment that it has not read to the end.
     pub fn segment(&self) -> u64 {
         self.segment
+    }
+
+    /// After an error, goes on behind the hole that it has met, if that is among these. Says whether it is.
+    pub(crate) fn pass_over(&mut self, holes: &[Need]) -> bool {
+        // A segment that does not lead to the next one is noticed only in that one.
+        let mut met = [Some(self.segment), self.last.map(|it| it.segment)].into_iter().flatten();
+        let hole = met.find(|&it| holes.contains(&Need::Segment(it)));
+        hole.map(|hole| *self = self.record.read_segment(hole + 1)).is_some()
     }
 
     fn last_here(&self) -> Option<Position> {

@@ -7,6 +7,7 @@ use super::snapshots::{block_in, height_in, pattern_of};
 use super::{Entry, Record, Tips};
 use crate::{Error, calendar};
 use protocol::{Height, ShardId};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 const FILES_IN_A_ROW: usize = 1_000;
@@ -48,6 +49,7 @@ pub(super) struct Reading {
     pub snapshots: Vec<Need>,
     /// Empty if the next segment does not tell.
     pub tips_after: Tips,
+    heights: BTreeMap<ShardId, Height>,
     seal: Option<Seal>,
     bytes: u64,
 }
@@ -75,12 +77,17 @@ impl Record {
         // It begins anywhere, or an archive that is often restarted would never reach the last.
         let first = calendar::now().0 as usize % files.len().max(1) / FILES_IN_A_ROW * FILES_IN_A_ROW;
         files.rotate_left(first);
-        let mut last: Option<(u64, Seal)> = None;
         for (name, number) in files {
-            let before = last.take().filter(|it| it.0 + 1 == number).map(|it| it.1);
-            let verdict = self.judge(&name, || self.read_whole(&name, number, before))?;
+            let read_alone = || self.judge(&name, || self.read_whole(&name, number));
+            let verdict = match Need::named(&name) {
+                // Custody keeps a find only while `examine` agrees. Whether it fits a faulty neighbour says nothing of it.
+                Some(segment) => match self.examine(segment)? {
+                    Err(_) if number + 1 < end && self.lacks(Need::Segment(number + 1))? => read_alone()?,
+                    verdict => verdict,
+                },
+                None => read_alone()?,
+            };
             if let Ok(reading) = &verdict {
-                last = reading.seal.filter(|_| name == segment_name(number)).map(|seal| (number, seal));
                 needs.extend(&reading.snapshots);
             }
             if !found(self.path_of(&name), verdict.map(|it| it.bytes).map_err(why_of)) {
@@ -100,15 +107,23 @@ impl Record {
         self.judge(&name, || match need {
             Need::Snapshot(shard, height) => {
                 let found = self.named_snapshots(shard)?.into_iter().find(|it| it.0.height == height);
-                self.read_whole(&found.ok_or_else(|| self.missing(&name))?.2, height.0, None)
+                self.read_whole(&found.ok_or_else(|| self.missing(&name))?.2, height.0)
             }
             Need::Segment(number) => {
-                let mut reading = self.read_whole(&name, number, None)?;
+                let mut reading = self.read_whole(&name, number)?;
                 // If its head cannot be read, the next one is a hole itself.
                 if let Ok(Some(next)) = self.head(number + 1) {
                     if Some(next.previous) != reading.seal.map(|it| it.check) {
                         let why = "the segment after it does not follow it, so one is of another record".into();
                         return Err(Error::File { path: self.path_of(&name), why });
+                    }
+                    // A segment that was made again has the lost one's checksum, but its blocks may end elsewhere.
+                    let reached = |shard| reading.heights.get(shard).copied().unwrap_or_default();
+                    for (shard, _) in next.tips.iter().filter(|(shard, tip)| reached(shard) < tip.id.height) {
+                        if !self.end_of(number)?.1.get(shard).is_some_and(|it| it.has_ended) {
+                            let why = format!("its blocks of shard {shard} end before those of the next one begin");
+                            return Err(Error::File { path: self.path_of(&name), why });
+                        }
                     }
                     reading.tips_after = next.tips;
                 }
@@ -137,18 +152,21 @@ impl Record {
         }
     }
 
-    fn read_whole(&self, name: &str, number: u64, before: Option<Seal>) -> Result<Reading, Error> {
+    fn read_whole(&self, name: &str, number: u64) -> Result<Reading, Error> {
         let frames: Frames = self.frames(name, number)?.ok_or_else(|| self.missing(name))?;
-        let mut snapshots = Vec::new();
+        let (mut snapshots, mut heights) = (Vec::new(), BTreeMap::new());
         let seal = frames.scan(|frame| {
-            match (frame.kind, before) {
-                (Kind::Head, Some(seal)) => frames.require_to_follow(&frame.head()?, seal.check)?,
-                (Kind::Entry, _) if frame.position.len <= MAX_TIP_BYTES => {
-                    if let Entry::Base(tip) | Entry::Gap(tip) = frame.entry()? {
+            match frame.kind {
+                Kind::Head => heights.extend(frame.head()?.tips.into_iter().map(|(shard, tip)| (shard, tip.id.height))),
+                Kind::Entry => {
+                    heights.insert(frame.shard, frame.height);
+                    if frame.position.len <= MAX_TIP_BYTES
+                        && let Entry::Base(tip) | Entry::Gap(tip) = frame.entry()?
+                    {
                         snapshots.push(Need::Snapshot(frame.shard, tip.id.height));
                     }
                 }
-                _ => {}
+                Kind::Part | Kind::Seal => {}
             }
             Ok(())
         })?;
@@ -156,6 +174,7 @@ impl Record {
             is_mended: seal.is_mended,
             snapshots,
             tips_after: Tips::new(),
+            heights,
             seal: Some(seal),
             bytes: frames.len,
         })
@@ -173,10 +192,14 @@ impl Record {
 
     /// Whether it is in the folder, and is not to stay there.
     pub(super) fn awaits_store(&self, need: Need) -> Result<bool, Error> {
-        let Need::Snapshot(shard, height) = need else { return Ok(self.is_on_its_way(&need.name())) };
-        let names = self.list_local(&format!("{SNAPSHOTS}/{shard}"))?;
-        let is_it = |name: &&String| height_in(name) == Some(height) && self.is_on_its_way(name);
+        let (names, number) = match need {
+            Need::Segment(number) => (vec![need.name()], number),
+            Need::Snapshot(shard, height) => {
+                let names = self.list_local(&format!("{SNAPSHOTS}/{shard}"))?.into_iter();
+                (names.filter(|name| height_in(name) == Some(height)).collect(), height.0)
+            }
+        };
         // A damaged one will never leave.
-        Ok(names.iter().filter(is_it).any(|name| self.read_whole(name, height.0, None).is_ok()))
+        Ok(names.iter().any(|name| self.is_on_its_way(name) && self.read_whole(name, number).is_ok()))
     }
 }

@@ -209,7 +209,7 @@ impl Writer {
     /// Moves all that is sealed to the store at once, if there is one. Returns the tips up to which the record is there.
     pub fn store(&self) -> Result<Tips, Error> {
         loop {
-            let moved = self.move_files(Duration::ZERO, Instant::now())?;
+            let moved = self.move_files(Duration::ZERO, Instant::now(), &[])?;
             moved.damaged.into_iter().map(|(_, why)| why).chain(moved.refusal).next().map_or(Ok(()), Err)?;
             if !moved.has_more {
                 let head = self.record.head(moved.unstored)?;
@@ -295,11 +295,8 @@ impl Open {
             next += 1;
         }
         if let Some(last) = next.checked_sub(1) {
-            let (name, tips) = (segment_name(last), &mut head.tips);
-            head.previous = record.judge(&name, || {
-                let frames = record.frames(&name, last)?.ok_or_else(|| record.missing(&name))?;
-                Ok(frames.scan(|frame| note(record, tips, &frame))?.check)
-            })??;
+            let end = || record.end_of(last).map(|(seal, tips)| (seal.check, tips));
+            (head.previous, head.tips) = record.judge(&segment_name(last), end)??;
         }
         Self::begin(folder, next, head)
     }

@@ -239,6 +239,74 @@ fn a_whole_segment_that_does_not_fit_stops_signatures_and_is_replaced_only_once_
 }
 
 #[test]
+fn the_checks_find_the_hole_that_a_backup_leaves_when_it_is_put_back_over_part_of_a_filled_one() {
+    let (mut world, [whole, folder], now) =
+        (World::new(), [(); 2].map(|()| TempDir::new().unwrap()), &mut Instant::now());
+    fill(&mut world, whole.path(), 5).seal().unwrap();
+    copy(whole.path(), folder.path());
+    (1..=3).for_each(|it| fs::remove_file(segment(folder.path(), it)).unwrap());
+    let writer = open(&world, folder.path(), None).unwrap();
+    mend(&world, &writer, Need::Segment(1), &Heights::new()).unwrap();
+    fs::copy(segment(whole.path(), 1), segment(folder.path(), 1)).unwrap();
+    // Custody forgets a find of the checks unless it finds fault with the same file.
+    assert_eq!(damaged(&world, folder.path()), [segment(folder.path(), 1)]);
+    let findings = Findings::default();
+    let mut custody = Custody::new(&writer, &findings, SIGN_AFTER);
+    wait(&mut custody, now);
+    assert_eq!((signable(&custody), custody.holes()), (Heights::new(), vec![Need::Segment(1)]));
+    mend(&world, &writer, Need::Segment(1), &Heights::new()).unwrap();
+    wait(&mut custody, now);
+    assert_eq!(signable(&custody), all_of(&world));
+    require_readable(&world, folder.path(), &all_of(&world)).unwrap();
+}
+
+#[test]
+fn a_hole_that_is_filled_without_one_shard_has_the_others_and_stays_a_hole() {
+    let (mut world, folder) = (World::new(), TempDir::new().unwrap());
+    let (writer, [lost, kept]) = (fill(&mut world, folder.path(), 3), [SHARDS[0], SHARDS[1]]);
+    writer.seal().unwrap();
+    fs::remove_file(segment(folder.path(), 1)).unwrap();
+    // The second try has less than the first.
+    for wanted in [kept, lost] {
+        let mut patch = writer.patch(1).unwrap().unwrap();
+        while let Some((shard, Lack::Blocks(tip))) = patch.lack() {
+            match world.run_after(shard, tip.id.height, 5).filter(|_| shard == wanted) {
+                Some(run) => patch.append(shard, &Entry::Blocks { warrants: Vec::new(), run }).unwrap(),
+                None => patch.give_up(shard),
+            }
+        }
+        patch.finish().unwrap();
+        require_readable(&world, folder.path(), &Heights::from([(kept, all_of(&world)[&kept])])).unwrap();
+        assert_eq!(damaged(&world, folder.path()), [segment(folder.path(), 1)]);
+    }
+}
+
+#[test]
+fn an_accepted_hole_holds_up_no_store() {
+    for is_emptied in [false, true] {
+        let (mut world, [folder, store], now) =
+            (World::new(), [(); 2].map(|()| TempDir::new().unwrap()), &mut Instant::now());
+        fill(&mut world, folder.path(), 3).seal().unwrap();
+        if is_emptied {
+            open(&world, folder.path(), Some(store.path())).unwrap().store().unwrap();
+            fs::remove_dir_all(store.path().join("segments")).unwrap();
+        } else {
+            flip(&segment(folder.path(), 1));
+        }
+        let (writer, findings) = (open(&world, folder.path(), Some(store.path())).unwrap(), Findings::default());
+        let mut custody = Custody::new(&writer, &findings, SIGN_AFTER);
+        travel(&mut world);
+        keep(&world, &writer);
+        writer.seal().unwrap();
+        wait(&mut custody, now);
+        assert_eq!(signable(&custody), Heights::new());
+        custody.holes().into_iter().for_each(|it| custody.accept(it));
+        wait(&mut custody, now);
+        assert_eq!((signable(&custody), custody.stored()), (all_of(&world), &writer.synced()));
+    }
+}
+
+#[test]
 fn all_of_an_old_hole_is_known_at_once_so_that_all_can_be_accepted() {
     let (mut world, folder, now) = (World::new(), TempDir::new().unwrap(), &mut Instant::now());
     let (writer, findings) = (fill(&mut world, folder.path(), 6), Findings::default());
@@ -260,6 +328,7 @@ fn an_old_hole_and_its_acceptance_are_remembered() {
         let mut custody = Custody::new(&writer, &findings, SIGN_AFTER);
         wait(&mut custody, now);
         assert_eq!(signable(&custody), if signs { all_of(&world) } else { Heights::new() });
+        assert!(writer.record().require_complete().is_err(), "an index would be given up for it");
         accepts.then(|| custody.accept(Need::Segment(1)));
         wait(&mut custody, now);
     }

@@ -40,6 +40,7 @@ mod gateway_operations;
 mod gateway_threads;
 mod hindered_jobs;
 mod history;
+mod holes;
 mod hostile_peers;
 mod hosts;
 mod idempotency_keys;

@@ -147,7 +147,7 @@ impl Follower<'_> {
     }
 
     /// M5: a stranger's state, with new warrants from governance. A state that waits for those is kept.
-    fn renew_warrants(&mut self, offered: Chain) -> Option<Chain> {
+    pub(super) fn renew_warrants(&mut self, offered: Chain) -> Option<Chain> {
         let none = Chain::stateless(self.shared.genesis.clone(), ShardId::GOVERNANCE);
         let renewed = offered.clone().with_warrants(&none, |shown| self.warrants(|it| *it == shown.charter).pop());
         if renewed.is_none() {

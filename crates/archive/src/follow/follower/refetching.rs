@@ -1,10 +1,12 @@
 //! N3: fetches again what a hole in the record had, for as long as any validator has it.
+//!
+//! What nobody has can be accepted as a gap. The record then needs a snapshot after it, or no later block could be executed.
 
 use super::{Follower, RETRY_PAUSE};
 use crate::follow::keeper::Keeper;
 use crate::follow::{Complaints, Stop};
 use crate::record::{Entry, Lack, Need, Tip};
-use crate::{Error, lock};
+use crate::{Error, Indexer, calendar, lock};
 use chain::Chain;
 use protocol::{Height, SEATS, ShardId};
 use std::collections::BTreeMap;
@@ -35,13 +37,12 @@ pub(in crate::follow) fn keep_mending(keeper: &Keeper, stop: &Stop) -> Result<()
             |one: &Need, other: &Need| matches!((one, other), (Need::Segment(a), Need::Segment(b)) if a + 1 == *b);
         for row in holes.chunk_by(follows).take_while(|_| !stop.is_asked()) {
             let need = row[0];
-            let why = match row.iter().try_for_each(|&it| mend(keeper, stop, it)) {
+            let mended = match row.iter().try_for_each(|&it| mend(keeper, stop, it)) {
+                Err(Failure::Gone) if keeper.shared.settings.accept_gaps => accept(keeper, stop, row),
+                mended => mended,
+            };
+            let why = match mended {
                 Ok(()) => continue,
-                Err(Failure::Gone) if keeper.shared.settings.accept_gaps => {
-                    tracing::warn!("the record has a gap from {} on, and the archive signs on without it", need.name());
-                    lock(&keeper.accepted).extend(row);
-                    continue;
-                }
                 Err(Failure::Gone) => {
                     "the validators cannot replace it. Put it back from a backup, restore the record \
                                        from another archive, or start with --accept-gaps to sign on without it"
@@ -70,21 +71,84 @@ fn mend(keeper: &Keeper, stop: &Stop, need: Need) -> Result<(), Failure> {
         Need::Snapshot(..) => return Err(Failure::Gone),
     };
     let (mut patch, mut followers) = (keeper.writer.patch(number)?.ok_or(Failure::Gone)?, BTreeMap::new());
+    let mut is_whole = true;
     while let Some((shard, lack)) = patch.lack() {
         let follower = followers.entry(shard).or_insert_with(|| Follower::new(keeper, stop, shard));
         let entry = match lack {
-            Lack::Opening => Entry::Base(Tip::of(&follower.keep_opening()?)),
-            Lack::Blocks(tip) => follower.blocks_after(&tip)?,
-            Lack::End => Entry::End(follower.source.retirement().ok_or(Failure::Unanswered(shard))?),
+            Lack::Opening => follower.keep_opening().map(|chain| Entry::Base(Tip::of(&chain))),
+            Lack::Blocks(tip) => follower.blocks_after(&tip),
+            Lack::End => follower.source.retirement().map(Entry::End).ok_or(Failure::Unanswered(shard)),
         };
-        patch.append(shard, &entry)?;
+        match entry {
+            Err(Failure::Gone) if keeper.shared.settings.accept_gaps => {
+                is_whole = false;
+                patch.give_up(shard);
+            }
+            entry => patch.append(shard, &entry?)?,
+        }
     }
     patch.finish()?;
+    if !is_whole {
+        return Err(Failure::Gone);
+    }
     tracing::info!("{} has been fetched again", need.name());
     Ok(())
 }
 
+fn accept(keeper: &Keeper, stop: &Stop, row: &[Need]) -> Result<(), Failure> {
+    let last = row[row.len() - 1];
+    let tips = match last {
+        Need::Segment(number) => keeper.writer.record().tips_after(number).unwrap_or_else(|| keeper.writer.synced()),
+        Need::Snapshot(shard, height) => {
+            Follower::new(keeper, stop, shard).keep_snapshot_from(height.next())?;
+            BTreeMap::new()
+        }
+    };
+    for (shard, tip) in tips {
+        let mut follower = Follower::new(keeper, stop, shard);
+        if tip.has_ended {
+            // The first may have been in the hole.
+            keeper.writer.append(shard, &Entry::End(follower.source.retirement().ok_or(Failure::Unanswered(shard))?));
+        } else {
+            follower.keep_snapshot_from(tip.id.height)?;
+        }
+    }
+    tracing::warn!("the record has a gap from {} on, and the archive signs on without it", row[0].name());
+    lock(&keeper.accepted).extend(row);
+    Ok(())
+}
+
 impl Follower<'_> {
+    /// Sees to it that the record has a snapshot at this height or above: the oldest that the validators keep, or else their
+    /// present state. A shard that has retired, or that the operator has given up, has nobody to give one.
+    fn keep_snapshot_from(&mut self, height: Height) -> Result<(), Failure> {
+        let (record, shard, awaited) = (self.writer.record(), self.shard, self.awaited());
+        for tip in record.snapshots(shard)?.into_iter().filter(|it| it.height >= height) {
+            if !record.lacks(Need::Snapshot(shard, tip.height))? {
+                return Ok(());
+            }
+        }
+        if !self.source.hears_governance() {
+            return Err(Failure::Unanswered(ShardId::GOVERNANCE));
+        }
+        if self.source.retirement().is_some() || awaited.is_empty() {
+            return Ok(());
+        }
+        let mut oldest = self.salvage.oldest_state(height, &awaited, || self.source.committees()).ok().flatten();
+        for _ in (0..=SEATS).take_while(|_| !self.stop.is_asked()) {
+            let state = oldest.take().or_else(|| self.source.state(&self.shared.genesis).ok());
+            if let Some(chain) = state.and_then(|it| self.renew_warrants(it))
+                && chain.tip().id().height >= height
+                && !Indexer::is_in_future(&chain, calendar::now())
+                && !Indexer::is_mid_move(&chain)
+            {
+                return Ok(record.keep_snapshot(&chain)?);
+            }
+            self.source.failed();
+        }
+        Err(Failure::Unanswered(shard))
+    }
+
     fn keep_opening(&mut self) -> Result<Chain, Failure> {
         let (record, genesis) = (self.writer.record(), &self.shared.genesis);
         if let Some(&tip) = record.snapshots(self.shard)?.first().filter(|it| it.height == Height(0))
@@ -110,6 +174,12 @@ impl Follower<'_> {
                 return Ok(Entry::Blocks { warrants, run });
             }
             self.source.failed();
+            // The validators of a shard that has ended have been told to go, so their silence is an answer.
+            if self.writer.tip(self.shard).is_some_and(|it| it.has_ended) && !self.salvage.is_offered(from) {
+                // G2: no block above its notice's height touches money, and the shard may end at any of them.
+                let may_end = self.end().is_some_and(|end| end.height <= tip.id.height);
+                return self.source.retirement().filter(|_| may_end).map(Entry::End).ok_or(Failure::Gone);
+            }
         }
         Err(if self.is_gone_after(tip.id.height) { Failure::Gone } else { Failure::Unanswered(self.shard) })
     }
