@@ -6,7 +6,7 @@
 
 **Cause.** Merging two lists kept the later `exp`, while only the higher number is kept on disk.
 
-**Fix.** The expiry is that of the later list: the one with the higher number, or else the later `iat`.
+**Fix.** The expiry is that of the later list: the one with the higher number, or else the later `iat`. `credential check`, which succeeded with an expired list, now says that it has expired.
 
 **Tests.** `revocation_lists::a_running_gateway_goes_by_…` and `of_two_lists_…`.
 

@@ -160,6 +160,10 @@ fn version(folder: &Folder) -> Result<Version<'_>> {
             "an older list is back in {}. Revoke again",
             folder.list_file().display()
         );
+        ensure!(
+            !latest.has_expired(),
+            "the list has expired. Run `ridgeline credential renew`, and publish the new one"
+        );
         Ok(latest.checksum().into())
     });
     Ok(Version { command: "credential", name, series, checksum })

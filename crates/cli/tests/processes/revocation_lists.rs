@@ -153,6 +153,8 @@ fn a_running_gateway_goes_by_the_expiry_of_the_latest_list_though_that_is_earlie
     eventually("the shorter list has expired", || answer_to(&api, &credential).status == 504);
     let expiry_s = front.figure("ridgeline_gateway_revocations_expiry_seconds{issuer=\"metro\"}");
     assert!(expiry_s <= gateway::credentials::now_s() as f64, "the alerts go by {expiry_s}");
+    let checked = rig.shell.json(&format!("credential check {} --timeout 1", front.0), 6);
+    assert_eq!(checked["outcome"], "unknown", "a gateway that refuses every device is not in order");
 }
 
 #[test]
