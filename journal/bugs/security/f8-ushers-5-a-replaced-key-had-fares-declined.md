@@ -6,10 +6,8 @@
 
 **Cause.** Only operations were asked whether money could help them. A replaced key's transfer looks like one that lacks money.
 
-**Fix.** Nothing waits that a replaced key has signed, or that a freeze stops: not on arrival, in a leader's draft, nor at a follower that has just led.
+**Fix.** Nothing waits that a replaced key has signed, or that a freeze stops: not on arrival, in a leader's draft, nor at a follower that has just led. An open mandate's key could fill the places too, with debits above the balance, so each of an account's signers now has four of its own.
 
-**Test.** `hopeless::a_replaced_keys_transfers_…`, in `client/tests/governed`.
+**Tests.** `hopeless::a_replaced_keys_transfers_…` and `a_mandates_debits_…`, in `client/tests/governed`.
 
-**Cost.** A transfer that cannot be paid takes one more look-up.
-
-**Not covered.** By reading, a key that still has the right, such as an open mandate's, can fill those places with debits above the balance until it is closed.
+**Cost.** A transfer that cannot be paid takes one more look-up. One account may take more of a validator's 256 places, as several accounts always could.

@@ -83,3 +83,27 @@ fn a_replaced_keys_transfers_take_no_place_of_the_fares_that_wait_for_a_top_up()
     network.meddle(|_, _, _| true);
     assert!(matches!(network.finish(own), Done::Submit(it) if it.word() == "paid"));
 }
+
+#[test]
+fn a_mandates_debits_take_no_place_of_the_owners_fares_that_wait_for_a_top_up() {
+    let mut network = Network::start(Setting::paused(2, 0));
+    let [treasury, rider] = [A, B].map(|shard| held_by(&network, shard, RIDERS));
+    let terms = fixtures::card(fixtures::wallet(OFFICE).public(), 10 * BALANCE);
+    let mandate = sign(&network, rider, rider, Authorize { payees: vec![address(treasury)], ..terms });
+    assert_eq!(submit(&mut network, &mandate).word(), "done");
+    let dear = network.read(rider).available().0 + 250;
+    hold_up_a_credit(&mut network, treasury, rider);
+
+    let now = network.now();
+    for more in 0..4 {
+        let debit = fixtures::debit(Some(mandate.operation.id()), &[(address(treasury), 2 * BALANCE + more)]);
+        let signed = sign(&network, rider, OFFICE, debit);
+        network.gate.session.start(Operation::Submit(signed), secs(30), now);
+    }
+    network.wait(millis(10));
+    let (own, now) = (fare(&network, rider, treasury, dear), network.now());
+    let own = network.gate.session.start(own, secs(30), now);
+    network.wait(millis(300));
+    network.meddle(|_, _, _| true);
+    assert!(matches!(network.finish(own), Done::Pay(it) if it.word() == "paid"));
+}

@@ -22,6 +22,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(120);
 const HELD_UP_AFTER: Duration = Duration::from_millis(200);
 /// Further fares do not wait.
 const MAX_WAITING: usize = 256;
+/// With one signer, so that a stolen card or mandate takes no place of the account's other keys.
 const MAX_OF_A_PAYER: usize = 4;
 /// Rounds of asking are this far apart for each shard that is asked.
 const SPACING: Duration = Duration::from_millis(2);
@@ -111,8 +112,9 @@ impl TopUps {
     pub fn hold(&mut self, id: TransferId, signed: &Transaction, chain: &Chain, now: Now) -> bool {
         let payer = PayeeTag::of(&signed.account());
         let may_help = signed.needs_money() && now.time <= signed.expiry() && senders(chain).next().is_some();
-        let has_room = self.waiting.len() < MAX_WAITING
-            && self.waiting.iter().filter(|it| it.payer == payer).count() < MAX_OF_A_PAYER;
+        let is_alike = |it: &&Waiting| it.payer == payer && it.signed.signer() == signed.signer();
+        let has_room =
+            self.waiting.len() < MAX_WAITING && self.waiting.iter().filter(is_alike).count() < MAX_OF_A_PAYER;
         let waits = may_help && has_room;
         if waits {
             let (signed, since, round) = (signed.clone(), now.moment, self.round + 1);
