@@ -95,8 +95,7 @@ class Rows:
         returns = (it for it in refunds if signed["key"] == UNUSED and number_of(it) == 0)
         first = self.firsts.get(subject[0]) or next(returns, None)
         if first and is_owed and "fare" not in signed and not is_same(signed, first, time):
-            is_own = first["signer"] == signed["signer"] or first["under"] == signed["under"]
-            first = first if is_own else None
+            first = first if first["signer"] == signed["signer"] else None
         own = (it for it in self.beside[subject[0]] if it["signer"] == signed["signer"])
         same = (it for it in self.beside[subject[0]] if subject_of(it) == subject and not is_stranger)
         first = next(itertools.chain(own, same), first)

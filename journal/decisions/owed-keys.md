@@ -31,6 +31,8 @@ A real payment's row now always has a sponsor, and an import's has no signer. Bo
 
 We first meant to trust a row of rules 8 if it names a first payment. But an import may name any. After `gap` the operator goes by its own books, and sends a capture with no key, or `collect`. No row can stop those.
 
+Another party is another signer. At first a mandate's rows stayed its own when its key changed, but the rider chooses that key ([f8-porters-2](../bugs/keys/f8-porters-2-a-rider-took-a-mandates-idempotency-key.md)).
+
 **What stays.** A rider who really pays the same payees the same amounts under the operator's key has paid that debit, whatever its reference says. The repeat names that payment, and the operator has its money once.
 Counting the reference would make `pay` and then `debit` of one invoice, with different notes, two payments.
 
@@ -55,8 +57,8 @@ The payer's side may change a mandate's key, so a rider can debit under it ([f8-
 | A new key starts at a total of 0 | `collect` charges every honest rider again |
 | **The record shows that its key has changed, and `collect` then reads who debited** | built |
 
-The ledger cannot tell an office's old key from a rider's. Only the office can. But a collection with this office's reference, or none, cannot pay for anything else, so it counts whoever signed it.
-An honest rotation therefore needs nothing. Any other debit by another key stops `collect`, until the office lists its keys.
+The ledger cannot tell an office's old key from a rider's. Only the office can. But a collection for this office's payee, with its reference or none, cannot pay for anything else, so it counts whoever signed it.
+An honest rotation therefore needs nothing. What another key has paid to another payee never counts. Any other debit by another key stops `collect`, until the office lists its keys.
 
 ## The rules travel with a bucket
 

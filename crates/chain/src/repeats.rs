@@ -24,11 +24,6 @@ impl Case<'_> {
             && self.named().is_some_and(|it| it.kind() != AuthorizationKind::Card && it.key != self.operation.account.0)
     }
 
-    /// A mandate's rows stay its own when its key changes.
-    fn has_written(&self, row: &Row) -> bool {
-        row.is_signed_by(self.operation.signer) || self.named().is_some_and(|it| it.id.0.starts_with(&row.sponsor))
-    }
-
     /// I1: a stranger learns only of what it has signed itself.
     pub fn judge_repeat(&self, first: Option<&Row>, is_same: impl Fn(&Row) -> bool) -> Result<(), Refused> {
         match first.filter(|row| !self.is_of_stranger() || row.is_signed_by(self.operation.signer)) {
@@ -58,7 +53,8 @@ impl Execution<'_> {
     }
 
     fn judge_row(&self, case: &Case, row: &Row) -> Result<KeyUse, Refused> {
-        if !case.is_owed() || case.has_written(row) {
+        // C5: the payer's side chooses a mandate's keys, so an earlier one is another party too.
+        if !case.is_owed() || row.is_signed_by(case.operation.signer) {
             return case.judge_repeat(Some(row), |it| self.is_same(case, it)).map(|()| KeyUse::First);
         }
         match (row.evidence(), self.is_same(case, row)) {

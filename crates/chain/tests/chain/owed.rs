@@ -86,14 +86,29 @@ fn two_operators_are_each_paid_once_under_one_key_also_when_the_first_has_lapsed
 }
 
 #[test]
-fn what_the_owner_has_really_paid_is_a_repeat_and_a_mandates_new_key_reuses_none_of_its_keys() {
+fn what_the_owner_has_really_paid_or_a_mandates_earlier_key_has_is_a_repeat() {
     let mut a = open(A);
     let mandate = a.authorize(RIDER, mandate(900, &[BUS]));
     let owed = |key, amount| keyed(key, debit(mandate, &[(BUS, amount)]));
     let paid = a.send(RIDER, invoice("17", 250));
     assert_eq!((a.send(OFFICE, owed("17", 250)).first(), a.says(OFFICE, owed("18", 250))), (Some(paid.id), "paid"));
     a.run(RIDER, ControlChange::SetMandateKey { mandate, key: key(NEW_OFFICE).public() });
-    assert_eq!([250, 251].map(|it| a.says(NEW_OFFICE, owed("18", it))), ["repeated", "key-reused"]);
+    assert_eq!(a.says(NEW_OFFICE, owed("18", 250)), "repeated");
+}
+
+/// f8-porters-2.
+#[test]
+fn a_rider_that_lends_its_mandate_another_key_takes_none_of_the_offices_idempotency_keys() {
+    let mut a = open(A);
+    let mandate = a.authorize(RIDER, mandate(900, &[BUS]));
+    let (owed, before) = (|amount| keyed("17", debit(mandate, &[(BUS, amount)])), a.holds(BUS));
+    for (signer, amount) in [(STRANGER, 1), (OFFICE, 250)] {
+        assert_eq!(a.run(RIDER, ControlChange::SetMandateKey { mandate, key: key(signer).public() }), "done");
+        assert_eq!(a.says(signer, owed(amount)), "paid");
+    }
+    assert_eq!([250, 251, 1].map(|it| a.says(OFFICE, owed(it))), ["repeated", "key-reused", "key-reused"]);
+    a.run(RIDER, ControlChange::SetMandateKey { mandate, key: key(NEW_OFFICE).public() });
+    assert_eq!((a.says(NEW_OFFICE, owed(250)), a.holds(BUS)), ("repeated", before + 251));
 }
 
 #[test]

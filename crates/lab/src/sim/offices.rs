@@ -10,9 +10,9 @@ use crate::check::authorizations::{available, paying_legs};
 use crate::check::keys::{order_key, terms_of};
 use protocol::fixtures::{card, debit};
 use protocol::{
-    AccountAction, AccountOperation, Address, Amount, Authorization, Authorize, AuthorizeOnce, Debit, EarlierRefunds,
-    Fare, Hour, Idempotency, IdempotencyKey, Import, Imported, Past, Pay, Refund, RowSubject, Rules, SecretKey, Serial,
-    Transaction, TransferId,
+    AccountAction, AccountOperation, Address, Amount, Authorization, Authorize, AuthorizeOnce, ControlChange, Debit,
+    EarlierRefunds, Fare, Hour, Idempotency, IdempotencyKey, Import, Imported, OperationId, Past, Pay, Refund,
+    RowSubject, Rules, SecretKey, Serial, Transaction, TransferId,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -141,6 +141,9 @@ impl World {
         let number = 10_000 + self.rng.u32(..40);
         let (owner, idempotency) = (self.owners_key(rider), self.idempotency(number));
         let owed = self.invoice(rider, number);
+        if !record.reserve && self.rng.u8(..3) == 0 {
+            return self.cheat_by_another_key(rider, record.id, key, Pay { idempotency, all: false, debit: owed });
+        }
         let trick: AccountAction = match self.rng.u8(..4) {
             0 => Pay { idempotency, all: false, debit: debit(None, &[(owed.legs[0].payee, 1)]) }.into(),
             1 => Pay { idempotency, all: false, debit: owed.clone() }.into(),
@@ -153,6 +156,28 @@ impl World {
                 world.present_and_retry(rider, key.clone(), Pay { idempotency, all: false, debit }.into());
             }
         });
+    }
+
+    /// C5: the rider lends its mandate another key, which pays 1 under the idempotency key of what the `office` is owed.
+    fn cheat_by_another_key(&mut self, rider: usize, mandate: OperationId, office: &SecretKey, mut owed: Pay) {
+        let (owner, lent) = (self.owners_key(rider), KEYS[self.rng.usize(..KEYS.len())].clone());
+        owed.debit.authorization = Some(mandate);
+        let mut trick = owed.clone();
+        trick.debit.legs.iter_mut().for_each(|leg| leg.amount.0 = 1);
+        let hand_to = |key: &SecretKey| ControlChange::SetMandateKey { mandate, key: key.public() }.into();
+        let steps: [(SecretKey, AccountAction); 4] = [
+            (owner.clone(), hand_to(&lent)),
+            (lent, trick.into()),
+            (owner, hand_to(office)),
+            (office.clone(), owed.into()),
+        ];
+        for (step, (key, action)) in (0..).zip(steps) {
+            self.agenda.after(ms(150) * step, move |world| {
+                if world.now() <= world.riders.last_tap {
+                    world.present_and_retry(rider, key, action);
+                }
+            });
+        }
     }
 
     fn hold_once(&mut self, rider: usize) {

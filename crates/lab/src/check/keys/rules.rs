@@ -196,8 +196,7 @@ impl Hearing<'_> {
             .into_iter()
             .map(|key| RowSubject::Payment { key, terms: protocol::Terms([0; 16]) });
         for row in subjects.filter_map(find) {
-            let is_own = row.signer == new.signer || self.case.named().is_some_and(|it| row.sponsor == start(&it.id.0));
-            if !self.is_owed() || is_own || is_same(row) && row.sponsor != [0; 8] {
+            if !self.is_owed() || row.signer == new.signer || is_same(row) && row.sponsor != [0; 8] {
                 self.judge_repeat(Some(row), |_| is_same(row))?;
                 continue;
             }
