@@ -58,8 +58,9 @@ impl Office {
             let standing = desk.standing(under).await?;
             standing.require_key(under.key)?;
             let (before, is_open) = (standing.record.total, standing.is_open);
-            let foreign = match standing.record.has_had_another_key() {
-                true => desk.foreign_part(under, reference, own_keys).await?,
+            let is_anothers = !standing.record.is_lien() && standing.record.key != under.key.public();
+            let foreign = match is_anothers || standing.record.has_had_another_key() {
+                true => desk.foreign_part(under, (payee, reference), own_keys).await?,
                 false => Amount::ZERO,
             };
             let counted = before.0.saturating_sub(foreign.0);
@@ -89,7 +90,7 @@ impl Desk<'_> {
     async fn foreign_part(
         &self,
         under: Authority<'_>,
-        reference: &Reference,
+        (payee, reference): (Address, &Reference),
         own_keys: &[PublicKey],
     ) -> Result<Amount, Error> {
         let (account, id, reference) = (under.account, under.id, reference.clone());
@@ -99,17 +100,18 @@ impl Desk<'_> {
                 (|before| archive.operations_under(account, id, before, past::PAGE, token), Vec::new());
             // What the archive no longer has is counted, or deleting old days would end every such mandate.
             past::walk(archive, Time::NEVER, list, |it| {
-                if !own.contains(&it.operation.signer) && !is_collection(&it.operation, &reference) {
-                    foreign.extend(it.operation.paying_legs().map(|leg| (it.operation.signer, leg.amount.0)));
-                }
+                let (signer, collects) = (it.operation.signer, is_collection(&it.operation, &reference));
+                let counts = |leg: &&Leg| own.contains(&signer) || collects && leg.payee == payee;
+                foreign.extend(it.operation.paying_legs().filter(|leg| !counts(leg)).map(|leg| (signer, leg.clone())));
                 true
             })?;
             Ok(foreign)
         });
         let foreign = asking.await?;
-        match foreign.first() {
+        // What another payee got is in no doubt, whoever has signed it.
+        match foreign.iter().find(|(_, leg)| leg.payee == payee) {
             Some(&(key, _)) if own_keys.is_empty() => Err(Error::OtherKey(Address(key))),
-            _ => Ok(Amount(foreign.iter().map(|&(_, amount)| amount).sum())),
+            _ => Ok(Amount(foreign.iter().map(|(_, leg)| leg.amount.0).sum())),
         }
     }
 }

@@ -36,6 +36,25 @@ test("collect counts an earlier key's collections, and not an invoice that the r
   assert.deepEqual([await collect(), await collect(), await balance(owner)], [750n, 0n, 8_200n]);
 });
 
+test("collect counts nothing that another payee got", async () => {
+  const [owner, to, friend, office] = [rider(3), merchant(3).address, rider(4).address, new sdk.Office(client, PATIENT)];
+  const [signer, taps] = [newKey(), { to, owed: 750n }];
+  const spent = async () => {
+    const own = await grant(owner, (key) => ({ kind: "mandate", key, payees: [to, friend], limit: 3_000n }));
+    const legs = [
+      { to, amount: 0n },
+      { to: friend, amount: 750n },
+    ];
+    await submit(own, { kind: "debit", legs, expected: 0n });
+    return { ...own, signer };
+  };
+  const [handed, closed] = [await spent(), await spent()];
+  await submit(owner, { kind: "set-mandate-key", mandate: handed.authorization, key: signer.address });
+  await assert.rejects(office.collect(handed, taps), { reason: "wrong-payees" });
+  await submit(owner, { kind: "close", authorization: closed.authorization });
+  assert.equal((await office.collect(closed, taps)).outstanding, 750n);
+});
+
 test("a new key prepares a payout beside sixteen holds of a thief", async () => {
   const [owner, signer, until] = [rider(2), newKey(), new Date(Date.now() + 100 * 365 * 86_400_000)];
   for (let count = 0; count < 16; count += 1)

@@ -83,6 +83,35 @@ fn collect_counts_what_an_earlier_key_has_collected_and_not_an_invoice_that_the_
     assert_eq!(balance(&rig, "m0"), before + 1050 + 750);
 }
 
+/// f8-porters-1.
+#[test]
+fn collect_counts_nothing_that_another_payee_got() {
+    let rig = Rig::start(1);
+    let _archive = Service::start(&rig, "archive");
+    let ([own, office], before) = (["own.key", "office.key"].map(|it| keygen(&rig, it)), balance(&rig, "m0"));
+    let mandate_of = |rider| {
+        let id = id_of(&rig, &format!("mandate --owner {rider} --key {own} --to m0,w2 --limit 3000"));
+        run(
+            &rig,
+            &format!("debit --account {rider} --under {id} --signer own.key --to m0=0 --to w2=750 --expected 0"),
+            0,
+        );
+        id
+    };
+    let collect = |rider, id, code| {
+        run(&rig, &format!("collect {id} --account {rider} --signer office.key --to m0 --owed 750"), code)
+    };
+    let handed = mandate_of("w0");
+    run(&rig, &format!("account set-mandate-key w0 {handed} {office} --signer w0"), 0);
+    assert_eq!(collect("w0", &handed, 3)["denial"], "wrong-payees");
+    run(&rig, &format!("debit --account w0 --under {handed} --signer office.key --to m0=750 --to w2=0"), 0);
+    assert_eq!((&collect("w0", &handed, 0)["debited"], balance(&rig, "m0")), (&0.into(), before + 750));
+
+    let closed = mandate_of("w1");
+    run(&rig, &format!("close {closed} --signer w1"), 0);
+    assert_eq!(collect("w1", &closed, 3)["outstanding"], 750);
+}
+
 /// U16.
 #[test]
 fn a_cash_out_leaves_only_a_deposit_when_there_is_no_free_row_at_all() {

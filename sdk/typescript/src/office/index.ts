@@ -55,7 +55,7 @@ export class Office {
       const standing = isFresh || owed <= 0n ? await desk.standing(under) : await desk.open(under);
       if (standing) requireKey(standing, under);
       const { total: expected = 0n, spendable = 0n, isOpen = true } = standing ?? {};
-      const counted = expected - (await foreignPart(desk, under, standing, { reference, ownKeys }));
+      const counted = expected - (await foreignPart(desk, under, standing, { to, reference, ownKeys }));
       const due = atLeastZero(owed - counted);
       // A first reading may be seconds old, so where it shows that nothing can be paid, the ledger is still asked.
       const amount = isFresh || spendable > 0n ? least(due, spendable) : due;
