@@ -120,3 +120,55 @@ fn other_lines_under_a_payouts_idempotency_key_are_refused() {
     }
     assert_eq!(books(&rig, "m0"), json!([100_000_000 - 2000, 0]));
 }
+
+/// f8-porters-4. Format 8 took the key for a name.
+#[test]
+fn a_payout_that_has_taken_the_accounts_money_is_not_called_declined() {
+    let rig = Rig::start(1);
+    for (payer, lines, amount) in [("w0", 20, 499), ("w1", 300, 33)] {
+        rig.shell.write("pay.csv", &format!("w2,{amount},wage\n").repeat(lines));
+        let prepare = |plan, how| format!("payout prepare pay.csv --signer {payer} --plan {payer}{plan} --{how} may");
+        run(&rig, &prepare(1, "name"), 0);
+        let available = run(&rig, &format!("balance {payer}"), 0)["available"].clone();
+        run(&rig, &format!("pay --from {payer} --to m0 --amount {available}"), 0);
+        run(&rig, &prepare(2, "idempotency-key"), 0);
+        let holds = |plan| serde_json::from_str::<Plan>(&rig.shell.read(&format!("{payer}{plan}"))).unwrap().holds;
+        assert_eq!(holds(1), holds(2));
+        run(&rig, &format!("payout run pay.csv --signer {payer} --plan {payer}2"), 0);
+        for how in ["idempotency-key", "name"] {
+            rig.shell.says(&format!("{} --timeout 100", prepare(3, how)), 1, "were prepared before");
+        }
+    }
+}
+
+/// f8-porters-5.
+#[test]
+fn a_payout_that_is_declined_leaves_its_key_free() {
+    let rig = Rig::start(1);
+    let prepare = |payer: &str, lines, amount, code| {
+        rig.shell.write("pay.csv", &format!("w2,{amount},wage\n").repeat(lines));
+        run(&rig, &format!("payout prepare pay.csv --signer {payer} --plan {payer} --idempotency-key may"), code)
+    };
+    assert_eq!(prepare("w0", 999, 10, 3)["outcome"], "declined");
+    prepare("w0", 990, 10, 0);
+    // A hold of the same sum is not this payout's.
+    run(&rig, &format!("hold --signer w1 --key {} --amount 6000", Wallet(1).address()), 0);
+    assert_eq!(prepare("w1", 1, 6000, 3)["outcome"], "declined");
+    prepare("w1", 1, 3000, 0);
+}
+
+#[test]
+fn a_keyed_payout_reserves_its_sum_only_in_the_holds_of_its_plan() {
+    let (_archive, rig) = with_archive(1);
+    rig.shell.write("pay.csv", "w1,1000,may\n");
+    run(&rig, &format!("{PREPARE} --idempotency-key wages"), 0);
+    let plan = serde_json::from_str::<Plan>(&rig.shell.read("plan")).unwrap();
+    let archive =
+        Archive::new(Location::Local(rig.shell.path("network/archive.sqlite")), rig.network.genesis().clone());
+    run(&rig, "history m0", 0);
+    let (reference, token) = ("payout key".parse().unwrap(), Default::default());
+    let listed = archive.operations_by_reference(plan.account, &reference, archive::Cursor::END, 100, &token).unwrap();
+    let made = listed.items.iter().filter(|it| it.settlement.outcome.is_success());
+    // That is all, with its deposit, that a run which is killed can leave locked.
+    assert_eq!(Vec::from_iter(made.map(|it| it.operation.action.terms().unwrap().limit.0)), [1]);
+}

@@ -17,6 +17,20 @@ const ORIGIN_PATIENCE: Duration = Duration::from_secs(5);
 /// A hold, and where it was made, if that is known.
 type Made = (OperationId, Option<Position>);
 
+/// Whether some of a payout's holds have been made.
+#[derive(Clone, Copy, PartialEq)]
+enum Begun {
+    /// Nor has its idempotency key been written.
+    No,
+    Perhaps,
+}
+
+fn hold_of_part(from: Spender<'_>, (hash, part): (Hash, usize), limit: Amount, until: Time) -> AuthorizeOnce {
+    let (card, key, reference) = (from.under, from.key.public(), reference_of(hash, part));
+    let terms = Authorize { card, key, payees: Vec::new(), limit, period_s: 0, until, reserve: true, reference };
+    AuthorizeOnce { idempotency: Idempotency::new(key_of_hold(hash, part)), terms }
+}
+
 impl Office {
     /// Makes the holds that an earlier call has not. It refuses lines of which any were paid under this `name`.
     /// The holds are for the key that signs, and become overdue at `until`.
@@ -29,14 +43,20 @@ impl Office {
     ) -> Result<Plan, Error> {
         let (mut desk, hash, mut holds) = (Desk::with_deadline(self), payout.hash(name), Vec::new());
         let sums = Vec::from_iter(payout.parts().map(sum));
-        if sums.len() > 1 {
-            desk.require_room(from, &sums).await?;
+        let hold_of = |part| hold_of_part(from, (hash, part), sums[part], until);
+        if sums.len() > 1
+            && let Err(lack) = desk.require_room(from, &sums, Begun::Perhaps).await
+        {
+            // The money may be gone because this payout has paid it.
+            if let Some(first) = desk.hold_under(from, hold_of(0)).await? {
+                desk.catch_up(from.account).await?;
+                desk.require_unused(Authority { account: from.account, id: first, key: from.key }).await?;
+            }
+            return Err(lack);
         }
-        for (part, &limit) in sums.iter().enumerate() {
-            let (card, key, reference) = (from.under, from.key.public(), reference_of(hash, part));
-            let terms =
-                Authorize { card, key, payees: Vec::new(), limit, period_s: 0, until, reserve: true, reference };
-            match desk.hold_once(from, Idempotency::new(key_of_hold(hash, part)), terms).await {
+        for part in 0..sums.len() {
+            let AuthorizeOnce { idempotency, terms } = hold_of(part);
+            match desk.hold_once(from, idempotency, terms).await {
                 Ok(hold) => holds.push(hold),
                 Err(cause @ (Error::Declined | Error::Denied(_))) if part > 0 => {
                     let (holds, cause) = (holds.iter().map(|&(id, _)| id).collect(), Box::new(cause));
@@ -58,25 +78,37 @@ impl Office {
         until: Time,
     ) -> Result<Plan, Error> {
         // The ledger compares only the payees and the amount under a key. So the key goes to a hold that is closed at once, and
-        // whose payee stands for the lines. It is for the whole sum, so that a payout which is declined does not use its key up.
+        // whose payee stands for the lines.
+        let (mut desk, hash) = (Desk::with_deadline(self), payout.hash(key));
+        let sums = Vec::from_iter(payout.parts().map(sum));
+        let first = hold_of_part(from, (hash, 0), sums[0], until);
         let terms = Authorize {
-            card: from.under,
-            key: from.key.public(),
-            payees: vec![Address(SecretKey::from_seed(payout.hash(key).0).public())],
-            limit: payout.sum(),
-            period_s: 0,
-            until,
-            reserve: true,
+            payees: vec![Address(SecretKey::from_seed(hash.0).public())],
+            limit: Amount(1),
             reference: "payout key".parse().expect("it is short"),
+            ..first.terms.clone()
         };
-        let (mut desk, idempotency) = (Desk::with_deadline(self), Idempotency::new(IdempotencyKey::of_text(key)));
-        let settlement = desk.settle(from.account, from.key, AuthorizeOnce { idempotency, terms }).await?;
-        let id = match (settlement.first(), settlement.outcome) {
-            (Some(first), _) => first,
-            (_, Outcome::Done) => settlement.id,
-            (_, failure) => return Err(Error::of_failure(failure)),
-        };
-        desk.close(Authority { account: from.account, id, key: from.key }).await?;
+        let marker = AuthorizeOnce { idempotency: Idempotency::new(IdempotencyKey::of_text(key)), terms };
+        let mut made = desk.hold_under(from, marker.clone()).await?;
+        if made.is_none() {
+            // A payout that is declined must not use its key up. One that was begun with the key as its name needs no room.
+            let is_begun = desk.hold_under(from, first).await?.is_some();
+            if !is_begun {
+                desk.require_room(from, &sums, Begun::No).await?;
+            }
+            let settlement = desk.settle(from.account, from.key, marker).await?;
+            made = match (settlement.first(), settlement.outcome) {
+                (Some(first), _) => Some(first),
+                (_, Outcome::Done) => Some(settlement.id),
+                (_, failure) => match Error::of_failure(failure) {
+                    Error::Declined | Error::Denied(Denial::OverLimit | Denial::TooMany) if is_begun => None,
+                    why => return Err(why),
+                },
+            };
+        }
+        if let Some(id) = made {
+            desk.close(Authority { account: from.account, id, key: from.key }).await?;
+        }
         self.prepare_payout(payout, key, from, until).await
     }
 
@@ -120,6 +152,17 @@ impl Office {
 }
 
 impl Desk<'_> {
+    /// The hold that was made under its key. It makes none: the ledger looks at the key first, and then denies one that has ended.
+    async fn hold_under(&mut self, from: Spender<'_>, mut hold: AuthorizeOnce) -> Result<Option<OperationId>, Error> {
+        hold.terms.until = Time(0);
+        let settlement = self.settle(from.account, from.key, hold).await?;
+        match (settlement.first(), settlement.outcome) {
+            (Some(first), _) => Ok(Some(first)),
+            (_, Outcome::Denied(Denial::Lapsed)) => Ok(None),
+            (_, failure) => Err(Error::of_failure(failure)),
+        }
+    }
+
     async fn hold_once(&mut self, from: Spender<'_>, key: Idempotency, terms: Authorize) -> Result<Made, Error> {
         let (account, mut past) = (from.account, Past::Ask);
         // I6: a hold of format 5 has left no fingerprint, whatever the rules were. An archive that is at hand may show it.
@@ -172,17 +215,19 @@ impl Desk<'_> {
         if hold.key == key.public() { Ok(()) } else { Err(Error::WrongKey(id)) }
     }
 
-    /// So that a payout which cannot be prepared whole locks nothing. A hold of a part's sum is taken for that part's.
-    async fn require_room(&mut self, from: Spender<'_>, sums: &[Amount]) -> Result<(), Error> {
+    /// So that a payout which cannot be prepared whole locks nothing. If it may be begun, a hold of a part's sum is taken for that part's.
+    async fn require_room(&mut self, from: Spender<'_>, sums: &[Amount], begun: Begun) -> Result<(), Error> {
         let (proven, mut missing) = (self.catch_up(from.account).await?, sums.to_vec());
         let open = Vec::from_iter(proven.open().iter().filter(|it| !it.is_internal()));
-        for hold in open.iter().filter(|it| it.reserve) {
+        for hold in open.iter().filter(|it| it.reserve && begun == Begun::Perhaps) {
             missing.iter().position(|&sum| sum == hold.limit).map(|at| missing.swap_remove(at));
         }
         // I3: an account that pays for its keys pays a unit for that of each hold.
         let (count, pays_for_keys) = (missing.len(), proven.open().iter().any(|it| it.is_key_deposit()));
-        let sum =
-            Amount(missing.iter().fold(0, |sum, it| it.0.saturating_add(sum).saturating_add(pays_for_keys.into())));
+        let own_key = u64::from(pays_for_keys && begun == Begun::No);
+        let sum = Amount(
+            missing.iter().fold(own_key, |sum, it| it.0.saturating_add(sum).saturating_add(pays_for_keys.into())),
+        );
         let card = from.under.and_then(|id| proven.find(id));
         let of_card = open.iter().filter(|it| card.is_some() && it.card == from.under).count();
         if card.is_some_and(|card| sum > card.remaining(proven.time())) {
