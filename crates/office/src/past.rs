@@ -6,8 +6,8 @@ use crate::Error;
 use archive::{Absence, Archive, ArchivedOperation, ArchivedTransfer, Cursor, Direction, Page, calendar};
 use client::ReadToken;
 use protocol::{
-    AccountAction, Address, Amount, Debit, EarlierRefunds, Fare, Idempotency, IdempotencyKey, OperationId, Outcome,
-    Reference, Rules, Serial, Time,
+    AccountAction, Address, Amount, Authorize, Debit, EarlierRefunds, Fare, Idempotency, IdempotencyKey, OperationId,
+    Outcome, Reference, Rules, Serial, Time,
 };
 use std::time::Duration;
 
@@ -95,6 +95,24 @@ pub fn earlier_payment(
         found.is_none()
     })?;
     found.iter().try_for_each(|row| prove(archive, row).map(drop))?;
+    Ok(found)
+}
+
+/// The hold of the same amount for the same payees, with the same reference, whoever signed it.
+pub fn hold_like(
+    archive: &Archive,
+    account: Address,
+    terms: &Authorize,
+    token: &ReadToken,
+) -> Result<Option<ArchivedOperation>, Error> {
+    let (name, mut found) = (IdempotencyKey::name_of_hold(terms), None);
+    let list = |before| archive.operations_by_reference(account, &terms.reference, before, PAGE, token);
+    walk(archive, start_of_keys(), list, |it| {
+        let is_it = name.is_some() && it.operation.action.terms().and_then(IdempotencyKey::name_of_hold) == name;
+        found = (is_it && it.settlement.outcome.is_success()).then_some(it);
+        found.is_none()
+    })?;
+    found.iter().try_for_each(|it| archive.operation_receipt(it).map(drop))?;
     Ok(found)
 }
 

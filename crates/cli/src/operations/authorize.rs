@@ -187,7 +187,13 @@ pub fn hold(args: HoldArgs, terminal: &Terminal) -> Result<Code> {
         Some(idempotency) => AuthorizeOnce { idempotency, terms }.into(),
         None => AccountAction::Authorize(terms),
     };
-    let signed = args.party.sign_terms(terms, form, Some(args.valid_for), gate.genesis())?;
+    let signed = args.party.sign_terms(terms.clone(), form, Some(args.valid_for), gate.genesis())?;
+    if key.is_some()
+        && args.keying.chosen().is_none()
+        && let Some(code) = sending.sender(&gate, terminal)?.refuse_older_hold(&signed, &terms)?
+    {
+        return Ok(sending.ended(code, terminal));
+    }
     sending.send_signed(signed, &gate, terminal)
 }
 

@@ -10,13 +10,13 @@ use clap::builder::NonEmptyStringValueParser;
 use client::{ErrorCode, ReadToken, fresh, random_nonce};
 use office::past;
 use protocol::{
-    AccountAction, AccountOperation, Address, Debit, Idempotency, IdempotencyKey, Leg, NetworkId, Past, Pay, Rules,
-    Second, SecretKey, Transaction, Transfer, Zip215,
+    AccountAction, AccountOperation, Address, Authorize, Debit, Idempotency, IdempotencyKey, Leg, NetworkId, Past, Pay,
+    Rules, Second, SecretKey, Transaction, Transfer, Zip215,
 };
 use std::path::Path;
 use std::time::Duration;
 
-/// A hold or a capture must not wait long for governance.
+/// A hold or a capture must not wait long for governance, nor a hold for an archive.
 const RULES_PATIENCE: Duration = Duration::from_secs(2);
 
 pub const ADVICE: &str = "To make a second payment, give it a --reference of its own, or add --allow-duplicate";
@@ -105,6 +105,10 @@ impl Sender<'_> {
             // The ledger has no key of a payment that was sent with none. An archive that is at hand may show it.
             match self.search(order, &ReadToken::default(), gate.patience / 2) {
                 Some(Ok(Some(row))) => return self.archived_repeat(&plain, &row),
+                // Its hold keeps the money until an archive answers.
+                Some(Err(office::Error::Archive(why))) if order.debit.close && self.has_older_rides() => {
+                    return Ok(self.not_captured(&why));
+                }
                 Some(Err(why)) => self.terminal.warn(format!("cannot search the archive for this order: {why}")),
                 _ => {}
             }
@@ -129,6 +133,30 @@ impl Sender<'_> {
             None => String::new(),
         };
         Ok(self.in_doubt(&why))
+    }
+
+    /// Programs of format 8 gave a hold no key, and named a capture by its hold. The ledger knows neither by its reference.
+    fn has_older_rides(&self) -> bool {
+        self.gate.genesis().rules() < Rules::V9
+    }
+
+    /// For a hold that is known by its reference. Refuses it if an archive that is at hand shows it, and the folder does not.
+    pub fn refuse_older_hold(&self, hold: &Transaction, terms: &Authorize) -> Result<Option<Code>> {
+        let (gate, none) = (self.gate, ReadToken::default());
+        let Some(archive) = self.archive.as_ref().filter(|_| self.has_older_rides()) else { return Ok(None) };
+        if unsettled::earlier(gate, hold, self.terminal)?.is_some() || unsettled::success_of(gate, hold)?.is_some() {
+            return Ok(None);
+        }
+        let patience = (gate.patience / 2).min(RULES_PATIENCE);
+        match past::patiently(patience, || past::hold_like(archive, hold.account(), terms, &none)) {
+            Ok(Some(first)) => {
+                gate.remember(&archive.token_of_operations([&first])?, &gate.genesis().directory)?;
+                return Ok(Some(self.paid_before("archive", hold.account(), Some(first.id))));
+            }
+            Err(why) => self.terminal.warn(format!("cannot search the archive for this hold: {why}")),
+            Ok(None) => {}
+        }
+        Ok(None)
     }
 
     /// None if the ledger lacks the order's past.

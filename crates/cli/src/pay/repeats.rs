@@ -82,6 +82,16 @@ impl Sender<'_> {
         Code::Failed
     }
 
+    pub(super) fn not_captured(&self, why: &archive::Error) -> Code {
+        let text = format!(
+            "an older program may have captured this under another hold, and the archive cannot tell: {why}. This run has \
+             paid nothing, and the hold keeps the money.\nRun it again when the archive answers, or name another with \
+             --database. If your own books show it unpaid, give it an --idempotency-key"
+        );
+        self.terminal.error(ErrorCode::Gap, &text);
+        Code::Failed
+    }
+
     /// For a resend, which has no key to ask with.
     pub(super) fn refused(&self) -> Code {
         let text = "the ledger has refused this, since its order was paid before, or may have been. It moved no money.\nTo \

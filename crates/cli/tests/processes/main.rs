@@ -55,6 +55,7 @@ mod migrations;
 mod monitoring;
 mod near_misses;
 mod old_keys_at_the_gate;
+mod older_rides;
 mod one_name;
 mod owed;
 mod paid_back;
