@@ -37,8 +37,8 @@ test("collect counts an earlier key's collections, and not an invoice that the r
 });
 
 test("collect counts nothing that another payee got", async () => {
-  const [owner, to, friend, office] = [rider(3), merchant(3).address, rider(4).address, new sdk.Office(client, PATIENT)];
-  const [signer, taps] = [newKey(), { to, owed: 750n }];
+  const [owner, to, friend] = [rider(3), merchant(3).address, rider(4).address];
+  const [signer, taps, office] = [newKey(), { to, owed: 750n }, new sdk.Office(client, PATIENT)];
   const spent = async () => {
     const own = await grant(owner, (key) => ({ kind: "mandate", key, payees: [to, friend], limit: 3_000n }));
     const legs = [
