@@ -107,7 +107,13 @@ impl Sender<'_> {
                 Some(Ok(Some(row))) => return self.archived_repeat(&plain, &row),
                 // Its hold keeps the money until an archive answers.
                 Some(Err(office::Error::Archive(why))) if order.debit.close && self.has_older_rides() => {
-                    return Ok(self.not_captured(&why));
+                    let Some(read) = crate::balance::read_anew(gate, order.account, self.terminal)? else {
+                        return Ok(Code::Unknown);
+                    };
+                    // A closed one pays nothing, and the ledger says whether it has.
+                    if read.authorizations().iter().any(|it| Some(it.id) == order.debit.authorization) {
+                        return Ok(self.not_captured(&why));
+                    }
                 }
                 Some(Err(why)) => self.terminal.warn(format!("cannot search the archive for this order: {why}")),
                 _ => {}
