@@ -151,6 +151,12 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A proxy's maintenance page was taken for the store (f8-outside-3)](archive/f8-outside-3-a-maintenance-page.md)
 - [A store on another disk was open to every user (f8-outside-4)](archive/f8-outside-4-a-store-open-to-all.md)
 - [`--reindex` without `--record` deleted the index, and a mistyped `--store` was remembered (f8-archive-x1)](archive/f8-x1-a-slip-that-cost-the-index.md)
+- [A hole from before a retirement was never accepted (f8-cellarers-1)](archive/f8-cellarers-1-a-hole-before-a-retirement.md)
+- [An accepted damaged segment stopped signatures once there was a store (f8-cellarers-2)](archive/f8-cellarers-2-a-damaged-segment-and-a-store.md)
+- [An empty store was never used after a lost segment (f8-cellarers-3)](archive/f8-cellarers-3-an-emptied-store.md)
+- [After an accepted hole, a restored archive signed for blocks that it could never execute (f8-cellarers-4)](archive/f8-cellarers-4-signatures-for-useless-blocks.md)
+- [A hole in which a shard had retired could not be filled (f8-cellarers-5)](archive/f8-cellarers-5-a-hole-at-a-retirement.md)
+- [A backup that was put back over a filled hole lost blocks unseen (f8-cellarers-6)](archive/f8-cellarers-6-a-backup-over-a-filled-hole.md)
 
 ## Clients
 
@@ -230,6 +236,9 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A new account got no controller (f8-rules-19)](clients/f8-rules-19-a-new-account-got-no-controller.md)
 - [One folder paid an order with a key and again without (f8-rules-5)](clients/f8-rules-5-with-a-key-and-without.md)
 - [A ride with one reference cost three fares (f8-rules-7)](clients/f8-rules-7-a-ride-was-held-twice.md)
+- [A ride that `32b0f75c` captured is paid again (f8-porters-3, open where there is no archive)](clients/f8-porters-3-an-older-ride-is-paid-again.md)
+- [A second ride with the same note is not captured (f8-porters-7, not a bug)](clients/f8-porters-7-two-rides-with-one-note.md)
+- [After `exceeds-fare`, a read lacked the refund that it showed (f8-ushers-7)](clients/f8-ushers-7-a-read-after-exceeds-fare-lacked-the-refund.md)
 
 ## Clocks
 
@@ -453,6 +462,8 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A thief's holds bar an account for good (f8-rules-16)](keys/f8-rules-16-a-thiefs-holds-bar-an-account.md)
 - [A keyed hold repeats one that the rider made early (f8-rules-x1, open)](keys/f8-rules-x1-a-hold-that-was-made-early.md)
 - [A move at midnight renews a card's limit (f8-wardens-1)](keys/f8-wardens-1-a-move-renews-a-cards-limit.md)
+- [`collect` counted what another payee got (f8-porters-1)](keys/f8-porters-1-collect-counted-another-payees-money.md)
+- [A rider took a mandate's idempotency key (f8-porters-2)](keys/f8-porters-2-a-rider-took-a-mandates-idempotency-key.md)
 
 ## Leaders
 
@@ -595,6 +606,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [The scheme paid an operator again, or never again (f8-stiles-1, f8-stiles-5)](office/f8-stiles-1-the-scheme-paid-an-operator-again.md)
 - [Three ways in which the scheme mispriced a ride (f8-stiles-3, 4 and 8)](office/f8-stiles-3-4-8-the-schemes-rides.md)
 - [A gateway decided until when a closed card was good (f8-stiles-9)](office/f8-stiles-9-a-gateway-dated-a-closed-card.md)
+- [A payout's key was written too early (f8-porters-4, f8-porters-5)](office/f8-porters-4-5-a-payouts-key-came-too-early.md)
 
 ## Operators
 
@@ -716,6 +728,10 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [A full access key kept a restarted gateway out (U14)](security/f8-u14-a-full-access-key-keeps-a-gateway-out.md)
 - [Two floods that stay open (U15, rescue-x6)](security/f8-u15-and-rescue-x6-floods.md)
 - [One issuer's server kept new gateways unready (U28)](security/f8-u28-one-issuers-server-keeps-gateways-unready.md)
+- [A revocation list whose lifetime was shortened expired with no warning (f8-ushers-2)](security/f8-ushers-2-a-shorter-list-expired-unannounced.md)
+- [A mandate's key learnt the balance from how long a refusal took (f8-ushers-4)](security/f8-ushers-4-a-mandates-key-timed-the-balance.md)
+- [The thief of a replaced key had the rider's fares declined (f8-ushers-5)](security/f8-ushers-5-a-replaced-key-had-fares-declined.md)
+- [Two archives in one network folder forgot a revoked reader (f8-ushers-6)](security/f8-ushers-6-two-archives-forgot-a-revocation.md)
 
 ## Stops
 
@@ -800,3 +816,4 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [Three runs with moves failed together on a starved machine (tests-x-moves)](tests/tests-x-three-moves-on-a-starved-machine.md)
 - [A test flipped a bit in a batch that was not the newest (f8-tests-x1)](tests/f8-tests-x1-a-flipped-batch-that-was-not-the-newest.md)
 - [A second reading of the tests that were replaced for rules 9](tests/replaced-for-rules-9.md)
+- [The linter crawled the folders of running tests (f8-tests-x2)](tests/f8-tests-x2-the-linter-crawled-the-tests-folders.md)

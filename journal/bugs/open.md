@@ -8,6 +8,7 @@ Each list has the worst first. A bug's page says what was tried, or why no fix i
 
 - [K13](office/K13-a-gateway-hides-a-refund.md): a fare that was paid back by hand is refunded again, by a lying archive or with none. A fix for the second is proposed.
 - [keys-2](clients/keys-2-an-older-command-with-a-stale-archive.md): the command of `054f3004` pays again what only a migrated archive knows. Six attempts failed, and a seventh is proposed.
+- [f8-porters-3](clients/f8-porters-3-an-older-ride-is-paid-again.md): a ride that `32b0f75c` captured is paid again with no archive. The fix is partial.
 - [f8-rules-x1](keys/f8-rules-x1-a-hold-that-was-made-early.md): a keyed hold repeats one that the rider made early.
 - [K32](security/f8-k32-an-old-list-is-believed-for-ever.md): a new gateway believes an old file of tokens, or a list that has not expired. The fix is partial.
 - [U6](archive/U6-rows-that-change-under-a-good-checksum.md): an index can lose a row under a good checksum. No fix has been built.
@@ -66,6 +67,7 @@ Each list has the worst first. A bug's page says what was tried, or why no fix i
 
 The other known issues have none. [A second reading](tests/replaced-for-rules-9.md) has a fix to try for K1, K13, K32, keys-2, rescue-x6, U2, U12, U15, U19 and U36. These entries have their runs:
 
+- [a backup that is copied over a filled hole](archive/f8-cellarers-6-a-backup-over-a-filled-hole.md);
 - [many gateways, whose direct ballots fill the links](../measurements/where-the-time-goes.md#many-gateways-fill-the-links);
 - [a flood beside liars on a full machine](../decisions/pacing-by-the-run-queue.md#a-flood-beside-liars);
 - [gates that turn to their spare late](../decisions/hedges-at-the-gate.md);
