@@ -157,6 +157,7 @@ The names `turnstiles` and `vaults` were each given to two testers, so the later
 - [After an accepted hole, a restored archive signed for blocks that it could never execute (f8-cellarers-4)](archive/f8-cellarers-4-signatures-for-useless-blocks.md)
 - [A hole in which a shard had retired could not be filled (f8-cellarers-5)](archive/f8-cellarers-5-a-hole-at-a-retirement.md)
 - [A backup that was put back over a filled hole lost blocks unseen (f8-cellarers-6)](archive/f8-cellarers-6-a-backup-over-a-filled-hole.md)
+- [One lost segment made `--delete-after` delete history within the limit (f8-stokers-1)](archive/f8-stokers-1-a-lost-segment-brought-deletion-nearer.md)
 
 ## Clients
 

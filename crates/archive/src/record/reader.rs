@@ -26,15 +26,19 @@ impl Record {
 
     /// It gives all of the shard's frames that have this height or a greater one, and some earlier ones.
     pub fn read_from(&self, shard: ShardId, height: Height) -> Result<Reader, Error> {
-        let is_early = |number| {
-            let head = match self.head(number) {
-                // As with a missing one, it fails only a reader that needs it.
-                Err(Error::File { .. }) => None,
-                head => head?,
-            };
-            Ok::<_, Error>(head.is_none_or(|it| it.tips.get(&shard).is_none_or(|tip| tip.id.height < height)))
-        };
         let newest = self.newest()?;
+        // Without its head, a segment is known to be early only if it is deleted, or if a later one is early.
+        let is_early = |from| {
+            for number in from..=newest {
+                match self.head(number) {
+                    Ok(Some(head)) => return Ok(head.tips.get(&shard).is_none_or(|tip| tip.id.height < height)),
+                    Ok(None) | Err(Error::File { .. }) if self.is_deleted(&segment_name(number)) => return Ok(true),
+                    Ok(None) | Err(Error::File { .. }) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(false)
+        };
         // Backwards in growing steps, since the newest segments need no store.
         let (mut early, mut late, mut step) = (newest, newest + 1, 1);
         while early > 0 && !is_early(early)? {

@@ -427,3 +427,27 @@ fn a_cursor_that_has_all_of_a_retired_shards_events_is_never_too_old() {
         }
     }
 }
+
+#[test]
+fn a_lost_segment_brings_no_deletion_nearer() {
+    let mut years = Years::new(7, false);
+    (0..12).for_each(|number| years.live_a_day(number));
+    let (record, genesis) = (years.writer.record(), &years.world.genesis);
+    let first_kept = || record.base_before(genesis, day(FIRST_DAY).start + DAY * 4).ok()?.map(|it| it.segment);
+    let right = first_kept().unwrap();
+    let inside = |folder: &Path| Vec::from_iter(fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()));
+    let mut segments =
+        Vec::from_iter(inside(&years.folder.path().join("record/segments")).iter().flat_map(|it| inside(it)));
+    segments.retain(|it| it.extension().is_some_and(|it| it == "segment"));
+    assert!(right > 0 && segments.len() >= 12, "{right}: {segments:?}");
+    for path in segments {
+        let whole = fs::read(&path).unwrap();
+        let mut flipped = whole.clone();
+        flipped[20] ^= 1;
+        fs::write(&path, flipped).unwrap();
+        assert!(first_kept().is_none_or(|it| (right - 1..=right).contains(&it)), "{path:?} is damaged");
+        fs::remove_file(&path).unwrap();
+        assert!(first_kept().is_none_or(|it| (right - 1..=right).contains(&it)), "{path:?} is missing");
+        fs::write(&path, whole).unwrap();
+    }
+}
