@@ -98,7 +98,9 @@ class Rows:
             first = first if first["signer"] == signed["signer"] else None
         own = (it for it in self.beside[subject[0]] if it["signer"] == signed["signer"])
         same = (it for it in self.beside[subject[0]] if subject_of(it) == subject and not is_stranger)
-        first = next(itertools.chain(own, same), first)
+        known = [*own, *same, *([first] if first else [])]
+        seen = (it for it in known if not is_stranger or it["signer"] == signed["signer"])
+        first = next(itertools.chain((it for it in seen if is_same(signed, it, time)), known), None)
         if first and (not is_stranger or first["signer"] == signed["signer"]):
             first_id = "key" in signed and first["id"] or None
             return ("repeated", first_id) if is_same(signed, first, time) else ("key-reused", None)

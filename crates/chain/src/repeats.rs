@@ -41,15 +41,21 @@ impl Execution<'_> {
         if self.state.extension.rules() < Rules::OWED_KEYS {
             return case.judge_repeat(find(new.subject), |it| it.subject == new.subject).map(|()| KeyUse::First);
         }
-        // These may outlast the row that they lie beside.
-        new.beside().iter().try_for_each(|it| case.judge_repeat(find(it.subject), |it| self.is_same(case, it)))?;
         let Some((RowSubject::Payment { key, terms }, _)) = case.body.subject() else {
             unreachable!("it is a payment")
         };
         let mut keys = Vec::from(case.body.keys(key));
         keys.dedup();
-        let mut rows = keys.into_iter().filter_map(|key| find(RowSubject::payment(key, terms)));
-        rows.try_fold(KeyUse::First, |so_far, row| Ok(so_far.max(self.judge_row(case, row)?)))
+        // These may outlast the row that they lie beside.
+        let beside = new
+            .beside()
+            .into_iter()
+            .map(|it| case.judge_repeat(find(it.subject), |it| self.is_same(case, it)).map(|()| KeyUse::First));
+        let rows = keys.into_iter().filter_map(|key| find(RowSubject::payment(key, terms)));
+        let mut verdicts = Vec::from_iter(beside.chain(rows.map(|row| self.judge_row(case, row))));
+        // What one row shows to be paid is a repeat, whatever else the key was used for.
+        verdicts.sort_by_key(|it| !matches!(it, Err(Refused::RepeatOf(_))));
+        verdicts.into_iter().try_fold(KeyUse::First, |so_far, it| Ok(so_far.max(it?)))
     }
 
     fn judge_row(&self, case: &Case, row: &Row) -> Result<KeyUse, Refused> {

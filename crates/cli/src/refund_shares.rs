@@ -1,7 +1,7 @@
 //! No one gate can use up the limit of the refund service's card: each leaves the others at least as much as it has taken.
 
 use client::gate::{Allowance, Setback};
-use protocol::Amount;
+use protocol::{Amount, TransferId};
 use std::collections::HashMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -16,61 +16,83 @@ pub struct Shares(Mutex<HashMap<String, Taken>>);
 
 struct Taken {
     since: Instant,
-    paid: u128,
-    /// By refunds that are under way, of which the card may know nothing yet.
-    reserved: u128,
+    /// Each fare counts once, however often it is reported.
+    fares: HashMap<TransferId, Claim>,
+    /// The sum of their [`Claim::weight`]s.
+    weight: u128,
 }
 
-/// For one report. What it has reserved is given back when it is dropped.
+#[derive(Clone, Copy, Default)]
+struct Claim {
+    due: Amount,
+    is_paid: bool,
+}
+
+impl Claim {
+    /// What the card must have left for it. A refund's key may cost the card a unit, and one that is under way must still be paid.
+    fn weight(self) -> u128 {
+        let due = u128::from(self.due.0);
+        if self.is_paid { due + 1 } else { 2 * due }
+    }
+}
+
+impl Taken {
+    fn since(since: Instant) -> Self {
+        Self { since, fares: HashMap::new(), weight: 0 }
+    }
+
+    fn set(&mut self, fare: TransferId, claim: Claim) {
+        self.weight = self.weight + claim.weight() - self.fares.insert(fare, claim).unwrap_or_default().weight();
+    }
+}
+
+/// For one report.
 pub struct Share<'a> {
     shares: &'a Shares,
     reporter: &'a str,
     left: Amount,
     period: Duration,
-    reserved: u128,
 }
 
 impl Shares {
     /// `left` is what the card has left of this `period`.
     pub fn of<'a>(&'a self, reporter: &'a str, left: Amount, period: Duration) -> Share<'a> {
-        Share { shares: self, reporter, left, period: if period.is_zero() { DAY } else { period }, reserved: 0 }
+        Share { shares: self, reporter, left, period: if period.is_zero() { DAY } else { period } }
     }
 }
 
 impl Share<'_> {
     fn change<T>(&self, change: impl FnOnce(&mut Taken) -> T) -> T {
-        let (mut all, since) = (self.shares.0.lock().expect("nothing panics under this lock"), Instant::now());
-        let taken = all.entry(self.reporter.into()).or_insert(Taken { since, paid: 0, reserved: 0 });
+        let (mut all, now) = (self.shares.0.lock().expect("nothing panics under this lock"), Instant::now());
+        let taken = all.entry(self.reporter.into()).or_insert_with(|| Taken::since(now));
         if taken.since.elapsed() >= self.period {
-            (taken.since, taken.paid) = (since, 0);
+            *taken = Taken::since(now);
         }
         change(taken)
     }
 }
 
 impl Allowance for Share<'_> {
-    fn reserve(&mut self, most: Amount) -> Result<(), Setback> {
-        let most = u128::from(most.0);
+    fn reserve(&mut self, fare: TransferId, due: Amount) -> Result<(), Setback> {
         self.change(|taken| {
-            if most > 0 && taken.paid + 2 * (taken.reserved + most) > u128::from(self.left.0) {
+            let (old, new) = (taken.fares.get(&fare).copied().unwrap_or_default(), Claim { due, is_paid: false });
+            if due <= old.due {
+                return Ok(());
+            }
+            if taken.weight + new.weight() - old.weight() > u128::from(self.left.0) {
                 return Err(Setback::OverShare);
             }
-            taken.reserved += most;
+            taken.set(fare, new);
             Ok(())
-        })?;
-        self.reserved += most;
-        Ok(())
+        })
     }
 
-    /// A refund's key may cost the card a unit too.
-    fn spend(&mut self, paid: Amount) {
-        self.change(|taken| taken.paid += u128::from(paid.0) + u128::from(paid > Amount::ZERO));
-    }
-}
-
-impl Drop for Share<'_> {
-    fn drop(&mut self) {
-        self.change(|taken| taken.reserved -= self.reserved);
+    fn spend(&mut self, fare: TransferId) {
+        self.change(|taken| {
+            if let Some(&claim) = taken.fares.get(&fare) {
+                taken.set(fare, Claim { is_paid: true, ..claim });
+            }
+        });
     }
 }
 
@@ -78,19 +100,28 @@ impl Drop for Share<'_> {
 mod tests {
     use super::*;
 
+    fn fare(number: u64) -> TransferId {
+        TransferId([number as u8; 32])
+    }
+
     #[test]
     fn reports_at_once_take_no_more_than_reports_in_turn() {
         let shares = Shares::default();
-        let reserve = |name, left, period| {
+        let reserve = |name, number, left, period| {
             let mut share = shares.of(name, Amount(left), period);
-            share.reserve(Amount(100)).ok().map(|()| share)
+            share.reserve(fare(number), Amount(100)).ok().map(|()| share)
         };
-        let at_once = Vec::from_iter((0..10).filter_map(|_| reserve("thief", 1_000, DAY)));
-        assert_eq!(at_once.len(), 5);
-        drop(at_once);
-        let pay = |paid: u64| reserve("thief", 1_010 - 101 * paid, DAY).map(|mut it| it.spend(Amount(100)));
+        assert_eq!((0..10).filter_map(|it| reserve("at once", it, 1_000, DAY)).count(), 5);
+        let pay = |paid: u64| reserve("thief", paid, 1_010 - 101 * paid, DAY).map(|mut it| it.spend(fare(paid)));
         assert_eq!((0..10).map_while(pay).count(), 5);
-        assert!(reserve("honest", 505, DAY).is_some());
-        assert!(reserve("thief", 505, Duration::from_nanos(1)).is_some());
+        assert!(reserve("honest", 6, 505, DAY).is_some());
+        assert!(reserve("thief", 7, 505, Duration::from_nanos(1)).is_some());
+    }
+
+    #[test]
+    fn a_refund_that_got_no_answer_counts_once_however_often_it_is_sent() {
+        let shares = Shares::default();
+        let reserve = |number| shares.of("gate", Amount(500), DAY).reserve(fare(number), Amount(100)).is_ok();
+        assert_eq!([0, 0, 0, 1, 2, 0, 1].map(reserve), [true, true, true, true, false, true, true]);
     }
 }

@@ -59,7 +59,7 @@ impl Office {
             standing.require_key(under.key)?;
             let (before, is_open) = (standing.record.total, standing.is_open);
             let is_anothers = !standing.record.is_lien() && standing.record.key != under.key.public();
-            let foreign = match is_anothers || standing.record.has_had_another_key() {
+            let foreign = match is_anothers || standing.has_had_another_key {
                 true => desk.foreign_part(under, (payee, reference), own_keys).await?,
                 false => Amount::ZERO,
             };

@@ -37,6 +37,11 @@ impl Proven {
         Some(Authorization { key: Control::of(self.account, self.open()).signer_of(self.account, record), ..*record })
     }
 
+    /// C3: whether it was made for the account's address, under which an earlier key of the account could sign.
+    fn has_changed_hands(&self, id: OperationId) -> bool {
+        self.find(id).is_some_and(|found| self.open().iter().any(|it| it.id == id && it.key != found.key))
+    }
+
     pub fn available(&self) -> Amount {
         self.read.available()
     }
@@ -57,6 +62,8 @@ impl Proven {
 pub(crate) struct Standing {
     pub record: Authorization,
     pub is_open: bool,
+    /// Whether a key other than the record's may have debited under it.
+    pub has_had_another_key: bool,
     /// The most that one debit could take.
     pub spendable: Amount,
 }
@@ -127,7 +134,8 @@ impl<'a> Desk<'a> {
                     _ if now > record.until => Amount::ZERO,
                     _ => record.remaining(now).min(proven.available()),
                 };
-                return Ok(Standing { record, is_open: true, spendable });
+                let has_had_another_key = record.has_had_another_key() || proven.has_changed_hands(id);
+                return Ok(Standing { record, is_open: true, has_had_another_key, spendable });
             }
             let asking = self.ask(move |archive, token| {
                 let found = Absence::of_own_network(archive.authorization(account, id, token))?;
@@ -137,7 +145,15 @@ impl<'a> Desk<'a> {
             self.office.token.merge(&seen);
             match found {
                 Some(it) if it.is_open => {}
-                Some(it) => return Ok(Standing { record: it.record, is_open: false, spendable: Amount::ZERO }),
+                Some(it) => {
+                    let has_had_another_key = it.record.has_had_another_key();
+                    return Ok(Standing {
+                        record: it.record,
+                        is_open: false,
+                        has_had_another_key,
+                        spendable: Amount::ZERO,
+                    });
+                }
                 None if !has_caught_up => drop(self.catch_up(account).await?),
                 None if self.office.archive.continued_at().is_some() => return Err(Error::NotCarriedOver(id)),
                 None => return Err(Error::NoSuchAuthorization(id)),

@@ -106,7 +106,7 @@ fn a_rider_that_lends_its_mandate_another_key_takes_none_of_the_offices_idempote
         assert_eq!(a.run(RIDER, ControlChange::SetMandateKey { mandate, key: key(signer).public() }), "done");
         assert_eq!(a.says(signer, owed(amount)), "paid");
     }
-    assert_eq!([250, 251, 1].map(|it| a.says(OFFICE, owed(it))), ["repeated", "key-reused", "key-reused"]);
+    assert_eq!([250, 251, 1].map(|it| a.says(OFFICE, owed(it))), ["repeated", "key-reused", "repeated"]);
     a.run(RIDER, ControlChange::SetMandateKey { mandate, key: key(NEW_OFFICE).public() });
     assert_eq!((a.says(NEW_OFFICE, owed(250)), a.holds(BUS)), ("repeated", before + 251));
 }
@@ -211,4 +211,17 @@ fn a_hold_does_not_repeat_one_that_the_rider_made_early_and_let_run_out() {
     assert_eq!(a.run(RIDER, Close(early.id)), "done");
     let said = a.says(CARD, ride(a.tip().time().since(fixtures::START).as_secs()));
     fixtures::expected_failure("f8-rules-x1", "it is repeated", || assert!(said != "repeated", "it is {said}"));
+}
+
+/// f8-clerks-5.
+#[test]
+fn a_debit_stays_a_repeat_when_the_mandates_new_key_has_paid_another_amount_under_its_key() {
+    let mut a = open(A);
+    let mandate = a.authorize(RIDER, mandate(900, &[BUS]));
+    let owed = |amount| keyed("17", debit(mandate, &[(BUS, amount)]));
+    let paid = a.send(OFFICE, owed(100));
+    a.run(RIDER, ControlChange::SetMandateKey { mandate, key: key(NEW_OFFICE).public() });
+    assert_eq!(a.says(NEW_OFFICE, owed(200)), "paid");
+    assert_eq!(a.send(NEW_OFFICE, owed(100)).first(), Some(paid.id));
+    assert_eq!([200, 300].map(|it| a.says(NEW_OFFICE, owed(it))), ["repeated", "key-reused"]);
 }

@@ -112,6 +112,22 @@ fn collect_counts_nothing_that_another_payee_got() {
     assert_eq!(collect("w1", &closed, 3)["outstanding"], 750);
 }
 
+/// f8-clerks-1.
+#[test]
+fn collect_counts_nothing_that_the_accounts_earlier_key_paid_another_payee() {
+    let rig = Rig::start(1);
+    let _archive = Service::start(&rig, "archive");
+    let office = keygen(&rig, "office.key");
+    for (number, make) in [(0, "hold --amount 900 --signer"), (1, "mandate --limit 900 --owner")] {
+        let (rider, own) = (format!("w{number}"), fleet::Derived::Wallet(number).address());
+        let id = id_of(&rig, &format!("{make} {rider} --key {own} --to m0,w2"));
+        run(&rig, &format!("debit --account {rider} --under {id} --signer {rider} --to m0=0 --to w2=750"), 0);
+        run(&rig, &format!("account set-key {rider} {office} --signer {rider} --keep-authorizations"), 0);
+        let collect = format!("collect {id} --account {rider} --signer office.key --to m0 --owed 750");
+        assert_eq!(run(&rig, &collect, 3)["denial"], "wrong-payees");
+    }
+}
+
 /// U16.
 #[test]
 fn a_cash_out_leaves_only_a_deposit_when_there_is_no_free_row_at_all() {

@@ -12,6 +12,7 @@ use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use client::gate::{Charge, Gate};
 use fleet::Derived::{Merchant, Wallet};
 use protocol::{AccountOperation, Amount, Authorize, Transaction, Transfer};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::cell::Cell;
 use std::net::TcpListener;
@@ -147,6 +148,42 @@ fn nor_can_it_by_a_hold_that_was_captured() {
     run(&rig, &format!("capture {} --account w0 --signer m0 --to m0=900", hold.id()), 0);
     assert!(decided(&stolen, &hold, None).json["detail"].to_string().contains("have taken half"));
     assert_eq!(debited(&rig, 0), 900);
+}
+
+/// f8-clerks-4.
+#[test]
+fn a_fare_that_was_refunded_is_called_so_to_a_token_that_has_had_its_share() {
+    let rig = Rig::start(1);
+    let card = id_of(&rig, &format!("card issue --owner m0 --key {} --limit 600 --per 1day", Merchant(0).address()));
+    let options = format!("--account m0 --under {card} --till m0");
+    let fares = [0, 1].map(|wallet| paid_fare(&rig, wallet, 0));
+    // The second service knows nothing of what the first has counted.
+    for name in ["a", "b"] {
+        let (_service, [gate]) = service(&rig, &options, [name]);
+        assert_eq!([0, 0, 1, 0].map(|it| decided(&gate, &fares[it], None).status), [200, 200, 402, 200]);
+    }
+    assert_eq!([0, 1].map(|wallet| debited(&rig, wallet)), [0, 250]);
+}
+
+/// f8-clerks-3.
+#[test]
+fn a_report_whose_gate_hangs_up_is_settled_all_the_same() {
+    let (archive, rig) = with_archive(1);
+    let (_service, [gate]) = service(&rig, &format!("--till m0 {ARCHIVE}"), ["a"]);
+    let fare = paid_fare(&rig, 0, 0);
+    let body = json!({ "bytes": BASE64.encode(Transaction::from(fare.clone()).to_bytes()) }).to_string();
+    eventually("it has expired", || now() > fare.transfer.expiry);
+    let hasty = ureq::Agent::config_builder().timeout_global(Some(Duration::from_millis(500))).proxy(None).build();
+    let hasty = ureq::Agent::from(hasty);
+    eventually("it is refunded", || {
+        // A report waits for the archive, so it is under way when its gate leaves.
+        archive.signal(Signal::STOP);
+        let request = hasty.post(format!("{}/v1/unused-fares", gate.url));
+        let request = gate.headers.iter().fold(request, |request, (name, value)| request.header(*name, value));
+        assert!(request.send(&body).is_err());
+        archive.signal(Signal::CONT);
+        (0..20).any(|_| debited(&rig, 0) == 0)
+    });
 }
 
 /// f8-gateway-7.

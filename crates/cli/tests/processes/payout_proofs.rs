@@ -141,6 +141,25 @@ fn a_payout_that_has_taken_the_accounts_money_is_not_called_declined() {
     }
 }
 
+/// f8-clerks-2.
+#[test]
+fn two_runs_at_once_prepare_one_keyed_payout_though_its_money_is_there_only_once() {
+    let rig = Rig::start(1);
+    rig.shell.write("pay.csv", "w99,6000,wage\n");
+    for payer in 0..12 {
+        let prepare = |who| {
+            let line = format!("payout prepare pay.csv --signer w{payer} --idempotency-key may");
+            run(&rig, &format!("{line} --plan {payer}{who} --state {who}"), 0)
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| prepare("a"));
+            std::thread::sleep(std::time::Duration::from_millis(10 * payer));
+            prepare("b");
+        });
+        assert_eq!(books(&rig, &format!("w{payer}"))[1], 1);
+    }
+}
+
 /// f8-porters-5.
 #[test]
 fn a_payout_that_is_declined_leaves_its_key_free() {

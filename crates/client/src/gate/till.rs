@@ -5,7 +5,7 @@ use super::{Charge, Ledger, Report, Setback, Settled, Verdict};
 use crate::{ReadToken, new_operation, now, random_nonce};
 use protocol::{
     AccountAction, Address, Amount, Authorize, Denial, EarlierRefunds, Fare, IdempotencyKey, NetworkId, OperationId,
-    OperationReceipt, Outcome, Refund, SecretKey, Transaction, Verified,
+    OperationReceipt, Outcome, Refund, SecretKey, Transaction, TransferId, Verified,
 };
 use std::time::Duration;
 
@@ -19,14 +19,15 @@ pub struct Till {
     pub under: Option<OperationId>,
 }
 
-/// What one report may take from the merchant. `()` sets no bound.
+/// What a reporter may take from the merchant. `()` sets no bound.
 pub trait Allowance {
-    /// Before any of it is paid.
-    fn reserve(&mut self, _most: Amount) -> Result<(), Setback> {
+    /// Before any of it is sent. It stays reserved, since a refund that gets no answer may yet be paid.
+    fn reserve(&mut self, _fare: TransferId, _due: Amount) -> Result<(), Setback> {
         Ok(())
     }
 
-    fn spend(&mut self, _paid: Amount) {}
+    /// What was reserved for the fare has been refunded.
+    fn spend(&mut self, _fare: TransferId) {}
 }
 
 impl Allowance for () {}
@@ -38,7 +39,7 @@ impl Till {
         ledger: &impl Ledger,
         network: NetworkId,
         merchant: Address,
-        report @ Report { fare, amount, .. }: &Report,
+        Report { fare, amount, .. }: &Report,
         is_paid: bool,
         allowance: &mut impl Allowance,
     ) -> Result<Settled, Setback> {
@@ -57,8 +58,7 @@ impl Till {
             });
         }
         let fare = Fare::of(fare).ok_or(Setback::OtherMerchant(merchant))?;
-        allowance.reserve(report.claim(merchant))?;
-        counter.refund(&fare, *amount).await.inspect(|it| allowance.spend(it.amount))
+        counter.refund(&fare, *amount, allowance).await
     }
 }
 
@@ -72,7 +72,12 @@ struct Counter<'a, L> {
 
 impl<L: Ledger> Counter<'_, L> {
     /// Brings the sum of a paid fare's refunds up to its price, or to `part` of that.
-    async fn refund(&self, fare: &Fare, part: Option<Amount>) -> Result<Settled, Setback> {
+    async fn refund(
+        &self,
+        fare: &Fare,
+        part: Option<Amount>,
+        allowance: &mut impl Allowance,
+    ) -> Result<Settled, Setback> {
         let &Self { ledger, merchant, .. } = self;
         if fare.network() != self.network && !ledger.was_carried_over(merchant, fare).await? {
             return Ok(Charge::NeverExecuted.into());
@@ -89,14 +94,26 @@ impl<L: Ledger> Counter<'_, L> {
         let not_due = price.0 - due.0;
         let earlier = EarlierRefunds { count, sum: Amount(refunded.0.saturating_add(not_due)) };
         let earlier = (earlier.sum > Amount::ZERO).then_some(earlier);
-        let mut is_first = refunded == Amount::ZERO;
+        if refunded >= due {
+            return Ok(Charge::Refunded.into());
+        }
+        let refund_of = |amount, key| Refund { earlier, ..Refund::new(fare.clone(), amount, key, self.till.under) };
+        if let Err(setback) = allowance.reserve(fare.id(), due) {
+            // More than the price is always denied, and the denial says what has been refunded.
+            let Some(too_much) = price.checked_add(Amount(1)) else { return Err(setback) };
+            let answer = self.submit(merchant, refund_of(too_much, IdempotencyKey(random_nonce())).into()).await?;
+            return match answer.settlement().outcome {
+                Outcome::Denied(Denial::ExceedsFare(sum)) if sum >= price => Ok(Charge::Refunded.into()),
+                _ => Err(setback),
+            };
+        }
+        let (mut is_first, mut paid) = (refunded == Amount::ZERO, Amount::ZERO);
         while refunded < due {
             let key =
                 if std::mem::take(&mut is_first) { IdempotencyKey::UNUSED } else { IdempotencyKey(random_nonce()) };
             let amount = Amount(due.0 - refunded.0);
-            let refund = Refund { earlier, ..Refund::new(fare.clone(), amount, key, self.till.under) };
-            match self.submit(merchant, refund.into()).await?.settlement().outcome {
-                Outcome::Paid(_) => return Ok(Settled { outcome: Charge::Refunded, amount }),
+            match self.submit(merchant, refund_of(amount, key).into()).await?.settlement().outcome {
+                Outcome::Paid(_) => (paid, refunded) = (amount, due),
                 Outcome::Denied(why) if why.is_repeat() => break,
                 Outcome::Denied(Denial::ExceedsFare(sum)) if sum.0.saturating_sub(not_due) > refunded.0 => {
                     refunded = Amount(sum.0 - not_due)
@@ -108,7 +125,8 @@ impl<L: Ledger> Counter<'_, L> {
                 Outcome::Expired | Outcome::Done => return Err(Setback::Unknown),
             }
         }
-        Ok(Charge::Refunded.into())
+        allowance.spend(fare.id());
+        Ok(Settled { outcome: Charge::Refunded, amount: paid })
     }
 
     /// P12: its own key closes it, or any once it is overdue. What an office has captured of it is refunded.
@@ -136,12 +154,11 @@ impl<L: Ledger> Counter<'_, L> {
             None if outcome != Outcome::Done => return Err(Setback::MayBeCaptured),
             captures => captures.unwrap_or_default(),
         };
-        allowance
-            .reserve(Amount(captures.iter().fold(0, |sum, it| it.share_of(self.merchant).0.saturating_add(sum))))?;
         let mut settled = Settled::from(Charge::Released);
         for capture in captures.iter().filter(|it| it.share_of(self.merchant) > Amount::ZERO) {
-            if let Settled { outcome: outcome @ Charge::Refunded, amount } = self.refund(capture, None).await? {
-                allowance.spend(amount);
+            if let Settled { outcome: outcome @ Charge::Refunded, amount } =
+                self.refund(capture, None, allowance).await?
+            {
                 settled = Settled { outcome, amount: Amount(settled.amount.0 + amount.0) };
             }
         }

@@ -51,6 +51,31 @@ impl Refunds {
         sheet.counters("ridgeline_refund_service_reports_total", "Reports of unused fares", "outcome", counts);
     }
 
+    async fn carry_out(&self, report: Report, reporter: String) -> Result<SettledFare, Problem> {
+        let id = report.fare.id();
+        let _place = self.room.try_acquire().map_err(|_| Unknown::Overloaded)?;
+        match (self.settle)(report, reporter.clone()).await {
+            Ok(Settled { outcome, amount }) => {
+                self.count(match outcome {
+                    Charge::Refunded => "refunded",
+                    Charge::Released => "released",
+                    _ => "unpaid",
+                });
+                tracing::info!("{reporter} reports the fare {id} as unused: {outcome}, and {} paid back", amount.0);
+                Ok(SettledFare { fare: TransferId(id), outcome, amount: amount.0.into() })
+            }
+            Err(why) if why.is_lasting() => {
+                self.count("stuck");
+                tracing::warn!("the fare {id} had no ride, and {why}");
+                Err(Problem::new(Kind::Denied, why))
+            }
+            Err(why) => {
+                self.count("unknown");
+                Err(Problem::new(Kind::Unknown, why))
+            }
+        }
+    }
+
     fn count(&self, word: &str) {
         self.counts[OUTCOMES.iter().position(|&it| it == word).expect("it is listed")].fetch_add(1, Relaxed);
     }
@@ -111,30 +136,13 @@ pub async fn report(
         unused.attested.map(|it| it.decode()).transpose().map_err(|it| Problem::malformed("attested", it))?;
     let amount =
         unused.amount.map(|it| it.parse().map(Amount)).transpose().map_err(|it| Problem::malformed("amount", it))?;
-    let (id, reporter) = (fare.id(), caller.holder.as_deref().unwrap_or("a stranger"));
+    let reporter = caller.holder.as_deref().unwrap_or("a stranger").to_owned();
     let report = Report { fare, amount, receipt: unused.receipt, attested };
     caller
         .require_refunding(refunds.merchant, report.claim(refunds.merchant))
         .inspect_err(|_| refunds.count("stuck"))?;
-    let _place = refunds.room.try_acquire().map_err(|_| Unknown::Overloaded)?;
-    match (refunds.settle)(report, reporter.into()).await {
-        Ok(Settled { outcome, amount }) => {
-            refunds.count(match outcome {
-                Charge::Refunded => "refunded",
-                Charge::Released => "released",
-                _ => "unpaid",
-            });
-            tracing::info!("{reporter} reports the fare {id} as unused: {outcome}, and {} paid back", amount.0);
-            Ok(Json(SettledFare { fare: TransferId(id), outcome, amount: amount.0.into() }))
-        }
-        Err(why) if why.is_lasting() => {
-            refunds.count("stuck");
-            tracing::warn!("the fare {id} had no ride, and {why}");
-            Err(Problem::new(Kind::Denied, why))
-        }
-        Err(why) => {
-            refunds.count("unknown");
-            Err(Problem::new(Kind::Unknown, why))
-        }
-    }
+    // In a task of its own, so that a gate that hangs up is counted and logged all the same.
+    let refunds = refunds.clone();
+    let settling = tokio::spawn(async move { refunds.carry_out(report, reporter).await });
+    settling.await.expect("settling does not panic").map(Json)
 }

@@ -93,8 +93,9 @@ impl Office {
         if made.is_none() {
             // A payout that is declined must not use its key up. One that was begun with the key as its name needs no room.
             let is_begun = desk.hold_under(from, first).await?.is_some();
-            if !is_begun {
-                desk.require_room(from, &sums, Begun::No).await?;
+            if !is_begun && let Err(lack) = desk.require_room(from, &sums, Begun::No).await {
+                // Another run of this payout may have taken the room meanwhile.
+                desk.hold_under(from, marker.clone()).await?.ok_or(lack)?;
             }
             let settlement = desk.settle(from.account, from.key, marker).await?;
             made = match (settlement.first(), settlement.outcome) {

@@ -124,7 +124,7 @@ impl<'a, 'k> Part<'a, 'k> {
         let (hold, count, mut repeated) = (self.hold, self.proven.len(), None);
         while self.passed < count {
             let standing = match desk.read(hold.account).await?.find(hold.id) {
-                Some(record) => Standing { record, is_open: true, spendable: Amount::ZERO },
+                Some(record) => Standing { record, is_open: true, has_had_another_key: false, spendable: Amount::ZERO },
                 // The last debit closes the hold, which its key shows with no archive.
                 None if self.pay(desk, count - 1).await? != Debited::No && self.is_gone(desk).await? => {
                     self.passed = count;

@@ -188,16 +188,22 @@ impl Hearing<'_> {
             return self.judge_repeat(find(new.subject), |it| it == new.subject).map(|()| (vec![new], false));
         }
         let is_same = |row: &Row| sharing::is_same(operation, row, self.latest_time());
-        for row in sharing::beside(&new).iter().filter_map(|it| find(it.subject)) {
-            self.judge_repeat(Some(row), |_| is_same(row))?;
-        }
+        let beside = Vec::from_iter(sharing::beside(&new).iter().filter_map(|it| find(it.subject)));
         let (mut rows, mut is_claimed) = (vec![new], false);
         let subjects = sharing::keys_of(operation)
             .into_iter()
             .map(|key| RowSubject::Payment { key, terms: protocol::Terms([0; 16]) });
-        for row in subjects.filter_map(find) {
-            if !self.is_owed() || row.signer == new.signer || is_same(row) && row.sponsor != [0; 8] {
-                self.judge_repeat(Some(row), |_| is_same(row))?;
+        let keyed = Vec::from_iter(subjects.filter_map(find));
+        let binds = |row: &Row| !self.is_owed() || row.signer == new.signer || is_same(row) && row.sponsor != [0; 8];
+        for &row in beside.iter().chain(keyed.iter().filter(|it| binds(it))).filter(|it| is_same(it)) {
+            self.judge_repeat(Some(row), |_| true)?;
+        }
+        for row in beside {
+            self.judge_repeat(Some(row), |_| false)?;
+        }
+        for row in keyed {
+            if binds(row) {
+                self.judge_repeat(Some(row), |_| false)?;
                 continue;
             }
             first_of([(is_same(row) && !sharing::is_claim(row), Gap)])?;
