@@ -42,7 +42,21 @@ fills validators' disks unless an operator acts. `--accept-gaps` ends that at on
 **An accepted hole is a gap like any other.** At first it only let signatures go on, and an independent test showed an archive that signed for blocks which nothing could execute. Now each shard gives what it still has,
 the record gets a snapshot after the hole, and the index passes over the hole to that. An `Entry::Gap` at the record's end would have been less code, but it would cut a gap into an index that is whole, and no file that turned up could close it.
 
-**What is left.** Those snapshots are checked only by the scrub, as the daily ones are. A backup that is copied over a filled hole can replace blocks, since the first mended segment has them all. The scrub finds that at its next pass.
+**That was still a set of cases,** and a second test found a shard that was down at the acceptance, and one that had retired. Two rules took their place:
+
+- A shard is signed for only if a snapshot after the last accepted hole has been read back. That is looked at for as long as the hole lasts, and not once.
+- A reader passes over holes in one place, and only heights say what is lost. An export passes over all. Its usual check of gaps then decides, by the heights that the record shows.
+
+## A backup over a filled hole
+
+Nothing tells where the lost segments were cut, so an original has other blocks than the mended segment of its number.
+
+| Option | Why, or why not |
+|---|---|
+| Put the blocks into the last mended segment, and not the first | Right for a backup that ends early, and wrong for a replica that delivers the last file first |
+| Give every mended segment all the blocks | It grows with the square of the hole |
+| Give mended segments other names | Every reader, listing and deletion would have two names, and the last release could not read the record |
+| **Keep a second copy under `files/`, from which a patch takes blocks first** | Chosen. It costs the size of the hole |
 
 ## Costs
 

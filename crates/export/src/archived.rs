@@ -7,6 +7,7 @@ use archive::{Archive, Effective, Forward, Landed, Location, Replay};
 use chain::Chain;
 use fleet::{ShardEnd, StreamPlace};
 use protocol::{Bucket, Genesis, Hash, Height, Route, ShardId, Zip215};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -14,12 +15,14 @@ pub(crate) struct Archived {
     location: Location,
     replay: Replay,
     genesis: Arc<Genesis>,
+    /// Blocks that its record has, but cannot execute.
+    stranded: BTreeMap<ShardId, Height>,
 }
 
 impl Archived {
-    pub fn open(location: &Location, genesis: &Arc<Genesis>) -> Result<Self> {
+    pub fn open(location: &Location, genesis: &Arc<Genesis>, stranded: BTreeMap<ShardId, Height>) -> Result<Self> {
         let replay = Archive::new(location.clone(), genesis.clone()).replay()?;
-        Ok(Self { replay, location: location.clone(), genesis: genesis.clone() })
+        Ok(Self { replay, location: location.clone(), genesis: genesis.clone(), stranded })
     }
 
     /// The root at the last transfer after `after` of a retired shard. Archives end it at different heights above that.
@@ -47,7 +50,7 @@ impl Archived {
     }
 
     /// C6: an index has no rows of the accounts that a move brings, and its checkpoint may be older than that. So this goes
-    /// on from there through its own record.
+    /// on from there through its own record, as far as that has every block.
     pub fn last_state(&self, shard: ShardId) -> Result<Option<Chain>> {
         let checkpoint = self.checkpoint(shard)?;
         let go_on = || {
@@ -56,13 +59,16 @@ impl Archived {
                 || record.snapshots(shard)?.pop().map(|it| record.snapshot(&self.genesis, shard, it)).transpose();
             let Some(mut chain) = checkpoint.map_or_else(snapshot, |it| Ok(Some(it)))? else { return Ok(None) };
             let mut reader = record.read_from(shard, chain.tip().id().height)?;
-            while let Some(frame) = reader.next_frame()? {
+            while let Some(frame) = reader.next_past(|_| true)? {
                 let height = chain.tip().id().height;
                 if frame.shard != shard || frame.height <= height {
                     continue;
                 }
                 let Entry::Blocks { warrants, mut run } = frame.entry()? else { break };
                 run.blocks.retain(|block| block.header.height > height);
+                if run.blocks[0].header.height > height.next() {
+                    break;
+                }
                 record::execute(&mut chain, warrants, run, &Zip215, |_, _, _, _| ())?;
             }
             anyhow::Ok(Some(chain))
@@ -79,7 +85,7 @@ impl fmt::Display for Archived {
 
 impl Source for Archived {
     fn last_blocks(&self) -> Vec<(ShardId, Height)> {
-        self.replay.last_blocks().collect()
+        BTreeMap::from_iter(self.replay.last_blocks().chain(self.stranded.clone())).into_iter().collect()
     }
 
     fn reach(&self, shard: ShardId, after: Height) -> Result<Option<ShardEnd>> {

@@ -31,9 +31,10 @@ use chain::Chain;
 use client::Client;
 use fleet::{Claims, Export, Meter, Network, OnProgress, Step};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use protocol::{Address, Genesis, ShardId};
+use protocol::{Address, Genesis, Height, ShardId};
 use snapshots::Remainder;
 use sources::Sources;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
@@ -48,6 +49,8 @@ pub struct Remains {
     pub archives: Vec<Location>,
     /// Each has an index among the archives.
     pub records: Vec<Record>,
+    /// By a record's index: how far the record has each shard that the index cannot follow past a hole.
+    pub stranded: Vec<(Location, BTreeMap<ShardId, Height>)>,
     pub backups: Vec<PathBuf>,
     /// D5: what no source has is lost, and this account bears the shortfalls.
     pub bearer: Option<Address>,
@@ -107,7 +110,10 @@ impl States {
 
 /// No validator is asked, and no source is changed. Backups are copied into `scratch` while they are read.
 pub fn from_remains(network: &Network, remains: &Remains, scratch: &Path, progress: OnProgress) -> Result<Export> {
-    let open = |at| Archived::open(at, network.genesis()).with_context(|| format!("cannot use the archive {at}"));
+    let open = |at: &Location| {
+        let stranded = remains.stranded.iter().find(|it| it.0 == *at).map(|it| it.1.clone()).unwrap_or_default();
+        Archived::open(at, network.genesis(), stranded).with_context(|| format!("cannot use the archive {at}"))
+    };
     let archives = remains.archives.iter().map(open).collect::<Result<Vec<_>>>()?;
     let mut sources = Sources::open(&archives, network, remains, scratch, progress)?;
     let base = bases::choose(&mut sources, network, remains, scratch, progress)?;

@@ -42,12 +42,18 @@ impl Remains {
         }
         let ends = self.from.as_deref().map(Cut::of_export).transpose()?.map(|it| it.shards).unwrap_or_default();
         let (base, mut location) = (Vec::from_iter(ends.iter().map(|it| it.height)), Location::Local(index.into()));
+        // First, since its archive may still run.
+        let tips = record.newest_tips()?;
         archive::index_once(&record, genesis, &base, location.clone())?;
         let lower = below_notices(&record, &base, Archive::new(location.clone(), genesis.clone()))?;
         if lower != base {
             location = Location::Local(index.with_extension("again.index"));
             archive::index_once(&record, genesis, &lower, location.clone())?;
         }
+        let written = Archive::new(location.clone(), genesis.clone()).progress()?;
+        let has = |shard, height| written.iter().any(|it| it.shard == shard && (it.retired || it.height >= height));
+        let heights = tips.into_iter().map(|(shard, tip)| (shard, tip.id.height));
+        self.stranded.push((location.clone(), heights.filter(|&(shard, height)| !has(shard, height)).collect()));
         self.archives.push(location);
         self.records.push(record);
         Ok(())
@@ -75,7 +81,7 @@ fn below_notices(record: &Record, base: &[Height], index: Archive) -> Result<Vec
 
 fn notice_height(record: &Record, shard: ShardId, from: Height) -> Result<Option<Height>> {
     let mut reader = record.read_from(shard, from)?;
-    while let Some(frame) = reader.next_frame()? {
+    while let Some(frame) = reader.next_past(|_| true)? {
         if frame.shard == shard
             && let Entry::End(directory) = frame.entry()?
         {

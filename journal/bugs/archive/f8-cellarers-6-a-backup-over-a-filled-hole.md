@@ -10,4 +10,7 @@
 
 **Test.** `custody::the_checks_find_the_hole_that_a_backup_leaves_when_it_is_put_back_over_part_of_a_filled_one`.
 
-**Cost.** The scrub also reads the head of each next segment. The break is found only at its next pass. If validators have dropped the blocks by then, they must come from the other archive.
+**Cost.** The scrub also reads the head of each next segment.
+
+**The blocks were still lost** if validators had dropped them by the scrub's next pass. So each mended segment that has blocks now has a second copy under `files/`, and a patch takes its blocks from those first. Every start reads the filled holes again.
+The test is `custody::no_backup_that_is_put_back_over_a_filled_hole_loses_a_block_that_was_signed_for`. It costs the size of the hole. Until the next start or scrub, an export takes the break for a hole.

@@ -118,7 +118,8 @@ pub fn reindex(folders: Folders, database: Database, partition_size: u64, show: 
 }
 
 /// D4: fills a new index from a record, up to its end. Each shard begins at its last snapshot that is not above its
-/// height in `base`, and with a gap before that. The record is not changed.
+/// height in `base`, and with a gap before that. After a hole it goes on from its next snapshot, and without one it ends
+/// below the record's tip. The record is not changed.
 pub fn index_once(record: &Record, genesis: &Arc<Genesis>, base: &[Height], into: Location) -> Result<(), Error> {
     let (folders, show): (_, Show) = (Folders { genesis, record, location: &into, files: None }, &|_, _, _| ());
     let database = &Arc::new(folders.open_index(show)?);
@@ -129,7 +130,7 @@ pub fn index_once(record: &Record, genesis: &Arc<Genesis>, base: &[Height], into
             Indexer::skip_to(database.clone(), chain, clock)?;
         }
     }
-    Pass::new(genesis, database, record, &Stop::default(), show).run()
+    Pass { takes_any_hole: true, ..Pass::new(genesis, database, record, &Stop::default(), show) }.run()
 }
 
 /// One reading of the record, from the index's checkpoints on.
@@ -148,6 +149,8 @@ struct Pass<'a> {
     waiting_bytes: AtomicUsize,
     /// If it is for the lanes to close partitions. The one that has the lock does.
     partition_size: Option<Mutex<u64>>,
+    /// Or only those that the operator has accepted.
+    takes_any_hole: bool,
 }
 
 impl<'a> Pass<'a> {
@@ -158,8 +161,20 @@ impl<'a> Pass<'a> {
         stop: &'a Stop,
         show: Show<'a>,
     ) -> Self {
-        let (process, has_failed, owed, waiting_bytes, partition_size) = Default::default();
-        Self { genesis, process, database, record, show, stop, has_failed, owed, waiting_bytes, partition_size }
+        let (process, has_failed, owed, waiting_bytes, partition_size, takes_any_hole) = Default::default();
+        Self {
+            genesis,
+            process,
+            database,
+            record,
+            show,
+            stop,
+            has_failed,
+            owed,
+            waiting_bytes,
+            partition_size,
+            takes_any_hole,
+        }
     }
 
     fn is_over(&self) -> bool {
@@ -204,7 +219,7 @@ impl<'a> Pass<'a> {
                     std::thread::sleep(POLL_INTERVAL);
                     continue;
                 }
-                let next = reader.next_frame();
+                let next = reader.next_past(|hole| self.accepts(|it| it == hole));
                 is_owed &= !matches!(next, Ok(None));
                 match next {
                     Ok(Some(frame)) if share.has(frame.shard) => {
@@ -221,7 +236,6 @@ impl<'a> Pass<'a> {
                     Ok(Some(_)) => {}
                     Ok(None) if self.process.is_none() || self.stop.was_asked(5 * POLL_INTERVAL) => break,
                     Ok(None) => std::thread::sleep(POLL_INTERVAL),
-                    Err(Error::File { .. }) if reader.pass_over(&self.gaps()) => {}
                     Err(why @ (Error::Storage(_) | Error::File { .. }))
                         if self.process.is_some() && !lanes.is_empty() =>
                     {
@@ -239,8 +253,9 @@ impl<'a> Pass<'a> {
         let_readers_in(is_owed)
     }
 
-    fn gaps(&self) -> Vec<Need> {
-        self.process.map(|it| lock(&it.index.gaps).clone()).unwrap_or_default()
+    /// Whether such a hole may become a gap.
+    fn accepts(&self, is_such: impl Fn(Need) -> bool) -> bool {
+        self.takes_any_hole || self.process.is_some_and(|it| lock(&it.index.gaps).iter().any(|&it| is_such(it)))
     }
 
     fn directory(&self) -> Arc<Directory> {
@@ -262,6 +277,8 @@ struct Lane<'a> {
     snapshot_at: Option<Instant>,
     /// Another thread asks for the newest, since the store may hang.
     inquiry: Option<JoinHandle<NewestSnapshot>>,
+    /// The first block after a hole, while the record has no snapshot from which to go on.
+    stranded_at: Option<Height>,
     has_ended: bool,
 }
 
@@ -272,8 +289,9 @@ impl<'a> Lane<'a> {
         let indexer =
             if has_ended { None } else { Indexer::resume(pass.database.clone(), pass.genesis.clone(), shard)? };
         let (checkpoint, complaints) = (Checkpoint::now(), Complaints::default());
+        let (snapshot_at, inquiry, stranded_at) = Default::default();
         let mut lane =
-            Self { pass, shard, indexer, checkpoint, complaints, snapshot_at: None, inquiry: None, has_ended };
+            Self { pass, shard, indexer, checkpoint, complaints, snapshot_at, inquiry, stranded_at, has_ended };
         while !pass.is_over() {
             let Ok((frame, is_owed)) = frames.recv() else { break };
             pass.waiting_bytes.fetch_sub(frame.position.len as usize, Ordering::Relaxed);
@@ -306,7 +324,7 @@ impl<'a> Lane<'a> {
         let reached = self.indexer.as_ref().map(Indexer::height);
         match frame.entry()? {
             Entry::Base(_) | Entry::Gap(_) | Entry::Blocks { .. } if reached >= Some(height) => Ok(()),
-            Entry::Base(_) | Entry::Gap(_) if self.pass.gaps().contains(&Need::Snapshot(shard, height)) => Ok(()),
+            Entry::Base(_) | Entry::Gap(_) if self.patiently(|lane| lane.does_without_snapshot(height))? => Ok(()),
             Entry::Base(tip) => self.patiently(|lane| lane.go_on_from(&tip, frame, false)),
             Entry::Gap(tip) => self.patiently(|lane| lane.go_on_from(&tip, frame, true)),
             Entry::Blocks { warrants, mut run } => {
@@ -317,6 +335,7 @@ impl<'a> Lane<'a> {
                 let reached = self.indexer.as_ref().map(Indexer::height);
                 let is_next = |it: Height| first <= it.next() && it < height;
                 let Some(indexer) = self.indexer.as_mut().filter(|it| is_next(it.height())) else { return Ok(()) };
+                self.stranded_at = None;
                 run.blocks.retain(|block| Some(block.header.height) > reached);
                 if run.blocks[0].header.parent_id() != indexer.chain().tip().id() {
                     return Err(Error::Damaged(format!(
@@ -380,26 +399,42 @@ impl<'a> Lane<'a> {
                 calendar::show(tip.time)
             )));
         };
-        (self.checkpoint, self.indexer) = (Checkpoint::now(), Some(indexer));
+        (self.checkpoint, self.indexer, self.stranded_at) = (Checkpoint::now(), Some(indexer), None);
         Ok(())
     }
 
-    /// The blocks before `next` are missing. It goes on from the first snapshot after them. A retired shard may have none.
+    fn does_without_snapshot(&self, height: Height) -> Result<bool, Error> {
+        let need = Need::Snapshot(self.shard, height);
+        Ok(self.pass.accepts(|it| it == need) && self.pass.record.lacks(need)?)
+    }
+
+    /// The blocks before `next` are missing. It goes on from the first snapshot after them. A retired shard may have none,
+    /// and one that was down gets it later.
     fn cross_hole(&mut self, next: Height, clock: Time) -> Result<(), Error> {
         let (shard, Pass { genesis, database, record, .. }) = (self.shard, self.pass);
-        if self.pass.gaps().is_empty() {
+        let first = *self.stranded_at.get_or_insert(next);
+        if !self.pass.accepts(|_| true) {
             let why = format!("its record lacks blocks of shard {shard} before height {next}");
             return if self.indexer.is_some() { Err(Error::Storage(why)) } else { Ok(()) };
         }
-        for tip in record.snapshots(shard)?.into_iter().filter(|it| next <= it.height.next() && it.height > Height(0)) {
+        for tip in record.snapshots(shard)?.into_iter().filter(|it| first <= it.height.next()) {
             let chain = match record.snapshot(genesis, shard, tip) {
                 Err(Error::File { .. }) => continue,
                 chain => chain?,
             };
-            let clock = clock.max(chain.tip().time()).max(chain.tip().steady_time());
-            self.indexer = Some(Indexer::skip_to(Arc::clone(database), chain, clock)?);
-            self.checkpoint = Checkpoint::now();
-            tracing::warn!("shard {shard} has a gap: the index goes on from height {}", tip.height);
+            if tip.height.next() < next {
+                let why = format!("shard {shard} has a snapshot after its gap now, so the record is read again");
+                return Err(Error::Database(why));
+            }
+            let (database, clock) =
+                (Arc::clone(database), clock.max(chain.tip().time()).max(chain.tip().steady_time()));
+            self.indexer = Some(if tip.height == Height(0) {
+                Indexer::new(database, chain)
+            } else {
+                tracing::warn!("shard {shard} has a gap: the index goes on from height {}", tip.height);
+                Indexer::skip_to(database, chain, clock)?
+            });
+            (self.checkpoint, self.stranded_at) = (Checkpoint::now(), None);
             break;
         }
         Ok(())

@@ -6,8 +6,8 @@ use super::{Complaints, DIRECTORY_INTERVAL, Shared, Stop, Threads, indexing, sig
 use crate::record::{Custody, Need, Record, SEGMENT_BYTES, Tips, Writer};
 use crate::{Error, calendar, lock};
 use client::{ReadToken, Subject};
-use protocol::ShardId;
-use std::collections::BTreeSet;
+use protocol::{Height, ShardId};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -36,6 +36,8 @@ pub(super) struct Keeper {
     /// What keeps it from signing, and those of them that have just been accepted as gaps.
     pub holes: Mutex<Vec<Need>>,
     pub accepted: Mutex<Vec<Need>>,
+    /// See [`Custody::stranded`].
+    pub stranded: Mutex<BTreeMap<ShardId, Height>>,
     /// Somebody waits for a signature.
     pub is_urgent: AtomicBool,
     is_sealed_for_good: AtomicBool,
@@ -101,9 +103,17 @@ impl Keeper {
             return Ok(None);
         };
         *lock(&shared.settings.findings.may_sign) = shared.genesis.derived_keys;
-        let (signable, holes, accepted, is_urgent, is_sealed_for_good) = Default::default();
-        let keeper =
-            Arc::new(Self { shared: shared.clone(), writer, signable, holes, accepted, is_urgent, is_sealed_for_good });
+        let (signable, holes, accepted, stranded, is_urgent, is_sealed_for_good) = Default::default();
+        let keeper = Arc::new(Self {
+            shared: shared.clone(),
+            writer,
+            signable,
+            holes,
+            accepted,
+            stranded,
+            is_urgent,
+            is_sealed_for_good,
+        });
         let report: fn(&Self, &Stop) -> Result<(), Error> = |keeper, stop| {
             keeper.shared.settings.key.as_ref().map_or(Ok(()), |key| Reporter::new(keeper, key).run(stop))
         };
@@ -157,7 +167,7 @@ impl Keeper {
             lock(&self.accepted).drain(..).for_each(|need| custody.accept(need));
             let turn = custody.turn(Instant::now());
             (*lock(&self.signable), *lock(&self.holes)) = (custody.signable(), custody.holes());
-            *lock(&self.shared.index.gaps) = custody.accepted();
+            (*lock(&self.shared.index.gaps), *lock(&self.stranded)) = (custody.accepted(), custody.stranded());
             let stored = custody.stored().values().filter(|tip| !tip.has_ended);
             *lock(&settings.findings.stored_until) = stored.map(|tip| tip.time).max().or(Some(began));
             if turn != Ok(true) {

@@ -3,7 +3,8 @@
 
 use crate::record::{Entry, Record};
 use crate::{Archive, Error};
-use protocol::{Block, Height, ShardId};
+use protocol::{Block, Height};
+use std::collections::BTreeMap;
 
 impl Archive {
     /// Whether the index's journal has writes that cannot be read. None if its archive runs, and so catches up by itself.
@@ -11,27 +12,35 @@ impl Archive {
         self.progress().map(|_| self.reader.stopped().map(|index| index.tree.is_cut_short))
     }
 
-    /// Whether the record has a later block with a transfer or an operation. An index that has only some shards is taken to
+    /// Whether the record has a later block with a transfer or an operation, or a hole that may have had one. An index that has only some shards is taken to
     /// have had a share of them.
     pub fn lacks_payments_of(&self, record: &Record) -> Result<bool, Error> {
         let mut written = self.progress()?;
         if written.iter().any(|it| it.height > Height(0)) {
             written.retain(|it| it.height > Height(0));
         }
-        let height_of = |shard: ShardId| written.iter().find(|it| it.shard == shard).map(|it| it.height);
+        let mut heights = BTreeMap::from_iter(written.iter().map(|it| (it.shard, it.height)));
         let running = written.iter().filter(|it| !it.retired);
         let readers = running.map(|it| record.read_from(it.shard, it.height)).collect::<Result<Vec<_>, _>>()?;
         let mut reader =
             readers.into_iter().min_by_key(|it| it.segment()).map_or_else(|| record.read_after(None), Ok)?;
-        while let Some(frame) = reader.next_frame()? {
-            if let Some(after) = height_of(frame.shard).filter(|&it| it < frame.height)
+        loop {
+            let frame = match reader.next_frame() {
+                Ok(Some(frame)) => frame,
+                Ok(None) => return Ok(false),
+                Err(Error::File { .. }) => return Ok(true),
+                Err(why) => return Err(why),
+            };
+            if let Some(after) = heights.get_mut(&frame.shard).filter(|it| **it < frame.height)
                 && let Entry::Blocks { run, .. } = frame.entry()?
-                && run.blocks.iter().any(|block| block.header.height > after && has_payments(block))
             {
-                return Ok(true);
+                let mut later = run.blocks.iter().filter(|block| block.header.height > *after);
+                if run.blocks[0].header.height > after.next() || later.any(|it| has_payments(it)) {
+                    return Ok(true);
+                }
+                *after = frame.height;
             }
         }
-        Ok(false)
     }
 }
 

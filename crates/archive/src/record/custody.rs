@@ -1,12 +1,13 @@
 //! N3: how far an archive may sign. Its word lets validators drop blocks, and cannot be taken back. So it covers only
 //! segments that have lain where they will stay for `sign_after`, and have then been read back from there. It covers
-//! nothing while the record has a hole.
+//! nothing while the record has a hole. After one that is accepted, it covers only shards that have a snapshot to go on from.
 
 use super::files::{SEGMENTS, SEGMENTS_IN_A_FOLDER, place, read_note, segment_name, why_of};
 use super::scrubbing::Need;
 use super::{Record, Tips, Writer};
 use crate::{Error, Findings, lock};
-use std::collections::{BTreeMap, VecDeque};
+use protocol::{Height, ShardId};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 /// A longer `sign_after` is not spent in the folder, whose disk may be small.
@@ -35,6 +36,10 @@ pub struct Custody<'a> {
     unlisted: Option<u64>,
     /// Each with whether the operator has accepted it as a gap.
     holes: BTreeMap<Need, bool>,
+    /// Of each shard, a snapshot after an accepted hole that has been read back.
+    footholds: BTreeMap<ShardId, Height>,
+    /// The shards that lack one, each with the least height that it must have. None while that is not known.
+    stranded: Option<BTreeMap<ShardId, Height>>,
     retry_at: Option<Instant>,
     /// Nothing is read back before this. What another process has stored may be as young as this one.
     begins_at: Option<Instant>,
@@ -66,6 +71,8 @@ impl<'a> Custody<'a> {
             arrived: VecDeque::new(),
             unlisted: Some(next.map_or(0, |it| it.saturating_sub(SEGMENTS_IN_A_FOLDER))),
             holes: ours.lines().filter_map(hole).collect(),
+            footholds: BTreeMap::new(),
+            stranded: None,
             retry_at: None,
             begins_at: None,
             held_until: None,
@@ -78,7 +85,15 @@ impl<'a> Custody<'a> {
     /// What the archive may sign for.
     pub fn signable(&self) -> Tips {
         let is_whole = self.unlisted.is_none() && self.held_until.is_none() && self.holes().is_empty();
-        if is_whole { self.settled.clone() } else { Tips::new() }
+        let Some(stranded) = self.stranded.as_ref().filter(|_| is_whole) else { return Tips::new() };
+        let mut tips = self.settled.clone();
+        tips.retain(|shard, tip| tip.has_ended || !stranded.contains_key(shard));
+        tips
+    }
+
+    /// The shards whose blocks after an accepted hole cannot be executed, until they have a snapshot of that height or above.
+    pub fn stranded(&self) -> BTreeMap<ShardId, Height> {
+        self.stranded.clone().unwrap_or_default()
     }
 
     /// As far as the store says that it has the record.
@@ -99,6 +114,7 @@ impl<'a> Custody<'a> {
     /// The archive signs for what comes after this hole, from now on. It still counts as damage.
     pub fn accept(&mut self, need: Need) {
         self.holes.entry(need).and_modify(|is_accepted| *is_accepted = true);
+        (self.stranded, self.retry_at) = (None, None);
     }
 
     /// Moves files to the store, and reads back those that are due. Says whether more could be done at once.
@@ -186,6 +202,11 @@ impl<'a> Custody<'a> {
                 }
             }
         }
+        // A backup may have been put back over a filled hole.
+        let mended = if end < open { BTreeSet::new() } else { record.mended_segments()? };
+        for need in mended.into_iter().rev().take(FIRST_READING as usize).map(Need::Segment) {
+            record.examine(need)?.map_or_else(|why| self.note_hole(need, why), drop);
+        }
         self.unlisted = Some(end).filter(|&it| it < open);
         Ok(())
     }
@@ -206,8 +227,45 @@ impl<'a> Custody<'a> {
                 Ok(_) => {}
             }
         }
+        self.stranded = Some(self.find_stranded()?);
         self.retry_at = Some(now + MIN_BETWEEN_RETRIES.max(began.elapsed() * RETRY_REST));
         Ok(())
+    }
+
+    fn find_stranded(&mut self) -> Result<BTreeMap<ShardId, Height>, Error> {
+        let (record, accepted, mut floors) = (self.writer.record(), self.accepted(), BTreeMap::new());
+        if let Some(&Need::Segment(last)) = accepted.iter().rfind(|it| matches!(it, Need::Segment(_))) {
+            let head = record.judge(&segment_name(last + 1), || record.head(last + 1))?;
+            let tips = head.ok().flatten().map_or_else(|| self.writer.synced(), |it| it.tips);
+            floors.extend(tips.into_iter().map(|(shard, tip)| (shard, tip.id.height)));
+        }
+        for need in accepted {
+            if let Need::Snapshot(shard, height) = need {
+                floors.insert(shard, height.next().max(floors.get(&shard).copied().unwrap_or_default()));
+            }
+        }
+        let mut stranded = BTreeMap::new();
+        for (shard, floor) in floors {
+            if !self.writer.tip(shard).is_some_and(|it| it.has_ended) && !self.has_foothold(shard, floor)? {
+                stranded.insert(shard, floor);
+            }
+        }
+        Ok(stranded)
+    }
+
+    fn has_foothold(&mut self, shard: ShardId, floor: Height) -> Result<bool, Error> {
+        if self.footholds.get(&shard).is_some_and(|&it| it >= floor) {
+            return Ok(true);
+        }
+        let record = self.writer.record();
+        for height in record.snapshots(shard)?.into_iter().map(|it| it.height).filter(|&it| it >= floor) {
+            let need = Need::Snapshot(shard, height);
+            if !record.awaits_store(need)? && !record.lacks(need)? {
+                self.footholds.insert(shard, height);
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn write_note(&mut self) -> Result<(), Error> {

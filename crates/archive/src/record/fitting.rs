@@ -74,7 +74,8 @@ impl Record {
                 }
             }
         }
-        let mut retired = Vec::new();
+        // A shard whose blocks lead into a hole can still be left out, if the others go on until it has retired.
+        let (mut retired, mut stuck, tips) = (Vec::new(), Vec::new(), self.newest_tips()?);
         loop {
             let notices = walks.values().flat_map(|it| &it.chain.directory().notices.retired);
             retired.extend(notices.filter(|it| walks.contains_key(&it.shard)).map(|it| (it.shard, it.version)));
@@ -88,19 +89,31 @@ impl Record {
                 };
                 chain.directory().version < version || walks.values().any(|it| is_behind_of(&it.chain))
             };
-            let behind = Vec::from_iter(walks.iter().filter(|(_, it)| is_behind(&it.chain)).map(|(&shard, _)| shard));
+            stuck.retain(|it| walks.contains_key(it));
+            let others = walks.iter().filter(|(shard, _)| !stuck.contains(*shard));
+            let behind = match stuck.first() {
+                None => Vec::from_iter(others.filter(|(_, it)| is_behind(&it.chain)).map(|(&shard, _)| shard)),
+                Some(first) => vec![*others.min_by_key(|(_, it)| it.chain.tip().time()).map_or(first, |it| it.0)],
+            };
             if behind.is_empty() {
                 return Ok(walks.into_values().map(|it| it.chain).collect());
             }
             for shard in behind {
                 let walk = walks.get_mut(&shard).expect("it is listed");
-                if !walk.step(shard)? {
-                    *reached = Some(walk.chain.tip().time());
-                    return Err(Error::Setup(format!(
-                        "its snapshots fit together only with the blocks of shard {shard} after {}, which it lacks",
-                        walk.chain.tip().id().height
-                    )));
+                if !stuck.contains(&shard) && walk.step(shard)? {
+                    continue;
                 }
+                if !stuck.contains(&shard) && tips.get(&shard).is_some_and(|it| it.has_ended) {
+                    stuck.push(shard);
+                    continue;
+                }
+                let shard = stuck.first().copied().unwrap_or(shard);
+                let tip = walks[&shard].chain.tip();
+                *reached = Some(tip.time());
+                return Err(Error::Setup(format!(
+                    "its snapshots fit together only with the blocks of shard {shard} after {}, which it lacks",
+                    tip.id().height
+                )));
             }
         }
     }
@@ -111,7 +124,7 @@ impl Walk {
     fn step(&mut self, shard: ShardId) -> Result<bool, Error> {
         let height = self.chain.tip().id().height;
         while self.steps.is_empty() {
-            let frame = self.reader.next_frame()?;
+            let frame = self.reader.next_past(|_| true)?;
             if frame.as_ref().is_some_and(|it| it.shard != shard || it.height <= height) {
                 continue;
             }
@@ -119,6 +132,9 @@ impl Walk {
                 return Ok(false);
             };
             run.blocks.retain(|block| block.header.height > height);
+            if run.blocks[0].header.height > height.next() {
+                return Ok(false);
+            }
             if warrants.is_empty() {
                 self.steps.extend(one_by_one(&run).map(|run| (Vec::new(), run)));
             } else {

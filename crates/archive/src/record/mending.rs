@@ -5,7 +5,7 @@
 use super::files::*;
 use super::frame::{Draft, Head, Kind, compress};
 use super::writer::{SEGMENT_BYTES, note};
-use super::{Entry, Need, Record, Tip, Tips, Writer};
+use super::{Entry, Frame, Need, Record, Tip, Tips, Writer};
 use crate::{Error, calendar};
 use protocol::{ShardId, Time, codec};
 use std::collections::BTreeSet;
@@ -24,9 +24,11 @@ pub struct Patch<'a> {
     tips: Tips,
     given_up: BTreeSet<ShardId>,
     has_blocks: bool,
-    finished: Vec<TempPath>,
+    /// Each with whether it has any entry.
+    finished: Vec<(TempPath, bool)>,
     /// Of the one after those.
     bytes: Vec<u8>,
+    has_entries: bool,
 }
 
 impl Writer {
@@ -44,9 +46,11 @@ impl Writer {
         let Some(next) = record.head(after)? else { return Ok(None) };
         let clock = record.read_segment(after).next_frame().ok().flatten().map_or_else(calendar::now, |it| it.clock);
         let (tips, finished, bytes) = (head.tips, Vec::new(), Vec::new());
-        let (given_up, has_blocks) = Default::default();
-        let mut patch = Patch { writer: self, numbers, next, clock, tips, given_up, has_blocks, finished, bytes };
+        let (given_up, has_blocks, has_entries) = Default::default();
+        let mut patch =
+            Patch { writer: self, numbers, next, clock, tips, given_up, has_blocks, finished, bytes, has_entries };
         patch.begin(head.previous);
+        record.read_spares(&patch.numbers.clone(), |frame| patch.reuse(&frame))?;
         Ok(Some(patch))
     }
 
@@ -108,18 +112,35 @@ pub enum Lack {
 impl Patch<'_> {
     /// Of the shard that is furthest behind, so that they keep in step. None once it has all.
     pub fn lack(&self) -> Option<(ShardId, Lack)> {
-        let lacks = self.next.tips.iter().filter_map(|(&shard, goal)| {
-            let (time, lack) = match self.tips.get(&shard) {
-                Some(tip) if tip.has_ended => return None,
-                _ if self.given_up.contains(&shard) => return None,
-                None if goal.id.hash != protocol::Hash::ZERO => (Time(0), Lack::Opening),
-                Some(tip) if tip.id.height < goal.id.height => (tip.time, Lack::Blocks(tip.clone())),
-                _ if goal.has_ended => (goal.time, Lack::End),
-                _ => return None,
-            };
-            Some((time, shard, lack))
-        });
-        lacks.min_by_key(|it| it.0).map(|(_, shard, lack)| (shard, lack))
+        let lacks = self.next.tips.keys().filter_map(|&shard| Some((shard, self.lack_of(shard)?)));
+        lacks.min_by_key(|(_, (time, _))| *time).map(|(shard, (_, lack))| (shard, lack))
+    }
+
+    fn lack_of(&self, shard: ShardId) -> Option<(Time, Lack)> {
+        let goal = self.next.tips.get(&shard)?;
+        match self.tips.get(&shard) {
+            Some(tip) if tip.has_ended => None,
+            _ if self.given_up.contains(&shard) => None,
+            None if goal.id.hash != protocol::Hash::ZERO => Some((Time(0), Lack::Opening)),
+            Some(tip) if tip.id.height < goal.id.height => Some((tip.time, Lack::Blocks(tip.clone()))),
+            _ => goal.has_ended.then_some((goal.time, Lack::End)),
+        }
+    }
+
+    /// Takes an entry of an earlier patch, if that comes next.
+    fn reuse(&mut self, frame: &Frame) -> Result<(), Error> {
+        let Some((_, lack)) = self.lack_of(frame.shard) else { return Ok(()) };
+        let mut entry = frame.entry()?;
+        let comes_next = match (&mut entry, lack) {
+            (Entry::Base(_), Lack::Opening) | (Entry::End(_), Lack::End) => true,
+            (Entry::End(_), Lack::Blocks(tip)) => tip.id.height == frame.height,
+            (Entry::Blocks { run, .. }, Lack::Blocks(tip)) => {
+                run.blocks.retain(|block| block.header.height > tip.id.height);
+                run.blocks.first().is_some_and(|it| it.header.parent_id() == tip.id)
+            }
+            _ => false,
+        };
+        if comes_next { self.append(frame.shard, &entry) } else { Ok(()) }
     }
 
     /// It lacks no more of this shard. The other shards' blocks are still worth keeping, but the hole stays one.
@@ -141,6 +162,7 @@ impl Patch<'_> {
         self.push(&Draft { kind: Kind::Entry, shard, height: tip.id.height, clock: self.clock, payload });
         self.tips.insert(shard, tip);
         self.has_blocks |= matches!(entry, Entry::Blocks { .. });
+        self.has_entries = true;
         Ok(())
     }
 
@@ -155,7 +177,11 @@ impl Patch<'_> {
         while self.number() <= *self.numbers.end() {
             self.seal()?;
         }
-        for (number, file) in self.numbers.zip(self.finished) {
+        for (number, (file, _)) in self.numbers.clone().zip(&self.finished).filter(|(_, (_, has_entries))| *has_entries)
+        {
+            self.writer.record().keep_spare(&self.numbers, number, &std::fs::read(file).map_err(failure(file))?)?;
+        }
+        for (number, (file, _)) in self.numbers.zip(self.finished) {
             let path = self.writer.folder().join(segment_name(number));
             move_into_place(&file, &path).map_err(failure(&path))?;
         }
@@ -182,7 +208,8 @@ impl Patch<'_> {
         let check = if number == *self.numbers.end() { self.next.previous } else { crc32fast::hash(&self.bytes) };
         self.push(&Draft::seal_with(check, self.clock, number, self.bytes.len() as u64));
         let bytes = std::mem::take(&mut self.bytes);
-        self.finished.push(write_unfinished(folder, |file| Write::write_all(file, &bytes)).map_err(failure(folder))?);
+        let file = write_unfinished(folder, |file| Write::write_all(file, &bytes)).map_err(failure(folder))?;
+        self.finished.push((file, std::mem::take(&mut self.has_entries)));
         self.begin(check);
         Ok(())
     }

@@ -15,6 +15,7 @@ mod reader;
 mod restoring;
 mod scrubbing;
 mod snapshots;
+mod spares;
 mod store;
 mod writer;
 
@@ -50,19 +51,23 @@ pub struct Record {
 impl Record {
     /// A record's folder, or the address of its store. It need not exist yet.
     pub fn open(place: &Path, network: NetworkId) -> Result<Self, Error> {
-        let connect = |address: &str| Store::connect(address).map(Arc::new);
+        let connect = |address: &str, folder| Store::connect(address, folder).map(Arc::new);
         if let Some(address) = place.to_str().filter(|it| store::is_remote(it)) {
-            return Ok(Self { network, folder: None, store: Some(connect(address)?) });
+            return Ok(Self { network, folder: None, store: Some(connect(address, None)?) });
         }
         let address = Some(read_note(place, STORE_FILE)?).filter(|it| !it.is_empty());
-        let store = address.map(|it| connect(it.trim())).transpose()?;
+        let store = address.map(|it| connect(it.trim(), Some(place))).transpose()?;
         Ok(Self { network, folder: Some(place.into()), store })
     }
 
     /// A record's folder, whose sealed files go to this `store` from now on.
     pub fn with_store(folder: &Path, store: Option<&str>, network: NetworkId) -> Result<Self, Error> {
         let Some(address) = store.map(store::normalize).transpose()? else { return Self::open(folder, network) };
-        Ok(Self { network, folder: Some(folder.into()), store: Some(Arc::new(Store::connect(&address)?)) })
+        Ok(Self {
+            network,
+            folder: Some(folder.into()),
+            store: Some(Arc::new(Store::connect(&address, Some(folder))?)),
+        })
     }
 
     /// The address of its store, if its sealed files leave the folder.

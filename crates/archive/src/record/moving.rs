@@ -3,7 +3,7 @@
 
 use super::files::*;
 use super::snapshots::block_in;
-use super::store::Store;
+use super::store::{IN_USE, Store};
 use super::{Need, Writer};
 use crate::{Error, lock};
 use std::collections::BTreeMap;
@@ -118,10 +118,16 @@ impl Writer {
             let place = self.record().path_of(name);
             return Err(Error::Storage(format!("{} is not as it was put there, and is put again", place.display())));
         }
-        remove(store, name, &path)
+        remove(store, name, &path)?;
+        if name.starts_with(SEGMENTS) && store.is_in_use() == Ok(false) {
+            // On a full disk the next one tries again.
+            self.write_note(IN_USE, &format!("{}\n", store.address())).ok();
+        }
+        Ok(())
     }
 
     fn put(&self, store: &Store, name: &str, path: &Path) -> Result<Kept, Error> {
+        store.require_mounted()?;
         let (segment, place) = (number_in(name, ".segment"), self.record().path_of(name));
         let Some(number) = segment.or(block_in(name).map(|(id, _)| id.height.0)) else {
             // Nothing tells which of two such files is right, so none is replaced.

@@ -2,7 +2,7 @@
 
 use super::files::{Frames, open_name, segment_name};
 use super::frame::{Frame, Kind, Position};
-use super::{Need, Record};
+use super::{Need, Record, Tips};
 use crate::Error;
 use protocol::{Height, ShardId};
 
@@ -53,7 +53,12 @@ impl Record {
 
     /// Those that it had when its newest segment began.
     pub fn shards(&self) -> Result<Vec<ShardId>, Error> {
-        Ok(self.head(self.newest()?)?.map(|head| head.tips.into_keys().collect()).unwrap_or_default())
+        Ok(self.newest_tips()?.into_keys().collect())
+    }
+
+    /// As they were when its newest segment began, whatever holes lie before that.
+    pub fn newest_tips(&self) -> Result<Tips, Error> {
+        Ok(self.head(self.newest()?)?.map(|head| head.tips).unwrap_or_default())
     }
 
     fn newest(&self) -> Result<u64, Error> {
@@ -105,12 +110,27 @@ impl Reader {
         self.segment
     }
 
-    /// After an error, goes on behind the hole that it has met, if that is among these. Says whether it is.
-    pub(crate) fn pass_over(&mut self, holes: &[Need]) -> bool {
-        // A segment that does not lead to the next one is noticed only in that one.
-        let mut met = [Some(self.segment), self.last.map(|it| it.segment)].into_iter().flatten();
-        let hole = met.find(|&it| holes.contains(&Need::Segment(it)));
-        hole.map(|hole| *self = self.record.read_segment(hole + 1)).is_some()
+    /// The same as [`Self::next_frame`], but it goes on behind each hole that it `may_pass`. Only heights tell the caller
+    /// what a hole had. So the last segment is never passed, since no later one tells.
+    pub fn next_past(&mut self, may_pass: impl Fn(Need) -> bool) -> Result<Option<Frame>, Error> {
+        'reading: loop {
+            let why = match self.next_frame() {
+                Err(why @ (Error::File { .. } | Error::Storage(_))) => why,
+                next => return next,
+            };
+            // A segment that does not lead to the next one is noticed only in that one.
+            for number in
+                self.last.map(|it| it.segment).filter(|&it| it < self.segment).into_iter().chain([self.segment])
+            {
+                let need = Need::Segment(number);
+                if may_pass(need) && number < self.record.newest()? && self.record.lacks(need)? {
+                    tracing::warn!("{why}. Reading goes on after {}", need.name());
+                    *self = self.record.read_segment(number + 1);
+                    continue 'reading;
+                }
+            }
+            return Err(why);
+        }
     }
 
     fn last_here(&self) -> Option<Position> {

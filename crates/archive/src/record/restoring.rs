@@ -89,14 +89,14 @@ impl Record {
     }
 
     /// Fails unless every file that an index begins with, and every segment, is there. It reads only the first, and
-    /// the holes that are known.
+    /// the holes that are known or were filled.
     pub fn require_complete(&self) -> Result<(), Error> {
         let (base, first) = (self.base()?, self.first_segment()?);
         let Some(end) = self.unsealed()?.first().copied().filter(|&it| it > first) else { return Ok(()) };
         let mut needs = self.examine(Need::Segment(first))??.snapshots;
         let starts = base.iter().flat_map(|it| &it.starts);
         needs.extend(starts.filter_map(|(&it, start)| Some(Need::Snapshot(it, start.snapshot?.height))));
-        needs.extend(self.noted_holes()?);
+        needs.extend(self.noted_holes()?.into_iter().chain(self.mended_segments()?.into_iter().map(Need::Segment)));
         needs.into_iter().try_for_each(|need| self.examine(need)?.map(drop))?;
         if self.has_segments(first..=end - 1)? {
             return Ok(());

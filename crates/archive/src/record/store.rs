@@ -1,6 +1,6 @@
 //! Where sealed files go if they are not to stay in the folder: a bucket of S3, or a folder on another disk.
 
-use super::files::{OTHERS, SEGMENTS, SNAPSHOTS, failure, make_folder};
+use super::files::{OTHERS, SEGMENTS, SNAPSHOTS, failure, make_folder, read_note};
 use crate::{Error, lock};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
@@ -29,6 +29,9 @@ const ABSENT: &str = "absent";
 /// At a bucket's root. It has a random number, by which archives know the bucket under any address.
 const BUCKET_ID: &str = "ridgeline-bucket-id";
 
+/// In the record's folder. It has the address of the store, once a segment has left the folder for that.
+pub(super) const IN_USE: &str = "stored";
+
 /// Its own, so that any thread may wait for the store.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     Builder::new_multi_thread().worker_threads(2).thread_name("store").enable_all().build().expect("threads can start")
@@ -36,6 +39,8 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 
 pub(super) struct Store {
     address: String,
+    /// The record's.
+    folder: Option<PathBuf>,
     bucket: Option<Bucket>,
     objects: Arc<dyn ObjectStore>,
 }
@@ -72,11 +77,12 @@ pub(super) fn normalize(address: &str) -> Result<String, Error> {
 
 impl Store {
     /// It sends nothing yet.
-    pub fn connect(address: &str) -> Result<Self, Error> {
+    pub fn connect(address: &str, folder: Option<&LocalPath>) -> Result<Self, Error> {
+        let folder = folder.map(PathBuf::from);
         let unfit = |why: &dyn std::fmt::Display| Error::Setup(format!("cannot use the store {address}: {why}"));
         if !is_remote(address) {
-            let folder = LocalFileSystem::new_with_prefix(address).map_err(|why| unfit(&why))?.with_fsync(true);
-            return Ok(Self { address: address.into(), bucket: None, objects: Arc::new(folder) });
+            let files = LocalFileSystem::new_with_prefix(address).map_err(|why| unfit(&why))?.with_fsync(true);
+            return Ok(Self { address: address.into(), folder, bucket: None, objects: Arc::new(files) });
         }
         // Nothing of it is shown, since it may hold a password.
         let Some(rest) = address.strip_prefix(SCHEME).filter(|rest| !rest.contains(['@', '?'])) else {
@@ -94,7 +100,7 @@ impl Store {
         let objects = Arc::new(PrefixStore::new(whole.clone(), prefix));
         let (name, endpoint) = (bucket.into(), endpoint.trim_end_matches('/').into());
         let bucket = Bucket { name, endpoint, objects: Arc::new(whole), id: Mutex::default() };
-        Ok(Self { address: address.into(), bucket: Some(bucket), objects })
+        Ok(Self { address: address.into(), folder, bucket: Some(bucket), objects })
     }
 
     pub fn address(&self) -> &str {
@@ -135,7 +141,24 @@ impl Store {
     /// Fails unless the store itself answers. A proxy may give its own page for any file.
     pub fn require_answering(&self) -> Result<(), Error> {
         let why = || Error::Storage(format!("{}: something else answers in its place", self.address));
-        self.get(ABSENT, None)?.map_or(Ok(()), |_| Err(why()))
+        self.get(ABSENT, None)?.map_or_else(|| self.require_mounted(), |_| Err(why()))
+    }
+
+    /// An empty mount point looks like a disk that was replaced, and what is put there is hidden once the disk is back.
+    /// So only the operator can say that a whole store is lost, and says it each time.
+    pub fn require_mounted(&self) -> Result<(), Error> {
+        match &self.folder {
+            Some(folder) if self.is_in_use()? && self.list(SEGMENTS)?.is_empty() => Err(Error::Storage(format!(
+                "{} has none of the record's segments. Mount it, or put them back. If they are lost for good, delete {}",
+                self.address,
+                folder.join(IN_USE).display()
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn is_in_use(&self) -> Result<bool, Error> {
+        self.folder.as_ref().map_or(Ok(false), |folder| Ok(read_note(folder, IN_USE)?.trim() == self.address))
     }
 
     /// Fails if this folder of the store is that one of the record, under any name.

@@ -290,6 +290,7 @@ fn an_accepted_hole_holds_up_no_store() {
         if is_emptied {
             open(&world, folder.path(), Some(store.path())).unwrap().store().unwrap();
             fs::remove_dir_all(store.path().join("segments")).unwrap();
+            fs::remove_file(folder.path().join("stored")).unwrap();
         } else {
             flip(&segment(folder.path(), 1));
         }
@@ -300,9 +301,83 @@ fn an_accepted_hole_holds_up_no_store() {
         writer.seal().unwrap();
         wait(&mut custody, now);
         assert_eq!(signable(&custody), Heights::new());
+        SHARDS.into_iter().for_each(|it| writer.record().keep_snapshot(world.chain(it)).unwrap());
         custody.holes().into_iter().for_each(|it| custody.accept(it));
         wait(&mut custody, now);
         assert_eq!((signable(&custody), custody.stored()), (all_of(&world), &writer.synced()));
+    }
+}
+
+#[test]
+fn after_an_accepted_hole_a_shard_is_signed_for_only_once_it_has_a_snapshot_to_go_on_from() {
+    let (mut world, folder, now) = (World::new(), TempDir::new().unwrap(), &mut Instant::now());
+    let (writer, findings) = (fill(&mut world, folder.path(), 3), Findings::default());
+    writer.seal().unwrap();
+    fs::remove_file(segment(folder.path(), 1)).unwrap();
+    let (mut custody, mut expected) = (Custody::new(&writer, &findings, SIGN_AFTER), Heights::new());
+    wait(&mut custody, now);
+    custody.accept(Need::Segment(1));
+    for shard in SHARDS {
+        wait(&mut custody, now);
+        assert_eq!(signable(&custody), expected);
+        writer.record().keep_snapshot(world.chain(shard)).unwrap();
+        expected.insert(shard, all_of(&world)[&shard]);
+    }
+    wait(&mut custody, now);
+    assert_eq!(signable(&custody), all_of(&world));
+}
+
+#[test]
+fn no_backup_that_is_put_back_over_a_filled_hole_loses_a_block_that_was_signed_for() {
+    for restored in [&[1][..], &[2], &[3], &[1, 2], &[1, 3], &[2, 3]] {
+        let (mut world, [whole, folder, store], now) =
+            (World::new(), [(); 3].map(|()| TempDir::new().unwrap()), &mut Instant::now());
+        fill(&mut world, whole.path(), 5).seal().unwrap();
+        copy(whole.path(), folder.path());
+        (1..=3).for_each(|it| fs::remove_file(segment(folder.path(), it)).unwrap());
+        let (writer, findings) = (open(&world, folder.path(), Some(store.path())).unwrap(), Findings::default());
+        mend(&world, &writer, Need::Segment(1), &Heights::new()).unwrap();
+        wait(&mut Custody::new(&writer, &findings, SIGN_AFTER), now);
+
+        restored.iter().for_each(|&it| _ = fs::copy(segment(whole.path(), it), segment(store.path(), it)).unwrap());
+        let mut custody = Custody::new(&writer, &findings, SIGN_AFTER);
+        for _ in 0..3 {
+            wait(&mut custody, now);
+            custody.holes().into_iter().for_each(|it| _ = mend(&world, &writer, it, &all_of(&world)));
+        }
+        assert_eq!((signable(&custody), damaged(&world, folder.path())), (all_of(&world), Vec::new()), "{restored:?}");
+        require_readable(&world, store.path(), &all_of(&world)).unwrap();
+    }
+}
+
+#[test]
+fn a_store_that_is_not_mounted_has_no_holes_and_gets_no_file() {
+    for restarts in [false, true] {
+        let (mut world, [folder, root], now) =
+            (World::new(), [(); 2].map(|()| TempDir::new().unwrap()), &mut Instant::now());
+        let [store, disk] = ["store", "disk"].map(|it| root.path().join(it));
+        fill(&mut world, folder.path(), 3).seal().unwrap();
+        let (mut writer, findings) = (open(&world, folder.path(), Some(&store)).unwrap(), Findings::default());
+        wait(&mut Custody::new(&writer, &findings, SIGN_AFTER), now);
+        let before = all_of(&world);
+
+        fs::rename(&store, &disk).and_then(|()| fs::create_dir(&store)).unwrap();
+        if restarts {
+            drop(writer);
+            writer = open(&world, folder.path(), Some(&store)).unwrap();
+        }
+        travel(&mut world);
+        keep(&world, &writer);
+        writer.seal().unwrap();
+        let mut custody = Custody::new(&writer, &findings, SIGN_AFTER);
+        wait(&mut custody, now);
+        assert_eq!((custody.holes(), files_in(&store)), (Vec::new(), Vec::new()));
+        assert!(signable(&custody).iter().all(|(shard, height)| *height <= before[shard]));
+
+        fs::remove_dir_all(&store).and_then(|()| fs::rename(&disk, &store)).unwrap();
+        wait(&mut custody, now);
+        assert_eq!(signable(&custody), all_of(&world));
+        require_readable(&world, &store, &all_of(&world)).unwrap();
     }
 }
 
@@ -323,6 +398,7 @@ fn an_old_hole_and_its_acceptance_are_remembered() {
     let writer = fill(&mut world, folder.path(), 4);
     writer.seal().unwrap();
     flip(&segment(folder.path(), 1));
+    SHARDS.into_iter().for_each(|it| writer.record().keep_snapshot(world.chain(it)).unwrap());
     for (accepts, signs) in [(false, false), (true, false), (false, true)] {
         let findings = Findings::default();
         let mut custody = Custody::new(&writer, &findings, SIGN_AFTER);

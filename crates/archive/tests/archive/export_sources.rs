@@ -12,22 +12,22 @@ use tempfile::TempDir;
 
 const A: ShardId = SHARDS[0];
 
-struct Recorded {
-    world: World,
-    site: Site,
-    writer: Writer,
-    folder: TempDir,
+pub struct Recorded {
+    pub world: World,
+    pub site: Site,
+    pub writer: Writer,
+    pub folder: TempDir,
 }
 
 impl Recorded {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let (world, folder) = (World::new(), TempDir::new().unwrap());
         let writer = Writer::open(folder.path(), None, world.genesis.network).unwrap().unwrap();
         SHARDS.into_iter().for_each(|shard| writer.begin(&world.opening(shard)).unwrap());
         Self { site: Site::of(&world), world, writer, folder }
     }
 
-    fn keep(&self) {
+    pub fn keep(&self) {
         for shard in SHARDS {
             while let Some(run) = self.world.run_after(shard, self.writer.tip(shard).unwrap().id.height, 3) {
                 self.writer.append(shard, &Entry::Blocks { warrants: Vec::new(), run });
@@ -36,23 +36,23 @@ impl Recorded {
         self.writer.sync().unwrap();
     }
 
-    fn snapshot(&self, shard: ShardId) {
+    pub fn snapshot(&self, shard: ShardId) {
         self.writer.record().keep_snapshot(self.world.chain(shard)).unwrap();
     }
 
-    fn travel(&mut self) {
+    pub fn travel(&mut self) {
         let [payer, payee] = [A, SHARDS[1]].map(|it| self.world.wallet_in(it));
         self.world.pay(payer, payee, 7, "");
         self.world.deliver();
     }
 
-    fn nightly(&self) -> std::path::PathBuf {
+    pub fn nightly(&self) -> std::path::PathBuf {
         let mut books = Books::new(&self.world);
         books.catch_up(&self.world, SHARDS);
         self.site.base(None, &[&books])
     }
 
-    fn assert_whole(&self, export: &Export) {
+    pub fn assert_whole(&self, export: &Export) {
         let mut all = Vec::from_iter((0..WALLETS).map(|it| (address(it), self.world.balance(it))));
         all.sort();
         assert_eq!((export.cut.completeness, &export.balances), (Completeness::Whole, &all));

@@ -63,9 +63,16 @@ impl Site {
         self.with_record(Remains { from, bearer, accepts_gaps: true, ..Remains::default() }, record)
     }
 
-    fn with_record(&self, mut remains: Remains, record: &Path) -> Export {
-        remains.add_records(&[record.into()], &self.network, self.folder.path(), &|_| ()).unwrap();
-        export::from_remains(&self.network, &remains, self.folder.path(), &|_| ()).unwrap()
+    fn with_record(&self, remains: Remains, record: &Path) -> Export {
+        self.attempt(remains, &[record.into()]).unwrap()
+    }
+
+    /// As the command does it.
+    pub fn attempt(&self, mut remains: Remains, records: &[PathBuf]) -> Result<Export, String> {
+        let scratch = TempDir::new_in(&self.folder).unwrap();
+        let added = remains.add_needed_records(records, &self.network, scratch.path(), &|_| ());
+        let export = added.and_then(|_| export::from_remains(&self.network, &remains, scratch.path(), &|_| ()));
+        export.map_err(|why| format!("{why:#}"))
     }
 
     /// After the disaster.

@@ -12,6 +12,7 @@ mod denials;
 mod edges;
 mod encryption;
 mod events;
+mod export_holes;
 mod export_sources;
 mod exported_keys;
 mod exports;

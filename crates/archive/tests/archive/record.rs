@@ -132,6 +132,20 @@ fn a_reader_from_any_height_misses_no_frame_of_it() {
     }
 }
 
+#[test]
+fn a_reader_from_any_height_begins_before_every_hole_that_may_have_had_it() {
+    let (mut world, folder) = (World::new(), TempDir::new().unwrap());
+    let (writer, aside) = (fill(&mut world, folder.path(), 11), folder.path().join("aside"));
+    let heights = (0..=world.chain(A).tip().id().height.0).map(Height);
+    let firsts = || Vec::from_iter(heights.clone().map(|it| writer.record().read_from(A, it).unwrap().segment()));
+    let right = firsts();
+    for lost in 0..11 {
+        fs::rename(segment(folder.path(), lost), &aside).unwrap();
+        assert!(firsts().iter().zip(&right).all(|(first, right)| first <= right), "segment {lost}");
+        fs::rename(&aside, segment(folder.path(), lost)).unwrap();
+    }
+}
+
 /// What was not synced may be cut short, be zeros, or be anything.
 #[test]
 fn a_power_cut_at_any_byte_costs_only_the_frames_from_there_on() {

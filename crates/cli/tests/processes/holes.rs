@@ -81,3 +81,21 @@ fn a_hole_from_before_a_retirement_is_accepted() {
     eventually("it is accepted", || fs::read_to_string(&note).unwrap().contains("accepted"));
     await_found(&rig, &rig.pay(&rig.further_fares(10)));
 }
+
+#[test]
+fn a_shard_that_was_down_when_a_hole_was_accepted_is_indexed_once_it_is_back() {
+    let (rig, mut payments) = (start(1), Vec::new());
+    let archive = Service::start(&rig, ARCHIVE);
+    pay_until_first_block_is_gone(&rig, &mut payments);
+    pay_until_the_newest_block_is_gone(&rig, &mut payments);
+    archive.stop();
+    rig.kill(seats_of(SHARD));
+    fs::remove_file(&segments(&rig)[0]).unwrap();
+    replace_index(&rig, DATABASE, None);
+    let _archive = Service::start(&rig, &format!("{ARCHIVE} --accept-gaps --without 0"));
+    let note = record_of(&rig, DATABASE).join("checked");
+    eventually("it is accepted", || fs::read_to_string(&note).unwrap().contains("accepted"));
+    rig.restart(seats_of(SHARD));
+    pay_until_the_newest_block_is_gone(&rig, &mut payments);
+    await_found(&rig, &rig.pay(&rig.further_fares(10)));
+}

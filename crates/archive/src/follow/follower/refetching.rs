@@ -1,6 +1,7 @@
 //! N3: fetches again what a hole in the record had, for as long as any validator has it.
 //!
 //! What nobody has can be accepted as a gap. The record then needs a snapshot after it, or no later block could be executed.
+//! A shard that is down gives its snapshot when it is back.
 
 use super::{Follower, RETRY_PAUSE};
 use crate::follow::keeper::Keeper;
@@ -54,6 +55,17 @@ pub(in crate::follow) fn keep_mending(keeper: &Keeper, stop: &Stop) -> Result<()
             complaints.make(format_args!("this archive signs for no block while it lacks {}: {why}", need.name()));
             has_failed = true;
         }
+        let stranded = lock(&keeper.stranded).clone();
+        for (shard, height) in stranded.into_iter().take_while(|_| !stop.is_asked()) {
+            let why = match Follower::new(keeper, stop, shard).keep_snapshot_from(height) {
+                Ok(()) => continue,
+                Err(Failure::Other(why)) => why.to_string(),
+                Err(_) => "no validator gives one".into(),
+            };
+            complaints.make(format_args!(
+                "this archive signs for no block of shard {shard} until it has a snapshot after the record's gap: {why}"
+            ));
+        }
         pause = if has_failed { (2 * pause).min(MAX_RETRY_PAUSE) } else { RETRY_PAUSE };
         stop.sleep(pause);
     }
@@ -100,7 +112,7 @@ fn accept(keeper: &Keeper, stop: &Stop, row: &[Need]) -> Result<(), Failure> {
     let tips = match last {
         Need::Segment(number) => keeper.writer.record().tips_after(number).unwrap_or_else(|| keeper.writer.synced()),
         Need::Snapshot(shard, height) => {
-            Follower::new(keeper, stop, shard).keep_snapshot_from(height.next())?;
+            Follower::new(keeper, stop, shard).await_snapshot_from(height.next())?;
             BTreeMap::new()
         }
     };
@@ -110,7 +122,7 @@ fn accept(keeper: &Keeper, stop: &Stop, row: &[Need]) -> Result<(), Failure> {
             // The first may have been in the hole.
             keeper.writer.append(shard, &Entry::End(follower.source.retirement().ok_or(Failure::Unanswered(shard))?));
         } else {
-            follower.keep_snapshot_from(tip.id.height)?;
+            follower.await_snapshot_from(tip.id.height)?;
         }
     }
     tracing::warn!("the record has a gap from {} on, and the archive signs on without it", row[0].name());
@@ -119,8 +131,13 @@ fn accept(keeper: &Keeper, stop: &Stop, row: &[Need]) -> Result<(), Failure> {
 }
 
 impl Follower<'_> {
+    /// A shard that the operator has given up holds up no other.
+    fn await_snapshot_from(&mut self, height: Height) -> Result<(), Failure> {
+        if self.awaited().is_empty() { Ok(()) } else { self.keep_snapshot_from(height) }
+    }
+
     /// Sees to it that the record has a snapshot at this height or above: the oldest that the validators keep, or else their
-    /// present state. A shard that has retired, or that the operator has given up, has nobody to give one.
+    /// present state. A shard that has retired has nobody to give one.
     fn keep_snapshot_from(&mut self, height: Height) -> Result<(), Failure> {
         let (record, shard, awaited) = (self.writer.record(), self.shard, self.awaited());
         for tip in record.snapshots(shard)?.into_iter().filter(|it| it.height >= height) {
@@ -131,7 +148,7 @@ impl Follower<'_> {
         if !self.source.hears_governance() {
             return Err(Failure::Unanswered(ShardId::GOVERNANCE));
         }
-        if self.source.retirement().is_some() || awaited.is_empty() {
+        if self.source.retirement().is_some() {
             return Ok(());
         }
         let mut oldest = self.salvage.oldest_state(height, &awaited, || self.source.committees()).ok().flatten();

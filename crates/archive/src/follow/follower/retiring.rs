@@ -2,7 +2,7 @@
 
 use super::{Follower, RETRY_PAUSE};
 use crate::record::{Entry, Tip};
-use crate::{Error, IfMissing};
+use crate::{Error, IfMissing, lock};
 use protocol::{Hash, Height};
 
 impl Follower<'_> {
@@ -41,7 +41,7 @@ impl Follower<'_> {
         }
         self.writer.sync()?;
         let mut reader = self.writer.record().read_from(self.shard, height.next())?;
-        while let Some(frame) = reader.next_frame()? {
+        while let Some(frame) = reader.next_past(|hole| lock(&self.shared.index.gaps).contains(&hole))? {
             if frame.shard == self.shard && frame.height > height {
                 let Entry::Blocks { run, .. } = frame.entry()? else { break };
                 return Ok(run.blocks.iter().find(|it| it.header.height == height.next()).map(|it| it.header.history));

@@ -1,0 +1,88 @@
+//! D4: a hole in a record costs an export only what no later state shows, and is never passed in silence.
+
+use crate::export_sources::Recorded;
+use crate::exports::BEARER;
+use crate::record::{copy, segment};
+use crate::world::*;
+use export::Remains;
+use fleet::{DebtKind, Export};
+use protocol::fixtures::address;
+use protocol::{Action, ShardId};
+use ridgeline_archive::record::Entry;
+use ridgeline_archive::{Location, index_once};
+use std::fs;
+use std::sync::Arc;
+use tempfile::TempDir;
+
+const A: ShardId = SHARDS[0];
+
+fn seal(it: &Recorded) {
+    it.keep();
+    it.writer.seal().unwrap();
+}
+
+/// A copy of the record that lacks segment 1, beside an index of this location.
+fn with_hole(it: &Recorded, index: &Location) -> std::path::PathBuf {
+    let record = index.record().unwrap();
+    copy(it.folder.path(), &record);
+    fs::remove_file(segment(&record, 1)).unwrap();
+    record
+}
+
+fn after_disaster() -> Remains {
+    Remains { bearer: Some(address(BEARER)), accepts_gaps: true, ..Remains::default() }
+}
+
+fn has_lost_blocks(export: &Export, shard: ShardId) -> bool {
+    export.claims.debts.iter().any(|it| it.kind == DebtKind::BlocksLost && it.shard == Some(shard))
+}
+
+#[test]
+fn a_hole_before_a_retirement_costs_nothing_if_the_other_shards_have_snapshots_after_it() {
+    for are_snapshots_early in [false, true] {
+        let (mut it, folder) = (Recorded::new(), TempDir::new().unwrap());
+        for _ in 0..2 {
+            it.travel();
+            seal(&it);
+        }
+        let snapshots = |it: &Recorded| SHARDS[1..].iter().for_each(|&shard| it.snapshot(shard));
+        are_snapshots_early.then(|| snapshots(&it));
+        assert!(it.world.order(Action::Drain { shard: A }));
+        it.world.deliver_until(|_, _| true, |directory| directory.placement.count_of(A) == 0);
+        it.world.deliver();
+        assert!(it.world.order(Action::Retire { shard: A }));
+        it.world.deliver_until(|_, _| true, |directory| directory.retirement(A).is_some());
+        it.world.deliver();
+        (!are_snapshots_early).then(|| snapshots(&it));
+        it.keep();
+        it.writer.append(A, &Entry::End(Arc::new(it.world.directory().clone())));
+        it.writer.seal().unwrap();
+        let record = with_hole(&it, &Location::Local(folder.path().join("a.index")));
+        for remains in [Remains::default(), after_disaster()] {
+            it.assert_whole(&it.site.attempt(remains, std::slice::from_ref(&record)).unwrap());
+        }
+    }
+}
+
+#[test]
+fn blocks_behind_a_hole_that_no_snapshot_follows_are_given_up_only_by_the_operator_and_are_listed() {
+    for names_record in [true, false] {
+        let (mut it, folder) = (Recorded::new(), TempDir::new().unwrap());
+        let index = Location::Local(folder.path().join("a.index"));
+        it.travel();
+        seal(&it);
+        index_once(it.writer.record(), &it.world.genesis, &[], index.clone()).unwrap();
+        for _ in 0..2 {
+            it.travel();
+            seal(&it);
+        }
+        let record = with_hole(&it, &index);
+        let attempt = |remains| match names_record {
+            true => it.site.attempt(remains, std::slice::from_ref(&record)),
+            false => it.site.attempt(Remains { archives: vec![index.clone()], ..remains }, &[]),
+        };
+        let refusal = attempt(Remains::default()).map(drop).unwrap_err();
+        assert!(refusal.contains("--accept-gaps"), "{refusal}");
+        assert!(has_lost_blocks(&attempt(after_disaster()).unwrap(), A));
+    }
+}

@@ -1,0 +1,16 @@
+# A hole before a retirement left a record that made no export (f8-stokers-3)
+
+**Found by** an independent test of the archive's holes. **Fixed.**
+
+**How it showed.** The archive was ready and signed, but `export --record` and `export --archive` failed with "segment is missing", even with `--accept-gaps`.
+
+**Cause.** A retired shard gets no snapshot after a hole. Four readers of an export followed it from its last one, and none could pass a hole.
+
+**Fix.** They all pass over holes, and go by heights. An export that needs none of the lost blocks is whole. Otherwise the record counts as showing blocks that no source has, which takes `--accept-gaps` and is listed as `blocks-lost`.
+If the other shards' snapshots are older than the retirement, they are executed up to it.
+
+**The same mistake elsewhere.** An export from an index that had stopped before a hole only warned, and called itself whole. It now reads the record too.
+
+**Tests.** `export_holes`.
+
+**Cost.** Blocks after a hole that no snapshot follows cannot be executed, so their payments are not listed one by one.
