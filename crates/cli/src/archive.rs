@@ -203,6 +203,11 @@ pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
             || format!("there is no record in {}. Give the archive's usual --record and --store", record.display());
         ensure!(record.exists() || args.folders.store.is_some() || is_old, no_record());
         args.delete_after.map(|span| Retention::new(network.genesis(), span, None)).transpose()?;
+        if args.reindex {
+            let (genesis, location) = (network.genesis(), &database);
+            let record = &Record::with_store(&record, args.folders.store.as_deref(), genesis.network)?;
+            Folders { genesis, record, location, files: None }.require_whole_end()?;
+        }
         let writer = args.folders.take_record_kept_for(args.delete_after, &database, &network)?;
         let (folders, show) =
             (args.folders.of(&database, &network, &writer), &|step, done, all| terminal.progress(step, done, all));

@@ -22,14 +22,21 @@ impl Remains {
         for (number, place) in places.iter().enumerate() {
             let name = place.file_name().unwrap_or_default().to_string_lossy();
             let index = scratch.join(format!("{number}-{name}.index"));
-            let added = self.add_record(place, network, &index, progress);
-            added.with_context(|| format!("cannot use the record {}", place.display()))?;
+            let mut add = || {
+                let record = Record::open(place, network.genesis().network)?;
+                // The folder may still have blocks that never reached the store.
+                if let Some(stored) = record.successor()? {
+                    self.add_record(stored, network, &index.with_extension("stored.index"), progress)?;
+                }
+                self.add_record(record, network, &index, progress)
+            };
+            add().with_context(|| format!("cannot use the record {}", place.display()))?;
         }
         Ok(())
     }
 
-    fn add_record(&mut self, place: &Path, network: &Network, index: &Path, progress: OnProgress) -> Result<()> {
-        let (genesis, record) = (network.genesis(), Record::open(place, network.genesis().network)?);
+    fn add_record(&mut self, record: Record, network: &Network, index: &Path, progress: OnProgress) -> Result<()> {
+        let genesis = network.genesis();
         ensure!(
             !record.shards_with_snapshots()?.is_empty(),
             "there is none, or it lacks its folder `snapshots`. If it has just been migrated, give its index with --archive instead"
@@ -43,7 +50,7 @@ impl Remains {
         let ends = self.from.as_deref().map(Cut::of_export).transpose()?.map(|it| it.shards).unwrap_or_default();
         let (base, mut location) = (Vec::from_iter(ends.iter().map(|it| it.height)), Location::Local(index.into()));
         // First, since its archive may still run.
-        let tips = record.newest_tips()?;
+        let mut heights = record.heights()?;
         archive::index_once(&record, genesis, &base, location.clone())?;
         let lower = below_notices(&record, &base, Archive::new(location.clone(), genesis.clone()))?;
         if lower != base {
@@ -52,8 +59,8 @@ impl Remains {
         }
         let written = Archive::new(location.clone(), genesis.clone()).progress()?;
         let has = |shard, height| written.iter().any(|it| it.shard == shard && (it.retired || it.height >= height));
-        let heights = tips.into_iter().map(|(shard, tip)| (shard, tip.id.height));
-        self.stranded.push((location.clone(), heights.filter(|&(shard, height)| !has(shard, height)).collect()));
+        heights.retain(|&shard, &mut height| !has(shard, height));
+        self.stranded.push((location.clone(), heights));
         self.archives.push(location);
         self.records.push(record);
         Ok(())

@@ -12,9 +12,12 @@ impl Archive {
         self.progress().map(|_| self.reader.stopped().map(|index| index.tree.is_cut_short))
     }
 
-    /// Whether the record has a later block with a transfer or an operation, or a hole that may have had one. An index that has only some shards is taken to
+    /// Whether the record has a later block with a transfer or an operation, or may have one beyond its readers' reach. An index that has only some shards is taken to
     /// have had a share of them.
     pub fn lacks_payments_of(&self, record: &Record) -> Result<bool, Error> {
+        if record.successor()?.is_some() || record.require_whole_end().is_err() {
+            return Ok(true);
+        }
         let mut written = self.progress()?;
         if written.iter().any(|it| it.height > Height(0)) {
             written.retain(|it| it.height > Height(0));

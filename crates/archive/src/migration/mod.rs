@@ -79,6 +79,17 @@ impl Folders<'_> {
         })
     }
 
+    /// Before the record is taken for `--reindex`. The index may be all that is left of the blocks behind that damage.
+    pub fn require_whole_end(self) -> Result<(), Error> {
+        let has_index = Folder::open(&self.location.index()?).is_ok_and(|it| it.is_whole());
+        match self.record.require_whole_end() {
+            Err(why @ Error::File { .. }) if has_index => Err(Error::Setup(format!(
+                "{why}. Start the archive, which fetches those blocks again. If the validators are gone, keep the index as it is"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// The next to open the index makes it again.
     pub fn give_up_index(self) -> Result<(), Error> {
         Folder::take_for_writing(&self.location.index()?).map(|folder| folder.give_up())

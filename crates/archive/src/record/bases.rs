@@ -56,12 +56,16 @@ impl Record {
         // Those that run come first, since they decide which others have ended early enough.
         shards.sort_by_key(|(_, tip)| tip.has_ended);
         let (mut before, now) = (None, calendar::now());
+        let declared = self.base()?.map(|it| it.starts).unwrap_or_default();
         for (shard, tip) in shards {
             let snapshots = self.named_snapshots(shard)?;
             if tip.has_ended && before.is_none() {
                 before = Some(tips_at(segment)?);
             }
-            if before.as_ref().and_then(|tips| tips.get(&shard)).is_some_and(|it| it.has_ended) {
+            // That segment may be lost, and then tells nothing.
+            if before.as_ref().and_then(|tips| tips.get(&shard)).is_some_and(|it| it.has_ended)
+                || declared.get(&shard).is_some_and(|it| it.ended_at.is_some())
+            {
                 starts
                     .insert(shard, Start { snapshot: snapshots.last().map(|it| it.0), ended_at: Some(tip.id.height) });
                 continue;

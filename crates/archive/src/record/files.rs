@@ -94,6 +94,17 @@ impl Frames {
         Ok(self.read(offset..position.end())?.and_then(|bytes| Frame::parse(position, bytes)))
     }
 
+    /// The first whole entry that begins there or later. Its checksum covers its place, so nothing else passes for one.
+    pub fn entry_from(&self, offset: u64) -> Result<Option<Frame>, Error> {
+        if let Some(frame) = self.at(offset)? {
+            return Ok(Some(frame).filter(|it| it.kind == Kind::Entry));
+        }
+        let rest = self.read(offset.min(self.len)..self.len)?.unwrap_or_default();
+        let kinds = (offset..).zip(rest.into_iter().skip(PREFIX_BYTES));
+        let mut starts = kinds.filter(|&(_, kind)| kind == Kind::Entry as u8);
+        starts.find_map(|(start, _)| self.at(start).transpose()).transpose()
+    }
+
     /// Shows `visit` each frame before the seal, and returns that. It fails unless the file is whole.
     pub fn scan(&self, mut visit: impl FnMut(Frame) -> Result<(), Error>) -> Result<Seal, Error> {
         let mut offset = 0;

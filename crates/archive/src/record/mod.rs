@@ -5,6 +5,7 @@
 
 mod bases;
 mod custody;
+mod ending;
 mod entry;
 mod files;
 mod fitting;

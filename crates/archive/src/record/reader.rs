@@ -48,7 +48,9 @@ impl Record {
             let middle = early.midpoint(late);
             *(if is_early(middle)? { &mut early } else { &mut late }) = middle;
         }
-        Ok(self.read_segment(early))
+        // A hole may come right after what is deleted.
+        let is_deleted = !matches!(self.head(early), Ok(Some(_))) && self.is_deleted(&segment_name(early));
+        Ok(self.read_segment(early + u64::from(is_deleted)))
     }
 
     /// Those that it had when its newest segment began.
@@ -57,7 +59,7 @@ impl Record {
     }
 
     /// As they were when its newest segment began, whatever holes lie before that.
-    pub fn newest_tips(&self) -> Result<Tips, Error> {
+    pub(super) fn newest_tips(&self) -> Result<Tips, Error> {
         Ok(self.head(self.newest()?)?.map(|head| head.tips).unwrap_or_default())
     }
 
@@ -111,11 +113,12 @@ impl Reader {
     }
 
     /// The same as [`Self::next_frame`], but it goes on behind each hole that it `may_pass`. Only heights tell the caller
-    /// what a hole had. So the last segment is never passed, since no later one tells.
+    /// what a hole had. So a sealed segment is passed only if a later one tells.
     pub fn next_past(&mut self, may_pass: impl Fn(Need) -> bool) -> Result<Option<Frame>, Error> {
         'reading: loop {
             let why = match self.next_frame() {
                 Err(why @ (Error::File { .. } | Error::Storage(_))) => why,
+                Ok(None) if may_pass(Need::Segment(self.segment)) => return self.next_behind_damage(),
                 next => return next,
             };
             // A segment that does not lead to the next one is noticed only in that one.
@@ -131,6 +134,19 @@ impl Reader {
             }
             return Err(why);
         }
+    }
+
+    /// In the open segment.
+    fn next_behind_damage(&mut self) -> Result<Option<Frame>, Error> {
+        let Some(frames) = self.record.local_frames(&open_name(self.segment), self.segment)? else { return Ok(None) };
+        let offset = self.last_here().map_or(0, Position::end);
+        let Some(frame) = frames.entry_from(offset)? else { return Ok(None) };
+        if frame.position.offset > offset {
+            tracing::warn!("{}. Reading goes on after that", frames.damage_at(offset));
+        }
+        frames.sync()?;
+        self.last = Some(frame.position);
+        Ok(Some(frame))
     }
 
     fn last_here(&self) -> Option<Position> {

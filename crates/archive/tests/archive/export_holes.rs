@@ -2,7 +2,7 @@
 
 use crate::export_sources::Recorded;
 use crate::exports::BEARER;
-use crate::record::{copy, segment};
+use crate::record::{copy, open, segment};
 use crate::world::*;
 use export::Remains;
 use fleet::{DebtKind, Export};
@@ -84,5 +84,55 @@ fn blocks_behind_a_hole_that_no_snapshot_follows_are_given_up_only_by_the_operat
         let refusal = attempt(Remains::default()).map(drop).unwrap_err();
         assert!(refusal.contains("--accept-gaps"), "{refusal}");
         assert!(has_lost_blocks(&attempt(after_disaster()).unwrap(), A));
+    }
+}
+
+#[test]
+fn an_old_folder_does_not_hide_what_its_archive_has_put_into_the_store_from_another() {
+    for (names_record, is_all_stored) in [(true, true), (false, true), (true, false)] {
+        let (mut it, folder) = (Recorded::new(), TempDir::new().unwrap());
+        let [index, store, other] = ["a.index", "store", "b.record"].map(|name| folder.path().join(name));
+        let (index, old) = (Location::Local(index), folder.path().join("a.record"));
+        it.travel();
+        seal(&it);
+        copy(it.folder.path(), &old);
+        it.writer = open(&it.world, &old, Some(&store)).unwrap();
+        it.writer.store().unwrap();
+        for _ in (0..2).filter(|_| !is_all_stored) {
+            it.travel();
+            seal(&it);
+        }
+        index_once(it.writer.record(), &it.world.genesis, &[], index.clone()).unwrap();
+        it.writer = open(&it.world, &other, Some(&store)).unwrap();
+        it.travel();
+        seal(&it);
+        it.writer.store().unwrap();
+        let remains = Remains { archives: vec![index], ..Remains::default() };
+        it.assert_whole(&it.site.attempt(remains, &Vec::from_iter(names_record.then_some(old))).unwrap());
+    }
+}
+
+#[test]
+fn damage_before_the_last_frame_of_the_open_segment_ends_no_export_in_silence() {
+    let mut it = Recorded::new();
+    for _ in 0..3 {
+        it.travel();
+        it.keep();
+    }
+    it.writer.append(A, &Entry::Reopen);
+    it.writer.sync().unwrap();
+    let (path, mut reader) = (it.folder.path().join("0000000000.open"), it.writer.record().read_after(None).unwrap());
+    let (whole, frames) =
+        (fs::read(&path).unwrap(), Vec::from_iter(std::iter::from_fn(|| reader.next_frame().unwrap())));
+    for frame in frames.iter().filter(|it| it.shard == A && matches!(it.entry(), Ok(Entry::Blocks { .. }))) {
+        // In its length, and in its blocks.
+        for place in [1, 40] {
+            let mut bytes = whole.clone();
+            bytes[frame.position.offset as usize + place] ^= 1;
+            fs::write(&path, bytes).unwrap();
+            let record = [it.folder.path().into()];
+            assert!(it.site.attempt(Remains::default(), &record).is_err_and(|why| why.contains("--accept-gaps")));
+            assert!(has_lost_blocks(&it.site.attempt(after_disaster(), &record).unwrap(), A));
+        }
     }
 }

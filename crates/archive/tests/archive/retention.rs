@@ -451,3 +451,19 @@ fn a_lost_segment_brings_no_deletion_nearer() {
         fs::write(&path, whole).unwrap();
     }
 }
+
+#[test]
+fn the_loss_of_the_oldest_kept_segments_leads_no_base_and_no_reader_into_what_is_deleted() {
+    let mut years = Years::new(7, false);
+    (0..12).for_each(|number| years.live_a_day(number));
+    let (record, genesis) = (years.writer.record(), &years.world.genesis);
+    let base_of = |days: u32| record.base_before(genesis, day(FIRST_DAY).start + DAY * days).unwrap().unwrap();
+    let (old, next) = (base_of(6), base_of(7));
+    assert!(record.declare(&old).and_then(|()| record.delete_before(&old, &|| Ok(()))).unwrap());
+    for lost in old.segment..=next.segment {
+        fs::remove_file(crate::record::segment(years.writer.folder(), lost)).unwrap();
+        let (new, height) = (base_of(7), old.starts[&SHARDS[0]].snapshot.unwrap().height);
+        assert!(new.segment >= old.segment && new.starts == next.starts, "{new:?}");
+        assert_eq!(record.read_from(SHARDS[0], height).unwrap().segment(), old.segment);
+    }
+}

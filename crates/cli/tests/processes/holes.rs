@@ -99,3 +99,25 @@ fn a_shard_that_was_down_when_a_hole_was_accepted_is_indexed_once_it_is_back() {
     pay_until_the_newest_block_is_gone(&rig, &mut payments);
     await_found(&rig, &rig.pay(&rig.further_fares(10)));
 }
+
+#[test]
+fn an_index_is_not_given_up_for_a_record_whose_open_segment_is_damaged() {
+    let rig = start(1);
+    let archive = Service::start(&rig, "archive --sign-after 1000");
+    (0..2).for_each(|_| await_found(&rig, &rig.pay(&rig.further_fares(50))));
+    let payments = rig.pay(&rig.further_fares(1));
+    await_found(&rig, &payments);
+    drop(archive);
+    let files = fs::read_dir(record_of(&rig, DATABASE)).unwrap().map(|it| it.unwrap().path());
+    let open = files.filter(|it| it.extension().is_some_and(|it| it == "open")).min().unwrap();
+    let mut bytes = fs::read(&open).unwrap();
+    let place = bytes.len() / 4;
+    bytes[place] ^= 1;
+    fs::write(&open, &bytes).unwrap();
+    let refusal = rig.shell.command("archive --reindex").output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("is damaged") && !refusal.status.success());
+    assert!(fs::read(&open).unwrap() == bytes);
+    let _archive = Service::start(&rig, ARCHIVE);
+    await_found(&rig, &rig.pay(&rig.further_fares(1)));
+    await_found(&rig, &payments);
+}

@@ -1,0 +1,14 @@
+# One flipped bit in the open segment ended an export in silence (f8-vaulters-2)
+
+**Found by** an independent test of the operator's tools. **Fixed.**
+
+**How it showed.** The export was `whole`, and lacked 7 of 8 payments. `archive --reindex` then cut the segment there, and gave up the index that still had them.
+
+**Cause.** Every bad frame was taken for the torn end that a crash leaves.
+
+**Fix.** A frame's checksum covers its place, so the next whole one can be found. An export reads on from there. A shard that has lost a frame, or has no later one to show that it has not, has a gap.
+`--reindex` keeps an index while that damage is there. An archive that runs still cuts the segment, since it has signed for none of it.
+
+**Tests.** `export_holes::damage_before_the_last_frame_of_the_open_segment_ends_no_export_in_silence`, and `holes::an_index_is_not_given_up_for_a_record_whose_open_segment_is_damaged`.
+
+**What is left.** Damage to the very last frame cannot be told from a torn write. That frame has about a quarter of a second of one shard.
