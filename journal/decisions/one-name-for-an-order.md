@@ -14,7 +14,7 @@ An independent test paid twice in four ways with no fault (f8-rules-5, 7, 13 and
 | Search the archive with the folder's token | every `pay --reference` would wait for the archive to have the one before, and it helps nothing without one. The folder knows its own payments |
 | **Keep `paid/`, and link its files into `alike/` by the new name** | built. A folder that has no `alike/` gets one from its `paid/`, once |
 
-What the older program pays after that is known by its old name only, which is what it would have known itself.
+What the older program paid after that was at first known by its old name only, which [was not enough](../bugs/clients/f8-turnkeys-4-a-shared-folder-forgot.md).
 Only the very same command may be answered with the first receipt and exit code 0. A likeness is no proof that this payment was made, so it exits with 1.
 
 A keyed order is refused for an unkeyed one only if that has a reference, or is unsettled. Otherwise one plain payment of 2,000 would bar every later top-up of 2,000 to that rider, and a key cannot be given with `--allow-duplicate`.

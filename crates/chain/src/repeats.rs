@@ -44,14 +44,12 @@ impl Execution<'_> {
         let Some((RowSubject::Payment { key, terms }, _)) = case.body.subject() else {
             unreachable!("it is a payment")
         };
-        let mut keys = Vec::from(case.body.keys(key));
-        keys.dedup();
         // These may outlast the row that they lie beside.
         let beside = new
             .beside()
             .into_iter()
             .map(|it| case.judge_repeat(find(it.subject), |it| self.is_same(case, it)).map(|()| KeyUse::First));
-        let rows = keys.into_iter().filter_map(|key| find(RowSubject::payment(key, terms)));
+        let rows = case.body.keys(key).into_iter().filter_map(|key| find(RowSubject::payment(key, terms)));
         let mut verdicts = Vec::from_iter(beside.chain(rows.map(|row| self.judge_row(case, row))));
         // What one row shows to be paid is a repeat, whatever else the key was used for.
         verdicts.sort_by_key(|it| !matches!(it, Err(Refused::RepeatOf(_))));

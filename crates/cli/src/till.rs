@@ -2,7 +2,7 @@
 
 use crate::accounts::{Account, Signer};
 use crate::pay::earlier_network::{Earlier, Fate, SentCredit};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use archive::{Absence, Archive, Location};
 use client::gate::{Ledger, Setback, Till, Verdict, is_past_grace};
 use client::{Client, ErrorCode, ReadToken, SavedReceipt, Unknown};
@@ -61,22 +61,18 @@ impl WithArchive {
         Self { network, client, seen: None, archive, old_databases, rests_until: Instant::now().into() }
     }
 
-    /// `question` is given the network `old`, which this one continues, and its archive.
-    async fn ask_old_archive<T: Send + 'static>(
+    /// `question` is given the network `old` and each later one that has ended, with its archive. The oldest's answer is first.
+    async fn ask_old_archives<T: Send + 'static>(
         &self,
         old: NetworkId,
-        question: impl FnOnce(Earlier, Archive) -> Result<T> + Send + 'static,
-    ) -> Result<T, Setback> {
+        question: impl Fn(Earlier, Archive) -> Result<T> + Send + 'static,
+    ) -> Result<Vec<T>, Setback> {
         if self.old_databases.is_empty() {
             return Err(Setback::OtherNetwork);
         }
         let (network, databases) = (self.network.clone(), self.old_databases.clone());
-        blocking(move || {
-            let earlier = Earlier::of(old, &network)?.context("this network does not continue its own")?;
-            let archive = earlier.archive_among(&databases)?;
-            question(earlier, archive)
-        })
-        .await
+        let answer = move |(earlier, archive)| question(earlier, archive);
+        blocking(move || Earlier::since(old, &network, &databases)?.into_iter().map(answer).collect()).await
     }
 }
 
@@ -121,7 +117,7 @@ impl Ledger for WithArchive {
         if fare.network() != self.network.genesis().network {
             let old = fare.clone();
             let list = move |earlier: Earlier, archive| earlier.refunds_of(archive, merchant, &old);
-            refunds.extend(self.ask_old_archive(fare.network(), list).await?);
+            refunds.extend(self.ask_old_archives(fare.network(), list).await?.concat());
         }
         if let Some(archive) = self.archive.clone() {
             let (client, network, token) = (self.client.clone(), self.network.genesis().network, ReadToken::default());
@@ -136,20 +132,23 @@ impl Ledger for WithArchive {
 
     async fn captures(&self, hold: &Transaction, seen: ReadToken) -> Result<Option<Vec<Fare>>, Setback> {
         let Some(archive) = self.archive.clone() else { return Ok(None) };
-        let (account, id) = (hold.account(), hold.id());
-        let list = move || past::patiently(ARCHIVE_PATIENCE, || past::captures_of(&archive, account, id, &seen));
+        let (asked, old) = (hold.clone(), hold.clone());
+        let list = move || past::patiently(ARCHIVE_PATIENCE, || past::captures_of(&archive, &asked, &seen));
         let here = tokio::task::spawn_blocking(list).await.expect("a question does not panic");
         let mut captures = here.map_err(setback)?.ok_or(Setback::Unknown)?;
         if hold.network() != self.network.genesis().network {
-            let list = move |earlier: Earlier, archive| earlier.captures_of(&archive, account, id);
-            captures.extend(self.ask_old_archive(hold.network(), list).await?);
+            let list = move |earlier: Earlier, archive| earlier.captures_of(&archive, &old);
+            captures.extend(self.ask_old_archives(hold.network(), list).await?.concat());
         }
         Ok(Some(captures))
     }
 
     async fn was_carried_over(&self, merchant: Address, fare: &Fare) -> Result<bool, Setback> {
         let fare = fare.clone();
-        self.ask_old_archive(fare.network(), move |earlier, archive| {
+        let asking = self.ask_old_archives(fare.network(), move |earlier, archive| {
+            if earlier.genesis().network != fare.network() {
+                return Ok(true);
+            }
             let (id, payer, amount) = (fare.id(), fare.payer(), fare.share_of(merchant));
             let row = match earlier.fate_of(&archive, id, payer, fare.expiry())? {
                 Fate::Archived(row) => past::prove(&archive, &row).map(|_| row)?,
@@ -166,8 +165,8 @@ impl Ledger for WithArchive {
             let first_leg = Some(SentCredit::from(&row)).filter(|it| (it.payee, it.amount) == (merchant, amount));
             let sent = first_leg.unwrap_or(SentCredit { id, payer, payee: merchant, amount, route: None });
             require_not_kept(&earlier, &sent).map(|()| false)
-        })
-        .await
+        });
+        Ok(asking.await?[0])
     }
 }
 

@@ -6,8 +6,8 @@ use crate::Error;
 use archive::{Absence, Archive, ArchivedOperation, ArchivedTransfer, Cursor, Direction, Page, calendar};
 use client::ReadToken;
 use protocol::{
-    AccountAction, Address, Amount, Authorize, Debit, EarlierRefunds, Fare, Idempotency, IdempotencyKey, OperationId,
-    Outcome, Reference, Rules, Serial, Time,
+    AccountAction, Address, Amount, Authorize, Debit, EarlierRefunds, Fare, Idempotency, IdempotencyKey, MAX_LIFETIME,
+    Outcome, Reference, Rules, Serial, Time, Transaction,
 };
 use std::time::Duration;
 
@@ -194,25 +194,20 @@ fn number_of(refund: &ArchivedTransfer) -> Option<u16> {
 }
 
 /// The debits under a hold that have paid something. None while it is open.
-pub fn captures_of(
-    archive: &Archive,
-    account: Address,
-    hold: OperationId,
-    token: &ReadToken,
-) -> Result<Option<Vec<Fare>>, Error> {
-    let Some(found) = Absence::of_own_network(archive.authorization(account, hold, token))? else {
+pub fn captures_of(archive: &Archive, hold: &Transaction, token: &ReadToken) -> Result<Option<Vec<Fare>>, Error> {
+    let Some(found) = Absence::of_own_network(archive.authorization(hold.account(), hold.id(), token))? else {
         return Ok(Some(Vec::new()));
     };
-    if found.is_open {
-        return Ok(None);
-    }
-    let (mut captures, mut next) = (Vec::new(), Some(Cursor::END));
-    while let Some(before) = next {
-        let page = archive.operations_under(account, hold, before, PAGE, token)?;
-        for paid in page.items.iter().filter(|it| matches!(it.settlement.outcome, Outcome::Paid(_))) {
-            captures.push(Fare::Operation(archive.operation_receipt(paid)?.0.operation.clone()));
-        }
-        next = page.next;
-    }
-    Ok(Some(captures))
+    (!found.is_open).then(|| debits_under(archive, hold, token)).transpose()
+}
+
+/// Those that this archive has, whether or not the hold is open there.
+pub fn debits_under(archive: &Archive, hold: &Transaction, token: &ReadToken) -> Result<Vec<Fare>, Error> {
+    let (account, id) = (hold.account(), hold.id());
+    let (list, mut paid) = (|before| archive.operations_under(account, id, before, PAGE, token), Vec::new());
+    walk(archive, hold.expiry() - MAX_LIFETIME, list, |it| {
+        paid.extend(matches!(it.settlement.outcome, Outcome::Paid(_)).then_some(it));
+        true
+    })?;
+    paid.iter().map(|it| Ok(Fare::Operation(archive.operation_receipt(it)?.0.operation.clone()))).collect()
 }

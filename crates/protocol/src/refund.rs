@@ -112,7 +112,8 @@ impl Fare {
             Self::Operation(it) => it.nonce,
         };
         let last = if nonce.starts_with(Self::OF_A_GATE) { self.expiry().min(now + MAX_LIFETIME) } else { Time(0) };
-        (last + Self::RIDER_WAITS).since(now)
+        // A gate goes by its own clock, which may be as far behind as the readings that it accepts.
+        (last + Self::RIDER_WAITS + 2 * crate::CLOCK_TOLERANCE).since(now)
     }
 
     /// On which it can be refunded.

@@ -4,6 +4,7 @@ use crate::{
     AccountAction, AccountOperation, Address, Amount, Authorize, Debit, IdempotencyKey, Past, Pay, RowSubject, Terms,
     Time, Unsigned,
 };
+use std::slice::from_ref;
 use std::time::Duration;
 
 /// By so much a hold may be shorter than its retry asks, since the first may have waited for its block.
@@ -17,22 +18,17 @@ fn shares_of(debit: &Debit) -> Vec<Share> {
     debit.paying_legs().map(|leg| (leg.payee, leg.amount)).collect()
 }
 
+/// Every order of the items, if they are few enough. Otherwise none.
+fn orders_of<T: Clone>(items: &[T]) -> Vec<Vec<T>> {
+    let Some((last, rest)) = items.split_last() else { return vec![Vec::new()] };
+    let shorter = if items.len() <= MOST_REORDERED { orders_of(rest) } else { Vec::new() };
+    let insert = |order: Vec<T>| (0..items.len()).map(move |at| [&order[..at], from_ref(last), &order[at..]].concat());
+    shorter.into_iter().flat_map(insert).collect()
+}
+
 impl Terms {
     fn of_shares(shares: &[Share]) -> Self {
         Self::of(&(0u8, shares))
-    }
-
-    /// Whether they are those of `shares`, with all after the first `fixed` in some order.
-    fn are_of_an_order(self, shares: &mut [Share], fixed: usize) -> bool {
-        if fixed + 1 >= shares.len() {
-            return self == Self::of_shares(shares);
-        }
-        (fixed..shares.len()).any(|next| {
-            shares.swap(fixed, next);
-            let is_found = self.are_of_an_order(shares, fixed + 1);
-            shares.swap(fixed, next);
-            is_found
-        })
     }
 
     /// A hold for another key is a promise to that key. Its terms end with the seconds that it lasts.
@@ -63,17 +59,19 @@ impl AccountOperation {
 
 impl Unsigned<'_> {
     /// The keys under which it may have been paid, given the one that it asks for. The first is the one that it writes.
-    /// They differ only if that key is derived from the order: by its legs as they are listed, or with its hold.
-    pub fn keys(self, asked: IdempotencyKey) -> [IdempotencyKey; 3] {
-        let Self::Operation(AccountOperation { action, .. }) = self else { return [asked; 3] };
+    /// They differ only if that key is derived from the order: by its legs as they were listed, or with its hold.
+    pub fn keys(self, asked: IdempotencyKey) -> Vec<IdempotencyKey> {
+        let Self::Operation(AccountOperation { action, .. }) = self else { return vec![asked] };
         let is_chosen = action.idempotency().is_some_and(|it| it.past == Past::None);
         let Some(debit) = action.debit().filter(|it| !is_chosen && (it.legs.len() > 1 || it.close)) else {
-            return [asked; 3];
+            return vec![asked];
         };
         let mut forms = [debit.close, false].into_iter().map(|close| Debit { close, ..debit.clone() });
-        let Some(mut order) = forms.find(|it| IdempotencyKey::of_order(it) == asked) else { return [asked; 3] };
+        let Some(mut order) = forms.find(|it| IdempotencyKey::of_order(it) == asked) else { return vec![asked] };
         order.legs.sort_by_cached_key(crate::codec::encode);
-        [IdempotencyKey::of_order(&order), asked, IdempotencyKey::of_order(debit)]
+        let mut keys = vec![IdempotencyKey::of_order(&order), asked, IdempotencyKey::of_order(debit)];
+        keys.extend(orders_of(&order.legs).into_iter().map(|legs| IdempotencyKey::of_order(&Debit { legs, ..order })));
+        keys
     }
 
     /// What its row has if it succeeds at `time`, given what that would have had under rules 8.
@@ -103,8 +101,8 @@ impl Unsigned<'_> {
                 made == asked && life + LIFE_SLACK >= asked_life
             }
             Self::Operation(it) => {
-                let shares = it.stated_debit().map(shares_of).filter(|it| it.len() <= MOST_REORDERED);
-                shares.is_some_and(|mut it| first.are_of_an_order(&mut it, 0))
+                let orders = it.stated_debit().map(|debit| orders_of(&shares_of(debit)));
+                orders.iter().flatten().any(|shares| first == Terms::of_shares(shares))
             }
             Self::Transfer(_) => false,
         }

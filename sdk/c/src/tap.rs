@@ -53,6 +53,7 @@ pub struct Tap {
 /// A [`Tap`] that has been checked.
 pub(crate) struct Rider<'a> {
     tap: &'a Tap,
+    tapped_at: Instant,
     key: PublicKey,
     card: Option<Authority>,
     /// What an error of the gate's would mean, by how far the tap has come.
@@ -73,7 +74,7 @@ impl Tap {
             (None, None) => None,
             _ => bail!("a card needs both `account` and `card`"),
         };
-        Ok(Rider { tap: self, key, card, on_error: Status::RL_DISK_FAILED.into() })
+        Ok(Rider { tap: self, tapped_at: Instant::now(), key, card, on_error: Status::RL_DISK_FAILED.into() })
     }
 }
 
@@ -85,13 +86,13 @@ impl Rider<'_> {
                 let sign = |it: AccountOperation| {
                     Ok(SignedOperation { signature: self.sign(it.id(), &codec::encode(&it))?, operation: it })
                 };
-                gate.tap_card(card, price, sign, open).await
+                gate.tap_card_since(self.tapped_at, card, price, sign, open).await
             }
             None => {
                 let sign = |it: Transfer| {
                     Ok(SignedTransfer { signature: self.sign(it.id(), &codec::encode(&it))?, transfer: it })
                 };
-                gate.tap_transfer(address, price, sign, open).await
+                gate.tap_transfer_since(self.tapped_at, address, price, sign, open).await
             }
         };
         match (ended, self.on_error.get()) {

@@ -199,6 +199,39 @@ static void slow_callback(void) {
     CHECK(!pthread_join(slow, NULL) && rides == 0 && ride(&sound) == RL_PAID);
 }
 
+static atomic_bool is_opening;
+
+static int open_slowly(void *context, const char *fare_id) {
+    is_opening = true;
+    until(&may_return);
+    usleep(4500000);
+    return open_barrier(context, fare_id);
+}
+
+static void *ride_slowly(void *unused) {
+    rl_tap tap = sound;
+    tap.open = open_slowly;
+    CHECK(ride(&tap) == RL_PAID);
+    return unused;
+}
+
+static int sign_late(void *context, const uint8_t *id, const uint8_t *fare, size_t size, uint8_t *signature) {
+    usleep(800000);
+    return sign(context, id, fare, size, signature);
+}
+
+// The wait for its turn counts against a rider's 5 s.
+static void late_turn(void) {
+    pthread_t slow;
+    CHECK(OPEN(&options) == RL_OK && !pthread_create(&slow, NULL, ride_slowly, NULL));
+    rl_tap tap = sound;
+    tap.sign = sign_late;
+    until(&is_opening);
+    may_return = true;
+    rl_status status = TAP(&tap);
+    CHECK(!pthread_join(slow, NULL) && status != RL_PAID && ride(&sound) == RL_PAID);
+}
+
 static void *tap_until_closed(void *unused) {
     rl_status status;
     while ((status = ride(&sound)) == RL_PAID) {}
@@ -300,9 +333,9 @@ int main(int argc, char **argv) {
     sound = (rl_tap){.key = key, .price = 3, .sign = sign, .open = open_barrier, .context = card};
 
     const char *names[] = {"bad input", "failing callbacks", "a slow callback", "threads", "panics", "cards and holds",
-                           "a changed key"};
+                           "a changed key", "a late turn"};
     void (*stories[])(void) = {bad_input, failing_callbacks, slow_callback, threads, panics, cards_and_holds,
-                               changed_key};
+                               changed_key, late_turn};
     for (size_t i = 0; i < sizeof names / sizeof *names; i++) {
         if (!strcmp(names[i], argv[1])) stories[i]();
     }

@@ -40,6 +40,14 @@ const STRAGGLERS_MS = 250;
 const LASTING_REASONS: Reason[] = ["unauthorized", "not-in-archive", "gap", "no-archive"];
 const isLasting = ({ reason }: Unknown) => LASTING_REASONS.includes(reason);
 
+/** A caller may go on without an archive, so `no-archive` is said only if each of the `count` gateways has said it. */
+function verdictAmong(latest: Unknown[], count: number): Unknown | undefined {
+  const [heard, others] = [latest.flat(), latest.filter((it) => it.reason !== "no-archive")];
+  if (others.length === 0)
+    return heard.length === count ? heard[0] : new Unknown("timed-out", "there was no time to ask every gateway");
+  return others.find((it) => it.reason === "unauthorized") ?? others.find(isLasting) ?? others.at(-1);
+}
+
 export interface GatewayOptions {
   /** One URL, or several of the same network. When one fails, stalls or lies, the next is tried. */
   gateways: string | string[];
@@ -169,7 +177,7 @@ export class Gateways {
           const next = this.#nextAfter(turn) ?? first;
           if (topic !== undefined) this.#detours.set(topic, next);
           if (this.#turn === first && (topic === undefined || this.#hung.has(first))) this.#turn = next;
-          throw absent ?? lasting.find((it) => it.reason === "unauthorized") ?? lasting[0] ?? unknown;
+          throw absent ?? (lasting.length > 0 ? verdictAmong(latest, count) : unknown);
         }
         await sleep(pause, signal);
       }

@@ -27,7 +27,8 @@ describe("the C library", { concurrency: true }, () => {
     return (await station.debited(payer)) - Number(due);
   }
 
-  for (const [wallet, story] of ["bad input", "failing callbacks", "a slow callback", "threads", "panics"].entries()) {
+  const stories = ["bad input", "failing callbacks", "a slow callback", "threads", "panics", "a late turn"];
+  for (const [wallet, story] of stories.entries()) {
     test(`charges only for rides, with ${story}`, async () => assert.equal(await play(story, wallet), 0));
   }
 

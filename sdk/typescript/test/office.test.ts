@@ -114,13 +114,33 @@ test("refunds-x1: what was paid back by hand from another client is not refunded
   assert.equal(await balance(payer), 10_000n);
 });
 
+test("f8-turnkeys-1 and 2: a refund goes without the archive only if its client has none at all", async () => {
+  const [shop, payer] = [merchant(6), rider(80)];
+  const fare = await client.pay(await client.sign(payer, { to: shop.address, amount: 250n }), PATIENT);
+  assert.ok(fare.outcome === "paid");
+  const back = { to: payer.address, amount: 250n, reference: sdk.idOf(fare.receipt) };
+  assert.equal((await client.pay(await client.sign(shop, back), PATIENT)).outcome, "paid");
+  const bearer = await network.token("blind", "pay,history:all");
+  const spare = await network.gateway("--riders");
+  const [own, away] = [await network.gateway("--archive network/archive.sqlite"), "http://127.0.0.1:1"];
+  for (const options of [
+    { ...access, gateways: [away, spare.url] },
+    { ...access, gateways: [spare.url, away] },
+    { bearer, gateways: own.url },
+  ]) {
+    const office = new sdk.Office(new sdk.Client(client.genesis, options), { patienceMs: 4_000 });
+    await assert.rejects(office.refund(shop, { fare: fare.receipt, amount: 250n, idempotencyKey: "a" }), sdk.Unknown);
+  }
+  assert.equal(await balance(payer), 10_000n);
+});
+
 test("booths-7: a gate's fare is refunded only once it can open the gate no more", async () => {
   const [shop, nonce] = [merchant(6), nonceOfAGate()];
   const signed = await client.sign(rider(78), { to: shop.address, amount: 250n, nonce });
   const fare = await client.pay(signed, PATIENT);
   assert.ok(fare.outcome === "paid");
   await office.refund(shop, { fare: fare.receipt, amount: 250n, idempotencyKey: "a" });
-  assert.ok(Date.now() >= Number(signed.transfer.expiry / 1000n) + 4_900);
+  assert.ok(Date.now() >= Number(signed.transfer.expiry / 1000n) + 14_900);
 });
 
 const unproven = { isPaid: true, receipt: undefined, attested: undefined };

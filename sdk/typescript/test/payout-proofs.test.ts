@@ -7,7 +7,7 @@ import { Payout } from "../src/office/plan.js";
 import { PATIENT } from "./processes.js";
 import { inAnHour, merchant, newKey, rider, transit } from "./transit.js";
 
-const { url, access, client, submit, grant, balance } = await transit({ after });
+const { network, url, access, client, submit, grant, balance } = await transit({ after });
 const officeWith = (options = {}) =>
   new sdk.Office(new sdk.Client(client.genesis, { ...access, readToken: client.readToken, ...options }), PATIENT);
 const office = officeWith({ trustedGateway: url });
@@ -75,4 +75,12 @@ test("a payout that cannot pay for the keys of its holds locks nothing", async (
   lines[0] = { to, amount: available - 2_047n - 8n * 5n - 2n };
   await assert.rejects(office.preparePayout(lines, { from, until: inAnHour() }), { reason: "declined" });
   assert.equal((await client.balance(to, PATIENT)).available, available);
+});
+
+test("f8-auditors-1: a payout that has taken the account's money is not called declined, with no archive", async () => {
+  const [from, lines] = [rider(6), [{ to: rider(7).address, amount: 6_000n }]];
+  await office.runPayout(lines, await office.preparePayout(lines, { from, until: inAnHour() }), from);
+  const blind = officeWith({ gateways: (await network.gateway("--riders")).url });
+  await assert.rejects(blind.preparePayout(lines, { from, until: inAnHour() }), { reason: "seen-before" });
+  await assert.rejects(blind.preparePayout(lines, { from, until: inAnHour(), name: "june" }), { reason: "declined" });
 });

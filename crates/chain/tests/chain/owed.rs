@@ -179,6 +179,16 @@ fn legs_in_another_order_are_the_same_payment_by_a_chosen_key_or_a_derived_one()
     assert_eq!(a.says(RIDER, keyed("ride", debit(None, &[(BUS, 50), (TRAM, 200)]))), "key-reused");
 }
 
+/// f8-turnkeys-10.
+#[test]
+fn an_order_that_rules_8_have_paid_is_known_in_any_order_of_its_legs() {
+    let mut all = opening_with(Rules::V8);
+    let orders = [[(BUS, 20), (TRAM, 5), (BUS, 1)], [(TRAM, 5), (BUS, 1), (BUS, 20)], [(BUS, 1), (BUS, 20), (TRAM, 5)]];
+    let paid = all.a.send(RIDER, derived(debit(None, &orders[0])));
+    upgrade(&mut all, Rules::V9);
+    assert_eq!(orders.map(|legs| all.a.send(RIDER, derived(debit(None, &legs))).first()), [Some(paid.id); 3]);
+}
+
 /// f8-rules-12.
 #[test]
 fn a_late_retry_of_a_key_that_was_paid_is_a_repeat_and_has_not_expired() {

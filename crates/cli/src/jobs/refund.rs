@@ -16,7 +16,7 @@ use std::path::PathBuf;
 ///
 /// The money goes to the fare's account, with the fare's id as its reference. The ledger keeps the sum of a fare's refunds
 /// within the fare, for 90 days, whoever sends them. The archive supplies the fare, and any plain payments back that name it.
-/// A gate's fare is refunded only once it can open the gate no more, up to 35 s after its tap.
+/// A gate's fare is refunded only once it can open the gate no more, up to 45 s after its tap.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -40,9 +40,9 @@ pub struct RefundArgs {
     /// Your name for this refund, such as its case's number. A fare is refunded once for each
     #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
     idempotency_key: String,
-    /// For a fare from before a recovery: an archive of the network in which it was paid
+    /// For a fare from before a recovery: an archive of the network in which it was paid. Give it again for each later one that has ended
     #[arg(long, value_name = "DATABASE")]
-    old_database: Option<Location>,
+    old_database: Vec<Location>,
     #[command(flatten)]
     desk: DeskArgs,
 }
@@ -55,7 +55,7 @@ pub fn refund(args: RefundArgs, terminal: &Terminal) -> Result<Code> {
         return refund_file::run(&desk, by, &refund_file::read(file, args.amount)?, name);
     }
     let (id, amount) = args.fare.zip(args.amount).context("name a fare and its --amount, or a --file")?;
-    let old = args.old_database.map(|it| old_fare(&desk, it, account, id)).transpose()?.flatten();
+    let old = old_fare(&desk, &args.old_database, account, id)?;
     let show = |it: Refunded| {
         let when = if it.is_new { "" } else { " before, and not again" };
         terminal.result(
@@ -76,19 +76,27 @@ pub fn refund(args: RefundArgs, terminal: &Terminal) -> Result<Code> {
     )
 }
 
-/// With what that network's ledger may not know of its refunds. None if that archive does not have it.
+/// With what the earlier networks' ledgers may not know of its refunds. None if those archives do not have it.
 fn old_fare(
     desk: &Desk,
-    database: Location,
+    databases: &[Location],
     merchant: Address,
     id: TransferId,
 ) -> Result<Option<(Fare, Vec<ArchivedTransfer>)>> {
-    let (networks, databases) = (Earlier::all(&desk.gate.network)?, [database]);
-    let found = networks.iter().find_map(|it| Some((it, it.archive_among(&databases).ok()?)));
-    let (earlier, archive) = found.context("--old-database is no archive of a network whose cut this folder has")?;
-    let Some(row) = earlier.find(&archive, id)? else { return Ok(None) };
-    let fare = past::fare_of(&row).ok_or(Error::NotItsPayee(merchant))?;
-    ensure!(earlier.has_carried_row(&row), "that fare was not carried over, so its payer still has the money");
-    let refunds = earlier.refunds_of(archive, merchant, &fare)?;
-    Ok(Some((fare, refunds)))
+    if databases.is_empty() {
+        return Ok(None);
+    }
+    let networks = Earlier::all(&desk.gate.network)?;
+    let named = Vec::from_iter(networks.iter().filter_map(|it| Some((it, it.archive_among(databases).ok()?))));
+    ensure!(!named.is_empty(), "--old-database is no archive of a network whose cut this folder has");
+    for (earlier, archive) in named {
+        let Some(row) = earlier.find(&archive, id)? else { continue };
+        let fare = past::fare_of(&row).ok_or(Error::NotItsPayee(merchant))?;
+        ensure!(earlier.has_carried_row(&row), "that fare was not carried over, so its payer still has the money");
+        let since = Earlier::since(fare.network(), &desk.gate.network, databases)?;
+        let refunds: Result<Vec<_>> =
+            since.into_iter().map(|(it, archive)| it.refunds_of(archive, merchant, &fare)).collect();
+        return Ok(Some((fare, refunds?.concat())));
+    }
+    Ok(None)
 }

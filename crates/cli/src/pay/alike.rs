@@ -2,15 +2,21 @@
 //! command, key or card has sent them.
 //!
 //! `paid/` knows a payment by the command that made it, as folders of format 8 do, so programs of both formats can share one.
-//! `alike/` has links to the same files, by their order's name. If it is missing, it is made from `paid/`.
+//! `alike/` has links to the same files, by their order's name. The date of its file `seen` is that of `paid/` when it last
+//! had them all, so a program of format 8 that adds one is noticed.
 
 use super::order::{has_chosen_key, has_reference, name_of};
 use super::unsettled;
 use crate::gate::Gate;
+use crate::saving::write_whole;
 use protocol::{NetworkId, Transaction};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+const SEEN: &str = "seen";
 
 /// Whether `new` may be a retry of `old`. Different chosen keys are different orders, and the ledger answers for equal ones.
 /// A settled payment with no name at all is no retry's first, or one such would bar its payee and amount to all later keys.
@@ -44,23 +50,35 @@ fn link(signed: &Transaction, file: &Path, folder: &Path) -> io::Result<()> {
         .or_else(|why| if why.kind() == ErrorKind::AlreadyExists { Ok(()) } else { Err(why) })
 }
 
+/// For a change to `paid/` of which [`note`] has been told, so that the next command need not look through it.
+pub fn as_noted(gate: &Gate, change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let (paid, seen) = (gate.paid_folder(), gate.paid_folder().with_file_name("alike").join(SEEN));
+    let was_whole = date_of(&seen)? == date_of(&paid)?;
+    change()?;
+    if was_whole { File::open(seen)?.set_modified(date_of(&paid)?) } else { Ok(()) }
+}
+
+fn date_of(path: &Path) -> io::Result<SystemTime> {
+    fs::metadata(path)?.modified()
+}
+
 fn folder(gate: &Gate) -> io::Result<PathBuf> {
     let paid = gate.paid_folder();
-    let (folder, draft) = (paid.with_file_name("alike"), paid.with_file_name("alike.new"));
-    if folder.try_exists()? {
-        return Ok(folder);
-    }
-    fs::create_dir_all(&paid)?;
-    let _lock = client::lock_folder(&paid, gate.patience)?;
-    if !folder.try_exists()? {
-        fs::create_dir_all(&draft)?;
+    let folder = paid.with_file_name("alike");
+    [&paid, &folder].into_iter().try_for_each(fs::create_dir_all)?;
+    let (seen, changed) = (date_of(&folder.join(SEEN)).unwrap_or(UNIX_EPOCH), date_of(&paid)?);
+    if seen != changed {
+        let since = if seen < changed { seen } else { UNIX_EPOCH };
         for entry in fs::read_dir(&paid)? {
             let file = entry?.path();
-            // A damaged one still stops the command that made it.
-            unsettled::load(&file).map_or(Ok(()), |signed| link(&signed, &file, &draft))?;
+            // A rename sets this time. A damaged file still stops the command that made it.
+            let placed_at = |it: fs::Metadata| UNIX_EPOCH + Duration::from_secs(it.ctime() as u64 + 1);
+            if fs::metadata(&file).is_ok_and(|it| placed_at(it) >= since) {
+                unsettled::load(&file).map_or(Ok(()), |signed| link(&signed, &file, &folder))?;
+            }
         }
-        File::open(&draft)?.sync_all()?;
-        fs::rename(&draft, &folder)?;
+        [&folder, &folder.join("..")].into_iter().try_for_each(|it| File::open(it)?.sync_all())?;
+        write_whole(&folder.join(SEEN), 0o600, |file| Ok(file.set_modified(changed)?)).map_err(io::Error::other)?;
     }
     Ok(folder)
 }

@@ -52,6 +52,23 @@ impl Earlier {
         Ok(Self::all(network)?.into_iter().find(|it| it.genesis().network == id))
     }
 
+    /// The network `id` and those that came after it, oldest first, each with its archive. What was paid or held in one can be
+    /// paid back or captured in any later one.
+    pub fn since(id: NetworkId, network: &Network, databases: &[Location]) -> Result<Vec<(Self, Archive)>> {
+        let mut all = Self::all(network)?;
+        let oldest = all.iter().position(|it| it.genesis().network == id);
+        all.truncate(1 + oldest.context("this network does not continue its own")?);
+        let with_archive = |it: Self| {
+            let (id, archive) = (it.genesis().network, it.archive_among(databases));
+            Ok((
+                it,
+                archive
+                    .with_context(|| format!("give an archive of the earlier network {id} as --old-database too"))?,
+            ))
+        };
+        all.into_iter().rev().map(with_archive).collect()
+    }
+
     pub fn genesis(&self) -> &Genesis {
         &self.kept.cut.genesis
     }

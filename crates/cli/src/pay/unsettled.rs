@@ -277,7 +277,7 @@ pub fn note_paid(gate: &Gate, signed: &Transaction) -> std::io::Result<()> {
     fs::create_dir_all(folder).and_then(|()| sync(&folder.join("..")))?;
     alike::note(gate, signed, &file)?;
     keep_as_settled(&file);
-    fs::rename(file, &paid).and_then(|()| sync(folder))
+    alike::as_noted(gate, || fs::rename(file, &paid)).and_then(|()| sync(folder))
 }
 
 /// For one with a chosen key that has been paid, or may have been, by this attempt or another. Its own command may run again.

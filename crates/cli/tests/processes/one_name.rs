@@ -61,6 +61,22 @@ fn a_debit_is_known_after_a_new_key_or_card_and_in_any_order_of_its_legs_even_by
     ["w0", "w1", "w2"].iter().for_each(|payer| assert_eq!(books(&rig, payer)[0], 9750));
 }
 
+/// f8-turnkeys-4.
+#[test]
+fn a_folder_knows_what_a_program_of_format_8_has_paid_from_it_since() {
+    let rig = Rig::start(1);
+    let pay = |reference| format!("pay --from w0 --to m0 --amount 100 --reference {reference}");
+    run(&rig, &format!("{} --state shared", pay("first")), 0);
+    run(&rig, &format!("{} --state older", pay("invoice")), 0);
+    // That is all that such a program leaves.
+    for file in fs::read_dir(rig.shell.path("older/paid")).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), rig.shell.path("shared/paid").join(file.file_name())).unwrap();
+    }
+    run(&rig, &format!("{} --state shared", pay("later")), 0);
+    run(&rig, &format!("{} --state shared --idempotency-key a", pay("invoice")), 1);
+    assert_eq!(run(&rig, "balance w0 --state shared", 0)["balance"], 9700);
+}
+
 #[test]
 fn the_archive_knows_an_order_in_any_order_of_its_legs_and_under_any_hold() {
     let (_archive, rig) = with_archive(1);

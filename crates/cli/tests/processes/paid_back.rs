@@ -4,8 +4,10 @@ use crate::back_office::{till, with_archive};
 use crate::client_gates::{options, ride};
 use crate::credentials::serve_list;
 use crate::example_gate::debited;
+use crate::lost_tails::{export, open_anew};
 use crate::recipes::{id_of, keygen, run};
-use crate::rig::{Rig, eventually, now};
+use crate::recovery::{await_archive, back_up};
+use crate::rig::{Rig, SHARD, eventually, now};
 use crate::service::{Answer, Caller, Service, add_token};
 use crate::unused_fares::paid_fare;
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
@@ -121,6 +123,35 @@ fn a_hold_that_an_office_has_captured_is_refunded_and_never_called_released() {
     }
     assert!(decided(&gate, &holds[2], None).json["detail"].to_string().contains("paid other payees too"));
     assert_eq!([0, 1, 2, 3].map(|wallet| debited(&rig, wallet)), [0, 0, 100, 0]);
+}
+
+/// f8-turnkeys-6, f8-turnkeys-7.
+#[test]
+fn after_a_recovery_a_holds_debits_are_refunded_whether_the_old_archive_has_it_open_or_not_at_all() {
+    let (archive, rig) = with_archive(1);
+    let debited_hold = |wallet| {
+        let hold = old_hold(&rig, wallet, &[0]);
+        run(&rig, &format!("debit --under {} --account w{wallet} --signer m0 --to m0=300", hold.id()), 0);
+        hold
+    };
+    let open = debited_hold(0);
+    await_archive(&rig, "network/archive.index", &[SHARD]);
+    archive.stop();
+    let holds = [open, debited_hold(1)];
+    back_up(&rig, 0, "backup");
+    export(&rig, &format!("export {ARCHIVE} --backups backup"));
+    let _new = open_anew(&rig, "export", "new");
+    // So that the old archive is no longer fresh, as it will be for good.
+    let stale = holds[1].expiry() + Duration::from_secs(10);
+    eventually("the old network is long gone", || now() > stale);
+
+    let token = rig.shell.json(&format!("token add a --dir new --scope refund:{}", Merchant(0).address()), 0);
+    let archives = "--archive new/archive.index --old-database network/archive.index";
+    let service = Service::start(&rig, &format!("refund-service --listen 127.0.0.1:0 --dir new --till m0 {archives}"));
+    let gate = Caller::of(&service).bearing(token["token"].as_str().unwrap());
+    for (wallet, hold) in holds.iter().enumerate() {
+        assert_eq!(decided(&gate, hold, None).json["amount"], "300", "w{wallet}");
+    }
 }
 
 /// U13.

@@ -57,13 +57,37 @@ fn through_two_recoveries_old_jobs_go_on_and_pay_nothing_again() {
         let fates = json!([ended["paid"], ended["unpaid_lines"], ended["unknown_lines"]]);
         assert_eq!(fates, json!([paid, [], Vec::from_iter(paid + 1..=300)]));
         says(&refund, 6, "--old-database");
-        let refund = format!("{refund} --old-database network/archive.sqlite");
+        let refund = format!("{refund} --old-database network/archive.sqlite --old-database {old}/archive.sqlite");
         says(&refund, 0, "and not again");
         says(&refund.replace("--idempotency-key a", "--idempotency-key b"), 1, "250 was refunded already");
         says(&collect, 0, "collected 0");
         assert_eq!(run(&rig, &format!("balance w1 --dir {dir}"), 0)["balance"], 10_200);
         says(&format!("{PREPARE}-{dir} --name {dir}"), 0, "prepared");
     }
+}
+
+/// f8-vaulters-5.
+#[test]
+fn a_fare_that_was_paid_back_between_two_recoveries_is_not_refunded_again() {
+    let (_archive, rig) = with_archive(1);
+    let fare = id_of(&rig, "pay --from w1 --to m0 --amount 250");
+    let recover = |old: &str, dir: &str| {
+        run(&rig, &format!("history m0 --dir {old}"), 0);
+        rig.shell.events(&format!("admin suspend --dir {old}"), 0);
+        eventually("it is exported", || succeeds(&rig, &format!("export {dir}-export --dir {old}")));
+        open(&rig, dir)
+    };
+    let _second = recover("network", "second");
+    run(&rig, &format!("pay --from m0 --to w1 --amount 200 --reference {fare} --dir second"), 0);
+    let _third = recover("second", "third");
+    let refund = |amount, archives: &[&str]| {
+        let archives = String::from_iter(archives.iter().map(|it| format!(" --old-database {it}/archive.sqlite")));
+        format!("refund {fare} --signer m0 --amount {amount} --idempotency-key a --dir third --timeout 100{archives}")
+    };
+    rig.shell.says(&refund(250, &["network"]), 1, "--old-database");
+    rig.shell.says(&refund(250, &["network", "second"]), 1, "200 was refunded already");
+    rig.shell.says(&refund(50, &["second", "network"]), 0, "refunded 50");
+    assert_eq!(run(&rig, "balance w1 --dir third", 0)["balance"], 10_000);
 }
 
 /// After `before`, only `lost.sqlite` gets the blocks of m0's shard. Gives a wallet of that shard, and one of the other.

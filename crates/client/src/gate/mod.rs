@@ -91,6 +91,18 @@ impl<L: Ledger> Gate<L> {
         sign: impl FnOnce(Transfer) -> io::Result<SignedTransfer>,
         open: impl FnOnce(OperationId) -> io::Result<()>,
     ) -> io::Result<Charge> {
+        self.tap_transfer_since(Instant::now(), card, price, sign, open).await
+    }
+
+    /// As [`Self::tap_transfer`], for a tap that has been waiting in its caller's own queue.
+    pub async fn tap_transfer_since(
+        &self,
+        tapped_at: Instant,
+        card: Address,
+        price: Amount,
+        sign: impl FnOnce(Transfer) -> io::Result<SignedTransfer>,
+        open: impl FnOnce(OperationId) -> io::Result<()>,
+    ) -> io::Result<Charge> {
         if self.options.hold.is_some() {
             return Err(io::Error::new(InvalidInput, "this gate makes holds, so it needs `tap_card`"));
         }
@@ -101,13 +113,25 @@ impl<L: Ledger> Gate<L> {
             // A card that signed something else has not signed this.
             Ok(SignedTransfer { signature: sign(transfer.clone())?.signature, transfer }.into())
         };
-        self.ride(&ride.into(), fare, open).await
+        self.ride(tapped_at, &ride.into(), fare, open).await
     }
 
     /// As [`Self::tap`], for a [`Card`] or an [`Authority`] that signs a debit, or else the options' hold. `open` is given
     /// the operation's id. The back office needs that to capture a hold, so record it before the barrier opens.
     pub async fn tap_card(
         &self,
+        card: impl Into<Authority>,
+        price: Amount,
+        sign: impl FnOnce(AccountOperation) -> io::Result<SignedOperation>,
+        open: impl FnOnce(OperationId) -> io::Result<()>,
+    ) -> io::Result<Charge> {
+        self.tap_card_since(Instant::now(), card, price, sign, open).await
+    }
+
+    /// As [`Self::tap_card`], for a tap that has been waiting in its caller's own queue.
+    pub async fn tap_card_since(
+        &self,
+        tapped_at: Instant,
         card: impl Into<Authority>,
         price: Amount,
         sign: impl FnOnce(AccountOperation) -> io::Result<SignedOperation>,
@@ -120,7 +144,7 @@ impl<L: Ledger> Gate<L> {
             let operation = operation(expiry);
             Ok(SignedOperation { signature: sign(operation.clone())?.signature, operation }.into())
         };
-        self.ride(&ride.into(), fare, open).await
+        self.ride(tapped_at, &ride.into(), fare, open).await
     }
 
     /// What to tell the rider whose tap has just ended so.
@@ -131,11 +155,11 @@ impl<L: Ledger> Gate<L> {
     /// `ride` is the fare as it would be signed now. `sign` has the card sign it with that expiry, once at each tap.
     async fn ride(
         &self,
+        tapped_at: Instant,
         ride: &Transaction,
         sign: impl FnOnce(Time) -> io::Result<Transaction>,
         open: impl FnOnce(OperationId) -> io::Result<()>,
     ) -> io::Result<Charge> {
-        let tapped_at = Instant::now();
         let _turn = self.turn.lock().await;
         if !self.ledger.can_verify().await {
             return Ok(if self.ledger.is_refused().await { Charge::Refused } else { Charge::Unknown });

@@ -56,8 +56,11 @@ export const RIDER_WAITS_MS = 5_000;
 
 export const nonceOfAGate = (): Hex => OF_A_GATE + bytesToHex(randomBytes(11));
 
+/** A gate goes by its own clock, which may be as far behind as the readings that it accepts. */
+const MOST_BEHIND_MS = 10_000;
+
 /** How many ms a second tap can still get a ride for it, if a gate has made it. An office's refund waits that out. */
 export function mayOpenFor({ nonce, expiry }: { nonce: Hex; expiry: bigint }, now: number): number {
   if (!nonce.startsWith(OF_A_GATE)) return 0;
-  return Math.max(0, Math.min(millisOf(expiry) - now, MAX_LIFETIME_MS) + RIDER_WAITS_MS);
+  return Math.max(0, Math.min(millisOf(expiry) - now, MAX_LIFETIME_MS) + RIDER_WAITS_MS + MOST_BEHIND_MS);
 }

@@ -3,12 +3,11 @@
 import type { Address } from "../account.js";
 import { DEPOSIT, isControl, isKeyDeposit, MOST_HOLDS_OF_A_CARD, remainingOf, roomOf } from "../authorization.js";
 import type { Hex } from "../borsh.js";
-import { Unknown } from "../errors.js";
 import { parseId } from "../hash.js";
 import { keyOfText } from "../idempotency.js";
 import { operationId, sumOf } from "../operation.js";
 import { holderOf, type Signatory } from "../signing.js";
-import { type Desk, hidden, type Proven, requireKey, Stopped } from "./desk.js";
+import { type Desk, hidden, type Proven, requireKey, Stopped, type Why } from "./desk.js";
 import type { Part, Payout, Plan } from "./plan.js";
 
 export interface Funding {
@@ -19,6 +18,8 @@ export interface Funding {
   /** The same lines under another name are another payout. */
   name?: string;
 }
+
+type Past = "ask" | "checked";
 
 export async function preparePayout(desk: Desk, payout: Payout, funding: Funding): Promise<Plan> {
   const [holder, holds] = [holderOf(funding.from), [] as Hex[]];
@@ -42,11 +43,13 @@ export async function preparePayout(desk: Desk, payout: Payout, funding: Funding
   return payout.planWith(holder.account, holds);
 }
 
+function sendHold(desk: Desk, { amount, reference }: Part, { from, until }: Funding, past: Past, borne: Why[] = []) {
+  const terms = { key: holderOf(from).signer.address, payees: [], amount, until, reference, idempotencyKey: reference };
+  return desk.submit(from, { kind: "hold", ...terms, past }, ["repeated", "forgotten", ...borne]);
+}
+
 async function holdFor(desk: Desk, part: Part, funding: Funding): Promise<{ id: Hex; isNew: boolean }> {
-  const [{ account, signer }, { from, until }] = [holderOf(funding.from), funding];
-  const terms = { key: signer.address, payees: [], amount: part.amount, until, reference: part.reference };
-  const send = (past: "ask" | "checked") =>
-    desk.submit(from, { kind: "hold", ...terms, idempotencyKey: part.reference, past }, ["repeated", "forgotten"]);
+  const [{ account }, send] = [holderOf(funding.from), (past: Past) => sendHold(desk, part, funding, past)];
   let { id, failure, first } = await send("ask");
   if (failure !== null && !first) {
     // I6: it was made before rules 8, or may have been.
@@ -82,15 +85,14 @@ export async function recoverPlan(desk: Desk, payout: Payout, source: Omit<Fundi
 
 /** So that a payout which cannot be prepared whole locks nothing. */
 async function requireRoom(desk: Desk, { parts }: Payout, funding: Funding): Promise<void> {
-  const { account, signer } = holderOf(funding.from);
+  const { account } = holderOf(funding.from);
   if (!lackOfRoom(await desk.read(account), parts, funding)) return;
-  const proven = await desk.readAnew(account);
-  const [lack, first] = [lackOfRoom(proven, parts, funding), parts[0] as Part];
+  const [lack, first] = [lackOfRoom(await desk.readAnew(account), parts, funding), parts[0] as Part];
   if (!lack) return;
-  // The money may be gone because this payout has it, or has paid it. With no archive, only an open hold hints at that.
-  const isAlike = proven.authorizations.some((it) => it.key === signer.address && it.limit === first.amount);
-  const made = archivedHold(desk, account, first).catch((it) => (it instanceof Unknown ? isAlike : Promise.reject(it)));
-  if (!(await made)) throw lack;
+  // The money may be gone because this payout has it, or has paid it. The ledger looks at a hold's key first, and then denies
+  // one that has ended.
+  const { failure } = await sendHold(desk, first, { ...funding, until: new Date(0) }, "ask", ["lapsed"]);
+  if (failure === "lapsed" || (failure === "forgotten" && !(await archivedHold(desk, account, first)))) throw lack;
 }
 
 function lackOfRoom(

@@ -64,16 +64,19 @@ async function paidFare({ client, patience }: Desk, fare: Hex | AnyReceipt): Pro
 /** What was paid back by plain payments, which the ledger does not count. It reaches the block that is now being made. */
 async function plainRefunds(desk: Desk, merchant: Address, fare: AnyReceipt): Promise<[OlderRefund[], OlderRefund[]]> {
   const hasPast = desk.client.genesis.version < 8;
-  try {
-    await desk.readAnew(merchant);
-    return await Promise.all([olderRefunds(desk, merchant, fare), hasPast ? olderReturns(desk, merchant, fare) : []]);
-  } catch (error) {
-    // With no archive to ask, a network that has always counted refunds goes by its own count.
-    // A 401 for a token may come from a gateway that has yet to get it.
-    const lacks = ["no-archive", desk.client.hasBearer ? "forbidden" : "unauthorized"];
+  // A 401 for a token may come from a gateway that has yet to get it.
+  const lacks = ["no-archive", desk.client.hasBearer ? "forbidden" : "unauthorized"];
+  const borne = (error: unknown) => {
     if (hasPast || !(error instanceof Unknown && lacks.includes(error.code))) throw error;
-    return [[], []];
-  }
+    return error;
+  };
+  const unread = await desk.readAnew(merchant).then(() => undefined, borne);
+  const asking = Promise.all([olderRefunds(desk, merchant, fare), hasPast ? olderReturns(desk, merchant, fare) : []]);
+  const lists = await asking.catch(borne);
+  // With no archive to ask, a network that has always counted refunds goes by its own count.
+  if (lists instanceof Unknown) return [[], []];
+  if (unread) throw unread;
+  return lists;
 }
 
 /** I6: the ledger checks how many numbers the older refunds take. Where it cannot, it says `gap`. */

@@ -6,7 +6,7 @@ use archive::{Absence, Archive, ArchivedOperation, ArchivedTransfer, Error};
 use client::{ErrorCode, ReadToken};
 use fleet::{TAIL_FILE, TailBody, TailEntry};
 use office::past;
-use protocol::{Address, Fare, Height, OperationId, Rules, ShardId, Time, TransferId};
+use protocol::{Address, Fare, Height, Rules, ShardId, Time, Transaction, TransferId};
 
 /// What became of something that was signed for the earlier network.
 pub enum Fate {
@@ -61,8 +61,15 @@ impl Earlier {
     }
 
     /// The debits under a hold that have paid something, whether or not they are counted.
-    pub fn captures_of(&self, archive: &Archive, account: Address, hold: OperationId) -> Result<Vec<Fare>> {
-        let archived = past::captures_of(archive, account, hold, &ReadToken::default())?.unwrap_or_default();
+    pub fn captures_of(&self, archive: &Archive, signed: &Transaction) -> Result<Vec<Fare>> {
+        let (account, hold, none) = (signed.account(), signed.id(), ReadToken::default());
+        let archived = match Absence::of_own_network(archive.authorization(account, hold, &none)) {
+            Ok(Some(_)) => past::debits_under(archive, signed, &none)?,
+            Ok(None) => Vec::new(),
+            // That archive will never grow, so the tail has all that counts of the hold.
+            Err(why) if why.is_too_soon() => self.require_reaches_tail(archive, account).map(|()| Vec::new())?,
+            Err(why) => return Err(why.into()),
+        };
         let is_under_it = |row: &ArchivedTransfer| {
             row.part_of.as_ref().is_some_and(|it| it.leg == 0 && it.operation.authorization() == Some(hold))
         };

@@ -27,7 +27,9 @@ pub fn keys_of(operation: &AccountOperation) -> Vec<IdempotencyKey> {
             let mut order = Debit { close, ..debit.clone() };
             if order_key(&order) == key {
                 order.legs.sort_by_key(|leg| borsh::to_vec(leg).expect("it is in memory"));
-                return vec![order_key(&order), key, order_key(debit)];
+                let others = if order.legs.len() <= 4 { orders_of(&order.legs) } else { Vec::new() };
+                let others = others.into_iter().map(|legs| order_key(&Debit { legs, ..order.clone() }));
+                return [order_key(&order), key, order_key(debit)].into_iter().chain(others).collect();
             }
         }
     }
