@@ -15,7 +15,11 @@ thread_local! {
 
 /// Whatever `work` asks of an archive fails as [`Error::Database`] if it has to wait for the index beyond that time.
 pub fn within<T>(patience: Duration, work: impl FnOnce() -> T) -> T {
-    let outer = DEADLINE.replace(Some(Instant::now() + patience.max(MIN_PATIENCE)));
+    within_exactly(patience.max(MIN_PATIENCE), work)
+}
+
+pub(crate) fn within_exactly<T>(patience: Duration, work: impl FnOnce() -> T) -> T {
+    let outer = DEADLINE.replace(Some(Instant::now() + patience));
     let result = work();
     DEADLINE.set(outer);
     result

@@ -2,11 +2,13 @@
 
 use super::stream::Stream;
 use super::{FAILED, Failure, Hello, LAST, read_key};
+use crate::deadline::within_exactly;
 use crate::index::{self, Folder, Index, Pairs, Request, Source, View};
 use crate::location::Remote;
-use crate::{Error, Location, lock, time_left, within};
+use crate::{Error, Location, lock, time_left};
 use net::Tls;
 use protocol::{NetworkId, PublicKey, codec};
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::os::unix::net::UnixStream;
@@ -17,7 +19,8 @@ use std::time::{Duration, Instant};
 /// How often a question is put again because its link was closed, as idle ones are, and all when an archive stops.
 const MAX_RETRIES: usize = 3;
 /// For one archive, before the next is tried.
-const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
+const FIRST_ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
 const START_PAUSE: Duration = Duration::from_millis(20);
 
 type Stamp = Vec<Vec<u8>>;
@@ -25,9 +28,11 @@ type Stamp = Vec<Vec<u8>>;
 pub(crate) struct Reader {
     location: Location,
     network: NetworkId,
-    idle: Mutex<Vec<Stream>>,
+    /// For each archive.
+    idle: Vec<Mutex<Vec<Stream>>>,
     /// Of several archives, the one to try first.
     preferred: AtomicUsize,
+    compared_at: Mutex<Option<Instant>>,
     /// An index whose archive does not run, with its folder's stamp.
     stopped: Mutex<Option<(Stamp, Arc<Index>)>>,
 }
@@ -38,8 +43,12 @@ enum Way {
     Stopped(Arc<Index>, Folder),
 }
 
-/// The stream is gone once it has failed.
-struct Link(Mutex<io::Result<Stream>>);
+struct Link {
+    /// It is gone once it has failed.
+    stream: Mutex<io::Result<Stream>>,
+    /// When the first answer is due, until that is asked for.
+    first_by: Mutex<Option<Instant>>,
+}
 
 fn receive_answer(stream: &mut Stream) -> io::Result<Result<Pairs, Error>> {
     let mut bytes = Vec::new();
@@ -62,9 +71,15 @@ fn broken(why: &io::Error) -> Error {
 
 impl Source for Link {
     fn ask(&self, request: &Request) -> Result<Pairs, Error> {
-        let mut link = lock(&self.0);
+        let mut link = lock(&self.stream);
         let stream = link.as_mut().map_err(|why| broken(why))?;
-        stream.send(&[&codec::encode(request)]).and_then(|()| receive_answer(stream)).unwrap_or_else(|why| {
+        let patience = lock(&self.first_by).take().map(|at| at.saturating_duration_since(Instant::now()));
+        let mut begin = || stream.send(&[&codec::encode(request)]).and_then(|()| stream.await_frame());
+        let begun = match patience {
+            Some(patience) => within_exactly(patience, begin),
+            None => begin(),
+        };
+        begun.and_then(|()| receive_answer(stream)).unwrap_or_else(|why| {
             let error = broken(&why);
             *link = Err(why);
             Err(error)
@@ -74,32 +89,93 @@ impl Source for Link {
 
 impl Reader {
     pub fn new(location: Location, network: NetworkId) -> Self {
-        let (idle, preferred, stopped) = Default::default();
-        Self { location, network, idle, preferred, stopped }
+        let remote = if let Location::Remote(url) = &location { Remote::parse(url).ok() } else { None };
+        let idle = (0..remote.map_or(1, |it| it.archives.len())).map(|_| Mutex::default()).collect();
+        let (preferred, compared_at, stopped) = Default::default();
+        Self { location, network, idle, preferred, compared_at, stopped }
     }
 
-    /// `question` sees one moment of the index.
+    /// `question` sees one moment of the index. Of several archives, each gets a share of the time to begin its answer, so
+    /// one that hangs leaves time for the next. One that answers may use all the rest.
     pub fn with<T>(&self, mut question: impl FnMut(&View) -> Result<T, Error>) -> Result<T, Error> {
+        let (count, first) = (self.idle.len(), self.preferred.load(Relaxed));
+        if count == 1 {
+            return self.ask(0, None, &mut question)?;
+        }
+        let (deadline, mut failures) = (Instant::now() + time_left(), Vec::new());
+        let mut turns = VecDeque::from_iter((first..first + count).map(|it| it % count));
+        while let Some(number) = turns.pop_front() {
+            let left = deadline.saturating_duration_since(Instant::now());
+            // One that was only slow gets a second turn, with all that the others have left.
+            let is_first_turn = failures.len() < count;
+            let share = left / (turns.len() as u32 + 1);
+            let share = if is_first_turn { share.min(FIRST_ANSWER_PATIENCE) } else { share };
+            let first_by = Instant::now() + share;
+            match self.ask(number, Some(first_by), &mut question) {
+                Err(Error::Database(why)) => failures.push(why),
+                answer => return answer?,
+            }
+            // Another question may have turned from it already.
+            _ = self.preferred.compare_exchange(number, (number + 1) % count, Relaxed, Relaxed);
+            if Instant::now() >= deadline {
+                break;
+            }
+            turns.extend((is_first_turn && Instant::now() + START_PAUSE >= first_by).then_some(number));
+        }
+        Err(Error::Database(failures.join("; ")))
+    }
+
+    /// Now and then, if it has several archives, it asks the one in use for its `state`. If that `is_stale`, it turns to the
+    /// first other whose state `is_better`.
+    pub fn compare<S>(
+        &self,
+        mut state: impl FnMut(&View) -> Result<S, Error>,
+        is_stale: impl Fn(&S) -> bool,
+        is_better: impl Fn(&S, &S) -> bool,
+    ) {
+        let (count, now) = (self.idle.len(), Instant::now());
+        match &mut *lock(&self.compared_at) {
+            at if count == 1 || at.is_some_and(|at| now < at + COMPARISON_INTERVAL) => return,
+            at => *at = Some(now),
+        }
+        // The question itself keeps half of the time.
+        let share = (time_left() / (2 * count as u32)).min(FIRST_ANSWER_PATIENCE);
+        let mut state_of = |number| within_exactly(share, || self.ask(number, None, &mut state)).ok()?.ok();
+        let first = self.preferred.load(Relaxed);
+        let Some(ours) = state_of(first).filter(is_stale) else { return };
+        let mut others = (first + 1..first + count).map(|it| it % count);
+        if let Some(better) = others.find(|&it| state_of(it).is_some_and(|theirs| is_better(&theirs, &ours))) {
+            self.preferred.store(better, Relaxed);
+        }
+    }
+
+    /// The outer error is the link's. `first_by` limits the wait for the archive's first answer.
+    fn ask<T>(
+        &self,
+        number: usize,
+        first_by: Option<Instant>,
+        question: &mut impl FnMut(&View) -> Result<T, Error>,
+    ) -> Result<Result<T, Error>, Error> {
         let mut retries = 0..MAX_RETRIES;
         loop {
-            let idle = lock(&self.idle).pop();
-            let link = match idle.map_or_else(|| self.connect(), |stream| Ok(Way::Link(stream)))? {
-                Way::Link(stream) => Arc::new(Link(Mutex::new(Ok(stream)))),
-                Way::Stopped(index, _held) => return question(&index.view()),
+            let idle = lock(&self.idle[number]).pop();
+            let stream = match idle.map_or_else(|| self.connect(number, first_by), |stream| Ok(Way::Link(stream)))? {
+                Way::Link(stream) => stream,
+                Way::Stopped(index, _held) => return Ok(question(&index.view())),
             };
+            let link = Arc::new(Link { stream: Mutex::new(Ok(stream)), first_by: first_by.into() });
             let answer = question(&View(link.clone()));
-            match std::mem::replace(&mut *lock(&link.0), Err(ErrorKind::NotConnected.into())) {
+            match std::mem::replace(&mut *lock(&link.stream), Err(ErrorKind::NotConnected.into())) {
                 Ok(mut stream) => {
                     if stream.send(&[]).is_ok() {
-                        lock(&self.idle).push(stream);
+                        lock(&self.idle[number]).push(stream);
                     }
-                    return answer;
+                    return Ok(answer);
                 }
                 Err(why) => {
                     // The others have probably failed too, and each might take as long to show it.
-                    lock(&self.idle).clear();
+                    lock(&self.idle[number]).clear();
                     if why.kind() == ErrorKind::WouldBlock || retries.next().is_none() {
-                        self.preferred.fetch_add(1, Relaxed);
                         return Err(broken(&why));
                     }
                 }
@@ -112,25 +188,16 @@ impl Reader {
         lock(&self.stopped).as_ref().map(|(_, index)| index.clone())
     }
 
-    fn connect(&self) -> Result<Way, Error> {
+    fn connect(&self, number: usize, by: Option<Instant>) -> Result<Way, Error> {
         let Location::Remote(url) = &self.location else { return self.connect_locally() };
         let Remote { archives, key_file } = Remote::parse(url)?;
-        let (tls, first, mut failures) = (Tls::new(&read_key(&key_file)?), self.preferred.load(Relaxed), Vec::new());
-        let deadline = Instant::now() + time_left();
-        for number in first..first + archives.len() {
-            let (key, endpoint) = &archives[number % archives.len()];
-            let patience = CONNECT_PATIENCE.min(deadline.saturating_duration_since(Instant::now()));
-            let greeted = within(patience, || self.greet(dial(&tls, *key, endpoint).map_err(|why| broken(&why))?));
-            match greeted {
-                Ok(stream) => {
-                    self.preferred.store(number, Relaxed);
-                    return Ok(Way::Link(stream));
-                }
-                Err(Error::Database(why) | Error::Unfit(why)) => failures.push(format!("{endpoint}: {why}")),
-                Err(why) => return Err(why),
-            }
+        let (tls, (key, endpoint)) = (Tls::new(&read_key(&key_file)?), &archives[number]);
+        let usual = time_left().min(FIRST_ANSWER_PATIENCE);
+        let patience = by.map_or(usual, |at| at.saturating_duration_since(Instant::now()));
+        match within_exactly(patience, || self.greet(dial(&tls, *key, endpoint).map_err(|why| broken(&why))?)) {
+            Err(Error::Database(why) | Error::Unfit(why)) => Err(Error::Database(format!("{endpoint}: {why}"))),
+            greeted => greeted.map(Way::Link),
         }
-        Err(Error::Database(failures.join("; ")))
     }
 
     fn connect_locally(&self) -> Result<Way, Error> {

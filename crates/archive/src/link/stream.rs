@@ -3,7 +3,7 @@
 use crate::time_left;
 use protocol::PublicKey;
 use socket2::Socket;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::time::Duration;
 use tokio_rustls::rustls::{Connection, StreamOwned};
 
@@ -67,6 +67,11 @@ impl Stream {
         let stream = self.0.get_mut();
         stream.write_all(&[&[&length.to_le_bytes()[..]], parts].concat().concat())?;
         stream.flush()
+    }
+
+    /// Until the next frame begins.
+    pub fn await_frame(&mut self) -> io::Result<()> {
+        self.0.fill_buf().map(drop)
     }
 
     /// Appends the next frame.

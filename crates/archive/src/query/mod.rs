@@ -43,7 +43,7 @@ use crate::catalog::KnownCatalog;
 use crate::index::View;
 use crate::index::keys::{Table, after, key};
 use crate::link::Reader;
-use crate::progress::Coverage;
+use crate::progress::{Coverage, ShardState};
 use crate::{ArchivedTransfer, Error, Location, Progress, calendar, subtrees};
 use protocol::merkle::Proof;
 use protocol::{CLOCK_TOLERANCE, Committees, Epoch, Genesis, Height, Introduction, ShardId, Time, Zip215, codec};
@@ -166,8 +166,24 @@ impl Archive {
         })
     }
 
+    /// A shard that has stopped makes every archive stale, so another must be well ahead in some shard, and in none behind.
+    fn turn_from_stale_archive(&self) {
+        let state = |view: &View| Ok(Vec::from_iter(ShardState::load_all(view)?.into_iter().map(|it| it.progress)));
+        let is_old = |it: &Progress| !it.retired && calendar::now().since(it.time) > BEHIND_AFTER;
+        let is_ahead = |one: &[Progress], other: &[Progress]| {
+            let lags = |it: &Progress, time: Time| !it.retired && time.since(it.time) > BEHIND_AFTER;
+            one.iter().any(|ours| other.iter().find(|it| it.shard == ours.shard).is_none_or(|it| lags(it, ours.time)))
+        };
+        self.reader.compare(
+            state,
+            |ours| ours.len() < self.genesis.openings.len() || ours.iter().any(is_old),
+            |theirs, ours| is_ahead(theirs, ours) && !is_ahead(ours, theirs),
+        );
+    }
+
     /// It sees one moment of the index. It is put again if a file that it needs has been merged into another since.
     pub(crate) fn ask<T>(&self, mut question: impl FnMut(&View, &Coverage) -> Result<T, Error>) -> Result<T, Error> {
+        self.turn_from_stale_archive();
         let mut failed: Option<(u64, Error)> = None;
         loop {
             let mut before = failed.take();

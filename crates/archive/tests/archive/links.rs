@@ -4,6 +4,7 @@ use crate::files::{answers, export, live};
 use crate::world::*;
 use protocol::{NetworkId, SecretKey};
 use ridgeline_archive::{Archive, Database, Error, Listening, Location, within};
+use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -90,6 +91,61 @@ fn a_reader_turns_to_the_next_archive_when_one_stops_or_is_silent() {
     reader.progress().unwrap();
     drop(second);
     assert!(matches!(within(Duration::ZERO, || reader.progress()), Err(Error::Database(_))));
+}
+
+/// Passes bytes on both ways, until it hangs.
+fn relay(to: SocketAddr, hangs: &'static AtomicBool) -> SocketAddr {
+    let listener = TcpListener::bind(free_address()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let pass = move |mut from: TcpStream, mut to: TcpStream| {
+        std::thread::spawn(move || {
+            let mut bytes = [0; 4096];
+            while let Ok(count @ 1..) = from.read(&mut bytes) {
+                drop((!hangs.load(Relaxed)).then(|| to.write_all(&bytes[..count])));
+            }
+        })
+    };
+    std::thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let far = TcpStream::connect(to).unwrap();
+            drop([pass(near.try_clone().unwrap(), far.try_clone().unwrap()), pass(far, near)]);
+        }
+    });
+    address
+}
+
+#[test]
+fn an_archive_that_hangs_takes_only_its_share_of_a_questions_time() {
+    for is_warm in [false, true] {
+        let (world, keys, hangs) = (World::new(), TempDir::new().unwrap(), &*Box::leak(Box::default()));
+        let [first, second] = [(); 2].map(|()| Books::new(&world));
+        let (key, address) = listen(&first, "first");
+        let all = [(key, relay(address, hangs)), listen(&second, "second")];
+        let reader = Archive::new(remote(&keys, "reader", &all), world.genesis.clone());
+        is_warm.then(|| reader.progress().unwrap());
+        hangs.store(true, Relaxed);
+        // A link that was open may not use up even a long patience.
+        let patience = Duration::from_secs(if is_warm { 60 } else { 2 });
+        (0..3).for_each(|_| drop(within(patience, || reader.progress()).unwrap()));
+    }
+}
+
+#[test]
+fn a_reader_turns_from_an_archive_that_is_stale_but_not_for_a_shard_that_has_stopped() {
+    let (mut world, keys) = (World::new(), TempDir::new().unwrap());
+    let [mut stale, mut fresh, mut alike] = [(); 3].map(|()| Books::new(&world));
+    world.pass(DAY);
+    stale.catch_up(&world, SHARDS);
+    world.pass(DAY);
+    fresh.catch_up(&world, SHARDS);
+    world.block(SHARDS[0], []);
+    alike.catch_up(&world, SHARDS);
+    let [stale_at, fresh_at, alike_at] =
+        [(&stale, "a"), (&fresh, "b"), (&alike, "c")].map(|(it, name)| listen(it, name));
+    for all in [[stale_at.clone(), fresh_at.clone()], [fresh_at.clone(), stale_at], [fresh_at, alike_at]] {
+        let reader = Archive::new(remote(&keys, "reader", &all), world.genesis.clone());
+        assert_eq!(reader.progress().unwrap(), fresh.archive.progress().unwrap());
+    }
 }
 
 #[test]
