@@ -3,6 +3,7 @@
 **Found by** an independent test of the archive's holes. **Fixed.**
 
 **How it showed.** The archive was ready and signed, but `export --record` and `export --archive` failed with "segment is missing", even with `--accept-gaps`.
+A second test found the same for a hole long after a retirement (f8-vaulters-8), and for a replica that lacked its last segment but one (f8-vaulters-7).
 
 **Cause.** A retired shard gets no snapshot after a hole. Four readers of an export followed it from its last one, and none could pass a hole.
 

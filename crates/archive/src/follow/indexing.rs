@@ -122,7 +122,8 @@ pub fn reindex(folders: Folders, database: Database, partition_size: u64, show: 
 /// below the record's tip. The record is not changed.
 pub fn index_once(record: &Record, genesis: &Arc<Genesis>, base: &[Height], into: Location) -> Result<(), Error> {
     let (folders, show): (_, Show) = (Folders { genesis, record, location: &into, files: None }, &|_, _, _| ());
-    let database = &Arc::new(folders.open_index(show)?);
+    let first = || record.later_base(genesis, None)?.map_or_else(|| record.base(), |it| Ok(Some(it)));
+    let database = &Arc::new(folders.open_from(first, show)?);
     for (shard, &height) in (0..).map(ShardId).zip(base) {
         let tip = record.snapshots(shard)?.into_iter().rfind(|it| Height(0) < it.height && it.height <= height);
         if let Some(chain) = tip.map(|tip| record.snapshot(genesis, shard, tip)).transpose()? {

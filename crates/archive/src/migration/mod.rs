@@ -68,7 +68,11 @@ impl Folders<'_> {
     }
 
     /// A new one begins at the `base`, or else with what was migrated, or else at the genesis.
-    fn open_from(self, base: impl FnOnce() -> Result<Option<Base>, Error>, show: Show) -> Result<Database, Error> {
+    pub(crate) fn open_from(
+        self,
+        base: impl FnOnce() -> Result<Option<Base>, Error>,
+        show: Show,
+    ) -> Result<Database, Error> {
         Database::open(Folder::take_for_writing(&self.location.index()?)?, self.genesis.network, |database| {
             database.index.folder.set_rebuilding(!self.record.shards()?.is_empty())?;
             if let Some(base) = base()? {

@@ -15,9 +15,16 @@ impl Record {
         if !self.unsealed()?.is_empty() || self.sealed()?.is_none() {
             return Ok(());
         }
+        let Some(base) = self.later_base(genesis, limit)? else { return Ok(()) };
+        tracing::warn!("this copy of the record lacks its oldest files, and begins at {}", calendar::show(base.time));
+        self.declare(&base)
+    }
+
+    /// The first that is whole, if the declared one is not.
+    pub(crate) fn later_base(&self, genesis: &Genesis, limit: Option<Duration>) -> Result<Option<Base>, Error> {
         let declared = match self.base() {
             // The checks name it.
-            Err(Error::File { .. }) => return Ok(()),
+            Err(Error::File { .. }) => return Ok(None),
             base => base?,
         };
         let is_whole = match &declared {
@@ -25,7 +32,7 @@ impl Record {
             None => limit.is_none() || self.has_openings(genesis)?,
         };
         if is_whole {
-            return Ok(());
+            return Ok(None);
         }
         let (mut times, now) = (BTreeSet::new(), calendar::now());
         for shard in self.shards_with_snapshots()? {
@@ -36,14 +43,10 @@ impl Record {
             if let Some(base) = self.base_before(genesis, time)?
                 && self.is_whole(&base)?
             {
-                tracing::warn!(
-                    "this copy of the record lacks its oldest files, and begins at {}",
-                    calendar::show(time)
-                );
-                return self.declare(&base);
+                return Ok(Some(base));
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Whether it has its snapshots, and the segments up to the next ones. A later hole is not of a deletion's making.

@@ -390,6 +390,9 @@ fn a_copy_that_is_made_while_a_day_is_deleted_begins_at_the_next() {
         years.tidy(KEPT, None, true).unwrap();
         ["segments", "snapshots"].into_iter().for_each(take);
 
+        let exported = crate::exports::Site::of(&years.world).of_record(&backup).balances;
+        assert!((0..WALLETS).all(|it| exported.contains(&(protocol::fixtures::address(it), years.world.balance(it)))));
+
         years.writer = Writer::open_copy_too(&backup, None, &years.world.genesis, limit).unwrap().unwrap();
         let (rebuilt, since) = (years.rebuilt(None), day(FIRST_DAY).start + DAY * days - KEPT);
         let (kept, all) = (events(&rebuilt.archive), events(&years.whole.archive));
