@@ -210,8 +210,8 @@ pub enum Wish {
     },
     /// Let validators drop blocks that fewer than two archives hold. Receipts and statements may be lost for good
     ///
-    /// They still wait for the archives that are listed. Without this, a real network that lists fewer than two keeps every
-    /// block, until its disks are full.
+    /// They still wait for each listed archive, unless it is the genesis's and has never signed while another has. Without
+    /// this, a real network in which fewer than two run keeps every block, until its disks are full.
     LoseHistory(How),
     /// Undo `lose-history`: from now on, keep every block until two archives have it
     KeepHistory(How),

@@ -31,8 +31,8 @@ pub fn judge(action: &Action, genesis: &Genesis, state: &Governance) -> Result<O
         }
         Action::AddArchive { key } if *key == *WAIVER && listed.len() > 1 => {
             return Ok(Some(
-                "validators still keep blocks for the archives that are listed. Remove each that will not run, with \
-                 `ridgeline admin remove-archive`",
+                "validators still keep blocks for each archive that has ever signed, or was added later. Remove each that \
+                 will not run, with `ridgeline admin remove-archive`",
             ));
         }
         Action::RemoveArchive { key } if listed.contains(key) => key,

@@ -427,3 +427,41 @@ fn a_dead_seat_is_replaced_after_history_was_given_up_and_is_kept_again() {
         !state.directory().committee(SHARD).unwrap().keys().contains(&rig.network.member(seat(6)).key)
     });
 }
+
+#[test]
+fn lose_history_lets_a_network_do_without_an_archive_that_has_never_run_but_not_one_that_is_down() {
+    let rig = start(2);
+    admin(&rig, "lose-history");
+    let (first, mut payments) = (Service::start(&rig, &archive(0, DATABASE)), Vec::new());
+    pay_until_first_block_is_gone(&rig, &mut payments);
+    first.stop();
+    replace_database(&rig, "second.sqlite", Some(DATABASE));
+
+    // So the log turns over only once the second has signed.
+    admin(&rig, "keep-history");
+    let [_first, second] = [archive(0, DATABASE), archive(1, "second.sqlite")].map(|it| Service::start(&rig, &it));
+    pay_until_the_log_has_turned_over(&rig, &mut payments);
+    second.stop();
+    let unsigned = final_height(&rig).next();
+    admin(&rig, "lose-history");
+    pay_for_several_snapshots(&rig);
+    wait_for_archive(&rig, DATABASE);
+    pay_for_several_snapshots(&rig);
+    eventually("all keep it", || seats_of(SHARD).all(|id| rig.ask(id, Question::Blocks(unsigned)).is_ok()));
+}
+
+#[test]
+fn a_retired_shard_keeps_its_last_blocks_for_a_third_archive_that_is_down() {
+    let (rig, shard) = (start_shards(2, 0, 3), ShardId(1));
+    let run = |number: u64| Service::start(&rig, &archive(number, &format!("{number}.sqlite")));
+    let [_first, _second, third] = [0, 1, 2].map(run);
+    wait_for_archive(&rig, "2.sqlite");
+    third.stop();
+    let payments = rig.pay(&rig.fares(20));
+    admin(&rig, "retire 1");
+    ["0.sqlite", "1.sqlite"].into_iter().for_each(|it| wait_for_archive(&rig, it));
+    let _third = run(2);
+    assert_archived(&rig, "2.sqlite", &payments);
+    wait_for_archive(&rig, "2.sqlite");
+    eventually("its validators have left", || seats_of(shard).all(|id| !rig.network.can_run(id)));
+}

@@ -11,7 +11,7 @@ use crate::outbox::Outbox;
 use crate::storage::holdings::Holdings;
 use crate::{Config, Event, Output};
 use chain::Chain;
-use protocol::archives::{self, MIN_ARCHIVES};
+use protocol::archives::{self, MIN_ARCHIVES, WAIVER};
 use protocol::wire::{Archived, PartId, Refusal};
 use protocol::{Directory, Height, Invalid, PublicKey, Rules, Scope, ShardId, Verifier};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +23,9 @@ const FAR_BEHIND: usize = 4;
 pub struct Retention {
     /// Each with its latest word.
     archives: BTreeMap<PublicKey, Option<Archived>>,
+    /// The genesis lists these unasked, and the operators have since chosen to do with fewer. One that has never signed is
+    /// not awaited once another has.
+    optional: Vec<PublicKey>,
     missing: usize,
     /// Whether any two archives are enough, so that a third which is slow stops no fare.
     are_two_enough: bool,
@@ -54,11 +57,12 @@ impl Retention {
         let awaited =
             archives::without_waiver(&listed).into_iter().filter(|key| !config.ignored_archives.contains(key));
         let archives = awaited.map(|key| (key, self.archives.get(&key).copied().flatten())).collect();
-        if (&archives, missing) != (&self.archives, self.missing) {
+        let optional = if listed.contains(&WAIVER) { chain.genesis().directory.archives.clone() } else { Vec::new() };
+        if (&archives, &optional, missing) != (&self.archives, &self.optional, self.missing) {
             if missing > self.missing {
                 out.event(Event::TooFewArchives);
             }
-            (self.archives, self.missing) = (archives, missing);
+            (self.archives, self.optional, self.missing) = (archives, optional, missing);
             self.prune(out);
         }
         self.heed_rules(chain, out);
@@ -130,9 +134,14 @@ impl Retention {
     /// Enough archives have the blocks up to this height. One that lacks them is restored from another.
     pub fn archived(&self) -> Height {
         let heights = || self.heights().map(|(_, has)| has);
-        let enough = if self.are_two_enough { MIN_ARCHIVES.min(self.archives.len()) } else { self.archives.len() };
+        let enough = if self.are_two_enough { MIN_ARCHIVES.min(heights().count()) } else { heights().count() };
         let held = heights().filter(|&height| heights().filter(|&other| other >= height).count() >= enough);
         if self.missing > 0 { Height(0) } else { held.max().unwrap_or(Height(u64::MAX)) }
+    }
+
+    /// Every archive that is awaited has the blocks up to this height.
+    pub fn archived_by_all(&self) -> Height {
+        self.heights().map(|(_, has)| has).fold(self.archived(), Height::min)
     }
 
     /// The log need not have kept a block up to this height. An archive that is listed later does not bring them back.
@@ -141,7 +150,10 @@ impl Retention {
     }
 
     fn heights(&self) -> impl Iterator<Item = (PublicKey, Height)> {
-        self.archives.iter().map(|(&key, word)| (key, word.map_or(Height(0), |word| word.height)))
+        let has_any = self.archives.values().any(Option::is_some);
+        let awaited =
+            self.archives.iter().filter(move |(key, word)| word.is_some() || !has_any || !self.optional.contains(key));
+        awaited.map(|(&key, word)| (key, word.map_or(Height(0), |word| word.height)))
     }
 
     fn prune(&mut self, out: &mut Outbox) {

@@ -288,7 +288,8 @@ impl Validator {
         // They ask and tell only its last committee.
         let listed = directory.committee(chain.shard()).filter(|listed| listed.epoch >= chain.committee().epoch);
         let sits = listed.unwrap_or(chain.committee()).seat_of(&self.key).is_some();
-        let is_needed = sits && last.is_some_and(|last| self.retention.archived() < last.min(chain.tip().id().height));
+        let is_needed =
+            sits && last.is_some_and(|last| self.retention.archived_by_all() < last.min(chain.tip().id().height));
         let is_leaving = directory.is_leaving(&self.key) || directory.is_retired(chain.shard()) || self.is_forgotten();
         if is_leaving && !is_needed && !std::mem::replace(&mut self.retired, true) {
             self.out.event(Event::Retired);
