@@ -19,6 +19,8 @@ use std::time::{Duration, Instant};
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Keys that left so lately may pass as present, as they do at a gate.
 const LEEWAY: Duration = Duration::from_secs(10);
+/// For each signature of a signer command. The gate reports that fare again.
+const SIGNER_PATIENCE: Duration = Duration::from_secs(10);
 const EXAMPLES: &str = "\
 Examples:
   ridgeline refund-service --till m0                             a demo, on this machine only
@@ -42,6 +44,7 @@ pub struct Args {
 
 pub fn run(args: Args, terminal: &Terminal) -> Result<Code> {
     let network = Network::open(&args.gateway.network.dir)?;
+    crate::signer_command::set_timeout(SIGNER_PATIENCE);
     let (till, merchant) = args.till.open(network.genesis())?;
     require_signer(&network, &till, merchant)?;
     let archive = args.gateway.archive.clone().map(|it| Archive::new(it, network.genesis().clone()));

@@ -4,12 +4,16 @@ use crate::terminal::{Code, Terminal};
 use anyhow::{Context, Result, bail, ensure};
 use client::ErrorCode;
 use protocol::{PublicKey, SecretKey, Signature};
-use std::io::{Read, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{OnceLock, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+/// Between two looks at whether the program has ended.
+const MIN_PAUSE: Duration = Duration::from_micros(500);
+const MAX_PAUSE: Duration = Duration::from_millis(20);
 
 /// With whether errors are to be JSON.
 static PROGRAM: OnceLock<(PathBuf, bool)> = OnceLock::new();
@@ -36,43 +40,46 @@ pub fn key_named(name: &Path) -> Result<SecretKey> {
 }
 
 /// None if there is no signer command. If that fails, the process ends, which every command that signs can bear at any point.
+/// A till loses only that refund's attempt.
 pub fn external(public: PublicKey) -> Option<SecretKey> {
-    let (program, is_json) = PROGRAM.get()?;
-    let sign_or_end = move |message: &[u8]| match sign(program, public, message) {
-        Ok(signature) => {
-            HAS_SIGNED.store(true, Ordering::Relaxed);
-            signature
-        }
-        Err(why) => {
-            let (code, sent) = match HAS_SIGNED.load(Ordering::Relaxed) {
-                false => (Code::Failed, "Nothing was sent"),
-                true => (Code::Unknown, "What it signed before may have been sent"),
-            };
-            let text = format!("the signer command {} failed: {why:#}. {sent}", program.display());
-            Terminal::new(*is_json).error(ErrorCode::Other, &text);
-            std::process::exit(code as i32)
-        }
+    let (program, _) = PROGRAM.get()?;
+    let try_sign = move |message: &[u8]| {
+        let signed = sign(program, public, message).inspect(|_| HAS_SIGNED.store(true, Ordering::Relaxed));
+        signed.map_err(|why| format!("the signer command {} failed: {why:#}", program.display()))
     };
-    Some(SecretKey::external(public, sign_or_end))
+    Some(SecretKey::external(public, try_sign, give_up))
+}
+
+fn give_up(why: String) -> ! {
+    let (code, sent) = match HAS_SIGNED.load(Ordering::Relaxed) {
+        false => (Code::Failed, "Nothing was sent"),
+        true => (Code::Unknown, "What it signed before may have been sent"),
+    };
+    Terminal::new(PROGRAM.get().is_some_and(|it| it.1)).error(ErrorCode::Other, &format!("{why}. {sent}"));
+    std::process::exit(code as i32)
 }
 
 fn sign(program: &Path, public: PublicKey, message: &[u8]) -> Result<Signature> {
-    // Some tools read their input twice, or ask for its length, and so cannot take a pipe.
-    let mut input = tempfile::NamedTempFile::new()?;
+    // Some tools read their input twice, or ask for its length, and so cannot take a pipe. Some leave an agent running,
+    // which would keep a pipe of their output open.
+    let (mut input, output) = (tempfile::NamedTempFile::new()?, tempfile::NamedTempFile::new()?);
     input.write_all(message)?;
     let mut command = Command::new(program);
-    let mut child = command.arg(public.to_string()).stdin(input.reopen()?).stdout(Stdio::piped()).spawn()?;
-    let (mut pipe, (sender, answer)) = (child.stdout.take().expect("it is piped"), mpsc::channel());
-    std::thread::spawn(move || {
-        let mut printed = Vec::new();
-        drop(sender.send(pipe.read_to_end(&mut printed).map(|_| printed)));
-    });
-    let timeout = TIMEOUT.get().copied().unwrap_or(Duration::MAX);
-    let Ok(printed) = answer.recv_timeout(timeout) else {
-        child.kill()?;
-        bail!("it did not answer within the --timeout of {timeout:?}");
+    let mut child = command.arg(public.to_string()).stdin(input.reopen()?).stdout(output.reopen()?).spawn()?;
+    let (timeout, began) = (TIMEOUT.get().copied().unwrap_or(Duration::MAX), Instant::now());
+    let status = loop {
+        if let Some(status) = child.try_wait()? {
+            break status;
+        }
+        if began.elapsed() > timeout {
+            child.kill()?;
+            // It may be in a call that no signal ends.
+            std::thread::spawn(move || child.wait());
+            bail!("it did not answer within {timeout:?}");
+        }
+        std::thread::sleep((began.elapsed() / 10).clamp(MIN_PAUSE, MAX_PAUSE));
     };
-    let (printed, status) = (printed?, child.wait()?);
+    let printed = std::fs::read(output.path())?;
     ensure!(status.success(), "it ended with {status}");
     let as_hex = || str::from_utf8(&printed).ok()?.trim().parse().ok();
     let Some(signature) = printed[..].try_into().ok().map(Signature).or_else(as_hex) else {

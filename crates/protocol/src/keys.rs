@@ -50,11 +50,11 @@ struct Secret {
     keeper: Keeper,
 }
 
-type Sign = dyn Fn(&[u8]) -> Signature + Send + Sync + RefUnwindSafe;
+type Sign = dyn Fn(&[u8]) -> Result<Signature, String> + Send + Sync + RefUnwindSafe;
 
 enum Keeper {
     Memory { seed: [u8; 32], pair: Ed25519KeyPair },
-    External(Box<Sign>),
+    External { sign: Box<Sign>, give_up: fn(String) -> ! },
 }
 
 impl SecretKey {
@@ -64,12 +64,19 @@ impl SecretKey {
         Self(Arc::new(Secret { public, keeper: Keeper::Memory { seed, pair } }))
     }
 
-    /// One that is kept elsewhere, as in an HSM. `sign` gives the Ed25519 signature of a message.
+    /// One that is kept elsewhere, as in an HSM. `sign` gives the Ed25519 signature of a message. If that fails for a caller
+    /// who cannot go on without one, `give_up` is told why.
     pub fn external(
         public: PublicKey,
-        sign: impl Fn(&[u8]) -> Signature + Send + Sync + RefUnwindSafe + 'static,
+        sign: impl Fn(&[u8]) -> Result<Signature, String> + Send + Sync + RefUnwindSafe + 'static,
+        give_up: fn(String) -> !,
     ) -> Self {
-        Self(Arc::new(Secret { public, keeper: Keeper::External(Box::new(sign)) }))
+        Self(Arc::new(Secret { public, keeper: Keeper::External { sign: Box::new(sign), give_up } }))
+    }
+
+    /// Such a key may take long to sign, and may fail.
+    pub fn is_external(&self) -> bool {
+        matches!(self.0.keeper, Keeper::External { .. })
     }
 
     /// A key that anyone can work out from its label and number: for demos, the lab and tests, never for money.
@@ -91,13 +98,21 @@ impl SecretKey {
         self.sign_message(&digest.0)
     }
 
+    /// For a caller who outlasts the failure of an [external](Self::external) key.
+    pub fn try_sign(&self, digest: &Hash) -> Result<Signature, String> {
+        match &self.0.keeper {
+            Keeper::Memory { .. } => Ok(self.sign(digest)),
+            Keeper::External { sign, .. } => sign(&digest.0),
+        }
+    }
+
     /// For a JWT, which is longer than any digest.
     pub fn sign_message(&self, message: &[u8]) -> Signature {
         match &self.0.keeper {
             Keeper::Memory { pair, .. } => {
                 Signature(pair.sign(message).as_ref().try_into().expect("signatures have 64 bytes"))
             }
-            Keeper::External(sign) => sign(message),
+            Keeper::External { sign, give_up } => sign(message).unwrap_or_else(|why| give_up(why)),
         }
     }
 }

@@ -149,3 +149,28 @@ fn a_hold_that_opened_nothing_is_released_and_one_that_did_is_not() {
     // Less the deposits of the card, and of the first hold.
     assert_eq!(run(&rig, "balance w0", 0)["available"], 10_000 - 900 - 2 * 5);
 }
+
+#[test]
+fn a_signer_that_hangs_or_fails_costs_only_its_own_report() {
+    let rig = Rig::start(1);
+    // An Ed25519 key in PKCS #8 is this prefix and its seed.
+    let prefix = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
+    std::fs::write(rig.shell.path("m0.der"), [&prefix[..], Merchant(0).key().seed()].concat()).unwrap();
+    let script = "#!/bin/sh\n[ -e hang ] && rm hang && exec sleep 300\n[ -e fail ] && rm fail && exit 1\n\
+                  exec openssl pkeyutl -sign -rawin -keyform DER -inkey m0.der -in /dev/stdin\n";
+    crate::signer_command::write_script(&rig, "hsm", script);
+    let (_service, caller, _) =
+        start(&rig, &format!("--till {} --signer-command ./hsm --cores 1", Merchant(0).address()));
+    for (rider, fault) in [(0, "fail"), (2, "hang")] {
+        let [struck, other] = [rider, rider + 1].map(|it| rig.fare(Wallet(it), Merchant(0), 250));
+        let receipts = [&struck, &other].map(|it| receipt_of(&rig, it));
+        rig.shell.write(fault, "");
+        std::thread::scope(|scope| {
+            let first = scope.spawn(|| settle(&caller, &struck, &receipts[0]));
+            eventually("the signer has been asked", || !rig.shell.path(fault).exists());
+            assert_eq!(settle(&caller, &other, &receipts[1])[0], "refunded");
+            assert_eq!(first.join().unwrap()[0], "refunded");
+        });
+        assert_eq!([debited(&rig, rider), debited(&rig, rider + 1)], [0, 0]);
+    }
+}

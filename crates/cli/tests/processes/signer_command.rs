@@ -27,7 +27,7 @@ tool --login --pin $HSM_PIN --type privkey --id 01 --set-id "$key"
 echo "$key"
 "#;
 
-fn write_script(rig: &Rig, name: &str, text: &str) {
+pub fn write_script(rig: &Rig, name: &str, text: &str) {
     rig.shell.write("script", text);
     // A file that this process has had open for writing may be busy, while another test forks.
     assert!(Command::new("cp").args([rig.shell.path("script"), rig.shell.path(name)]).status().unwrap().success());

@@ -110,11 +110,13 @@ pub enum Setback {
     OtherHoldKey(Address),
     #[error("the refund service has not settled it: {0}")]
     Service(String),
+    #[error("its refund is not signed: {0}")]
+    Signer(String),
 }
 
 impl Setback {
     /// Whether it takes the operator, and not only time.
     pub fn is_lasting(&self) -> bool {
-        !matches!(self, Self::Unproven | Self::Unknown | Self::Behind(_) | Self::Service(_))
+        !matches!(self, Self::Unproven | Self::Unknown | Self::Behind(_) | Self::Service(_) | Self::Signer(_))
     }
 }

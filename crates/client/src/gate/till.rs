@@ -5,9 +5,10 @@ use super::{Charge, Ledger, Report, Setback, Settled, Verdict};
 use crate::{ReadToken, new_operation, now, random_nonce};
 use protocol::{
     AccountAction, Address, Amount, Authorize, Denial, EarlierRefunds, Fare, IdempotencyKey, NetworkId, OperationId,
-    OperationReceipt, Outcome, Refund, SecretKey, Transaction, TransferId, Verified,
+    OperationReceipt, Outcome, Refund, SecretKey, SignedOperation, Transaction, TransferId, Verified,
 };
 use std::time::Duration;
+use tokio::task::spawn_blocking;
 
 /// Validators that have proven nothing of a fare so long after its expiry have probably lost their trace of it.
 const PROOF_PATIENCE: Duration = Duration::from_secs(300);
@@ -168,8 +169,14 @@ impl<L: Ledger> Counter<'_, L> {
     }
 
     async fn submit(&self, account: Address, action: AccountAction) -> Result<Verified<OperationReceipt>, Setback> {
-        let key = &self.till.key;
-        let signed = Transaction::from(new_operation(self.network, account, key.public(), action).sign(key));
+        let key = self.till.key.clone();
+        let (operation, is_external) = (new_operation(self.network, account, key.public(), action), key.is_external());
+        let digest = protocol::Hash(operation.id().0);
+        let signature = match is_external {
+            true => spawn_blocking(move || key.try_sign(&digest)).await.unwrap_or_else(|why| Err(why.to_string())),
+            false => key.try_sign(&digest),
+        };
+        let signed = Transaction::from(SignedOperation { operation, signature: signature.map_err(Setback::Signer)? });
         match self.ledger.ask(&signed).await {
             Some(Verdict::OperationReceipt(proven)) if proven.0.settlement().id == signed.id() => Ok(proven.0),
             Some(Verdict::Refused) => Err(Setback::Refused),

@@ -71,6 +71,13 @@ impl Refunds {
             }
             Err(why) => {
                 self.count("unknown");
+                if let Setback::Signer(_) = why {
+                    tracing::warn!("the fare {id} had no ride, and {why}");
+                    return Err(Problem::new(
+                        Kind::Unknown,
+                        "its refund is not signed yet. The service's log says why",
+                    ));
+                }
                 Err(Problem::new(Kind::Unknown, why))
             }
         }

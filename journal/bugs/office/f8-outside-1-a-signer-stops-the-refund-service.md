@@ -1,0 +1,13 @@
+# One call of the signer command stopped the refund service (f8-outside-1)
+
+**Found by** an independent test of what Ridgeline relies on. **Fixed.**
+
+**How it showed.** After one call that hung, 0 of 5 later fares were refunded. After one that failed, the service ended.
+
+**Cause.** It waited on the thread that serves reports, with no limit, and a key had no way to fail but to end the process.
+
+**Fix.** A till has an external key sign on a blocking thread, and a failure is a setback of that report alone. The service gives a signature 10 s. The program's output goes to a file, so an agent that it leaves running holds nothing up.
+
+**Test.** `refund_service::a_signer_that_hangs_or_fails_costs_only_its_own_report`.
+
+**Cost.** The program's end is polled, which adds about a tenth of its time.
