@@ -56,7 +56,9 @@ impl Desk {
     async fn read(&self, request: Request, place: &Place) -> Response {
         let began = Instant::now();
         let identify = async || match (self.gateway.access.identify(&request).await, &self.gateway.access.riders) {
-            (Ok(caller), Some(riders)) => riders.let_read(caller, &self.gateway.reader, &request).await,
+            (Ok(caller), Some(riders)) => {
+                riders.let_read(caller, &self.gateway.reader, &request, began.elapsed()).await
+            }
             (caller, _) => caller,
         };
         let caller = identify().await;

@@ -19,8 +19,8 @@ use tokio::sync::{Mutex, Semaphore};
 const MAX_LIFETIME_S: u64 = 300;
 /// Requests whose signature is being checked; and for each shard, those whose account is being read.
 const MAX_CHECKS: usize = 1024;
-/// A request that is not to wait at all still needs its account read.
-const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+/// A request that is not to wait at all, or has used up its time, still needs its account read.
+const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Riders {
     network: NetworkId,
@@ -87,14 +87,22 @@ impl Riders {
     }
 
     /// Lets a rider read its account, if its key is the owner's present one (C3) or an open card's. Any other caller stays as it is.
-    pub async fn let_read(&self, mut caller: Caller, reader: &Client, request: &Request) -> Result<Caller, Refusal> {
+    /// The request has had `waited` of its `wait_ms`.
+    pub async fn let_read(
+        &self,
+        mut caller: Caller,
+        reader: &Client,
+        request: &Request,
+        waited: Duration,
+    ) -> Result<Caller, Refusal> {
         let Some(rider @ &Rider { account, .. }) = caller.rider.as_deref() else { return Ok(caller) };
         let shard = reader.directory().await.map_err(Refusal::Unread)?.shard_of(&account);
         let places = self.reads.lock().await.entry(shard).or_insert_with(|| Semaphore::new(MAX_CHECKS).into()).clone();
         let _place = places.try_acquire().map_err(|_| Refusal::Busy)?;
         // If `wait_ms` or the token is malformed, the route says so.
-        let deadline =
-            Instant::now() + Patience::in_query(&request.uri).map_or(LEAST_PATIENCE, |it| it.0.max(LEAST_PATIENCE));
+        let (began, left) =
+            (Instant::now(), Patience::in_query(&request.uri).map_or(Duration::ZERO, |it| it.0.saturating_sub(waited)));
+        let deadline = began + left.max(LEAST_PATIENCE);
         let mut may_read = rider.may_read(reader, ReadToken::default(), deadline).await?;
         // Q2: that validator may lag. The token comes only now, since it can make a read wait for other shards.
         if !may_read
@@ -107,6 +115,7 @@ impl Riders {
             return Err(refusal("its key is neither the account's present key nor an open card's"));
         }
         Arc::make_mut(&mut caller.grant).scopes.extend([Scope::Balance(Some(account)), Scope::History(Some(account))]);
+        caller.waited = began.elapsed();
         Ok(caller)
     }
 }

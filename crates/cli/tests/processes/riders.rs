@@ -139,3 +139,21 @@ fn cardholders_of_a_shard_that_is_down_keep_no_other_rider_out() {
     assert_eq!(owner.submit(&rig.fare(RIDER, RIDER, 1), 30_000).status, 200);
     assert_eq!(phone.get(&format!("/v1/accounts/{}/history?wait_ms=30000", RIDER.address())).status, 501);
 }
+
+#[test]
+fn a_riders_long_poll_does_not_wait_a_second_time_for_a_shard_that_has_stopped() {
+    let (rig, wait) = (Rig::start(1), std::time::Duration::from_secs(12));
+    let _archive = crate::service::Service::start(&rig, "archive");
+    crate::history::wait_for_archive(&rig, crate::history::DATABASE);
+    let (_gateway, api) = gateway(&rig, &format!("--riders --archive {}", crate::history::DATABASE));
+    let app = api.bearing(&jwt(&RIDER.key(), rig.network.genesis().network, 290));
+    assert_eq!(status(&app, RIDER, "balance"), 200);
+    let (path, began) = (format!("/v1/accounts/{}/feed?wait_ms=12000", RIDER.address()), std::time::Instant::now());
+    std::thread::scope(|scope| {
+        scope.spawn(|| app.get(&path));
+        // The poll has begun by the time that these are answered, or else it waits only for its first check.
+        (0..20).for_each(|_| _ = status(&app, RIDER, "balance"));
+        seats_of(crate::rig::SHARD).for_each(|id| rig.validators.pause(id).unwrap());
+    });
+    assert!(began.elapsed() < 2 * wait, "{:?}", began.elapsed());
+}

@@ -88,6 +88,40 @@ fn a_renewed_certificate_is_served_without_a_restart_and_an_expired_one_is_not_r
 }
 
 #[test]
+fn a_read_of_the_certificate_that_hangs_stops_no_handshake() {
+    let rig = Rig::stopped(1, |_| ());
+    let agent = certify(&rig, 3000);
+    let (_service, api) = gateway(&rig, "--tls-cert cert.pem --tls-key key.pem --cores 1");
+    let (path, pipe) = (rig.shell.path("cert.pem"), rig.shell.path("pipe"));
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    std::fs::rename(pipe, &path).unwrap();
+    // This returns once the gateway has opened the other end.
+    let _silent = std::fs::File::create(path).unwrap();
+    let request = agent.get(format!("{}/v1/genesis", api.url)).config().timeout_global(Some(DEADLINE)).build();
+    request.call().unwrap();
+}
+
+#[test]
+fn totals_do_not_add_their_waits_up_while_the_archive_hangs() {
+    let rig = Rig::start(1);
+    let archive = crate::service::Service::start(&rig, "archive");
+    crate::history::wait_for_archive(&rig, crate::history::DATABASE);
+    let (_service, api) = gateway(&rig, &format!("--anonymous history:all --archive {}", crate::history::DATABASE));
+    archive.signal(rustix::process::Signal::STOP);
+    let (account, day) = (fleet::Derived::Wallet(0).address(), archive::calendar::show(crate::rig::now()));
+    let request = format!(
+        "GET /v1/accounts/{account}/totals/{day:.10}?delimiter=/&wait_ms=1000 HTTP/1.1\r\nHost: a\r\nRead-Token: none\r\n\r\n"
+    );
+    // One after another they would take twice the deadline.
+    let (sockets, began) = (Vec::from_iter((0..2 * DEADLINE.as_secs()).map(|_| dial(&api))), std::time::Instant::now());
+    sockets.iter().for_each(|mut it| it.write_all(request.as_bytes()).unwrap());
+    for socket in &sockets {
+        let status = head(socket).remove(0);
+        assert!(status.contains("503") && began.elapsed() < DEADLINE, "{status} after {:?}", began.elapsed());
+    }
+}
+
+#[test]
 fn a_caller_that_offers_only_http_1_0_is_served_over_tls() {
     let (rig, mut roots) = (Rig::stopped(1, |_| ()), RootCertStore::empty());
     certify(&rig, 3000);

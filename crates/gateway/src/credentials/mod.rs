@@ -196,7 +196,12 @@ impl Credentials {
         issuer.issuer.may_grant.covers(&grant).map_err(|what| format!("its issuer may not grant {what}"))?;
         grant.scopes.extend(&self.anonymous);
         let grant = self.grants.get_or_insert_with(&grant, || Ok::<_, String>(grant.clone().into()))?;
-        let caller = Caller { grant, holder: Some(format!("{}@{}", claims.sub, issuer.name).into()), rider: None };
+        let caller = Caller {
+            grant,
+            holder: Some(format!("{}@{}", claims.sub, issuer.name).into()),
+            rider: None,
+            waited: Default::default(),
+        };
         let (name, id) = (claims.sub.into(), claims.jti.into());
         let device = Device { caller, issuer, name, id, issued_s: claims.iat, expiry_s: claims.exp };
         self.cache.insert(hash, device.clone());

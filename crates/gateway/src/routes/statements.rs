@@ -152,9 +152,11 @@ pub async fn totals(
     let whole_since = whole_since(&gateway, &days)?;
     let mut totals =
         archive_of(&gateway)?.accepting_lag(period.so_far == Some(true)).totals(account, days, grouping, &token);
-    let (queue, mut is_done) = (if totals.reads_lines() { Queue::Downloads } else { Queue::Statements }, false);
+    // As for a statement, only a first step that the archive has answered earns a place among the downloads.
+    let (mut queue, mut is_done) = (Queue::Statements, false);
     while !is_done {
         (is_done, totals) = patiently(&gateway, queue, patience, totals, Totals::advance).await?;
+        queue = if totals.reads_lines() { Queue::Downloads } else { Queue::Statements };
     }
     let is_checked = check_end(&gateway, totals.newest(), patience).await?;
     token.merge(totals.token());

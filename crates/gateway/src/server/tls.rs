@@ -1,11 +1,12 @@
 //! The server's certificate, which it takes up anew when its files change.
 
+use crate::threads::Checker;
 use monitor::{Sheet, Trouble};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, UNIX_EPOCH};
-use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{CipherSuite, ServerConfig, crypto};
@@ -13,6 +14,7 @@ use x509_cert::Certificate;
 use x509_cert::der::Decode;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+const READ_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Tls(Arc<Files>);
@@ -107,9 +109,12 @@ impl Tls {
 
     /// Open connections are not touched.
     pub(super) async fn follow_renewals(self) {
+        // A mount may hang, and the runtime's blocking threads sign the handshakes.
+        let reader = Checker::start("certificate", 1);
         loop {
             let tls = self.clone();
-            if let Ok(Err(why)) = spawn_blocking(move || tls.renew()).await {
+            let renewed = timeout(READ_PATIENCE, reader.run(move || tls.renew())).await.ok().flatten();
+            if let Err(why) = renewed.unwrap_or_else(|| Err(bad(&self.0.paths[0], "reading it or its key hangs"))) {
                 self.0.unusable.warn(format_args!("{why}. It serves the earlier certificate"));
             }
             if let Err(why) = self.check() {
