@@ -26,3 +26,11 @@ pub(crate) fn looks_like_a_number(text: &str) -> bool {
     let text = text.trim_matches(|it: char| !it.is_alphanumeric());
     !text.is_empty() && text.chars().all(|it| it.is_ascii_digit() || GROUP_MARKS.contains(&it) || ".,".contains(it))
 }
+
+/// Whether it may be what follows a comma in an amount: it begins with a digit, or with a group of three in which letters
+/// were typed for the digits that they look like, as in `1,O00`.
+pub(crate) fn may_end_a_number(text: &str) -> bool {
+    let group = text.split(|it: char| !it.is_alphanumeric()).next().unwrap_or_default();
+    let is_like_a_digit = |it: char| it.is_numeric() || "OolI".contains(it);
+    text.starts_with(char::is_numeric) || group.chars().count() == 3 && group.chars().all(is_like_a_digit)
+}

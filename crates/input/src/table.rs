@@ -3,7 +3,7 @@
 //! A row that may be data is read, or refused by its line.
 
 use crate::heading::{Heading, names, survey};
-use crate::number::looks_like_a_number;
+use crate::number::{looks_like_a_number, may_end_a_number};
 use crate::records::{END, Records};
 use crate::text::{Decoded, refuse_binary};
 use std::borrow::Cow;
@@ -34,7 +34,7 @@ pub struct Row<'a, const N: usize> {
 }
 
 /// Where commas separate, a typed `1,200` is also a number and the next cell, and no reader can know which was meant.
-/// So a number is in doubt if the next cell begins with a digit, and neither is in quotes.
+/// So a number is in doubt if the next cell may be the rest of it, and neither is in quotes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Doubt {
     pub line: u64,
@@ -249,7 +249,7 @@ impl<'a, R: Read, const N: usize> Table<'a, R, N> {
             let (high, low) = (row.cell(place), row.cell(place + 1));
             if self.doubt.is_none()
                 && high.ends_with(char::is_numeric)
-                && low.starts_with(char::is_numeric)
+                && may_end_a_number(&low)
                 && !row.is_parted_by_a_quote(place)
             {
                 self.doubt =

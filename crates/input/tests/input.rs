@@ -178,6 +178,18 @@ fn a_digit_after_an_amounts_comma_is_doubted_whatever_follows_and_whatever_other
 }
 
 #[test]
+fn letters_that_look_like_a_group_of_digits_are_doubted_and_other_words_are_not() {
+    let is_doubted =
+        |cell| rows(format!("address,balance,name\ntoll1a,1,{cell}\n").as_bytes()).concat().contains("may be one");
+    for cell in ["O00", "ooo", "l00", "I5O", "O00.50", "O00 kr"] {
+        assert!(is_doubted(cell), "{cell}");
+    }
+    for cell in ["Ola", "Oslo", "I", "O0", "I2345", "A00", "\"O00\""] {
+        assert!(!is_doubted(cell), "{cell}");
+    }
+}
+
+#[test]
 fn only_the_right_total_settles_a_doubt_and_a_wrong_one_is_always_refused() {
     let mut table = Table::new(&b"address,balance,name\ntoll1a,1,200EUR40H\n"[..], LAYOUT).unwrap();
     while table.next_row().unwrap().is_some() {}

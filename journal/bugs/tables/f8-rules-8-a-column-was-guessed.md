@@ -14,4 +14,4 @@ A later independent test got the routes refunded by the heading `# fare,route`, 
 
 **Cost.** A heading such as `Wallet;Balance` must be renamed, and the error says so.
 
-**What stays of U2.** `w1,1,O00`, with a letter, is a well-formed row that pays 1 with the reference `O00`. No reader can tell it from a row that means just that. `--total` catches it.
+**U2's typo.** `w1,1,O00`, with a letter, is a well-formed row that pays 1 with the reference `O00`. No reader can tell it from a row that means just that, so it is a doubt, as `1,000` is: quotes, semicolons or `--total` settle it. That holds for any group of three digits or `O`, `o`, `l` and `I`. Its test is `letters_that_look_like_a_group_of_digits_…` of `input`.
