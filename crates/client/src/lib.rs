@@ -17,7 +17,7 @@ mod token;
 
 pub use code::ErrorCode;
 pub use operation::{CommandError, Done, Governed, OpId, Operation, Payment, Question, Read, Subject, Unknown};
-pub use outgoing::outgoing_tls;
+pub use outgoing::{outgoing_proxy, outgoing_tls};
 pub use saved::{
     AnyReceipt, BadReceipt, LegSummary, MAX_INTRODUCTION_BYTES, OperationSummary, SavedReceipt, Summary, TermsSummary,
 };

@@ -1,9 +1,11 @@
 //! The HTTP requests that we make ourselves.
 
+use hyper_util::client::proxy::matcher::Matcher;
 use std::io::{self, ErrorKind::InvalidInput};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
+use ureq::Proxy;
 use ureq::config::ConfigBuilder;
 use ureq::http::Uri;
 use ureq::tls::{Certificate, TlsConfig};
@@ -18,9 +20,27 @@ pub fn outgoing_tls() -> TlsConfig {
         .build()
 }
 
-/// An answer of any status is a success.
-pub(crate) fn agent_config(timeout: Duration) -> ConfigBuilder<AgentScope> {
-    ureq::Agent::config_builder().tls_config(outgoing_tls()).http_status_as_error(false).timeout_global(Some(timeout))
+/// The one that the environment names for this URL's scheme, unless `NO_PROXY` has its host, by name or by range. Left to
+/// itself, ureq takes any proxy for every scheme.
+pub fn outgoing_proxy(url: &str) -> Option<Proxy> {
+    let variable = |name: String| {
+        [name.to_uppercase(), name].into_iter().find_map(|it| std::env::var(it).ok().filter(|it| !it.is_empty()))
+    };
+    let url = url.trim().parse::<Uri>().ok()?;
+    let proxy = [url.scheme_str()?, "all"].into_iter().find_map(|scheme| variable(format!("{scheme}_proxy")))?;
+    let exempt = variable("no_proxy".into()).unwrap_or_default();
+    Matcher::builder().all(&proxy).no(exempt).build_lossy().intercept(&url)?;
+    Proxy::new(&proxy).ok()
+}
+
+/// For requests to `url`. An answer of any status is a success.
+pub(crate) fn agent_config(url: &str, timeout: Duration) -> ConfigBuilder<AgentScope> {
+    let proxy = outgoing_proxy(url);
+    if let Some(proxy) = &proxy {
+        tracing::info!("requests to {url} go through the proxy {}:{}", proxy.host(), proxy.port());
+    }
+    let config = ureq::Agent::config_builder().tls_config(outgoing_tls()).proxy(proxy);
+    config.http_status_as_error(false).timeout_global(Some(timeout))
 }
 
 /// To which a path can be added.

@@ -83,7 +83,7 @@ impl Link {
         ensure!(bearer.as_ref().is_none_or(is_one_word), "--token-file or {TOKEN_VARIABLE} must hold the token alone");
         let config = ureq::Agent::config_builder().tls_config(gateway::outgoing_tls());
         let config = config.max_redirects(0).http_status_as_error(false).timeout_connect(Some(patience + SLACK));
-        let agent = if is_local { config.proxy(None) } else { config }.build().into();
+        let agent = config.proxy(client::outgoing_proxy(&url.to_string()).filter(|_| !is_local)).build().into();
         Ok(Self { url: url.to_string().trim_end_matches('/').into(), agent, bearer, patience })
     }
 

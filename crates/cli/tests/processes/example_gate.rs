@@ -60,6 +60,30 @@ impl Gate {
     }
 }
 
+#[test]
+fn a_gate_takes_only_a_proxy_that_is_meant_for_its_gateway() {
+    let rig = Rig::start(1);
+    let token = add_token(&rig, "gate", "pay");
+    let (_gateway, api) = gateway(&rig, "");
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    proxy.set_nonblocking(true).unwrap();
+    let at = format!("http://{}", proxy.local_addr().unwrap());
+    let start = |variable, exempt| {
+        Gate(Service::spawn(Gate::command(&rig, &api.url, &token).env(variable, &at).env("NO_PROXY", exempt)))
+    };
+    for (wallet, (variable, exempt)) in (0..).zip([("HTTPS_PROXY", ""), ("ALL_PROXY", "example.org, 127.0.0.0/8")]) {
+        let mut gate = start(variable, exempt);
+        eventually("it opens", || {
+            let said = gate.tap(wallet, 250);
+            assert!(proxy.accept().is_err(), "it has asked the proxy in {variable}");
+            said.starts_with("open")
+        });
+    }
+    let mut gate = start("http_proxy", "10.0.0.0/8");
+    gate.present(2, 250);
+    eventually("it asks its own proxy", || proxy.accept().is_ok());
+}
+
 fn unsettled(rig: &Rig, wallet: u64) -> PathBuf {
     rig.shell.path(&format!("gate/unsettled/{}", Wallet(wallet).address()))
 }

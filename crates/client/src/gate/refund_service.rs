@@ -22,7 +22,7 @@ pub struct RefundService {
 impl RefundService {
     /// `bearer` is a token or a credential with the scope `refund:MERCHANT`, which no gateway may see. It sends nothing yet.
     pub fn new(url: &str, bearer: &str) -> io::Result<Self> {
-        let (agent, url) = (agent_config(PATIENCE).build().into(), base_url("the refund service", url)?);
+        let (agent, url) = (agent_config(url, PATIENCE).build().into(), base_url("the refund service", url)?);
         Ok(Self { agent, url: url + "/v1/unused-fares", authorization: format!("Bearer {}", bearer.trim()) })
     }
 

@@ -70,7 +70,7 @@ impl Resolver for Addresses {
 impl Gateway {
     pub fn new(url: &str, bearer: &str) -> io::Result<Self> {
         // A redirect would take the fare to an address that the name does not have.
-        let config = agent_config(PATIENCE + SLACK).max_redirects(0);
+        let config = agent_config(url, PATIENCE + SLACK).max_redirects(0);
         let config = config.max_idle_age(LONGEST_IDLE).max_idle_connections_per_host(1).build();
         let (addresses, authorization) = (Addresses::default(), format!("Bearer {}", bearer.trim()));
         let agent = Agent::with_parts(config, DefaultConnector::default(), addresses.clone());
