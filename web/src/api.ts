@@ -1,5 +1,6 @@
 // The gateway's `operate` endpoints, as /openapi.json describes them. None of this carries a proof.
 
+import { Unknown } from "@ridgeline/sdk";
 import { useEffect, useState } from "preact/hooks";
 
 export type Pace = "fast" | "slow" | "stalled";
@@ -81,11 +82,31 @@ export async function call<T>(method: "GET" | "POST", path: string, bearer: stri
   };
   const signal = AbortSignal.timeout(PATIENCE_MS);
   const response = await fetch(GATEWAY + path, { method, headers, body: JSON.stringify(sent), signal }).catch((cause) =>
-    Promise.reject(new Error(SILENCE, { cause })),
+    Promise.reject(Object.assign(new Unknown("unreachable", SILENCE), { cause })),
   );
   const body = await response.json();
   if (!response.ok) throw new Refused(response.status, body.detail);
   return body;
+}
+
+export const isSilence = (error: unknown): error is Unknown => error instanceof Unknown && error.code === "unreachable";
+
+/** Asks again for as long as the gateway does not answer, and tells `onSilence` of that each time. */
+export async function onceHeard<T>(
+  ask: () => Promise<T>,
+  onSilence: (error: Error) => void,
+  signal: AbortSignal,
+): Promise<T> {
+  for (;;) {
+    try {
+      return await ask();
+    } catch (error) {
+      if (!isSilence(error)) throw error;
+      onSilence(error);
+    }
+    await new Promise((done) => setTimeout(done, INTERVAL_MS));
+    signal.throwIfAborted();
+  }
 }
 
 /** The last answer, and why the latest request failed if it did. */
@@ -93,6 +114,7 @@ export function usePolled<T>(path: string, bearer: string): { value?: T; error?:
   const [state, setState] = useState<{ value?: T; error?: Error }>({});
   useEffect(() => {
     let isWanted = true;
+    setState({});
     const poll = async () => {
       const overdue = setTimeout(
         () => isWanted && setState((state) => (state.value ? { ...state, error: new Error(SILENCE) } : state)),

@@ -1,7 +1,7 @@
 // X6: balances + money in flight = the supply.
 
 import { useState } from "preact/hooks";
-import { type Audit, type Books, call, usePolled } from "./api.js";
+import { type Audit, type Books, call, isSilence, usePolled } from "./api.js";
 import { clock, counted, grouped, sentence } from "./words.js";
 
 const VERDICTS = {
@@ -13,13 +13,14 @@ const VERDICTS = {
 export function AuditPanel({ bearer }: { bearer: string }) {
   const polled = usePolled<Audit>("v1/audit", bearer).value;
   // The answer to the button, shown until the next poll.
-  const [started, setStarted] = useState<{ after?: Audit; audit?: Audit; error?: string }>({});
+  const [started, setStarted] = useState<{ after?: Audit; audit?: Audit; error?: Error }>({});
   const start = () =>
     call<Audit>("POST", "v1/audit", bearer).then(
       (audit) => setStarted({ after: polled, audit }),
-      (error: Error) => setStarted({ error: `No audit was started: ${error.message}` }),
+      (error: Error) => setStarted({ after: polled, error }),
     );
   const { running, last } = (started.after === polled && started.audit) || polled || {};
+  const error = isSilence(started.error) && started.after !== polled ? undefined : started.error;
   const [tone, verdict] = last ? VERDICTS[last.verdict] : [];
   return (
     <section class="panel audit" aria-label="Audit">
@@ -29,7 +30,7 @@ export function AuditPanel({ bearer }: { bearer: string }) {
           {running ? `${sentence(running.step)}: ${running.done} of ${running.total}` : "Audit now"}
         </button>
       </div>
-      {started.error && <p class="note">{started.error}</p>}
+      {error && <p class="note">No audit was started: {error.message}</p>}
       {last ? (
         <>
           <h3 class={tone}>

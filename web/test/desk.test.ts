@@ -91,6 +91,38 @@ describe("the support desk", NEEDS_CHROMIUM, () => {
     assert.equal(await page.locator("main img").count(), 0);
   });
 
+  test("a reference is found with a space that was pasted after it, and with one that is its own", async () => {
+    const [plain, spaced] = [await pay(rider(20), 1n, "seat 4"), await pay(rider(20), 2n, "seat 5 ")];
+    for (const [typed, id] of [
+      ["seat 4 ", plain],
+      ["seat 5 ", spaced],
+    ] as const) {
+      await lookUp(rider(20).address, typed);
+      await panel("Sent").getByTitle(id).waitFor();
+    }
+  });
+
+  test("a history calls a refund so, and no payment whose reference only looks like an id", async () => {
+    const paid = await scheme.client.pay(
+      await scheme.client.sign(rider(21), { to: metro.address, amount: 100n }),
+      PATIENT,
+    );
+    assert.ok(paid.outcome === "paid");
+    const back = await scheme.submit(metro, {
+      kind: "refund",
+      fare: paid.receipt,
+      amount: 100n,
+      idempotencyKey: "late",
+    });
+    assert.equal(back.outcome, "paid");
+    await pay(rider(21), 7n, "ab".repeat(32));
+    await lookUp(rider(21).address);
+    await panel("History")
+      .getByRole("row", { name: /refund of .* \+100/ })
+      .waitFor();
+    assert.doesNotMatch(await panel("History").getByRole("row", { name: /−7/ }).innerText(), /refund/);
+  });
+
   test("a history's pages have each movement once, and Back turns them back", async () => {
     await lookUp(ada.address);
     const amounts = async (first: number) => {

@@ -70,6 +70,11 @@ test("a refused fare is not paid in silence once the token is mended", NEEDS_CHR
   const { page, ride, debited } = await gatePage(context);
   await page.getByText("Ready").waitFor();
   await page.addInitScript("sessionStorage.setItem('bearer', 'rlt_wrong')");
+  // So that the page learns of the wrong token only from the tap.
+  await page.route("**/balance*", (route) => {
+    const { authorization: _, ...headers } = route.request().headers();
+    return route.continue({ headers });
+  });
   await page.reload();
   await page.getByRole("button", { name: "Tap" }).click();
   await page.getByText(/That token does not allow this|Closed: unknown/).waitFor();

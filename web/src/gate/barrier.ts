@@ -93,7 +93,10 @@ export class PageGate extends sdk.BaseGate {
     this.#kept = kept;
   }
 
-  /** The card's latest fare, whichever tab it was tapped in. `pending` is its price, while a tap would send it again. */
+  /**
+   * The card's latest fare, whichever tab it was tapped in. `pending` is its price, while a tap would send it again.
+   * It `isOpen` until it has had its ride, or is known to have cost nothing.
+   */
   async latestOf(card: string) {
     const pending = await this.pendingPrice(card);
     const id = await this.#textAt(`latest/${card}`);
@@ -102,7 +105,9 @@ export class PageGate extends sdk.BaseGate {
     if (receipt) this.client.readToken.observeReceipt(receipt);
     const ended = pending === undefined && ((await this.#textAt(`ended/${id}`)) as sdk.Charge | "");
     const words = ended === "paid" ? this.words.elsewhere : ended === "" ? UNUSED : ended ? undefined : UNSETTLED;
-    return { id, pending, receipt, charge: ended || ("unknown" as const), words };
+    const kept = [...(await this.#kept.list("unsettled")), ...(await this.#kept.list("unused"))];
+    const isOpen = pending !== undefined || (ended === "" && kept.some((path) => path.includes(card)));
+    return { id, pending, isOpen, receipt, charge: ended || ("unknown" as const), words };
   }
 
   /** For the other tabs. A fare ends as `paid` only by its ride. */
@@ -154,7 +159,7 @@ export function useBarrier({ client, kept }: Station, gate: PageGate, after: () 
 
   const untold = async (card: string) => {
     const latest = await gate.latestOf(card);
-    if (!told.ended.has(card)) told.ended.set(card, latest.pending === undefined ? latest.id : "");
+    if (!told.ended.has(card)) told.ended.set(card, latest.isOpen ? "" : latest.id);
     return latest.id === told.ended.get(card) ? undefined : latest;
   };
 
@@ -256,3 +261,5 @@ export async function provenBalance(
   await kept.share(client.readToken);
   return client.balance(account, patience).finally(() => kept.share(client.readToken));
 }
+
+export const isUnauthorized = (why: unknown): boolean => why instanceof sdk.Unknown && why.reason === "unauthorized";

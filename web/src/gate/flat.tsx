@@ -3,8 +3,8 @@
 import { type Client, Wallet } from "@ridgeline/sdk";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { grouped, provenBy } from "../words.js";
-import { merchantOf, type PageGate, provenBalance, type Station, useBarrier } from "./barrier.js";
-import { Fares, Outcome, Panels, Row } from "./panels.js";
+import { isUnauthorized, merchantOf, type PageGate, provenBalance, type Station, useBarrier } from "./barrier.js";
+import { Fares, NeedsToken, Outcome, Panels, Row } from "./panels.js";
 
 const FARES = { Bus: 175n, Metro: 250n, "Private train": 1_000_000n };
 
@@ -19,6 +19,8 @@ export function FlatFare({ gate, left, ...station }: Station & { gate: PageGate;
   const refresh = () => gate.pendingPrice(card.address).then(setPending);
   const barrier = useBarrier(station, gate, refresh, card.address);
   const [{ shown, isBusy }, price] = [barrier, pending ?? chosen];
+  const [needsToken, setNeedsToken] = useState(false);
+  if (needsToken) return <NeedsToken {...station} barrier={barrier} />;
   return (
     <Panels station={station} shown={shown}>
       <Fares name="Fare" fares={FARES} chosen={price} choose={choose} disabled={isBusy || pending !== undefined} />
@@ -28,7 +30,13 @@ export function FlatFare({ gate, left, ...station }: Station & { gate: PageGate;
       <Outcome {...barrier} />
       <table aria-label="Balances">
         <tbody>
-          <Balance name="The card" account={card.address} station={station} after={shown} />
+          <Balance
+            name="The card"
+            account={card.address}
+            station={station}
+            after={shown}
+            onUnauthorized={setNeedsToken}
+          />
           <Balance name="The merchant" account={merchant} station={station} after={shown} />
         </tbody>
       </table>
@@ -42,11 +50,13 @@ function Balance({
   account,
   station,
   after,
+  onUnauthorized,
 }: {
   name: string;
   account: string;
   station: Station;
   after: unknown;
+  onUnauthorized?(is: true): void;
 }) {
   const [shown, show] = useState({ note: "", amount: "…" });
   const { client, kept } = station;
@@ -59,9 +69,12 @@ function Balance({
         note: provenBy(reading.at.header),
         amount: grouped(balance),
       }))
-      .catch(() => ({ note: "no proof came", amount: "unknown" }))
+      .catch((why) => {
+        if (isUnauthorized(why)) onUnauthorized?.(true);
+        return { note: "no proof came", amount: "unknown" };
+      })
       .then((read) => stop.signal.aborted || show(read));
     return () => stop.abort();
-  }, [client, kept, account, after, visit]);
+  }, [client, kept, account, after, visit, onUnauthorized]);
   return <Row name={name} {...shown} />;
 }

@@ -5,6 +5,7 @@ import { useCallback, useEffect, useMemo, useRef, useState } from "preact/hooks"
 import { grouped, provenBy, shortened } from "../words.js";
 import {
   ASK_MS,
+  isUnauthorized,
   officeOf,
   PATIENCE,
   PageGate,
@@ -61,12 +62,15 @@ export function Journey({ isInView, ...station }: Station & { isInView: boolean 
   const [fare, setFare] = useState(EXITS["3 zones"]);
   /** The hold of a tap out whose outcome has not been shown. The ledger may have closed it already. */
   const [leaving, setLeaving] = useState<sdk.Authority>();
+  /** The key of the latest card. Its fares are followed even while no proof of the account comes. */
+  const [cardKey, setCardKey] = useState<string>();
   const { current: looks } = useRef({ begun: 0, shown: 0 });
   /** If it fails after news, the last sight is outdated. Otherwise that stays, with the time of its proof. */
   const refresh = useCallback(
     async (isAfterNews = true) => {
       const number = ++looks.begun;
-      const signed = await unsettledCapture(kept);
+      const [signed, seed] = await Promise.all([unsettledCapture(kept), kept.read(SEED)]);
+      setCardKey(seed && new sdk.Wallet(seed).address);
       setLeaving(signed && { account: cast.owner.address, authorization: holdOf(signed), signer: cast.office });
       const sight = await look({ client, kept }, cast).catch((why: Error) => why);
       if (number < looks.shown || (sight instanceof Error && !isAfterNews)) return;
@@ -78,7 +82,7 @@ export function Journey({ isInView, ...station }: Station & { isInView: boolean 
   useEffect(() => void refresh().catch(setSight), [refresh]);
   const seen = sight instanceof Error ? undefined : sight;
   const { card, lost, hold, isPending, hasEntered } = seen ?? {};
-  const barrier = useBarrier(station, cast.gate, refresh, card?.signer.address);
+  const barrier = useBarrier(station, cast.gate, refresh, cardKey);
   const tapOut = useTapOut(station, barrier, refresh);
   // Another tab or browser may change the account, and so may a step whose receipt never came.
   useRepeat(ASK_MS, isInView && !barrier.isBusy, [refresh], () => refresh(false));
@@ -106,7 +110,7 @@ export function Journey({ isInView, ...station }: Station & { isInView: boolean 
       await show(await submit(cast.owner, { kind: "card", key, limit: DAILY_LIMIT, periodS: 86_400 }, words));
     });
 
-  if (sight instanceof sdk.Unknown && sight.reason === "unauthorized") return <NeedsToken {...station} />;
+  if (isUnauthorized(sight)) return <NeedsToken {...station} barrier={barrier} />;
   /** A button's properties. It is off while `subject` is missing. */
   const acts = <T,>(subject: T | undefined | false, act: (subject: T) => unknown) => ({
     disabled: barrier.isBusy || !subject,
@@ -127,7 +131,7 @@ export function Journey({ isInView, ...station }: Station & { isInView: boolean 
           Tap out
         </button>
       </div>
-      <Outcome {...barrier} />
+      <Outcome {...barrier} idle={seen ? undefined : "Waiting for a proof of the account…"} />
       <div class="choices">
         <button type="button" class="quiet" {...acts(!isPending && seen, issue)}>
           {card ? "Report the card lost" : "Issue a card"}

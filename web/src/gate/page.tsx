@@ -2,6 +2,7 @@
 
 import { idOf } from "@ridgeline/sdk";
 import { useEffect, useRef, useState } from "preact/hooks";
+import { onceHeard } from "../api.js";
 import { connect } from "../connection.js";
 import type { Access } from "../token.js";
 import { ASK_MS, PATIENCE, PageGate } from "./barrier.js";
@@ -36,7 +37,8 @@ export function GatePage({ isJourney, bearer, onToken }: Access & { isJourney: b
   wasJourneySeen.current ||= isJourney;
   useEffect(() => {
     const stop = new AbortController();
-    start(bearer)
+    const onSilence = (error: Error) => stop.signal.aborted || setState(error);
+    onceHeard(() => start(bearer), onSilence, stop.signal)
       .then((started) => {
         if (!stop.signal.aborted) setState(started);
         return keepAsking(started.gate, stop.signal, setTrouble);

@@ -4,7 +4,7 @@ import type { Charge } from "@ridgeline/sdk";
 import type { ComponentChildren } from "preact";
 import { type Access, TokenForm } from "../token.js";
 import { grouped, millis, sentence } from "../words.js";
-import type { Barrier, Station, Words } from "./barrier.js";
+import { type Barrier, isGatePage, type Station, type Words } from "./barrier.js";
 import { Proof } from "./proof.js";
 
 const WORDS: Record<Charge, Words> = {
@@ -26,9 +26,10 @@ const WORDS: Record<Charge, Words> = {
   ],
 };
 
-export function Outcome({ shown, isBusy }: Barrier) {
-  const idle = [isBusy ? "Waiting for a receipt…" : "Ready", ""];
-  const [headline, meaning] = shown ? (shown.words ?? WORDS[shown.charge]) : idle;
+export function Outcome({ shown, isBusy, idle = "Ready" }: Barrier & { idle?: string }) {
+  const [headline, meaning] = shown
+    ? (shown.words ?? WORDS[shown.charge])
+    : [isBusy ? "Waiting for a receipt…" : idle, ""];
   return (
     <output class={shown?.charge}>
       <b>{headline}</b>
@@ -37,7 +38,20 @@ export function Outcome({ shown, isBusy }: Barrier) {
   );
 }
 
-export const NeedsToken = (access: Access) => <TokenForm scopes="pay,balance:all,operate" {...access} />;
+/** A fare that is still open is shown all the same. Behind another page it draws nothing, since that has its own form. */
+export function NeedsToken({ barrier, ...access }: Access & { barrier?: Barrier }) {
+  if (!isGatePage(location.hash)) return null;
+  return (
+    <>
+      <TokenForm scopes="pay,balance:all,operate" {...access} />
+      {barrier?.shown?.charge === "unknown" && !barrier.shown.needsToken && (
+        <section class="panel barrier" aria-label="Barrier">
+          <Outcome {...barrier} />
+        </section>
+      )}
+    </>
+  );
+}
 
 interface Choice {
   name: string;

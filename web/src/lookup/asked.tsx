@@ -3,6 +3,7 @@
 import { type Client, type Patience, Unknown } from "@ridgeline/sdk";
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
+import { onceHeard } from "../api.js";
 import { type Access, TokenForm } from "../token.js";
 import { sentence, shortened } from "../words.js";
 import { type Search, urlOf } from "./search.js";
@@ -44,9 +45,11 @@ export function Asked<T>({ ask, scopes, access, waiting = "Asking…", children 
   useEffect(() => {
     const stop = new AbortController();
     setState(undefined);
-    attempt.ask({ patienceMs: PATIENCE_MS, signal: stop.signal }).then(
+    const { signal } = stop;
+    const fail = (error: Error) => signal.aborted || setState({ error });
+    onceHeard(() => attempt.ask({ patienceMs: PATIENCE_MS, signal }), fail, signal).then(
       (answer) => setState({ answer }),
-      (error) => setState({ error }),
+      fail,
     );
     return () => stop.abort();
   }, [attempt]);

@@ -2,8 +2,9 @@
 
 import type { ArchivedTransfer, Movement, Page, Paging } from "@ridgeline/sdk";
 import type { ComponentChildren } from "preact";
+import { useEffect, useState } from "preact/hooks";
 import { dated, grouped, shortened } from "../words.js";
-import { Asked, type Desk, Link, Reference, ShortId } from "./asked.js";
+import { Asked, type Desk, isId, Link, Reference, ShortId } from "./asked.js";
 import { go, type List, urlOf } from "./search.js";
 
 const LINES = 20;
@@ -78,7 +79,7 @@ export function History(props: Props) {
         </button>
       </form>
       <Paged {...props} list="history" ask={ask} subject="debit or credit">
-        {(items) => <Lines last="Balance" lines={items.map(movementLine)} />}
+        {(items) => <Lines {...props} last="Balance" lines={items.map(movementLine)} />}
       </Paged>
     </section>
   );
@@ -87,14 +88,21 @@ export function History(props: Props) {
 /** The archive keeps references by account, and apart for each direction. */
 export function ByReference({ list, reference, ...props }: Props & { list: "sent" | "received"; reference: string }) {
   const [outgoing, title] = [list === "sent", list === "sent" ? "Sent" : "Received"];
-  const ask = (paging: Paging) => props.client.archive.search(props.account, reference, { ...paging, outgoing });
+  const search = (text: string, paging: Paging) =>
+    props.client.archive.search(props.account, text, { ...paging, outgoing });
+  /** Spaces around it were most likely pasted with it, unless some payment has them. */
+  const ask = async (paging: Paging) => {
+    const isExact =
+      reference === reference.trim() || (await search(reference, { ...paging, cursor: undefined })).items.length > 0;
+    return search(isExact ? reference : reference.trim(), paging);
+  };
   return (
     <section class="panel" aria-label={title}>
       <h2>
         {title} with the reference “<bdi>{reference}</bdi>”
       </h2>
       <Paged {...props} list={list} ask={ask} subject="payment with exactly that reference">
-        {(items) => <Lines last="Outcome" lines={items.map((it) => foundLine(it, outgoing))} />}
+        {(items) => <Lines {...props} last="Outcome" lines={items.map((it) => foundLine(it, outgoing))} />}
       </Paged>
     </section>
   );
@@ -127,7 +135,24 @@ function foundLine(transfer: ArchivedTransfer, isDebit: boolean): Line {
   return { key: `${id} ${leg}`, time, transfer, isDebit, amount: grouped(amount), last: outcome };
 }
 
-function Lines({ lines, last }: { lines: Line[]; last: string }) {
+/** Any payment may have an id as its reference. Only its receipt tells a refund. */
+function RefundOf({ id, client, remember }: Desk & { id: string }) {
+  const [isRefund, setRefund] = useState(false);
+  useEffect(() => {
+    const stop = new AbortController();
+    client
+      .lookUp(id, { signal: stop.signal })
+      .finally(remember)
+      .then((receipt) => {
+        const action = receipt && "operation" in receipt ? receipt.operation.action : undefined;
+        setRefund(action?.kind === "debit" && !!action.refund);
+      }, console.warn);
+    return () => stop.abort();
+  }, [id, client, remember]);
+  return isRefund ? "refund of " : null;
+}
+
+function Lines({ lines, last, ...desk }: Desk & { lines: Line[]; last: string }) {
   return (
     <table>
       <thead>
@@ -148,7 +173,10 @@ function Lines({ lines, last }: { lines: Line[]; last: string }) {
               <td>{dated(time)}</td>
               <td>{transfer && <ShortId id={transfer.id} />}</td>
               <td data-label={isDebit ? "To" : "From"}>{other && <Link to={other} shown={shortened(other)} />}</td>
-              <td data-label="Reference">{transfer?.reference ? <Reference text={transfer.reference} /> : null}</td>
+              <td data-label="Reference">
+                {transfer && isId(transfer.reference) && <RefundOf {...desk} id={transfer.id} />}
+                {transfer?.reference ? <Reference text={transfer.reference} /> : null}
+              </td>
               <td class="number">
                 <b>{amount}</b>
               </td>
