@@ -55,6 +55,17 @@ test("collect counts nothing that another payee got", async () => {
   assert.equal((await office.collect(closed, taps)).outstanding, 750n);
 });
 
+test("a card is not good while its account is frozen", async () => {
+  const [owner, issuer, office] = [rider(7), newKey(), new sdk.Office(client, PATIENT)];
+  const { account, authorization, signer } = await grant(owner, (key) => ({ kind: "card", key, limit: 900n }));
+  const status = () => office.cardStatus({ account, authorization, key: signer.address });
+  await submit(owner, { kind: "set-controller", key: issuer.address });
+  await submit({ account, signer: issuer }, { kind: "freeze" });
+  assert.deepEqual(await status(), { isGood: false, goodBeforeMs: 0 });
+  await submit({ account, signer: issuer }, { kind: "unfreeze" });
+  assert.equal((await status()).isGood, true);
+});
+
 test("a new key prepares a payout beside sixteen holds of a thief", async () => {
   const [owner, signer, until] = [rider(2), newKey(), new Date(Date.now() + 100 * 365 * 86_400_000)];
   for (let count = 0; count < 16; count += 1)

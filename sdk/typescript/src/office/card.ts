@@ -1,7 +1,7 @@
 // P16: whether a card was good when it tapped. A mandate outlives its rider's cards, so its being open says nothing of that.
 
 import type { Address } from "../account.js";
-import { kindOf } from "../authorization.js";
+import { controlOf, kindOf } from "../authorization.js";
 import type { Hex } from "../borsh.js";
 import { Unknown } from "../errors.js";
 import { parseId } from "../hash.js";
@@ -17,7 +17,7 @@ export interface Card {
 }
 
 export interface CardStatus {
-  /** False if it is closed, has lapsed, or was never a card of that account and key. */
+  /** False if it is closed or has lapsed, while its account is frozen, or if it was never a card of that account and key. */
   isGood: boolean;
   /** The ledger shows that it was good before this time, in milliseconds since 1970. Charge no tap that is not earlier. */
   goodBeforeMs: number;
@@ -30,6 +30,8 @@ export async function cardStatus(desk: Desk, { account, authorization, key }: Ca
   if (closed?.isOpen) throw new Unknown("stale", `the archive says that ${id} is open, and no balance shows it yet`);
   const card = open ?? (closed && !desk.client.hasTrustedGateway ? await termsOf(desk, account, id) : closed);
   if (card?.key !== key || kindOf(card) !== "card") return { isGood: false, goodBeforeMs: 0 };
+  // C4: nothing shows when a freeze began, and nothing can be collected until it ends. Ask again then.
+  if (open && controlOf(account, authorizations).isFrozen) return { isGood: false, goodBeforeMs: 0 };
   const end = least(card.until, open ? time : await closedAt(desk, account, id));
   return { isGood: open !== undefined && time <= card.until, goodBeforeMs: millisOf(end) };
 }
