@@ -8,6 +8,6 @@
 
 **Fix.** Both write the change's own word. Both also take `control` for any change of control, since files have that.
 
-**Test.** `repeats.test.ts` passes each kind of change from TypeScript to the command, with both words and with a false one.
+**Test.** `repeats.test.ts` passes each kind of change from TypeScript to the command, with both words and with a false one. `verdicts.json` has every kind of operation, its receipts and their files, which Rust, TypeScript and Python must all write alike.
 
 **Cost.** None.

@@ -28,6 +28,7 @@ class Vectors(unittest.TestCase):
             receipt = verifier.receipt(data)
             if shows := case.get("shows"):
                 self.assertEqual((receipt.outcome, receipt.denial), (shows["outcome"], shows["denial"]))
+                self.assertEqual(json.loads(receipt.file), json.loads(case["file"]))
 
         self.judge(["receipts", "sealed_receipts", "operation_receipts"], verify)
 

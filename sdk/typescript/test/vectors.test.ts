@@ -8,9 +8,11 @@ import { Authorization, availableOf } from "../src/authorization.js";
 import type { Codec } from "../src/borsh.js";
 import { Directory, directoryHash } from "../src/directory.js";
 import { ensure } from "../src/errors.js";
+import { isLive, mayOpenFor } from "../src/gate/fare.js";
 import { rootOf, verifyProof } from "../src/hash.js";
 import { keyOfText } from "../src/idempotency.js";
 import * as sdk from "../src/index.js";
+import { parseExactly } from "../src/json.js";
 import { balanceIn } from "../src/reading.js";
 import { Settlement } from "../src/settlement.js";
 import { verifySignature } from "../src/signature.js";
@@ -19,8 +21,14 @@ import { GENESIS } from "./stage.js";
 
 const genesis = sdk.genesisFromBytes(hexToBytes(VERDICTS.genesis));
 
-type Fields = "name" | "verdict" | "bytes" | "key" | "message" | "signature" | "text" | "reading";
-type Case = Record<Fields, string> & { after?: string[]; balance?: string | null; id?: string; shows?: unknown };
+type Fields = "name" | "verdict" | "bytes" | "key" | "message" | "signature" | "text" | "reading" | "file";
+type Case = Record<Fields, string> & {
+  after?: string[];
+  balance?: string | null;
+  id?: string;
+  now_ms?: number;
+  shows?: unknown;
+};
 
 /** Also checks that the value has no other encoding than the one that it came in. */
 function read<T>(codec: Codec<T>, hex: string): T {
@@ -96,10 +104,16 @@ const JUDGES: Record<string, (it: Case) => void> = {
       { outcome: outcome.kind, denial, balance: balance?.toString() ?? null, token: `${token}` },
       it.shows,
     );
-    for (const file of [sdk.formatReceipt(opened, committees), hexToBytes(it.bytes)]) {
+    assert.deepEqual(parseExactly(sdk.formatReceipt(opened, committees)), parseExactly(it.file), it.name);
+    for (const file of [sdk.formatReceipt(opened, committees), it.file, hexToBytes(it.bytes)]) {
       assert.deepEqual(sdk.parseAnyReceipt(file).receipt, receipt);
       assert.throws(() => sdk.parseReceipt(file), /an operation's receipt/);
     }
+  },
+  deadlines({ name, bytes, now_ms: now = 0, shows }) {
+    const fare = read(sdk.SignedTransfer, bytes);
+    const [is_live, is_past_grace] = [isLive(fare, now), sdk.isPastGrace(fare.transfer, now)];
+    assert.deepEqual({ is_live, is_past_grace, may_open_ms: mayOpenFor(fare.transfer, now) }, shows, name);
   },
   readings_with_records(it) {
     const reading = read(sdk.Reading, it.bytes);

@@ -4,7 +4,9 @@
 //! To write the file anew, run these tests with `UPDATE_VECTORS=1`.
 
 mod balances;
+mod deadlines;
 mod forge;
+mod keyed;
 mod keys;
 mod operations;
 mod readings;
@@ -42,7 +44,9 @@ fn cases() -> Value {
             "tokens: one story. Add each `receipt` or `reading` to a token that begins empty, and its text is `token`.",
             "operations: `bytes` are a SignedOperation. A good one has this `id`.",
             "operation_receipts: `bytes` are an OperationReceipt. A good one `shows` an outcome, the balance that",
-            "`signature` opens, and the text of a token that has seen nothing else.",
+            "`signature` opens, and the text of a token that has seen nothing else. Its `file` is the text that it is saved as.",
+            "deadlines: `bytes` are a SignedTransfer. At `now_ms` it `shows` whether it can be paid, whether its shard may",
+            "have forgotten it, and how long a gate may still open for it.",
             "readings_with_records, attested_balances_with_records: as without. A good one `shows` these of its account.",
         ],
         "genesis": forge::hex(&forge::genesis()),
@@ -58,6 +62,7 @@ fn cases() -> Value {
         "tokens": readings::tokens(),
         "operations": operations::operations(),
         "operation_receipts": operations::receipts(),
+        "deadlines": deadlines::deadlines(),
         "readings_with_records": operations::readings(),
         "attested_balances_with_records": operations::attested_balances(),
     })
@@ -191,6 +196,18 @@ fn operations_and_their_receipts_get_their_verdicts() {
     judge("operation_receipts", |case| {
         let receipt = decode::<OperationReceipt>(&case["bytes"])?.verify(&committees(case)?, &Zip215)?;
         assert_eq!(operations::shown_by(&receipt, &decode(&case["signature"])?), case["shows"]);
+        let file: SavedReceipt<OperationReceipt> = serde_json::from_str(case["file"].as_str().unwrap()).unwrap();
+        assert_eq!(*file.verify_knowing(genesis().network, &mut committees(case)?).unwrap(), *receipt);
+        Ok(())
+    });
+}
+
+#[test]
+fn deadlines_fall_where_they_are_said_to() {
+    judge("deadlines", |case| {
+        let (fare, now) =
+            (decode::<SignedTransfer>(&case["bytes"])?.transfer, Time(case["now_ms"].as_u64().unwrap() * 1000));
+        assert_eq!(deadlines::shown_by(fare, now), case["shows"], "{}", case["name"]);
         Ok(())
     });
 }

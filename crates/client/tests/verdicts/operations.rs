@@ -2,28 +2,31 @@
 
 use crate::balances::{FIVE, sign};
 use crate::forge::*;
+use crate::keyed;
 use crate::readings::{account, reading};
 use crate::receipts::paid;
+use protocol::PayerBalance::Withheld;
 use protocol::fixtures::{address, wallet};
 use protocol::merkle::Log;
 use protocol::*;
+use ridgeline_client::SavedReceipt;
 use serde_json::{Value, json};
 
-const CARD: OperationId = TransferId([0xca; 32]);
+pub const CARD: OperationId = TransferId([0xca; 32]);
 
 /// By wallet 3, on the account of wallet 0.
-fn operation(action: impl Into<AccountAction>) -> AccountOperation {
+pub fn operation(action: impl Into<AccountAction>) -> AccountOperation {
     fixtures::operation(address(0), wallet(3).public(), action, 1)
 }
 
-fn hold() -> Authorize {
+pub fn hold() -> Authorize {
     let (payees, until, reference) =
         (vec![address(1), address(2)], Time(fixtures::START.0 + 1), "gate 12".parse().unwrap());
     Authorize { card: Some(CARD), payees, until, reserve: true, reference, ..fixtures::card(wallet(4).public(), 900) }
 }
 
 /// Its second leg is zero.
-fn split() -> Debit {
+pub fn split() -> Debit {
     let legs = [(address(1), 250), (address(2), 0), (address(5), (1 << 53) + 1), (address(6), 1)];
     let debit = Debit { expected: Some(Amount(7)), close: true, ..fixtures::debit(Some(CARD), &legs) };
     with(&debit, |it| it.legs[0].reference = "123e4567-e89b-12d3-a456-426614174000".parse().unwrap())
@@ -42,7 +45,7 @@ pub fn operations() -> Vec<Value> {
     let off_the_curve = PublicKey(std::array::from_fn(|at| if at == 0 { 2 } else { 0 }));
     let good = operation(split()).sign(&wallet(3));
     let as_a_transfer = wallet(3).sign(&Hash::of(Domain::Transfer, &good.operation));
-    vec![
+    let mut cases = vec![
         of("a card", "ok", Authorize { period_s: 86_400, ..fixtures::card(wallet(4).public(), 5000) }.into()),
         of("a hold", "ok", hold().into()),
         of("a debit of one leg", "ok", fixtures::debit(Some(CARD), &[(address(1), 250)]).into()),
@@ -68,13 +71,14 @@ pub fn operations() -> Vec<Value> {
         case("signed by the owner for another signer", "BadSignature", operation(split()).sign(&wallet(0))),
         case("signed in the domain of transfers", "BadSignature", with(&good, |it| it.signature = as_a_transfer)),
         case("another account", "BadSignature", with(&good, |it| it.operation.account = address(1))),
-    ]
+    ];
+    cases.extend(keyed::actions().into_iter().map(|(name, verdict, action)| of(name, verdict, action)));
+    cases
 }
 
 /// Its settlements follow one other record.
-fn receipt(action: impl Into<AccountAction>, outcome: Outcome, balance: Option<u64>) -> OperationReceipt {
-    let SignedOperation { operation, signature } = operation(action).sign(&wallet(3));
-    let balance = balance.map_or(PayerBalance::Withheld, |it| PayerBalance::sealed(Amount(it), &Pad::of(&signature)));
+pub fn receipt(action: impl Into<AccountAction>, outcome: Outcome, balance: PayerBalance) -> OperationReceipt {
+    let operation = operation(action);
     let settle = |leg: u8| {
         let outcome = match outcome {
             Outcome::Paid(route) => Outcome::Paid(CreditRoute { position: Some(4 + u64::from(leg)), ..route }),
@@ -87,6 +91,11 @@ fn receipt(action: impl Into<AccountAction>, outcome: Outcome, balance: Option<u
     let settlements = (1..).zip(&all).map(|(at, &it)| (it, log.prove(at..at + 1, 1 + all.len() as u64))).collect();
     let certified = finalize(&Header { records: log.root(), ..header(SHARD, 0, 5) });
     OperationReceipt { operation, settlements, anchor: Anchor { certified, ancestor: None } }
+}
+
+fn sealed(action: impl Into<AccountAction> + Clone, outcome: Outcome, balance: u64) -> OperationReceipt {
+    let pad = Pad::of(&operation(action.clone()).sign(&wallet(3)).signature);
+    receipt(action, outcome, PayerBalance::sealed(Amount(balance), &pad))
 }
 
 /// What a good receipt must show.
@@ -102,21 +111,23 @@ pub fn shown_by(receipt: &Verified<OperationReceipt>, signature: &Signature) -> 
 pub fn receipts() -> Vec<Value> {
     let case = |name: &str, verdict: &str, receipt: OperationReceipt| {
         let (bytes, signature) = (hex(&receipt), receipt.operation.clone().sign(&wallet(3)).signature);
-        let verified = (verdict == "ok").then(|| receipt.verify(&Committees::new(&genesis()), &Zip215).unwrap());
-        let shows = verified.map(|receipt| shown_by(&receipt, &signature));
-        json!({ "name": name, "verdict": verdict, "bytes": bytes, "signature": signature, "shows": shows })
+        let committees = Committees::new(&genesis());
+        let verified = (verdict == "ok").then(|| receipt.verify(&committees, &Zip215).unwrap());
+        let shows = verified.as_ref().map(|receipt| shown_by(receipt, &signature));
+        let file = verified.map(|it| serde_json::to_string(&SavedReceipt::whole(&it, &committees)).unwrap());
+        json!({ "name": name, "verdict": verdict, "bytes": bytes, "signature": signature, "shows": shows, "file": file })
     };
-    let (is_paid, denied) = (paid(SHARD, 5).outcome, |why| receipt(hold(), Outcome::Denied(why), None));
-    let good = receipt(split(), is_paid, None);
+    let (is_paid, denied) = (paid(SHARD, 5).outcome, |why| receipt(hold(), Outcome::Denied(why), Withheld));
+    let good = receipt(split(), is_paid, Withheld);
     let forged = |name, verdict, change: fn(&mut OperationReceipt)| case(name, verdict, with(&good, change));
     let mut cases = vec![
-        case("a card's debit", "ok", receipt(fixtures::debit(Some(CARD), &[(address(1), 250)]), is_paid, Some(9750))),
+        case("a card's debit", "ok", sealed(fixtures::debit(Some(CARD), &[(address(1), 250)]), is_paid, 9750)),
         case("a capture of three paying legs", "ok", good.clone()),
-        case("a card's split, declined", "ok", receipt(split(), Outcome::Declined, Some(3))),
-        case("a mandate's split, declined", "ok", receipt(split(), Outcome::Declined, None)),
-        case("expired", "ok", receipt(split(), Outcome::Expired, None)),
-        case("a hold", "ok", receipt(hold(), Outcome::Done, None)),
-        case("a close", "ok", receipt(AccountAction::Close(CARD), Outcome::Done, None)),
+        case("a card's split, declined", "ok", sealed(split(), Outcome::Declined, 3)),
+        case("a mandate's split, declined", "ok", receipt(split(), Outcome::Declined, Withheld)),
+        case("expired", "ok", receipt(split(), Outcome::Expired, Withheld)),
+        case("a hold", "ok", receipt(hold(), Outcome::Done, Withheld)),
+        case("a close", "ok", receipt(AccountAction::Close(CARD), Outcome::Done, Withheld)),
         forged("nine settlements", "Malformed", |it| it.settlements.resize(9, it.settlements[0].clone())),
         forged("only a lock", "NotFinal", |it| it.anchor.certified = certify(it.anchor.header(), Kind::Vote, FIVE)),
         forged("no settlement", "WrongSubject", |it| it.settlements.clear()),
@@ -133,6 +144,7 @@ pub fn receipts() -> Vec<Value> {
     ];
     let denials = (0..).map_while(|tag| codec::decode::<Denial>(&[tag]).ok());
     cases.extend(denials.map(|why| case(why.word(), "ok", denied(why))));
+    cases.extend(keyed::receipts().into_iter().map(|(name, receipt)| case(&name, "ok", receipt)));
     cases
 }
 
