@@ -18,6 +18,49 @@ tests:
               summary: Shard 1 has fewer than five validators that take part
               runbook: docs/runbooks.md#a-shard-has-no-quorum
 
+  - interval: 1m
+    input_series:
+      - { series: 'ridgeline_standing{standing="active", instance="standby-0"}', values: 0x60 }
+    alert_rule_test:
+      - { alertname: ShardHasNoQuorum, eval_time: 12m }
+
+  # Shard 0 stalls after five minutes. Shard 1 goes on, by clocks that are set back by a minute.
+  - interval: 5s
+    input_series:
+      - { series: 'ridgeline_final_time_seconds{shard="0", instance="0-0"}', values: 0+5x60 300x120 }
+      - { series: 'ridgeline_final_time_seconds{shard="1", instance="1-0"}', values: 0+5x60 245+5x120 }
+    alert_rule_test:
+      - { alertname: ShardHasWrongTime, eval_time: 4m }
+      - alertname: ShardHasWrongTime
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { severity: page, shard: "1" }
+            exp_annotations:
+              summary: The newest block of shard 1 is not dated now
+              runbook: docs/runbooks.md#a-shard-has-the-wrong-time
+
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="ridgeline-refund-service", instance="refunds"}', values: 1x9 0x50 }
+      - { series: 'ridgeline_refund_service_reports_total{outcome="stuck", instance="refunds"}', values: 0x9 1x50 }
+    alert_rule_test:
+      - { alertname: RefundServiceDown, eval_time: 9m }
+      - { alertname: RefundsStuck, eval_time: 9m }
+      - alertname: RefundServiceDown
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: ridgeline-refund-service, instance: refunds }
+            exp_annotations:
+              summary: The refund service refunds does not answer
+              runbook: docs/runbooks.md#refunds-are-not-made
+      - alertname: RefundsStuck
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: ticket, outcome: stuck, instance: refunds }
+            exp_annotations:
+              summary: The refund service refunds cannot refund some fares that had no ride
+              runbook: docs/runbooks.md#refunds-are-not-made
+
   # Standbys that nobody scrapes have taken most seats. It pages only once the blocks stop.
   - interval: 1m
     input_series:

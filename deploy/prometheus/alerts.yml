@@ -3,9 +3,10 @@ groups:
   - name: ridgeline-riders
     rules:
       # A shard that makes blocks has a quorum, even if some of its seats have gone to standbys that are not scraped.
+      # A standby has no shard.
       - alert: ShardHasNoQuorum
         expr: >-
-          sum by (shard) (ridgeline_standing{standing="active", shard!="gov"}) < 5
+          sum by (shard) (ridgeline_standing{standing="active", shard!="gov", shard!=""}) < 5
           unless abs(quantile by (shard) (0.5, ridgeline_final_time_seconds - timestamp(ridgeline_final_time_seconds))) < 5
         for: 30s
         labels: { severity: page }
@@ -39,9 +40,13 @@ groups:
         annotations:
           summary: "Shard {{ $labels.of }} finalizes nothing"
           runbook: docs/runbooks.md#a-shard-has-no-quorum
-      # The median, so that two liars can neither raise nor hide it. Wrong clocks may also stop the blocks altogether.
+      # The median, so that two liars can neither raise nor hide it. A block that is dated ahead may stop the blocks
+      # altogether. One that is old, with none after it, only shows a stall.
       - alert: ShardHasWrongTime
-        expr: abs(quantile by (shard) (0.5, ridgeline_final_time_seconds - timestamp(ridgeline_final_time_seconds))) > 20
+        expr: >-
+          quantile by (shard) (0.5, ridgeline_final_time_seconds - timestamp(ridgeline_final_time_seconds)) > 20
+          or quantile by (shard) (0.5, timestamp(ridgeline_final_time_seconds) - ridgeline_final_time_seconds) > 20
+          unless quantile by (shard) (0.5, changes(ridgeline_final_time_seconds[20s])) == 0
         for: 30s
         labels: { severity: page }
         annotations:
@@ -136,6 +141,7 @@ groups:
           runbook: docs/runbooks.md#a-gateway-cannot-read-its-tokens
       - alert: RevocationsStale
         expr: ridgeline_gateway_revocations_age_seconds > 60
+        for: 15s
         labels: { severity: page }
         annotations:
           summary: "The gateway {{ $labels.instance }} cannot refresh an issuer's revocation list"
@@ -152,6 +158,19 @@ groups:
         annotations:
           summary: "Gateways will refuse all devices of the issuer {{ $labels.issuer }} within two days"
           runbook: docs/runbooks.md#a-revocation-list-expires
+      - alert: RefundServiceDown
+        expr: up{job="ridgeline-refund-service"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The refund service {{ $labels.instance }} does not answer"
+          runbook: docs/runbooks.md#refunds-are-not-made
+      - alert: RefundsStuck
+        expr: increase(ridgeline_refund_service_reports_total{outcome="stuck"}[15m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The refund service {{ $labels.instance }} cannot refund some fares that had no ride"
+          runbook: docs/runbooks.md#refunds-are-not-made
 
   - name: ridgeline-validators
     rules:

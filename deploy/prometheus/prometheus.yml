@@ -13,3 +13,6 @@ scrape_configs:
     ${gateways}
   - job_name: ridgeline-archive
     ${archives}
+  # Merchants run these, so no topology has them. List each by its --monitor: [{ targets: ["refunds-1.example:8446"] }]
+  - job_name: ridgeline-refund-service
+    static_configs: []

@@ -60,7 +60,7 @@ pub enum Error {
     /// Its files are not as they were written.
     #[error("the archive's index is damaged: {0}. `ridgeline archive` makes it again from the record")]
     Corrupt(String),
-    #[error("cannot use the archive's file {}: {why}. If it is damaged or lost, put it back from a backup", path.display())]
+    #[error("cannot use the archive's file {}: {why}. If it is damaged or lost, {}", path.display(), remedy_for(path))]
     File { path: std::path::PathBuf, why: String },
     /// A disk or a store, which may do better at the next try.
     #[error("the archive's storage has failed: {0}")]
@@ -85,7 +85,24 @@ pub enum Error {
     Setup(String),
 }
 
+/// The words are the same over a link, which has no other sign of it.
+const REBUILDING: &str = "its index is being made again from its record";
+
+fn remedy_for(file: &std::path::Path) -> &'static str {
+    let is_derived = file.extension().is_some_and(|it| it == "parquet");
+    if is_derived { "`ridgeline archive --reindex` makes it again" } else { "put it back from a backup" }
+}
+
 impl Error {
+    pub(crate) fn rebuilding() -> Self {
+        Self::Database(REBUILDING.into())
+    }
+
+    /// Whether it answers once its index has been made again, which may take hours.
+    pub fn is_rebuilding(&self) -> bool {
+        matches!(self, Self::Database(why) if why.contains(REBUILDING))
+    }
+
     pub fn code(&self) -> ErrorCode {
         match self {
             Self::Behind { .. } | Self::StillOpen(_) | Self::Unheard(_) => ErrorCode::Behind,

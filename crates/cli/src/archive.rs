@@ -80,7 +80,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = Keeping::default().partition_size, value_parser = clap::value_parser!(u64).range(1..))]
     partition_size: u64,
     /// How long a closed partition stays in the index, such as 36h. Questions then read its Parquet files
-    #[arg(long, value_name = "SPAN", default_value_t = Keeping::default().keep.into())]
+    #[arg(long, value_name = "SPAN", default_value = "35d")]
     keep: humantime::Duration,
     /// Delete history once it is so old, such as 7y or 500d: the record, the Parquet files and the index. At least 402 days
     // It bounds the disk, and is off since it cannot be undone. Set it to the time for which the law lets history be kept.
@@ -107,7 +107,7 @@ pub struct FolderArgs {
     #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     store: Option<String>,
     /// The folder of the Parquet files of closed days, which is this archive's alone [default: NAME.index/files]
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, env = "RIDGELINE_FILES", value_name = "DIR")]
     files: Option<PathBuf>,
 }
 

@@ -133,7 +133,12 @@ impl Terminal {
     }
 
     pub fn fleet_progress(&self) -> impl Fn(fleet::Progress) + Sync {
-        |progress| self.progress(progress.step, progress.done, progress.total)
+        |fleet::Progress { step, done, total }| match step {
+            fleet::Step::LeavingOutEmptyAccounts => {
+                self.warn(format!("{step}: {}. The first credit to each creates it", grouped(total)))
+            }
+            _ => self.progress(step, done, total),
+        }
     }
 
     fn end_step(&self) {

@@ -2,7 +2,7 @@
 
 use crate::create::now;
 use crate::progress::Meter;
-use crate::{Completeness, Cut, Derived, DerivedCard, Export, OnProgress, Step};
+use crate::{Completeness, Cut, Derived, DerivedCard, Export, OnProgress, Progress, Step};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use input::{Doubt, Layout, Table};
 use ledger::opening::Carried;
@@ -101,7 +101,8 @@ impl Balances {
 
 type Listed = Vec<(Address, Amount)>;
 
-/// In order of key. Every row is read, or the file is refused by its lines.
+/// In order of key. Every row is read, or the file is refused by its lines. An empty account needs no opening: its first
+/// credit creates it.
 pub(crate) fn read_table(path: &Path, progress: OnProgress) -> Result<(Listed, Option<Doubt>)> {
     let (mut rows, mut mistakes, doubt) = read_rows(path, progress)?;
     let mut supply = Amount::ZERO;
@@ -121,6 +122,12 @@ pub(crate) fn read_table(path: &Path, progress: OnProgress) -> Result<(Listed, O
         bail!("{} cannot be used as opening balances:{}", path.display(), list(mistakes));
     }
     ensure!(!rows.is_empty(), "{} lists no account; each line should be `address,balance`", path.display());
+    let listed = rows.len();
+    rows.retain(|row| row.balance > Amount::ZERO);
+    ensure!(!rows.is_empty(), "every balance in {} is zero, and a network needs some money", path.display());
+    if let empty @ 1.. = (listed - rows.len()) as u64 {
+        progress(Progress { step: Step::LeavingOutEmptyAccounts, done: empty, total: empty });
+    }
     Ok((rows.into_iter().map(|row| (row.address, row.balance)).collect(), doubt))
 }
 
@@ -149,7 +156,9 @@ fn read_rows(path: &Path, progress: OnProgress) -> Result<(Vec<Row>, Vec<Mistake
     let mut table = Table::new(file, LAYOUT).with_context(unreadable)?;
     let (mut rows, mut mistakes) = (Vec::new(), Vec::new());
     let mut batch = read_batch(&mut table, &meter).with_context(unreadable)?;
-    while !batch.is_empty() {
+    let mut last_number = None;
+    while let Some((line, cells)) = batch.last() {
+        last_number = cells.as_ref().ok().and_then(number_without_address).map(|number| (*line, number));
         // Checking addresses takes most of the time, and every core. The next batch is read meanwhile.
         let parse = |(line, cells)| parse_row(line, cells).map_err(|why| (line, why));
         let (next, parsed) =
@@ -162,7 +171,16 @@ fn read_rows(path: &Path, progress: OnProgress) -> Result<(Vec<Row>, Vec<Mistake
         }
         batch = next.with_context(unreadable)?;
     }
+    if let (Some((line, sum)), Some((_, why))) = (last_number, mistakes.last_mut())
+        && rows.iter().map(|row| u128::from(row.balance.0)).sum::<u128>() == sum.into()
+    {
+        *why = format!("this is the sum of the rows above. Delete line {line}, and give the sum as --total {sum}");
+    }
     Ok((rows, mistakes, table.doubt().cloned()))
+}
+
+fn number_without_address([address, balance]: &[String; 2]) -> Option<u64> {
+    input::whole_number(balance).ok().filter(|_| !(LAYOUT.is_data)(address))
 }
 
 /// A row's address and balance, or why they cannot be told.
@@ -189,7 +207,6 @@ fn parse_row(line: u64, cells: Cells) -> Result<Row, String> {
         _ => format!("`{:.40}` is not an address: those start with `toll1`", gist(&address)),
     })?;
     match input::whole_number(&balance) {
-        Ok(0) => Err("the balance is zero; leave the account out, and its first credit will create it".into()),
         Ok(units) => Ok(Row { line, address, balance: Amount(units) }),
         Err(why) => Err(format!("the balance `{:.40}` {why}, as minor units", gist(&balance))),
     }

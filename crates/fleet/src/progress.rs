@@ -18,6 +18,8 @@ pub enum Step {
     DerivingKeys,
     /// Counted in bytes.
     ReadingBalances,
+    /// Reported once, with their number, if there are any.
+    LeavingOutEmptyAccounts,
     WritingOpenings,
     MakingValidators,
     Starting,
@@ -34,6 +36,7 @@ impl fmt::Display for Step {
         f.pad(match self {
             Self::DerivingKeys => "deriving demo keys",
             Self::ReadingBalances => "reading balances",
+            Self::LeavingOutEmptyAccounts => "accounts left out, since their balance is 0",
             Self::WritingOpenings => "writing openings",
             Self::MakingValidators => "making validators",
             Self::Starting => "starting processes",

@@ -28,6 +28,8 @@ pub struct Access {
     pub(crate) tokens_checksum: Arc<AtomicU32>,
     /// Whether some gate needs no credential to pay, or to report a fare.
     pub(crate) has_other_gates: Arc<AtomicBool>,
+    /// The scopes of tokens, and of everybody, for reporting fares.
+    pub(crate) refund_scopes: Arc<Mutex<Vec<Scope>>>,
     pub(crate) credentials: Option<Arc<Credentials>>,
     pub(crate) riders: Option<Riders>,
     /// Why a file could not be read last time. A token or an issuer that it no longer lists may then still work.
@@ -79,6 +81,7 @@ impl Access {
             tokens: RwLock::default(),
             tokens_checksum: Arc::default(),
             has_other_gates: Arc::default(),
+            refund_scopes: Arc::default(),
             credentials: None,
             riders: None,
             flaw: Arc::default(),
@@ -134,6 +137,8 @@ impl Access {
         let had_tokens = !self.tokens.read().expect("nothing panics under this lock").is_empty();
         let tokens = Tokens::reload(&self.file, had_tokens || self.required[0])?;
         let mut scopes = tokens.0.values().flat_map(|it| &it.scopes).chain(&self.anonymous.scopes);
+        *self.refund_scopes.lock().expect("nothing panics under this lock") =
+            scopes.clone().copied().filter(|it| matches!(it, Scope::Refund(_))).collect();
         self.has_other_gates.store(scopes.any(|it| matches!(it, Scope::Pay | Scope::Refund(_))), Release);
         let (checksum, tokens) = (tokens.checksum(), tokens.0.into_iter().map(granted).collect());
         let old = std::mem::replace(&mut *self.tokens.write().expect("nothing panics under this lock"), tokens);

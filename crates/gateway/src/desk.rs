@@ -5,6 +5,7 @@ use crate::problem::{Kind, Problem};
 use crate::routes::Routes;
 use crate::server::{Place, Request, Service};
 use crate::{Gateway, Listener};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use monitor::Trouble;
 use std::os::unix::fs::MetadataExt;
@@ -44,6 +45,12 @@ impl Service for Desk {
             }
         };
         self.routes.answer(request, caller).await
+    }
+
+    fn refuse(&self, status: StatusCode, why: &'static str) -> Response {
+        let is_long = status == StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE;
+        self.routes
+            .finish(Problem::new(if is_long { Kind::HeadTooLarge } else { Kind::Malformed }, why).into_response())
     }
 
     fn last_answer(&self) -> Response {

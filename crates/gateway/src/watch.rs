@@ -1,6 +1,7 @@
 //! The gateway's metrics, health and readiness.
 
 use crate::credentials::Credentials;
+use crate::grant::Scope;
 use crate::payers::Ending;
 use crate::server::Server;
 use crate::survey::Waits;
@@ -86,6 +87,7 @@ struct Watch {
     has_served: AtomicBool,
     has_other_gates: Arc<AtomicBool>,
     refunds: Option<Arc<Refunds>>,
+    refund_scopes: Arc<Mutex<Vec<Scope>>>,
 }
 
 impl Gateway {
@@ -105,6 +107,7 @@ impl Gateway {
             has_other_gates: self.access.has_other_gates.clone(),
             credentials,
             refunds: self.refunds.clone(),
+            refund_scopes: self.access.refund_scopes.clone(),
         }
     }
 }
@@ -124,6 +127,11 @@ impl Subject for Watch {
     fn readiness(&self) -> Result<(), String> {
         self.tokens_flaw.lock().expect("nothing panics under this lock").clone().map_or(Ok(()), Err)?;
         self.server.check()?;
+        if let Some(refunds) = &self.refunds {
+            let mut scopes = self.refund_scopes.lock().expect("nothing panics under this lock").clone();
+            scopes.extend(self.credentials.iter().flat_map(|it| it.scopes()));
+            refunds.check_reporters(scopes)?;
+        }
         if !self.has_served.load(Relaxed) {
             let lacking = self.credentials.as_ref().and_then(|it| it.issuer_if_all_lack_lists());
             // A roll must not put gateways that can serve no gate in place of those that can.

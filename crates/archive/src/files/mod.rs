@@ -56,7 +56,24 @@ pub fn make_folder(path: &Path) -> Result<(), Error> {
     let path = &std::path::absolute(path).map_err(failed(path))?;
     let new = path.ancestors().take_while(|it| !it.exists()).count();
     std::fs::DirBuilder::new().recursive(true).mode(0o750).create(path).map_err(failed(path))?;
+    path.ancestors()
+        .take(new)
+        .try_for_each(|it| let_group(0o050, &std::fs::File::open(it).map_err(failed(it))?).map_err(failed(it)))?;
     path.ancestors().skip(1).take(new).try_for_each(sync)
+}
+
+/// One that analysts read. They are of the archive's group, whatever its umask.
+pub fn create_file(path: &Path) -> std::io::Result<std::fs::File> {
+    let file = std::fs::File::create(path)?;
+    let_group(0o040, &file).map(|()| file)
+}
+
+fn let_group(bits: u32, file: &std::fs::File) -> std::io::Result<()> {
+    use std::os::unix::fs::PermissionsExt;
+    match file.metadata()?.permissions().mode() {
+        mode if mode & bits == bits => Ok(()),
+        mode => file.set_permissions(std::fs::Permissions::from_mode(mode | bits)),
+    }
 }
 
 pub fn sync(folder: &Path) -> Result<(), Error> {

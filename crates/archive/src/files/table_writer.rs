@@ -12,7 +12,6 @@ use parquet::errors::ParquetError;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -111,6 +110,6 @@ fn begin(path: &Path, kind: Kind) -> Result<SerializedFileWriter<SummingFile>, P
         properties = properties.set_column_encoding(name.into(), encoding);
     }
     let schema = parse_message_type(&format!("message {} {{ {fields} }}", kind.name()))?;
-    let file = SummingFile { file: File::create(path)?, checksums: Checksums::default() };
+    let file = SummingFile { file: super::create_file(path)?, checksums: Checksums::default() };
     SerializedFileWriter::new(file, Arc::new(schema), Arc::new(properties.build()))
 }

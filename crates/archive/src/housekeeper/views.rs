@@ -8,7 +8,7 @@ use crate::catalog::{Heights, Home, Store};
 use crate::files::lines::Line;
 use crate::files::places::entries;
 use crate::files::schema::Kind;
-use crate::files::{TableWriter, VIEWS, failed, make_folder, sync};
+use crate::files::{TableWriter, VIEWS, create_file, failed, make_folder, sync};
 use crate::index::keys::{Table, key};
 use crate::index::{Pairs, View};
 use crate::progress::{Coverage, Progress};
@@ -164,6 +164,6 @@ CREATE OR REPLACE TEMP VIEW payments AS SELECT * EXCLUDE (outcome) FROM attempts
 
 fn replace(path: &Path, text: &str) -> Result<(), Error> {
     let next = path.with_extension("next");
-    let written = fs::File::create(&next).and_then(|mut it| it.write_all(text.as_bytes()).and_then(|()| it.sync_all()));
+    let written = create_file(&next).and_then(|mut it| it.write_all(text.as_bytes()).and_then(|()| it.sync_all()));
     written.and_then(|()| fs::rename(&next, path)).map_err(failed(path))
 }

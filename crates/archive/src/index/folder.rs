@@ -106,11 +106,7 @@ impl Folder {
 
     pub fn require_rebuilt(&self) -> Result<(), Error> {
         let is_rebuilding = self.path.join(REBUILDING).exists();
-        if is_rebuilding {
-            Err(Error::Database("its index is being made again from its record".into()))
-        } else {
-            Ok(())
-        }
+        if is_rebuilding { Err(Error::rebuilding()) } else { Ok(()) }
     }
 
     pub fn set_rebuilding(&self, is_so: bool) -> Result<(), Error> {

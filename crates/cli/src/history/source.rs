@@ -206,7 +206,7 @@ impl Reader {
             Self { archive: archive.with_openings(|shard| gate.network.opening(shard)), gate, began: Instant::now() };
         work(&reader).or_else(|error| {
             let problem = match error.downcast_ref::<Error>() {
-                Some(why) if why.is_too_soon() => "behind",
+                Some(why) if why.is_too_soon() || why.is_rebuilding() => "behind",
                 Some(why) if why.lacks_history() => "gap",
                 _ => return Err(error),
             };

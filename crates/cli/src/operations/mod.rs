@@ -13,7 +13,7 @@ use crate::accounts::{Account, Signer};
 use crate::archive::DatabaseArg;
 use crate::gate::{Gate, GateArgs};
 use crate::pay::deposit::Deposit;
-use crate::pay::{Sender, Shown, unsettled};
+use crate::pay::{Sender, Shown, require_room_for_receipt, unsettled};
 use crate::terminal::{Code, Terminal};
 use anyhow::{Result, ensure};
 use protocol::{
@@ -128,6 +128,11 @@ impl Sending {
         terminal: &'a Terminal,
     ) -> Result<Deposit<'a>> {
         self.sender(gate, terminal)?;
+        // Whether a receipt that is there is this operation's shows only after the deposit.
+        self.receipt
+            .iter()
+            .filter(|_| payer.is_some())
+            .try_for_each(|path| require_room_for_receipt(path, |_| false))?;
         Ok(Deposit { payer, account, authorized, gate, database: &self.database, terminal })
     }
 

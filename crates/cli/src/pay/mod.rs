@@ -13,7 +13,7 @@ pub mod unsettled;
 pub use earlier_network::inherit_orders;
 pub use once::{Keying, Order, derived};
 pub use repeats::UNKNOWN_ID;
-pub use sending::{Sender, Shown};
+pub use sending::{Sender, Shown, require_room_for_receipt};
 
 use crate::accounts::{Account, Signer};
 use crate::archive::DatabaseArg;

@@ -22,7 +22,7 @@ impl Sender<'_> {
             self.terminal.result(json!({ "outcome": "repeated", "id": null, "first": null }), text);
             return Code::Done;
         }
-        if let Some(path) = &self.receipt_file
+        if let Some(path) = self.file_for_receipt_of(first)
             && let Err(why) = self.save_receipt_of(first, path)
         {
             let lookup = format!("{} --receipt {}", self.lookup_command(first), input::shell_word(path));

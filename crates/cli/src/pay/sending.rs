@@ -13,7 +13,10 @@ use anyhow::{Result, bail, ensure};
 use archive::{Absence, Archive, calendar, patiently};
 use client::{Client, ErrorCode, Payment, ReadToken, SavedReceipt, Submission, Unknown};
 use protocol::wire::Refusal;
-use protocol::{Committees, Denial, GRACE, Invalid, Outcome, Timing, Transaction, Verified, Zip215};
+use protocol::{
+    Committees, Denial, Fare, GRACE, Invalid, Outcome, RowSubject, Timing, Transaction, TransferId, Unsigned, Verified,
+    Zip215,
+};
 use serde_json::json;
 use std::cell::Cell;
 use std::path::{Path, PathBuf};
@@ -58,7 +61,7 @@ impl<'a> Sender<'a> {
     ) -> Result<Self> {
         gate.connector()?;
         if let Some(path) = &receipt_file {
-            ensure!(!path.exists(), "{} exists, and a receipt never replaces a file. Name another", path.display());
+            require_room_for_receipt(path, |kept| subject_of(kept).is_some())?;
             let has_folder = std::path::absolute(path)?.parent().is_some_and(Path::is_dir);
             ensure!(has_folder, "there is no folder for the receipt {}", path.display());
         }
@@ -83,7 +86,22 @@ impl<'a> Sender<'a> {
         Ok(self.attempt(signed, copy, may_duplicate)?.unwrap_or_else(|| self.in_doubt("")))
     }
 
+    /// A command that is safe to run again finds the receipt that its first run has saved.
+    fn require_room_for_receipt_of(&self, signed: &Transaction) -> Result<()> {
+        let name = (signed.account(), signed.unsigned().subject().map(|(subject, _)| subject));
+        let is_repeated = |kept: &Fare| {
+            kept.id() == signed.id() || has_chosen_key(signed) && (kept.payer(), subject_of(kept)) == name
+        };
+        self.receipt_file.iter().try_for_each(|path| require_room_for_receipt(path, is_repeated))
+    }
+
+    /// Where to save the receipt of `id`, unless it is there already.
+    pub(super) fn file_for_receipt_of(&self, id: TransferId) -> Option<&Path> {
+        self.receipt_file.as_deref().filter(|path| payment_in(path).is_none_or(|kept| kept.id() != id))
+    }
+
     pub(super) fn attempt(&self, new: Transaction, copy: Option<&Path>, may_duplicate: bool) -> Result<Ended> {
+        self.require_room_for_receipt_of(&new)?;
         if let Err(why) = new.verify(self.gate.genesis().network, &Zip215) {
             return Ok(Some(invalid(why, self.terminal)));
         }
@@ -101,6 +119,7 @@ impl<'a> Sender<'a> {
 
     /// One that is saved in `file`, perhaps by another folder's command.
     pub fn resend(&self, signed: Transaction, file: PathBuf) -> Result<Code> {
+        self.require_room_for_receipt_of(&signed)?;
         let ours = self.gate.genesis().network;
         let is_foreign = signed.is_of_another_network(ours);
         let cut = if is_foreign { Earlier::of(signed.network(), &self.gate.network)? } else { None };
@@ -130,6 +149,25 @@ impl<'a> Sender<'a> {
             Err(why) => Ok(Some(invalid(why, self.terminal))),
         }
     }
+}
+
+fn subject_of(payment: &Fare) -> Option<RowSubject> {
+    let unsigned = match payment {
+        Fare::Transfer(it) => Unsigned::Transfer(it),
+        Fare::Operation(it) => Unsigned::Operation(it),
+    };
+    unsigned.subject().map(|(subject, _)| subject)
+}
+
+fn payment_in(receipt_file: &Path) -> Option<Fare> {
+    let bytes = receipt_file.is_file().then(|| std::fs::read(receipt_file).ok())??;
+    crate::verify::unverified_payment(&bytes).map(|(payment, _)| payment)
+}
+
+pub fn require_room_for_receipt(path: &Path, may_stay: impl Fn(&Fare) -> bool) -> Result<()> {
+    let has_room = !path.exists() || payment_in(path).is_some_and(|kept| may_stay(&kept));
+    ensure!(has_room, "{} exists, and a receipt never replaces a file. Name another", path.display());
+    Ok(())
 }
 
 fn invalid(why: Invalid, terminal: &Terminal) -> Code {
@@ -356,7 +394,7 @@ impl Sending<'_> {
     }
 
     pub fn keep(&self, saved: Result<SavedReceipt<impl Described>>) -> Result<()> {
-        self.by.receipt_file.as_ref().map_or(Ok(()), |path| save_new(path, &saved?))
+        self.by.file_for_receipt_of(self.signed.id()).map_or(Ok(()), |path| save_new(path, &saved?))
     }
 
     pub fn unknown(&self, error: ErrorCode, why: &str, advice: &str) -> Code {

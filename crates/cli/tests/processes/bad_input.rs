@@ -63,7 +63,7 @@ fn init_names_every_bad_line_and_never_overwrites() {
         format!("{a},100"),
         format!("{},100", mistyped(&b)),
         format!("{a},7"),
-        format!("{b},0"),
+        format!("{a},0"),
         format!("{c},{}", u64::MAX),
         format!("{d},18446744073709551616"),
         d,
@@ -72,7 +72,7 @@ fn init_names_every_bad_line_and_never_overwrites() {
     for complaint in [
         "line 3: not an address, or one with a typo",
         &format!("line 4: {a} is already on line 2"),
-        "line 5: the balance is zero",
+        &format!("line 5: {a} is already on line 4"),
         "line 6: with this line the total passes",
         "line 7: the balance `18446744073709551616` is not",
         "line 8: expected `address,balance`",

@@ -64,7 +64,9 @@ fn is_exposed(name: &str, matchers: &str, exposed: &str) -> bool {
     let lines: Vec<_> = exposed.lines().filter(|line| words(line).next() == Some(name)).collect();
     let has = |matcher: &str| {
         let (label, values) = (words(matcher).next().unwrap(), matcher.split('"').nth(1).unwrap());
-        values.split('|').all(|value| lines.iter().any(|line| line.contains(&format!("{label}=\"{value}\""))))
+        let has_value = |value| lines.iter().any(|line| line.contains(&format!("{label}=\"{value}\"")));
+        let lacks_label = || lines.iter().any(|line| !line.contains(&format!("{label}=")));
+        values.split('|').all(|value| if value.is_empty() { lacks_label() } else { has_value(value) })
     };
     !lines.is_empty() && matchers.split_terminator(", ").all(has)
 }

@@ -124,6 +124,11 @@ impl Credentials {
         !self.issuers().is_empty()
     }
 
+    /// All that some issuer may grant.
+    pub fn scopes(&self) -> Vec<Scope> {
+        self.issuers().values().flat_map(|it| it.issuer.may_grant.scopes.clone()).collect()
+    }
+
     /// One of them, if it has no issuer's list.
     pub fn issuer_if_all_lack_lists(&self) -> Option<String> {
         let issuers = self.issuers();

@@ -12,7 +12,7 @@ use std::error::Error;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{LazyLock, Mutex, RwLock};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io};
 
 /// A revocation holds within 15 s, if its list takes no more than 5 s to arrive.
@@ -40,14 +40,17 @@ pub(super) struct Revocations {
     checksum: AtomicU32,
     /// The hash of the last list that was fetched and found whole. The lock is held through a refresh.
     whole: Mutex<Option<Hash>>,
-    /// When a whole list was last fetched and on disk, or else when the gateway began to try.
+    /// When a whole list was last fetched and on disk, or else when the gateway began to try. The file's time keeps it
+    /// through a restart.
     refreshed: Mutex<Instant>,
 }
 
 impl Revocations {
     pub fn load(verifier: Verifier, file: PathBuf) -> Self {
         let (revoked, checksum, whole) = Default::default();
-        let this = Self { verifier, file, revoked, checksum, whole, refreshed: Mutex::new(Instant::now()) };
+        let age = fs::metadata(&file).and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
+        let refreshed = age.and_then(|it| Instant::now().checked_sub(it)).unwrap_or_else(Instant::now).into();
+        let this = Self { verifier, file, revoked, checksum, whole, refreshed };
         let is_ours = |path: &PathBuf| {
             let stem = path.with_extension("");
             *path == this.file || path.extension() == this.file.extension() && stem.with_extension("jwt") == this.file
@@ -114,6 +117,8 @@ impl Revocations {
             return Err("it has expired. Run `ridgeline credential renew`, and publish the new list".into());
         }
         *self.refreshed.lock().expect("nothing panics under this lock") = Instant::now();
+        // If this fails, the list seems older after a restart, until it has been fetched again.
+        let _ = fs::File::open(&self.file).and_then(|it| it.set_modified(SystemTime::now()));
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use crate::Gateway;
 use crate::access::Caller;
 use crate::extract::json_in;
-use crate::grant::Scope;
+use crate::grant::{Grant, Scope};
 use crate::json::{Bytes, Number, TransferId};
 use crate::problem::{Kind, Problem};
 use crate::server::Request;
@@ -44,6 +44,18 @@ impl Refunds {
     {
         let settle: Box<Settle> = Box::new(move |report, reporter| Box::pin(settle(report, reporter)));
         Self { merchant, settle, room: Semaphore::new(MAX_AT_ONCE), counts: Default::default() }
+    }
+
+    /// Given all the scopes that callers may have. If they report only for other merchants, it was started for the wrong one.
+    pub(crate) fn check_reporters(&self, scopes: Vec<Scope>) -> Result<(), String> {
+        let (merchant, all) = (self.merchant, Grant::of(scopes));
+        match all.scopes.iter().find(|it| matches!(it, Scope::Refund(_))) {
+            Some(other) if !all.has(Scope::Refund(Some(merchant))) => Err(format!(
+                "it refunds for {merchant}, and its gates have only scopes such as {other}. If --till is a card's key, \
+                 add --account and --under"
+            )),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn metrics(&self, sheet: &mut Sheet) {

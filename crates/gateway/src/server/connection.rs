@@ -9,7 +9,7 @@ use super::places::Place;
 use super::stop::{DRAIN_PATIENCE, IDLE_GRACE};
 use axum::body::HttpBody;
 use axum::http::{Method, StatusCode};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use bytes::{Bytes, BytesMut};
 use futures_util::FutureExt;
 use std::future::poll_fn;
@@ -29,7 +29,7 @@ const READ_BYTES: usize = 4096;
 const WRITE_BYTES: usize = 64 << 10;
 const USUAL_ANSWER_BYTES: usize = 3072;
 const BODY_PATIENCE: Duration = Duration::from_secs(10);
-/// Closing a socket with unread bytes resets it, and the caller may then lose the answer that says why.
+/// Closing a socket with unread bytes resets it, and the caller may then lose its last answer.
 const LINGER: Duration = Duration::from_secs(1);
 
 pub(super) trait Stream: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
@@ -42,6 +42,9 @@ pub(crate) trait Service: Send + Sync + 'static {
 
     /// It is dropped if the caller hangs up.
     fn answer(&self, request: Request, place: &Place) -> impl Future<Output = Response> + Send;
+
+    /// For a request whose head cannot be read.
+    fn refuse(&self, status: StatusCode, why: &'static str) -> Response;
 
     /// For a request that still waits when the server stops.
     fn last_answer(&self) -> Response;
@@ -104,23 +107,23 @@ impl Wire<'_> {
     }
 
     async fn answer(&mut self, service: &impl Service, place: &Place, patience: Patience) -> Option<bool> {
-        let refused = Manner { is_head: self.unread.starts_with(b"HEAD "), lingers: true, ..Manner::default() };
+        let refused = Manner { is_head: self.unread.starts_with(b"HEAD "), ..Manner::default() };
         let (response, manner) = match self.head(patience).await?.and_then(|it| Ok((it.framing()?, it))) {
             Ok((framing, mut request)) => {
                 let must_ask = !request.is_1_0 && request.lists("expect", "100-continue");
                 request.body = self.body(framing, service.max_body_bytes(&request), must_ask).await;
                 let manner = Manner::of(&request);
-                let response = self.unless_gone(pin!(service.answer(request, place))).await?;
+                let response = self.unless_gone(pin!(service.answer(request, place)), manner).await?;
                 (response.unwrap_or_else(|| service.last_answer()), manner)
             }
-            Err(BadHead(status, why)) => ((status, why).into_response(), refused),
+            Err(BadHead(status, why)) => (service.refuse(status, why), refused),
         };
         if self.send(response, manner).await? {
             return Some(true);
         }
         timeout(self.server.idle_timeout, self.stream.shutdown()).await.ok()?.ok()?;
         let patience = Patience::from_now(LINGER, LINGER);
-        while manner.lingers && patience.since.elapsed() < LINGER && self.fill(patience).await.is_ok() {
+        while patience.since.elapsed() < LINGER && self.fill(patience).await.is_ok() {
             self.unread.clear();
         }
         Some(false)
@@ -221,12 +224,18 @@ impl Wire<'_> {
     }
 
     /// None if the caller hangs up meanwhile. Within that, none if the server stops and its time is up.
-    fn unless_gone<F: Future + Unpin>(&mut self, mut work: F) -> impl Future<Output = Option<Option<F::Output>>> {
+    ///
+    /// A caller that has sent its last request may shut its sending half, and still read (RFC 9112, 9.6).
+    fn unless_gone<F: Future + Unpin>(
+        &mut self,
+        mut work: F,
+        manner: Manner,
+    ) -> impl Future<Output = Option<Option<F::Output>>> {
         poll_fn(move |context| {
             if let Poll::Ready(done) = work.poll_unpin(context) {
                 return Poll::Ready(Some(Some(done)));
             }
-            if self.unread.is_empty() {
+            if self.unread.is_empty() && !manner.is_last {
                 self.unread = BytesMut::new();
                 if self.poll_fill(context) == Poll::Ready(None) {
                     return Poll::Ready(None);
@@ -251,7 +260,7 @@ impl Wire<'_> {
         let is_chunked = framing == Some(Framing::Chunked);
         while has_body && !body.is_end_stream() {
             let next = poll_fn(|context| Pin::new(&mut body).poll_frame(context));
-            let Some(frame) = self.unless_gone(next).await?? else { break };
+            let Some(frame) = self.unless_gone(next, manner).await?? else { break };
             match frame.ok()?.into_data() {
                 Ok(data) if !is_chunked => out.extend_from_slice(&data),
                 Ok(data) if !data.is_empty() => {
@@ -286,14 +295,14 @@ struct Manner {
     is_head: bool,
     is_1_0: bool,
     stays: bool,
-    /// The request was not read to its end.
-    lingers: bool,
+    /// It was read whole, and its caller has said that none follows.
+    is_last: bool,
 }
 
 impl Manner {
     fn of(request: &Request) -> Self {
         let (is_head, stays) = (request.method == Method::HEAD, request.keeps_connection());
-        Self { is_head, is_1_0: request.is_1_0, stays, lingers: request.body.is_err() }
+        Self { is_head, is_1_0: request.is_1_0, stays, is_last: !stays && request.body.is_ok() }
     }
 }
 

@@ -1,6 +1,7 @@
 use super::*;
 use crate::Listener;
 use axum::body::Body;
+use axum::response::IntoResponse;
 use tokio::io::{AsyncReadExt, DuplexStream, duplex};
 
 /// It answers with the path and the body. `/stream` comes in pieces, and `/broken` fails after those.
@@ -19,6 +20,10 @@ impl Service for Echo {
             "/broken" => Body::from_stream(futures_util::stream::iter(pieces)).into_response(),
             path => format!("<{path} {body}>").into_response(),
         }
+    }
+
+    fn refuse(&self, status: StatusCode, why: &'static str) -> Response {
+        (status, why).into_response()
     }
 
     fn last_answer(&self) -> Response {

@@ -3,6 +3,7 @@
 
 use super::tests::connect;
 use super::*;
+use axum::response::IntoResponse;
 use fastrand::Rng;
 use std::sync::Mutex;
 use tokio::io::{AsyncReadExt, DuplexStream, duplex};
@@ -32,6 +33,10 @@ impl Service for Notes {
         let Ok(body) = request.body else { return StatusCode::BAD_REQUEST.into_response() };
         self.0.lock().unwrap().push((request.method, request.uri.to_string(), body));
         StatusCode::OK.into_response()
+    }
+
+    fn refuse(&self, status: StatusCode, why: &'static str) -> Response {
+        (status, why).into_response()
     }
 
     fn last_answer(&self) -> Response {

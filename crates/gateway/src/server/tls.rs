@@ -57,6 +57,21 @@ fn read(paths: &[PathBuf; 2]) -> Result<[String; 2], BadTls> {
     Ok([certificates?, key?])
 }
 
+/// While both `own` and its issuer's certificate hold. Any further one may be a cross-certificate that no caller needs.
+fn validity_of(own: &Certificate, others: &[CertificateDer]) -> Range<Duration> {
+    let dates = |it: &Certificate| {
+        let validity = it.tbs_certificate.validity;
+        validity.not_before.to_unix_duration()..validity.not_after.to_unix_duration()
+    };
+    let others = others.iter().filter_map(|it| Certificate::from_der(it).ok());
+    let issuers = others.filter(|it| it.tbs_certificate.subject == own.tbs_certificate.issuer).map(|it| dates(&it));
+    let (own, now) = (dates(own), UNIX_EPOCH.elapsed().unwrap_or_default());
+    match issuers.max_by_key(|it| (it.contains(&now), it.end)) {
+        Some(issuer) => own.start.max(issuer.start)..own.end.min(issuer.end),
+        None => own,
+    }
+}
+
 impl Loaded {
     /// It refuses a key that is not the certificate's, as when only one of the two files has been replaced.
     fn parse([certificates, key]: &[PathBuf; 2], texts: [String; 2]) -> Result<Self, BadTls> {
@@ -65,6 +80,7 @@ impl Loaded {
         let key = PrivateKeyDer::from_pem_slice(texts[1].as_bytes()).map_err(|why| bad_pem(key, why))?;
         let own = chain.first().ok_or_else(|| bad(certificates, "it holds no certificate"))?;
         let own = Certificate::from_der(own).map_err(|why| bad(certificates, why))?;
+        let validity = validity_of(&own, &chain[1..]);
         let mut provider = crypto::aws_lc_rs::default_provider();
         // Processors have instructions for its SHA-256. SHA-384 makes a handshake a quarter dearer.
         provider.cipher_suites.sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
@@ -76,16 +92,14 @@ impl Loaded {
         config.ignore_client_order = true;
         // A ticket would resume a session only here, and only for the last few hundred callers.
         config.send_tls13_tickets = 0;
-        let validity = own.tbs_certificate.validity;
-        let validity = validity.not_before.to_unix_duration()..validity.not_after.to_unix_duration();
         Ok(Self { texts, config: config.into(), validity })
     }
 
     /// Callers refuse it outside its dates.
     fn check_dates(&self) -> Result<(), &'static str> {
         match UNIX_EPOCH.elapsed().unwrap_or_default() {
-            now if now < self.validity.start => Err("is not valid yet"),
-            now if now >= self.validity.end => Err("has expired"),
+            now if now < self.validity.start => Err("is not valid yet, or its issuer's is not"),
+            now if now >= self.validity.end => Err("has expired, or its issuer's has"),
             _ => Ok(()),
         }
     }
