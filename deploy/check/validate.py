@@ -41,9 +41,9 @@ def units(stage, home):
         said = complaints(host)
         assert "ridgeline" not in said and "failed" not in said, said
 
-    unit = hosts[0] / "ridgeline-validator@.service"
+    unit = hosts[-1] / "ridgeline-validator@.service"
     unit.write_text(unit.read_text().replace("Restart=", "Restrat="))
-    assert "Restrat" in complaints(hosts[0])
+    assert "Restrat" in complaints(hosts[-1])
 
 
 def manifests(stage, home):

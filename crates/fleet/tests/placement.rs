@@ -111,9 +111,10 @@ fn the_example_has_two_whole_archives_and_a_topology_with_fewer_is_warned_of() {
     assert_eq!(plain.archive_warning(), None);
     for number in [1, 2] {
         assert!(
-            file(&plain, &format!("front-{number}.example/ridgeline.target")).contains("ridgeline-archive@1-1.service")
+            file(&plain, &format!("archive-{number}.example/ridgeline.target"))
+                .contains("ridgeline-archive@1-1.service")
         );
-        let unit = file(&plain, &format!("front-{number}.example/ridgeline-archive@.service"));
+        let unit = file(&plain, &format!("archive-{number}.example/ridgeline-archive@.service"));
         assert!(unit.contains(&format!("This is archive {number}:")));
     }
 
