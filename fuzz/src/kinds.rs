@@ -321,6 +321,7 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
     let requests = [
         Request::ArchiveReports { ticket, own: Some(Box::new(report)) },
         Request::Subscribe { name: 1 },
+        Request::PayFor { caller: wire::CallerId(1), age_ms: 2, signed: SAMPLES.fares[0].clone().into() },
         Request::Submit(operations()[1].clone()),
         Request::Governance { ticket, command: Some(command()) },
         Request::ShortMuster { ticket, command: command() },
@@ -338,6 +339,7 @@ pub fn wire_seeds() -> Vec<Vec<u8>> {
         Reply::NotTaken { id: SAMPLES.fares[0].transfer.id(), why: wire::Refusal::Moved(NEIGHBOUR) },
         Reply::Governance { ticket, reading, state: vec![1] },
         Reply::Archived { ticket },
+        Reply::Greeting,
         Reply::ArchiveReports { ticket, reports: vec![report] },
         Reply::Reading { ticket, reading: reading_with_records() },
         Reply::AbsenceAttested { ticket, signature: SAMPLES.fares[0].signature },

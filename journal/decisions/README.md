@@ -13,6 +13,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | [view-change.md](view-change.md) | what a lost leader costs, trip by trip |
 | [overload.md](overload.md) | when a leader says `busy`, and what busy payers get |
 | [believing-busy.md](believing-busy.md) | when a client gives up a fare that is told `busy` |
+| [whose-refusal.md](whose-refusal.md) | keeping one token, payer or stalled shard from getting other riders refused |
 | [pacing.md](pacing.md) | when a leader makes its next block |
 | [one-controller.md](one-controller.md) | one pacer that noise does not fool |
 | [roomy.md](roomy.md) | where a fare's time goes on a machine with room, and what a brisk shard is forgiven |

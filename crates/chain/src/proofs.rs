@@ -29,6 +29,11 @@ impl Chain {
         self.remembered(height).with_legs(records)
     }
 
+    /// How many records a remembered block has.
+    pub fn record_count(&self, height: Height) -> usize {
+        self.remembered(height).settlements().count()
+    }
+
     fn remembered(&self, height: Height) -> &BlockResults {
         self.memory.minutes(height).unwrap_or_else(|| panic!("{self:?} does not remember block {height}"))
     }

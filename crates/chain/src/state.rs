@@ -10,7 +10,7 @@ use crate::places::Places;
 use crate::streams::Streams;
 use ledger::{Account, Version};
 use protocol::merkle::Frontier;
-use protocol::wire::Refusal;
+use protocol::wire::{Limit, Refusal};
 use protocol::{
     AccountOperation, Committee, Directory, Domain, Generation, Hash, Plan, Rules, ShardId, StateRoots, StreamCounts,
     Swap, Time, Timing, Transfer,
@@ -93,6 +93,7 @@ impl State {
         let owner = |account: &Account| self.duties.route(&self.directory, account.bucket()).shard;
         let generation = self.machine.ledger().and_then(|ledger| ledger.generation(payer.bucket()));
         let generation = generation.ok_or_else(|| Refusal::Moved(owner(payer)))?;
+        let mut backed_up = payees.into_iter().map(|it| owner(&it)).filter(|&it| self.streams.is_backed_up(it));
         match Timing::of(expiry, block.time) {
             _ if needs > block.rules => Err(Refusal::NeedsUpgrade),
             _ if self.horizon.closed.contains(expiry) => Err(Refusal::PastGrace),
@@ -100,8 +101,10 @@ impl State {
             Timing::PastGrace => Err(Refusal::PastGrace),
             // One that has expired moves nothing, and its gate needs the receipt.
             Timing::Live if self.extension.is_suspended => Err(Refusal::Suspended),
-            Timing::Live if payees.into_iter().any(|it| self.streams.is_backed_up(owner(&it))) => Err(Refusal::Busy),
-            _ if self.extension.departures.hold_back(payer.bucket(), &self.directory) => Err(Refusal::Busy),
+            Timing::Live if let Some(shard) = backed_up.next() => Err(Refusal::Limited(Limit::Backlog(shard))),
+            _ if self.extension.departures.hold_back(payer.bucket(), &self.directory) => {
+                Err(Refusal::Limited(Limit::Moving))
+            }
             timing => Ok((generation, timing)),
         }
     }

@@ -91,7 +91,7 @@ impl ErrorCode {
 impl From<Unknown> for ErrorCode {
     fn from(why: Unknown) -> Self {
         match why {
-            Unknown::Refused(Refusal::Busy | Refusal::NotReady | Refusal::Moved(_)) => Self::Busy,
+            Unknown::Refused(Refusal::Busy | Refusal::Limited(_) | Refusal::NotReady | Refusal::Moved(_)) => Self::Busy,
             Unknown::Overloaded | Unknown::Shed(_) => Self::Busy,
             Unknown::Refused(Refusal::TooEarly) | Unknown::WrongClock => Self::WrongClock,
             Unknown::Refused(Refusal::PastGrace) => Self::PastGrace,

@@ -78,6 +78,7 @@ async fn serve(listener: TcpListener, mut garbled: usize) {
         for (from, request) in requests {
             let reply = match request {
                 Request::Subscribe { .. } => continue,
+                _ if request == Request::GREETING => continue,
                 _ if garbled > 0 => vec![0xff; 9],
                 Request::Pay(signed) => codec::encode(&decline(&signed.transfer)),
                 // A client whose fare has waited for seconds asks for the directory.
@@ -154,7 +155,12 @@ async fn the_time_in_the_queue_counts_towards_the_patience() {
     let (lane, mut done) = client.lane();
     lane.start(1, Operation::Pay(fixtures::transfer(0, 1, 5, 0)), patience);
     // A gateway's fares come this way.
-    let mut paying = Box::pin(client.pay_with_permit(fixtures::transfer(2, 1, 5, 0).into(), Box::new(()), patience));
+    let mut paying = Box::pin(client.pay_with_permit(
+        fixtures::transfer(2, 1, 5, 0).into(),
+        Default::default(),
+        Box::new(()),
+        patience,
+    ));
     assert!(futures_util::FutureExt::now_or_never(&mut paying).is_none());
     // The client's task shares this thread.
     std::thread::sleep(patience);
@@ -186,7 +192,8 @@ async fn a_fare_keeps_its_permit_after_its_caller_has_left() {
     let (genesis, listener) = network();
     let (client, (permit, mut released)) =
         (Client::new(&genesis, fixtures::access_key(), options()), tokio::sync::oneshot::channel::<()>());
-    let paying = client.pay_with_permit(fixtures::transfer(0, 1, 5, 0).into(), Box::new(permit), PATIENCE);
+    let paying =
+        client.pay_with_permit(fixtures::transfer(0, 1, 5, 0).into(), Default::default(), Box::new(permit), PATIENCE);
     assert!(tokio::time::timeout(Duration::from_millis(50), paying).await.is_err());
     assert_eq!(released.try_recv(), Err(tokio::sync::oneshot::error::TryRecvError::Empty));
 

@@ -134,6 +134,12 @@ impl Service {
         self.overload.iter_mut().for_each(|overload| overload.offered += 1);
     }
 
+    /// One of those has met a limit that is not the shard's, or cannot be paid, so it shows no overload.
+    pub fn withdraw_offer(&mut self) {
+        self.gained += 1;
+        self.overload.iter_mut().for_each(|overload| overload.offered = overload.offered.saturating_sub(1));
+    }
+
     /// What followers said under the last one no longer counts: the new leader may have been one of them.
     pub fn record_new_leader(&mut self) {
         (self.overload, self.said_busy_at, self.backed_at) = Default::default();
@@ -171,6 +177,11 @@ impl Service {
             self.sweep_due = now + MAX_USUAL_WAIT;
             self.payers.retain(|_, receipts| !receipts.events.is_full(now - MAX_USUAL_WAIT));
         }
+    }
+
+    /// M7: a flood goes after riders, so its receipts show neither how long they wait nor that the leader serves all it can.
+    pub fn record_floods_receipt(&mut self, payer: Address, now: Moment) {
+        self.payers.entry(payer).or_default().record(now);
     }
 
     pub fn record_busy(&mut self, seat: Seat, is_leader: bool, now: Moment) {

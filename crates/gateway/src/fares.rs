@@ -3,6 +3,7 @@
 use crate::MAX_PENDING;
 use crate::access::Holder;
 use foldhash::HashMap;
+use protocol::wire::CallerId;
 use protocol::{ShardId, TransferId};
 use std::collections::hash_map::Entry;
 use std::hash::BuildHasher;
@@ -71,6 +72,13 @@ impl Fares {
 
     fn lock(&self) -> MutexGuard<'_, UnderWay> {
         self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Turn {
+    /// What validators know its token by. Two that collide only share their turns.
+    pub fn caller(&self) -> CallerId {
+        CallerId(self.keys[0] as u32)
     }
 }
 

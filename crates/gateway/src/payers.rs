@@ -85,7 +85,7 @@ impl Payers {
 
     /// A fare goes on after its caller has hung up, and so goes on counting.
     pub fn pay(&self, signed: &Transaction, turn: Turn, patience: Duration) -> impl Future<Output = Ending> + use<> {
-        let done = self.client(turn.shard).pay_with_permit(signed.clone(), Box::new(turn), patience);
+        let done = self.client(turn.shard).pay_with_permit(signed.clone(), turn.caller(), Box::new(turn), patience);
         done.map(|done| done.map_or_else(Ending::Unknown, Ending::from))
     }
 }

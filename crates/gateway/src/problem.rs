@@ -150,7 +150,9 @@ impl Problem {
 impl From<Unknown> for Problem {
     fn from(unknown: Unknown) -> Self {
         let reason = match unknown {
-            Unknown::Refused(Refusal::Busy) | Unknown::Overloaded | Unknown::Shed(_) => Reason::Busy,
+            Unknown::Refused(Refusal::Busy | Refusal::Limited(_)) | Unknown::Overloaded | Unknown::Shed(_) => {
+                Reason::Busy
+            }
             Unknown::Refused(Refusal::PastGrace) => Reason::PastGrace,
             Unknown::Refused(Refusal::TooEarly) => Reason::TooEarly,
             Unknown::Unreachable(_) => Reason::Unreachable,

@@ -5,10 +5,11 @@ use crate::{
     AccountAction, AccountOperation, Address, Amount, Check, ControlChange, Entry, Invalid, NetworkId, Outcome,
     Reference, Signature, SignedOperation, SignedTransfer, Time, Transfer, TransferId, Verifier, Zip215,
 };
+use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 
 /// What a client signs, and a shard settles exactly once (M2, M3).
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Transaction {
     Transfer(SignedTransfer),
     Operation(Arc<SignedOperation>),
@@ -47,6 +48,14 @@ impl Transaction {
         match self {
             Self::Transfer(signed) => signed.transfer.payer,
             Self::Operation(signed) => Address(signed.operation.signer),
+        }
+    }
+
+    /// X4: whether it may pay an account that `is_meant`.
+    pub fn pays(&self, is_meant: impl Fn(&Address) -> bool) -> bool {
+        match self {
+            Self::Transfer(signed) => is_meant(&signed.transfer.payee),
+            Self::Operation(signed) => signed.operation.paying_legs().any(|leg| is_meant(&leg.payee)),
         }
     }
 

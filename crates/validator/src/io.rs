@@ -2,7 +2,7 @@
 
 use crate::Event;
 use chain::{Changes, Snapshot};
-use protocol::wire::{PartId, PeerMessage, Reply, Request};
+use protocol::wire::{CallerId, PartId, PeerMessage, Reply, Request};
 use protocol::{Height, Member, Moment, Now, PublicKey, Rules};
 use std::time::Duration;
 
@@ -32,6 +32,13 @@ impl ClientId {
     pub(crate) fn key(self) -> u64 {
         self.0 >> protocol::wire::CONNECTION_BITS
     }
+}
+
+/// M7: who has sent a fare.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Origin {
+    pub client: ClientId,
+    pub caller: CallerId,
 }
 
 /// Writes are numbered in the order in which they must reach the disk.

@@ -46,7 +46,7 @@ impl Stalled {
         let admitted = self.chain.admit(&fare, START);
         let added = self.chain.draft(self.chain.tip(), START, Seat::new(0)).add(unsigned(fare), &AlreadyChecked);
         assert_eq!(added, admitted.map_err(Rejected::Refused));
-        admitted == Err(Refusal::Busy)
+        matches!(admitted, Err(Refusal::Limited(wire::Limit::Backlog(_))))
     }
 }
 
@@ -104,6 +104,6 @@ fn a_split_with_one_leg_to_a_stalled_shard_is_refused_whole() {
         let debit = fixtures::debit(None, &[(accounts[2], 5), (accounts[1], to_stalled)]);
         Entry::Operation(Arc::new(fixtures::operation(accounts[0], owner.public(), debit, 0).sign(&owner)))
     };
-    assert_eq!(chain.rejection(split(1)), Rejected::Refused(Refusal::Busy));
+    assert_eq!(chain.rejection(split(1)), Rejected::Refused(Refusal::Limited(wire::Limit::Backlog(B))));
     assert!(matches!(chain.commit([split(0)])[..], [Settlement { outcome: Outcome::Paid(_), .. }]));
 }

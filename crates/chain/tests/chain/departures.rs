@@ -96,7 +96,7 @@ fn a_payer_who_outruns_the_batches_must_wait_and_its_neighbours_need_not() {
     let mut all = departing(Parties::new(), 10_000);
     settle(&mut all.a, 10_000..30_000);
     round_trip(&mut all.a, &mut all.b, START);
-    assert_eq!(all.a.rejection(pay(RIDER, (A, 1), 1, 0)), Rejected::Refused(Refusal::Busy));
+    assert_eq!(all.a.rejection(pay(RIDER, (A, 1), 1, 0)), Rejected::Refused(Refusal::Limited(wire::Limit::Moving)));
     assert_eq!(all.a.commit([pay((A, 1), RIDER, 3, 0)])[0].outcome.word(), "paid");
     finish_move(&mut all.a, &mut all.b, START);
     assert_eq!((all.b.memory_size().1, all.b.holds(RIDER)), (30_000, OPENING + 3));
@@ -110,7 +110,7 @@ fn a_payer_that_is_held_back_pays_again_while_the_new_owner_is_stalled() {
     for time in [seconds(1), seconds(2), seconds(3)] {
         all.governance.commit_at(time, news(Some(B), time));
     }
-    assert_eq!(all.a.rejection(pay(RIDER, (A, 1), 1, 0)), Rejected::Refused(Refusal::Busy));
+    assert_eq!(all.a.rejection(pay(RIDER, (A, 1), 1, 0)), Rejected::Refused(Refusal::Limited(wire::Limit::Moving)));
     deliver(&all.governance, &mut all.a, seconds(3));
     assert!(all.a.directory().is_stalled(B));
     assert_eq!(all.a.commit_at(seconds(3), [pay(RIDER, (A, 1), 1, 0)])[0].outcome.word(), "paid");

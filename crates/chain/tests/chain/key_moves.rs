@@ -69,7 +69,10 @@ fn a_bucket_is_served_while_its_rows_go_and_those_that_are_written_meanwhile_fol
             |it: &Chain| it.draft(it.tip(), START, Seat::new(0)).add(entry_of(&first.sign(key(RIDER))), &Zip215);
         match admits(&all.a) {
             Ok(()) => late.extend(fill(&mut all.a, address(RIDER), 400, number..number + 40)),
-            Err(why) => assert!(matches!(why, Rejected::Refused(wire::Refusal::Busy | wire::Refusal::Moved(B)))),
+            Err(why) => assert!(matches!(
+                why,
+                Rejected::Refused(wire::Refusal::Limited(wire::Limit::Moving) | wire::Refusal::Moved(B))
+            )),
         }
         all.acknowledge_batches();
         deliver(&all.a, &mut all.b, START);

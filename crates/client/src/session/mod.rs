@@ -22,7 +22,7 @@ pub use checkpoint::Checkpoint;
 use crate::{Done, OpId, Operation, Unknown};
 use foldhash::HashMap;
 use pay::{Copies, Fare, Unanswered};
-use protocol::wire::{Refusal, Reply, Request};
+use protocol::wire::{CallerId, Refusal, Reply, Request};
 use protocol::{
     Address, Committees, Directory, Genesis, Height, Member, Moment, NetworkId, Now, PublicKey, Reading, Seat, ShardId,
     Transaction, TransferId, Verifier,
@@ -226,6 +226,11 @@ impl Session {
 
     /// It ends in an [`Output::Done`], after `patience` at the latest.
     pub fn start(&mut self, operation: Operation, patience: Duration, now: Now) -> OpId {
+        self.start_for(CallerId::default(), operation, patience, now)
+    }
+
+    /// M7: the fares of different callers take turns, here and at the validators.
+    pub fn start_for(&mut self, caller: CallerId, operation: Operation, patience: Duration, now: Now) -> OpId {
         let op = self.next_op();
         let needs_keys = matches!(operation, Operation::Pay(_) | Operation::Submit(_) | Operation::Read(..));
         let shard = match &operation {
@@ -244,9 +249,11 @@ impl Session {
             _ if self.pending() >= self.options.max_pending => {
                 self.finish(op, operation.unanswered(Unknown::Overloaded))
             }
-            Operation::Pay(signed) => self.start_fare(op, Transaction::Transfer(signed), shard, give_up, now.moment),
+            Operation::Pay(signed) => {
+                self.start_fare(op, caller, Transaction::Transfer(signed), shard, give_up, now.moment)
+            }
             Operation::Submit(signed) => {
-                self.start_fare(op, Transaction::Operation(signed), shard, give_up, now.moment)
+                self.start_fare(op, caller, Transaction::Operation(signed), shard, give_up, now.moment)
             }
             Operation::Read(subject, token) => self.start_read(op, subject, token, give_up, now.moment),
             Operation::Ask(_, seat, question) => self.start_question(op, shard, seat, question, give_up, now.moment),
@@ -315,6 +322,7 @@ impl Session {
             Reply::Proposed { header, settlements } => self.on_proposed(from, *header, settlements, now),
             Reply::Ballot(ballot) => self.on_ballot(from, ballot, now),
             Reply::NotTaken { id, why } => self.on_not_taken(from, id, why, now.moment),
+            Reply::Greeting => self.shards[from.shard.slot()].peer_mut(from.seat).greeting.1 = true,
             Reply::Leadership(leadership) => {
                 self.shards[from.shard.slot()].leader.hear(from.seat, leadership);
                 self.follow_claimed_epoch(from, now.moment);
@@ -392,7 +400,7 @@ impl Session {
     fn set_link(&mut self, validator: PublicKey, link: Link, now: Moment) {
         let Some(&sender) = self.senders.get(&validator) else { return };
         let peer = self.shards[sender.shard.slot()].peer_mut(sender.seat);
-        (peer.link, peer.asked_successions) = (link, None);
+        (peer.link, peer.asked_successions, peer.greeting) = (link, None, (false, false));
         self.tell_name(sender);
         self.follow_leader(sender.shard, now);
         self.requery_after_link_change(sender, now);

@@ -3,7 +3,7 @@
 use super::ahead::Ahead;
 use super::ballots::Assembly;
 use super::leader::LeaderGuess;
-use super::pay::{Place, Shedding};
+use super::pay::{Backlogs, Callers, Place, Shedding};
 use super::subscription::Subscription;
 use crate::{OpId, Unknown};
 use flow::{RetryBudget, Service, TokenBucket};
@@ -28,6 +28,8 @@ pub(super) enum Link {
 #[derive(Default)]
 pub(super) struct Peer {
     pub link: Link,
+    /// U6: whether it has been greeted on this link, and whether it has answered.
+    pub greeting: (bool, bool),
     /// Its replies under a committee that is not known yet, and those that wait for governance.
     held: Vec<Reply>,
     held_bytes: usize,
@@ -109,6 +111,8 @@ pub(super) struct Shard {
     pub has_dropped_receipts: bool,
 
     pub fares: BTreeSet<OpId>,
+    pub callers: Callers,
+    pub backlogs: Backlogs,
     /// Fares that wait for the budget to be shown to the followers.
     pub to_hedge: BTreeSet<Place>,
     pub hedge_budget: RetryBudget,
@@ -117,6 +121,7 @@ pub(super) struct Shard {
     pub resend_budget: RetryBudget,
     pub budget_due: Moment,
     pub busy_until: Moment,
+    pub has_riders_until: Moment,
     /// What [`Service::judge_busy`] said last.
     pub busy_patience: Option<Duration>,
 
@@ -144,12 +149,15 @@ impl Shard {
             subscription: Subscription::default(),
             has_dropped_receipts: false,
             fares: BTreeSet::new(),
+            callers: Callers::default(),
+            backlogs: Backlogs::default(),
             to_hedge: BTreeSet::new(),
             hedge_budget: RetryBudget::new(10, 8),
             to_resend: BTreeSet::new(),
             resend_budget: RetryBudget::new(100, 256),
             budget_due: Moment::NEVER,
             busy_until: Moment(0),
+            has_riders_until: Moment(0),
             busy_patience: None,
             queries: BTreeSet::new(),
             verified: VecDeque::new(),

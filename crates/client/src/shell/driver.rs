@@ -2,7 +2,7 @@
 
 use crate::{Done, OpId, Operation, Output, Session};
 use net::{Event, LinkError, Links, Remote};
-use protocol::wire::Reply;
+use protocol::wire::{CallerId, Reply};
 use protocol::{Member, Moment, Now, PublicKey, ShardId, WEAK_QUORUM, codec};
 use std::collections::{BTreeSet, HashMap};
 use std::future::poll_fn;
@@ -32,7 +32,7 @@ pub(super) enum Command {
 pub(super) enum Caller {
     Waiting(oneshot::Sender<Done>),
     /// With something that is dropped only when the operation ends, even if the caller has left.
-    Holding(oneshot::Sender<Done>, Box<dyn Send>),
+    Holding(oneshot::Sender<Done>, CallerId, Box<dyn Send>),
     Lane(u64, mpsc::UnboundedSender<(u64, Done)>),
 }
 
@@ -145,7 +145,8 @@ impl Driver {
         match command {
             Command::Start(operation, patience, since, caller) => {
                 let patience = patience.saturating_sub(self.began + now.moment.since(Moment(0)) - since);
-                self.callers.insert(self.session.start(operation, patience, now), caller);
+                let id = if let Caller::Holding(_, id, _) = caller { id } else { CallerId::default() };
+                self.callers.insert(self.session.start_for(id, operation, patience, now), caller);
                 self.starts_since_sweep += 1;
                 if self.starts_since_sweep >= STARTS_PER_SWEEP.max(self.callers.len() / 4) {
                     self.drop_forsaken_queries();
@@ -230,7 +231,7 @@ impl Driver {
                 // A caller may have stopped listening.
                 Output::Done(op, done) => match self.callers.remove(&op).expect("every operation has a caller") {
                     Caller::Waiting(caller) => drop(caller.send(done)),
-                    Caller::Holding(caller, held) => {
+                    Caller::Holding(caller, _, held) => {
                         drop(held);
                         let _ = caller.send(done);
                     }

@@ -127,15 +127,16 @@ impl Client {
     }
 
     /// As [`Self::pay`] or [`Self::submit`], but it starts at once. It keeps `permit` for as long as it sees the fare through, which may be after
-    /// the future has been dropped.
+    /// the future has been dropped. M7: it takes turns with the fares that are not `from` the same caller.
     pub fn pay_with_permit(
         &self,
         signed: Transaction,
+        from: protocol::wire::CallerId,
         permit: Box<dyn Send>,
         patience: Duration,
     ) -> impl Future<Output = Result<Done, Unknown>> + use<> {
         let (caller, done) = oneshot::channel();
-        let start = || Command::Start(signed.into(), patience, Instant::now(), Caller::Holding(caller, permit));
+        let start = || Command::Start(signed.into(), patience, Instant::now(), Caller::Holding(caller, from, permit));
         let why =
             self.commands.try_reserve().map(|place| place.send(start())).map_or_else(not_queued, |()| Unknown::Stopped);
         done.map(move |done| done.map_err(|_| why))

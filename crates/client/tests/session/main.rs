@@ -5,6 +5,7 @@ mod ballots;
 mod following;
 mod forge;
 mod hedging;
+mod limits;
 mod load;
 mod moves;
 mod noise;

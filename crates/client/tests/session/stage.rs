@@ -39,6 +39,7 @@ pub struct Stage {
     pub connected: BTreeMap<PublicKey, Member>,
     /// Each seat that was told a name, and that name.
     pub subscriptions: Vec<(usize, u64)>,
+    pub greeted: Vec<usize>,
     seats: BTreeMap<PublicKey, (ShardId, usize)>,
     moment: Moment,
     sent: Vec<Sent>,
@@ -65,6 +66,7 @@ impl Stage {
             connected: BTreeMap::new(),
             seats: seats.chain(newcomers.chain([standby().public()]).map(|key| (key, (A, 6)))).collect(),
             subscriptions: Vec::new(),
+            greeted: Vec::new(),
             moment: Moment(0),
             sent: Vec::new(),
             done: BTreeMap::new(),
@@ -196,6 +198,7 @@ impl Stage {
                         let (shard, seat) = self.seats[&key];
                         match request {
                             Request::Subscribe { name } => self.subscriptions.push((seat, name)),
+                            _ if request == Request::GREETING => self.greeted.push(seat),
                             _ => self.sent.push(Sent { shard, seat, request }),
                         }
                     }

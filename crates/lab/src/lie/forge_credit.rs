@@ -3,10 +3,11 @@
 
 use super::{Stage, Tactic, forgery};
 use protocol::merkle::{Frontier, Log};
-use protocol::wire::{ConsensusMessage, PeerMessage, Proposal, Relay, Reply, Request};
+use protocol::wire::{ConsensusMessage, PeerMessage, Proposal, Relay, Reply};
 use protocol::{
     Address, AlreadyChecked, Amount, Anchor, Credit, CreditRoute, Entry, Generation, Hash, Header, Link, Moment,
-    Outcome, Position, PublicKey, Record, Settlement, ShardId, Slice, StreamCounts, StreamEntry, Transfer, codec,
+    Outcome, Position, PublicKey, Record, Settlement, ShardId, Slice, StreamCounts, StreamEntry, Transaction, Transfer,
+    codec,
 };
 use std::time::Duration;
 use validator::{Input, Output};
@@ -34,7 +35,10 @@ impl Tactic for ForgeCredit {
                     stage.send(stage.honest(), PeerMessage::Relay(Relay::WantAttested(attestation)));
                 }
             }
-            Input::Request(client, Request::Pay(signed)) if stage.one_in(8) => {
+            Input::Request(client, request)
+                if let Some(Transaction::Transfer(signed)) = request.fare()
+                    && stage.one_in(8) =>
+            {
                 receipt(&signed.transfer, stage).into_iter().for_each(|reply| stage.reply(*client, reply));
             }
             _ => {}

@@ -1,7 +1,8 @@
 //! Lies that sign nothing false, and only leave work undone.
 
 use super::{Stage, Tactic, submitted};
-use protocol::wire::{ConsensusMessage, PeerMessage, Refusal, Relay, Reply, Request};
+use protocol::Transaction;
+use protocol::wire::{ConsensusMessage, Limit, PeerMessage, Refusal, Relay, Reply, Request};
 use validator::{Input, Output};
 
 /// Takes fares from its followers alone. Clients are told `Busy`, or nothing.
@@ -15,6 +16,20 @@ impl Tactic for ServeOnlyFollowers {
         if self.says_busy {
             stage.reply(client, Reply::NotTaken { id: signed.id(), why: Refusal::Busy });
         }
+        None
+    }
+}
+
+/// Takes fares from its followers alone too, and tells clients that each has met some limit of its own.
+pub struct BlameTheFare;
+
+impl Tactic for BlameTheFare {
+    fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
+        let Some((client, signed)) = submitted(&input) else { return Some(input) };
+        let payee = if let Transaction::Transfer(it) = &signed { it.transfer.payee } else { signed.account() };
+        let backlog = Limit::Backlog(stage.validator.chain().directory().shard_of(&payee));
+        let limit = [backlog, Limit::Moving, Limit::Payer, Limit::Caller][stage.rng.usize(..4)];
+        stage.reply(client, Reply::NotTaken { id: signed.id(), why: Refusal::Limited(limit) });
         None
     }
 }

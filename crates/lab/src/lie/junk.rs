@@ -39,7 +39,7 @@ pub struct Junk {
 
 impl Tactic for Junk {
     fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
-        let is_fare = matches!(input, Input::Request(_, Request::Pay(_) | Request::Submit(_)));
+        let is_fare = matches!(&input, Input::Request(_, request) if request.is_fare());
         (!is_fare || !stage.validator.replica().is_leader()).then_some(input)
     }
 

@@ -32,7 +32,6 @@ use collusion::Collusion;
 use false_floor::FalseFloor;
 use false_start::FalseStart;
 use fastrand::Rng;
-use protocol::wire::Request;
 use protocol::{Moment, Now, PublicKey, SecretKey, Transaction};
 use stage::Stage;
 use std::time::Duration;
@@ -72,6 +71,7 @@ fn tactics(lie: Lie) -> Vec<Box<dyn Tactic>> {
         Lie::Junk => Box::<junk::Junk>::default(),
         Lie::HoldSlices => Box::new(idle::HoldSlices),
         Lie::Busy => Box::new(idle::ServeOnlyFollowers { says_busy: true }),
+        Lie::Limited => Box::new(idle::BlameTheFare),
         Lie::Mute => Box::new(idle::Mute),
     };
     match lie {
@@ -161,9 +161,6 @@ impl Core for Liar {
 
 /// The transfer or operation that a client has sent, if this is one.
 fn submitted(input: &Input) -> Option<(ClientId, Transaction)> {
-    match input {
-        Input::Request(client, Request::Pay(signed)) => Some((*client, Transaction::Transfer(signed.clone()))),
-        Input::Request(client, Request::Submit(signed)) => Some((*client, Transaction::Operation(signed.clone()))),
-        _ => None,
-    }
+    let Input::Request(client, request) = input else { return None };
+    Some((*client, request.fare()?))
 }

@@ -4,7 +4,7 @@
 
 use super::{Stage, Tactic};
 use protocol::wire::{Reply, Request};
-use protocol::{Address, Amount, Reading};
+use protocol::{Address, Amount, Reading, Transaction};
 use std::collections::BTreeMap;
 use validator::Input;
 
@@ -19,11 +19,17 @@ impl Tactic for StaleRead {
     fn hear(&mut self, input: Input, stage: &mut Stage) -> Option<Input> {
         match &input {
             // Those who pay or are paid are the ones whose balances will be read, and this is the time before.
-            Input::Request(_, Request::Pay(signed)) if stage.one_in(2) => {
+            Input::Request(_, request)
+                if let Some(Transaction::Transfer(signed)) = request.fare()
+                    && stage.one_in(2) =>
+            {
                 self.keep(Some(signed.transfer.payer), stage);
                 self.keep(Some(signed.transfer.payee), stage);
             }
-            Input::Request(_, Request::Submit(signed)) if stage.one_in(2) => {
+            Input::Request(_, request)
+                if let Some(Transaction::Operation(signed)) = request.fare()
+                    && stage.one_in(2) =>
+            {
                 self.keep(Some(signed.operation.account), stage);
                 signed.operation.paying_legs().for_each(|leg| self.keep(Some(leg.payee), stage));
             }

@@ -148,12 +148,14 @@ pub enum Lie {
     Busy,
     /// Sends heartbeats, and never votes.
     Mute,
+    /// Tells every client that its fare has met a limit of its own.
+    Limited,
 }
 
 impl Lie {
     /// Whether it signs nothing false, and can cost only time.
     pub fn only_serves_badly(self) -> bool {
-        matches!(self, Self::Starve | Self::Junk | Self::HoldSlices | Self::Busy | Self::Mute)
+        matches!(self, Self::Starve | Self::Junk | Self::HoldSlices | Self::Busy | Self::Mute | Self::Limited)
     }
 }
 

@@ -79,7 +79,7 @@ fn errors_name_the_line_and_the_remedy() {
             "",
             "0,lie,0,leader,fib\n",
             "equivocate, withhold, censor, bad-state, forge-credit, forge-payment, stale-read, slander, random, \
-             starve, junk, hold-slices, busy, mute or honest",
+             starve, junk, hold-slices, busy, mute, limited or honest",
         ),
         ("", "0,add-shard,gov,,\n1,retire,2,,\n2,retire,3,,\n", "line 4: there is no shard 3"),
         ("", "0,drain,0,,5\n", "drain takes none"),

@@ -3,7 +3,7 @@
 
 use super::distances::Distances;
 use super::wires::{Uplink, Wires};
-use protocol::wire::{Reply, Request};
+use protocol::wire::Reply;
 use protocol::{Moment, Now, PublicKey, Strength};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -85,9 +85,8 @@ impl<C: Core> Impaired<C> {
     /// For a core that will not use a fare before its own deadline. Each poll begins with all that has arrived by then,
     /// so a fare gets its whole delay and still makes the same block, without a wake-up that no real network would cause.
     pub fn deadline_but_for_fares(&self) -> Moment {
-        let arrival = self
-            .arriving
-            .next_due_of(|input| !matches!(input, Input::Request(_, Request::Pay(_) | Request::Submit(_))));
+        let arrival =
+            self.arriving.next_due_of(|input| !matches!(input, Input::Request(_, request) if request.is_fare()));
         self.core.deadline().min(arrival).min(self.uplink.next_due()).min(self.leaving.next_due())
     }
 

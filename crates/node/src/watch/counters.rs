@@ -6,7 +6,7 @@ use protocol::wire::{Refusal, Reply};
 use std::time::Instant;
 use validator::{Event, Input, Output};
 
-pub(super) const REASONS: [&str; 5] = ["busy", "not-ready", "moved", "invalid", "timing"];
+pub(super) const REASONS: [&str; 6] = ["busy", "not-ready", "moved", "invalid", "timing", "limited"];
 
 #[derive(Clone)]
 pub(super) struct Counters {
@@ -59,5 +59,6 @@ fn reason(refusal: &Refusal) -> usize {
         Refusal::Moved(_) => 2,
         Refusal::Invalid(_) | Refusal::Lacks(_) | Refusal::Withheld { .. } | Refusal::NeedsUpgrade => 3,
         Refusal::TooEarly | Refusal::PastGrace => 4,
+        Refusal::Limited(_) => 5,
     }
 }

@@ -5,7 +5,7 @@ use crate::merkle::Proof;
 use crate::{
     AbsenceClaim, AccessRole, Address, Anchor, BalanceProof, Directory, Epoch, Floor, Hash, Header, Height,
     Introduction, Invalid, Owners, Process, PublicKey, Reading, Seat, Settlement, ShardId, Signature, SignedCommand,
-    SignedOperation, SignedStatement, SignedTransfer, StreamCounts, Time, TransferId, View,
+    SignedOperation, SignedStatement, SignedTransfer, StreamCounts, Time, Transaction, TransferId, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -99,7 +99,37 @@ pub enum Request {
         ticket: u64,
         claim: AbsenceClaim,
     },
+    /// M7: as [`Request::Pay`], only to a validator that has sent [`Reply::Greeting`].
+    PayFor {
+        caller: CallerId,
+        /// L3: for how long the client has been seeing to it. What was final before that is a resend.
+        age_ms: u16,
+        signed: Transaction,
+    },
 }
+
+impl Request {
+    /// U6: says that the client knows [`Refusal::Limited`]. A validator that does not know that answers with its status.
+    pub const GREETING: Self = Self::Status { ticket: u64::MAX };
+
+    pub fn is_fare(&self) -> bool {
+        matches!(self, Self::Pay(_) | Self::Submit(_) | Self::PayFor { .. })
+    }
+
+    /// A copy of what it submits.
+    pub fn fare(&self) -> Option<Transaction> {
+        match self {
+            Self::Pay(signed) => Some(Transaction::Transfer(signed.clone())),
+            Self::Submit(signed) => Some(Transaction::Operation(signed.clone())),
+            Self::PayFor { signed, .. } => Some(signed.clone()),
+            _ => None,
+        }
+    }
+}
+
+/// M7: a client's own number for one of its callers, such as a gateway's token. They take turns at what its connection gets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct CallerId(pub u32);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
@@ -184,6 +214,8 @@ pub enum Reply {
         ticket: u64,
         moving: Box<Moving>,
     },
+    /// The answer to [`Request::GREETING`].
+    Greeting,
 }
 
 /// V4: in place of an account whose bucket has earlier owners (Q3). It is one validator's word.
@@ -197,6 +229,7 @@ pub struct Moving {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Refusal {
+    /// Of a fare: the shard has no room, whoever pays.
     #[error("the validator is busy; try again shortly")]
     Busy,
     #[error("the validator is still catching up; ask another")]
@@ -223,6 +256,24 @@ pub enum Refusal {
     NeedsUpgrade,
     #[error("the operators have suspended the network; it takes no payment until they reopen it")]
     Suspended,
+    /// M4: of a fare, though the shard has room for others. A client that has sent no [`Request::GREETING`] is told `Busy`.
+    #[error("{0}; try again shortly")]
+    Limited(Limit),
+}
+
+/// M4: whose limit a fare has met.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Limit {
+    /// X4.
+    #[error("too many credits are waiting for the payee's shard {0}")]
+    Backlog(ShardId),
+    /// G2.
+    #[error("the payer's account is moving to another shard")]
+    Moving,
+    #[error("the payer is over its rate")]
+    Payer,
+    #[error("this caller has sent too many resends, or too many transfers that cannot be paid")]
+    Caller,
 }
 
 /// Who leads, as one validator sees it.

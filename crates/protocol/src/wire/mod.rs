@@ -9,7 +9,7 @@ mod peer;
 
 pub use archive_report::{ArchiveReport, SignedArchiveReport, Storage};
 pub use archived::Archived;
-pub use client::{Leadership, Moving, Refusal, Reply, Request, Status, ValidatorState};
+pub use client::{CallerId, Leadership, Limit, Moving, Refusal, Reply, Request, Status, ValidatorState};
 pub use floor::{FloorCheck, FloorMessage, Outsider, Witnessed};
 pub use governance::{Membership, Rights};
 pub use peer::{

@@ -56,6 +56,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
             "witnessed",
             Request::Witnessed { ticket: TICKET, word: Witnessed::sign(&committee(0).scope, Height(5), &key(0)) },
         ),
+        ("pay_for", Request::PayFor { caller: CallerId(7), age_ms: 120, signed: transfer().into() }),
         ("subscribe", Request::Subscribe { name: 9 }),
         ("short_muster", Request::ShortMuster { ticket: TICKET, command: Box::new(command()) }),
         ("attest_absence", Request::AttestAbsence { ticket: TICKET, claim: AbsenceClaim::of(&transfer().into()) }),
@@ -119,6 +120,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("absence_attested", Reply::AbsenceAttested { ticket: TICKET, signature: key(0).sign(&Hash::ZERO) }),
         ("balance_attested", Reply::BalanceAttested { ticket: TICKET, signature: key(0).sign(&Hash::ZERO) }),
         ("proposed", Reply::Proposed { header: Box::new(header()), settlements: vec![(settlement, proof)] }),
+        ("greeting", Reply::Greeting),
         ("ballot", Reply::Ballot(ballot(Kind::Vote))),
     ]
 }
@@ -360,6 +362,10 @@ fn vectors() -> Value {
         "outcomes": outcomes(),
         "refusals": table([
             ("busy", Refusal::Busy),
+            ("backlog_to_shard_1", Refusal::Limited(Limit::Backlog(PEER))),
+            ("moving", Refusal::Limited(Limit::Moving)),
+            ("payer", Refusal::Limited(Limit::Payer)),
+            ("caller", Refusal::Limited(Limit::Caller)),
             ("not_ready", Refusal::NotReady),
             ("moved_to_shard_1", Refusal::Moved(PEER)),
             ("too_early", Refusal::TooEarly),

@@ -13,6 +13,8 @@ pub struct Access {
     keys: BTreeMap<ClientId, PublicKey>,
     /// The connections that can be told of a bucket's earlier owners.
     follow_moves: BTreeSet<ClientId>,
+    /// U6: those that can be told whose limit a fare has met.
+    greeted: BTreeSet<ClientId>,
     /// By governance's own word, beside the stream.
     told: Option<Rights>,
 }
@@ -25,6 +27,11 @@ impl Access {
     pub fn forget(&mut self, client: ClientId) {
         self.keys.remove(&client);
         self.follow_moves.remove(&client);
+        self.greeted.remove(&client);
+    }
+
+    pub fn note_greeting(&mut self, client: ClientId) {
+        self.greeted.extend(self.keys.contains_key(&client).then_some(client));
     }
 
     pub fn note_floor(&mut self, client: ClientId, floor: &Floor) {
@@ -63,6 +70,11 @@ impl Access {
     /// Every reply passes here as it leaves, since a request may have waited while its role was taken away.
     pub fn screen(&self, outputs: &mut [Output], chain: &Chain) {
         for output in outputs {
+            if let Output::Reply(client, Reply::NotTaken { why: why @ Refusal::Limited(_), .. }) = output
+                && !self.greeted.contains(client)
+            {
+                *why = Refusal::Busy;
+            }
             if let Output::Reply(client, reply) = output
                 && let Some((ticket, role)) = needed_to_see(reply)
                 && let Err(why) = self.require(*client, role, chain)
@@ -102,6 +114,7 @@ fn needed_to_ask(request: &Request) -> Option<(u64, AccessRole)> {
         Request::Read { .. } => None,
         Request::Pay(_)
         | Request::Submit(_)
+        | Request::PayFor { .. }
         | Request::Subscribe { .. }
         | Request::Successions { .. }
         | Request::Directory { .. }
@@ -135,6 +148,7 @@ fn needed_to_see(reply: &Reply) -> Option<(u64, AccessRole)> {
         | Reply::ArchiveReports { .. }
         | Reply::AbsenceAttested { .. }
         | Reply::Moving { .. }
+        | Reply::Greeting
         | Reply::Refused { .. } => None,
     }
 }

@@ -3,7 +3,12 @@
 use crate::rations::RATE_LIMIT_BURST as BURST;
 use flow::TokenBucket;
 use protocol::Moment;
+use protocol::wire::{CallerId, Limit, Refusal};
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+/// A caller that uses under one part in so many of an allowance keeps its place in the reserve.
+const SMALL_SHARE: u32 = 16;
 
 /// What each kind of work is charged: about four times what it costs, so a client gets a quarter of a core.
 #[derive(Clone, Copy)]
@@ -21,6 +26,59 @@ pub enum Work {
     Forgery,
     /// A reply of many kilobytes.
     Listing,
+    /// A transfer whose payer cannot pay. Keys are free, so a connection gets no more of these for naming more callers.
+    Unfunded,
+}
+
+impl Work {
+    fn cost(self) -> Duration {
+        Duration::from_micros(match self {
+            Work::Refusal => 20,
+            Work::Read => 40,
+            Work::Signature | Work::Attestation | Work::Unfunded => 200,
+            Work::Proof(records) => 2 * records,
+            Work::Listing => 1_000,
+            Work::Forgery => 20_000,
+        })
+    }
+}
+
+/// One connection's. They are apart so that no new fare that can be paid is refused for resends, or for empty accounts.
+#[derive(Default)]
+pub struct Allowances {
+    pub resends: Shared,
+    pub unfunded: Shared,
+    pub rest: Shared,
+}
+
+impl Allowances {
+    pub fn sweep(&mut self, now: Moment) {
+        for Shared { callers, .. } in [&mut self.resends, &mut self.unfunded, &mut self.rest] {
+            callers.retain(|_, used| !used.is_full(now));
+        }
+    }
+}
+
+/// An allowance with a second burst in reserve. The more a caller has used of late, the less of that it gets.
+#[derive(Default)]
+pub struct Shared {
+    pub all: ClientRateLimit,
+    callers: BTreeMap<CallerId, TokenBucket>,
+}
+
+impl Shared {
+    pub fn admit(&self, caller: CallerId, now: Moment) -> Result<(), Refusal> {
+        let own = || self.callers.get(&caller).map_or(Duration::ZERO, |used| used.debt(now));
+        let has_room = !self.all.is_spent(now) || self.all.bucket.debt(now) + own() <= BURST * 2;
+        if has_room { Ok(()) } else { Err(Refusal::Limited(Limit::Caller)) }
+    }
+
+    pub fn charge(&mut self, caller: CallerId, work: Work, now: Moment) {
+        self.all.charge(work, now);
+        let used = self.callers.entry(caller).or_default();
+        used.charge(work.cost() * SMALL_SHARE, now);
+        used.cap_debt(BURST, now);
+    }
 }
 
 #[derive(Default)]
@@ -39,15 +97,7 @@ impl ClientRateLimit {
     }
 
     pub fn charge(&mut self, work: Work, now: Moment) {
-        let micros = match work {
-            Work::Refusal => 20,
-            Work::Read => 40,
-            Work::Signature | Work::Attestation => 200,
-            Work::Proof(records) => 2 * records,
-            Work::Listing => 1_000,
-            Work::Forgery => 20_000,
-        };
-        self.bucket.charge(Duration::from_micros(micros), now);
+        self.bucket.charge(work.cost(), now);
         self.bucket.cap_debt(BURST * 10, now);
     }
 }

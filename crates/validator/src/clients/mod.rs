@@ -6,6 +6,7 @@ mod balances;
 mod docket;
 mod forgers;
 mod reads;
+mod served;
 mod subscribers;
 pub mod top_ups;
 
@@ -15,18 +16,20 @@ pub use docket::show_state;
 pub use reads::Read;
 
 use crate::ClientId;
+use crate::io::Origin;
 use crate::mempool::{Mempool, Pending, Taken};
 use crate::outbox::Outbox;
 use access::Access;
-use allowance::{ClientRateLimit, Listings};
+use allowance::{Allowances, Listings};
 use chain::{Admission, Candidate, Chain, Executed, Rejected};
 use docket::Docket;
 use forgers::Forgers;
-use protocol::wire::{Leadership, Refusal, Reply};
+use protocol::wire::{Leadership, Limit, Refusal, Reply};
 use protocol::{
     AccessRole, Entry, Height, Invalid, Moment, Now, PublicKey, Settlement, Transaction, TransferId, Verifier,
 };
 use reads::Reads;
+use served::Served;
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use subscribers::Subscribers;
@@ -42,13 +45,23 @@ pub struct ClientService {
     pub top_ups: TopUps,
     pub docket: Docket,
     pub subscribers: Subscribers,
-    clients: BTreeMap<ClientId, ClientRateLimit>,
+    pub served: Served,
+    clients: BTreeMap<ClientId, Allowances>,
     forgers: Forgers,
     pub listings: Listings,
     /// The records that each client is owed of each block. They go out together, under one certificate.
     owed: BTreeMap<Height, BTreeMap<ClientId, Vec<u32>>>,
     /// N3.
     pub disk_low: bool,
+}
+
+/// How many of a block's transfers were paid. L3: those of busy payers say nothing of how a leader treats riders.
+pub struct Paid {
+    pub all: usize,
+    /// Riders' fares that clients had brought to us.
+    pub brought: usize,
+    /// Riders' fares that they had not.
+    pub others: usize,
 }
 
 impl ClientService {
@@ -61,6 +74,7 @@ impl ClientService {
             top_ups: TopUps::default(),
             docket: Docket::new(),
             subscribers,
+            served: Served::new(payer_rate),
             clients,
             forgers: Forgers::default(),
             listings,
@@ -71,7 +85,7 @@ impl ClientService {
 
     pub fn connect(&mut self, client: ClientId, key: PublicKey, leadership: Leadership, out: &mut Outbox) {
         self.access.connect(client, key);
-        self.clients.insert(client, ClientRateLimit::default());
+        self.clients.insert(client, Allowances::default());
         out.reply(client, Reply::Leadership(leadership));
     }
 
@@ -87,55 +101,62 @@ impl ClientService {
 
     /// Charges the client for `work`, if it has any allowance left.
     pub fn afford(&mut self, client: ClientId, work: Work, now: Moment) -> Result<(), Refusal> {
-        let has_room = |allowance| self.listings.have_room_for(allowance, now);
-        if matches!(work, Work::Listing) && !self.clients.get(&client).is_some_and(has_room) {
-            return Err(Refusal::Busy);
-        }
-        self.allowance(client, now).map(|allowance| allowance.charge(work, now))
+        let allowance = self.clients.get_mut(&client).map(|it| &mut it.rest.all).filter(|it| !it.is_spent(now));
+        let allowance = allowance.filter(|it| !matches!(work, Work::Listing) || self.listings.have_room_for(it, now));
+        allowance.map(|it| it.charge(work, now)).ok_or(Refusal::Busy)
     }
 
-    fn allowance(&mut self, client: ClientId, now: Moment) -> Result<&mut ClientRateLimit, Refusal> {
-        self.clients.get_mut(&client).filter(|allowance| !allowance.is_spent(now)).ok_or(Refusal::Busy)
+    fn allowances(&mut self, client: ClientId) -> Result<&mut Allowances, Refusal> {
+        self.clients.get_mut(&client).ok_or(Refusal::Busy)
     }
 
+    /// M4: `Busy` says that the shard has no room, and a gateway sheds other riders for it. Any other limit says whose it is.
     pub fn pay(
         &mut self,
-        client: ClientId,
+        from: Origin,
         candidate: Candidate,
         signed: Transaction,
         admission: &Admission,
         verifier: &dyn Verifier,
         now: Now,
     ) -> Result<(), Refusal> {
-        self.allowance(client, now.moment)?;
+        let (Origin { client, caller }, chain) = (from, admission.chain());
         if self.forgers.bars(client, now.moment) {
-            return Err(Refusal::Busy);
+            return Err(Refusal::Limited(Limit::Caller));
         }
-        let chain = admission.chain();
         let recalled = chain.recall(&candidate.id);
         // M5: a receipt is not for one who merely knows what the transfer says. V4: the pool treats a payer who cannot
         // pay differently, so a key that may not read could otherwise find a balance with forgeries.
-        let must_prove = recalled.is_some() || self.access.require(client, AccessRole::Read, chain).is_err();
-        if must_prove || self.forgers.suspects(client, now.moment) {
+        let must_prove = recalled.is_some()
+            || self.access.require(client, AccessRole::Read, chain).is_err()
+            || self.forgers.suspects(client, now.moment);
+        let Allowances { resends, rest, .. } = self.clients.get_mut(&client).ok_or(Refusal::Busy)?;
+        let allowance = if recalled.is_some() { resends } else { rest };
+        allowance.admit(caller, now.moment)?;
+        if must_prove {
             if !verifier.all_valid(&[signed.check()]) {
                 return Err(self.charge_forgery(client, now.moment));
             }
             // P10: each leg has a proof of its own.
-            (0..signed.weight()).try_for_each(|_| self.afford(client, Work::Signature, now.moment))?;
+            (0..signed.weight()).for_each(|_| allowance.charge(caller, Work::Signature, now.moment));
         }
         // M3: a resend gets the same result.
         if let Some(recalled) = recalled {
-            self.owed.entry(recalled.height).or_default().entry(client).or_default().push(recalled.record);
+            let owed = self.owed.entry(recalled.height).or_default().entry(client).or_default();
+            if owed.is_empty() {
+                allowance.charge(caller, Work::Proof(chain.record_count(recalled.height) as u64), now.moment);
+            }
+            owed.push(recalled.record);
             return Ok(());
         }
-        self.queue(client, candidate, signed, admission, verifier, now).inspect_err(|_| {
-            self.clients.entry(client).and_modify(|allowance| allowance.charge(Work::Refusal, now.moment));
+        self.queue(from, candidate, signed, admission, verifier, now).inspect_err(|_| {
+            self.clients.entry(client).and_modify(|it| it.rest.charge(caller, Work::Refusal, now.moment));
         })
     }
 
     fn queue(
         &mut self,
-        client: ClientId,
+        from: Origin,
         candidate: Candidate,
         signed: Transaction,
         admission: &Admission,
@@ -143,25 +164,40 @@ impl ClientService {
         now: Now,
     ) -> Result<(), Refusal> {
         let Candidate { id, is_funded, has_turn } = candidate;
-        if self.pool.sheds(client, &id, now.moment) {
+        if self.pool.sheds(from, &id, now.moment) {
             return Err(Refusal::Busy);
         }
         admission.admit(&signed, now.time)?;
         if self.pool.compare(&id, &signed, verifier) {
-            return Err(self.charge_forgery(client, now.moment));
+            return Err(self.charge_forgery(from.client, now.moment));
+        }
+        if self.disk_low {
+            return Err(Refusal::Busy);
         }
         let unfunded = (!is_funded && !self.pool.contains(&id)).then(|| signed.clone());
-        let taken = !self.disk_low && self.pool.submit(client, id, signed, has_turn, now.moment);
+        let shares_turn = unfunded.is_some() && !has_turn;
+        if shares_turn {
+            self.allowances(from.client)?.unfunded.admit(from.caller, now.moment)?;
+        }
+        self.pool.submit(from, id, signed, has_turn, now.moment)?;
+        if shares_turn {
+            self.allowances(from.client)?.unfunded.charge(from.caller, Work::Unfunded, now.moment);
+        }
         // A stranger's wait would tell it of the account's credits, and take a place of the account's own fares.
-        if taken && let Some(signed) = unfunded.filter(|it| !admission.chain().would_deny(id, it)) {
+        if let Some(signed) = unfunded.filter(|it| !admission.chain().would_deny(id, it)) {
             self.await_top_up(id, &signed, admission.chain(), now);
         }
-        if taken { Ok(()) } else { Err(Refusal::Busy) }
+        Ok(())
+    }
+
+    /// L3: whether this fare of the pool would have waited for its payer's rate under any leader.
+    pub fn is_well_served(&self, id: &TransferId, now: Moment) -> bool {
+        self.pool.payer(id).is_some_and(|payer| self.served.is_ample(payer, now))
     }
 
     /// Q9: for a transfer of the pool that cannot be paid, and is in no block. Says whether it now waits.
     pub fn await_top_up(&mut self, id: TransferId, signed: &Transaction, chain: &Chain, now: Now) -> bool {
-        self.pool.hold_if(&id, now.moment, || self.top_ups.hold(id, signed, chain, now))
+        self.pool.hold_if(&id, now.moment, |from| self.top_ups.hold(id, signed, from, chain, now))
     }
 
     /// The next verified transfers of the pool. Whoever sent a forged one is told so, and pays for it.
@@ -195,12 +231,12 @@ impl ClientService {
         let is_barred = |&client: &ClientId| self.forgers.bars(client, now);
         if forged.iter().flat_map(|(_, pending)| &pending.waiters).any(is_barred) {
             let dropped = self.pool.drop_unchecked(is_barred);
-            dropped.iter().for_each(|(id, pending)| turn_away(*id, pending, Refusal::Busy, out));
+            dropped.iter().for_each(|(id, pending)| turn_away(*id, pending, Refusal::Limited(Limit::Caller), out));
         }
     }
 
     fn charge_forgery(&mut self, client: ClientId, now: Moment) -> Refusal {
-        self.clients.entry(client).and_modify(|allowance| allowance.charge(Work::Forgery, now));
+        self.clients.entry(client).and_modify(|it| it.rest.all.charge(Work::Forgery, now));
         self.forgers.charge(client, now);
         Refusal::Invalid(Invalid::BadSignature)
     }
@@ -228,8 +264,7 @@ impl ClientService {
         self.pool.remove(&id).inspect(|pending| turn_away(id, pending, why, out));
     }
 
-    /// Says how many of the block's paid transfers clients had brought to us, and how many they had not.
-    pub fn finalized(&mut self, block: &Executed) -> (usize, usize) {
+    pub fn finalized(&mut self, block: &Executed, now: Moment) -> Paid {
         let paid = || {
             // P10: nobody waits under the ids of a debit's further legs.
             let mut last = None;
@@ -237,7 +272,9 @@ impl ClientService {
                 .settlements()
                 .filter(move |it| it.outcome.is_success() && last.replace(it.position) != Some(it.position))
         };
-        let brought = paid().filter(|it| !self.pool.waiters(&it.id).is_empty()).count();
+        let is_brought = |id| !self.pool.waiters(id).is_empty() && !self.is_well_served(id, now);
+        let brought = paid().filter(|it| is_brought(&it.id)).count();
+        let of_busy_payers = self.served.finalized(block, now);
         if !self.pool.is_empty() {
             let genuine = LazyCell::new(|| transfers_by_signature(block));
             for (record, Settlement { id, .. }) in (0..).zip(block.settlements()) {
@@ -249,7 +286,8 @@ impl ClientService {
                 self.settle(id, block.id().height, record);
             }
         }
-        (brought, paid().count() - brought)
+        let all = paid().count();
+        Paid { all, brought, others: all.saturating_sub(brought + of_busy_payers) }
     }
 
     fn settle(&mut self, id: &TransferId, height: Height, record: u32) {
@@ -259,7 +297,7 @@ impl ClientService {
     }
 
     /// M5: sends what is owed.
-    pub fn send_receipts(&mut self, chain: &Chain, now: Moment, out: &mut Outbox) {
+    pub fn send_receipts(&mut self, chain: &Chain, out: &mut Outbox) {
         for (height, mut owed) in std::mem::take(&mut self.owed) {
             owed.retain(|client, _| self.clients.contains_key(client));
             if owed.is_empty() || height < chain.first_remembered() {
@@ -271,14 +309,13 @@ impl ClientService {
             let (anchor, mut proven) = (Box::new(chain.anchor(height)), chain.prove(height, &records).into_iter());
             for (client, records) in owed {
                 let settlements = Vec::from_iter(proven.by_ref().take(records.len()));
-                let work = Work::Proof(settlements.first().map_or(0, |(_, proof)| proof.len));
-                self.clients.entry(client).and_modify(|allowance| allowance.charge(work, now));
                 out.reply(client, Reply::Settled { anchor: anchor.clone(), settlements });
             }
         }
     }
 
     pub fn sweep(&mut self, now: Moment, out: &mut Outbox) {
+        self.clients.values_mut().for_each(|it| it.sweep(now));
         self.forgers.sweep(|client| self.clients.contains_key(client), now);
         self.pool.sweep(now).iter().for_each(|(id, pending)| turn_away(*id, pending, Refusal::Busy, out));
     }

@@ -3,6 +3,7 @@
 //! Their answers need no proof. A false one costs a fare half a second, or leaves it to be declined as it stands.
 //! A fare waits longer only on the word of three seats.
 
+use crate::io::Origin;
 use crate::mempool::Mempool;
 use chain::{Candidate, Chain};
 use protocol::wire::PayeeTag;
@@ -22,6 +23,8 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(120);
 const HELD_UP_AFTER: Duration = Duration::from_millis(200);
 /// Further fares do not wait.
 const MAX_WAITING: usize = 256;
+/// M7: a caller holds at most so many places for each that it leaves to the others.
+const OWN_PER_FREE: usize = 7;
 /// With one signer, so that a stolen card or mandate takes no place of the account's other keys.
 const MAX_OF_A_PAYER: usize = 4;
 /// Rounds of asking are this far apart for each shard that is asked.
@@ -67,6 +70,7 @@ pub struct Round {
 struct Waiting {
     id: TransferId,
     signed: Transaction,
+    from: Option<Origin>,
     payer: PayeeTag,
     since: Moment,
     until: Moment,
@@ -109,18 +113,25 @@ impl Waiting {
 
 impl TopUps {
     /// Says whether a fare that cannot be paid is to wait. A follower asks nobody, and only gives its leader time.
-    pub fn hold(&mut self, id: TransferId, signed: &Transaction, chain: &Chain, now: Now) -> bool {
+    pub fn hold(
+        &mut self,
+        id: TransferId,
+        signed: &Transaction,
+        from: Option<Origin>,
+        chain: &Chain,
+        now: Now,
+    ) -> bool {
         let payer = PayeeTag::of(&signed.account());
         let may_help = signed.needs_money() && now.time <= signed.expiry() && senders(chain).next().is_some();
         let is_alike = |it: &&Waiting| it.payer == payer && it.signed.signer() == signed.signer();
-        let has_room =
-            self.waiting.len() < MAX_WAITING && self.waiting.iter().filter(is_alike).count() < MAX_OF_A_PAYER;
+        let (free, own) = (MAX_WAITING - self.waiting.len(), self.waiting.iter().filter(|it| it.from == from).count());
+        let has_room = own < free * OWN_PER_FREE && self.waiting.iter().filter(is_alike).count() < MAX_OF_A_PAYER;
         let waits = may_help && has_room;
         if waits {
             let (signed, since, round) = (signed.clone(), now.moment, self.round + 1);
             let (earlier_owners, senders) = (chain.earlier_owners(&signed.account()), BTreeSet::new());
             let until = since + if earlier_owners.is_empty() { MAX_WAIT } else { WAIT_AFTER_A_MOVE };
-            self.waiting.push(Waiting { id, signed, payer, since, until, round, senders, earlier_owners });
+            self.waiting.push(Waiting { id, signed, from, payer, since, until, round, senders, earlier_owners });
         }
         waits
     }

@@ -1,4 +1,5 @@
-//! M7: the transfers that are not final yet. Admission is fair between access keys, between connections and between payers, and bounded.
+//! M7: the transfers that are not final yet. Admission is fair between access keys, between connections, between their
+//! callers and between payers, and bounded.
 //!
 //! Signatures are checked only when transfers are taken out, a batch at a time. A follower takes few.
 //! An operation is treated as a transfer whose payer is its signer (P8).
@@ -10,7 +11,9 @@ mod tests;
 pub use rotation::Source;
 
 use crate::ClientId;
+use crate::io::Origin;
 use flow::{QueueLimit, Saturation};
+use protocol::wire::{Limit, Refusal};
 use protocol::{AccountAction, Address, Moment, PublicKey, SEATS, Seat, Transaction, TransferId, Verifier};
 use rotation::Rotation;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -31,7 +34,7 @@ const MAX_PAYER_DELAY: Duration = Duration::from_secs(2);
 const FEW_DELAYED: usize = 1024;
 /// On a congested shard, a busy payer's rate falls to this fraction of the setting at the least.
 const MAX_THROTTLED: u32 = 16;
-/// All the payers of a connection who cannot pay share this fraction of one payer's rate.
+/// All the payers of one caller who cannot pay share this fraction of one payer's rate.
 const UNFUNDED_SHARE: u32 = 8;
 const MAX_STAY: Duration = Duration::from_secs(10);
 /// Q9: so often, another fare of its payer's may take the credit that a transfer has waited for.
@@ -46,9 +49,10 @@ pub struct Mempool {
     forwarded: Rotation,
     ready: Rotation,
     /// Transfers of busy payers: for each access key that has any, by when their turn comes.
-    delayed: BTreeMap<u64, BTreeSet<(Moment, TransferId, ClientId)>>,
+    delayed: BTreeMap<u64, BTreeSet<(Moment, TransferId, Origin)>>,
     /// When each payer's allowance is used up to. It is kept per connection, as the payer is not verified yet.
-    allowances: HashMap<(ClientId, Option<Address>), Moment, foldhash::fast::RandomState>,
+    /// That of the payers who cannot pay is kept per caller.
+    allowances: HashMap<(Origin, Payer), Moment, foldhash::fast::RandomState>,
     payer_spacing: Duration,
     least_payer_spacing: Duration,
     is_leading: bool,
@@ -72,9 +76,44 @@ impl Spare {
     const ALL: Self = Self { transfers: usize::MAX, from: Moment(0) };
 }
 
+/// Whose rate a transfer counts against.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Payer {
+    Funded(Address),
+    /// Keys are free, so all who cannot pay count as one.
+    Unfunded,
+}
+
+impl Payer {
+    /// P8: any key may close an overdue hold, so there the hold stands for them all.
+    pub fn of(transfer: &Transaction, is_funded: bool) -> Self {
+        match transfer {
+            _ if !is_funded => Self::Unfunded,
+            Transaction::Operation(signed)
+                if let AccountAction::Close(hold) = signed.operation.action
+                    && signed.operation.signer != signed.operation.account.0 =>
+            {
+                Self::Funded(Address(PublicKey(hold.0)))
+            }
+            _ => Self::Funded(transfer.signer()),
+        }
+    }
+
+    /// How far apart an honest leader puts its transfers at most, while riders leave room.
+    pub fn longest_spacing(self, payer_rate: u32) -> Duration {
+        Duration::from_secs(1) / payer_rate.max(1) * MAX_THROTTLED * self.slowness()
+    }
+
+    fn slowness(self) -> u32 {
+        if self == Self::Unfunded { UNFUNDED_SHARE } else { 1 }
+    }
+}
+
 pub struct Pending {
     pub transfer: Transaction,
     pub waiters: Vec<ClientId>,
+    /// Who has sent it first, unless that was a validator, and whether it had its payer's turn.
+    sent: Option<(Origin, bool)>,
     came_at: Moment,
     verified: bool,
     /// A follower that has forwarded these very bytes.
@@ -125,62 +164,66 @@ impl Mempool {
         }
     }
 
-    /// Whether the transfer is in the pool now, with `client` waiting for it.
+    /// Unless it is refused, the transfer is in the pool now, with its client waiting for it.
     pub fn submit(
         &mut self,
-        client: ClientId,
+        from: Origin,
         id: TransferId,
         transfer: Transaction,
         funded: bool,
         now: Moment,
-    ) -> bool {
+    ) -> Result<(), Refusal> {
+        let client = from.client;
         if !self.pending.contains_key(&id) {
-            let source = Source::Client(client);
-            if !self.has_room(client, now) {
-                return false;
+            let source = Source::Client(from);
+            if !self.has_room(from, now) {
+                return Err(Refusal::Busy);
             }
-            match self.next_turn(client, funded.then(|| payer_of(&transfer)), transfer.weight(), now) {
+            match self.next_turn(from, Payer::of(&transfer, funded), transfer.weight(), now) {
                 Turn::Rider => self.ready.push(source, id),
                 // It would wait behind the riders for as long as the overload lasts, and its client would turn to the followers.
-                Turn::At(_) if self.limit.is_overloaded(now) && self.ready.len_of_key(source) > 0 => return false,
-                Turn::At(turn) => drop(self.delayed.entry(client.key()).or_default().insert((turn, id, client))),
-                Turn::TooFar => return false,
+                Turn::At(_) if self.limit.is_overloaded(now) && self.ready.len_of_key(source) > 0 => {
+                    return Err(Refusal::Busy);
+                }
+                Turn::At(turn) => drop(self.delayed.entry(client.key()).or_default().insert((turn, id, from))),
+                Turn::TooFar => return Err(Refusal::Limited(if funded { Limit::Payer } else { Limit::Caller })),
             }
         }
-        let waiters = &mut self.entry(id, transfer, now).waiters;
+        let Pending { waiters, sent, .. } = self.entry(id, transfer, now);
+        sent.get_or_insert((from, funded));
         if !waiters.contains(&client) {
             // A client that reconnects again and again leaves its old connections behind.
             waiters.drain(..(waiters.len() + 1).saturating_sub(MAX_WAITERS));
             waiters.push(client);
         }
-        true
+        Ok(())
     }
 
     /// Says so before any work is spent on the transfer.
-    pub fn sheds(&mut self, client: ClientId, id: &TransferId, now: Moment) -> bool {
-        self.limit.is_overloaded(now) && !self.contains(id) && !self.has_room(client, now)
+    pub fn sheds(&mut self, from: Origin, id: &TransferId, now: Moment) -> bool {
+        self.limit.is_overloaded(now) && !self.contains(id) && !self.has_room(from, now)
     }
 
-    fn has_room(&mut self, client: ClientId, now: Moment) -> bool {
-        let source = Source::Client(client);
-        let own = self.ready.len_of(source);
-        let ahead = own * self.ready.turns_per_turn_of(source);
-        let within_share = self.len() < CAPACITY / 2 || ahead < CAPACITY / 2;
+    fn has_room(&mut self, from: Origin, now: Moment) -> bool {
+        let source = Source::Client(from);
+        let turns = self.ready.turns_per_turn_of(source);
+        let within_share = self.len() < CAPACITY / 2 || self.ready.len_of(source) * turns < CAPACITY / 2;
         let kept = if self.ready.len_of_key(source) < KEPT_FOR_OTHER_KEYS { 0 } else { KEPT_FOR_OTHER_KEYS };
         self.len() + kept < CAPACITY
             && within_share
             && if self.is_leading {
                 // Each of the other connections may have one more ahead of it.
-                let turns = self.ready.turns_per_turn_of(source);
-                self.limit.admits((ahead + turns.saturating_sub(1)).min(self.ready.len()), own, now)
+                let own = self.ready.ahead_in_connection(source);
+                self.limit.admits((own * turns + turns.saturating_sub(1)).min(self.ready.len()), own, now)
             } else {
-                self.saturation.admits(client.key(), now)
+                self.saturation.admits(from.client.key(), now)
             }
     }
 
-    fn next_turn(&mut self, client: ClientId, payer: Option<Address>, weight: usize, now: Moment) -> Turn {
-        let spacing = if payer.is_some() { self.payer_spacing } else { self.payer_spacing * UNFUNDED_SHARE };
-        let used_until = self.allowances.entry((client, payer)).or_default();
+    fn next_turn(&mut self, from: Origin, payer: Payer, weight: usize, now: Moment) -> Turn {
+        let (client, spacing) = (from.client, self.payer_spacing * payer.slowness());
+        let holder = if payer == Payer::Unfunded { from } else { Origin { client, caller: Default::default() } };
+        let used_until = self.allowances.entry((holder, payer)).or_default();
         let (is_rider, turn) = (*used_until + RIDERS_GAP <= now, now.max(*used_until - PAYER_BURST));
         let has_few = self.delayed.get(&client.key()).is_none_or(|own| own.len() < FEW_DELAYED);
         let crowd = self.delayed.values().map(BTreeSet::len).sum::<usize>() / if has_few { 2 } else { 1 };
@@ -208,6 +251,7 @@ impl Mempool {
         let fresh = || Pending {
             transfer,
             waiters: Vec::new(),
+            sent: None,
             came_at: now,
             verified: false,
             vouched_by: None,
@@ -256,9 +300,11 @@ impl Mempool {
     }
 
     /// For a transfer that has just been submitted or taken. Of leaders, only a new one holds one that a follower has forwarded.
-    pub fn hold_if(&mut self, id: &TransferId, now: Moment, is_to_wait: impl FnOnce() -> bool) -> bool {
+    pub fn hold_if(&mut self, id: &TransferId, now: Moment, is_to_wait: impl FnOnce(Option<Origin>) -> bool) -> bool {
         let is_free = !self.is_leading || now < self.grace_until;
-        let may_wait = |it: &&mut Pending| it.waits_left > 0 && (is_free || it.vouched_by.is_none()) && is_to_wait();
+        let may_wait = |it: &&mut Pending| {
+            it.waits_left > 0 && (is_free || it.vouched_by.is_none()) && is_to_wait(it.sent.map(|(from, _)| from))
+        };
         let Some(pending) = self.pending.get_mut(id).filter(may_wait) else { return false };
         let place = if std::mem::take(&mut pending.taken) { Held::PastItsTurn } else { Held::InItsQueue };
         (pending.held, pending.waits_left) = (Some(place), pending.waits_left - 1);
@@ -340,15 +386,15 @@ impl Mempool {
     /// An access key that has no rider waiting gives its turn to a busy payer.
     fn pop_in_turn(&mut self, now: Moment) -> Option<TransferId> {
         self.delayed.retain(|_, delayed| {
-            if let Some(&(turn, id, client)) = delayed.first()
+            if let Some(&(turn, id, from)) = delayed.first()
                 && turn <= now
                 && self.spare.transfers > 0
-                && self.ready.len_of_key(Source::Client(client)) == 0
+                && self.ready.len_of_key(Source::Client(from)) == 0
             {
                 delayed.pop_first();
                 let weight = self.pending.get(&id).map_or(1, |pending| pending.transfer.weight());
                 self.spare.transfers = self.spare.transfers.saturating_sub(weight);
-                self.ready.push(Source::Client(client), id);
+                self.ready.push(Source::Client(from), id);
             }
             !delayed.is_empty()
         });
@@ -362,6 +408,11 @@ impl Mempool {
     /// Our copy of a transfer, if its signature may yet turn out to be false.
     pub fn unverified(&self, id: &TransferId) -> Option<&Transaction> {
         self.pending.get(id).filter(|pending| !pending.verified).map(|pending| &pending.transfer)
+    }
+
+    /// Of one that a client has sent.
+    pub fn payer(&self, id: &TransferId) -> Option<Payer> {
+        self.pending.get(id).and_then(|it| it.sent.map(|(_, funded)| Payer::of(&it.transfer, funded)))
     }
 
     pub fn waiters(&self, id: &TransferId) -> &[ClientId] {
@@ -419,15 +470,4 @@ impl Mempool {
         let turns = self.delayed.values().filter_map(BTreeSet::first).map(|&(turn, ..)| turn);
         if self.queued() > 0 { Moment(0) } else { turns.min().unwrap_or(Moment::NEVER).max(self.spare.from) }
     }
-}
-
-/// P8: whose turn it takes. Any key may close an overdue hold, and keys are free, so there the hold stands for them all.
-fn payer_of(transfer: &Transaction) -> Address {
-    if let Transaction::Operation(signed) = transfer
-        && let AccountAction::Close(hold) = signed.operation.action
-        && signed.operation.signer != signed.operation.account.0
-    {
-        return Address(PublicKey(hold.0));
-    }
-    transfer.signer()
 }

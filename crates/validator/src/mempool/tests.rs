@@ -2,6 +2,10 @@ use super::*;
 use protocol::wire::CONNECTION_BITS;
 use protocol::{AlreadyChecked, fixtures};
 
+fn sole(client: ClientId) -> Origin {
+    Origin { client, caller: Default::default() }
+}
+
 /// What a connection has sent stays when it closes, so the limit on a key's connections does not bound its queues.
 #[test]
 fn ever_new_connections_of_one_key_take_neither_all_places_nor_all_turns() {
@@ -9,7 +13,7 @@ fn ever_new_connections_of_one_key_take_neither_all_places_nor_all_turns() {
     let mut offer = |key: u64, connection: u64, number: u64| {
         fare.transfer.payer.0.0[..8].copy_from_slice(&number.to_le_bytes());
         let (client, id) = (ClientId(key << CONNECTION_BITS | connection), fare.transfer.id());
-        pool.submit(client, id, fare.clone().into(), true, Moment(1_000_000)).then_some(id)
+        pool.submit(sole(client), id, fare.clone().into(), true, Moment(1_000_000)).ok().map(|()| id)
     };
     let stolen = (0..70_000).filter_map(|number| offer(1, number / 2, number)).count();
     let honest: BTreeSet<_> = (70_000..70_500).filter_map(|number| offer(2, 35_000, number)).collect();
@@ -27,7 +31,7 @@ fn offer(pool: &mut Mempool, key: u64, connection: u64, payers: impl Iterator<It
         fare.transfer.payer.0.0[..8].copy_from_slice(&payer.to_le_bytes());
         fare.transfer.amount = protocol::Amount(pool.len() as u64 + 1);
         let id = fare.transfer.id();
-        pool.submit(client, id, fare.clone().into(), funded, Moment(1_000_000)).then_some(id)
+        pool.submit(sole(client), id, fare.clone().into(), funded, Moment(1_000_000)).ok().map(|()| id)
     };
     payers.filter_map(offer).collect()
 }
@@ -73,8 +77,22 @@ fn ever_new_keys_that_close_one_overdue_hold_take_one_riders_turn() {
     for stranger in 1..=200 {
         let operation = fixtures::operation(fixtures::address(0), fixtures::address(stranger).0, close.clone(), 0);
         let (id, signed) = (operation.id(), operation.sign(&fixtures::wallet(stranger)));
-        pool.submit(ClientId(0), id, signed.into(), true, Moment(1_000_000));
+        pool.submit(sole(ClientId(0)), id, signed.into(), true, Moment(1_000_000)).unwrap();
     }
     let honest = offer(&mut pool, 0, 0, 0..100, true);
     assert_eq!(taken_of(&honest, &mut pool, 101), 100);
+}
+
+#[test]
+fn one_caller_of_a_connection_takes_neither_all_places_nor_all_turns() {
+    let (mut pool, mut fare) = (Mempool::new(5000, 10_000), fixtures::transfer(0, 0, 1, 0));
+    pool.begin_view(true);
+    let mut offer = |caller: u32, payer: u64| {
+        fare.transfer.payer.0.0[..8].copy_from_slice(&payer.to_le_bytes());
+        let (from, id) = (Origin { client: ClientId(0), caller: protocol::wire::CallerId(caller) }, fare.transfer.id());
+        pool.submit(from, id, fare.clone().into(), true, Moment(1_000_000)).ok().map(|()| id)
+    };
+    assert_eq!((0..12_000).filter_map(|payer| offer(1, payer)).count(), 10_000);
+    let ordinary: Ids = (12_000..12_100).filter_map(|payer| offer(2, payer)).collect();
+    assert_eq!(taken_of(&ordinary, &mut pool, 200), 100);
 }

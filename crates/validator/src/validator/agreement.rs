@@ -21,7 +21,7 @@ impl Validator {
         self.replica.advance(&mut self.blocks, now);
         self.obtain_head();
         self.digest_final_blocks(now.moment);
-        self.clients.send_receipts(self.blocks.chain(), now.moment, &mut self.out);
+        self.clients.send_receipts(self.blocks.chain(), &mut self.out);
 
         let leadership = self.replica.leadership();
         let before = self.leadership.replace(leadership);
@@ -69,13 +69,13 @@ impl Validator {
                 _ => self.counters.commit_certificates += 1,
             }
             for block in &finalized.blocks {
-                let (brought, others) = self.clients.finalized(block);
+                let paid = self.clients.finalized(block, now);
                 if !self.replica.is_leader() {
-                    self.replica.detector_mut().count_paid(brought, others, now);
+                    self.replica.detector_mut().count_paid(paid.brought, paid.others, now);
                 }
                 if let Some(block) = block.block() {
                     let (used, is_large) =
-                        (self.blocks.intake.used_by(block, brought + others), self.blocks.intake.is_large(block));
+                        (self.blocks.intake.used_by(block, paid.all), self.blocks.intake.is_large(block));
                     self.clients.pool.saturation.count_block(used, is_large, now);
                 }
                 self.relay.finalized(block, now);

@@ -35,12 +35,12 @@ use crate::storage::holdings::Holdings;
 use crate::storage::pieces::Unwritten;
 use crate::storage::snapshots::Snapshots;
 use crate::storage::survey::Survey;
-use crate::{ClientId, Core, Event, Input, Output, Setup};
+use crate::{Core, Event, Input, Output, Setup};
 use chain::{Chain, MAX_OPTIONAL_REJOINS};
 use consensus::{Blocks, Replica};
 use floors::FloorCalls;
-use protocol::wire::{Leadership, PeerMessage, Request, Status, ValidatorState};
-use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, Transaction, Verifier};
+use protocol::wire::{Leadership, PeerMessage, Status, ValidatorState};
+use protocol::{BuildId, Entry, Height, Moment, Now, Process, PublicKey, Rejoin, Verifier};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -69,7 +69,7 @@ pub struct Validator {
     archive_reports: ArchiveReports,
     clients: ClientService,
     /// The transfers among the latest inputs, until they are admitted together.
-    arrived: Vec<(ClientId, Transaction)>,
+    arrived: Vec<requests::Arrival>,
     proposer: Proposer,
     forwarder: Forwarder,
     relay: Relay,
@@ -110,7 +110,7 @@ struct Counters {
 
 impl Core for Validator {
     fn handle(&mut self, input: Input, now: Now) {
-        let is_fare = matches!(input, Input::Request(_, Request::Pay(_) | Request::Submit(_)));
+        let is_fare = matches!(&input, Input::Request(_, request) if request.is_fare());
         if !is_fare {
             self.admit_arrived(now);
         }
@@ -160,7 +160,7 @@ impl Core for Validator {
     fn poll(&mut self, now: Now) -> Vec<Output> {
         self.admit_arrived(now);
         if self.duties_due.is_some() && now.moment < self.deadline() {
-            self.clients.send_receipts(self.blocks.chain(), now.moment, &mut self.out);
+            self.clients.send_receipts(self.blocks.chain(), &mut self.out);
             return self.take_outputs();
         }
         self.oversee(now);

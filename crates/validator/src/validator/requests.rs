@@ -2,18 +2,35 @@
 
 use super::Validator;
 use crate::clients::{Read, Work, attest_balance, show_state};
+use crate::io::Origin;
+use crate::mempool::Payer;
 use crate::server::{Asker, Want};
 use crate::{ClientId, Output};
 use chain::Candidate;
 use protocol::wire::{
-    Archived, CatchUp, PartId, PeerMessage, Refusal, Reply, Request, SignedArchiveReport, ValidatorState,
+    Archived, CallerId, CatchUp, PartId, PeerMessage, Refusal, Reply, Request, SignedArchiveReport, ValidatorState,
 };
 use protocol::{AbsenceClaim, BalanceProof, Entry, Height, Moment, Now, SignedCommand, Transaction, codec};
+use std::time::Duration;
 
 const MAX_SUCCESSIONS: usize = 64;
 const MAX_HASHES: usize = 4096;
 /// What is fetched ahead for so many transfers still fits the processor's cache.
 const ADMITTED_TOGETHER: usize = 64;
+
+/// A fare that waits to be admitted with the next few.
+pub(super) struct Arrival {
+    from: Origin,
+    signed: Transaction,
+    /// For how long its client has been seeing to it, if that is known.
+    age: Option<Duration>,
+}
+
+impl Arrival {
+    fn plain(client: ClientId, signed: Transaction) -> Self {
+        Self { from: Origin { client, caller: CallerId::default() }, signed, age: None }
+    }
+}
 
 impl Validator {
     pub(super) fn on_request(&mut self, client: ClientId, request: Request, now: Now) {
@@ -21,8 +38,16 @@ impl Validator {
             return self.out.reply(client, refusal);
         }
         let (ticket, served) = match request {
-            Request::Pay(signed) => return self.on_pay(client, Transaction::Transfer(signed), now),
-            Request::Submit(signed) => return self.on_pay(client, Transaction::Operation(signed), now),
+            Request::Pay(signed) => return self.on_pay(Arrival::plain(client, signed.into()), now),
+            Request::Submit(signed) => return self.on_pay(Arrival::plain(client, Transaction::Operation(signed)), now),
+            Request::PayFor { caller, age_ms, signed } => {
+                let age = Some(Duration::from_millis(age_ms.into()));
+                return self.on_pay(Arrival { from: Origin { client, caller }, signed, age }, now);
+            }
+            _ if request == Request::GREETING => {
+                self.clients.access.note_greeting(client);
+                return self.out.reply(client, Reply::Greeting);
+            }
             Request::Subscribe { name } => return self.clients.subscribers.subscribe(client, name),
             Request::Read { ticket, account, floor } => {
                 (ticket, self.on_read(Read { client, ticket, account, floor }, now.moment))
@@ -83,8 +108,8 @@ impl Validator {
         outputs
     }
 
-    fn on_pay(&mut self, client: ClientId, signed: Transaction, now: Now) {
-        self.arrived.push((client, signed));
+    fn on_pay(&mut self, arrival: Arrival, now: Now) {
+        self.arrived.push(arrival);
         if self.arrived.len() == ADMITTED_TOGETHER {
             self.admit_arrived(now);
         }
@@ -96,21 +121,30 @@ impl Validator {
             return;
         }
         let (ready, chain) = (self.ready(now.moment), self.blocks.chain());
-        let (admission, candidates) = chain.admission(self.arrived.iter().map(|(_, signed)| signed));
-        for ((client, signed), candidate @ Candidate { id, .. }) in self.arrived.drain(..).zip(candidates) {
+        let (admission, candidates) = chain.admission(self.arrived.iter().map(|it| &it.signed));
+        for (Arrival { from, signed, age }, candidate) in self.arrived.drain(..).zip(candidates) {
+            let (Candidate { id, .. }, payer) = (candidate, Payer::of(&signed, candidate.has_turn));
             let taken =
-                ready.and_then(|()| self.clients.pay(client, candidate, signed, &admission, &*self.verifier, now));
+                ready.and_then(|()| self.clients.pay(from, candidate, signed, &admission, &*self.verifier, now));
             if let Err(why) = taken {
-                self.out.reply(client, Reply::NotTaken { id, why });
-                // L3: a leader gains no time by filling its blocks.
-                if why == Refusal::Busy
-                    && !self.replica.is_leader()
-                    && self.clients.pool.saturation.is_reached(now.moment)
-                {
-                    self.replica.detector_mut().count_detour(now.moment);
+                self.out.reply(from.client, Reply::NotTaken { id, why });
+            }
+            if self.replica.is_leader() {
+                continue;
+            }
+            let (served, now) = (&mut self.clients.served, now.moment);
+            served.begin_counting(now);
+            match (taken, chain.recall(&id)) {
+                (Ok(()), Some(at)) if !served.explains_answer(payer, at.height, age, now) => {
+                    self.forwarder.answered_for_leader(id, &mut self.replica, now);
                 }
-            } else if !self.replica.is_leader() && chain.recall(&id).is_some() {
-                self.forwarder.answered_for_leader(id, &mut self.replica, now.moment);
+                // L3: a leader gains no time by filling its blocks.
+                (Err(Refusal::Busy), _)
+                    if self.clients.pool.saturation.is_reached(now) && !served.is_ample(payer, now) =>
+                {
+                    self.replica.detector_mut().count_detour(now);
+                }
+                _ => {}
             }
         }
     }

@@ -1,11 +1,19 @@
 //! A turn's new fares. An overloaded shard's excess is refused first, since that costs nothing, and the signatures of the
 //! rest are checked together. Validators charge a forgery to its connection (M7), which at a gateway is everybody's.
 
-use super::{FLOOD, Fare, Priority};
+use super::{FLOOD, Fare, Priority, Rank};
 use crate::session::Session;
 use crate::{OpId, Unknown};
+use protocol::wire::CallerId;
 use protocol::{Invalid, Moment, ShardId};
 use std::collections::BTreeMap;
+
+/// How many of a turn's fares have been given a place at one shard, in all and for each caller.
+#[derive(Default)]
+struct Entering {
+    all: usize,
+    callers: BTreeMap<CallerId, usize>,
+}
 
 impl Session {
     pub(in crate::session) fn admit_arrivals(&mut self, now: Moment) {
@@ -42,15 +50,21 @@ impl Session {
             .filter(move |fare| !fare.signature_checked && is_due(fare))
     }
 
-    fn has_room(&self, fare: &Fare, entering: &mut BTreeMap<ShardId, usize>, now: Moment) -> bool {
+    fn has_room(&self, fare: &Fare, entering: &mut BTreeMap<ShardId, Entering>, now: Moment) -> bool {
         let state = &self.shards[fare.shard.slot()];
         // A copy of an open fare is not sent.
         if !state.shedding.is_on(now) || self.awaits(fare.id) {
             return true;
         }
         let entering = entering.entry(fare.shard).or_default();
-        let has_room = state.shedding.admits(self.priority(fare), state.fares.len() + *entering, now);
-        *entering += usize::from(has_room);
+        let own = *entering.callers.entry(fare.caller).or_default();
+        let if_all_were_like = state.callers.if_all_were_like(fare.caller, own + 1);
+        let has_room = state.shedding.admits(self.priority(fare), state.fares.len() + entering.all, now)
+            || if_all_were_like.is_some_and(|open| {
+                state.shedding.is_within_share(self.priority(fare), open + entering.callers.len() - 1)
+            });
+        entering.callers.insert(fare.caller, own + usize::from(has_room));
+        entering.all += usize::from(has_room);
         has_room
     }
 
@@ -81,7 +95,7 @@ impl Session {
             }
             copies.push(op);
             let open = self.signers.entry(fare.signed.signer()).or_default();
-            (fare.floods, *open) = (*open as usize >= FLOOD, *open + 1);
+            (fare.rank, *open) = (if *open as usize >= FLOOD { Rank::Last } else { Rank::First }, *open + 1);
             let shard = fare.shard;
             self.fares.insert(op, fare);
             self.enter_shard(op, shard, now);

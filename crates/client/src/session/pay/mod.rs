@@ -5,10 +5,12 @@
 //! followers, who hold the leader to it (L3), while a dead or overloaded shard gets little more than it got before.
 
 mod arrivals;
+mod limits;
 mod receipts;
 mod sending;
 mod shedding;
 
+pub(super) use limits::{Backlogs, Callers};
 pub(super) use shedding::{Shedding, Unanswered};
 
 use super::detour::Detour;
@@ -16,7 +18,7 @@ use super::{Options, Sender, Session, Timer};
 use crate::{Done, OpId, Payment, Submission, Unknown};
 use flow::Backoff;
 use protocol::merkle::Proof;
-use protocol::wire::Refusal;
+use protocol::wire::{CallerId, Refusal};
 use protocol::{
     Anchor, Check, Invalid, Moment, OperationReceipt, Receipt, SEATS, Settlement, ShardId, Transaction, TransferId,
     Verified, Verifier,
@@ -42,15 +44,25 @@ const NO_ROOM_FOR: Duration = Duration::from_millis(100);
 /// The operations that pay one transfer, oldest first.
 pub(super) type Copies = smallvec::SmallVec<[OpId; 2]>;
 
-/// In the queues for a shard's budgets: a flood last, and otherwise the oldest first.
-pub(super) type Place = (bool, OpId);
+/// In the queues for a shard's budgets: by rank, and then the oldest first.
+pub(super) type Place = (Rank, OpId);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rank {
+    First,
+    /// M7: its caller had many open at the shard already.
+    OfManyFares,
+    /// Its signer floods, or it is shown to have met a limit of its own.
+    Last,
+}
 
 pub(super) struct Fare {
     pub signed: Transaction,
     id: TransferId,
     pub signature_checked: bool,
     priority: Priority,
-    floods: bool,
+    caller: CallerId,
+    rank: Rank,
     pub shard: ShardId,
     pub detour: Option<Detour>,
     /// Whether the directory marks its shard as stalled.
@@ -61,7 +73,7 @@ pub(super) struct Fare {
     resends: u32,
     /// Whether it has outlasted the usual wait, or been refused, at this target.
     overdue: bool,
-    /// Whether the target's answer to the last copy was `Busy`.
+    /// Whether the target's answer to the last copy was `Busy` or `Limited`.
     busy: bool,
     /// Whether the target has refused it for any other reason.
     rejected: bool,
@@ -132,13 +144,22 @@ impl Fare {
 }
 
 impl Session {
-    pub(super) fn start_fare(&mut self, op: OpId, signed: Transaction, shard: ShardId, give_up: Moment, now: Moment) {
+    pub(super) fn start_fare(
+        &mut self,
+        op: OpId,
+        caller: CallerId,
+        signed: Transaction,
+        shard: ShardId,
+        give_up: Moment,
+        now: Moment,
+    ) {
         let fare = Box::new(Fare {
             id: signed.id(),
             signed,
             signature_checked: false,
             priority: Priority::Low,
-            floods: false,
+            caller,
+            rank: Rank::First,
             shard,
             detour: None,
             stalled: false,
@@ -206,20 +227,22 @@ impl Session {
             let state = &mut self.shards[from.shard.slot()];
             let mut due = fare.due;
             if from.seat == state.target() {
-                (fare.overdue, fare.busy) = (true, why == Refusal::Busy);
-                if fare.busy {
+                (fare.overdue, fare.busy) = (true, matches!(why, Refusal::Busy | Refusal::Limited(_)));
+                if why == Refusal::Busy {
                     state.busy_until = now + NO_ROOM_FOR;
                     if self.options.sheds_load && fare.priority == Priority::Rider && fare.copies == 1 {
                         state.shedding.record_busy(state.fares.len() - 1, fare.started, now);
                     }
-                } else {
+                } else if !fare.busy {
                     fare.rejected = true;
-                    state.to_hedge.insert((fare.floods, op));
+                    state.to_hedge.insert((fare.rank, op));
                 }
                 due = now + fare.jittered(Backoff::pause(REFUSED_PAUSE, fare.resends));
             }
-            if why == Refusal::Busy {
-                self.weigh_busy(op, from, now);
+            match why {
+                Refusal::Busy => self.weigh_busy(op, from, now),
+                Refusal::Limited(limit) => self.weigh_limit(op, from, limit, now),
+                _ => {}
             }
             self.set_fare_timer(op, due);
             self.spend_budgets(from.shard, now);
@@ -266,7 +289,7 @@ impl Session {
             let unknown = stalled.then_some(Unknown::Stalled(shard)).or(fare.why).unwrap_or_else(|| state.silence());
             let unknown = self.vouched.explain(unknown);
             // Under overload every other fare may end here, and "busy" is no sign of a bad signature.
-            let is_busy = unknown == Unknown::Refused(Refusal::Busy);
+            let is_busy = matches!(unknown, Unknown::Refused(Refusal::Busy | Refusal::Limited(_)));
             let validity = if is_busy { Ok(()) } else { fare.check_signature(&*self.verifier) };
             let unknown = if is_busy && is_shed { Unknown::Shed(shard) } else { unknown };
             let done = validity.map_or_else(|invalid| fare.invalid(invalid), |()| fare.unknown(unknown));
@@ -288,10 +311,10 @@ impl Session {
         let is_crowd = is_load || state.fares.len() > FEW_FARES;
         let is_doubted = fare.resends >= BUSY_BELIEVED || state.service.has_dried_up(now);
         if !is_excused && (!fare.busy || is_doubted || is_crowd) {
-            state.to_hedge.insert((fare.floods, op));
+            state.to_hedge.insert((fare.rank, op));
         }
         let next = if std::mem::replace(&mut fare.overdue, true) {
-            state.to_resend.insert((fare.floods, op));
+            state.to_resend.insert((fare.rank, op));
             Moment::NEVER
         } else {
             now + fare.jittered(SILENT_PAUSE)
@@ -303,13 +326,15 @@ impl Session {
 
     fn enter_shard(&mut self, op: OpId, shard: ShardId, now: Moment) {
         self.connect(shard);
-        self.shards[shard.slot()].fares.insert(op);
-        if !self.fares[&op].floods {
-            self.shards[shard.slot()].service.record_offer(now);
+        let (state, fare) = (&mut self.shards[shard.slot()], self.fares.get_mut(&op).expect("the fare is pending"));
+        state.fares.insert(op);
+        if state.callers.enter(fare.caller) {
+            fare.rank = fare.rank.max(Rank::OfManyFares);
         }
-        let stalled = self.directory.is_stalled(shard);
-        let fare = self.fare(op);
-        (fare.shard, fare.stalled) = (shard, stalled);
+        if fare.rank != Rank::Last {
+            state.service.record_offer(now);
+        }
+        (fare.shard, fare.stalled) = (shard, self.directory.is_stalled(shard));
         let id = fare.id;
         self.weigh_ballots(shard, id, now);
         self.offer(op, now);
@@ -317,8 +342,10 @@ impl Session {
 
     fn leave_shard(&mut self, op: OpId, shard: ShardId) {
         self.end_detour(op);
-        let (state, place) = (&mut self.shards[shard.slot()], (self.fares[&op].floods, op));
+        let (state, fare) = (&mut self.shards[shard.slot()], &self.fares[&op]);
+        let place = (fare.rank, op);
         state.fares.remove(&op);
+        state.callers.leave(fare.caller);
         state.to_hedge.remove(&place);
         state.to_resend.remove(&place);
     }

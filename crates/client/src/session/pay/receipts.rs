@@ -1,10 +1,11 @@
 //! Receipts: they end their fares, and refill their shard's budgets.
 
+use super::Rank;
 use crate::session::{Sender, Session};
 use crate::{OpId, Unknown};
 use flow::Effort;
 use protocol::merkle::Proof;
-use protocol::wire::Refusal;
+use protocol::wire::{Limit, Refusal};
 use protocol::{Anchor, Invalid, Moment, SEATS, Settlement, Verified};
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ const HEDGE_EARNED_BY_REFUND: u32 = 100 + HEDGE_EARNED;
 const RESEND_EARNED: u32 = 25;
 /// A resend that works pays for two more, so a backlog drains ever faster once the shard has room.
 const RESEND_EARNED_BY_RESEND: u32 = 200;
+/// For this long after a rider's fare is paid, floods and declines teach nothing of the leader. Then they are all that we have.
+const RIDERS_LAPSE: Duration = Duration::from_secs(5);
 
 impl Session {
     pub(in crate::session) fn on_settled(
@@ -60,7 +63,7 @@ impl Session {
                 };
                 let done = self.fare(op).settled(shared.insert(verified), &settlements[at..]);
                 let done = done.inspect_err(|&why| self.blame(op, why))?;
-                self.learn_from_receipt(op, proof.len, now);
+                self.learn_from_receipt(op, settlement.outcome.is_success(), proof.len, now);
                 self.end_fare(op, done);
             }
         }
@@ -71,12 +74,18 @@ impl Session {
         self.fare(op).why = Some(Unknown::BadAnswer(why));
     }
 
-    fn learn_from_receipt(&mut self, op: OpId, records: u64, now: Moment) {
+    fn learn_from_receipt(&mut self, op: OpId, is_success: bool, records: u64, now: Moment) {
         let fare = &self.fares[&op];
         let state = &mut self.shards[fare.shard.slot()];
-        let was_ignored = |hedged: Moment| hedged.since(fare.started) >= IGNORED_AFTER && fare.why.is_none();
+        let is_riders = is_success && fare.rank != Rank::Last;
+        // M7: one that waits for its payer's rate gets in through a follower at once too, by jumping its queue.
+        let had_turn = || is_success && !state.service.is_busy_payer(&fare.signed.signer(), now);
+        let was_ignored =
+            |hedged: Moment| hedged.since(fare.started) >= IGNORED_AFTER && fare.why.is_none() && had_turn();
         let rescued = fare.hedged_at.is_some_and(|at| was_ignored(at) && now.since(at) < self.options.hedge_after);
-        let (for_hedges, for_resends) = if now < state.busy_until {
+        let took_anothers_turn =
+            matches!(fare.why, Some(Unknown::Refused(Refusal::Limited(Limit::Payer | Limit::Caller))));
+        let (for_hedges, for_resends) = if now < state.busy_until || took_anothers_turn {
             (HEDGE_EARNED, RESEND_EARNED)
         } else if fare.rejected && fare.hedged_at.is_some() {
             (HEDGE_EARNED_BY_REFUND, RESEND_EARNED)
@@ -88,12 +97,24 @@ impl Session {
         };
         state.hedge_budget.earn(for_hedges);
         state.resend_budget.earn(for_resends);
+        if !is_riders && now < state.has_riders_until {
+            if fare.rank != Rank::Last && fare.why.is_none() {
+                state.service.withdraw_offer();
+            }
+            if fare.copies == 1 {
+                state.service.record_floods_receipt(fare.signed.signer(), now);
+            }
+            return;
+        }
         let effort = match fare.hedged_at {
             None if fare.copies == 1 => Effort::SentOnce,
             None => Effort::Resent,
             Some(_) if fare.copies <= SEATS as u32 && fare.why.is_none() => Effort::Hedged,
             Some(_) => Effort::Insisted,
         };
+        if is_riders {
+            state.has_riders_until = now + RIDERS_LAPSE;
+        }
         state.service.record_receipt(fare.signed.signer(), effort, records, fare.started, now);
         if fare.hedged_at.is_none() {
             state.shedding.record_receipt(now);

@@ -5,6 +5,7 @@ use crate::OpId;
 use crate::session::shard::Link;
 use crate::session::{Output, Session, Timer};
 use flow::Backoff;
+use protocol::wire::{CallerId, Request};
 use protocol::{Moment, Seat, ShardId};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,7 +20,7 @@ impl Session {
             state.shedding.record_new_leader();
             state.to_hedge.clear();
             state.to_resend.clear();
-            for (_, op) in BTreeSet::from_iter(state.fares.iter().map(|&op| (self.fares[&op].floods, op))) {
+            for (_, op) in BTreeSet::from_iter(state.fares.iter().map(|&op| (self.fares[&op].rank, op))) {
                 self.offer(op, now);
             }
         }
@@ -63,7 +64,7 @@ impl Session {
         let target = state.target();
         let leader_down = target != state.leader_seat();
         let wait = if leader_down { Duration::ZERO } else { state.service.usual_wait() };
-        self.give(op, target);
+        self.give(op, target, now);
         self.set_fare_timer(op, now + wait);
     }
 
@@ -73,7 +74,7 @@ impl Session {
         let again = now + fare.jittered(Backoff::pause(SILENT_PAUSE, fare.resends));
         (fare.given[target.index()], fare.busy) = (0, false);
         fare.resends = fare.resends.saturating_add(1);
-        if self.give(op, target) {
+        if self.give(op, target, now) {
             self.shards[slot].resend_budget.spend(now);
             self.counters.resends += 1;
         }
@@ -95,7 +96,7 @@ impl Session {
             if repeat {
                 self.fare(op).given[seat.index()] = 0;
             }
-            sent |= self.give(op, seat);
+            sent |= self.give(op, seat, now);
         }
         if sent {
             self.fare(op).hedged_at.get_or_insert(now);
@@ -106,17 +107,28 @@ impl Session {
     }
 
     /// Sends it unless the seat has it already, or cannot be reached.
-    fn give(&mut self, op: OpId, seat: Seat) -> bool {
+    fn give(&mut self, op: OpId, seat: Seat, now: Moment) -> bool {
         let fare = self.fares.get_mut(&op).expect("only pending fares are sent");
-        let state = &self.shards[fare.shard.slot()];
+        let state = &mut self.shards[fare.shard.slot()];
         // G1: a rider is not charged by a client that could believe no receipt.
         let (Link::Up(link), None) = (state.link(seat), self.vouched.lacking) else { return false };
         if std::mem::replace(&mut fare.given[seat.index()], link) == link {
             return false;
         }
+        let (key, (is_greeted, has_answered)) = (state.committee.key(seat), &mut state.peer_mut(seat).greeting);
+        if !std::mem::replace(is_greeted, true) {
+            self.outputs.push(Output::Send(key, Request::GREETING));
+        }
+        let (caller, signed) = (fare.caller, fare.signed.clone());
+        let request = if *has_answered && (caller != CallerId::default() || fare.copies > 0) {
+            let age_ms = now.since(fare.started).as_micros().div_ceil(1000).try_into().unwrap_or(u16::MAX);
+            Request::PayFor { caller, age_ms, signed }
+        } else {
+            signed.into()
+        };
         fare.copies = fare.copies.saturating_add(1);
         self.counters.transfers_sent += 1;
-        self.outputs.push(Output::Send(state.committee.key(seat), fare.signed.clone().into()));
+        self.outputs.push(Output::Send(key, request));
         true
     }
 }

@@ -13,6 +13,8 @@ const USUAL_SPAN: Duration = Duration::from_secs(8);
 const FEW_REFUSED: f32 = 32.0;
 /// What each receipt adds to the window, to find out whether the leader would take more.
 const PROBE: f32 = 0.125;
+/// A caller's batches and resends get in only while it has under one part in so many of its share.
+const LOW_SHARE: usize = 4;
 const REMEMBERED: usize = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,6 +92,13 @@ impl Shedding {
 
     pub fn admits(&self, priority: Priority, open: usize, now: Moment) -> bool {
         self.overload(now).is_none_or(|it| priority == Priority::Rider && (open as f32) < it.window.max(1.0))
+    }
+
+    /// M7: a caller that has less than its share of the window is not shed for another's flood. So many would be `open` if
+    /// all had as many as it has.
+    pub fn is_within_share(&self, priority: Priority, open: usize) -> bool {
+        let open = if priority == Priority::Rider { open } else { open * LOW_SHARE };
+        self.refusals.as_ref().is_some_and(|it| open as f32 <= it.window)
     }
 
     /// The leader has refused a rider, and holds so many other fares of ours.

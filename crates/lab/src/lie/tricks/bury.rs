@@ -60,7 +60,8 @@ impl Tactic for Bury {
         }
         match (&input, &mut self.lead) {
             (
-                Input::Request(_, Request::Pay(_) | Request::Submit(_)) | Input::Message(_, PeerMessage::Forward(_)),
+                Input::Request(_, Request::Pay(_) | Request::Submit(_) | Request::PayFor { .. })
+                | Input::Message(_, PeerMessage::Forward(_)),
                 _,
             ) => None,
             (Input::Message(_, PeerMessage::Relay(_) | PeerMessage::CatchUp(_)), Some(_)) => None,

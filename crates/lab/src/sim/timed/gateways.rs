@@ -38,7 +38,7 @@ fn ten_times_a_shards_rate_is_refused_at_the_gateways() {
 
 #[test]
 fn no_liar_has_a_gateway_refuse_a_fare() {
-    for lie in ["equivocate", "withhold", "censor", "bad-state", "mute", "starve", "busy", "junk"] {
+    for lie in ["equivocate", "withhold", "censor", "bad-state", "mute", "starve", "busy", "junk", "limited"] {
         let figures = figures(&format!("{SHARD} --rtt-ms 20 --seconds 4"), &format!("3000,lie,0,0+4,{lie}"));
         assert!(figures.wait_ms.max.ms().unwrap() <= 550.0, "{lie}\n{figures}");
     }

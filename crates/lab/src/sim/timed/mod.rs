@@ -9,6 +9,8 @@ mod figures;
 #[cfg(test)]
 mod gateways;
 #[cfg(test)]
+mod limits;
+#[cfg(test)]
 mod loads;
 mod options;
 mod processors;

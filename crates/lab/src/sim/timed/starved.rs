@@ -2,7 +2,6 @@
 
 use super::Figures;
 use super::tests::figures;
-use protocol::fixtures::expected_failure;
 
 /// From 3 s to 9 s, these seats stop for 10 ms to `longest` at a time, and run for 10 to 60 in between.
 fn starve(seats: &[u8], longest: u32, options: &str) -> Figures {
@@ -40,11 +39,8 @@ fn the_lead_does_not_go_round_when_all_are_starved() {
 
 #[test]
 fn a_starved_leader_that_is_kept_turns_no_fare_away() {
-    // Every fare is paid, but those that were turned away wait too long.
-    expected_failure("stops-x41", "45004 offered, 45004 paid", || {
-        let figures = starve(&[0, 1, 3], 150, "--set leader_timeout_ms=400");
-        assert!(worst_p99_from(3, &figures) <= 700.0, "{figures}");
-    });
+    let figures = starve(&[0, 1, 3], 150, "--set leader_timeout_ms=400");
+    assert!(worst_p99_from(3, &figures) <= 700.0, "{figures}");
 }
 
 /// A third seat stalls while the two are heard again, but have yet to catch up. No leader could do without its vote.

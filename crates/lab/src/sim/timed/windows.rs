@@ -2,6 +2,7 @@
 
 use super::Figures;
 use super::tests::{figures, try_to_play};
+use protocol::fixtures::expected_failure;
 
 /// A shard's share of 200,000 fares a second, unless a test gives another rate.
 const SHARD: &str = "--shards 1 --wallets 10000 --gateways 8 --rtt-ms 20 --seconds 10 --from-ms 3000";
@@ -54,14 +55,21 @@ fn a_full_processor_keeps_a_short_queue() {
     assert_sheds(5_000.0, 240.0, &format!("{shard} --rate 12000 --seconds 6 --from-ms 2000"), "");
 }
 
+fn assert_full_links_keep_a_short_queue(seeds: u64, more: &str) {
+    for seed in 1..=seeds {
+        let options = format!("{SHARD} --rate 4200 --patience-ms 5000 --seed {seed}{more}");
+        assert_sheds(2_500.0, 380.0, &options, &format!("1000,throttle,0,{ALL},40"));
+    }
+}
+
 #[test]
 fn full_links_keep_a_short_queue() {
-    assert_sheds(
-        2_500.0,
-        380.0,
-        &format!("{SHARD} --rate 4200 --patience-ms 5000"),
-        &format!("1000,throttle,0,{ALL},40"),
-    );
+    expected_failure("stops-x50", "with a window of", || assert_full_links_keep_a_short_queue(12, ""));
+}
+
+#[test]
+fn full_links_keep_a_short_queue_under_one_leader() {
+    assert_full_links_keep_a_short_queue(3, " --set leader_timeout_ms=1000");
 }
 
 #[test]

@@ -115,7 +115,8 @@ impl Script {
 
     fn lie(&mut self, at_ms: u64) -> Mishap {
         let is_provable = |lie| matches!(lie, Lie::Equivocate | Lie::ForgeCredit | Lie::ForgePayment | Lie::Random);
-        let may_be_told = |&lie: &Lie| at_ms >= self.proofs_from_ms || !is_provable(lie);
+        // Riders notice `limited` as they do `busy`.
+        let may_be_told = |&lie: &Lie| lie != Lie::Limited && (at_ms >= self.proofs_from_ms || !is_provable(lie));
         let lies: Vec<_> = Lie::value_variants().iter().copied().filter(may_be_told).collect();
         Mishap { begin: ("lie", self.pick(&lies).to_string()), end: ("lie", "honest".into()) }
     }
